@@ -1,6 +1,7 @@
-"""Release 0.2.0's clients, beside references and alarms. `.ci/old-clients` runs this with that package.
+"""Release 0.3.0's clients against today's nodes. `.ci/old-clients` runs this with that package.
 
-They must go on listing, watching, signing and paying, and never sign or pay what they cannot show.
+They must go on listing, watching, signing and paying. At a committee that has revoked a key they may
+stop, and must pay nothing that is held.
 """
 
 import itertools
@@ -9,7 +10,7 @@ import os
 import subprocess
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO, Any
 
@@ -19,9 +20,19 @@ OLD, NEW, DESK = sys.argv[1:]
 KEYS = "-k alice.key -k bob.key -k carol.key"
 
 
-def run(binary: str, line: str, code: int = 0) -> str:
-    done = subprocess.run([binary, *line.split()], capture_output=True, text=True, check=False)
-    assert done.returncode == code, f"{line}: exit {done.returncode}\n{done.stdout}{done.stderr}"
+def options(binary: str) -> dict[str, Any]:
+    """Each release has pins of its own, so the old one learns of no epoch from the new."""
+    home = f"{DESK}/{'old' if binary == OLD else 'new'}-home"
+    return {"env": os.environ | {"QUORATE_HOME": home}, "text": True}
+
+
+def attempt(binary: str, line: str) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([binary, *line.split()], capture_output=True, **options(binary))
+
+
+def run(binary: str, line: str) -> str:
+    done = attempt(binary, line)
+    assert done.returncode == 0, f"{line}: exit {done.returncode}\n{done.stdout}{done.stderr}"
     return done.stdout
 
 
@@ -31,7 +42,9 @@ def ask(binary: str, line: str) -> Any:
 
 @contextmanager
 def running(line: str) -> Iterator[IO[str]]:
-    with subprocess.Popen([OLD, *line.split()], stdout=subprocess.PIPE, text=True) as process:
+    """Gives both of its outputs."""
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+    with subprocess.Popen([OLD, *line.split()], **pipes, **options(OLD)) as process:
         try:
             assert process.stdout
             yield process.stdout
@@ -40,94 +53,122 @@ def running(line: str) -> Iterator[IO[str]]:
             process.kill()
 
 
-def open_decision(binary: str, words: str) -> str:
-    return str(ask(binary, f"decision open treasury {words} --approve -k alice.key")["id"])
+def await_line(output: IO[str], words: str) -> str:
+    return next(line for line in output if words in line)
 
 
-def lock_and_veto() -> str:
-    proposal = ask(NEW, "rotation propose treasury --drill --approve -k alice.key -k bob.key")["id"]
-    assert ask(OLD, f"rotation show treasury {proposal}")["lock"]["approved_ms"]
-    ask(OLD, f"rotation veto treasury {proposal} -k bob.key -k carol.key")
-    return str(proposal)
+def open_decision(binary: str, committee: str, words: str) -> str:
+    return str(ask(binary, f"decision open {committee} {words} --approve")["id"])
 
 
-def main() -> None:
-    assert not hasattr(quorate, "Alarm"), "this is not the old package"
-    os.chdir(DESK)
-    os.environ.update(QUORATE_HOME=f"{DESK}/home", QUORATE_CLUSTER=f"{DESK}/net/cluster.toml")
-    run(NEW, "cluster up --dir net --nodes 3 --replicas 3 --shards 2 --threads 1")
-    for who in ("alice", "bob", "carol"):
-        run(OLD, f"key generate {who}.key")
+def paid(file: str) -> list[str]:
+    lines = Path(file).read_text().splitlines() if Path(file).exists() else []
+    return [json.loads(line)["id"] for line in lines]
+
+
+def all_goes_on(client: quorate.Client) -> None:
     members = "alice.pub bob.pub carol.pub --threshold 2 --rotation-delay 1h"
     ask(OLD, f"committee found treasury {members} {KEYS}")
-
-    client = quorate.Client("net/cluster.toml", timeout=30)
     treasury, carol = client.committee("treasury"), Path("carol.pub").read_text().strip()
     watch, inbox = treasury.watch(), client.follow_inbox([carol])
     next(inbox)
     run(OLD, "watch treasury --state watch.json --count 0")
     with running("signer -k bob.key --json -- echo approve") as votes:
-        referenced = open_decision(NEW, "hidden --reference order-1")
-        proposal = lock_and_veto()
-        plain = open_decision(OLD, "plain")
-        vote = json.loads(votes.readline())
-        assert (vote["id"], vote["action"]) == (plain, "approve"), vote
+        first = open_decision(NEW, "treasury", "first --reference order-1 -k alice.key")
+        assert json.loads(await_line(votes, '"action"'))["id"] == first
+    drill = "rotation propose treasury --drill --approve -k alice.key -k bob.key"
+    proposal = ask(NEW, drill)["id"]
+    assert ask(OLD, f"rotation show treasury {proposal}")["lock"]["approved_ms"]
+    ask(OLD, f"rotation veto treasury {proposal} -k bob.key -k carol.key")
 
-    # Each watch sees the proposal open once, and no alarm.
-    due = [
-        (referenced, "open"),
-        (proposal, "open"),
-        (proposal, "vetoed"),
-        (plain, "open"),
-        (plain, "approved"),
-    ]
+    # The proposal opens, waits and has two vetoes, each of which is an alarm.
+    due = [(first, "open"), (first, "approved"), *[(proposal, "open")] * 4, (proposal, "vetoed")]
     lines = run(OLD, f"watch treasury --state watch.json --count {len(due)} --json").splitlines()
     changes = [json.loads(line)["change"]["item"] for line in lines]
     assert [(each["id"], each["outcome"]) for each in changes] == due, changes
     events = [event.item for event in itertools.islice(watch, len(due))]
     assert [(each.id, each.outcome) for each in events if each] == due, events
 
-    # The stream outlives all of that, and offers nothing with a reference.
-    last = open_decision(NEW, "last")
-    for item in itertools.chain.from_iterable(inbox):
-        assert item.id != referenced
-        if item.id == last:
-            break
-
-    everything = {referenced, proposal, plain, last}
-    assert {view.id for view in treasury.history()} == everything
-    assert {view.id for view in client.inbox(carol).decisions} == {referenced, last}
-    assert "treasury" in {epoch.committee for epoch in client.committees().epochs}
+    last = open_decision(OLD, "treasury", "last -k alice.key")
+    assert any(item.id == last for item in itertools.chain.from_iterable(inbox))
+    assert {view.id for view in treasury.history()} == {first, proposal, last}
+    assert {view.id for view in client.inbox(carol).decisions} == {last}
     for line in ("decision list treasury --all", "inbox -k carol.key"):
-        assert referenced[:12] in run(OLD, line), line
+        assert last[:12] in run(OLD, line), line
     for line in ("rotation list treasury --all", "committee list", "fleet status"):
         run(OLD, line)
 
-    run(OLD, f"decision approve treasury {referenced} -k bob.key --yes", code=7)
-    try:
-        treasury.decision(referenced)
-    except quorate.QuorateError:
-        assert ask(NEW, f"decision show treasury {referenced}")["approvals"] == 1
-    else:
-        raise AssertionError("a request was read without its reference")
-
-    # An approval that they cannot verify is a gap, and is neither paid nor passed in silence.
-    executor = "executor --state paid.json --committee treasury --once"
-    run(OLD, f"{executor} -- tee -a paid")
-    ask(NEW, f"decision approve treasury {referenced} -k bob.key")
     treasury.decision(last).approve(quorate.PrivateKey.load("bob.key"))
-    run(OLD, f"{executor} -- tee -a paid", code=6)
-    run(OLD, f"{executor} --allow-gaps -- tee -a paid")
-    paid = [json.loads(line)["id"] for line in Path("paid").read_text().splitlines()]
-    assert paid == [plain, last], paid
+    assert treasury.find("order-1").wait(30).outcome == "approved"
+    run(OLD, f"decision wait treasury {last}")
+    run(OLD, "executor --state paid.json --committee treasury --once -- tee -a paid")
+    assert paid("paid") == [first, last]
     with client.feed(committee="treasury") as feed:
-        page = next(feed)
-    assert page.gap and [each.id for each in page.certificates] == paid, page
+        assert [each.id for each in next(feed).certificates] == [first, last]
 
+    # A freeze alone takes nothing from them.
+    ask(NEW, "rotation propose treasury --freeze --approve -k alice.key -k bob.key")
+    run(OLD, "audit export treasury --out audit.jsonl")
+    assert treasury.certificate(last).outcome == "approved" and treasury.refresh().config.frozen
+
+
+def nothing_held_is_paid(client: quorate.Client, name: str, freeze: str) -> None:
+    """Each client has verified the epoch that the approvals captured, and so needs no later one."""
+    ask(OLD, f"committee found {name} alice.pub bob.pub carol.pub --threshold 2 {KEYS}")
+    committee = client.committee(name)
+    early = open_decision(OLD, name, "early -k alice.key -k carol.key")
+    late = open_decision(OLD, name, "late -k carol.key")
+    held = [early, late]
+    if freeze:
+        held.append(open_decision(OLD, name, "sound -k alice.key -k bob.key"))
+    decisions = [committee.decision(id) for id in held]
+    executor = f"executor --committee {name} --state {name}"
+    with (
+        client.feed(committee=name, from_now=True, pinned=[committee]) as following,
+        running(f"{executor}-running.json --from-now -- tee -a {name}-paid") as said,
+    ):
+        next(following)
+        await_line(said, "caught up")
+        revoke = f"rotation propose {name} --revoke carol.pub {freeze} --approve"
+        assert ask(NEW, f"{revoke} -k alice.key -k bob.key")["outcome"] == "executed"
+        assert ask(NEW, f"decision approve {name} {late} -k alice.key")["outcome"] == "approved"
+        await_line(said, "newer release")
+        page = next(page for page in following if page.certificates or page.gap)
+        assert page.gap and not page.certificates, page
+
+    with client.feed(committee=name, pinned=[committee]) as feed:
+        page = next(page for page in feed if page.certificates or page.gap)
+    assert page.gap and not page.certificates, page
+    for decision in decisions:
+        with suppress(quorate.Unrecognized):
+            raise AssertionError(decision.wait(30))
+        for command in ("wait", "certificate", "show"):
+            assert attempt(OLD, f"decision {command} {name} {decision.id}").returncode, command
+    assert attempt(OLD, f"{executor}.json --once -- tee -a {name}-paid").returncode
+    attempt(OLD, f"{executor}.json --once --allow-gaps -- tee -a {name}-paid")
+    assert paid(f"{name}-paid") == []
+
+
+def main() -> None:
+    assert not hasattr(quorate, "Held"), "this is not the old package"
+    os.chdir(DESK)
+    os.environ.update(QUORATE_CLUSTER=f"{DESK}/net/cluster.toml")
+    run(NEW, "cluster up --dir net --nodes 3 --replicas 3 --shards 2 --threads 1")
+    for who in ("alice", "bob", "carol"):
+        run(OLD, f"key generate {who}.key")
+    client = quorate.Client("net/cluster.toml", timeout=30)
+    all_goes_on(client)
+    nothing_held_is_paid(client, "robbed", "")
+    nothing_held_is_paid(client, "frozen", "--freeze")
+
+    # They still serve the other committees.
     ask(OLD, "committee found other alice.pub --threshold 1 -k alice.key")
+    wages = open_decision(OLD, "other", "wages -k alice.key")
+    run(OLD, "executor --state other.json --committee other --once -- tee -a wages")
+    assert paid("wages") == [wages]
     ask(OLD, "rotation propose other --add bob.pub --approve -k alice.key -k bob.key")
     assert client.committee("other").epoch.number == 2
-    print("the clients of 0.2.0 work")
+    print("the clients of 0.3.0 work, and pay nothing that is held")
 
 
 if __name__ == "__main__":

@@ -8,6 +8,10 @@ The [docs](../docs) describe the product as it is.
 - [rotation-rules](rotation-rules.md): A rotation needs the old members and the new, and a decision keeps the epoch in which it opened.
 - [time-locks](time-locks.md): Locks, vetoes and recovery, on a clock that runs only while the shard answers.
 - [alarms](alarms.md): A wait that begins is an alarm, in a list of its own.
+- [standing-alarms](standing-alarms.md): Alarms outlast cursors and redirects, and `key revoke` says what it left undone.
+- [revocation](revocation.md): Every epoch lists all revoked keys, and old clients cannot pay past one.
+- [thaws](thaws.md): Why a thaw waits for a revocation, and why the command line checks that.
+- [forged-votes](forged-votes.md): A true signature behind a forged one.
 - [references](references.md): A caller's own id is kept unique by sorted tables that are derived from the archive.
 - [time-and-retention](time-and-retention.md): A quorum's time ends things, and the leader decides what history has aged out.
 
@@ -25,6 +29,9 @@ The [docs](../docs) describe the product as it is.
 
 - [witnesses](witnesses.md): Each shard has one hash-chained ledger, held by a majority of all nodes.
 - [sweep](sweep.md): A sweep ends on a sure majority, or on every node that is not written off.
+- [one-proof](one-proof.md): One poll proves that nobody has more, for sweeps, reads, orders and rebuilds.
+- [ways-back](ways-back.md): A frozen fleet committee, and a node that knows nobody.
+- [cut-links](cut-links.md): Cuts are gone round, and no leader moves.
 - [relay](relay.md): Waves and questions travel over a hypercube.
 - [placement](placement.md): Every node computes the plan, and each shard carries out its part.
 - [failure-detection](failure-detection.md): A node is judged by all its frames, and only while they are dense.
@@ -41,8 +48,13 @@ The [docs](../docs) describe the product as it is.
 - [reading-off-the-loop](reading-off-the-loop.md): Cold reads go to another thread, with a snapshot.
 - [stored-layouts](stored-layouts.md): Stored layouts are frozen apart from the types in memory.
 - [repair](repair.md): Damage is mended in place, from a peer's copy.
+- [silence](silence.md): A node whose ledger does not load is down, and nothing is cut because others lack it.
+- [parts](parts.md): The archive reads the same after a repair or a copy.
+- [holes](holes.md): Entries and outcomes with no good copy.
+- [end-of-a-term](end-of-a-term.md): How a lost segment that ended with its term is proved, and when a retention cannot explain a hole.
 - [full-disks](full-disks.md): A node keeps enough room to record what frees its disk.
 - [backup](backup.md): A backup copies a few nodes' files, and a restore is a declared power cut.
+- [backup-floor](backup-floor.md): What a backup must hold, and who gets a shard back.
 - [proving](proving.md): A restored fleet takes a later epoch only if it could have happened.
 
 ## Serving clients
@@ -52,6 +64,9 @@ The [docs](../docs) describe the product as it is.
 - [overload](overload.md): Opens are paced by the votes that they will cause.
 - [dawdlers](dawdlers.md): Whoever has held a resource idle for longest gives way.
 - [isolation](isolation.md): Memory, disk and work are charged to whoever caused them.
+- [charging-bytes](charging-bytes.md): A connection's buffers, lists and time are charged before decoding.
+- [turns](turns.md): A shard's turns go by credential, then committee, then member.
+- [event-ids](event-ids.md): Short ids that survive failures.
 - [streams](streams.md): Each node subscribes at the shards' leaders, and fans out to its own streams.
 
 ## Clients and the command line
@@ -64,10 +79,18 @@ The [docs](../docs) describe the product as it is.
 - [watch-recovery](watch-recovery.md): A watch outlives its cursor by remembering the open ids and a time.
 - [bookmarks](bookmarks.md): A bookmark names its network, shard and scope, and has a checksum.
 - [executor](executor.md): Each committee has its own queue, which can wait while the others go on.
+- [executor-machine](executor-machine.md): One machine with no I/O starts each payment after a fresh read.
+- [fresh-epochs](fresh-epochs.md): A signer makes one read for many approvals.
+- [who-could-sign](who-could-sign.md): Why `--at` is an upper bound.
+- [pasted-text](pasted-text.md): References and durations as people paste them.
+- [console](console.md): A key's page reads its whole inbox, and only new alarms stick.
 - [python-long-chains](python-long-chains.md): How the Python client verifies a chain of 10,000 epochs.
 
 ## Speed
 
+- [roofline](roofline.md): What a decision must cost, the product beside that, and stalls beside a starved or paused node.
+- [small-costs](small-costs.md): Local changes gain 1% of the loop at most. The profile from which a redesign should start.
+- [ticks](ticks.md): Waking the loop on a clock saved at most 8%, for too long a wait.
 - [verifier](verifier.md): Our own Ed25519 verifier, with a table for each key.
 - [batching](batching.md): Busy nodes seal their batches on one beat.
 - [node-threads](node-threads.md): A node's threads, connections and memory, before it had fronts.
@@ -85,7 +108,8 @@ The [docs](../docs) describe the product as it is.
 
 - [simulator](simulator.md): The shipped code runs under seeded faults, and what that found.
 - [simulator-plots](simulator-plots.md): Plots line up the faults that chance does not.
-- [open-seeds](open-seeds.md): What is left of the causes that rare seeds found.
+- [aimed-draws](aimed-draws.md): Growth, moves, last copies and lost segments, drawn by the seeds.
+- [open-seeds](open-seeds.md): The cause of each rare seed that failed.
 - [rollback-model](rollback-model.md): The rollback protocol has a model that was written apart from the code.
 - [hostile-rounds](hostile-rounds.md): Schedules aimed at restarts and moves, two mechanisms at a time.
 - [hostile-rounds-history](hostile-rounds-history.md): The same for retention, locks, the feed, restores and references.
@@ -93,6 +117,7 @@ The [docs](../docs) describe the product as it is.
 - [generator](generator.md): Many lanes of the load share one committee by reading its chain.
 - [checking-r-and-f-from-outside](checking-r-and-f-from-outside.md): Allowances come from what the check did, never from what the service says.
 - [checking-references-from-outside](checking-references-from-outside.md): The outside check's rules for references, holds and alarms.
+- [checking-s-from-outside](checking-s-from-outside.md): How a clearance is bounded from outside, and a late watch that had never begun.
 - [fixtures](fixtures.md): Data that each release wrote is kept, and must open whole.
 - [fuzzing](fuzzing.md): What the fuzzers found.
 - [test-suite](test-suite.md): How the suite stays quick and steady on two cores.

@@ -71,6 +71,8 @@ node only within that node's block, so it does not mend this. We first blamed th
 
 A script then showed that a read which crossed such a handover ended as "no leader". The leader that goes now gives the true reason.
 
+This rule has since been [replaced by detours](cut-links.md).
+
 ## At the peak, on five machines
 
 The target for a silent leader is 350 ms, as the worst p99 of a second. Peers and clients both need about 220 ms to be sure. The rest is the backlog of those 220 ms, which

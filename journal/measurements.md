@@ -451,3 +451,51 @@ Five machines, single runs of 24 s in the order that they were made. The machine
 | Twice the peak: `fe1b1b3`; 0.2.0, which carried 87,000 | The generators did not finish in time; 157 | | 18,088 |
 
 At half the peak with references, one machine lost power, another was cut off for 6 s, and then all five lost power. Of 2.0 million decisions none had a violation, no request went unanswered, and the longest wait was 6.8 s.
+
+## The peak at release 0.3.0
+
+At `fe1b1b3`. Each cell is 0.2.0, then 0.3.0, run in turn. On five machines:
+
+| Seed | Decisions/s per server core | Gain | Vote p50 | Writes p99 | Reads p99 | Rotations p99 |
+|---|---|---:|---|---|---|---|
+| 8311 | 4,690, 5,956 | 1.27 | 27, 24 | 47, 46 | 52, 50 | 66, 106 |
+| 8312 | 4,517, 5,814 | 1.29 | 27, 34 | 59, 72 | 65, 79 | 64, 61 |
+| 8313 | 4,395, 5,760 | 1.31 | 35, 25 | 16,253, 55 | 803, 60 | 270, 56 |
+
+These machines were slow at the time. In the last pair 0.2.0 carried only 46,000 a second. Half an hour earlier, both builds had a median of 12 to 14 and a p99 of 23 to 33.
+
+On one machine with no IFMA, and a fresh seed for each run:
+
+| Decisions/s per server core | Gain | Vote p50 | Writes p99 | Reads p99 | Rotations p99 |
+|---|---|---:|---|---|---|---|
+| 8311 | 4,690, 5,956 | 1.27 | 27, 24 | 47, 46 | 52, 50 | 66, 106 |
+| 8312 | 4,517, 5,814 | 1.29 | 27, 34 | 59, 72 | 65, 79 | 64, 61 |
+| 8313 | 4,395, 5,760 | 1.31 | 35, 25 | 16,253, 55 | 803, 60 | 270, 56 |
+
+These machines were slow at the time. In the last pair 0.2.0 carried only 46,000 a second. Half an hour earlier, both builds had a median of 12 to 14 and a p99 of 23 to 33.
+
+Most of a node's CPU is paid for each beat, whatever the beat carries. `pace = "4ms"` saves up to a fifth of it, and adds about 2 ms to the median.
+
+**The ceiling is one loop, and it is lower than that of 0.2.0.** Neither build held twice the peak on these machines. In single runs at three times the peak, this release carried 105,000 to 129,000 a second, and 0.2.0 134,000.
+
+| Load, one pair | Server cores | Waits |
+|---|---|---|
+| The peak with `--signers 200` | 16.2, 12.6 | Neither build kept up: writes had a p99 of 1,245 and 19,661 |
+| `rivals.toml`, with the p99 inside its storm | 10.5, 7.9 | Rotations 9,437 and 3,998. Opens 9,961 and 15,532. These two runs were 20 minutes apart |
+
+`--references` adds 14% to the CPU of half the peak, side by side, and 13 to 16% to that of the peak, whose p99 it more than doubles on slow machines. With 20 million references stored, one node
+had the same memory and waits as with none, and used 9% more CPU (`measure/references`).
+
+### One machine
+
+```sh
+quorate bench workloads/peak.toml --nodes 5 --duration 22 --seed S --json
+```
+
+This one has no IFMA. Each run has a fresh seed.
+
+| Decisions/s per server core | Gain | Vote p50 | Writes p99 | Reads p99 | Rotations p99 | Largest node, MiB |
+|---|---:|---|---|---|---|---|
+| 5,936, 6,168 | 1.04 | 13, 12 | 23, 21 | 24, 21 | 23, 26 | 456, 349 |
+| 5,723, 5,824 | 1.02 | 14, 12 | 25, 22 | 26, 22 | 23, 17 | 405, 356 |
+| 5,440, 5,504 | 1.01 | 12, 14 | 22, 159 | 22, 142 | 23, 186 | 416, 354 |

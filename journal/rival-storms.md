@@ -44,8 +44,8 @@ For that it is enough to check before the signatures *have an effect*. Four riva
 - *When* to audit follows from the log alone, so all replicas strike a forged vote at the same entry. How much a replica has
   audited is not stored: after a restart it checks true signatures again, which changes nothing.
 - Entries of earlier releases are applied by their own rule, since a replay must skip what they skipped.
-- The price: a signature that its node wrongly let through shows as counted until the audit, as it always has on a decision. If
-  the member's true vote comes meanwhile, it is taken for a repeat, and must be sent again after the audit. A forged proposal ends as `interrupted`.
+- The price: a vote that its node wrongly let through shows as counted until the audit, as it always has on a decision.
+  At first it also cost the member's true vote. [Forged votes](forged-votes.md) has the cure.
 
 ## The window
 

@@ -1,6 +1,7 @@
 # Whom a sweep waits for
 
-**Decision:** a sweep ends on a sure majority, or on every node that is not written off. Nothing in between will do.
+**Decision:** a sweep ends on a sure majority, or on every node that is not written off. Nothing in between will do. That rule now makes a
+[ceiling](one-proof.md), which replaced the guards in the last three rows of the second table.
 
 ## The problem
 

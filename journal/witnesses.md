@@ -37,7 +37,7 @@ its whole prefix, there is no separate copying phase.
   witness that forgets a promise gets it back only from the shard, which never saw the reader's ballot. Such
   a read says that it cannot know, unless the best prefix is already known to be witnessed.
 
-Whom a sweep must hear has [an entry of its own](sweep.md).
+Whom a sweep must hear has [an entry of its own](sweep.md). The model has since gained [ceilings, growth and damage](one-proof.md#what-checks-it).
 
 ## What checks it
 

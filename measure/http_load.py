@@ -55,7 +55,7 @@ def scripts(file: str, kind: str, part: range, count: int, decisions: int) -> li
 
     def decide() -> list[bytes]:
         (committee, keys), generation = next(turns)
-        request = committee._sign_open(bytes(32), keys[0], generation, timedelta(minutes=5))
+        request = committee._sign_open(bytes(32), None, keys[0], generation, timedelta(minutes=5))
         decision = Decision(committee, request.body, committee.epoch.hash)
         return [to_json(request), *(to_json(decision.sign_vote("approve", it)) for it in keys[:3])]
 

@@ -60,6 +60,8 @@ class Committee:
         """Every open and proposal, oldest first."""
         self.leader = 0
         self.freeze_share = 0.05
+        self.revoke_share = 0.0
+        """Of rotations, how many revoke keys even with no freeze."""
         self.only_votes = False
         """While set, no new decision expires and none is withdrawn."""
         self.rotating = asyncio.Lock()
@@ -108,7 +110,10 @@ class Committee:
         self, parent: Json, life_ms: int = LONG_LIFE_MS, window_ms: int = 0
     ) -> Request:
         frozen = self._rng.random() < self.freeze_share
-        proposed = configs.successor(parent, self._keys, self._rng, frozen)
+        stolen = None
+        if self._rng.random() < self.revoke_share:
+            stolen = set(self._removed[-3:-2]) - set(wire.holders(parent))
+        proposed = configs.successor(parent, self._keys, self._rng, frozen, stolen)
         proposers = wire.voters(parent)
         if self._guarded:
             proposed = configs.guarded(

@@ -1,5 +1,6 @@
 """Random configurations. Each differs from its parent, so a mix of two epochs would show."""
 
+from collections.abc import Collection
 from random import Random
 
 from . import wire
@@ -40,15 +41,24 @@ def locked(network: str, committee: str, keys: Keyring, delay_ms: int) -> Json:
     return epoch
 
 
-def successor(parent: Json, keys: Keyring, rng: Random, frozen: bool) -> Json:
-    """Replaces one or two members, and redraws the weights and thresholds."""
+def successor(
+    parent: Json, keys: Keyring, rng: Random, frozen: bool, stolen: Collection[str] | None = None
+) -> Json:
+    """Replaces one or two members, and redraws the weights and thresholds.
+
+    The keys that leave with or during a freeze are revoked. With `stolen`, so are
+    those keys, which left earlier, and all that leave now.
+    """
     old = parent["config"]["members"]
     staying = rng.sample(old, len(old) - rng.randint(1, 2))
     members = [member | {"weight": rng.randint(1, 3), "may_open": True} for member in staying]
     members += [_newcomer(keys, rng) for _ in range(max(1, rng.randint(3, 5) - len(members)))]
     if rng.random() < 0.3:
         members[0] |= rng.choice([{"weight": 0}, {"may_open": False}])
-    return _child(parent, _config(members, rng, frozen))
+    left = {member["key"] for member in old} - {member["key"] for member in members}
+    is_incident = frozen or parent["config"]["frozen"] or stolen is not None
+    revoked = sorted({*wire.revoked(parent), *(stolen or ()), *(left if is_incident else ())})
+    return _child(parent, _config(members, rng, frozen) | ({"revoked": revoked} if revoked else {}))
 
 
 def guarded(epoch: Json, keys: Keyring, rng: Random, guardians: list[Json]) -> Json:

@@ -1,6 +1,7 @@
 """Faults against L: committees with time locks and guardians, each with one proposal that waits."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from . import configs, wire
@@ -28,12 +29,19 @@ class Waiting:
 
     @staticmethod
     async def start(
-        stage: Stage, recovery: bool, early_vetoes: int = 0, shard: int | None = None
+        stage: Stage,
+        recovery: bool,
+        early_vetoes: int = 0,
+        shard: int | None = None,
+        delay_s: int = DELAY_S,
+        founded: Callable[[str], Awaitable[None]] | None = None,
     ) -> "Waiting":
         keys, name = Keyring(stage.rng), stage.new_name(LOCKED_PREFIX, shard)
-        parent = configs.locked(stage.cluster.access.network, name, keys, DELAY_S * 1000)
+        parent = configs.locked(stage.cluster.access.network, name, keys, delay_s * 1000)
         self = Waiting(stage.client, keys, parent)
         await stage.client.settle(Request("found", name, "", keys.found(parent)))
+        if founded:
+            await founded(name)
         live = await stage.client.settle(Request("epoch", name))
         proposed = configs.successor(parent, keys, stage.rng, frozen=False)
         old_side = wire.guardians(parent) if recovery else list(wire.weights(parent))
@@ -43,7 +51,7 @@ class Waiting:
         await self.veto(early_vetoes)
         for voter in dict.fromkeys([*wire.weights(proposed), *old_side]):
             await self._vote(voter, "approve")
-        self.ripe = now() + DELAY_S
+        self.ripe = now() + delay_s
         await self._vote(old_side[0], "withdraw")
         return self
 

@@ -1,6 +1,19 @@
 """The faults for each shape of cluster, in order."""
 
-from . import backups, clocks, disks, errands, faults, locks, programs, rollbacks, strays, tenants
+from . import (
+    backups,
+    clocks,
+    disks,
+    errands,
+    faults,
+    late_watches,
+    locks,
+    programs,
+    rollbacks,
+    strays,
+    tenants,
+    thefts,
+)
 from .cluster import Shape
 
 PLANS: dict[Shape, list[faults.Fault]] = {
@@ -99,6 +112,12 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         locks.restore_past_vetoes,
         locks.hasten_locks,
     ],
+    Shape("thefts", nodes=5): [
+        thefts.revoke_amid_cuts,
+        thefts.revoke_amid_crashes,
+        late_watches.watch_too_late,
+    ],
+    Shape("wide-thefts", nodes=15): [thefts.revoke_beside_lost_shards],
     Shape("tls", nodes=7, replicas=3, heal_after_s=3, tls=True): [
         faults.replace_token,
         faults.outstay_healing,

@@ -27,7 +27,7 @@ async def execute(stage: Stage, state: str, kill_after_s: float | None = None) -
 
 
 async def _release(stage: Stage, state: str) -> list[str]:
-    """The load freezes its committees at random, which the executor takes for incidents."""
+    """The load freezes its committees at random, and revokes the keys that leave then."""
     options = ("--cluster", stage.cluster.file, "--state", stage.cluster.beside(state), "--json")
     status = json.loads(await stage.cluster.quorate("executor", "status", *options))
     held = [each for each in status["approvals"] if each["status"] == "held"]
@@ -40,7 +40,7 @@ async def _live(stage: Stage, state: str, kill_after_s: float | None) -> int | N
     cluster, start, long_lived = stage.cluster, now(), stage.rng.random() < 0.5
     (given := cluster.beside(f"given-{start}")).touch()
     options = ["--cluster", cluster.file, "--state", cluster.beside(state), *_FOLLOWED]
-    options += ["--long-lived"] if long_lived else []
+    options += ["--long-lived", "--batches"][: stage.rng.randint(1, 2)] if long_lived else []
     options += [] if kill_after_s else ["--once"]
     program = ("/bin/sh", "-c", _LONG_LIVED if long_lived else _ONE_SHOT, given)
     exit_code = None
@@ -51,7 +51,7 @@ async def _live(stage: Stage, state: str, kill_after_s: float | None) -> int | N
                 exit_code = 0
             except CommandFailed as failure:
                 exit_code = failure.exit_code
-    await asyncio.sleep(0.2)  # The program may outlive it.
+    await asyncio.sleep(0.2)  # Its guard ends its programs.
     lines = list(map(json.loads, given.read_text().splitlines()))
     released = await _release(stage, state) if exit_code == HELD else []
     stage.recorder.add(Execution(state, start, long_lived, exit_code, lines, released, now()))

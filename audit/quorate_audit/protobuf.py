@@ -18,7 +18,7 @@ from .wire import Json
 Message = Any
 Field = Any
 
-_KEY_FIELDS = ("key", "voter", "opener", "proposer")
+_KEY_FIELDS = ("key", "voter", "opener", "proposer", "revoked")
 _MESSAGES = ("Request", "RequestBatch", "Response", "ResponseBatch", "InboxQuery", "NoticeBatch")
 _ALGORITHMS = {32: "ed25519:", 33: "p256:"}
 
@@ -104,6 +104,8 @@ def _response(response: Message) -> Json:
         answer = {"error": verdict, "code": case, "details": answer}
     elif case == "committee":
         answer = wire.read_of_epoch(answer["epoch"]) | {"generation": answer["generation"]}
+    elif case == "held_certificate":
+        answer = answer["certificate"] | {"clearance": answer["clearance"]}
     elif case == "events":
         for event in answer["events"]:
             if "epoch_activated" in event["change"]:
@@ -138,6 +140,8 @@ def _json(message: Message) -> Json:
             result[name] = [_out(field, each) for each in value]
         elif not field.has_presence or message.HasField(name):
             result[name] = _out(field, value)
+    if result.get("revoked") == []:
+        del result["revoked"]
     # JSON has no such field. A wrong one stays, so that the epoch equals none that was signed.
     if message.DESCRIPTOR.name == "Epoch" and result.get("hash") == wire.epoch_hash(result):
         del result["hash"]

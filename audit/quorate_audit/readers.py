@@ -84,9 +84,9 @@ class Readers:
     def start(self) -> None:
         for committee in self._committees:
             name = committee.name
-            keen = self._reader(name, {"committee": name, "proofs": True, "wait_ms": WAIT_MS})
-            idle = self._reader(name, {"prefix": NAME_PREFIX})
-            streaming = self._reader(name, {"committee": name})
+            keen = self.reader(name, {"committee": name, "proofs": True, "wait_ms": WAIT_MS})
+            idle = self.reader(name, {"prefix": NAME_PREFIX})
+            streaming = self.reader(name, {"committee": name})
             self._lasting += [keen, idle, streaming]
             self._client.spawn(self._keep_streaming_outcomes(streaming))
             self._client.spawn(self._keep_reading(keen, 0.2))
@@ -98,10 +98,10 @@ class Readers:
     async def catch_up(self) -> None:
         """Brings every reader to the present, and one more for each committee from the start."""
         names = [committee.name for committee in self._committees]
-        new = [self._reader(name, {"committee": name, "proofs": True}) for name in names]
+        new = [self.reader(name, {"committee": name, "proofs": True}) for name in names]
         await asyncio.gather(*(reader.catch_up() for reader in self._lasting + new))
 
-    def _reader(self, committee: str, query: Json) -> _FeedReader:
+    def reader(self, committee: str, query: Json) -> _FeedReader:
         shard = {"shard": wire.shard_of(committee, self._shards)}
         return _FeedReader(self._client, next(self._names), committee, query | shard)
 
@@ -117,7 +117,7 @@ class Readers:
 
     async def _keep_joining(self, committee: str) -> None:
         while True:
-            reader = self._reader(committee, {"committee": committee, "from_now": True})
+            reader = self.reader(committee, {"committee": committee, "from_now": True})
             for _ in range(3):
                 await reader.catch_up()
                 await asyncio.sleep(self._rng.uniform(0, 3))
@@ -125,7 +125,7 @@ class Readers:
     async def _keep_chasing_endings(self, committee: Committee) -> None:
         """Reads the feed the moment that an expiry or withdrawal is told. Both await witnesses."""
         name = committee.name
-        reader = self._reader(name, {"committee": name, "from_now": True})
+        reader = self.reader(name, {"committee": name, "from_now": True})
         while True:
             await reader.catch_up()
             await asyncio.sleep(self._rng.uniform(0.5, 2))

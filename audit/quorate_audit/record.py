@@ -169,6 +169,29 @@ class Execution:
 
 
 @dataclass(slots=True)
+class Gate:
+    """How `quorate decision wait` ended, or a payment that Python's feed gave. 0 means pay."""
+
+    client: str
+    item: str
+    start: float
+    end: float
+    exit_code: int | None
+    output: str
+
+
+@dataclass(slots=True)
+class LateWatch:
+    """The causes of a proposal's alarms, and those that a later watch gave its program."""
+
+    committee: str
+    plot: str
+    start: float
+    due: list[str]
+    heard: list[str]
+
+
+@dataclass(slots=True)
 class Verdict:
     """A decision that only `quorate signer` votes on: what its policy says, and how it ended."""
 
@@ -248,6 +271,8 @@ Entry = (
     | Errand
     | Watch
     | Execution
+    | Gate
+    | LateWatch
     | Verdict
     | Export
     | Credentials
@@ -286,6 +311,8 @@ class Record:
     errands: list[Errand] = field(default_factory=list)
     waits: list[Wait] = field(default_factory=list)
     executions: list[Execution] = field(default_factory=list)
+    gates: list[Gate] = field(default_factory=list)
+    late_watches: list[LateWatch] = field(default_factory=list)
     verdicts: list[Verdict] = field(default_factory=list)
     exports: list[Export] = field(default_factory=list)
     credentials: list[Credentials] = field(default_factory=list)
@@ -310,6 +337,8 @@ class Record:
             errands=[entry for entry in entries if isinstance(entry, Errand)],
             waits=[entry for entry in entries if isinstance(entry, Wait)],
             executions=[entry for entry in entries if isinstance(entry, Execution)],
+            gates=[entry for entry in entries if isinstance(entry, Gate)],
+            late_watches=[entry for entry in entries if isinstance(entry, LateWatch)],
             verdicts=[entry for entry in entries if isinstance(entry, Verdict)],
             exports=[entry for entry in entries if isinstance(entry, Export)],
             credentials=[entry for entry in entries if isinstance(entry, Credentials)],

@@ -19,7 +19,7 @@ _OUTCOMES = {
     "interrupted": 7,
 }
 _CONFIG_NUMBERS = ("threshold", "rotation_threshold", "max_life_ms", "frozen")
-_CONFIG_FIELDS = ("members", *_CONFIG_NUMBERS, "safeguards")
+_CONFIG_FIELDS = ("members", *_CONFIG_NUMBERS, "safeguards", "revoked")
 
 
 def _tag(name: str) -> bytes:
@@ -84,10 +84,15 @@ def epoch_hash(epoch: Json) -> str:
         bytes.fromhex(epoch["parent"]),
         _list(list(map(_member, config["members"]))),
         *(_u64(config[field]) for field in _CONFIG_NUMBERS[:-1]),
-        _u64(config["frozen"] + (2 if safeguards else 0)),
+        _u64(config["frozen"] + (2 if safeguards else 0) + (4 if revoked(epoch) else 0)),
         _safeguards(safeguards) if safeguards else b"",
+        _list(list(map(_key, revoked(epoch)))) if revoked(epoch) else b"",
     ]
     return sha256(b"".join(fields)).hexdigest()
+
+
+def revoked(epoch: Json) -> list[str]:
+    return list(epoch["config"].get("revoked", []))
 
 
 def genesis_hash(epoch: Json) -> str:

@@ -8,7 +8,17 @@ import sys
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from quorate_audit import backups, disks, faults, locks, programs, tenants, trial
+from quorate_audit import (
+    backups,
+    disks,
+    faults,
+    late_watches,
+    locks,
+    programs,
+    tenants,
+    thefts,
+    trial,
+)
 from quorate_audit.cluster import Shape
 
 SAMPLES = [
@@ -23,6 +33,7 @@ SAMPLES = [
         ],
     ),
     (Shape("safeguards", nodes=5), 2, [faults.kill_minority, faults.shifting_cuts] * 2),
+    (Shape("thefts", nodes=5), 3, [thefts.revoke_amid_crashes, late_watches.watch_too_late]),
     (Shape("backups", nodes=5), 3, [programs.kill_the_executor, backups.restore_a_backup]),
     (
         Shape("operations", nodes=6, references=True),
@@ -38,7 +49,9 @@ SAMPLES = [
         [tenants.change_scopes, tenants.exceed_quotas, tenants.crowd_a_shard],
     ),
 ]
-BULKY = dict.fromkeys(["backups", "tenants"], r"pending|inbox|\w*events|epochs|notices|alarms")
+BULKY = dict.fromkeys(
+    ["backups", "tenants", "thefts"], r"pending|inbox|\w*events|epochs|notices|alarms"
+)
 """By sample, the reads of the load that its lies do not need."""
 BULKY["operations"] = r"inbox\w*|epochs|certificate"
 

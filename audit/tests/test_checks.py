@@ -14,6 +14,7 @@ from lies import (  # noqa: F401
     safeguards,
     streams,
     tenants,
+    thefts,
 )
 
 from quorate_audit import checks, report

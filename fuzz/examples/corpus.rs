@@ -22,6 +22,8 @@ fn save_postcard(target: &str, value: &impl Serialize) {
 fn save_request(request: &Request) {
     let wire: pb::Request = request.to_wire();
     save("protobuf", &wire.encode_to_vec());
+    let tagged = |tag| pb::TaggedRequest { tag, request: wire.encode_to_vec().into() };
+    save("batch", &pb::RequestBatch { requests: [0, 300].map(tagged).into() }.encode_to_vec());
     let signed = match request.clone() {
         Request::Vote(vote) => BatchRequest::Vote(Box::new(vote)),
         Request::Open(open) => BatchRequest::Open(open),

@@ -6,7 +6,7 @@ pub mod recording;
 use quorate_crypto::{BulkVerifier, PublicKey, SecretKey};
 use bytes::Bytes;
 use quorate_shard::state::{
-    Answering, ArchiveReader, Clocks, Command, Draft, FORMAT, LogIndex, ShardState, Slot, Snapshot, VisitRun,
+    Answering, ArchiveReader, Clocks, Command, Draft, FORMAT, LogIndex, ShardState, Slot, Snapshot, VisitRecord,
 };
 use quorate_protocol::fleet::{Charter, Node, Order, SignedOrder};
 use quorate_protocol::proof::Receipt;
@@ -239,6 +239,11 @@ impl Shard {
     }
 }
 
+/// All that is archived stands as one part, at the story's checkpoint.
+fn only_part() -> LogIndex {
+    STORY.past.len() as LogIndex + 3
+}
+
 impl ArchiveReader for Shard {
     fn archived(&self, slot: Slot, id: &Id) -> Result<Option<Vec<u8>>, Failure> {
         Ok(self.archive.iter().find(|it| (it.0, it.1) == (slot, *id)).map(|it| it.2.clone()))
@@ -248,13 +253,20 @@ impl ArchiveReader for Shard {
         Ok(self.archive.iter().filter(|it| it.0 == slot).map(|it| (it.1, it.2.clone())).collect())
     }
 
-    /// All that is archived stands as one run, at the story's checkpoint.
-    fn runs_after(&self, after: LogIndex, visit: &mut VisitRun<'_>) -> Result<(), Failure> {
-        let index = STORY.past.len() as LogIndex + 3;
-        if after < index {
-            let _ = visit(index, &mut self.archive.iter().map(|it| (it.0, it.1, &it.2[..])));
+    fn read_part_after(&self, after: LogIndex, visit: &mut VisitRecord<'_>) -> Result<Option<LogIndex>, Failure> {
+        if after >= only_part() {
+            return Ok(None);
         }
-        Ok(())
+        self.archive.iter().for_each(|(slot, id, record)| visit(*slot, *id, record));
+        Ok(Some(only_part()))
+    }
+
+    fn last_part_with(&self, _: Slot, _: &Id) -> Result<LogIndex, Failure> {
+        Ok(only_part())
+    }
+
+    fn lacks_outcome(&self, _: u64) -> Failure {
+        quorate_protocol::Unknown::Busy.into()
     }
 
     fn links(

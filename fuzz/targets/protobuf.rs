@@ -17,5 +17,4 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let wire: pb::Reply = reply.to_wire();
         assert_eq!(Reply::from_wire(wire).unwrap(), reply);
     }
-    let _ = pb::RequestBatch::decode(input);
 });

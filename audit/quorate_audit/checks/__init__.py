@@ -7,6 +7,7 @@ from . import (
     access,
     alarms,
     backups,
+    clearances,
     crowding,
     decisions,
     durability,
@@ -43,6 +44,7 @@ def check(record: Record, findings: Findings) -> None:
     for module in (epochs, decisions, durability, refusals, watches, inboxes, streams, replies):
         module.check(history, findings)
     alarms.check(history, findings)
+    clearances.check(history, findings)
     for wait in record.waits:
         findings.expect(Rule.SERVICE, wait.happened, wait)
     findings.close_record(record.faults)

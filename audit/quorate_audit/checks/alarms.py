@@ -35,6 +35,8 @@ def check(history: History, findings: Findings) -> None:
             _check_list(history, findings, call)
     for batches in by_reader(history, "notices"):
         _check_stream(history, findings, batches)
+    for watch in history.record.late_watches:
+        findings.expect(Rule.ALARM_STANDS, set(watch.heard) == set(watch.due), watch)
 
 
 def _check_stream(history: History, findings: Findings, batches: list[Call]) -> None:

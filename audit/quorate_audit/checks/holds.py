@@ -1,4 +1,4 @@
-"""The executor pays nothing while frozen, and holds exactly the approvals that an incident taints.
+"""The executor pays nothing while frozen, and holds exactly what rests on a revoked key.
 
 It is judged by the epoch that it names, and by those that were certainly or possibly live.
 """
@@ -29,7 +29,7 @@ def check(history: History, findings: Findings) -> None:
         for held in life.released:
             if approval := _Approval.of(history, held):
                 latest = excused[life.state][held] = newest[approval.item.committee]
-                due = approval.may_be_held(latest)
+                due = approval.must_be_held(latest)
                 findings.expect(Rule.HOLD_DUE, due, life, approval.item.submissions[0])
 
 
@@ -81,29 +81,30 @@ class _Approval:
         return None
 
     def is_frozen(self, number: int) -> bool:
-        epoch = self.history.epoch(self.item.committee, number)
+        epoch = self._epoch(number)
         return bool(epoch and epoch["config"]["frozen"])
 
     def retired(self, number: int) -> set[str]:
         """The keys that opened or approved it, and could not under that epoch."""
-        epoch = self.history.epoch(self.item.committee, number)
+        epoch = self._epoch(number)
         if epoch is None:
             return set()
         openers = {member["key"] for member in epoch["config"]["members"] if member["may_open"]}
         return (self._approvers - set(wire.voters(epoch))) | ({self.item.body["opener"]} - openers)
 
-    def _freezes(self, live: int) -> list[int]:
-        return list(filter(self.is_frozen, range(self._captured + 1, live + 1)))
-
-    def may_be_held(self, live: int) -> bool:
-        """Some key had left by the thaw of the last freeze."""
-        last = min(live, max(self._freezes(live), default=0) + 1)
-        return any(map(self.retired, range(self._captured + 1, last + 1)))
-
-    def must_be_held(self, live: int, excused: int) -> bool:
-        """And it has not come back since, nor had it left by the epoch `excused`."""
-        if not (freezes := self._freezes(live)):
+    def must_be_held(self, live: int, excused: int = 0) -> bool:
+        """It rests on revoked keys, and the epoch `excused` had yet to revoke one of them."""
+        captured, opener = self._epoch(self._captured), self.item.body["opener"]
+        stolen = self._revoked(live) & {opener, *self._approvers}
+        if captured is None or stolen <= self._revoked(excused):
             return False
-        since = range(min(live, freezes[-1] + 1), live + 1)
-        gone = set.intersection(*map(self.retired, since))
-        return bool(gone.difference(*map(self.retired, range(self._captured + 1, excused + 1))))
+        weight = sum(wire.weights(captured)[key] for key in self._approvers - stolen)
+        return opener in stolen or weight < captured["config"]["threshold"]
+
+    def _epoch(self, number: int) -> Json | None:
+        return self.history.epoch(self.item.committee, number)
+
+    def _revoked(self, number: int) -> set[str]:
+        """By the newest epoch up to this one that anybody has seen."""
+        epoch = next(filter(None, map(self._epoch, range(number, 0, -1))), None)
+        return set(wire.revoked(epoch)) if epoch else set()

@@ -34,12 +34,12 @@ def _is_approved(item: Item) -> bool:
     return any(claim.outcome == "approved" for claim in item.claims)
 
 
-def _has_met_a_freeze(history: History, item: Item) -> bool:
-    """Without one since it opened, there was no incident to hold it for."""
+def _has_met_a_revocation(history: History, item: Item) -> bool:
+    """Without a revoked key in a later epoch, there was nothing to hold it for."""
     captured = (item.acknowledged and item.acknowledged.judge_number) or 0
     chain = history.chains[item.committee]
     later = (history.epoch(item.committee, number) for number in chain if number > captured)
-    return any(epoch and epoch["config"]["frozen"] for epoch in later)
+    return any(epoch and wire.revoked(epoch) for epoch in later)
 
 
 def _check_lines(history: History, findings: Findings, lives: list[Execution]) -> None:
@@ -62,7 +62,7 @@ def _check_lines(history: History, findings: Findings, lives: list[Execution]) -
                 and _is_approved(item)
                 and (line["committee"], line["payload"]) == (item.committee, item.body["payload"])
                 and (places.get(item.committee, 0) < number or item.id in released)
-                and (item.id not in released or _has_met_a_freeze(history, item))
+                and (item.id not in released or _has_met_a_revocation(history, item))
                 and (item.id not in done or item.id in may_repeat)
             )
             findings.expect(Rule.EXECUTOR, holds, life)

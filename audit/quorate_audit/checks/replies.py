@@ -43,6 +43,12 @@ def check_form(findings: Findings, call: Call) -> None:
 
 def _is_proved(history: History, page: Call, ending: Json) -> bool:
     proof, tally = ending.get("proof"), ending["tally"]
+    if not proof and tally.get("clearance") in ("frozen", "revoked"):
+        # It is kept from older clients, but only in a committee that has revoked a key.
+        chain = history.chains[ending["committee"]]
+        epochs = filter(None, (history.epoch(ending["committee"], number) for number in chain))
+        if any(map(wire.revoked, epochs)):
+            return True
     if not proof:
         item = history.items.get(ending["id"])
         return item is not None and history.may_be_dropped(item, page)

@@ -4,7 +4,19 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from enum import Enum
 
-from ..record import Call, Command, Errand, Execution, Fault, Outage, Verdict, Wait, Watch
+from ..record import (
+    Call,
+    Command,
+    Errand,
+    Execution,
+    Fault,
+    Gate,
+    LateWatch,
+    Outage,
+    Verdict,
+    Wait,
+    Watch,
+)
 
 
 class Rule(Enum):
@@ -46,6 +58,7 @@ class Rule(Enum):
     ALARM_HEARD = "L", "Watches and the list of alarms show each recovery, wait and veto"
     ALARM_STREAMED = "L", "So does the inbox stream of a member or guardian"
     ALARM_TRUE = "L", "Each alarm comes once, and has a true cause"
+    ALARM_STANDS = "L", "A watch that begins or returns later gives its program each alarm"
     ONE_APPROVAL = "U", "At most one decision with a reference is approved"
     REFERENCE_HELD = "U", "No other opens while one is open, approved or interrupted"
     REFERENCE_GIVEN = "U", "An open gets the holder, or is refused, only as its payload says"
@@ -66,9 +79,20 @@ class Rule(Enum):
     FEED_UNDONE = "O", "A reader is told of a `loss` if what it saw was rolled back"
     EXECUTOR = "O", "The executor runs every approval and nothing else, in order, across kills"
     EXECUTOR_GAP = "O", "It stops at lost outcomes, and only there"
-    NO_PAY_FROZEN = "Holds", "The executor pays nothing for a frozen committee"
-    HOLD_KEPT = "Holds", "Nor what an incident taints, until a release, and it names retired keys"
-    HOLD_DUE = "Holds", "It holds nothing else"
+    CLEARANCE_GIVEN = "S", "Every approval has a clearance, unless its page may lag"
+    CLEARANCE_TRUE = "S", "It is that of an epoch which can have been live"
+    HELD_IN_READ = "S", "After a freeze or revocation, no read, list or reply to a write says clear"
+    HELD_IN_WAIT = "S", "Nor does a wait, even one that began before"
+    HELD_IN_FEED = "S", "Nor does a page of the feed, or its stream"
+    HELD_PROOF = "S", "Once a key is revoked, a held approval has no bare proof or certificate"
+    HELD_BY_PYTHON = "S", "The Python client's feed gives an approval only while it is clear"
+    HELD_BY_COMMAND = "S", "`decision wait` exits with 0 if it is clear, and otherwise with 11"
+    NO_PAY_FROZEN = "S", "The executor pays nothing for a frozen committee"
+    HOLD_KEPT = (
+        "S",
+        "Nor what rests on a revoked key, until a release, and it names retired keys",
+    )
+    HOLD_DUE = "S", "It holds nothing else"
     OUTAGE_WAITS = "Outage", "After a power cut nothing is served while a node is missing"
     OUTAGE_NAMED = "Outage", "The status names exactly the missing nodes for a write-off"
     STREAM = "Streams", "An inbox stream shows only what concerns its keys, in the log's order"
@@ -106,7 +130,7 @@ class Rule(Enum):
         return self.value[1]
 
 
-Evidence = Call | Wait | Errand | Watch | Execution | Verdict | Outage | Command
+Evidence = Call | Wait | Errand | Watch | Execution | Verdict | Outage | Command | Gate | LateWatch
 
 
 class Findings:

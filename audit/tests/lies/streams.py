@@ -14,7 +14,8 @@ from . import breaks, done, ended
 
 def keen_pages(history: History) -> list[Call]:
     """Those with outcomes, of the reader that follows the feed throughout."""
-    return [page for page in max(by_reader(history, "outcomes"), key=len) if page.reply["endings"]]
+    readers = (pages for pages in by_reader(history, "outcomes") if pages[0].request.get("proofs"))
+    return [page for page in max(readers, key=len) if page.reply["endings"]]
 
 
 def notices(history: History, kind: str) -> list[Json]:
@@ -97,7 +98,7 @@ def proof_is_withheld(history: History) -> None:
 
 @breaks(Rule.FINAL)
 def feed_has_another_outcome(history: History) -> None:
-    endings = done(history, "outcomes")[-1].reply["endings"]
+    endings = (e for page in reversed(done(history, "outcomes")) for e in page.reply["endings"])
     next(e for e in endings if e["tally"]["outcome"] == "rejected")["tally"]["outcome"] = "approved"
 
 

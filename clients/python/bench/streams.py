@@ -33,11 +33,12 @@ def main() -> None:
         report("decisions from the inbox, verified", began)
 
         client.batch(it.sign_vote("approve", key) for it in decisions for key in keys[:THRESHOLD])
-        began, collected = time.perf_counter(), 0
-        with client.feed(committee=committee.name) as feed:
-            while collected < DECISIONS:
-                collected += len(next(feed).certificates)
-        report("certificates from the feed, verified", began)
+        for size in (1, 256):
+            began, collected = time.perf_counter(), 0
+            with client.feed(committee=committee.name, approvals_per_page=size) as feed:
+                while collected < DECISIONS:
+                    collected += len(next(feed).certificates)
+            report(f"approvals from the feed, verified, {size} to a page", began)
 
 
 if __name__ == "__main__":

@@ -65,3 +65,15 @@ def test_a_stream_and_the_list_show_a_wait(client, vault, eviction, alice, bob, 
     assert takeover.id in alarming()
     assert next(each for each in rotations if each.seen.lock.approved_ms) == takeover
     batches.close()
+
+
+def test_a_new_watch_first_gives_what_is_waiting_and_only_once(
+    client, vault, eviction, alice, bob, carol
+):
+    takeover = vault.propose(eviction, alice)
+    takeover.approve(alice)
+    takeover.approve(bob)
+    watches = [vault.watch(), client.watch(client.inbox(carol.public_key).position)]
+    assert [told(watch, 1) for watch in watches] == [["waiting"]] * 2
+    takeover.veto(carol)
+    assert [told(client.watch(watch.position), 1) for watch in watches] == [["veto"]] * 2

@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from quorate import Client, Decision, Invalid, Rotation, verify_certificate, verify_chain
+from quorate import Client, Decision, Invalid, Refused, Rotation, verify_certificate, verify_chain
 
 
 def take(batches, count):
@@ -38,6 +38,31 @@ def test_an_inbox_gives_what_waits_and_what_opens_across_a_restart(
     restart()
     committee.open(b"later", alice)
     assert take(batches, 1)[0].payload == b"later"
+    batches.close()
+
+
+def test_a_signer_sends_no_approval_in_a_freeze_or_for_a_revoked_key(
+    client, committee, rotate, alice, bob, carol
+):
+    theft, backed = committee.open(b"theft", bob), committee.open(b"backed", alice)
+    backed.approve(bob)
+    honest = committee.open(b"honest", alice)
+    batches = client.follow_inbox([carol.public_key])
+    decisions = take(batches, 3)
+
+    def approve():
+        results = client.batch(it.sign_vote("approve", carol) for it in decisions)
+        return [it.code if isinstance(it, Refused) else it.approvals for it in results]
+
+    # The stream is not read meanwhile, so only a fresh read can show this.
+    rotate(frozen=True)
+    assert approve() == ["held_back"] * 3
+    rotate(revoke=[bob.public_key], frozen=False)
+    items = itertools.chain.from_iterable(itertools.islice(batches, 120))
+    assert honest.id in (it.id for it in items), "it comes again after the thaw"
+    assert approve() == ["held_back", "held_back", 1]
+    assert [it.status().tally.approvals for it in (theft, backed)] == [0, 1]
+    assert decisions[0].reject(carol).rejections == 1
     batches.close()
 
 

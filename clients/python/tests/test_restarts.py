@@ -3,6 +3,7 @@
 import json
 import math
 from collections import Counter
+from datetime import timedelta
 
 import pytest
 
@@ -146,3 +147,25 @@ def test_a_restart_interrupts_and_nothing_is_signed_anew(
     cli("verify", "chain.json", "proof.json")
     fresh = committee.open(b"signed for the new generation", alice)
     assert {view.id for view in committee.history()} == {kept.id, doubted.id, fresh.id}
+
+
+def test_a_returning_watch_raises_the_alarms_of_what_ran_and_of_what_was_interrupted(
+    client, name, config, restart, alice, bob, carol
+):
+    def take_over(name, delay):
+        locked = config.safeguarded(rotation_delay=delay)
+        vault = client.found(name, locked, [alice, bob, carol])
+        position = vault.pending().position
+        rotation = vault.propose(vault.epoch.successor(locked.changed(remove=["carol"])), alice)
+        return position, approve(rotation, alice, bob)
+
+    def alarms(position):
+        watch = client.watch(position)
+        return [event.alarm.cause for event in (watch.poll(30) for _ in range(4)) if event.alarm]
+
+    before_waiting, _ = take_over(name, timedelta(days=1))
+    before_running, rotation = take_over(f"{name}-quick", timedelta(milliseconds=100))
+    assert rotation.wait(30).outcome == "executed"
+    restart()
+    assert alarms(before_waiting) == ["waiting", "interrupted"]
+    assert alarms(before_running) == ["waiting"]

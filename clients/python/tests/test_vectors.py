@@ -34,7 +34,7 @@ def load(name):
 
 MESSAGES, SIGNATURES = load("messages"), load("signatures")
 CHAINS, CERTIFICATES, ROSTERS = load("chains"), load("certificates"), load("rosters")
-SAFEGUARDS = load("safeguards")
+SAFEGUARDS, REVOCATIONS = load("safeguards"), load("revocations")
 
 
 def each(cases):
@@ -69,7 +69,7 @@ def assert_signs(vector, message):
 
 
 def test_epoch_hashes():
-    for vector in MESSAGES["epochs"] + SAFEGUARDS["epochs"]:
+    for vector in MESSAGES["epochs"] + SAFEGUARDS["epochs"] + REVOCATIONS["epochs"]:
         assert parse(vector["epoch"], Epoch).hash == vector["hash"]
 
 
@@ -114,13 +114,15 @@ def test_signature(case):
         check_signature(case["key"], bytes.fromhex(case["message"]), case["signature"])
 
 
-@each(load("invalid-epochs")["cases"] + SAFEGUARDS["invalid_epochs"])
+@each(
+    load("invalid-epochs")["cases"] + SAFEGUARDS["invalid_epochs"] + REVOCATIONS["invalid_epochs"]
+)
 def test_invalid_epoch(case):
     with pytest.raises(Invalid):
         parse(case["epoch"], Epoch)
 
 
-@each(CHAINS["cases"] + SAFEGUARDS["cases"])
+@each(CHAINS["cases"] + SAFEGUARDS["cases"] + REVOCATIONS["cases"])
 def test_chain(case):
     trust, chain = parse(CHAINS["trust"], Trust), parse(case["chain"], Chain)
     trusted = case["trusted"] and parse(case["trusted"], Epoch)
@@ -135,6 +137,12 @@ def test_certificate(case):
     certificate = parse(case["certificate"], Certificate)
     with verdict(case["valid"]):
         quorate.verify_certificate(certificate, chain, trust)
+
+
+@each(REVOCATIONS["clearances"])
+def test_clearance(case):
+    live = parse(REVOCATIONS["epochs"][case["live"]]["epoch"], Epoch)
+    assert parse(case["certificate"], Certificate).clearance(live) == case["clearance"]
 
 
 @each(ROSTERS["cases"])

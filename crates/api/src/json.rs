@@ -1,14 +1,14 @@
 //! The JSON shapes of the HTTP API that are not simply the rules' own types.
 
 use crate::ErrorBody;
-use quorate_crypto::Hash;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::{RosterHistory, SignedOrder};
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::*;
 use quorate_protocol::*;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// A committee's live epoch.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -32,12 +32,21 @@ pub struct LiveEpoch {
     pub frozen: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub safeguards: Option<Safeguards>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked: BTreeSet<PublicKey>,
 }
 
 impl From<&CommitteeView> for LiveEpoch {
     fn from(CommitteeView { epoch, generation }: &CommitteeView) -> Self {
-        let Config { members, threshold, rotation_threshold, max_life_ms, frozen, safeguards } =
-            epoch.config().clone();
+        let Config {
+            members,
+            threshold,
+            rotation_threshold,
+            max_life_ms,
+            frozen,
+            safeguards,
+            revoked,
+        } = epoch.config().clone();
         Self {
             committee: epoch.committee(),
             epoch: epoch.number(),
@@ -52,6 +61,7 @@ impl From<&CommitteeView> for LiveEpoch {
             max_life_ms,
             frozen,
             safeguards,
+            revoked,
         }
     }
 }
@@ -76,6 +86,11 @@ pub enum ReplyBody {
     Proposal(Box<ProposalView>),
     Chain(Box<Chain>),
     Certificate(Box<Certificate>),
+    HeldCertificate {
+        #[serde(flatten)]
+        certificate: Box<Certificate>,
+        clearance: Clearance,
+    },
     Items(Box<Items>),
     Events(Box<Events>),
     Committees(Box<Committees>),
@@ -96,13 +111,16 @@ impl From<Reply> for ReplyBody {
             Reply::Proposal(view) => Self::Proposal(view),
             Reply::Chain(chain) => Self::Chain(chain),
             Reply::Certificate(certificate) => Self::Certificate(certificate),
+            Reply::HeldCertificate { certificate, clearance } => {
+                Self::HeldCertificate { certificate, clearance }
+            }
             Reply::Items(items) => Self::Items(items),
             Reply::Events(events) => Self::Events(events),
             Reply::Committees(page) => Self::Committees(page),
             Reply::Network(view) => Self::Network(view),
             Reply::Fleet(view) => Self::Fleet(view),
             Reply::Outcomes(page) => Self::Outcomes(page),
-            Reply::Notices(_) => unreachable!("no route asks for notices"),
+            Reply::Notices(_) | Reply::Progress(_) => unreachable!("no route of the API asks"),
             Reply::Roster(history) => Self::Roster(history),
             Reply::Ordered { roster_version } => Self::Ordered(Ordered { roster_version }),
         }

@@ -93,7 +93,8 @@ impl Samples {
         let recovery = self.maybe(RecoveryQuorum { guardians, threshold: 1, delay_ms: 9000 });
         let safeguards =
             self.maybe(Safeguards { rotation_delay_ms: 5000, veto_threshold: 1, recovery });
-        let config = Config { frozen: self.any(), safeguards, ..Config::new(members, 1) };
+        let revoked = (0..self.any::<u8>() % 3).map(|_| self.key()).collect();
+        let config = Config { frozen: self.any(), safeguards, revoked, ..Config::new(members, 1) };
         let first = Epoch::first(self.hash(), self.name(), config.clone()).unwrap();
         Arc::new(if self.any() { first } else { first.successor(config).unwrap() })
     }
@@ -147,7 +148,16 @@ impl Samples {
 
     fn tally(&self) -> Tally {
         let [approvals, rejections, threshold] = self.any();
-        Tally { epoch: self.any(), outcome: self.outcome(), approvals, rejections, threshold }
+        let all = [Clearance::Clear, Clearance::Frozen, Clearance::Revoked];
+        let clearance = all.get(self.any::<u8>() as usize % 4).copied();
+        Tally {
+            epoch: self.any(),
+            outcome: self.outcome(),
+            approvals,
+            rejections,
+            threshold,
+            clearance,
+        }
     }
 
     fn requests(&self) -> Vec<Request> {
@@ -344,7 +354,11 @@ impl Samples {
                 }
                 .into(),
             ),
-            Reply::Certificate(certificate.into()),
+            Reply::Certificate(certificate.clone().into()),
+            Reply::HeldCertificate {
+                certificate: certificate.into(),
+                clearance: Clearance::Revoked,
+            },
             Reply::Items(
                 Items {
                     gaps: vec![Gap { from_ms: 1, until_ms: 2, cause: GapCause::Loss }],

@@ -2,7 +2,7 @@
 
 use crate::abuser::{ABUSES, Abuser};
 use crate::clock::Clock;
-use crate::deal::{deal, shards_of};
+use crate::deal::{LANE_PER_S, deal, shards_of};
 use crate::faults::{FaultKind, Injector, Scripted};
 use crate::followers::Followers;
 use crate::lane::{Cues, Plan};
@@ -34,9 +34,7 @@ const READ_BACK_UNDER_FAULTS: f64 = 1_000_000.0;
 /// The share of reads that go to any node, and not to their leader as the client would send them.
 /// Under faults all do, since a node that was cut off is where a stale read would come from.
 const STRAY_READS: f64 = 0.25;
-/// A thread can play more, but this leaves it room for a hot committee.
-const DECISIONS_PER_THREAD: f64 = 15_000.0;
-/// Those of a larger committee count for more.
+/// The decisions of a larger committee count for more.
 const USUAL_SIZE: f64 = 18.0;
 /// Each of its votes is answered with the whole proposal, which is decoded and checked.
 const DECISIONS_PER_PROPOSAL: f64 = 10.0;
@@ -81,7 +79,7 @@ pub struct Args {
     /// Committees are named this, then their number
     #[arg(long, default_value = "c")]
     prefix: String,
-    /// Lanes of the generator, each with two more threads, for its sockets and its checker [default: one for each 15,000 decisions a second]
+    /// Lanes of the generator, each with two more threads, for its sockets and its checker [default: one for each 10,000 decisions a second]
     #[arg(long, value_parser = value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
     /// Signed requests a second that a lane sends to one shard's leader before it uses the other replicas too
@@ -108,6 +106,11 @@ pub struct Args {
     /// Shards will lose most of their disks, so allow acknowledged votes and decisions to be lost
     #[arg(long)]
     expect_rebuilds: bool,
+    /// The nodes are of 0.3.0 or older, so allow approvals that come with no clearance
+    // It lets one generator compare releases. It is off because it would also excuse a node that lost
+    // its clearances; pass it only against old nodes (journal/roofline.md).
+    #[arg(long)]
+    no_clearances: bool,
     /// Run a tenant beside the workload that abuses the cluster in these ways [default: all at once]
     #[arg(long, conflicts_with = "merge", num_args = 0.., require_equals = true, value_delimiter = ',', value_name = "ABUSE,...", value_parser = ABUSES)]
     abuser: Option<Vec<String>>,
@@ -234,11 +237,17 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
         shards: network.shards.len() as u32,
         parts: part.1,
         signers: args.signers,
+        no_clearances: args.no_clearances,
     };
     let read_back = if injector.is_some() { READ_BACK_UNDER_FAULTS } else { READ_BACK };
     let expected = workload.mean_rate() * workload.duration_s;
-    let lanes =
-        deal(&layout, &network, part, args.threads(workload, part.1)?, args.signers.is_some());
+    let lanes = deal(
+        &layout,
+        &network.shards,
+        part,
+        args.threads(workload, part.1)?,
+        args.signers.is_some(),
+    );
     let followers = args.signers.map(|signers| {
         let (connections, shards) =
             (signers.div_ceil(part.1), shards_of(&lanes, &layout, setting.shards));
@@ -284,6 +293,7 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
         target: &target,
         clock: &clock,
         header,
+        no_clearances: args.no_clearances,
         lanes,
         start_unix_us,
         settle: u64::from(args.settle) * SECOND,
@@ -372,14 +382,13 @@ impl Args {
     }
 
     fn threads(&self, workload: &Workload, parts: u32) -> Result<usize> {
-        let busiest = workload.phases.iter().map(|phase| phase.per_s).fold(0.0, f64::max);
         let proposals_per_s = (workload.storms.iter())
             .map(|it| f64::from(it.count) * f64::from(it.proposals) / it.over_s.max(1.0))
             .fold(0.0, f64::max);
         let size = f64::from(workload.size.least() + workload.size.most()) / 2.0;
-        let items = busiest + proposals_per_s * DECISIONS_PER_PROPOSAL;
+        let items = workload.highest_rate() + proposals_per_s * DECISIONS_PER_PROPOSAL;
         let load = items * (size / USUAL_SIZE).max(1.0) + workload.reads_per_s / 10.0;
-        let wanted = load / f64::from(parts) / DECISIONS_PER_THREAD;
+        let wanted = load / f64::from(parts) / LANE_PER_S;
         let fitting = (wanted.ceil() as usize).min(thread::available_parallelism()?.get());
         Ok(self.threads.map_or(fitting, usize::from))
     }

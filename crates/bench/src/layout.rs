@@ -37,9 +37,14 @@ impl Workload {
         SmallRng::seed_from_u64(self.lot(purpose))
     }
 
-    fn size_of(&self, committee: u32) -> usize {
+    pub(crate) fn size_of(&self, committee: u32) -> usize {
         let (lo, hi) = self.size.band(self.lot(&format!("band/{committee}")));
         (u64::from(lo) + self.lot(&format!("size/{committee}")) % u64::from(hi - lo + 1)) as usize
+    }
+
+    /// Of decisions a second, in any phase.
+    pub(crate) fn highest_rate(&self) -> f64 {
+        self.phases.iter().map(|phase| phase.per_s).fold(0.0, f64::max)
     }
 
     pub(crate) fn period_at(&self, time_s: f64) -> u64 {

@@ -181,7 +181,7 @@ pub struct Measures {
     storm_windows: Vec<Range<Micros>>,
     pub waits: [Waits; Kind::ALL.len()],
     pub storm_waits: [Waits; Kind::ALL.len()],
-    /// How long after it was due a request had been signed and handed to the client.
+    /// How long after it was due a request had been signed and handed to the client, after the warm-up.
     pub lag: Waits,
     pub seconds: Vec<Second>,
     pub counts: BTreeMap<Count, u64>,
@@ -232,6 +232,12 @@ impl Measures {
         }
         if self.storm_windows.iter().any(|window| window.contains(&due)) {
             self.storm_waits[kind as usize].add(wait, 1);
+        }
+    }
+
+    pub fn depart(&mut self, due: Micros, lag: Micros, requests: usize) {
+        if due >= self.window.start {
+            self.lag.add(lag, requests as u64);
         }
     }
 

@@ -12,6 +12,9 @@ use std::fmt;
 
 /// Of the `raw` section.
 pub const VERSION: u32 = 2;
+/// A run is void if the generator's p99 lag is above this. Requests leave once a millisecond, so
+/// a generator that keeps up has 1 to 3, and the lag is part of every wait.
+const MOST_LAG_MS: f64 = 10.0;
 
 /// What was run. Parts of one run agree on it.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -27,6 +30,8 @@ pub struct Setting {
     pub shards: u32,
     pub parts: u32,
     pub signers: Option<u32>,
+    #[serde(default)]
+    pub no_clearances: bool,
 }
 
 /// Everything measured, in a form that adds up.
@@ -75,6 +80,8 @@ pub struct Report<'a> {
     #[serde(flatten)]
     setting: &'a Setting,
     start_unix_s: f64,
+    /// The generator was late, so the rates and waits do not describe the cluster.
+    void: bool,
     offered_per_s: f64,
     decisions_per_s: f64,
     /// Null unless the bench could see a node's process.
@@ -209,6 +216,7 @@ impl<'a> From<&'a Raw> for Report<'a> {
         Self {
             setting,
             start_unix_s: raw.start_unix_s,
+            void: measures.lag.quantile_ms(0.99) > MOST_LAG_MS,
             offered_per_s: tidy(measures.total(Count::Offered) as f64 / window_s),
             decisions_per_s: tidy(finished / window_s),
             decisions_per_core_s: (node_cpu_s > 0.0).then(|| tidy(finished / node_cpu_s)),
@@ -290,6 +298,16 @@ impl fmt::Display for Report<'_> {
         let Setting { workload, scale, duration_s, nodes, replicas, shards, .. } = self.setting;
         write!(f, "{workload} at scale {scale} for {duration_s} s: ")?;
         writeln!(f, "{nodes} nodes, {shards} shards of {replicas} replicas\n")?;
+        if self.void {
+            writeln!(
+                f,
+                "VOID: the generator was over {MOST_LAG_MS} ms late, so these rates and waits are not the cluster's."
+            )?;
+            writeln!(
+                f,
+                "Give it more --threads, more cores or more machines. The check still holds.\n"
+            )?;
+        }
         self.write_waits(f)?;
         let (offered, finished) = (self.offered_per_s, self.decisions_per_s);
         writeln!(f, "\nrate        {finished:.0} decisions/s finished, {offered:.0} offered")?;
@@ -319,6 +337,9 @@ impl fmt::Display for Report<'_> {
         self.elections.iter().try_for_each(|count| writeln!(f, "elections   {count}"))?;
         self.abuses.iter().try_for_each(|(name, it)| writeln!(f, "abuser      {name} {it:?}"))?;
         writeln!(f, "faults      {}\nunanswered  {}", self.faults_injected, self.unanswered)?;
+        if self.setting.no_clearances {
+            writeln!(f, "excused     approvals with no clearance")?;
+        }
         write!(f, "check       {}", self.verdict)
     }
 }
@@ -340,5 +361,52 @@ impl Report<'_> {
             columns.iter().try_for_each(|(_, column)| write!(f, "{:>11.1}", column[kind]))?;
         }
         writeln!(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MILLISECOND, Micros, Workload};
+    use serde_json::{from_value, json, to_value};
+
+    /// One of two parts, which sent 1,000 requests on time and `late` more 700 ms after they were `due`.
+    fn part(number: u32, late: usize, due: Micros) -> Raw {
+        let peak = Workload::parse(include_str!("../../../workloads/peak.toml")).unwrap();
+        let mut measures = Measures::new(&peak);
+        measures.depart(20 * SECOND, MILLISECOND, 1000);
+        measures.depart(due, 700 * MILLISECOND, late);
+        let setting = json!({
+            "workload": "peak.toml", "seed": 2, "scale": 1, "ttl_ms": 10_000, "duration_s": 130,
+            "warmup_s": 10, "nodes": 5, "replicas": 5, "shards": 20, "parts": 2,
+        });
+        Raw {
+            version: VERSION,
+            setting: from_value(setting).unwrap(),
+            covers: [number].into(),
+            start_unix_s: 0.0,
+            threads: 1,
+            measures,
+            verdict: Verdict::default(),
+            usage: Usage::default(),
+            faults: FaultLog::default(),
+            elections: None,
+            abuses: Default::default(),
+        }
+    }
+
+    fn is_void(raw: Raw) -> bool {
+        let report = Report::from(&raw);
+        let in_text = report.to_string().contains("VOID");
+        assert_eq!(to_value(&report).unwrap()["void"], in_text);
+        in_text
+    }
+
+    #[test]
+    fn a_run_is_void_if_its_generator_was_late_enough_to_move_the_p99() {
+        assert!(is_void(part(0, 20, 20 * SECOND)));
+        assert!(!is_void(part(0, 5, 20 * SECOND)));
+        assert!(!is_void(part(0, 500, 5 * SECOND)), "the warm-up is not measured");
+        assert!(is_void(part(0, 1, 0).merge(part(1, 50, 20 * SECOND)).unwrap()));
     }
 }

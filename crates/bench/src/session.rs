@@ -32,6 +32,7 @@ pub struct Session<'a> {
     pub target: &'a Target,
     pub clock: &'a Clock,
     pub header: Header,
+    pub no_clearances: bool,
     pub lanes: Vec<Hand>,
     pub start_unix_us: Option<u64>,
     /// How long the nodes rest before the last sample.
@@ -52,12 +53,15 @@ impl Session<'_> {
         let cues = &self.plan.cues;
         let (chunks, backlog) = sync_channel(HISTORY_BACKLOG);
         let chunks = history.is_some().then_some(chunks);
+        let recorder = |lane, chunks: &Option<_>| {
+            Recorder::new(lane, self.header.clone(), self.no_clearances, chunks.clone())
+        };
         thread::scope(|scope| {
             let writer = history.map(|file| scope.spawn(|| self.guard(self.write(file, backlog))));
             let lanes: Vec<_> = (0..)
                 .zip(&self.lanes)
                 .map(|(number, hand)| {
-                    let recorder = Recorder::new(number, self.header.clone(), chunks.clone());
+                    let recorder = recorder(number, &chunks);
                     scope.spawn(move || {
                         let mut lane = Lane::new(self.plan, number, hand, recorder);
                         self.guard(drive(&mut lane, self.plan, &self.target.file, self.clock))?;
@@ -71,8 +75,7 @@ impl Session<'_> {
             tell_terminal(format!("founding {} committees", workload.committees));
             self.await_founding();
             let followers = self.plan.followers.as_ref().map(|followers| {
-                let recorder =
-                    Recorder::new(lanes.len() as u16, self.header.clone(), chunks.clone());
+                let recorder = recorder(lanes.len() as u16, &chunks);
                 let is_over =
                     || cues.done.load(SeqCst) == self.lanes.len() || cues.abort.load(SeqCst);
                 let running = scope.spawn(move || {

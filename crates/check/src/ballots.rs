@@ -122,6 +122,10 @@ impl Ballots {
         self.0.iter().any(|each| (each.voter, each.choice) == cast && each.is_possible())
     }
 
+    pub fn has_counted(&self, cast: Cast) -> bool {
+        self.0.iter().any(|each| (each.voter, each.choice) == cast && each.counted_at != NEVER)
+    }
+
     pub fn may_have_voted(&self, voter: Key) -> bool {
         self.may_count((voter, Choice::Approve)) || self.may_count((voter, Choice::Reject))
     }

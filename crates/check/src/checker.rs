@@ -79,7 +79,10 @@ impl Checker {
         let shard = if let Fact::Named { shard, .. } = *fact { shard } else { 0 };
         let new = || Committee::new(shard, header.is_whole);
         let committee = self.committees.entry(number).or_insert_with(new);
-        let sent = if let Fact::Answered { sent, .. } = *fact { sent } else { at };
+        let sent = match *fact {
+            Fact::Answered { sent, .. } | Fact::Cleared { sent, .. } => sent,
+            _ => at,
+        };
         let moment = self.circumstances.moment(committee.shard, sent, at);
         self.totals.count(fact);
         let Breach(promise, why) = committee.handle(fact, &moment, self.totals).err()?;

@@ -121,6 +121,19 @@ pub enum Fact {
         reference: Digest,
         payload: Digest,
     },
+    /// Follows an answer that shows this decision as approved, unless that was allowed to lag.
+    Cleared {
+        sent: Micros,
+        item: ItemId,
+        clearance: Option<Clearance>,
+    },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Clearance {
+    Clear,
+    Frozen,
+    Revoked,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,6 +146,7 @@ pub struct Terms {
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredEpoch", into = "StoredEpoch")]
 pub struct Epoch {
     pub number: u64,
     pub hash: Digest,
@@ -143,6 +157,57 @@ pub struct Epoch {
     pub max_life: Micros,
     pub frozen: bool,
     pub safeguards: Option<Box<Safeguards>>,
+    pub revoked: Vec<Key>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredEpoch((u64, Digest, Digest, Vec<Member>, u32, u32, Micros, bool), Rest);
+
+/// Older histories have an `Option` here, whose bytes are those of the first two cases.
+#[derive(Serialize, Deserialize)]
+enum Rest {
+    Plain,
+    Safeguarded(Box<Safeguards>),
+    Revoking(Option<Box<Safeguards>>, Vec<Key>),
+}
+
+impl From<Epoch> for StoredEpoch {
+    fn from(it: Epoch) -> Self {
+        let rest = match it.safeguards {
+            safeguards if !it.revoked.is_empty() => Rest::Revoking(safeguards, it.revoked),
+            safeguards => safeguards.map_or(Rest::Plain, Rest::Safeguarded),
+        };
+        let Epoch { number, hash, parent, threshold, rotation_threshold, max_life, frozen, .. } =
+            it;
+        Self(
+            (number, hash, parent, it.members, threshold, rotation_threshold, max_life, frozen),
+            rest,
+        )
+    }
+}
+
+impl From<StoredEpoch> for Epoch {
+    fn from(StoredEpoch(plain, rest): StoredEpoch) -> Self {
+        let (number, hash, parent, members, threshold, rotation_threshold, max_life, frozen) =
+            plain;
+        let (safeguards, revoked) = match rest {
+            Rest::Plain => (None, Vec::new()),
+            Rest::Safeguarded(safeguards) => (Some(safeguards), Vec::new()),
+            Rest::Revoking(safeguards, revoked) => (safeguards, revoked),
+        };
+        Self {
+            number,
+            hash,
+            parent,
+            members,
+            threshold,
+            rotation_threshold,
+            max_life,
+            frozen,
+            safeguards,
+            revoked,
+        }
+    }
 }
 
 /// They bind the proposals that would replace their epoch.
@@ -345,6 +410,8 @@ pub enum Limit {
     DecisionsPerShard,
     FoundingsPerMin,
     RotationsPerMin,
+    /// A pool of memory or a credential's quota. No history can show that it was reached.
+    OfNode,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -417,6 +484,11 @@ impl Epoch {
 
     pub(crate) fn holds(&self, key: Key) -> bool {
         self.keys().any(|held| held == key)
+    }
+
+    /// A full list stands for every key that has no seat.
+    pub(crate) fn has_revoked(&self, key: Key) -> bool {
+        self.revoked.contains(&key) || self.revoked.len() == 1000 && !self.holds(key)
     }
 
     pub(crate) fn weight_of(&self, key: Key) -> u32 {

@@ -212,6 +212,7 @@ impl Epoch {
             max_life,
             frozen,
             safeguards: None,
+            revoked: Vec::new(),
         }
     }
 }

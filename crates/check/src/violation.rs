@@ -42,6 +42,8 @@ pub enum Promise {
     Protocol,
     /// At most one decision with a given reference is approved, and opening it again finds that.
     U,
+    /// An approval comes with the clearance that a fresh epoch gives it.
+    S,
 }
 
 /// One answer that breaks a promise.

@@ -44,6 +44,7 @@ pub struct Client {
     pub(crate) via: Option<NodeId>,
     follower: Option<usize>,
     resends: bool,
+    probes: bool,
     pub(crate) verifier: Option<Arc<BulkVerifier>>,
 }
 
@@ -103,6 +104,7 @@ impl Client {
             via: options.via,
             follower: None,
             resends: false,
+            probes: false,
             verifier: None,
         })
     }
@@ -115,6 +117,14 @@ impl Client {
     /// A client that sends to `node`, for as long as it answers.
     pub fn via(&self, node: NodeId) -> Self {
         Self { via: Some(node), ..self.clone() }
+    }
+
+    /// Whether that node itself answers before the deadline, if only that it is mending a ledger.
+    pub async fn reaches(&self, node: NodeId) -> bool {
+        let probe = Self { probes: true, ..self.via(node) };
+        let Response { answer, served_by } = probe.call(Request::Network).await;
+        // The client turns to another node when this one is silent, so look at who answered.
+        served_by == node && answer.err().is_none_or(|it| it == Unknown::mending(node).into())
     }
 
     /// A clone that checks chains with `verifier`, whose tables then serve the members' certificates too.
@@ -153,6 +163,7 @@ impl Client {
     ) -> Job {
         let mut job = Job::new(request, via.or(self.via), sink, now, self.deadline);
         job.follower = self.follower;
+        job.is_probe = self.probes;
         job.in_doubt = self.resends && job.request.is_write();
         job
     }
@@ -233,7 +244,7 @@ impl Client {
         ask!(self, Request::Referenced { committee, reference }, Reply::Decision(view) => *view)
     }
 
-    /// Returns once the decision has ended, which it does by its deadline.
+    /// Returns once the decision has ended, which it does by its deadline. Act only if [`Tally::may_act`].
     pub async fn wait_decision(&self, committee: Name, id: Id) -> Result<DecisionView, Failure> {
         let (subject, wait_ms) = (Subject::Decision, MAX_WAIT_MS);
         loop {
@@ -246,8 +257,9 @@ impl Client {
     }
 
     /// Not verified: check it against [`Client::trust_for`] and the epoch that the chain holds.
+    /// It proves an outcome. Whether to act on one is for [`Certificate::clearance`] to say.
     pub async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Failure> {
-        ask!(self, Request::Certificate { committee, id }, Reply::Certificate(it) => *it)
+        ask!(self, Request::Certificate { committee, id }, Reply::Certificate(it) | Reply::HeldCertificate { certificate: it, .. } => *it)
     }
 
     /// Submits a proposal. Proposing is not a vote.

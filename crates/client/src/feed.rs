@@ -1,11 +1,12 @@
 //! Following the outcomes of decisions, from a position that can be saved.
 
 use crate::Client;
-use crate::client::ask;
-use futures_util::future::{BoxFuture, join_all};
+use crate::client::of_kind;
+use futures_util::future::{BoxFuture, join_all, try_join_all};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
-use quorate_protocol::stream::{Bookmark, FeedQuery, Outcomes, Selection};
-use quorate_protocol::{Failure, Reply, Request, ShardId};
+use quorate_protocol::proof::Certificate;
+use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes, Proof, Selection};
+use quorate_protocol::{Failure, Refusal, Reply, Request, ShardId};
 use std::collections::BTreeMap;
 
 const WAIT_MS: u32 = 20_000;
@@ -40,7 +41,8 @@ impl FeedOptions {
 
 /// The pages of every shard that can hold a wanted outcome. A committee's come in order.
 ///
-/// Each shard's next page is fetched while the caller deals with the last.
+/// Each shard's next page is fetched while the caller deals with the last. So a page is old by the time
+/// that it is read, and only the first gives clearances. To pay, use [`Client::approvals`].
 pub struct Feed {
     client: Client,
     shards: Vec<ShardId>,
@@ -59,7 +61,39 @@ struct Answered {
 impl Client {
     /// One page of one shard's feed.
     pub async fn outcomes(&self, query: FeedQuery) -> Result<Outcomes, Failure> {
-        ask!(self, Request::Outcomes(Box::new(query)), Reply::Outcomes(page) => *page)
+        self.start_page(query).await
+    }
+
+    /// Sends it now. A proof that the service has fenced off is taken from its certificate.
+    fn start_page(
+        &self,
+        query: FeedQuery,
+    ) -> impl Future<Output = Result<Outcomes, Failure>> + use<> {
+        let (client, wants_proofs) = (self.clone(), query.selection.proofs);
+        let response = self.start(Request::Outcomes(query.into()));
+        async move {
+            let mut page = of_kind!(response.await.answer?, Reply::Outcomes(page) => *page)?;
+            let is_fenced = |it: &&mut Ending| {
+                wants_proofs
+                    && it.proof.is_none()
+                    && it.tally.clearance.is_some()
+                    && !it.tally.may_act()
+            };
+            try_join_all(page.endings.iter_mut().filter(is_fenced).map(|it| client.add_proof(it)))
+                .await?;
+            Ok(page)
+        }
+    }
+
+    async fn add_proof(&self, ending: &mut Ending) -> Result<(), Failure> {
+        match self.certificate(ending.committee, ending.id).await {
+            Ok(Certificate { open, approvals, rejections, withdrawal, receipt, .. }) => {
+                ending.proof = Some(Proof { open, approvals, rejections, withdrawal, receipt });
+                Ok(())
+            }
+            Err(Failure::Refused(Refusal::PastRetention | Refusal::Interrupted)) => Ok(()),
+            Err(failure) => Err(failure),
+        }
     }
 
     /// Each shard's first page comes at once, even if it is empty.
@@ -92,12 +126,7 @@ impl Feed {
 
     /// Also asks for the pages that follow each of the numbers `ahead`.
     fn ask(&self, client: &Client, query: FeedQuery, ahead: Vec<u64>) {
-        let start = |query: FeedQuery| {
-            let response = client.start(Request::Outcomes(query.into()));
-            async {
-                crate::client::of_kind!(response.await.answer?, Reply::Outcomes(page) => *page)
-            }
-        };
+        let start = |query| client.start_page(query);
         let page = start(query.clone());
         let ahead = join_all(ahead.into_iter().map(|number| {
             let after = query.after.map(|it| Bookmark { number, ..it });
@@ -156,8 +185,8 @@ fn join(page: &mut Outcomes, after: u64, later: Outcomes) {
 mod tests {
     use super::*;
     use quorate_crypto::Hash;
+    use quorate_protocol::Id;
     use quorate_protocol::reply::{GapCause, Outcome, Tally};
-    use quorate_protocol::{Id, stream::Ending};
 
     /// Outcomes `after + 1` to `last`, of 1,000.
     fn page(after: u64, last: u64) -> Outcomes {
@@ -171,6 +200,7 @@ mod tests {
                 approvals: 1,
                 rejections: 0,
                 threshold: 1,
+                clearance: None,
             },
             opened_ms: 0,
             proof: None,

@@ -16,6 +16,8 @@
 //! no effect and will have none; or `Failure::Unknown`, which may have one and can be sent again.
 //! A refusal that could clear while an earlier copy is unanswered is `Unknown::Unsettled`.
 //!
+//! To pay, use [`Client::approvals`], which holds back what a freeze or a revoked key forbids.
+//!
 //! Requests are not ordered. Send a vote only after its open or proposal has been answered.
 //!
 //! [`Client`] has a method for each request, and [`Client::bulk`] for many at a time. Both hand
@@ -23,6 +25,7 @@
 
 #![warn(missing_docs)]
 
+mod approvals;
 mod bulk;
 mod client;
 mod clock;
@@ -36,6 +39,7 @@ mod roster;
 mod tray;
 mod watch;
 
+pub use approvals::{Approvals, Owing, Turn};
 pub use bulk::{BulkReceiver, BulkSender, Submission};
 pub use client::{Client, terms};
 pub use cluster_file::{ClusterFile, ConfigError, NodeEntry, tls_trusting};

@@ -137,7 +137,7 @@ struct Up {
     #[arg(long, value_name = "DIR")]
     data_root: Option<PathBuf>,
     /// How long to wait for the cluster to serve [default: 2 minutes, and more for many nodes]
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = quorate_node::duration::parse)]
     timeout: Option<Duration>,
 }
 

@@ -46,6 +46,12 @@ pub struct Health {
     pub stopping: Vec<NodeId>,
     /// Nodes whose tokens or credentials differ from those that most have.
     pub other_access: Vec<NodeId>,
+    /// Nodes that report, and yet do not answer a shard that waits for them.
+    pub mute: Vec<NodeId>,
+    /// Nodes that a shard waits for, and that joined after the newest roster known here.
+    pub later: Vec<NodeId>,
+    /// How many nodes were prepared and have not joined. That is usual while the fleet grows.
+    pub prepared: u32,
     /// These harm nobody else, so they leave the fleet healthy.
     pub near_limits: Vec<quorate_protocol::reply::NearLimit>,
     /// By shard number.
@@ -75,12 +81,15 @@ pub struct ShardHealth {
     pub unsure: Vec<NodeId>,
     /// Replicas that vote, but are no copy of its history yet.
     pub copying: Vec<NodeId>,
-    /// Nodes that must come back, or be written off, before it can serve.
+    /// Nodes that must answer, or be written off, before it can serve.
     pub waiting_for: Vec<NodeId>,
     /// Nodes that are up, but that one of its replicas does not hear.
     pub unheard: Vec<NodeId>,
     /// It is not yet on the nodes, or witnessed by the roster, that the last order asks for.
     pub moving: bool,
+    /// Nodes that report a replica which the map lacks. The map may lag, so they may be voters.
+    #[serde(skip)]
+    unplaced: Vec<NodeId>,
 }
 
 /// Whether a shard serves, or why not.
@@ -150,6 +159,7 @@ impl Health {
             |it: &NodeReport| (it.node, it.replicas.iter().map(|it| it.entries_to_copy).sum());
         let written_off: Vec<_> = nodes.roster.intersection(&nodes.gone).copied().collect();
         let size = nodes.roster.len();
+        let awaited = BTreeSet::from_iter(shards.iter().flat_map(|it| it.waiting_for.clone()));
         let mut health = Self {
             serving: shards.iter().all(|shard| shard.state == ShardState::Serving),
             healthy: false,
@@ -167,6 +177,9 @@ impl Health {
             not_in_roster: reporting(|it| it.not_in_roster),
             stopping: reporting(|it| it.stopping),
             other_access: with_other_access(reports),
+            mute: awaited.intersection(&nodes.up).copied().collect(),
+            later: awaited.range(network.next_node..).copied().collect(),
+            prepared: reports.iter().map(|it| it.prepared).max().unwrap_or(0),
             near_limits: reports.iter().flat_map(|it| it.near_limits.clone()).collect(),
             shards,
             roster: nodes.roster,
@@ -187,9 +200,10 @@ impl Health {
         health
     }
 
-    /// Every node for which some shard waits. One order can write them all off.
+    /// The other nodes for which some shard waits. One order can write them all off.
     pub fn awaited(&self) -> BTreeSet<NodeId> {
-        self.shards.iter().flat_map(|shard| &shard.waiting_for).copied().collect()
+        let awaited = self.shards.iter().flat_map(|shard| &shard.waiting_for).copied();
+        awaited.filter(|node| *node < self.next_node && !self.mute.contains(node)).collect()
     }
 
     pub(crate) fn is_removed(&self, node: NodeId) -> bool {
@@ -265,14 +279,13 @@ impl ShardHealth {
             reports.iter().filter(|(_, it)| it.leads).max_by_key(|(_, it)| (it.serving, it.term));
         let sure = |node: &NodeId| reports.iter().any(|(by, it)| by == node && it.sure);
         let is_missing = |node: &NodeId| roster.contains(node) && !up.contains(node);
-        // Only nodes that are down: the advice is to write them off, and one that is up may just be
-        // slow. Of a removed node, only its fellow replicas can say that it is down.
+        // Of a removed node, only its fellow replicas can say that it is down.
         let mut waiting_for = BTreeSet::from_iter(among(&is_missing));
         let awaited =
             BTreeSet::from_iter(reports.iter().flat_map(|(_, it)| it.waiting_for.clone()));
-        waiting_for.extend(&awaited - up);
+        waiting_for.extend(awaited.iter().filter(|it| !up.contains(it) || leader.is_none()));
         if nodes.sweeps_need_all {
-            waiting_for.extend(roster - up);
+            waiting_for.extend(&(roster - up) | &awaited);
         }
         waiting_for.retain(|node| !gone.contains(node));
         // A leader may not have noticed yet that it has lost its majority.
@@ -308,6 +321,11 @@ impl ShardHealth {
             unheard,
             moving: !leaving.is_empty() || leader.is_some_and(|(_, report)| is_behind(report)),
             leaving,
+            unplaced: reports
+                .iter()
+                .map(|(by, _)| *by)
+                .filter(|it| !replicas.contains(it))
+                .collect(),
             replicas,
         }
     }

@@ -30,12 +30,10 @@ impl FromStr for Retention {
         if text.replace(' ', "") == "forever" {
             return Ok(Self(None));
         }
-        if text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "m") {
-            return Err("`m` could be minutes or months; write `min` or `months`".into());
-        }
-        let span = humantime::parse_duration(&text).ok();
-        match span.and_then(|span| Millis::try_from(span.as_millis()).ok()) {
-            Some(span @ MIN_RETENTION_MS..=MAX_EXACT_NUMBER) => Ok(Self(Some(span))),
+        let span = quorate_node::duration::parse(&text)
+            .map_err(|why| format!("{why}; a retention may also be `forever`"))?;
+        match Millis::try_from(span.as_millis()) {
+            Ok(span @ MIN_RETENTION_MS..=MAX_EXACT_NUMBER) => Ok(Self(Some(span))),
             _ => Err("a retention is `forever`, or a second or more, such as 90days".into()),
         }
     }

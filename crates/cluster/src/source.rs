@@ -1,13 +1,14 @@
-//! What is asked of one particular node: its files, and whom it lets in.
+//! What is asked of one particular node: its files, how far its shards have come, and whom it lets in.
 
 use anyhow::{Result, bail, ensure};
 use quorate_api::NETWORK_HEADER;
 use quorate_client::ClusterFile;
 use quorate_crypto::Hash;
 use quorate_node::backup::{Asked, Listing, Wanted};
-use quorate_protocol::fleet::Node;
+use quorate_protocol::{ShardId, fleet::Node, reply::Progress};
 use quorate_server::AccessList;
 use reqwest::blocking::{Client, RequestBuilder, Response};
+use serde::de::DeserializeOwned;
 use std::io::{BufRead, BufReader, Read};
 use std::time::Duration;
 
@@ -42,13 +43,22 @@ impl Source {
         Ok((listing, body))
     }
 
+    /// How far the shard has come, by a read that the node takes to its leader.
+    pub fn progress(&self, node: &Node, shard: ShardId) -> Result<Progress> {
+        self.get(node, &format!("backup/{shard}"))
+    }
+
     /// Has the node inspect one of its files.
     pub fn report_damage(&self, node: &Node, path: &str) -> Result<()> {
         self.ask(node, &Asked::Inspection { damaged: path.into() }).map(drop)
     }
 
     pub fn access(&self, node: &Node) -> Result<AccessList> {
-        let request = self.http.get(format!("{}://{}/access", self.scheme, node.client_address));
+        self.get(node, "access")
+    }
+
+    fn get<T: DeserializeOwned>(&self, node: &Node, path: &str) -> Result<T> {
+        let request = self.http.get(format!("{}://{}/{path}", self.scheme, node.client_address));
         Ok(serde_json::from_reader(self.send(request)?)?)
     }
 

@@ -82,7 +82,10 @@ enum TermWrite {
 }
 
 impl Local {
-    pub fn new(config: Config, hard_state: HardState, log: Log) -> Self {
+    pub fn new(config: Config, hard_state: HardState, mut log: Log) -> Self {
+        // No entry of a second timeline is ever committed, so these need no leader's proof. A
+        // leader that began from a checkpoint has none to give, and may need this log for its history.
+        log.prove_through(log.reach(hard_state.claims.committed()));
         let term = hard_state.term.max(log.last().term);
         Self {
             config,

@@ -61,9 +61,14 @@ impl Claims {
         self.committed
     }
 
+    /// The latest entry that it has accepted or knows to be committed.
+    pub fn latest(&self) -> Position {
+        self.accepted.iter().copied().fold(self.committed, Position::max)
+    }
+
     /// Whether `log` has an entry of the latest term that it claims, and so every election before it.
     pub(crate) fn last_term_is_in(&self, log: &Log) -> bool {
-        log.reach(self.accepted.iter().copied().fold(self.committed, Position::max)) > 0
+        log.reach(self.latest()) > 0
     }
 
     /// For each term, the last entry of `log` that it has accepted.

@@ -17,7 +17,7 @@ pub(crate) fn network(host: &Host, shards: &Shards, losses: &Losses) -> NetworkV
         let succession = roster.succession(shard);
         let place = |node| succession.iter().position(|it| *it == node).unwrap_or(usize::MAX);
         replicas.sort_by_key(|node| (Some(*node) != known_leader, place(*node)));
-        let lost = losses.includes(host, shard, &placement);
+        let lost = losses.includes(shard, placement.lineage);
         ShardView { lineage: placement.lineage, lost, replicas }
     };
     NetworkView {

@@ -8,7 +8,7 @@ use quorate_protocol::fleet::Node;
 use quorate_protocol::proof::Trust;
 use quorate_protocol::{NodeId, Refusal, Request, Verified};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The default is that of a fleet that was never restored.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -18,6 +18,9 @@ pub struct StandIns {
     pub nodes: BTreeMap<NodeId, StandIn>,
     /// Whose receipt shows that an epoch was activated after the backup.
     pub earlier: Option<Trust>,
+    /// Nodes that had been removed. They have no stand-ins, so a shard that still names one must not wait for it.
+    #[serde(default)]
+    pub gone: BTreeSet<NodeId>,
 }
 
 /// A restored node, in the place of one that the roster lists.

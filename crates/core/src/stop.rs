@@ -1,7 +1,7 @@
 //! Why a replica cannot go on.
 
 use crate::disk::LOG_DIR;
-use quorate_protocol::NodeId;
+use quorate_protocol::{NodeId, ShardId};
 use quorate_shard::Fault;
 use quorate_store::Error;
 use quorate_witness::STORE_DIR as WITNESS_DIR;
@@ -22,7 +22,14 @@ pub enum Stop {
     Unreadable { store: &'static str, problem: String },
     #[error("the fleet committee has written this node off; it can only join again as a new node")]
     WrittenOff,
-    /// Open the replica again. Like any start, that one catches up before it counts.
+    #[error(
+        "other nodes lack reported records of shard {shard} that this node holds, and have gone on, \
+         so one side has lost most of its disks. Nothing was changed. If this node went back, empty \
+         its disk or use `--give-up-ledger {shard}`. If the others did, empty theirs"
+    )]
+    Contradicted { shard: ShardId },
+    #[error("every ledger loads again")]
+    Mended,
     #[error(
         "node {peer} has heard more from this process than it has said, so its memory was restored"
     )]
@@ -44,6 +51,11 @@ pub(crate) fn unless_damaged<T>(result: Result<T, Stop>) -> Result<Option<T>, St
 }
 
 impl Stop {
+    /// Whether to open the node again at once. Like any start, that one catches up before it counts.
+    pub fn asks_for_a_new_start(&self) -> bool {
+        matches!(self, Self::Mended | Self::Rewound { .. })
+    }
+
     pub(crate) fn unreadable_log(problem: impl ToString) -> Self {
         Self::Unreadable { store: LOG_DIR, problem: problem.to_string() }
     }

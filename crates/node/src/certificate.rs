@@ -2,8 +2,8 @@
 
 use anyhow::{Result, ensure};
 use quorate_server::Security;
+use rustls::pki_types::{CertificateDer, pem::PemObject};
 use std::time::SystemTime;
-use x509_parser::pem::Pem;
 
 /// In seconds since 1970.
 #[derive(Clone, Copy, PartialEq)]
@@ -15,15 +15,17 @@ pub struct Validity {
 }
 
 impl Validity {
+    /// None with no TLS, or if the node's own certificate cannot be read. It reads PEM as the server does.
     pub fn of(security: &Security) -> Option<Self> {
-        let chain = Pem::iter_from_buffer(security.tls.as_ref()?.certificate_pem.as_bytes());
-        let span = |pem: Pem| {
-            let valid = pem.parse_x509().ok()?.validity().clone();
+        let chain =
+            CertificateDer::pem_slice_iter(security.tls.as_ref()?.certificate_pem.as_bytes());
+        let span = |der: CertificateDer<'_>| {
+            let valid = x509_parser::parse_x509_certificate(&der).ok()?.1.validity().clone();
             Some([valid.not_before.timestamp(), valid.not_after.timestamp()])
         };
-        let mut spans = chain.map_while(Result::ok).filter_map(span);
-        let own = spans.next()?;
-        Some(Self { own, until: spans.map(|[_, end]| end).fold(own[1], i64::min) })
+        let mut spans = chain.map_while(Result::ok).map(span);
+        let own = spans.next()??;
+        Some(Self { own, until: spans.flatten().map(|[_, end]| end).fold(own[1], i64::min) })
     }
 
     pub fn check(self) -> Result<()> {

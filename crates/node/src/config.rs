@@ -37,7 +37,7 @@ pub struct Config {
     /// Where to listen for clients, with the same default.
     pub client_listen: Option<String>,
     /// Ignored, with a warning. In release 0.1.0 each node had its own; now the network has one.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "crate::duration")]
     pub retention: Option<Duration>,
     /// How many cores the node may keep busy. By default, its part of the machine.
     pub threads: Option<NonZeroUsize>,
@@ -46,10 +46,10 @@ pub struct Config {
     /// Memory for the tables that speed up the signatures of busy keys.
     pub verifier_cache_mib: Option<u32>,
     /// Under load, the time between a node's syncs and between its packets to each peer.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "crate::duration")]
     pub pace: Option<Duration>,
     /// How long a replica may be silent before its shard replaces it.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "crate::duration")]
     pub heal_after: Option<Duration>,
     /// With less free space than this, the node refuses new decisions.
     pub disk_reserve_mib: Option<u32>,

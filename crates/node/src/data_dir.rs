@@ -12,7 +12,7 @@ use std::path::Path;
 const OWNER: &str = "owner";
 /// Recorded before anything else is written, so that an older release refuses the directory. It
 /// would take newer records for damage, and set them aside.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 /// Whether no node has claimed the directory.
 pub fn is_unclaimed(dir: &Path) -> bool {

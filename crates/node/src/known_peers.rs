@@ -12,6 +12,7 @@ use quorate_protocol::fleet::Node;
 use quorate_protocol::reply::NetworkView;
 use quorate_protocol::{NodeId, checked};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use tokio::sync::watch;
 use tracing::warn;
@@ -39,6 +40,10 @@ impl PeerList {
 
     pub fn get(&self, id: NodeId) -> Option<&Peer> {
         self.0.binary_search_by_key(&id, |peer| peer.id).ok().map(|at| &self.0[at])
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.0.iter().map(|peer| peer.key)
     }
 
     pub fn ids(&self) -> impl Iterator<Item = NodeId> {
@@ -75,6 +80,9 @@ pub struct KnownPeers {
     /// It has lost one. So a shard that finds no history anywhere may still have had one.
     #[serde(default)]
     pub has_lost_data: bool,
+    /// Nodes that a caller has proved to have joined since [`Self::admitted`].
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub later: BTreeSet<NodeId>,
 }
 
 impl KnownPeers {
@@ -86,6 +94,7 @@ impl KnownPeers {
             admitted: Admitted::default(),
             has_started: false,
             has_lost_data: false,
+            later: BTreeSet::new(),
         }
     }
 
@@ -136,7 +145,17 @@ impl KnownPeers {
         // A core that is catching up takes removed nodes to be needed until it sees the shards move.
         news.peers.0.retain(|peer| !self.admitted.is_out(peer.id));
         self.removed |= news.is_out(self.node);
+        self.later.retain(|id| *id >= news.next_node);
         std::mem::replace(&mut self.admitted, news) != self.admitted
+    }
+
+    /// Notes that these nodes have joined, unless it has learnt their roster meanwhile.
+    pub fn hear_of(&mut self, nodes: &PeerList) {
+        self.later.extend(nodes.ids().filter(|id| *id >= self.admitted.next_node));
+    }
+
+    pub fn has_heard_of(&self, nodes: &PeerList) -> bool {
+        nodes.ids().all(|id| id < self.admitted.next_node || self.later.contains(&id))
     }
 }
 
@@ -156,14 +175,35 @@ pub fn introduce(config: &Path, node: NodeId, network: &NetworkView) -> Result<(
     KnownPeers { admitted, ..KnownPeers::none(network.network, node) }.save(&default_path(config))
 }
 
-/// Writes each change to `path`, unless the charter says as much.
-pub async fn keep_saved(path: PathBuf, mut known: watch::Receiver<KnownPeers>) {
-    while known.changed().await.is_ok() {
-        let (path, latest) = (path.clone(), known.borrow_and_update().clone());
-        if latest.admitted.roster_version == 0 && !latest.removed {
-            continue;
+/// Writes each change to `path`, unless the charter says as much. Each then shows in the result.
+pub fn keep_saved(
+    path: PathBuf,
+    mut known: watch::Receiver<KnownPeers>,
+) -> watch::Receiver<KnownPeers> {
+    let (publish, saved) = watch::channel(known.borrow().clone());
+    tokio::spawn(async move {
+        while known.changed().await.is_ok() {
+            let (path, latest) = (path.clone(), known.borrow_and_update().clone());
+            if latest.admitted.roster_version > 0 || latest.removed || !latest.later.is_empty() {
+                let latest = latest.clone();
+                // It fails only when the runtime is shutting down.
+                let _ = tokio::task::spawn_blocking(move || latest.save_or_warn(&path)).await;
+            }
+            publish.send_replace(latest);
         }
-        // It fails only when the runtime is shutting down.
-        let _ = tokio::task::spawn_blocking(move || latest.save_or_warn(&path)).await;
-    }
+    });
+    saved
+}
+
+#[test]
+fn a_node_waits_for_later_ones_only_until_it_knows_their_roster() {
+    let key = quorate_crypto::SecretKey::generate(quorate_crypto::Algorithm::Ed25519).public_key();
+    let shown = PeerList(vec![Peer { id: 3, key, address: "".into() }]);
+    let mut known = KnownPeers::none(Hash::ZERO, 3);
+    assert!(!known.has_heard_of(&shown));
+    known.hear_of(&shown);
+    assert!(known.has_heard_of(&shown) && !known.later.is_empty());
+    known.learn(Admitted { roster_version: 1, next_node: 4, peers: shown.clone() });
+    known.hear_of(&shown);
+    assert!(known.has_heard_of(&shown) && known.later.is_empty());
 }

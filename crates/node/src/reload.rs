@@ -5,7 +5,7 @@ use crate::certificate::Validity;
 use crate::config::Config;
 use crate::input::Input;
 use crate::{make_durable, private};
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use quorate_keys::read_text;
 use quorate_protocol::Name;
 use quorate_server::{Credential, Credentials, Security, Tls};
@@ -53,7 +53,9 @@ impl Reloader {
         let security = read_security(&config)?;
         let (running, new) = (self.node.report().certificate, Validity::of(&security));
         // One that expired in service must not keep a token from being withdrawn.
-        new.filter(|_| new != running).map(Validity::check).transpose()?;
+        if new != running && security.tls.is_some() {
+            new.context("the TLS certificate cannot be read")?.check()?;
+        }
         self.credentials.replace(&security)?;
         self.report_access();
         self.node.report().certificate = new;

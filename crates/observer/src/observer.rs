@@ -2,14 +2,17 @@
 
 use crate::translate::{self, Origin, digest};
 use foldhash::HashMap;
-use quorate_check::record::{self, Ask, Fact, FeedStep, Header, List, Micros, Page, Record, Upset};
+use quorate_check::record::{
+    self, Ask, Fact, FeedStep, Header, ItemId, List, Micros, Page, Record, Upset,
+};
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::proof::Trust;
-use quorate_protocol::reply::{Committees, Items};
+use quorate_protocol::reply::{Committees, Items, Outcome, Tally};
 use quorate_protocol::stream::{Ending, Outcomes};
 use quorate_protocol::{
-    Answer, Epoch, Failure, Id, Limits, Millis, Name, Reply, Request, ShardId, Subject, Topic,
+    Answer, Epoch, Failure, Id, Limits, Millis, Name, Refusal, Reply, Request, ShardId, Subject,
+    Topic,
 };
 use std::sync::Arc;
 
@@ -49,6 +52,10 @@ pub struct Sent {
     at: Micros,
     /// None if its answer is not judged.
     question: Option<(Scope, Ask)>,
+    /// It asks for a page of the feed that may not lag.
+    is_fresh_page: bool,
+    /// Its answer was taken from a page of the feed that may lag, and so owes no clearance.
+    pub may_lag: bool,
 }
 
 /// The committees that an answer speaks of.
@@ -150,7 +157,10 @@ impl Observer {
         {
             self.retention(retention_ms);
         }
-        let Some((ask, fact)) = self.restate(request) else { return Sent::default() };
+        let is_fresh_page = matches!(request, Request::Outcomes(query) if !query.may_lag);
+        let Some((ask, fact)) = self.restate(request) else {
+            return Sent { at, is_fresh_page, ..Sent::default() };
+        };
         let (ask, fact) = if is_forged { (Ask::Forgery, None) } else { (ask, fact) };
         let scope = match (request.committee(), request) {
             (Some(name), _) => {
@@ -167,7 +177,7 @@ impl Observer {
             (None, Request::Committees { after, .. }) => Scope::NamesAfter(after.map(Box::new)),
             (None, _) => return Sent::default(),
         };
-        Sent { at, question: Some((scope, ask)) }
+        Sent { at, question: Some((scope, ask)), is_fresh_page, may_lag: false }
     }
 
     /// Of an inbox, only what concerns `committee` will be judged.
@@ -241,6 +251,12 @@ impl Observer {
 
     /// Records the answer to a send.
     pub fn answered(&mut self, at: Micros, sent: &Sent, answer: &Answer) {
+        if let (true, Ok(Reply::Outcomes(page))) = (sent.is_fresh_page, answer) {
+            for Ending { committee, id, tally, .. } in &page.endings {
+                let number = self.number(at, *committee);
+                self.cleared(at, sent, number, translate::item(Subject::Decision, id), tally);
+            }
+        }
         let Some((scope, ask)) = &sent.question else { return };
         let numbers = match *scope {
             Scope::One(number) => number..number + 1,
@@ -261,6 +277,31 @@ impl Observer {
             };
             let fact = answer.map(|answer| Fact::Answered { sent: sent.at, ask: *ask, answer });
             self.records.extend(fact.map(|fact| Record::About { committee, at, fact }));
+        }
+        let &Scope::One(committee) = scope else { return };
+        let item = |id| translate::item(Subject::Decision, id);
+        let mut cleared = |item, tally| self.cleared(at, sent, committee, item, tally);
+        match (*ask, answer) {
+            (
+                Ask::Vote(own, _),
+                Ok(Reply::Voted(tally)) | Err(Failure::Refused(Refusal::DecisionEnded { tally })),
+            ) => cleared(own, tally),
+            (Ask::Submit(own), Ok(Reply::Opened(it))) => {
+                cleared(it.id.as_deref().map_or(own, item), &it.tally)
+            }
+            (_, Ok(Reply::Decision(it))) => cleared(item(&it.id), &it.tally),
+            (_, Ok(Reply::Items(page))) => {
+                page.decisions.iter().for_each(|it| cleared(item(&it.id), &it.tally))
+            }
+            _ => {}
+        }
+    }
+
+    fn cleared(&mut self, at: Micros, sent: &Sent, committee: u32, item: ItemId, tally: &Tally) {
+        if tally.outcome == Outcome::Approved && (tally.clearance.is_some() || !sent.may_lag) {
+            let clearance = tally.clearance.map(translate::clearance);
+            let fact = Fact::Cleared { sent: sent.at, item, clearance };
+            self.records.push(Record::About { committee, at, fact });
         }
     }
 
@@ -291,7 +332,9 @@ impl Observer {
             Reply::Proposal(view) if is_asked(Subject::Proposal, &view.id) => {
                 translate::proposal(view)
             }
-            Reply::Certificate(it) if is_asked(Subject::Decision, &it.open.body.id()) => {
+            Reply::Certificate(it) | Reply::HeldCertificate { certificate: it, .. }
+                if is_asked(Subject::Decision, &it.open.body.id()) =>
+            {
                 match it.verify(trust, &it.epoch, verifier) {
                     Ok(_) => translate::certificate(it),
                     Err(flaw) => To::BadProof(flaw.to_string()),

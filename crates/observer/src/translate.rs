@@ -7,8 +7,8 @@ use quorate_protocol::reply::{
     Cast, Change, DecisionView, Event, Gap, GapCause, Outcome, ProposalView, Tally,
 };
 use quorate_protocol::{
-    Choice, Cursor, Endorsement, Epoch, Id, JointTally, Limits, Millis, Refusal, Safeguards,
-    Subject, Terms, Vote,
+    Choice, Clearance, Cursor, Endorsement, Epoch, Id, JointTally, Limits, Millis, Refusal,
+    Safeguards, Subject, Terms, Vote,
 };
 
 /// A 64-bit fingerprint, which sorts as the hash does.
@@ -86,6 +86,15 @@ pub fn epoch(epoch: &Epoch) -> record::Epoch {
         max_life: span(config.max_life_ms),
         frozen: config.frozen,
         safeguards: config.safeguards.as_ref().map(safeguards).map(Box::new),
+        revoked: config.revoked.iter().map(key).collect(),
+    }
+}
+
+pub fn clearance(clearance: Clearance) -> record::Clearance {
+    match clearance {
+        Clearance::Clear => record::Clearance::Clear,
+        Clearance::Frozen => record::Clearance::Frozen,
+        Clearance::Revoked => record::Clearance::Revoked,
     }
 }
 
@@ -215,6 +224,8 @@ fn limit(name: &str, limits: &Limits) -> Option<(Limit, u32)> {
         "decisions_per_shard" => (Limit::DecisionsPerShard, limits.decisions_per_shard),
         "foundings_per_min" => (Limit::FoundingsPerMin, limits.foundings_per_min),
         "rotations_per_min" => (Limit::RotationsPerMin, limits.rotations_per_min),
+        "decision_bytes" | "proposal_bytes" | "committee_bytes" => (Limit::OfNode, 0),
+        "requests_per_s" | "foundings_per_day" | "memory_mib" | "connections" => (Limit::OfNode, 0),
         _ => return None,
     })
 }
@@ -258,5 +269,18 @@ pub fn outcome(outcome: Outcome) -> record::Outcome {
         Outcome::Interrupted => To::Interrupted,
         Outcome::Vetoed => To::Vetoed,
         Outcome::Unrecognized => panic!("{TOO_NEW}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_limit_that_the_service_does_not_have_excuses_no_refusal() {
+        let told = |name| refusal(&Refusal::limit(name, 1u32, "someone"), &Limits::default());
+        let excused = Answer::Refused(record::Refusal::LimitReached(Limit::OfNode, 0));
+        assert_eq!([told("decision_bytes"), told("memory_mib")], [excused.clone(), excused]);
+        assert!(matches!(told("open_per_membre"), Answer::Other(_)));
     }
 }

@@ -27,6 +27,8 @@ pub enum AlarmCause {
     Waiting,
     /// A member has vetoed it.
     Veto,
+    /// Made by a watch: it ended as `interrupted`, so it changes nothing unless it is proposed again.
+    Interrupted,
 }
 
 impl LockView {
@@ -42,9 +44,11 @@ impl LockView {
 }
 
 impl ProposalView {
-    /// The alarms that it has raised, unless it has ended.
+    /// Every alarm that it has raised, even if it has ended since.
     pub fn alarms(&self) -> impl Iterator<Item = Alarm> + use<> {
-        self.lock.filter(|_| self.outcome == Outcome::Open).into_iter().flat_map(LockView::alarms)
+        let interrupted = self.lock.filter(|_| self.outcome == Outcome::Interrupted);
+        let interrupted = interrupted.map(|lock| Alarm { cause: AlarmCause::Interrupted, lock });
+        self.lock.into_iter().flat_map(LockView::alarms).chain(interrupted)
     }
 }
 

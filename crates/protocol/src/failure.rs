@@ -184,3 +184,10 @@ pub enum Unknown {
     )]
     Unsettled { reason: String },
 }
+
+impl Unknown {
+    /// What a node answers to everything while a ledger of its own does not load.
+    pub fn mending(node: NodeId) -> Self {
+        Self::Disconnected { reason: format!("node {node} is repairing its disk") }
+    }
+}

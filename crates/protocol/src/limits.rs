@@ -9,6 +9,8 @@ const DAY_MS: Millis = 24 * 60 * 60 * 1000;
 
 /// Members of one epoch.
 pub const MAX_MEMBERS: usize = 1000;
+/// Revoked keys that one epoch lists.
+pub const MAX_REVOKED: usize = 1000;
 /// Bytes of one decision's payload.
 pub const MAX_PAYLOAD_BYTES: usize = 128 * 1024;
 /// Bytes of one decision's reference.

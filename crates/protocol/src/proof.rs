@@ -153,7 +153,7 @@ impl Chain {
         let (mut links, mut seats) = (Vec::new(), 0);
         for number in (from.max(1)..=live).take(limit as usize) {
             let link = link(number)?;
-            seats += link.epoch().members().len();
+            seats += link.epoch().size();
             links.push(link);
             if seats >= MAX_PAGE_SEATS {
                 break;

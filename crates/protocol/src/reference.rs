@@ -24,6 +24,27 @@ pub struct Reference(SmallVec<[u8; INLINE_BYTES]>);
 pub struct ReferenceError;
 
 impl Reference {
+    /// Drops from the ends only what no reference has there, such as a line ending. So any text
+    /// that the API takes names the same reference here.
+    pub fn pasted(text: &str) -> Result<Self, ReferenceError> {
+        text.trim_matches(|c: char| c == ' ' || c.is_control()).parse()
+    }
+
+    /// The same, but it refuses other unseen characters at the ends. Kept, a file's byte order mark
+    /// would make a second reference of the first. Dropped, it would too, if the API had been given it.
+    pub fn pasted_for_open(text: &str) -> Result<Self, String> {
+        let reference = Self::pasted(text).map_err(|why| why.to_string())?;
+        let ends = [reference.as_str().chars().next(), reference.as_str().chars().next_back()];
+        match ends.into_iter().flatten().find(|c| c.is_whitespace() || *c == '\u{feff}') {
+            None => Ok(reference),
+            Some(unseen) => Err(format!(
+                "it has the unseen character U+{:04X} at an end; before you open it without that, \
+                 check that `decision find` has no decision with it",
+                u32::from(unseen)
+            )),
+        }
+    }
+
     /// It may hold any printable character, so escape it before it is shown.
     pub fn as_str(&self) -> &str {
         str::from_utf8(&self.0).expect("it was made from text")

@@ -4,8 +4,8 @@ use crate::fleet::{Node, RosterHistory};
 use crate::proof::{Certificate, Chain};
 use crate::stream::{Notices, Outcomes};
 use crate::{
-    Alarm, Choice, Cursor, Epoch, EpochNumber, Failure, Generation, Id, JointTally, Limits, Millis,
-    Name, NodeId, Proposal, Reference, ShardId, Signed, Subject, Weight,
+    Alarm, Choice, Clearance, Cursor, Epoch, EpochNumber, Failure, Generation, Id, JointTally,
+    Limits, Millis, Name, NodeId, Proposal, Reference, ShardId, Signed, Subject, Weight,
 };
 use quorate_crypto::{Hash, PublicKey};
 use schemars::JsonSchema;
@@ -47,6 +47,23 @@ pub enum Reply {
     Roster(Box<RosterHistory>),
     Outcomes(Box<Outcomes>),
     Notices(Box<Notices>),
+    /// In place of `Certificate`, for an approval that is [fenced](Clearance::is_fenced).
+    HeldCertificate {
+        certificate: Box<Certificate>,
+        clearance: Clearance,
+    },
+    Progress(Progress),
+}
+
+/// How far a shard's log has come. A copy that has come as far holds all that was acknowledged by then.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Progress {
+    /// Counts rebuilds.
+    pub lineage: u32,
+    /// That of the last entry applied.
+    pub term: u64,
+    /// That entry.
+    pub index: u64,
 }
 
 /// Where a decision or proposal stands. Every value but `Open` is final.
@@ -97,6 +114,17 @@ pub struct Tally {
     pub rejections: Weight,
     /// The weight that approves it.
     pub threshold: Weight,
+    /// Act only if this is `clear`. Every approval has one, as of this reply, except in a page of the
+    /// feed that may lag.
+    #[serde(default)]
+    pub clearance: Option<Clearance>,
+}
+
+impl Tally {
+    /// Whether it is approved, and was not held when the reply was made.
+    pub fn may_act(&self) -> bool {
+        self.clearance == Some(Clearance::Clear)
+    }
 }
 
 /// The reply to an open.
@@ -342,7 +370,7 @@ pub struct NetworkView {
 pub struct ShardView {
     /// Counts rebuilds.
     pub lineage: u32,
-    /// Most of its voters are written off, or most of either set if it was moving. It needs a rebuild.
+    /// The answering node's last status proved that it needs a rebuild.
     pub lost: bool,
     /// The likeliest leader first.
     pub replicas: Vec<NodeId>,
@@ -391,6 +419,9 @@ pub struct NodeReport {
     /// It is handing over, before a planned stop.
     #[serde(default)]
     pub stopping: bool,
+    /// How many of its contacts have yet to join the roster. After a power cut, shards wait for them.
+    #[serde(default)]
+    pub prepared: u32,
 }
 
 /// A committee, or a member of it, that has lately used four fifths or more of a limit.

@@ -68,6 +68,8 @@ pub enum Request {
         after: Option<Id>,
         limit: u32,
     },
+    /// `Progress`. Only a node asks this, for a backup.
+    Progress { shard: ShardId },
 }
 
 /// What a list or a watch is about.
@@ -132,6 +134,7 @@ impl Request {
             Self::Outcomes(query) => query.selection.committee,
             Self::Proposals { committee, .. } => *committee,
             Self::Notices(_)
+            | Self::Progress { .. }
             | Self::Committees { .. }
             | Self::Network
             | Self::Fleet
@@ -144,6 +147,7 @@ impl Request {
         match self {
             Self::Pending { topic: Topic::Inbox { shard, .. }, .. }
             | Self::Proposals { shard, committee: None, .. }
+            | Self::Progress { shard }
             | Self::Events { topic: Topic::Inbox { shard, .. }, .. } => Route::Shard(*shard),
             Self::Outcomes(query) if query.selection.committee.is_none() => {
                 Route::Shard(query.shard)

@@ -6,8 +6,8 @@ use crate::visible;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{Cast, Gap, GapCause, LockView, Outcome, ProposalView, Tally};
 use quorate_protocol::{
-    Alarm, AlarmCause, Choice, Config, Epoch, Id, JointTally, Member, Millis, Name, Payload,
-    Succession, Weight,
+    Choice, Clearance, Config, Epoch, Id, JointTally, Member, Millis, Name, Payload, Succession,
+    Weight,
 };
 use std::fmt::Display;
 use std::time::{Duration, SystemTime};
@@ -53,11 +53,11 @@ pub fn time(at: Millis) -> String {
     humantime::format_rfc3339_seconds(system_time(at)).to_string()
 }
 
-/// Such as `in 3h` or `5m ago`.
+/// Such as `in 3h` or `5min ago`.
 pub fn from_now(at: Millis) -> String {
     let now = now_ms();
     let seconds = at.abs_diff(now) / 1000;
-    let (size, unit) = [(86_400, "d"), (3600, "h"), (60, "m")]
+    let (size, unit) = [(86_400, "d"), (3600, "h"), (60, "min")]
         .into_iter()
         .find(|(size, _)| seconds >= 2 * size)
         .unwrap_or((1, "s"));
@@ -71,10 +71,10 @@ pub fn moment(at: Millis) -> String {
 
 /// Exactly, and in no unit above a day, since months and years have no one length.
 pub fn life(ms: Millis) -> String {
-    let rest = humantime::format_duration(Duration::from_millis(ms % DAY_MS));
+    let rest = quorate_node::duration::show(Duration::from_millis(ms % DAY_MS));
     let days = count((ms / DAY_MS) as usize, "day").replace(' ', "");
     match ms {
-        ..DAY_MS => rest.to_string(),
+        ..DAY_MS => rest,
         _ if ms.is_multiple_of(DAY_MS) => days,
         _ => format!("{days} {rest}"),
     }
@@ -149,6 +149,7 @@ pub fn holder<'a>(key: &PublicKey, epochs: impl IntoIterator<Item = &'a Epoch>) 
 /// The name that a key had in `then`, which says so if the key has left since.
 pub fn past_holder(key: &PublicKey, then: &Epoch, live: &Epoch) -> String {
     match live.name_of(key) {
+        None if live.has_revoked(key) => format!("{} (revoked key)", holder(key, [then])),
         None if live.number() > then.number() => format!("{} (retired key)", holder(key, [then])),
         _ => holder(key, [then]),
     }
@@ -186,7 +187,9 @@ pub fn epoch(epoch: &Epoch) -> String {
         ("rotations", format!("need {} of {}", config.rotation_threshold, config.total_weight())),
         ("survives", resilience(config)),
     ];
-    indent(&table(members)) + &fields(rules.into_iter().chain(safeguards(config)))
+    let revoked =
+        (!config.revoked.is_empty()).then(|| ("revoked", count(config.revoked.len(), "key")));
+    indent(&table(members)) + &fields(rules.into_iter().chain(safeguards(config)).chain(revoked))
 }
 
 fn safeguards(config: &Config) -> Vec<(&'static str, String)> {
@@ -285,6 +288,11 @@ pub fn changes(old: &Config, new: &Config) -> Vec<[String; 3]> {
             row("~", name, format!("{old_role} -> {role}"));
         }
     }
+    for key in new.revoked.difference(&old.revoked) {
+        let holder = before.iter().find(|was| was.2 == *key);
+        let whose = holder.map_or("a key with no seat".into(), |was| format!("{}'s key", was.0));
+        row("!", &format!("revoke {whose}"), format!("{key}; what rests on it is held for good"));
+    }
     let settings = |config: &Config| {
         let (safeguards, recovery) = (config.safeguards.as_ref(), config.recovery());
         let or_none = |value: Option<String>| value.unwrap_or("none".into());
@@ -315,6 +323,7 @@ pub fn change_summary(old: &Config, new: &Config) -> String {
     let brief = |[mark, what, detail]: [String; 3]| match mark.as_str() {
         "~" if detail.starts_with("new key") => format!("{what} new key"),
         "~" => format!("{what} {detail}"),
+        "!" => what,
         _ => mark + &what,
     };
     let changes = changes(old, new);
@@ -329,10 +338,20 @@ pub fn rotation(old: &Epoch, new: &Epoch) -> String {
 }
 
 pub fn tally(tally: &Tally) -> String {
-    let Tally { epoch, outcome, approvals, rejections, threshold } = tally;
+    let Tally { epoch, outcome, approvals, rejections, threshold, clearance } = tally;
     let against = if *rejections > 0 { format!(", {rejections} against") } else { String::new() };
     let count = format!("{approvals} of {threshold} approvals{against}, under epoch {epoch}");
-    format!("{outcome}: {count}{}", caveat(*outcome))
+    let held = clearance.and_then(hold).map(|why| format!("; but HELD, since {why}"));
+    format!("{outcome}: {count}{}{}", caveat(*outcome), held.unwrap_or_default())
+}
+
+/// Why an approval must not be acted on, if it must not.
+pub fn hold(clearance: Clearance) -> Option<&'static str> {
+    match clearance {
+        Clearance::Clear => None,
+        Clearance::Frozen => Some("the committee is frozen"),
+        Clearance::Revoked => Some("it rests on a revoked key"),
+    }
 }
 
 /// What must follow an outcome, lest it be taken for more than it is.
@@ -362,21 +381,8 @@ pub fn has_voted(view: &ProposalView, key: &PublicKey) -> bool {
     view.votes.iter().any(|cast| cast.key == *key && cast.choice != Choice::Veto)
 }
 
-fn vetoes(lock: LockView) -> String {
+pub fn vetoes(lock: LockView) -> String {
     format!("{} of {} vetoes", lock.veto_weight, lock.veto_needed)
-}
-
-/// It follows a proposal's name.
-pub fn alarm(Alarm { cause, lock }: Alarm) -> String {
-    let (kind, vetoes) = (if lock.recovery { "RECOVERY" } else { "rotation" }, vetoes(lock));
-    let due = moment(lock.approved_ms.unwrap_or(0).saturating_add(lock.delay_ms));
-    match cause {
-        AlarmCause::Recovery => format!("is a RECOVERY by the guardians, with {vetoes}"),
-        AlarmCause::Waiting => {
-            format!("is an APPROVED {kind}, and waits until {due}, with {vetoes}")
-        }
-        AlarmCause::Veto => format!("has a new VETO, which makes {vetoes}"),
-    }
 }
 
 pub fn standing(view: &ProposalView) -> String {

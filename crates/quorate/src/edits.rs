@@ -8,6 +8,7 @@ use quorate_protocol::{
     Config, Guardian, Member, Millis, Name, NameError, RecoveryQuorum, Safeguards, Weight,
 };
 use serde::Deserialize;
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -21,20 +22,10 @@ pub fn name(text: &str) -> Result<Name, NameError> {
     text.trim().to_ascii_lowercase().parse()
 }
 
-/// A stray space, line ending or byte order mark must not make a second reference of the first.
-pub fn reference(
-    text: &str,
-) -> Result<quorate_protocol::Reference, quorate_protocol::ReferenceError> {
-    text.trim_start_matches('\u{feff}').trim().parse()
-}
-
 pub fn duration(text: &str) -> Result<Duration, String> {
-    match humantime::parse_duration(text.trim()) {
-        Ok(duration) if (Duration::from_millis(1)..=LONGEST_DURATION).contains(&duration) => {
-            Ok(duration)
-        }
-        _ => Err(format!("{text:?} is not a duration from 1ms to 100y, such as 90s, 15m or 7d")),
-    }
+    Some(quorate_node::duration::parse(text)?)
+        .filter(|it| (Duration::from_millis(1)..=LONGEST_DURATION).contains(it))
+        .ok_or_else(|| format!("{text:?} is not a duration from 1ms to 100y"))
 }
 
 pub fn millis(text: &str) -> Result<Millis, String> {
@@ -163,6 +154,12 @@ pub struct Edits {
     /// Give a member or a guardian a new key
     #[arg(long, value_name = "NAME=KEY", value_parser = named_key)]
     pub rekey: Vec<(Name, PublicKey)>,
+    /// Mark a public key as stolen, for good: it loses any seat, and the approvals that rest on it are held
+    #[arg(long, value_name = "KEY", value_parser = quorate_keys::read_public_key)]
+    pub revoke: Vec<PublicKey>,
+    /// The keys that leave were not stolen. Otherwise one that leaves with or during a freeze is revoked
+    #[arg(long)]
+    pub routine: bool,
     /// Let a member open decisions again
     #[arg(long, value_name = "NAME", value_parser = name)]
     pub allow_open: Vec<Name>,
@@ -198,6 +195,12 @@ impl Edits {
                 None => member(&mut config, *name)?.key = *key,
             }
         }
+        config.revoked.extend(&to.revoked);
+        for key in &self.revoke {
+            config.members.retain(|member| member.key != *key);
+            guardians.retain(|guardian| guardian.key != *key);
+            config.revoke(*key);
+        }
         for (name, weight) in &settings.weight {
             member(&mut config, *name)?.weight = *weight;
         }
@@ -215,6 +218,13 @@ impl Edits {
             config.rotation_threshold = config.least_rotation_threshold();
         }
         config.safeguards = settings.safeguards.apply(&before, &config, guardians)?;
+        // A freeze says that something is wrong, and the thaw must not free what a thief signed.
+        if (to.frozen || config.frozen) && !self.routine {
+            let staying = HashSet::<_>::from_iter(config.holders().map(|(_, key)| *key));
+            to.holders()
+                .filter(|(_, key)| !staying.contains(key))
+                .for_each(|(_, key)| config.revoke(*key));
+        }
         Ok(config)
     }
 }

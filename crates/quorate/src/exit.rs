@@ -89,10 +89,6 @@ pub fn code(error: &anyhow::Error) -> u8 {
     classify(error).0
 }
 
-pub fn is_unanswered(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Failure::Unknown(_)))
-}
-
 pub fn code_of<T>(result: &Result<T, anyhow::Error>) -> u8 {
     result.as_ref().map_or_else(code, |_| 0)
 }

@@ -39,6 +39,7 @@ impl Hindsight {
         let doubt = |deed: &str, key: &PublicKey, power: &str| {
             let fate = match live.member(key) {
                 Some(_) => format!("may no longer {power}"),
+                None if live.has_revoked(key) => "is REVOKED".into(),
                 None => "is RETIRED".into(),
             };
             let name = describe::holder(key, [captured]);
@@ -50,6 +51,12 @@ impl Hindsight {
             live.config().frozen.then(|| format!("the committee is FROZEN in epoch {number}"));
         let approved = approved.map(|key| doubt("approved", key, "vote"));
         opened.into_iter().chain(approved).chain(frozen).collect()
+    }
+
+    /// Whether a doubt is of a freeze or a revoked key, and not of a routine change.
+    pub fn is_incident(&self, opener: &PublicKey) -> bool {
+        let mut signers = self.approvals.iter().chain([opener]);
+        self.live.config().frozen || signers.any(|key| self.live.has_revoked(key))
     }
 
     pub fn warnings(&self, captured: &Epoch, opener: &PublicKey) -> String {

@@ -6,13 +6,13 @@
 //! Beside them lies the last history of the roster, which is checked again whenever it is read.
 
 use crate::exit::unverified;
-use crate::files::{self, Draft, Version};
+use crate::files::{self, Version};
 use anyhow::{Context, Result};
 use quorate_crypto::Hash;
 use quorate_protocol::fleet::RosterHistory;
-use quorate_protocol::{Epoch, Name, checked};
+use quorate_protocol::{Epoch, Name};
 use serde::{Deserialize, Serialize};
-use std::{path::PathBuf, sync::Arc};
+use std::{fs::File, path::PathBuf, sync::Arc};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -24,6 +24,10 @@ pub struct Pin {
     /// The genesis is only what a server showed first: it was neither founded here nor given with `--genesis`.
     #[serde(default)]
     pub is_first_sight: bool,
+    /// Release 0.2.0 did not record a choice, and 0.3.0 copied its pins as chosen. So beside a pin of
+    /// 0.2.0 only this shows one. Elsewhere it is left out, since 0.3.0 cannot read it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_chosen_anew: bool,
 }
 
 #[derive(Clone)]
@@ -46,7 +50,13 @@ impl Pins {
                 format!("the pin is unreadable; `quorate committee forget {committee}` drops it")
             })
         };
-        self.paths(network, committee).into_iter().find(|it| it.exists()).map(read).transpose()
+        let paths = self.paths(network, committee);
+        let is_inherited = paths[1].exists();
+        let pin: Option<Pin> = paths.into_iter().find(|it| it.exists()).map(read).transpose()?;
+        Ok(pin.map(|pin| {
+            let is_first_sight = pin.is_first_sight || is_inherited && !pin.is_chosen_anew;
+            Pin { is_first_sight, ..pin }
+        }))
     }
 
     /// Whether the committee was founded on this machine, or its genesis was given by hand.
@@ -85,11 +95,16 @@ impl Pins {
 
     fn save(&self, epoch: &Epoch, verified: Option<Arc<Epoch>>, is_chosen: bool) -> Result<()> {
         let is_first_sight = !is_chosen && self.demanded.is_none();
-        let pin = Pin { version: Version, genesis: epoch.genesis(), verified, is_first_sight };
-        let [path, _] = self.paths(epoch.network(), epoch.committee());
-        let mut file = Draft::new(&path)?;
-        file.append(checked::seal(&pin).as_bytes())?;
-        file.publish_unsynced()
+        let [path, inherited] = self.paths(epoch.network(), epoch.committee());
+        let (genesis, is_chosen_anew) = (epoch.genesis(), !is_first_sight && inherited.exists());
+        let pin = Pin { version: Version, genesis, verified, is_first_sight, is_chosen_anew };
+        files::write_checked(&path, &pin)?;
+        // A pin may have made its folders. Only a choice cannot be made again after a power cut.
+        for folder in self.folder.ancestors().take(3).filter(|_| !is_first_sight) {
+            // The last may be a folder that this user cannot list.
+            File::open(folder.join(".")).map_or(Ok(()), |folder| folder.sync_all())?;
+        }
+        Ok(())
     }
 
     /// No committee has this name.

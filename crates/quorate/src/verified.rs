@@ -103,8 +103,8 @@ impl Session {
         if !was_pinned && !self.in_cluster_file(epoch)? {
             terminal::note(first_use(epoch));
         }
-        // Creating a file is slow, and one folder takes them one at a time.
-        static WRITERS: Semaphore = Semaphore::const_new(2);
+        // Writers that sync together share a commit of the file system.
+        static WRITERS: Semaphore = Semaphore::const_new(16);
         let (pins, epoch, _turn) = (self.pins.clone(), epoch.clone(), WRITERS.acquire().await?);
         tokio::task::spawn_blocking(move || pins.pin_verified(&epoch)).await?
     }

@@ -255,6 +255,24 @@ fn a_standing_cluster_takes_a_second_run_in_two_parts() {
 }
 
 #[test]
+fn a_full_pool_of_memory_is_no_broken_promise() {
+    in_turn(&LIGHT, |dir| {
+        let _cluster = Cluster(dir);
+        succeed(dir, "cluster up --dir net --nodes 1 --replicas 1");
+        succeed(dir, "cluster down --dir net");
+        let config = dir.join("net/nodes/0/node.toml");
+        let usual = std::fs::read_to_string(&config).unwrap();
+        std::fs::write(config, format!("memory_mib = 128\n{usual}")).unwrap();
+        succeed(dir, "cluster up --dir net");
+        let workload = "duration_s = 4\ncommittees = 1\nsize = [[3, 3, 1]]\noperators = 20\n\
+                        phases = [[1, 5000]]\nabsent_share = 1.0\nttl_ms = 5000\n";
+        std::fs::write(dir.join("full.toml"), workload).unwrap();
+        let report = clean(dir, "full.toml --cluster net/cluster.toml");
+        assert!(report["failures"].to_string().contains("limit_reached"), "{report}");
+    });
+}
+
+#[test]
 fn bad_input_is_named_before_anything_starts() {
     let dir = TempDir::new().unwrap();
     std::fs::write(dir.path().join("typo.toml"), "comittees = 3").unwrap();

@@ -223,11 +223,19 @@ fn a_backup_and_the_files_of_version_2_are_still_read() {
     assert!(run("verify chain.json audit.jsonl").contains("verified treasury: 2 epochs"));
     desk.exits(6, "quorate decision list treasury --all --cluster net/cluster.toml", "approved");
 
-    let execute = |state| {
-        run(&format!(
-            "executor --committee treasury --state {state} --once --allow-gaps -- tee -a done"
-        ))
+    let executor = |state| {
+        format!("executor --committee treasury --state {state} --once --allow-gaps -- tee -a done")
     };
+    let execute = |state| run(&executor(state));
+    // That release did not record whether a genesis was given or only seen.
+    desk.exits(
+        2,
+        &format!("QUORATE_CLUSTER=net/cluster.toml quorate {}", executor("executor.json")),
+        "--genesis",
+    );
+    let genesis =
+        desk.json("quorate committee show treasury -c net/cluster.toml")["genesis"].take();
+    run(&format!("committee show treasury --genesis {genesis}"));
     desk.write("done", "");
     execute("executor.json");
     assert_eq!(desk.read("done"), "", "its bookmark is past the approval");

@@ -11,9 +11,9 @@ use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::proof::{Certificate, Chain, TimeReceipt, Trust};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
-    Choice, Config, Endorsement, Epoch, Guardian, Limits, Link, MAX_REFERENCE_BYTES, Member, Name,
-    Nonce, Open, Payload, Proposal, RecoveryQuorum, Reference, Safeguards, Signed, Subject, Terms,
-    Vote, Wait,
+    Choice, Clearance, Config, Endorsement, Epoch, Guardian, Limits, Link, MAX_REFERENCE_BYTES,
+    MAX_REVOKED, Member, Name, Nonce, Open, Payload, Proposal, RecoveryQuorum, Reference,
+    Safeguards, Signed, Subject, Terms, Vote, Wait,
 };
 use serde_json::{Value, json};
 use sha2::{Digest, Sha512};
@@ -815,6 +815,102 @@ fn safeguards() {
         json!({
             "epochs": epochs, "invalid_epochs": invalid, "first_records": records,
             "trust": trust(), "cases": chains_with_safeguards(),
+        }),
+    );
+}
+
+#[test]
+fn revocations() {
+    use Clearance::{Clear, Frozen, Revoked};
+    let [first, retired, _] = &epochs();
+    let marked = |config: &Config, frozen, revoked: &[&str]| {
+        let revoked = revoked.iter().map(|who| key(who).public_key()).collect();
+        Config { frozen, revoked, ..config.clone() }
+    };
+    let next = |config| first.successor(config).unwrap();
+    let bob = &next(marked(retired.config(), false, &["bob"]));
+    let rest = config(&[("alice", 1), ("dana", 1)], 2);
+    let lock = Some(Safeguards { rotation_delay_ms: 5000, veto_threshold: 1, recovery: None });
+    let many = next(marked(
+        &Config { safeguards: lock, ..rest.clone() },
+        true,
+        &["carol", "bot", "mallory"],
+    ));
+    let strangers = (0..MAX_REVOKED).map(|nth| PublicKey::from_bytes(&secret(&nth.to_string()).0));
+    let full = next(Config {
+        revoked: strangers.map(Result::unwrap).collect(),
+        ..retired.config().clone()
+    });
+    let lives = [retired, bob, &next(marked(bob.config(), true, &["bob"])), &many, &full];
+    let epochs = lives.map(
+        |it| json!({"epoch": it, "bytes": hex::encode(it.canonical_bytes()), "hash": it.hash()}),
+    );
+
+    let invalid =
+        [("a revoked key has a seat", bob, "alice"), ("too many revoked keys", &full, "bob")];
+    let invalid = invalid.map(|(what, epoch, who)| {
+        let mut epoch = json!(epoch);
+        epoch["config"]["revoked"].as_array_mut().unwrap().push(json!(key(who).public_key()));
+        assert!(serde_json::from_value::<Epoch>(epoch.clone()).is_err(), "{what}");
+        json!({"what": what, "epoch": epoch})
+    });
+
+    let (founding, stay) =
+        (&genesis(first, &["alice", "bob", "carol", "bot"]), ["alice", "carol", "dana"]);
+    let revoking = &rotation(bob, "alice", &stay);
+    let then = |config| {
+        let third =
+            Epoch::new(bob.network(), bob.committee(), bob.genesis(), 3, bob.hash(), config);
+        chain(&[founding, revoking, &rotation(&third.unwrap(), "alice", &stay)], "node")
+    };
+    let cases = [
+        ("a revocation is kept", then(bob.config().clone()), true),
+        (
+            "a key with no seat is revoked",
+            then(marked(bob.config(), false, &["bob", "mallory"])),
+            true,
+        ),
+        ("a revocation is dropped", then(retired.config().clone()), false),
+        ("a revocation is swapped", then(marked(bob.config(), false, &["mallory"])), false),
+    ]
+    .map(|(what, chain, valid)| {
+        assert_eq!(chain.verify(&trust(), None).is_ok(), valid, "{what}");
+        json!({"what": what, "chain": chain, "trusted": null, "valid": valid})
+    });
+
+    let clearances = [
+        ("its approver was retired", 0, "bot", &["alice", "bob"][..], Some(Clear)),
+        ("its approver was revoked", 1, "bot", &["alice", "bob"], Some(Revoked)),
+        ("a sound approval twice", 1, "bot", &["alice", "bob", "alice"], Some(Revoked)),
+        (
+            "it has enough without the revoked key",
+            1,
+            "bot",
+            &["alice", "bob", "carol"],
+            Some(Clear),
+        ),
+        ("its opener was revoked", 1, "bob", &["alice", "carol"], Some(Revoked)),
+        ("it is open", 1, "bob", &["bob"], None),
+        ("a freeze", 2, "bot", &["alice", "carol"], Some(Frozen)),
+        ("a freeze and a revocation", 2, "bot", &["alice", "bob"], Some(Revoked)),
+        ("a full list, and a key that has left", 4, "bot", &["alice", "bob"], Some(Revoked)),
+        ("a full list, and keys that have stayed", 4, "bot", &["alice", "carol"], Some(Clear)),
+    ]
+    .map(|(what, live, opener, yes, clearance)| {
+        let outcome = clearance.map_or(Outcome::Open, |_| Outcome::Approved);
+        let certificate = certificate(first, open(opener), outcome, [yes, &[], &[]]);
+        assert_eq!(certificate.clearance(lives[live]), clearance, "{what}");
+        json!({"what": what, "certificate": certificate, "live": live, "clearance": clearance})
+    });
+    let records = [revoking.clone(), rotation(&many, "alice", &["alice"])].map(|link| {
+        let record = Record::Link(link.into());
+        json!({"record": record, "digest": Head::EMPTY.after(&record).digest})
+    });
+    check(
+        "revocations.json",
+        json!({
+            "epochs": epochs, "invalid_epochs": invalid, "trust": trust(),
+            "cases": cases, "clearances": clearances, "first_records": records,
         }),
     );
 }

@@ -33,3 +33,6 @@ export function numberIn(query, name) {
   const value = Number(query.get(name));
   return Number.isSafeInteger(value) && value > 0 ? value : undefined;
 }
+
+/** @type {(query: URLSearchParams, name: string) => string | null} */
+export const idIn = (query, name) => /^[0-9a-f]{80}$/i.exec(query.get(name) ?? "")?.[0] ?? null;

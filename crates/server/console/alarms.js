@@ -1,14 +1,14 @@
 // Proposals that wait, are recoveries, or have a veto. They stand above every page.
 
 import { committeeAddress } from "./addresses.js";
-import { Committees, executesAt, openProposals } from "./api.js";
+import { Committees, REFRESH_MS, executesAt, openProposals } from "./api.js";
 import { badge, div, keyed, link, muted, notKnown, reason, title } from "./dom.js";
 import { number, numbered, time } from "./format.js";
 import { proposalList } from "./lists.js";
 import { patch } from "./patch.js";
+import { noteAlarms } from "./place.js";
 import { committeeOf, mostUrgentFirst } from "./proposal.js";
 
-const REFRESH_MS = 4000;
 const SHOWN = 3;
 
 /** @param {ProposalView} view */
@@ -62,6 +62,7 @@ export class Banner {
     if (doubt === null) this.#known.clear();
     for (const view of proposals) this.#known.set(view.id, { view, seenMs: startedMs });
     patch(this.element, div("", this.#lines(startedMs, isCut), doubt && notKnown(doubt, "Alarms")));
+    noteAlarms([...this.#known.keys()]);
     this.element.ariaBusy = null;
     if (!document.hidden) this.#timer = setTimeout(() => void this.#refresh(signal), REFRESH_MS);
   }

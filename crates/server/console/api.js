@@ -1,5 +1,7 @@
 // Reads from the node that served this page.
 
+/** A vote makes no event, so a page is read again this often even without one. */
+export const REFRESH_MS = 4000;
 /** A node answers within about 2 s, plus any `wait_ms`. One that takes this long is not answering. */
 const PATIENCE_MS = 6000;
 /** The node's own words ask for a retry, which the console does by itself. */

@@ -72,6 +72,34 @@ function unknownChanges(before, after) {
 }
 
 /**
+ * An epoch lists every key that was ever revoked, so its own are those that its parent lacks.
+ * @param {Config} before
+ * @param {Config} after
+ */
+export function newlyRevoked(before, after) {
+  const earlier = new Set(before.revoked);
+  return (after.revoked ?? []).filter((key) => !earlier.has(key));
+}
+
+/** @type {(before: Config, after: Config) => Content} */
+function revocations(before, after) {
+  const marks = newlyRevoked(before, after).map((key) => {
+    const holder = seatOf(before, key);
+    return change(
+      "bad",
+      `REVOKES ${holder ? `${holder.name}'s key` : "a key with no seat"}`,
+      wholeKey(key),
+    );
+  });
+  return (
+    marks.length > 0 && [
+      marks,
+      div("remark muted", "Approvals that rest on a revoked key are held for good."),
+    ]
+  );
+}
+
+/**
  * Members are matched by key, and failing that by name, which is a replaced key.
  * @param {Config} before
  * @param {Config} after
@@ -92,6 +120,7 @@ export function changes(before, after, others = null) {
     "changes",
     members,
     [...leaving.values()].map(({ name, key }) => change("bad", `− ${name}`, wholeKey(key))),
+    revocations(before, after),
     compare("to sign", before.threshold, after.threshold),
     compare("to rotate", before.rotation_threshold, after.rotation_threshold),
     lifeChange(before.max_life_ms, after.max_life_ms),

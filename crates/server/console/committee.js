@@ -1,6 +1,6 @@
 // One committee. Its members and thresholds all come from one read, so they are never of two epochs.
 
-import { addressWith, committeeAddress, numberIn } from "./addresses.js";
+import { committeeAddress, idIn, numberIn } from "./addresses.js";
 import { decisionRow } from "./decision.js";
 import {
   attempt,
@@ -15,17 +15,16 @@ import {
   pager,
   reason,
   short,
-  step,
   tile,
   title,
 } from "./dom.js";
 import { epochField, ruleTiles, timeline } from "./epochs.js";
 import { number } from "./format.js";
 import { endedRows } from "./history.js";
-import { SHOWN, firstRows, proposalList, showMore } from "./lists.js";
-import { referenceField } from "./lookup.js";
-import { memberTable, seats } from "./members.js";
-import { Endings, newestFirst } from "./past.js";
+import { PAGE, SHOWN, firstRows, itemRows, olderPager, proposalList, showMore } from "./lists.js";
+import { decisionField } from "./lookup.js";
+import { memberTable, revokedCard, seats } from "./members.js";
+import { Endings, latestItems, newestFirst } from "./past.js";
 
 /** @typedef {import("./api.js").Committee} Committee */
 
@@ -38,42 +37,46 @@ const FETCHED = 1000;
  * @param {URLSearchParams} query
  */
 async function decisionsCard(committee, live, query) {
-  const after = query.get("after");
-  /** @type {Promise<Items>} */
-  const reading = committee.get("/pending", { after, limit: FETCHED });
-  const page = await reading.catch(reason);
-  if (typeof page === "string") return card("Open decisions", null, notKnown(page));
-  const isWhole = after === null && page.next === null;
-  const decisions = page.decisions.toSorted(newestFirst);
+  /** @type {(view: DecisionView) => Promise<Content>} */
+  const row = (view) => decisionRow(committee, view, live);
+  /** @type {Items} */
+  const { decisions, next } = await committee.get("/pending", { limit: FETCHED });
+  if (next === null) {
+    const rows = await firstRows(query, "decisions", decisions.toSorted(newestFirst), row);
+    return card(
+      "Open decisions",
+      muted(number(decisions.length)),
+      rows,
+      decisions.length === 0 && empty("None."),
+    );
+  }
+  // That page has the oldest, so the newest must be searched for.
+  const before = idIn(query, "before");
+  const { items, more } = await latestItems(committee, "/pending", before, PAGE);
+  const views = items.filter((item) => "opener" in item);
   return card(
     "Open decisions",
-    muted(number(decisions.length), !isWhole && " on this page"),
-    await firstRows(query, "decisions", decisions, (view) => decisionRow(committee, view, live)),
-    decisions.length === 0 && empty(isWhole ? "None." : "None on this page."),
-    !isWhole &&
-      keyed(
-        "pages",
-        pager(
-          "More are open than one page holds",
-          step("First page", after !== null && addressWith("after", null)),
-          step("Next page", page.next && addressWith("after", page.next)),
-        ),
-      ),
+    muted(`At least ${number(Math.max(decisions.length, views.length))}`),
+    views.length > 0 ? await itemRows(committee, views, live) : empty("None on this page."),
+    olderPager(before, more && items.at(-1)?.id),
   );
 }
 
 /** @param {LiveEpoch} live */
-function membersCard(live) {
+function keyCards(live) {
   const { committee, epoch } = live;
   const members = seats(live);
-  const all = link(committeeAddress(committee, "epochs", epoch), `All ${number(members.length)}`);
+  const all = committeeAddress(committee, "epochs", epoch);
   const more = members.length - SHOWN;
-  return card(
-    `Members of epoch ${number(epoch)}`,
-    null,
-    memberTable(members.slice(0, SHOWN)),
-    more > 0 && pager(`${number(more)} more`, all),
-  );
+  return [
+    card(
+      `Members of epoch ${number(epoch)}`,
+      null,
+      memberTable(members.slice(0, SHOWN)),
+      more > 0 && pager(`${number(more)} more`, link(all, `All ${number(members.length)}`)),
+    ),
+    revokedCard("Revoked keys", live, { shown: SHOWN, all }),
+  ];
 }
 
 /**
@@ -94,7 +97,9 @@ export function committeePage(committees, name, { query }) {
         among: { committee: name },
         none: "None.",
       }),
-      decisionsCard(committee, live, query),
+      decisionsCard(committee, live, query).catch((/** @type {unknown} */ error) =>
+        card("Open decisions", null, notKnown(reason(error))),
+      ),
       attempt(() => endedRows(endings, live)),
       attempt(() => timeline(committee, live.epoch, numberIn(query, "epoch") ?? live.epoch)),
     ]);
@@ -104,8 +109,11 @@ export function committeePage(committees, name, { query }) {
       endedCard.append(showMore("ended", endings.wanted, null));
     return [
       title(
-        [name, live.frozen && badge("warn", "frozen: opens no decisions")],
-        referenceField(name),
+        [
+          name,
+          live.frozen && badge("warn", "frozen: opens no decisions, and holds every approval"),
+        ],
+        decisionField(name),
       ),
       div(
         "tiles",
@@ -115,7 +123,7 @@ export function committeePage(committees, name, { query }) {
       ),
       div(
         "columns",
-        div("column members", membersCard(live)),
+        div("column members", keyCards(live)),
         div("column items", proposals, keyed("decisions", decisions), keyed("ended", endedCard)),
         div("column chain", card("Epoch chain", epochField(live), chain)),
       ),

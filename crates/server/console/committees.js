@@ -1,7 +1,7 @@
 // The list of committees. The node searches and pages, so the size of the network does not matter.
 
 import { addressWith, committeeAddress, searchAddress } from "./addresses.js";
-import { Committees, get } from "./api.js";
+import { Committees, REFRESH_MS, get, openProposals } from "./api.js";
 import {
   attempt,
   badge,
@@ -16,12 +16,13 @@ import {
   notKnown,
   notice,
   pager,
+  reason,
   step,
   table,
   title,
 } from "./dom.js";
 import { number, numbered } from "./format.js";
-import { inbox } from "./inbox.js";
+import { HEADING, inboxCard, readInbox } from "./inbox.js";
 import { publicKey } from "./keys.js";
 import { proposalList } from "./lists.js";
 import { seatOf, votingWeight } from "./members.js";
@@ -150,27 +151,46 @@ export function committeesPage({ query, signal, reread }) {
   );
 
   const committees = new Committees(signal);
+  let decisionsRead = 0;
+  /**
+   * @param {string} key
+   * @param {ReturnType<typeof openProposals>} proposals Their one read finds which shards answer.
+   */
+  async function decisionsCard(key, proposals) {
+    try {
+      const inbox = await readInbox(key, (await proposals).unreachable, signal);
+      decisionsRead = inbox.decisions.length;
+      return await inboxCard(committees, key, query, inbox);
+    } catch (error) {
+      return card(HEADING, null, notKnown(reason(error)));
+    }
+  }
   /** @param {Search} search */
   async function cards({ key, prefix }) {
+    decisionsRead = 0;
     const listing = attempt(() => results({ key, prefix }, trail, signal));
     if (!key) return div("card", await listing);
+    const reading = openProposals({ key }, signal);
     const [listed, proposals, decisions] = await Promise.all([
       listing,
-      proposalList(committees, query, {
-        heading: "Proposals that concern it",
-        among: { key },
-        none: "None.",
-      }),
-      attempt(() => inbox(committees, key, query)),
+      proposalList(
+        committees,
+        query,
+        {
+          heading: "Proposals that concern it",
+          among: { key },
+          none: "None.",
+        },
+        reading,
+      ),
+      decisionsCard(key, reading),
     ]);
-    return [
-      card("Seats", code(key), listed),
-      proposals,
-      keyed("decisions", card("Decisions that it can vote on", null, decisions)),
-    ];
+    return [card("Seats", code(key), listed), proposals, keyed("decisions", decisions)];
   }
   return {
     name: "Committees",
+    // A millisecond for each decision, so that a tab left open reads at most 1,000 a second.
+    refreshMs: () => Math.max(REFRESH_MS, decisionsRead),
     read: async () => [
       title("Committees", field.cloneNode()),
       search ? await cards(search) : notice("warn", NOT_SEARCHED),

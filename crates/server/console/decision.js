@@ -15,12 +15,22 @@ import {
   muted,
   notice,
   table,
+  title,
 } from "./dom.js";
 import { count, number, time } from "./format.js";
-import { interruption, itemLink, outcomeBadge, titleWithin, voteCell, whoChose } from "./items.js";
+import {
+  interruption,
+  itemLink,
+  outcomeBadge,
+  titleWithin,
+  voteCell,
+  whoChose,
+  within,
+} from "./items.js";
+import { decisionField } from "./lookup.js";
 import { membersSince, nameCell, roll, who, wholeKey } from "./members.js";
 import { isReordered, textOf, visible } from "./payload.js";
-import { unknownFields, unknownInOpen, unknownVotes } from "./unknown.js";
+import { unknownBadge, unknownFields, unknownInOpen, unknownVotes } from "./unknown.js";
 
 /** @typedef {import("./api.js").Committee} Committee */
 
@@ -48,17 +58,44 @@ async function signersOf(committee, { tally, opener }, live) {
 function warnings({ tally, votes }, { author, voters }, live) {
   if (tally.outcome !== "open" || tally.epoch >= live.epoch) return [];
   const retired = voters.filter((voter) => voter.retired);
+  const [approvers, undecided] = [
+    whoChose(retired, votes, "approve"),
+    whoChose(retired, votes, null),
+  ];
+  /** @type {(keys: Signer[]) => string} */
+  const worst = (keys) => (keys.some((it) => it.revoked) ? "a revoked key" : "a retired key");
   const voteless = voters.filter((voter) => voter.lostVote);
   return [
-    author.retired && "opened by a retired key",
-    whoChose(retired, votes, "approve").length > 0 && "approved by a retired key",
+    author.retired && `opened by ${worst([author])}`,
+    approvers.length > 0 && `approved by ${worst(approvers)}`,
     author.lostOpening && "opened by a key that may no longer open",
     whoChose(voteless, votes, "approve").length > 0 && "approved by a key that has lost its vote",
     whoChose(voteless, votes, null).length > 0 && "a key that has lost its vote still counts here",
-    whoChose(retired, votes, null).length > 0 && "a retired key can still vote",
+    undecided.length > 0 && `${worst(undecided)} can still vote`,
     live.frozen && "the committee has been frozen since",
   ].filter((warning) => typeof warning === "string");
 }
+
+const HOLDS = new Map([
+  ["frozen", "the committee is frozen. It is held until a rotation unfreezes it"],
+  ["revoked", "it rests on a revoked key. Unfreezing does not release it"],
+]);
+
+/**
+ * Why an approval must not be acted on, if it must not. The service judges that, and only "clear" will do.
+ * @param {DecisionView} view
+ */
+function hold({ tally: { outcome, clearance } }) {
+  if (outcome !== "approved" || clearance === "clear") return null;
+  const why = clearance
+    ? (HOLDS.get(clearance) ?? ["its clearance is ", unknownBadge(JSON.stringify(clearance))])
+    : "the service did not say that it is clear";
+  return notice("bad", div("", el("strong", {}, "Do not act on this approval: "), why, "."));
+}
+
+/** @type {(view: DecisionView) => HTMLElement} */
+const verdict = (view) =>
+  hold(view) ? badge("bad", "approved, but HELD") : outcomeBadge(view.tally.outcome, "open");
 
 /** @type {(view: DecisionView) => Content} */
 const referenceOf = ({ reference }) =>
@@ -100,10 +137,11 @@ export async function decisionRow(committee, view, live, { isAway = false } = {}
     div(
       "row",
       itemLink(committee.name, "Decision", id, isAway),
-      outcomeBadge(tally.outcome, "open"),
+      verdict(view),
       badge("plain", `${tally.epoch < live.epoch ? "captured " : ""}epoch ${number(tally.epoch)}`),
       meter("Approvals", tally.approvals, tally.threshold),
     ),
+    hold(view),
     payload,
     referenceOf(view),
     muted(
@@ -114,7 +152,8 @@ export async function decisionRow(committee, view, live, { isAway = false } = {}
       "badges",
       warnings(view, signers, live).map((warning) => badge("warn", warning)),
     ),
-    isOpen && roll("Approved", "good", whoChose(signers.voters, votes, "approve"), address),
+    (isOpen || tally.clearance === "revoked") &&
+      roll("Approved", "good", whoChose(signers.voters, votes, "approve"), address),
     roll("Rejected", "bad", whoChose(signers.voters, votes, "reject"), address),
     unknownVotes(votes),
   );
@@ -146,16 +185,17 @@ function wholePayload(open, asHex) {
 
 /**
  * @param {Committee} committee
- * @param {string} label What the address calls it.
+ * @param {string} sought What the address calls it.
  * @param {() => Promise<DecisionView>} find
  * @param {Visit} visit
  * @returns {Page}
  */
-export function decisionPage(committee, label, find, { query }) {
+export function decisionPage(committee, sought, find, { query }) {
   const { name } = committee;
   async function read() {
-    const view = await find();
+    // In this order, a clearance is never older than the epoch that is shown beside it.
     const live = await committee.live();
+    const view = await find();
     const { id, tally, votes } = view;
     const signers = await signersOf(committee, view, live);
     const isOpen = tally.outcome === "open";
@@ -171,7 +211,8 @@ export function decisionPage(committee, label, find, { query }) {
     );
     const epoch = link(committeeAddress(name, "epochs", tally.epoch), `Epoch ${tally.epoch}`);
     return [
-      titleWithin(name, "decision", outcomeBadge(tally.outcome, "open")),
+      titleWithin(name, "decision", verdict(view)),
+      hold(view),
       interruption(tally.outcome),
       cautions.length > 0 && notice("warn", `Take care: ${cautions.join("; ")}.`),
       card("Payload", referenceOf(view), payload),
@@ -195,5 +236,6 @@ export function decisionPage(committee, label, find, { query }) {
       ),
     ];
   }
-  return { name: `${name}: ${label}`, committee, read };
+  const heading = () => title(within(name, "decision"), decisionField(name, sought));
+  return { name: `${name}: decision ${sought.slice(0, 12)}`, committee, heading, read };
 }

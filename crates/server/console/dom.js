@@ -23,6 +23,9 @@ function nodes(content) {
   return [content instanceof Node ? content : String(content)];
 }
 
+/** @type {(selector: string) => HTMLElement} */
+export const part = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
+
 /**
  * Names an element, so that `patch` knows it again when others come and go around it.
  * @param {string} key

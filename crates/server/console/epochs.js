@@ -25,6 +25,7 @@ import {
   nameCell,
   parties,
   partyWith,
+  revokedCard,
   roll,
   seats,
   votingWeight,
@@ -232,6 +233,7 @@ export function epochPage(committee, wanted) {
       div("tiles", await ruleTiles(committee, epoch.config)),
       story !== false && card("How it was made", null, div("item stack", story)),
       card("Members", null, memberTable(membersSince(epoch, live))),
+      revokedCard("Revoked keys", epoch.config),
       rows.length > 0 && card("Signed by", null, table(["Name", "Key"], rows)),
       pager(
         `Epoch ${number(wanted)} of ${number(live.epoch)}`,

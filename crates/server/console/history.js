@@ -1,15 +1,14 @@
 // What a committee has decided and proposed, and which part of that may be missing.
 
-import { addressWith } from "./addresses.js";
-import { div, el, empty, notice, pager, step } from "./dom.js";
+import { idIn } from "./addresses.js";
+import { div, el, empty, notice } from "./dom.js";
 import { time } from "./format.js";
 import { titleWithin } from "./items.js";
-import { itemRows } from "./lists.js";
+import { PAGE, itemRows, olderPager } from "./lists.js";
 import { latestItems } from "./past.js";
 
 /** @typedef {import("./api.js").Committee} Committee */
 
-const PAGE = 20;
 const REFRESH_MS = 15_000;
 
 /** @type {Record<string, string>} */
@@ -35,7 +34,7 @@ const nothingFound = (gaps) => empty(gaps.length > 0 ? "None that is still kept.
  * @param {LiveEpoch} live
  */
 export async function endedRows(endings, live) {
-  const { latest, earlier, more, gaps } = await endings.read();
+  const { latest, earlier, more, gaps } = await endings.read(live.epoch);
   const isEmpty = latest.length + earlier.length === 0;
   return [
     await itemRows(endings.committee, latest, live),
@@ -52,21 +51,17 @@ export async function endedRows(endings, live) {
  * @returns {Page}
  */
 export function historyPage(committee, { query }) {
-  const before = /^[0-9a-f]{80}$/i.exec(query.get("before") ?? "")?.[0] ?? null;
+  const before = idIn(query, "before");
   async function read() {
-    const { items, more, gaps } = await latestItems(committee, before, PAGE);
     const live = await committee.live();
+    const { items, more, gaps } = await latestItems(committee, "/history", before, PAGE);
     return [
       titleWithin(committee.name, "history"),
       div(
         "card",
         gaps.map(gapNotice),
         items.length > 0 ? await itemRows(committee, items, live) : nothingFound(gaps),
-        pager(
-          "By the time to submit each, latest first",
-          step("Newest", before !== null && addressWith("before", null)),
-          step("Older", more && addressWith("before", items.at(-1)?.id ?? null)),
-        ),
+        olderPager(before, more && items.at(-1)?.id),
       ),
     ];
   }

@@ -75,9 +75,14 @@ export function voteCell({ key }, votes, otherwise) {
   return unknownBadge(JSON.stringify(vote.choice));
 }
 
+/** @type {(committee: string, what: string) => Content} */
+export const within = (committee, what) => [
+  link(committeeAddress(committee), committee),
+  ` / ${what} `,
+];
+
 /**
  * The heading of a page within a committee.
  * @type {(committee: string, what: string, ...flags: Content[]) => HTMLElement}
  */
-export const titleWithin = (committee, what, ...flags) =>
-  title([link(committeeAddress(committee), committee), ` / ${what} `, flags]);
+export const titleWithin = (committee, what, ...flags) => title([within(committee, what), flags]);

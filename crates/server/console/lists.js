@@ -23,6 +23,22 @@ import { committeeOf, mostUrgentFirst, proposalRow, touches } from "./proposal.j
 
 /** Rows of a list that are shown at first. "Show more" adds twice as many. */
 export const SHOWN = 8;
+/** Rows of a list that is read a page at a time. */
+export const PAGE = 20;
+
+/**
+ * @param {string | null} before The id that this page comes before.
+ * @param {string | false | undefined} last Its last id, if there are older.
+ */
+export const olderPager = (before, last) =>
+  keyed(
+    "pages",
+    pager(
+      "By the time to submit each, latest first",
+      step("Newest", before !== null && addressWith("before", null)),
+      step("Older", last ? addressWith("before", last) : null),
+    ),
+  );
 
 /**
  * @param {string} name What the address calls this list's length.
@@ -66,9 +82,10 @@ export const itemRows = (committee, items, live) =>
  * @param {import("./api.js").Committees} committees
  * @param {URLSearchParams} query
  * @param {{heading: string, among: Among, none: string}} options
+ * @param {ReturnType<typeof openProposals>} [reading] If the caller has begun to read them.
  */
-export async function proposalList(committees, query, { heading, among, none }) {
-  const found = await openProposals(among, committees.signal).catch(reason);
+export async function proposalList(committees, query, { heading, among, none }, reading) {
+  const found = await (reading ?? openProposals(among, committees.signal)).catch(reason);
   if (typeof found === "string") return keyed("proposals", card(heading, null, notKnown(found)));
   const { proposals, unreachable, isCut } = found;
   const { key } = among;

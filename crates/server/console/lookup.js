@@ -2,7 +2,7 @@
 
 import { committeeAddress } from "./addresses.js";
 import { Failure, failedWith, openProposals } from "./api.js";
-import { el } from "./dom.js";
+import { el, reason } from "./dom.js";
 import { number } from "./format.js";
 import { latestItems } from "./past.js";
 
@@ -50,7 +50,7 @@ async function search(committee, kind, start) {
     (kind === "decisions"
       ? await scan("/pending")
       : among((await openProposals({ committee: committee.name }, committee.signal)).proposals)) ??
-    among((await latestItems(committee, null, PAGE)).items) ??
+    among((await latestItems(committee, "/history", null, PAGE)).items) ??
     (await scan("/history")) ??
     new Failure(`no id starts with ${start}${doubt}`, "no_such_item")
   );
@@ -92,17 +92,47 @@ export async function byReference(committee, reference) {
   }
 }
 
-/** @param {string} committee */
-export function referenceField(committee) {
+/**
+ * The decision that has `text` as its id, the start of its id, or its reference.
+ * @param {Committee} committee
+ * @param {string} text
+ * @returns {Promise<DecisionView>}
+ */
+export async function byEither(committee, text) {
+  const isHex = /^[0-9a-f]*$/i.test(text);
+  if (!isHex || text.length < SHOWN_DIGITS || text.length > WHOLE_DIGITS)
+    return byReference(committee, text);
+  /** @type {(() => Promise<DecisionView>)[]} */
+  const ways = [
+    () => byId(committee, "decisions", text.toLowerCase()),
+    () => byReference(committee, text),
+  ];
+  // An opener chooses its reference, which must not stand in for an id as we print it. Other hex is
+  // more likely a reference, and that takes one read where the start of an id may take hundreds.
+  if (text.length !== SHOWN_DIGITS && text.length !== WHOLE_DIGITS) ways.reverse();
+  const misses = [];
+  for (const way of ways) {
+    try {
+      return await way();
+    } catch (error) {
+      if (!failedWith(error, "no_such_item", "past_retention")) throw error;
+      misses.push(reason(error));
+    }
+  }
+  throw new Failure(misses.join("; "), "no_such_item");
+}
+
+/** @type {(committee: string, sought?: string) => HTMLElement} */
+export function decisionField(committee, sought = "") {
   const field = el("input", {
     type: "search",
-    placeholder: "Find a decision by its reference",
-    ariaLabel: "Find a decision by its reference",
+    defaultValue: sought,
+    placeholder: "Find a decision by its id or reference",
+    ariaLabel: "Find a decision by its id or reference",
     spellcheck: false,
     onkeydown({ key }) {
-      const reference = field.value.replace(/^ +| +$/g, "").toWellFormed();
-      if (key === "Enter" && reference)
-        location.hash = committeeAddress(committee, "references", reference);
+      const text = field.value.replace(/^ +| +$/g, "").toWellFormed();
+      if (key === "Enter" && text) location.hash = committeeAddress(committee, "find", text);
     },
   });
   return field;

@@ -2,29 +2,25 @@
 
 import { presentAddress } from "./addresses.js";
 import { Banner, alarmsPage } from "./alarms.js";
-import { Committees, failedWith } from "./api.js";
+import { Committees, REFRESH_MS, failedWith } from "./api.js";
 import { committeePage } from "./committee.js";
 import { committeesPage } from "./committees.js";
 import { decisionPage } from "./decision.js";
-import { div, link, notice, reason, title } from "./dom.js";
+import { div, link, notice, part, reason, title } from "./dom.js";
 import { epochPage } from "./epochs.js";
 import { fleetPage } from "./fleet.js";
 import { time } from "./format.js";
 import { historyPage } from "./history.js";
-import { byId, byReference } from "./lookup.js";
+import { byEither, byId, byReference } from "./lookup.js";
 import { patch } from "./patch.js";
 import { arrive } from "./place.js";
 import { proposalPage } from "./proposal.js";
 
-/** A vote makes no event, so a page is read again this often even without one. */
-const REFRESH_MS = 4000;
 /** However many events come, a page is read no more often than this. */
 const REST_MS = 1000;
 /** Refusals that are the whole answer about a page, rather than a failure to read it. */
 const VERDICTS = ["invalid", "no_such_committee", "no_such_item", "interrupted", "past_retention"];
 
-/** @type {(selector: string) => HTMLElement} */
-const part = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
 const [main, readAt, outdated] = [part("main"), part("#read-at"), part("#outdated")];
 const banner = new Banner(part("#alarms"));
 
@@ -48,14 +44,14 @@ function pageAt(path, visit) {
   const committee = committees.named(name);
   if (!kind) return committeePage(committees, name, visit);
   if (kind === "history") return historyPage(committee, visit);
-  const reference = parts[3];
-  if (kind === "references" && reference)
-    return decisionPage(committee, "reference", () => byReference(committee, reference), visit);
+  const text = parts[3];
+  if (kind === "references" && text)
+    return decisionPage(committee, text, () => byReference(committee, text), visit);
+  if (kind === "find" && text)
+    return decisionPage(committee, text, () => byEither(committee, text), visit);
   if (!id || !/^[0-9a-f]+$/.test(id)) return null;
-  if (kind === "decisions") {
-    const label = `decision ${id.slice(0, 12)}`;
-    return decisionPage(committee, label, () => byId(committee, kind, id), visit);
-  }
+  if (kind === "decisions")
+    return decisionPage(committee, id, () => byId(committee, kind, id), visit);
   if (kind === "proposals") return proposalPage(committee, id);
   return kind === "epochs" && Number(id) > 0 ? epochPage(committee, Number(id)) : null;
 }
@@ -150,10 +146,11 @@ class Showing {
    * @param {number} triedMs
    */
   #showFailure(error, triedMs) {
+    const heading = this.page.heading?.() ?? title(this.page.name);
     if (failedWith(error, ...VERDICTS)) {
-      this.#showRead([title(this.page.name), notice("warn", reason(error))], triedMs);
+      this.#showRead([heading, notice("warn", reason(error))], triedMs);
     } else if (this.#readMs === null || this.page.perishes) {
-      patch(main, div("", title(this.page.name), notice("bad", `Not known: ${reason(error)}`)));
+      patch(main, div("", heading, notice("bad", `Not known: ${reason(error)}`)));
       readAt.textContent = outdated.textContent = "";
     } else {
       outdated.textContent = `Out of date: ${reason(error)}. This is how it stood at ${time(this.#readMs)}.`;

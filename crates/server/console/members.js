@@ -1,7 +1,7 @@
 // Members, told apart by key. A name is only a label, and the next epoch may give it to another key.
 
 import { searchAddress } from "./addresses.js";
-import { badge, code, div, el, link, muted, table } from "./dom.js";
+import { badge, card, code, div, el, link, muted, pager, table } from "./dom.js";
 import { number } from "./format.js";
 
 const NAMES_SHOWN = 12;
@@ -69,14 +69,18 @@ export function membersSince({ number, config }, live) {
       const note = notes.filter(Boolean).join("; ") || undefined;
       return { ...member, note, lostVote, lostOpening };
     }
+    if (live.revoked?.includes(member.key))
+      return { ...member, note: "revoked since", retired: true, revoked: true };
     const note = hasName(live, member.name) ? "key replaced since" : "removed since";
     return { ...member, note, retired: true };
   });
 }
 
-/** @type {(signer: Signer) => boolean} */
-const isDemoted = ({ retired, lostVote, lostOpening }) =>
-  [retired, lostVote, lostOpening].includes(true);
+/** @type {(signer: Signer, otherwise: Tone) => Tone} */
+function toneOf({ revoked, retired, lostVote, lostOpening }, otherwise) {
+  if (revoked) return "bad";
+  return [retired, lostVote, lostOpening].includes(true) ? "warn" : otherwise;
+}
 
 /**
  * A later release may let a key act that has no seat which this console knows.
@@ -117,7 +121,7 @@ export function roll(label, tone, signers, all) {
     div(
       "badges",
       muted(label),
-      signers.slice(0, NAMES_SHOWN).map((it) => badge(isDemoted(it) ? "warn" : tone, who(it))),
+      signers.slice(0, NAMES_SHOWN).map((it) => badge(toneOf(it, tone), who(it))),
       more > 0 && link(all, `and ${number(more)} more`),
     )
   );
@@ -129,7 +133,7 @@ export function roll(label, tone, signers, all) {
  */
 export const nameCell = (signer) => [
   signer.name,
-  signer.note !== undefined && [" ", badge(isDemoted(signer) ? "warn" : "plain", signer.note)],
+  signer.note !== undefined && [" ", badge(toneOf(signer, "plain"), signer.note)],
 ];
 
 /** @param {(Member & Signer)[]} members */
@@ -138,3 +142,28 @@ export const memberTable = (members) =>
     ["Name", "Weight", "Opens", "Key"],
     members.map((it) => [nameCell(it), weightOf(it), it.may_open ? "yes" : "no", wholeKey(it.key)]),
   );
+
+/**
+ * @param {string} heading
+ * @param {Config} config
+ * @param {{shown: number, all: string}} [cut] A long list leads to the page at `all`.
+ */
+export function revokedCard(heading, { revoked = [] }, cut) {
+  const keys = revoked.slice(0, cut?.shown);
+  const more = revoked.length - keys.length;
+  return (
+    keys.length > 0 &&
+    card(
+      heading,
+      muted(number(revoked.length)),
+      div(
+        "item stack",
+        muted("Approvals that rest on these are held for good."),
+        keys.map(wholeKey),
+      ),
+      cut &&
+        more > 0 &&
+        pager(`${number(more)} more`, link(cut.all, `All ${number(revoked.length)}`)),
+    )
+  );
+}

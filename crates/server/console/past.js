@@ -27,12 +27,13 @@ function idAt(place) {
 export const newestFirst = (a, b) => (placeOf(a.id) < placeOf(b.id) ? 1 : -1);
 
 /**
- * The last `wanted` items of the history before the id `before`, newest first.
+ * The last `wanted` items of a list before the id `before`, newest first.
  * @param {Committee} committee
+ * @param {"/history" | "/pending"} list
  * @param {string | null} before
  * @param {number} wanted
  */
-export async function latestItems(committee, before, wanted) {
+export async function latestItems(committee, list, before, wanted) {
   /** @type {Item[]} */
   const found = [];
   /** @type {Map<string, Gap>} */
@@ -47,7 +48,7 @@ export async function latestItems(committee, before, wanted) {
   const collect = async (low, high) => {
     if (found.length > wanted) return;
     /** @type {Items} */
-    const page = await committee.get("/history", { after: idAt(low), limit: PROBE });
+    const page = await committee.get(list, { after: idAt(low), limit: PROBE });
     for (const gap of page.gaps) gaps.set(JSON.stringify(gap), gap);
     const reached = page.next === null ? high : placeOf(page.next);
     if (reached < high) {
@@ -73,6 +74,7 @@ export class Endings {
   #cursor = null;
   /** @type {Awaited<ReturnType<typeof latestItems>> | null} */
   #history = null;
+  #live = 0;
 
   /**
    * @param {Committee} committee
@@ -83,10 +85,12 @@ export class Endings {
     this.wanted = wanted;
   }
 
-  async read() {
+  /** @param {number} live The live epoch. An ended item stays as it is, but for its clearance, which that decides. */
+  async read(live) {
+    if (live !== this.#live) [this.#live, this.#history] = [live, null];
     await this.#catchUp();
     const { committee, wanted } = this;
-    this.#history ??= await latestItems(committee, null, wanted + PROBE / 2);
+    this.#history ??= await latestItems(committee, "/history", null, wanted + PROBE / 2);
     const views = await Promise.all(this.#latest.map((ending) => this.#view(ending)));
     const latest = views.filter((view) => view !== null);
     const { items, more, gaps } = this.#history;
@@ -101,7 +105,7 @@ export class Endings {
    * @returns {Promise<Item | null>}
    */
   #view({ subject, id }) {
-    return this.committee.once(id, async () => {
+    return this.committee.once(`${id} under ${this.#live}`, async () => {
       try {
         return await this.committee.get(`/${subject}s/${id}`);
       } catch (error) {

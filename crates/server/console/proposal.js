@@ -2,7 +2,7 @@
 
 import { committeeAddress } from "./addresses.js";
 import { executesAt } from "./api.js";
-import { changes } from "./changes.js";
+import { changes, newlyRevoked } from "./changes.js";
 import {
   attempt,
   badge,
@@ -26,6 +26,7 @@ import {
   nameCell,
   parties,
   partyWith,
+  revokedCard,
   roll,
   seatOf,
   seats,
@@ -54,7 +55,7 @@ export const mostUrgentFirst = (a, b) =>
   newestFirst(a, b);
 
 /**
- * Whether it gives `key` a seat, takes it away or changes it.
+ * Whether it gives `key` a seat, takes it away, changes it, or revokes the key.
  * @param {Committee} committee
  * @param {ProposalView} view
  * @param {string} key
@@ -62,7 +63,10 @@ export const mostUrgentFirst = (a, b) =>
 export async function touches(committee, view, key) {
   const { next } = view.proposal.body;
   const parent = await committee.epoch(next.number - 1);
-  return JSON.stringify(seatOf(parent.config, key)) !== JSON.stringify(seatOf(next.config, key));
+  return (
+    newlyRevoked(parent.config, next.config).includes(key) ||
+    JSON.stringify(seatOf(parent.config, key)) !== JSON.stringify(seatOf(next.config, key))
+  );
 }
 
 /**
@@ -138,10 +142,12 @@ const progress = ({ tally, lock }) =>
  * @param {Awaited<ReturnType<typeof sidesOf>>} sides
  */
 function stakes(key, view, { parent, voters, canVeto }) {
-  const [old, next] = [seatOf(parent.config, key), seatOf(view.proposal.body.next.config, key)];
+  const { config } = view.proposal.body.next;
+  const [old, next] = [seatOf(parent.config, key), seatOf(config, key)];
   const isAsked = whoChose(voters, view.votes, null).some((it) => it.key === key);
   return [
     old && !next && badge("bad", "removes this key"),
+    newlyRevoked(parent.config, config).includes(key) && badge("bad", "revokes this key"),
     next?.weight === 0 && Number(old?.weight) > 0 && badge("bad", "takes this key's vote"),
     isAsked && !old && badge("warn", "lacks this key's consent"),
     isAsked && old && !executesAt(view) && badge("info", "this key has yet to vote"),
@@ -257,7 +263,9 @@ export function proposalPage(committee, wanted) {
         div("tiles", await ruleTiles(committee, next.config)),
         memberTable(seats(next.config)),
       ),
+      revokedCard("Revoked keys in the proposed epoch", next.config),
     ];
   }
-  return { name: `${name}: proposal ${wanted.slice(0, 12)}`, committee, read };
+  const heading = () => titleWithin(name, "proposal");
+  return { name: `${name}: proposal ${wanted.slice(0, 12)}`, committee, heading, read };
 }

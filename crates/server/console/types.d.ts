@@ -47,6 +47,7 @@ interface Config {
   max_life_ms: number;
   frozen: boolean;
   safeguards?: Safeguards;
+  revoked?: string[];
 }
 
 interface Epoch {
@@ -97,7 +98,13 @@ interface Open {
 interface DecisionView {
   committee: string;
   id: string;
-  tally: { epoch: number; outcome: Outcome; approvals: number; threshold: number };
+  tally: {
+    epoch: number;
+    outcome: Outcome;
+    approvals: number;
+    threshold: number;
+    clearance?: string | null;
+  };
   opener: string;
   reference?: string;
   opened_ms: number;
@@ -224,6 +231,8 @@ interface Signer {
   note?: string;
   /** It has no seat in the live epoch. */
   retired?: boolean;
+  /** The live epoch lists it as stolen. */
+  revoked?: boolean;
   /** It still has a seat in the live epoch, but without this right. */
   lostVote?: boolean;
   lostOpening?: boolean;
@@ -245,6 +254,8 @@ interface Visit {
 
 interface Page {
   name: string;
+  /** Stands above a failure to read it, in place of its name. */
+  heading?: () => Content;
   /** Reads all that the page shows. It is called again and again while the reader stays. */
   read: () => Promise<Content>;
   refreshMs?: () => number;

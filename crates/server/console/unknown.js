@@ -5,7 +5,7 @@ import { visible } from "./payload.js";
 
 /** @typedef {[path: string, json: string]} Field */
 
-const CONFIG = "members threshold rotation_threshold max_life_ms frozen safeguards";
+const CONFIG = "members threshold rotation_threshold max_life_ms frozen safeguards revoked";
 /** An epoch's place in its chain. A live epoch has these beside its rules. */
 const PLACE = "network committee genesis number epoch parent hash generation config";
 const TERMS = "generation nonce submit_by_ms deadline_ms";

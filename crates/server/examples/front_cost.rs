@@ -24,8 +24,14 @@ struct Echo(Responder);
 
 impl Backend for Echo {
     fn submit(&self, batch: Vec<(Ticket, Verified)>) {
-        let tally =
-            Tally { epoch: 9, outcome: Outcome::Open, approvals: 5, rejections: 0, threshold: 12 };
+        let tally = Tally {
+            epoch: 9,
+            outcome: Outcome::Open,
+            approvals: 5,
+            rejections: 0,
+            threshold: 12,
+            clearance: None,
+        };
         let counted =
             |(ticket, _)| (ticket, Response { answer: Ok(Reply::Voted(tally)), served_by: 0 });
         self.0.respond(batch.into_iter().map(counted).collect());

@@ -46,7 +46,7 @@ pub(crate) struct Account {
     pub requests: AtomicU64,
     pub over_quota: AtomicU64,
     /// Threads that may work for it at once, away from the connections.
-    threads: Semaphore,
+    threads: Arc<Semaphore>,
     held: [AtomicUsize; POOLS],
     users: Arc<Users>,
     rates: Mutex<Rates>,
@@ -99,7 +99,7 @@ impl Account {
             name,
             requests,
             over_quota,
-            threads: Semaphore::new(2),
+            threads: Semaphore::new(2).into(),
             held,
             users,
             rates,
@@ -116,8 +116,9 @@ impl Account {
         if bytes <= SMALL_BYTES {
             return Ok(work());
         }
-        let _turn = self.threads.acquire().await;
-        let done = tokio::task::spawn_blocking(work).await;
+        // The work goes on if its caller leaves, so it is the work that has the turn.
+        let turn = self.threads.clone().acquire_owned().await;
+        let done = tokio::task::spawn_blocking(move || (work(), turn).0).await;
         done.map_err(|why| Unknown::Disconnected { reason: why.to_string() })
     }
 

@@ -2,7 +2,7 @@
 //! wasteful credential. All of it shares a few threads, which exist only while they have work.
 
 use std::collections::VecDeque;
-use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Wake, Waker};
 use tokio::runtime::Handle;
@@ -31,39 +31,47 @@ impl Wake for Woken {
 }
 
 impl Apart {
-    /// Polls `task` on those threads whenever it `is_apart`, and otherwise here.
-    pub async fn run<F>(self, task: F, is_apart: impl Fn() -> bool) -> F::Output
+    /// Runs `task` on those threads.
+    pub async fn run<F>(self, task: F) -> F::Output
     where
         F: Future<Output: Send> + Send + 'static,
     {
         let mut task = Box::pin(task);
         loop {
-            let here = |cx: &mut Context| match is_apart() {
-                true => Poll::Ready(None),
-                false => task.as_mut().poll(cx).map(Some),
-            };
-            if let Some(output) = poll_fn(here).await {
-                return output;
+            match self.poll(task, || ()).await {
+                Ok(output) => return output,
+                Err(unfinished) => task = unfinished,
             }
-            let woken = Arc::<Woken>::default();
-            let (waker, front) = (Waker::from(woken.clone()), Handle::current());
-            let (tell, told) = oneshot::channel();
-            self.queue(move || {
-                if !tell.is_closed() {
-                    // This gives the task tokio's budget, so that a flooded connection yields to the others.
-                    let once = async { task.as_mut().poll(&mut Context::from_waker(&waker)) };
-                    let polled = front.block_on(once);
-                    drop(tell.send((polled, task)));
-                }
-            });
-            match told.await {
-                Ok((Poll::Ready(output), _)) => return output,
-                Ok((Poll::Pending, unfinished)) => task = unfinished,
-                // The runtime is shutting down.
-                Err(_) => return std::future::pending().await,
-            }
-            woken.0.notified().await;
         }
+    }
+
+    /// Polls `task` once on those threads, and then calls `polled`. If it is pending, gives it back once it is woken.
+    pub async fn poll<F>(
+        &self,
+        mut task: Pin<Box<F>>,
+        polled: impl FnOnce(),
+    ) -> Result<F::Output, Pin<Box<F>>>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let woken = Arc::<Woken>::default();
+        let (waker, front) = (Waker::from(woken.clone()), Handle::current());
+        let (tell, told) = oneshot::channel();
+        self.queue(move || {
+            if !tell.is_closed() {
+                let once = async { task.as_mut().poll(&mut Context::from_waker(&waker)) };
+                let polled = front.block_on(once);
+                drop(tell.send((polled, task)));
+            }
+        });
+        // Otherwise the runtime is shutting down.
+        let Ok((outcome, task)) = told.await else { return std::future::pending().await };
+        polled();
+        if let Poll::Ready(output) = outcome {
+            return Ok(output);
+        }
+        woken.0.notified().await;
+        Err(task)
     }
 
     fn queue(&self, job: impl FnOnce() + Send + 'static) {
@@ -109,7 +117,7 @@ mod tests {
                     std::thread::sleep(Duration::from_millis(10));
                     tell.send(()).unwrap();
                 };
-                tokio::spawn(apart.clone().run(slow, || true));
+                tokio::spawn(apart.clone().run(slow));
             }
         });
         for nth in 0..TASKS {

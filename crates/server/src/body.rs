@@ -6,6 +6,7 @@ use crate::room::{Job, Room};
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
+use quorate_protocol::{Refusal, Unknown};
 use std::{sync::Arc, time::Duration};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -19,7 +20,7 @@ pub(crate) enum Unread {
     #[error("busy, retry")]
     NoRoom,
     #[error(transparent)]
-    OverQuota(#[from] quorate_protocol::Refusal),
+    OverQuota(#[from] Refusal),
     #[error(transparent)]
     Broken(#[from] axum::Error),
 }
@@ -60,4 +61,15 @@ pub(crate) async fn read(
         () = share.evicted() => Err(Unread::NoRoom),
     };
     read.inspect_err(|_| grant.account.waste(bytes.len()))
+}
+
+/// Gives what `parse` made of the body. One that it refuses is waste.
+pub(crate) async fn parse<T: Send + 'static>(
+    body: Bytes,
+    grant: &Grant,
+    parse: impl FnOnce(Bytes) -> Result<T, Refusal> + Send + 'static,
+) -> Result<Result<T, Refusal>, Unknown> {
+    let bytes = body.len();
+    let parsed = grant.account.work_on(bytes, move || parse(body)).await?;
+    Ok(parsed.inspect_err(|_| grant.account.waste(bytes)))
 }

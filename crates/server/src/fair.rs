@@ -1,8 +1,11 @@
-//! Credentials take turns at a node's processors, however many connections each has.
+//! Queues that are shared: by credentials in [`Turns`], and by one credential's connections in a [`Line`].
 
 use crate::account::Account;
+use crate::meter::Connection;
 use foldhash::HashMap;
+use quorate_crypto::PublicKey;
 use quorate_protocol::Name;
+use std::collections::BTreeMap;
 
 /// A queue for each credential. The next turn goes to the one that has been served least.
 #[derive(Default)]
@@ -38,6 +41,71 @@ impl<Q: Default> Turns<Q> {
         self.floor = self.floor.max(*spent);
         *spent = self.floor + effort as u64;
         Some(work)
+    }
+}
+
+/// The key that signed, if that has been checked.
+type Signer = Option<PublicKey>;
+
+/// Connections get even shares of the cost that leaves it, and so do the signers within one.
+/// Signers alone would not do: anyone can make up thousands, or replay what another has signed.
+///
+/// Each item gets the time at which it would be through if all were served at once, and they leave in that order.
+pub(crate) struct Line<T> {
+    /// By that time, and then by arrival.
+    items: BTreeMap<(u64, u64), (Connection, Signer, T)>,
+    /// By connection and signer: the number of items, and the time of its last.
+    flows: HashMap<usize, HashMap<Signer, (usize, u64)>>,
+    /// The time of the last to leave.
+    now: u64,
+    arrivals: u64,
+}
+
+impl<T> Default for Line<T> {
+    fn default() -> Self {
+        Self { items: BTreeMap::new(), flows: HashMap::default(), now: 0, arrivals: 0 }
+    }
+}
+
+impl<T> Line<T> {
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
+    pub fn has(&self, connection: &Connection) -> bool {
+        self.flows.contains_key(&connection.id())
+    }
+
+    pub fn count(&self, connection: &Connection, key: Signer) -> usize {
+        self.flows.get(&connection.id()).and_then(|keys| keys.get(&key)).map_or(0, |it| it.0)
+    }
+
+    pub fn push(&mut self, connection: Connection, key: Signer, cost: u64, item: T) {
+        let keys = self.flows.entry(connection.id()).or_default();
+        let sharers = keys.len().max(1);
+        let (count, last) = keys.entry(key).or_insert((0, self.now));
+        (*count, *last) = (*count + 1, *last + cost * sharers as u64);
+        self.arrivals += 1;
+        self.items.insert((*last, self.arrivals), (connection, key, item));
+    }
+
+    pub fn pop_if(
+        &mut self,
+        is_due: impl FnOnce(&Connection, &T) -> bool,
+    ) -> Option<(Connection, T)> {
+        let first = self.items.first_entry().filter(|it| is_due(&it.get().0, &it.get().2))?;
+        let ((time, _), (connection, key, item)) = first.remove_entry();
+        self.now = time;
+        let keys = self.flows.get_mut(&connection.id()).expect("an item has a flow");
+        let (count, _) = keys.get_mut(&key).expect("an item has a flow");
+        *count -= 1;
+        if *count == 0 {
+            keys.remove(&key);
+        }
+        if keys.is_empty() {
+            self.flows.remove(&connection.id());
+        }
+        Some((connection, item))
     }
 }
 

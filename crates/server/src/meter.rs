@@ -1,92 +1,110 @@
-//! The memory that a connection holds inside the HTTP and gRPC libraries, which count none of it.
+//! What a connection holds and does, charged before any of it is decoded: to its credential, or else to the strangers.
 //!
-//! It is measured from outside: bytes that were read from the socket and that no call has taken,
-//! the largest message of each gRPC stream, whose buffer the decoder keeps, and pieces of replies
-//! that are not yet sent. A connection that loses its share of the room for these is closed.
+//! Our own buffers are [`Held`]. Those of the HTTP libraries are reckoned from what goes in and out.
+//! A connection that loses its share of the room for all these is closed.
 
-use crate::apart::Apart;
 use crate::credential::Grant;
+use crate::http2::MOST_STREAMS;
 use crate::room::{Job, Room, Share};
+use crate::turn::SLICE;
 use axum::body::{Body, HttpBody};
+use axum::http::Request;
 use bytes::Bytes;
-use http_body_util::BodyExt;
+use hyper::body::{Frame, SizeHint};
 use quorate_protocol::Refusal;
-use std::io;
-use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::pin::{Pin, pin};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, ready};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::{Sleep, sleep_until};
+use std::{future::poll_fn, mem, time::Instant};
 
 /// The room is shared between threads, so it hears of changes in steps of this size. A connection's
 /// first step is paid for by its place.
 const STEP_BYTES: usize = 32 << 10;
-/// What may have come on the wire with a piece of a body: its frame's head, a ping, a window update.
-const FRAMING_BYTES: usize = 64;
-/// What an HTTP/2 stream and its task hold.
-const CALL_BYTES: usize = 4 << 10;
+/// What a connection reads in one turn. Twelve bytes can be a call.
+pub(crate) const READ_BYTES: usize = 64 << 10;
+const STRANGER_READ_BYTES: usize = 1 << 10;
+/// A call's stream, futures and mailbox.
+const CALL_BYTES: usize = 6 << 10;
+/// An entry in a map of headers.
+const HEADER_BYTES: usize = 128;
+/// A place in h2's tables of streams and frames, which never shrink.
+const SLOT_BYTES: usize = 384;
+/// What HTTP and TLS keep of their output while the socket is full.
+const BLOCKED_BYTES: usize = 96 << 10;
 
 pub(crate) struct Meter {
     place: Arc<Share>,
     buffers: Arc<Share>,
-    /// The most that flow control lets a client send ahead.
-    window: usize,
-    /// Whether its credential was wasteful at the last read.
-    is_wasteful: Arc<AtomicBool>,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
     grant: Option<Arc<Grant>>,
-    calls: usize,
-    untaken: usize,
     held: usize,
+    /// Each [`Held`] has one.
+    slots: usize,
+    most_slots: usize,
+    /// The most that a read has been offered, which the libraries keep.
+    read_buffer: usize,
+    /// All that it sent before it showed a credential.
+    unvouched: usize,
+    /// Calls that have ended since all output was last written. Their heads may be part of the rest.
+    ended: usize,
+    is_blocked: bool,
     /// What the room was last told.
     charged: usize,
+    turn: Turn,
 }
 
-#[derive(Clone)]
-pub(crate) struct Executor {
-    apart: Apart,
-    is_apart: Arc<AtomicBool>,
+/// One poll of the connection.
+#[derive(Default)]
+struct Turn {
+    /// It is counted from the first step of a call, so one is always taken.
+    ends: Option<Instant>,
+    may_read: usize,
+    frames: usize,
+    was_cut_short: bool,
 }
 
-impl Executor {
-    pub fn run<F>(&self, task: F) -> impl Future<Output = ()> + use<F>
-    where
-        F: Future<Output = ()> + Send + 'static,
-    {
-        let Self { apart, is_apart } = self.clone();
-        apart.run(task, move || is_apart.load(Relaxed))
+tokio::task_local!(static CURRENT: Connection);
+
+/// A connection, which may have closed. The node's own requests come from one that has.
+#[derive(Clone, Default)]
+pub(crate) struct Connection(Weak<Meter>);
+
+impl Connection {
+    /// The one that the caller serves.
+    pub fn current() -> Self {
+        CURRENT.try_get().unwrap_or_default()
     }
-}
 
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Executor {
-    fn execute(&self, task: F) {
-        tokio::spawn(self.run(task));
+    /// No other has the same while this value lasts.
+    pub fn id(&self) -> usize {
+        self.0.as_ptr().addr()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.strong_count() == 0
+    }
+
+    pub fn hold(&self, bytes: usize) -> Option<Held> {
+        Some(self.0.upgrade()?.hold(bytes))
     }
 }
 
 /// Bytes that stay charged to a connection until this is dropped.
-struct Held(Arc<Meter>, usize);
+pub(crate) struct Held(Arc<Meter>, usize);
 
-/// One allowed call, which lasts as long as its response's body.
+/// One call, allowed or not, which lasts as long as its response's body.
 pub(crate) struct Call {
-    meter: Arc<Meter>,
-    job: Job,
+    held: Held,
+    job: Option<Job>,
 }
 
 impl Meter {
-    pub fn new(place: Arc<Share>, buffers: &Arc<Room>, window: usize) -> Arc<Self> {
-        let (is_wasteful, state) = Default::default();
-        Arc::new(Self { place, buffers: buffers.enter(None), window, is_wasteful, state })
-    }
-
-    /// Runs the connection's tasks on its front, or `apart` while its credential is wasteful.
-    pub fn executor(&self, apart: &Apart) -> Executor {
-        Executor { apart: apart.clone(), is_apart: self.is_wasteful.clone() }
+    pub fn new(place: Arc<Share>, buffers: &Arc<Room>) -> Arc<Self> {
+        Arc::new(Self { place, buffers: buffers.enter(None), state: Mutex::default() })
     }
 
     /// Returns, with the reason, once the connection must close.
@@ -102,37 +120,78 @@ impl Meter {
         self.lock().grant.clone()
     }
 
-    /// The connection is charged to the credential of its latest call.
-    pub fn begin_call(self: &Arc<Self>, grant: &Arc<Grant>) -> Result<Call, Refusal> {
-        let mut state = self.lock();
-        if !state.grant.as_ref().is_some_and(|it| Arc::ptr_eq(&it.account, &grant.account)) {
-            grant.account.check_new_connection(&grant.terms.quota)?;
-            self.place.charge_to(&grant.account);
-            self.buffers.charge_to(&grant.account);
-        }
-        state.grant = Some(grant.clone());
-        state.calls += 1;
-        // Its head has been parsed. Counting that exactly is not worth a second parse.
-        state.untaken = state.untaken.saturating_sub(CALL_BYTES);
-        self.settle(&mut state);
-        Ok(Call { meter: self.clone(), job: self.place.begin_job() })
+    /// Makes each poll of `connection` a turn. It reads more only once its calls have dealt with the last.
+    pub async fn count<T>(self: Arc<Self>, connection: impl Future<Output = T>) -> T {
+        let mut connection = pin!(CURRENT.scope(Connection(Arc::downgrade(&self)), connection));
+        poll_fn(|cx| {
+            let mut state = self.lock();
+            let may_read = match state.grant {
+                _ if state.turn.was_cut_short => 0,
+                Some(_) => READ_BYTES,
+                None => STRANGER_READ_BYTES,
+            };
+            state.turn = Turn { may_read, ..Turn::default() };
+            let ended = state.ended;
+            drop(state);
+            let polled = connection.as_mut().poll(cx);
+            self.update(|state| state.ended -= if state.is_blocked { 0 } else { ended });
+            polled
+        })
+        .await
     }
 
-    fn hold(self: &Arc<Self>, bytes: usize) -> Held {
-        self.update(|state| state.held += bytes);
+    /// Whatever may loop asks this first. It is pending, and asks to be polled again, if the turn is over.
+    pub fn poll_turn(&self, cx: &Context<'_>) -> Poll<()> {
+        let (turn, now) = (&mut self.lock().turn, Instant::now());
+        if now < *turn.ends.get_or_insert(now + SLICE) {
+            return Poll::Ready(());
+        }
+        turn.was_cut_short = true;
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    /// How much more it may read in this turn.
+    pub fn may_read(&self) -> usize {
+        self.lock().turn.may_read
+    }
+
+    pub fn note_read(&self, read: usize, buffer: usize) {
+        self.update(|state| {
+            state.turn.may_read -= read;
+            state.read_buffer = state.read_buffer.max(buffer);
+            state.unvouched = if state.grant.is_none() { state.unvouched + read } else { 0 };
+        });
+    }
+
+    /// Whether the last write found the socket full.
+    pub fn note_write(&self, is_blocked: bool) {
+        self.lock().is_blocked = is_blocked;
+    }
+
+    /// So many lay in h2 during this turn.
+    pub fn note_frames(&self, frames: usize) {
+        self.lock().turn.frames += frames;
+    }
+
+    pub fn begin_call<B>(self: &Arc<Self>, call: &Request<B>) -> Call {
+        let headers = call.headers().iter();
+        let head = headers.map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
+        let target = call.uri().path_and_query().map_or(0, |it| it.as_str().len());
+        Call { held: self.hold(CALL_BYTES + target + head.sum::<usize>()), job: None }
+    }
+
+    pub fn hold(self: &Arc<Self>, bytes: usize) -> Held {
+        self.update(|state| (state.held, state.slots) = (state.held + bytes, state.slots + 1));
         Held(self.clone(), bytes)
     }
 
     fn update(&self, change: impl FnOnce(&mut State)) {
         let mut state = self.lock();
         change(&mut state);
-        self.settle(&mut state);
-    }
-
-    fn settle(&self, state: &mut State) {
-        let bytes = state.calls * CALL_BYTES + state.untaken + state.held;
-        let due = bytes / STEP_BYTES * STEP_BYTES;
-        let before = std::mem::replace(&mut state.charged, due);
+        state.most_slots = state.most_slots.max(state.slots + state.ended + state.turn.frames);
+        let due = state.bytes() / STEP_BYTES * STEP_BYTES;
+        let before = mem::replace(&mut state.charged, due);
         if due < before {
             self.buffers.shrink(before - due);
         } else if due > before {
@@ -152,204 +211,99 @@ impl Meter {
     }
 }
 
-impl Call {
-    /// How many calls the connection had when this one began, itself included.
-    pub fn rank(&self) -> u32 {
-        self.job.rank
-    }
-
-    pub fn request(&self, body: Body, is_grpc: bool) -> Body {
-        let (mut messages, mut buffer) = (Messages::default(), self.meter.hold(0));
-        let size = body.size_hint();
-        let frames = body.map_frame(move |frame| {
-            let data = frame.data_ref().map_or(&[][..], |data| data);
-            let grown = if is_grpc { messages.pass(data).saturating_sub(buffer.1) } else { 0 };
-            buffer.1 += grown;
-            buffer.0.update(|state| {
-                state.untaken = state.untaken.saturating_sub(data.len() + FRAMING_BYTES);
-                state.held += grown;
-            });
-            frame
-        });
-        Body::new(Sized(frames, size))
-    }
-
-    pub fn response(self, body: Body) -> Body {
-        // A body of one piece is in memory already, however long the client keeps it from being polled.
-        let size = body.size_hint();
-        let mut whole = size.exact().map(|bytes| self.meter.hold(bytes as usize));
-        let frames = body.map_frame(move |frame| {
-            frame.map_data(|bytes| {
-                let _held = whole.take().unwrap_or_else(|| self.meter.hold(bytes.len()));
-                Bytes::from_owner(Unsent { bytes, _held })
-            })
-        });
-        Body::new(Sized(frames, size))
+impl State {
+    fn bytes(&self) -> usize {
+        let output = self.ended * CALL_BYTES / 2 + usize::from(self.is_blocked) * BLOCKED_BYTES;
+        self.held + self.most_slots * SLOT_BYTES + self.read_buffer + self.unvouched + output
     }
 }
 
-/// `map_frame` forgets a body's length, which HTTP/1 sends, and by which a large one is refused unread.
-struct Sized<B>(B, hyper::body::SizeHint);
-
-impl<B: HttpBody + Unpin> HttpBody for Sized<B> {
-    type Data = B::Data;
-    type Error = B::Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-    ) -> Poll<Option<Result<hyper::body::Frame<B::Data>, B::Error>>> {
-        Pin::new(&mut self.0).poll_frame(cx)
+impl Held {
+    pub fn set(&mut self, bytes: usize) {
+        let before = mem::replace(&mut self.1, bytes);
+        self.0.update(|state| state.held = state.held - before + bytes);
     }
 
-    fn is_end_stream(&self) -> bool {
-        self.0.is_end_stream()
+    /// Moves the charge to a new holder.
+    pub fn take(&mut self) -> Self {
+        let mut taken = self.0.hold(0);
+        mem::swap(&mut taken.1, &mut self.1);
+        taken
     }
 
-    fn size_hint(&self) -> hyper::body::SizeHint {
-        self.1
-    }
-}
-
-impl Drop for Call {
-    fn drop(&mut self) {
-        self.meter.update(|state| {
-            state.calls -= 1;
-            if state.calls == 0 {
-                state.untaken = 0;
+    /// The charge lasts as long as any slice of the bytes.
+    pub fn with(self, bytes: impl AsRef<[u8]> + Send + 'static) -> Bytes {
+        struct Charged<B>(B, #[expect(dead_code, reason = "it is kept to be dropped")] Held);
+        impl<B: AsRef<[u8]>> AsRef<[u8]> for Charged<B> {
+            fn as_ref(&self) -> &[u8] {
+                self.0.as_ref()
             }
-        });
+        }
+        Bytes::from_owner(Charged(bytes, self))
     }
 }
 
 impl Drop for Held {
     fn drop(&mut self) {
-        self.0.update(|state| state.held -= self.1);
+        self.0.update(|state| (state.held, state.slots) = (state.held - self.1, state.slots - 1));
     }
 }
 
-struct Unsent {
-    bytes: Bytes,
-    _held: Held,
-}
-
-impl AsRef<[u8]> for Unsent {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-/// Follows the messages of a gRPC stream. Each is a flag, a length in four bytes, and that many.
-#[derive(Default)]
-struct Messages {
-    /// Bytes of the present message so far, its head included.
-    seen: usize,
-    length: usize,
-}
-
-impl Messages {
-    const HEAD_BYTES: usize = 5;
-
-    /// Returns the most that had arrived of any one message that `data` touches.
-    fn pass(&mut self, mut data: &[u8]) -> usize {
-        let mut largest = 0;
-        while let Some(&byte) = data.first() {
-            let mut taken = 1;
-            match self.seen {
-                0 => self.length = 0,
-                1..Self::HEAD_BYTES => self.length = self.length << 8 | usize::from(byte),
-                _ => taken = data.len().min(Self::HEAD_BYTES + self.length - self.seen),
-            }
-            data = &data[taken..];
-            self.seen += taken;
-            largest = largest.max(self.seen);
-            if self.seen == Self::HEAD_BYTES + self.length {
-                self.seen = 0;
-            }
+impl Call {
+    /// The connection is charged to the credential of its latest allowed call, and only those keep its place.
+    /// Returns how many of them it has.
+    pub fn allow(&mut self, grant: &Arc<Grant>) -> Result<u32, Refusal> {
+        let meter = &self.held.0;
+        let mut state = meter.lock();
+        if !state.grant.as_ref().is_some_and(|it| Arc::ptr_eq(&it.account, &grant.account)) {
+            grant.account.check_new_connection(&grant.terms.quota)?;
+            meter.place.charge_to(&grant.account);
+            meter.buffers.charge_to(&grant.account);
         }
-        largest
+        state.grant = Some(grant.clone());
+        Ok(self.job.insert(meter.place.begin_job()).rank)
+    }
+
+    pub fn response(self, body: Body) -> Body {
+        // A body of one piece is in memory already, however long the client keeps it from being polled.
+        let whole = body.size_hint().exact().map(|bytes| self.held.0.hold(bytes as usize));
+        Body::new(Response { body, whole, call: self })
     }
 }
 
-/// A socket whose reads are counted, and paused while its credential is.
-pub(crate) struct Metered<S>(S, Arc<Meter>, Option<Pin<Box<Sleep>>>);
-
-impl<S> Metered<S> {
-    pub fn new(socket: S, meter: Arc<Meter>) -> Self {
-        Self(socket, meter, None)
+impl Drop for Call {
+    fn drop(&mut self) {
+        let mut state = self.held.0.lock();
+        state.ended = (state.ended + 1).min(MOST_STREAMS as usize);
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
-    fn poll_read(
+/// Each piece is charged until it is written.
+struct Response {
+    body: Body,
+    whole: Option<Held>,
+    call: Call,
+}
+
+impl HttpBody for Response {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        // One read follows every pause, so that no connection starves behind its credential's others.
-        if let Some(pause) = &mut self.2 {
-            ready!(pause.as_mut().poll(cx));
-            self.2 = None;
-        }
-        let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.0).poll_read(cx, buffer))?;
-        let (read, meter) = (buffer.filled().len() - before, &self.1);
-        let mut paused_until = None;
-        meter.update(|state| {
-            state.untaken = meter.window.min(state.untaken + read);
-            if let Some(grant) = &state.grant {
-                paused_until = grant.account.paused_until();
-                meter.is_wasteful.store(grant.account.is_wasteful(), Relaxed);
-            }
-        });
-        self.2 = paused_until.map(|until| Box::pin(sleep_until(until)));
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(cx, bytes)
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let Self { body, whole, call: Call { held: Held(meter, _), .. } } = &mut *self;
+        ready!(meter.poll_turn(cx));
+        let charge = |it: Bytes| whole.take().unwrap_or_else(|| meter.hold(it.len())).with(it);
+        Pin::new(body).poll_frame(cx).map_ok(|frame| frame.map_data(charge))
     }
 
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        pieces: &[io::IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write_vectored(cx, pieces)
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
     }
 
-    fn is_write_vectored(&self) -> bool {
-        self.0.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(cx)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(cx)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_largest_message_is_found_however_the_stream_is_cut() {
-        let message =
-            |length: u32| [&[0][..], &length.to_be_bytes(), &vec![9; length as usize]].concat();
-        let stream = [3, 0, 700, 0, 0, 256, 1].map(message).concat();
-        for cut in [1, 2, 5, 7, 300, 10_000] {
-            let mut messages = Messages::default();
-            assert_eq!(stream.chunks(cut).map(|it| messages.pass(it)).max(), Some(705), "{cut}");
-            assert_eq!(messages.seen, 0);
-        }
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
     }
 }

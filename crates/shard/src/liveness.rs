@@ -18,7 +18,7 @@ const LONGEST_STALL_MS: u64 = 1000;
 const FORGET_EVERY_MS: u64 = 50;
 
 /// Makes a round trip out of any two frames that cross. Times are the low bits of monotonic clocks.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Postmark {
     sent_at: u32,
     /// The receiver's last `sent_at`, plus the time for which the sender has held it.
@@ -62,6 +62,8 @@ pub enum Alarm {
 #[derive(Default)]
 pub(crate) struct Liveness {
     pub heard_at: u64,
+    /// When the frame before that came.
+    pub heard_before: u64,
     sent_at: u32,
     /// The last two. One alone may have been held up by a pause, or be an echo of another start.
     round_trips: [Option<u32>; 2],
@@ -84,7 +86,7 @@ impl Liveness {
             let round_trip = ((now as u32).wrapping_sub(echo) as i32).max(0) as u32;
             self.round_trips = [Some(round_trip), self.round_trips[0]];
         }
-        (self.heard_at, self.sent_at) = (now, postmark.sent_at);
+        (self.heard_before, self.heard_at, self.sent_at) = (self.heard_at, now, postmark.sent_at);
     }
 
     pub fn round_trip(&self) -> Option<u64> {

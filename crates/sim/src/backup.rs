@@ -1,11 +1,12 @@
 //! `fleet backup` and `cluster restore`, on simulated disks.
 //!
-//! Cutting the logs and the ledgers is the shipped code. Only the copying of files is done here.
+//! The floors, and the cutting of the logs and the ledgers, are the shipped code. Only the copying
+//! of files is done here.
 
 use crate::World;
 use quorate_core::{BackedUp, Cut, LOG_DIR};
 use quorate_protocol::proof::Chain;
-use quorate_protocol::{Millis, NodeId};
+use quorate_protocol::{Millis, NodeId, Reply, Request};
 use quorate_store::{Disk, Options, SimDisk, Store};
 use quorate_witness::{STORE_DIR, StoredLedgers};
 use std::collections::BTreeMap;
@@ -22,34 +23,30 @@ pub struct Backup {
 struct Log {
     disk: SimDisk,
     shards: Vec<(Cut, BackedUp)>,
-    /// The members of each of those shards, one after the other.
-    members: Vec<NodeId>,
 }
 
 impl Backup {
-    /// Nothing, unless every node is ready and one of them has witnessed all that the logs hold.
-    pub fn take(world: &World) -> Option<Self> {
-        let ready = |id| world.core(id).filter(|core| core.metrics().ready);
-        let cores: Vec<_> = world.ids().map(ready).collect::<Option<_>>()?;
-        let cuts = (0..)
-            .zip(cores)
-            .flat_map(|(id, it)| it.pin_files().cuts.into_iter().map(move |cut| (id, cut)));
-        let cuts: Vec<(NodeId, Cut)> = cuts.collect();
+    /// Reads each shard's floor through `via`, and copies the shard from there, or else from another
+    /// ready node that has come as far. Nothing, unless some node has witnessed all that those logs hold.
+    pub fn take(world: &mut World, via: NodeId) -> Option<Self> {
+        let (taken_ms, shards) = (world.time_of_day(), world.scenario.shards);
+        let floor = |shard| match world.call(via, Request::Progress { shard }) {
+            Ok(Reply::Progress(floor)) => Some(floor),
+            _ => None,
+        };
+        let floors: Vec<_> = (0..shards).map(floor).collect::<Option<_>>()?;
         let (mut logs, mut heads) = (BTreeMap::new(), Vec::new());
-        for shard in 0..world.scenario.shards {
-            let own = cuts.iter().filter(|(_, cut)| cut.shard == shard);
-            let &(id, cut) = own.max_by_key(|(_, cut)| cut.index)?;
-            let source = &world.machines[id as usize].disk;
-            let log = logs.entry(id).or_insert_with(|| Log {
-                disk: copy(source, LOG_DIR),
-                shards: Vec::new(),
-                members: Vec::new(),
-            });
-            log.members.extend(world.replica(id, shard)?.membership()?.members());
-            let read = BackedUp::read(&log.open(), &world.charter, &world.first_roster, cut);
-            let read = read.expect("a ready node's files hold its cut");
-            // The command waits until every shard has served.
-            heads.push(Some(read.ledger_head()).filter(|head| head.length > 0)?);
+        for (shard, floor) in (0..).zip(floors) {
+            let (id, cut, read) = [via].into_iter().chain(world.ids()).find_map(|id| {
+                let core = world.core(id).filter(|core| core.metrics().ready)?;
+                let cut = core.pin_files().cuts.into_iter().find(|cut| cut.shard == shard)?;
+                let store = Log::of(world, id).open();
+                let read = BackedUp::read(&store, &world.charter, &world.first_roster, cut);
+                let read = read.expect("a ready node's files hold its cut");
+                read.reaches(floor).then_some((id, cut, read))
+            })?;
+            let log = logs.entry(id).or_insert_with(|| Log::of(world, id));
+            heads.push(read.ledger_head());
             log.shards.push((cut, read));
         }
         let open =
@@ -60,7 +57,7 @@ impl Backup {
                     .zip(&heads)
                     .all(|(shard, head)| ledgers.holds(shard, *head).is_ok_and(|it| it))
             })?;
-        Some(Self { taken_ms: world.time_of_day(), logs, ledgers })
+        Some(Self { taken_ms, logs, ledgers })
     }
 
     /// Fills the empty disks of a new fleet. Returns those of `chains` that were taken whole.
@@ -95,11 +92,15 @@ impl Backup {
         let heads = Vec::from_iter(heads.into_values());
         for (id, machine) in (0..).zip(&world.machines) {
             machine.disk.set_capacity(u64::MAX);
-            let shared = |log: &Log| log.members.iter().filter(|it| **it == id).count();
-            let closest =
-                self.logs.values().filter(|log| shared(log) > 0).max_by_key(|log| shared(log));
-            if let Some(log) = self.logs.get(&id).or(closest) {
-                machine.disk.restore(&copy(&log.disk, LOG_DIR).snapshot());
+            let disk = Arc::new(machine.disk.clone());
+            if let Some(own) = self.logs.get(&id) {
+                disk.restore(&copy(&own.disk, LOG_DIR).snapshot());
+            }
+            let (mut store, _) = Store::open(disk, LOG_DIR, Options::default()).expect(SOUND);
+            for (_, log) in self.logs.iter().filter(|(source, _)| **source != id) {
+                for (cut, _) in log.shards.iter().filter(|(_, shard)| shard.is_placed_on(id)) {
+                    store.copy_group(&log.open(), cut.group()).expect(SOUND);
+                }
             }
             self.ledgers.copy_to(Arc::new(machine.disk.clone()), &heads).expect(SOUND);
         }
@@ -110,6 +111,11 @@ impl Backup {
 const SOUND: &str = "a backup's disks do not fail";
 
 impl Log {
+    fn of(world: &World, id: NodeId) -> Self {
+        let disk = copy(&world.machines[id as usize].disk, LOG_DIR);
+        Self { disk, shards: Vec::new() }
+    }
+
     fn open(&self) -> Store {
         Store::open(Arc::new(self.disk.clone()), LOG_DIR, Options::default()).expect(SOUND).0
     }

@@ -2,9 +2,16 @@
 
 use crate::keys::P256_OPERATORS;
 use crate::{World, operator, pick};
+use quorate_crypto::PublicKey;
 use quorate_protocol::{Config, Guardian, Member, RecoveryQuorum, Safeguards};
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use std::collections::BTreeSet;
+
+/// There are only so many more candidates than seats.
+const MOST_REVOKED: usize = 2;
+
+type Barred = BTreeSet<PublicKey>;
 
 /// Everyone who may sit on a committee in this run. They are few, so that the removed come back.
 pub(crate) fn candidates(world: &World) -> impl Iterator<Item = Member> + use<> {
@@ -12,24 +19,46 @@ pub(crate) fn candidates(world: &World) -> impl Iterator<Item = Member> + use<> 
     (0..world.scenario.most_members + 2).chain(p256).map(|number| operator(number).1)
 }
 
+fn eligible<'a>(world: &World, barred: &'a Barred) -> impl Iterator<Item = Member> + use<'a> {
+    candidates(world).filter(|it| !barred.contains(&it.key))
+}
+
 pub(crate) fn fresh(world: &mut World) -> Config {
+    fresh_without(world, &Barred::new())
+}
+
+fn fresh_without(world: &mut World, barred: &Barred) -> Config {
     let most = world.scenario.most_members;
     let size = world.rng.random_range(most.div_ceil(4)..=most);
-    let mut members = candidates(world).choose_multiple(&mut world.rng, size);
+    let mut members = eligible(world, barred).choose_multiple(&mut world.rng, size);
     if world.rng.random() {
         members.iter_mut().for_each(|member| draw_role(world, member));
     }
-    complete(world, members)
+    complete(world, members, barred)
+}
+
+/// In a third of all runs it may also revoke a key: the one that leaves, or one that left before.
+pub(crate) fn changed(world: &mut World, old: &Config) -> Config {
+    let mut next = edited(world, old);
+    let is_revoking = world.charter.network().0[0].is_multiple_of(3);
+    if is_revoking && old.revoked.len() < MOST_REVOKED && world.rng.random_bool(0.7) {
+        let staying = Barred::from_iter(next.holders().chain(plain().holders()).map(|it| *it.1));
+        let leaving = old.members.iter().map(|it| it.key).find(|key| !staying.contains(key));
+        let unseated = eligible(world, &staying).choose(&mut world.rng).map(|it| it.key);
+        next.revoked.extend(leaving.or(unseated.filter(|_| old.frozen != next.frozen)));
+    }
+    next
 }
 
 /// Mostly one small change, as in life. A large committee would seldom agree to more.
-pub(crate) fn changed(world: &mut World, old: &Config) -> Config {
+fn edited(world: &mut World, old: &Config) -> Config {
     if world.rng.random_bool(if old.frozen { 0.7 } else { 0.15 }) {
         return Config { frozen: !old.frozen, ..old.clone() };
     }
     let mut members = old.members.clone();
     let seat = world.rng.random_range(0..members.len());
-    let newcomer = candidates(world).filter(|it| is_new_to(&members, it)).choose(&mut world.rng);
+    let newcomer =
+        eligible(world, &old.revoked).filter(|it| is_new_to(&members, it)).choose(&mut world.rng);
     match (world.rng.random_range(0..7), newcomer) {
         (0, Some(newcomer)) => members[seat] = newcomer,
         (1, Some(newcomer)) => members[seat].key = newcomer.key,
@@ -38,9 +67,9 @@ pub(crate) fn changed(world: &mut World, old: &Config) -> Config {
         }
         (3, _) if members.len() > 1 => drop(members.remove(seat)),
         (4, _) => draw_role(world, &mut members[seat]),
-        _ => return fresh(world),
+        _ => return fresh_without(world, &old.revoked),
     }
-    complete(world, members)
+    complete(world, members, &old.revoked)
 }
 
 /// A committee that can surely decide.
@@ -53,7 +82,7 @@ fn draw_role(world: &mut World, member: &mut Member) {
     member.may_open = member.weight == 0 || world.rng.random_bool(0.7);
 }
 
-fn complete(world: &mut World, mut members: Vec<Member>) -> Config {
+fn complete(world: &mut World, mut members: Vec<Member>, barred: &Barred) -> Config {
     if members.iter().all(|member| member.weight == 0) {
         members[0].weight = 1;
     }
@@ -66,15 +95,15 @@ fn complete(world: &mut World, mut members: Vec<Member>) -> Config {
         config.max_life_ms = 4000;
     }
     if world.rng.random_bool(world.scenario.safeguarded) {
-        config.safeguards = draw_safeguards(world, &config);
+        config.safeguards = draw_safeguards(world, &config, barred);
     }
     config
 }
 
-fn draw_safeguards(world: &mut World, config: &Config) -> Option<Safeguards> {
+fn draw_safeguards(world: &mut World, config: &Config, barred: &Barred) -> Option<Safeguards> {
     let rotation_delay_ms = pick(&mut world.rng, &[0, 100, 700, 2500]);
     let count = pick(&mut world.rng, &[0, 1, 2]);
-    let outsiders = candidates(world).filter(|it| is_new_to(&config.members, it));
+    let outsiders = eligible(world, barred).filter(|it| is_new_to(&config.members, it));
     let guardians = outsiders.map(|Member { name, key, .. }| Guardian { name, key });
     let guardians = guardians.choose_multiple(&mut world.rng, count);
     let recovery = (!guardians.is_empty()).then(|| RecoveryQuorum {

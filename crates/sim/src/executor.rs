@@ -76,7 +76,9 @@ impl Executor {
             last = *number;
             assert!(self.since_loss.insert(*id), "the feed gives {id} twice");
             self.collected.insert(*id, tally.outcome);
-            let is_excused = !self.wants_proofs || may_be_lost || client.has_retention;
+            let may_be_fenced = tally.clearance.is_some() && !tally.may_act();
+            let is_excused =
+                !self.wants_proofs || may_be_fenced || may_be_lost || client.has_retention;
             assert!(proof.is_some() || is_excused, "the feed gives {id} without its proof");
         }
         self.bookmark = Some(page.bookmark);

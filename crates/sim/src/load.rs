@@ -385,6 +385,14 @@ impl Load {
             (Request::Order(signed), answer) => {
                 return self.orders.handle_answer(&mut self.client, &signed.order, &answer);
             }
+            (_, answer) if request.committee() == Some(Name::fleet()) => {
+                return self.orders.committee.handle_answer(
+                    world,
+                    &mut self.client,
+                    &request,
+                    answer,
+                );
+            }
             (_, Ok(reply)) => return self.handle_reply(world, request, reply),
             (_, Err(Failure::Unknown(_))) => return,
             (_, Err(Failure::Refused(refusal))) => refusal,
@@ -427,8 +435,17 @@ impl Load {
                 self.cast_votes(world, open.body.id(), open.body.opener, &captured, &captured);
             }
             (Request::Vote(vote), Reply::Voted(tally)) => self.note(vote.id, tally.outcome),
-            (_, Reply::Decision(view)) => self.note(view.id, view.tally.outcome),
-            (Request::Certificate { id, .. }, Reply::Certificate(it)) => self.note(id, it.outcome),
+            (_, Reply::Decision(view)) => {
+                view.tally
+                    .clearance
+                    .iter()
+                    .for_each(|it| self.client.summary.note("clearances", it));
+                self.note(view.id, view.tally.outcome)
+            }
+            (
+                Request::Certificate { id, .. },
+                Reply::Certificate(it) | Reply::HeldCertificate { certificate: it, .. },
+            ) => self.note(id, it.outcome),
             (asked, Reply::Proposal(view)) => {
                 let Proposal { next, proposer, .. } = &view.proposal.body;
                 let parent = self.epochs[&next.parent()].clone();

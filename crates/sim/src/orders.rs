@@ -1,35 +1,29 @@
 //! The fleet committee. It changes the roster and the retention, often with two rival orders at once.
 
 use crate::client::Client;
+use crate::fleet_committee::FleetCommittee;
 use crate::scenario::{RETENTIONS_MS, node};
-use crate::{World, operator, pick};
-use quorate_protocol::fleet::{Order, Roster, SignedOrder};
-use quorate_protocol::{Answer, Endorsement, Failure, MAX_EXACT_NUMBER, NodeId, Reply, Request};
+use crate::{World, pick};
+use quorate_protocol::fleet::{Order, Roster};
+use quorate_protocol::{Answer, Failure, NodeId, Reply};
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use std::sync::Arc;
 
 const MOST_VERSIONS: u64 = 3;
 
 pub(crate) struct Orders {
     /// As the answers so far have made it.
     pub roster: Roster,
+    pub committee: FleetCommittee,
     /// Each with the version of the roster that it would make.
     given: Vec<(u64, Order)>,
     refused: Vec<Order>,
 }
 
-pub(crate) fn sign(world: &World, order: Order) -> Request {
-    let epoch_hash = world.charter.fleet_genesis().hash();
-    let mut signed =
-        SignedOrder { order, epoch_hash, deadline_ms: MAX_EXACT_NUMBER, approvals: Vec::new() };
-    signed.approvals.push(Endorsement::new(operator(0).0, &signed.message()));
-    Request::Order(Arc::new(signed))
-}
-
 impl Orders {
     pub fn new(world: &World) -> Self {
-        Self { roster: world.charter.roster(), given: Vec::new(), refused: Vec::new() }
+        let (roster, committee) = (world.charter.roster(), FleetCommittee::new(world));
+        Self { roster, committee, given: Vec::new(), refused: Vec::new() }
     }
 
     /// Whether one of the orders for each version has been reported as done.
@@ -39,12 +33,15 @@ impl Orders {
 
     /// Gives an old order again, and the next one if it is due.
     pub fn give(&mut self, world: &mut World, client: &mut Client) {
+        if self.committee.is_rotating() {
+            return;
+        }
         let mut orders = Vec::from_iter(self.given.iter().choose(&mut world.rng).cloned());
         let from_version = self.roster.version();
         if self.are_settled() && from_version < MOST_VERSIONS {
-            let put =
-                if world.scenario.changes_roster { self.add_machines(world) } else { Vec::new() };
-            client.trust_every_machine(world);
+            let count =
+                pick(&mut world.rng, &[0, 1, 1, 2, 3]) * u32::from(world.scenario.changes_roster);
+            let put = self.add_machines(world, client, count);
             for _ in 0..world.rng.random_range(1..=2) {
                 let order = if put.is_empty() {
                     let retention_ms = pick(&mut world.rng, RETENTIONS_MS);
@@ -65,15 +62,34 @@ impl Orders {
             }
         }
         for (_, order) in orders {
-            tracing::debug!(now = world.now(), ?order, "order");
-            client.send(world, 5, sign(world, order));
+            self.committee.send(world, client, 5, &order);
         }
     }
 
-    fn add_machines(&self, world: &mut World) -> Vec<NodeId> {
-        let count = pick(&mut world.rng, &[0, 1, 1, 2, 3]);
+    /// Says whether it could give the order, which has no rival.
+    pub fn change_roster(
+        &mut self,
+        world: &mut World,
+        client: &mut Client,
+        added: u32,
+        removed: &[NodeId],
+    ) -> bool {
+        if self.committee.is_rotating() || !self.are_settled() {
+            return false;
+        }
+        let put = self.add_machines(world, client, added).into_iter().map(node).collect();
+        let from_version = self.roster.version();
+        let order = Order::ChangeRoster { from_version, put, remove: removed.to_vec() };
+        self.committee.send(world, client, 0, &order);
+        self.given.push((from_version + 1, order));
+        true
+    }
+
+    fn add_machines(&self, world: &mut World, client: &mut Client, count: u32) -> Vec<NodeId> {
         let contacts: Vec<_> = (0..self.roster.next_id() + count).collect();
-        (0..count).map(|_| world.add_machine(contacts.clone())).collect()
+        let added = (0..count).map(|_| world.add_machine(contacts.clone())).collect();
+        client.trust_every_machine(world);
+        added
     }
 
     /// Of rival orders exactly one is done, and it says so every time.

@@ -43,6 +43,7 @@ pub(crate) struct Proofs {
     restored: BTreeMap<Id, Outcome>,
     /// What an earlier restore may have lost, so that no later backup need hold it.
     lost: BTreeSet<Id>,
+    forged: Vec<Arc<Chain>>,
 }
 
 impl Proofs {
@@ -75,7 +76,7 @@ impl Proofs {
     }
 
     /// `parent` `is_new` if the fleet has activated it by a vote since its last restore.
-    pub fn forge(&self, world: &mut World, client: &mut Client, parent: &Epoch, is_new: bool) {
+    pub fn forge(&mut self, world: &mut World, client: &mut Client, parent: &Epoch, is_new: bool) {
         let (committee, forgery) = (parent.committee(), pick(&mut world.rng, Forgery::VARIANTS));
         let chain = match (forgery, world.lost_key()) {
             (Forgery::Padded, _) => self.saved.get(&committee).and_then(|it| padded(world, it)),
@@ -90,8 +91,15 @@ impl Proofs {
         };
         if let Some(chain) = chain {
             client.summary.note("forgeries", forgery);
-            client.send(world, 0, Request::Prove(Arc::new(chain)));
+            let chain = Arc::new(chain);
+            self.forged.push(chain.clone());
+            client.send(world, 0, Request::Prove(chain));
         }
+    }
+
+    /// Whether a forgery is on its way.
+    pub fn is_forging(&self, client: &Client) -> bool {
+        client.awaits(|it| matches!(it, Request::Prove(chain) if self.forged.contains(chain)))
     }
 
     /// # Panics
@@ -119,7 +127,10 @@ impl Proofs {
             (Request::Certificate { id, .. }, Ok(_) | Err(Failure::Refused(_))) => {
                 let kept = self.restored.get(id).filter(|it| **it != Outcome::Interrupted);
                 let is_kept = |outcome: &Outcome| match answer {
-                    Ok(Reply::Certificate(certificate)) => certificate.outcome == *outcome,
+                    Ok(
+                        Reply::Certificate(certificate)
+                        | Reply::HeldCertificate { certificate, .. },
+                    ) => certificate.outcome == *outcome,
                     _ => *answer == Err(Refusal::PastRetention.into()),
                 };
                 assert!(kept.is_none_or(is_kept), "{id} was {kept:?} in the backup: {answer:?}");

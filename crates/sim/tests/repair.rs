@@ -3,7 +3,7 @@
 #[path = "scripts/script.rs"]
 mod script;
 
-use quorate_core::Stop;
+use quorate_core::{Stop, give_up};
 use quorate_protocol::fleet::Order;
 use quorate_protocol::{Id, NodeId, Refusal, Reply, Request};
 use quorate_sim::Scenario;
@@ -98,6 +98,13 @@ impl Aged {
     fn copies_aside(&mut self) -> Vec<NodeId> {
         let has_one = |disk: SimDisk| disk.files().iter().any(|(path, _)| path.contains(".aside"));
         ALL.into_iter().filter(|node| has_one(self.disk(*node))).collect()
+    }
+
+    fn give_up_log(&mut self, node: NodeId) {
+        self.script.world.kill(node);
+        assert!(give_up::log(Arc::new(self.disk(node)), 0).unwrap().is_some());
+        assert_eq!(give_up::log(Arc::new(self.disk(node)), 0).unwrap(), None);
+        self.script.start(&[node]);
     }
 
     fn wait_for_the_scrubber(&mut self) {
@@ -350,7 +357,7 @@ fn a_replica_that_was_away_gets_past_an_entry_with_no_good_copy() {
 
 /// The leader logs an open that nobody else hears of, and that entry then rots.
 #[test]
-fn a_damaged_entry_that_was_never_committed_is_given_up_only_on_the_word_of_others() {
+fn a_damaged_entry_that_was_never_committed_is_given_up_only_by_an_operator() {
     let mut aged = Aged::new(1);
     let leader = aged.script.replicas(0)[0];
     let (open, _) = aged.script.decision(leader);
@@ -364,6 +371,11 @@ fn a_damaged_entry_that_was_never_committed_is_given_up_only_on_the_word_of_othe
     assert_eq!((aged.damaged()[leader as usize], aged.copies_aside()), (1, vec![]));
 
     aged.script.world.cuts.clear();
+    aged.script.world.sleep(60_000);
+    assert_eq!((aged.damaged()[leader as usize], aged.copies_aside()), (1, vec![]));
+    assert_eq!(aged.script.world.metrics(leader).unwrap().unready, Some("damaged"));
+
+    aged.give_up_log(leader);
     aged.script.world.sleep(10_000);
     assert!(aged.script.world.metrics(leader).unwrap().ready);
     assert_eq!((aged.damaged(), aged.copies_aside()), ([0; 5], vec![leader]));
@@ -534,7 +546,7 @@ fn two_plain_restarts_do_not_stall_a_shard_for_a_whole_refill() {
 /// The same entry rots only after its node has started, and then makes that node's log the longest.
 /// Its election drops it, unless it was committed with two disks that have since been wiped.
 #[test]
-fn a_leader_gives_up_a_damaged_entry_that_it_alone_has_logged() {
+fn a_damaged_entry_that_a_leader_alone_has_logged_waits_only_if_it_was_committed() {
     for was_committed in [false, true] {
         let mut aged = Aged::new(1);
         let leader = aged.script.replicas(0)[0];
@@ -550,6 +562,11 @@ fn a_leader_gives_up_a_damaged_entry_that_it_alone_has_logged() {
         aged.spoil(leader, "log", &signed.signature.0);
         aged.script.start(&others);
         aged.script.world.sleep(20_000);
+        if was_committed {
+            assert!(aged.copies_aside().is_empty(), "it is the last copy, damaged as it is");
+            aged.give_up_log(leader);
+            aged.script.world.sleep(20_000);
+        }
         aged.decide();
         let set_aside = Vec::from_iter(was_committed.then_some(leader));
         assert_eq!((aged.damaged(), aged.copies_aside()), ([0; 5], set_aside));

@@ -63,7 +63,7 @@ mod repair;
 mod snapshot;
 mod store;
 
-pub use archive::{KEY_BYTES, Key, Run, key};
+pub use archive::{KEY_BYTES, Key, Part, Run, key};
 pub use aside::quarantine;
 pub use backfill::{Lack, Piece};
 pub use disk::{BulkReader, Disk, File, RealDisk, SimDisk, SimImage, Unsynced, write_bulk};

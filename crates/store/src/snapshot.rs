@@ -1,13 +1,13 @@
 //! Views of a store that other threads can read while it goes on changing.
 
-use crate::archive::{Search, Volume, read_runs, search_volume};
+use crate::archive::{Part, Search, Volume, search_volume};
 use crate::catalog::CheckpointFile;
 use crate::files::Dir;
 use crate::garbage::Pin;
 use crate::log::{Entries, Location};
 use crate::{Checkpoint, Error, GroupId, Key, Run, checkpoint};
 use bytes::Bytes;
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 use std::sync::Arc;
 
 /// One group's log, newest checkpoint and archive, as [`Store::snapshot`](crate::Store::snapshot)
@@ -115,28 +115,54 @@ impl Snapshot {
         Ok(records)
     }
 
-    /// Visits whole runs, oldest first, each with the index of the checkpoint that archived it, from
-    /// the first whose index is past `after`.
-    ///
-    /// A run that format 1 wrote, or that a repair has rewritten, has the index of the newest run in its
-    /// file instead. So it may come early or out of order, and may repeat records of its neighbours.
-    pub fn runs_after(
+    /// The parts of the archive whose index is past `after`, oldest first.
+    pub fn parts_after(&self, after: u64) -> impl Iterator<Item = Result<Part, Error>> {
+        let is_there = if after + 1 < self.first_index() { self.require_whole() } else { Ok(()) };
+        is_there.err().map(Err).into_iter().chain(self.copied_parts_after(after))
+    }
+
+    /// The same among those that it has, for a caller that knows which it lacks.
+    pub(crate) fn copied_parts_after(
         &self,
         after: u64,
-        mut visit: impl FnMut(u64, &Run) -> ControlFlow<()>,
-    ) -> Result<(), Error> {
-        if after + 1 < self.first_index() {
-            self.require_whole()?;
-        }
-        for volume in self.volumes.iter().filter(|volume| volume.last_index > after) {
-            if read_runs(&self.dir, volume, after, &mut visit)?.is_break() {
-                return Ok(());
+    ) -> impl Iterator<Item = Result<Part, Error>> {
+        let later = &self.volumes[self.volumes.partition_point(|it| it.last_index <= after)..];
+        let stored = later.iter().flat_map(|volume| match Part::all_in(&self.dir, volume) {
+            Ok(parts) => parts.into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error)],
+        });
+        let queued = self.queued.iter().filter(|(_, run)| !run.is_empty());
+        let parts = stored.chain(queued.map(|(index, run)| Ok(Part::queued(*index, run.clone()))));
+        // A volume may begin with parts that the one before it has too.
+        let mut reached = after;
+        parts.filter(move |part| {
+            let Ok(part) = part else { return true };
+            let is_new = part.index > reached;
+            reached = reached.max(part.index);
+            is_new
+        })
+    }
+
+    /// The index of the last part that holds `key`, or zero. No later checkpoint archived it.
+    pub fn last_part_with(&self, key: &Key) -> Result<u64, Error> {
+        let search = || Search::new(*key, *key, 1);
+        let mut parts = Vec::new();
+        for volume in self.volumes.iter().filter(|it| search().may_want(it.stamps())) {
+            let mut search = search();
+            search_volume(&self.dir, volume, &mut search)?;
+            if !search.into_records().is_empty() {
+                parts = Part::all_in(&self.dir, volume)?;
             }
         }
-        let mut queued =
-            self.queued.iter().filter(|(index, run)| *index > after && !run.is_empty());
-        _ = queued.try_for_each(|(index, run)| visit(*index, run));
-        Ok(())
+        parts.extend(self.queued.iter().map(|(index, run)| Part::queued(*index, run.clone())));
+        for part in parts.iter().rev() {
+            let mut search = search();
+            part.search(&mut search)?;
+            if !search.into_records().is_empty() {
+                return Ok(part.index);
+            }
+        }
+        Ok(0)
     }
 
     fn require_whole(&self) -> Result<(), Error> {

@@ -49,6 +49,7 @@ impl Context {
     pub fn learn_order(&mut self, order: &SignedOrder) -> bool {
         let is_new = self.fleet.add_order(&mut self.ledgers.store, order);
         if is_new {
+            self.waves.outdate();
             self.events.push_back(Event::OrdersChanged);
         }
         is_new

@@ -5,7 +5,7 @@ use quorate_protocol::ledger::{Ballot, Head, Placement};
 use quorate_protocol::{NodeId, ShardId};
 use quorate_store::Job;
 
-use crate::Message;
+use crate::{Ceiling, Message};
 
 /// Pairs a request with its answer. It is unique within one start of a witness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -47,8 +47,12 @@ pub enum Event {
     Refreshed { token: Token, heads: Vec<(ShardId, Option<Head>)> },
     /// The status of each node that was reached, in order.
     Surveyed { token: Token, statuses: Vec<(NodeId, Bytes)> },
+    /// What [`crate::Witness::poll`] found, in the order asked.
+    Polled { token: Token, ceilings: Vec<Option<Ceiling>> },
     /// [`crate::Witness::witnessed`] has changed for this shard.
     LedgerChanged { shard: ShardId },
+    /// The fleet has gone on without a record of this shard that is witnessed here. Stop the node.
+    Contradicted { shard: ShardId },
     /// [`crate::Witness::roster`] has changed.
     RosterChanged,
     /// A write-off or a rebuild has arrived.

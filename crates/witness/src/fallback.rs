@@ -9,7 +9,7 @@
 //! question, and the [`Reader`] at the end of the question's route reads for all of them. Any node
 //! can be that reader, and it keeps nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_protocol::ShardId;
 use quorate_protocol::ledger::Head;
@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::gate::{Gate, Passage};
 use crate::ledger::Stamp;
 use crate::message::{Ask, Topic};
-use crate::quorum::{Count, Poll};
+use crate::poll::Poll;
 use crate::relay::questions::Questions;
 use crate::{Error, Event, Token};
 
@@ -148,12 +148,10 @@ impl Reader {
 
         for round in &mut self.rounds {
             for (shard, serial) in std::mem::take(&mut round.shards) {
-                let best = round.poll.adopt_best(cx, shard)?;
-                let ledger = cx.ledgers.get(shard);
-                let (length, witnessed) = (ledger.accepted.head.length, ledger.witnessed);
-                let enough = round.poll.has_quorum(cx, shard, length, Count::is_sure_majority);
-                match best.filter(|_| enough) {
-                    Some(best) if best <= witnessed || best.head == witnessed.head => {
+                let ceiling = round.poll.ceiling(cx, shard, 0, &BTreeSet::new())?;
+                let witnessed = cx.ledgers.get(shard).witnessed;
+                match ceiling {
+                    Some(ceiling) if ceiling.is_within(witnessed) => {
                         finished.push((shard, serial, witnessed));
                     }
                     Some(_) => {

@@ -9,7 +9,7 @@ use crate::Error;
 use crate::context::Context;
 use crate::ledger::Stamp;
 use crate::message::Ask;
-use crate::quorum::{Count, Poll};
+use crate::poll::Poll;
 
 pub(crate) enum Passage {
     Witnessed,
@@ -54,7 +54,7 @@ impl Gate {
         if witnessed >= stamp {
             return Ok(Some(Passage::Witnessed));
         }
-        if self.poll.has_quorum(cx, shard, stamp.head.length, Count::is_sure_majority) {
+        if self.poll.has_sure_majority(cx, shard, stamp.head.length) {
             let is_news = cx.ledgers.get(shard).reshapes_fleet_up_to(stamp.head.length);
             cx.ledgers.mark_witnessed(shard, stamp)?;
             if is_news {

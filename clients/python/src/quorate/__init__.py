@@ -9,6 +9,7 @@ from .epochs import Config, Epoch, Guardian, Member, RecoveryQuorum, Safeguards
 from .errors import (
     CursorExpired,
     Failure,
+    Held,
     Interrupted,
     Invalid,
     NotFound,
@@ -22,7 +23,7 @@ from .errors import (
     Unrecognized,
     UnrecognizedWarning,
 )
-from .follow import Feed, FeedPage
+from .feed import Feed, FeedPage
 from .items import Decision, Rotation
 from .keys import PrivateKey, Signer, load_public_key
 from .lists import History, Listing
@@ -66,6 +67,7 @@ __all__ = [
     "Gap",
     "Genesis",
     "Guardian",
+    "Held",
     "History",
     "Interrupted",
     "Invalid",

@@ -14,7 +14,8 @@ from .committee import Committee
 from .encoding import check_key, check_name
 from .epochs import Config, Epoch
 from .errors import Failure, Invalid, Unknown
-from .follow import Feed, follow_inbox
+from .feed import Feed
+from .follow import follow_inbox
 from .follower import RosterFollower
 from .items import Decision, Rotation
 from .keys import Signer
@@ -154,6 +155,9 @@ class Client:
         """Batches of what `keys` can vote on: first what is waiting, and then whatever opens.
 
         An item may come twice. An empty batch comes each second in which there is no other.
+
+        An approval of such a decision is refused as `held_back`, and not sent, if the committee is
+        frozen by then or a revoked key opened or approved it. After a thaw it comes again.
         """
         return follow_inbox(self, keys, pinned)
 
@@ -166,12 +170,18 @@ class Client:
         from_now: bool = False,
         shards: Iterable[int] | None = None,
         pinned: Iterable[Committee] = (),
+        approvals_per_page: int = 1,
     ) -> Feed:
         """The certificates of decisions as they end, after a bookmark for each shard.
 
         A shard with no bookmark starts with the oldest that it keeps, unless `from_now`.
+
+        Each page costs a read of the committee, and no freeze stops a page that you hold. So raise
+        `approvals_per_page` only if you start a page's payments all at once, or make none. It then
+        reads several times as fast: see journal/revocation.md.
         """
-        return Feed(self, after or {}, pinned, shards, committee, prefix, from_now)
+        selection = shards, committee, prefix, from_now
+        return Feed(self, after or {}, pinned, *selection, approvals_per_page)
 
     def submit(self, request: Request) -> Reply:
         """Sends a signed request. Sending it again is always safe."""

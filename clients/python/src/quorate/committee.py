@@ -14,6 +14,7 @@ from itertools import repeat
 from typing import TYPE_CHECKING, cast
 from urllib.parse import quote
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from .encoding import check_id
@@ -152,9 +153,13 @@ class Committee:
         return decision
 
     def certificate(self, id: str) -> Certificate:
-        """The verified proof of where a decision stands, to hand to an offline verifier."""
+        """The verified proof of where a decision stands, to hand to an offline verifier.
+
+        It does not say whether an approval may be acted on. `Decision.wait` does.
+        """
         certificate = self._certificate(id)
-        return replace(certificate, roster=self.client.roster.history_for(certificate.receipt))
+        roster = self.client.roster.history_for(certificate.receipt)
+        return replace(certificate, roster=roster, held_as=UNSET)
 
     def verify(self, certificate: Certificate) -> None:
         """Raises `Invalid` unless it is a sound certificate of this committee."""

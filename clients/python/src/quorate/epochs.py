@@ -5,9 +5,10 @@ from __future__ import annotations
 from collections.abc import Iterable
 from datetime import timedelta
 from functools import cached_property
+from typing import Literal
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import asdict, force_setattr, replace
 
 from .encoding import (
     ZERO_HASH,
@@ -25,10 +26,14 @@ from .encoding import (
 from .errors import Invalid
 
 MAX_MEMBERS = 1_000
+MAX_REVOKED = 1_000
 MAX_WEIGHT = 65_535
 MAX_EXACT_NUMBER = 2**53 - 1
 MAX_DELAY_MS = 365 * 86_400_000
 MILLISECOND = timedelta(milliseconds=1)
+
+Clearance = Literal["clear", "frozen", "revoked"]
+"""Whether an approval may be acted on: now, after a thaw, or never."""
 
 
 class Signable(Struct, frozen=True, forbid_unknown_fields=True):
@@ -122,8 +127,15 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
     max_life_ms: int
     frozen: bool
     safeguards: Safeguards | None = None
+    revoked: tuple[str, ...] = ()
+    """Every key that the committee has ever revoked, in order."""
 
     def __post_init__(self) -> None:
+        force_setattr(self, "revoked", tuple(sorted(set(map(check_key, self.revoked)))))
+        if len(self.revoked) > MAX_REVOKED:
+            raise Invalid(f"an epoch lists at most {MAX_REVOKED} revoked keys")
+        if not self.keys.isdisjoint(self.revoked):
+            raise Invalid("a revoked key can never have a seat again")
         count, total = len(self.members), self.total_weight
         if not 1 <= count <= MAX_MEMBERS:
             raise Invalid(f"an epoch has 1 to {MAX_MEMBERS} members")
@@ -161,16 +173,25 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
         *,
         add: Iterable[Member] = (),
         remove: Iterable[str] = (),
+        revoke: Iterable[str] = (),
         threshold: int | None = None,
         rotation_threshold: int | None = None,
         max_life: timedelta | None = None,
         frozen: bool | None = None,
+        routine: bool = False,
     ) -> Config:
-        """Removes by name, then adds. A threshold that was the default follows the default."""
-        removed = set(remove)
+        """Removes by name, then adds. A threshold that was the default follows the default.
+
+        `revoke` marks keys as stolen, for good, and removes the members who have them. A key that
+        leaves with or during a freeze is marked too, unless that is `routine`.
+        """
+        stolen = set(revoke) - set(self.revoked)
+        removed = {*remove, *(self.by_key[key].name for key in self.by_key.keys() & stolen)}
         if strangers := removed - {member.name for member in self.members}:
             raise Invalid(f"not members: {sorted(strangers)}")
         members = (*(member for member in self.members if member.name not in removed), *add)
+        if (self.frozen or frozen) and not routine:
+            stolen |= self.by_key.keys() - {member.key for member in members}
         if threshold is None:
             threshold = self.threshold
         if rotation_threshold is None:
@@ -187,6 +208,7 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
             self.max_life_ms if max_life is None else max_life // MILLISECOND,
             self.frozen if frozen is None else frozen,
             safeguards,
+            (*self.revoked, *sorted(stolen))[:MAX_REVOKED],
         )
 
     def safeguarded(
@@ -202,8 +224,8 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
         if veto_threshold is None:
             veto_threshold = _default_veto_threshold(self.members)
         safeguards = Safeguards(rotation_delay // MILLISECOND, veto_threshold, recovery)
-        thresholds = (self.threshold, self.rotation_threshold)
-        return Config(self.members, *thresholds, self.max_life_ms, self.frozen, safeguards)
+        rules = (self.threshold, self.rotation_threshold, self.max_life_ms, self.frozen)
+        return Config(self.members, *rules, safeguards, self.revoked)
 
     @property
     def recovery(self) -> RecoveryQuorum | None:
@@ -226,15 +248,20 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
     def total_weight(self) -> int:
         return sum(member.weight for member in self.members)
 
+    def has_revoked(self, key: str) -> bool:
+        """A full list stands for every key that has no seat."""
+        return key in self.revoked or (len(self.revoked) == MAX_REVOKED and key not in self.keys)
+
     def weight_of(self, keys: Iterable[str]) -> int:
         """A repeated key counts once, and a stranger's counts nothing."""
         return sum(self.by_key[key].weight for key in self.by_key.keys() & keys)
 
     def encode(self) -> bytes:
-        flags = self.frozen + (2 if self.safeguards else 0)
+        flags = self.frozen + (2 if self.safeguards else 0) + (4 if self.revoked else 0)
         numbers = (self.threshold, self.rotation_threshold, self.max_life_ms, flags)
         plain = listed([member.encode() for member in self.members]) + b"".join(map(u64, numbers))
-        return plain + (self.safeguards.encode() if self.safeguards else b"")
+        revoked = listed([key_bytes(key) for key in self.revoked]) if self.revoked else b""
+        return plain + (self.safeguards.encode() if self.safeguards else b"") + revoked
 
     def check_new(self) -> None:
         """Raises `Invalid` unless a new epoch may hold this. An old one that does stays valid."""
@@ -268,7 +295,12 @@ class Epoch(Signable, frozen=True, dict=True):
         return cls(network, committee, ZERO_HASH, 1, ZERO_HASH, config)
 
     def successor(self, config: Config) -> Epoch:
+        """What is revoked stays so, whether or not `config` lists it."""
         number = self.number + 1
+        if not set(config.revoked).issuperset(self.config.revoked):
+            fields = asdict(config)
+            fields["revoked"] += self.config.revoked
+            config = Config(**fields)
         return Epoch(self.network, self.committee, self.genesis_hash, number, self.hash, config)
 
     @cached_property

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from .messages import Request
+    from .proofs import Certificate
 
 
 class QuorateError(Exception):
@@ -27,6 +28,19 @@ class UnrecognizedWarning(UserWarning):
 
 class StillOpen(QuorateError, TimeoutError):
     """A wait ran out before the decision or rotation ended."""
+
+
+class Held(QuorateError):
+    """An approval must not be acted on: its `clearance` is `frozen` or `revoked`."""
+
+    def __init__(self, certificate: Certificate, clearance: str) -> None:
+        super().__init__(certificate, clearance)
+        self.certificate = certificate
+        self.clearance = clearance
+
+    def __str__(self) -> str:
+        why = "its committee is frozen" if self.clearance == "frozen" else "a key is revoked"
+        return f"do not act on the approval {self.certificate.id}: {why}"
 
 
 class Failure(QuorateError):

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, ClassVar, Generic, TypeVar, cast
 
 from .epochs import Epoch
-from .errors import Invalid, StillOpen
+from .errors import Held, Invalid, StillOpen
 from .keys import Signer, signature_by
 from .messages import Choice, Open, Proposal, Subject, Vote, unsent, vote_message
 from .proofs import Certificate
@@ -21,6 +21,7 @@ from .views import DecisionView, ProposalView, Tally
 
 if TYPE_CHECKING:
     from .committee import Committee
+    from .guard import Guard
 
 Body = TypeVar("Body", Open, Proposal)
 Count = TypeVar("Count")
@@ -80,8 +81,18 @@ class _Item(Generic[Body, Count]):
                 raise StillOpen(f"{self.subject} {self.id} is still open")
 
 
+@dataclass(frozen=True)
 class Decision(_Item[Open, Tally]):
     subject = "decision"
+
+    guard: Guard | None = field(default=None, compare=False, repr=False)
+    """Present if an inbox stream gave it."""
+
+    def sign_vote(self, choice: Choice, signer: Signer) -> Vote:
+        vote = super().sign_vote(choice, signer)
+        if self.guard and choice == "approve":
+            self.guard.cover(vote, self)
+        return vote
 
     @property
     def payload(self) -> bytes:
@@ -96,11 +107,18 @@ class Decision(_Item[Open, Tally]):
         return self._read(DecisionView)
 
     def wait(self, timeout: float | None = None) -> Certificate:
-        """Waits for the end, and returns its verified certificate. Check the `outcome`."""
+        """Waits for the end, and returns its verified certificate. Check the `outcome`.
+
+        Raises `Held` for an approval that must not be acted on now.
+        """
         self._wait(DecisionView, lambda view: view.tally.outcome != "open", timeout)
         certificate = self.committee.certificate(self.id)
         if certificate.outcome == "open":
             raise Invalid("the decision is said to have ended, but its certificate is open")
+        if certificate.outcome == "approved":
+            clearance = certificate.clearance(self.committee.refresh())
+            if clearance in ("frozen", "revoked"):
+                raise Held(certificate, clearance)
         return certificate
 
 

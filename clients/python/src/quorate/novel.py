@@ -12,7 +12,7 @@ from typing import Any, TypeVar, get_args
 import msgspec
 
 from .encoding import from_json, to_json
-from .epochs import Epoch
+from .epochs import Clearance, Epoch
 from .errors import Invalid, Unrecognized, UnrecognizedWarning
 from .messages import DecisionOutcome, ProposalOutcome
 from .views import DecisionView, Event, ProposalView
@@ -58,8 +58,10 @@ def warn_of(what: str, why: object) -> None:
 
 
 def _soften(value: Any) -> None:
-    """An outcome becomes `unrecognized`, and the cause of a gap `loss`."""
+    """An outcome becomes `unrecognized`, a clearance `frozen`, and the cause of a gap `loss`."""
     if isinstance(value, dict):
+        if value.get("clearance") not in (None, *get_args(Clearance)):
+            value["clearance"] = "frozen"
         if value.get("outcome", "open") not in _OUTCOMES:
             value["outcome"] = "unrecognized"
         if value.get("gap") not in _GAP_CAUSES:

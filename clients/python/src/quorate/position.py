@@ -14,9 +14,10 @@ from msgspec import Struct, json
 from msgspec.structs import astuple, replace
 
 from .encoding import Hash, Id, Name, PublicKey
+from .epochs import Epoch
 from .errors import Invalid
 from .messages import DecisionOutcome, ProposalOutcome, Subject
-from .views import Alarm, Changed, Cursor, DecisionView, Event, Gap, ItemChange, ItemView
+from .views import Alarm, Changed, Cursor, DecisionView, Event, Gap, ItemChange, ItemView, LockView
 
 Stage = Literal["due", "open", "ended"]
 """How much of an item the watcher has heard. Of one that is `due`, not even that it opened."""
@@ -47,6 +48,21 @@ class Item(Struct, frozen=True, array_like=True):
     def event(self, id: str, outcome: DecisionOutcome | ProposalOutcome, cursor: Cursor) -> Event:
         change = Changed(ItemChange(self.subject, id, outcome))
         return Event(cursor, self.committee, self.epoch, self.epoch_hash, change)
+
+    def alarm(self, id: str, alarm: Alarm, cursor: Cursor) -> Event:
+        """It shows the outcome that the proposal had when the alarm was raised."""
+        event = self.event(id, "interrupted" if alarm.cause == "interrupted" else "open", cursor)
+        return replace(event, alarm=alarm)
+
+    def lost_lock(self, parent: Epoch) -> LockView | None:
+        """What is known of the lock of a proposal that the shard has lost."""
+        heard, safeguards = dict(self.alarms), parent.config.safeguards
+        if self.subject != "proposal" or not safeguards:
+            return None
+        guardians = safeguards.recovery if "recovery" in heard else None
+        delay_ms = guardians.delay_ms if guardians else safeguards.rotation_delay_ms
+        vetoes = (heard.get("veto", 0), safeguards.veto_threshold)
+        return LockView(bool(guardians), delay_ms, None, *vetoes) if delay_ms else None
 
 
 class Memory(Struct, forbid_unknown_fields=True):

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
-from msgspec import UNSET, UnsetType
+from typing import Literal
+
+from msgspec import UNSET, UnsetType, field
 
 from .encoding import fixed, tag, u64
-from .epochs import Epoch, Signable
+from .epochs import Clearance, Epoch, Signable
 from .errors import Unrecognized
 from .messages import DecisionOutcome, Endorsement, Link, SignedOpen
 from .roster import RosterHistory
@@ -51,6 +53,18 @@ class Certificate(Signable, frozen=True):
     withdrawal: Endorsement | None = None
     roster: RosterHistory | UnsetType = UNSET
     """Shows that the receipt is a node's, if that node is not a founder."""
+    held_as: Literal["frozen", "revoked"] | UnsetType = field(default=UNSET, name="clearance")
+    """What the HTTP API said of it, in one that was saved from there. It is not signed."""
+
+    def clearance(self, live: Epoch) -> Clearance | None:
+        """`None` unless it is an approval. It is as fresh as `live`."""
+        if self.outcome != "approved":
+            return None
+        captured, has_revoked = self.epoch.config, live.config.has_revoked
+        sound = captured.weight_of(by.key for by in self.approvals if not has_revoked(by.key))
+        if has_revoked(self.open.body.opener) or sound < captured.threshold:
+            return "revoked"
+        return self.held_as or ("frozen" if live.config.frozen else "clear")
 
     @property
     def id(self) -> str:

@@ -7,7 +7,6 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from msgspec import to_builtins
-from msgspec.structs import replace
 
 from .errors import CursorExpired, Interrupted, NotFound, PastRetention, Unknown, Unrecognized
 from .lists import Links, item_pages
@@ -15,7 +14,7 @@ from .messages import DecisionOutcome, Link, ProposalOutcome
 from .novel import warn_of
 from .position import Item, Memory, Stage, generation_of
 from .streams import Stream
-from .views import Cursor, DecisionView, Event, Gap, ItemView, ProposalView
+from .views import Alarm, Cursor, DecisionView, Event, Gap, ItemView, ProposalView
 
 
 @dataclass
@@ -105,12 +104,9 @@ class Recovery:
             else:
                 continue
             if self._stream.has(view, links):
-                self._tell(view.id, Item.of(view, stage), view.outcome)
-                if isinstance(view, ProposalView):
-                    about = Item.of(view, stage).event(view.id, "open", self._cursor)
-                    self._openings.extend(replace(about, alarm=alarm) for alarm in view.alarms)
+                self._tell_of(view, Item.of(view, stage))
         for id, item in unended.items():
-            self._look_up(id, item)
+            self._look_up(links, id, item)
 
     def _views(self, committee: str, pending: list[ItemView]) -> Iterator[ItemView]:
         """What is open, then the history as far back as anything new can lie."""
@@ -147,7 +143,7 @@ class Recovery:
     def _is_of_new_generation(self, id: str) -> bool:
         return generation_of(id) == self._cursor.generation != self._expired.generation
 
-    def _look_up(self, id: str, item: Item) -> None:
+    def _look_up(self, links: Links, id: str, item: Item) -> None:
         path = f"/committees/{item.committee}/{item.subject}s/{id}"
         try:
             view: ItemView = (
@@ -155,15 +151,23 @@ class Recovery:
                 if item.subject == "decision"
                 else self._transport.get(path, ProposalView)
             )
-            self._tell(id, item, view.outcome)
+            self._tell_of(view, item)
         except Interrupted:
-            self._tell(id, item, "interrupted")
+            lock = item.lost_lock(links.epoch(item.epoch)) if item.subject == "proposal" else None
+            self._tell(id, item, "interrupted", [Alarm("interrupted", lock)] if lock else [])
         except (PastRetention, NotFound):
             self._lost.append(id)
 
-    def _tell(self, id: str, item: Item, outcome: DecisionOutcome | ProposalOutcome) -> None:
+    def _tell_of(self, view: ItemView, item: Item) -> None:
+        alarms = view.alarms if isinstance(view, ProposalView) else []
+        self._tell(view.id, item, view.outcome, alarms)
+
+    def _tell(
+        self, id: str, item: Item, outcome: DecisionOutcome | ProposalOutcome, alarms: list[Alarm]
+    ) -> None:
         if item.stage == "due":
             self._openings.append(item.event(id, "open", self._cursor))
+        self._openings.extend(item.alarm(id, alarm, self._cursor) for alarm in alarms)
         if outcome != "open":
             self._endings.append(item.event(id, outcome, self._cursor))
 

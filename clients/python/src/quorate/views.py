@@ -3,12 +3,12 @@
 from __future__ import annotations
 
 from itertools import compress
-from typing import Literal
+from typing import Literal, get_args
 
 from msgspec import Struct
 
 from .encoding import Address, Hash, Id, Name, PublicKey
-from .epochs import Epoch
+from .epochs import Clearance, Epoch
 from .messages import Choice, DecisionOutcome, ProposalOutcome, SignedProposal, Subject
 
 
@@ -28,6 +28,8 @@ class Tally(Struct, frozen=True):
     approvals: int
     rejections: int
     threshold: int
+    clearance: Clearance | None = None
+    """Act only if this is `clear`."""
 
 
 class Opened(Struct, frozen=True):
@@ -78,10 +80,14 @@ class LockView(Struct, frozen=True):
     veto_needed: int
 
 
-class Alarm(Struct, frozen=True):
-    """News of a proposal: it is a recovery, its delay has begun, or it has a new veto."""
+AlarmCause = Literal["recovery", "waiting", "veto", "interrupted"]
 
-    cause: Literal["recovery", "waiting", "veto"]
+
+class Alarm(Struct, frozen=True):
+    """News of a proposal: it is a recovery, its delay has begun, it has a new veto, or it
+    was interrupted and will not execute."""
+
+    cause: AlarmCause
     lock: LockView
 
 
@@ -103,11 +109,12 @@ class ProposalView(Struct, frozen=True):
 
     @property
     def alarms(self) -> list[Alarm]:
-        """Those that it has raised, with one for all its vetoes, unless it has ended."""
-        if not (lock := self.lock) or self.outcome != "open":
+        """All that it has raised, even if it has ended since, with one for all its vetoes."""
+        if not (lock := self.lock):
             return []
-        alarms = [Alarm("recovery", lock), Alarm("waiting", lock), Alarm("veto", lock)]
-        return list(compress(alarms, (lock.recovery, lock.approved_ms, lock.veto_weight)))
+        raised = (lock.recovery, lock.approved_ms, lock.veto_weight, self.outcome == "interrupted")
+        causes = get_args(AlarmCause)
+        return [Alarm(cause, lock) for cause in compress(causes, raised)]
 
 
 ItemView = DecisionView | ProposalView

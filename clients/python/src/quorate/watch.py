@@ -7,10 +7,21 @@ import threading
 import time
 from collections import deque
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
-from .errors import CursorExpired, Invalid, Unknown
+from msgspec.structs import replace
+
+from .errors import (
+    CursorExpired,
+    Interrupted,
+    Invalid,
+    NotFound,
+    PastRetention,
+    Unknown,
+    Unrecognized,
+)
 from .position import Memory, Position
 from .recovery import Recovered, Recovery
 from .streams import FULL_PAGE, Directory, InboxStream, Stream
@@ -43,17 +54,36 @@ class _Follower:
     cursor: Cursor
     memory: Memory
     restarts: int = 0
+    has_resumed: bool = False
+    """Whether it has told the alarms that stood when the watch started."""
 
     def ask(self) -> _Answer:
         try:
             if not self.memory.surveyed:
                 return self.stream.survey(self.cursor)[0]
-            page = self.stream.events(self.cursor, LONG_POLL_S)
+            page = (
+                self.stream.events(self.cursor, LONG_POLL_S) if self.has_resumed else self._resume()
+            )
         except CursorExpired:
             return Recovery(self.stream, self.cursor, self.memory).run()
         if self.memory.scope not in (None, page.scope):
             raise Invalid("the watch began under another scope, so events would be skipped")
         return page
+
+    def _resume(self) -> EventPage:
+        """The next page, with the earlier alarms of the proposals that were open at the cursor."""
+        standing: list[Event] = []
+        for id, item in self.memory.items.items():
+            if (item.subject, item.stage) == ("proposal", "open"):
+                # The page tells of one that cannot be read, or else the recovery does.
+                with suppress(Interrupted, PastRetention, NotFound, Unrecognized):
+                    path = f"/committees/{item.committee}/proposals/{id}"
+                    view = self.stream.client.transport.get(path, ProposalView)
+                    standing += (item.alarm(id, alarm, self.cursor) for alarm in view.alarms)
+        page = self.stream.events(self.cursor)
+        later = {_gist(event) for event in page.alarms}
+        earlier = (event for event in standing if _gist(event) not in later)
+        return replace(page, alarms=(*earlier, *page.alarms))
 
     def take(self, answer: EventPage | Recovered) -> Iterator[Event]:
         """Yields what is new. At each yield the place is just after that event."""
@@ -68,6 +98,7 @@ class _Follower:
                 self.memory.advance(answer.time_ms)
         else:
             yield from self._take_recovered(answer)
+        self.has_resumed = True
 
     def _take_recovered(self, found: Recovered) -> Iterator[Event]:
         # The expired cursor stands until the end, so that a watch resumed midway recovers again.
@@ -83,8 +114,14 @@ class _Follower:
             raise found.missed
 
 
+def _gist(event: Event) -> tuple[object, ...]:
+    return event.change, event.alarm and event.alarm.cause
+
+
 class Watch:
     """An endless iterator of events, in order within each committee. Use it from one thread.
+
+    It first gives the alarms of open proposals that its position has not told.
 
     Each stream has at most one read under way, on a thread that ends with it, and the next starts
     only when all events in hand were taken. So a dropped watch needs no closing.

@@ -14,6 +14,7 @@ from msgspec import Raw, Struct
 
 from .encoding import from_json, to_json
 from .errors import Failure, Invalid, Refused, Unknown
+from .guard import objections
 from .messages import (
     Genesis,
     Link,
@@ -140,10 +141,15 @@ def _batches(writes: Iterable[_Write]) -> Iterator[list[_Write]]:
 
 def _settle(transport: Transport, writes: list[_Write], send: _Send) -> list[Reply | Failure]:
     """Resends whatever is still unknown, until the deadline."""
-    for write in writes:
+    unsettled = []
+    for write, objection in zip(writes, objections([it.request for it in writes]), strict=True):
         write.in_doubt = not begin_sending(write.request)
-    unsettled, deadline = writes, transport.deadline()
-    for _ in attempts(deadline):
+        if objection:
+            write.record(objection)
+        else:
+            unsettled.append(write)
+    deadline = transport.deadline()
+    for _ in attempts(deadline) if unsettled else ():
         try:
             answers = send(transport, unsettled, deadline)
         except Failure as failure:

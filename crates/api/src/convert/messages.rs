@@ -57,10 +57,10 @@ macro_rules! structs {
 }
 
 /// An enum as a message with one `oneof kind`. Cases before the `;` wrap a value; each after it
-/// has a nested message of its own name. The one after `not` is never sent over the API.
+/// has a nested message of its own name. Those after `not` are never sent over the API.
 macro_rules! oneofs {
     ($($type:ident in $module:ident {
-        $($wrapper:ident),*; $($case:ident { $($field:ident),* })* $(, not $inside:ident)?
+        $($wrapper:ident),*; $($case:ident { $($field:ident),* })* $(, not $inside:ident)*
     })*) => {$(
         impl Wire<pb::$type> for $type {
             #[inline]
@@ -71,7 +71,7 @@ macro_rules! oneofs {
                     $(Self::$case { $($field),* } => {
                         Kind::$case(pb::$module::$case { $($field: $field.to_wire()),* })
                     })*
-                    $(Self::$inside { .. } => return pb::$type { kind: None },)?
+                    $(Self::$inside { .. } => return pb::$type { kind: None },)*
                 };
                 pb::$type { kind: Some(kind) }
             }
@@ -123,8 +123,9 @@ enumerations! {
     Choice { Approve, Reject, Withdraw, Veto }
     Outcome { Open, Approved, Rejected, Withdrawn, Expired, Executed, Stale, Interrupted, Vetoed },
         else Unrecognized { Unrecognized }
-    AlarmCause { Recovery, Waiting, Veto }
+    AlarmCause { Recovery, Waiting, Veto, Interrupted }
     GapCause { Retention, Loss, Restart }, else Loss {}
+    Clearance { Clear, Frozen, Revoked }, else Frozen {}
 }
 
 structs! {
@@ -137,7 +138,7 @@ structs! {
     SignedProposal { body, signature }
     Endorsement { key, signature }
     Member { name, key, weight, may_open }
-    Config { members, threshold, rotation_threshold, max_life_ms, frozen, safeguards }
+    Config { members, threshold, rotation_threshold, max_life_ms, frozen, safeguards, revoked }
     Safeguards { rotation_delay_ms, veto_threshold, recovery }
     RecoveryQuorum { guardians, threshold, delay_ms }
     Guardian { name, key }
@@ -147,7 +148,7 @@ structs! {
     Charter { nonce, shards, replicas, limits, fleet, nodes, retention_ms }
     RosterHistory { charter, fleet, orders, receipts }
     RosterReceipt { version, receipt }
-    Tally { epoch, outcome, approvals, rejections, threshold }
+    Tally { epoch, outcome, approvals, rejections, threshold, clearance }
     JointTally { old_weight, old_needed, new_weight, new_needed, consents_missing }
     Opened { epoch_hash, tally, id }
     CommitteeView { epoch, generation }
@@ -179,7 +180,7 @@ structs! {
     }
     NodeReport {
         node, version, disk_low, witness_sure, lacks, damaged, replicas, near_limits, access,
-        not_in_roster, stopping
+        not_in_roster, stopping, prepared
     }
     NearLimit { name, committee, whose, used, limit }
     FeedQuery { shard, selection, after, from_now, wait_ms, may_lag }
@@ -226,7 +227,7 @@ oneofs! {
         Network {}
         Fleet {}
         Roster {},
-        not Notices
+        not Notices, not Progress
     }
     Topic in topic {
         Committee;
@@ -247,8 +248,9 @@ oneofs! {
     Reply in reply {
         Voted, Opened, Committee, Decision, Proposal, Chain, Certificate, Items, Events, Committees,
         Network, Fleet, Roster, Outcomes;
-        Ordered { roster_version },
-        not Notices
+        Ordered { roster_version }
+        HeldCertificate { certificate, clearance },
+        not Notices, not Progress
     }
     Notice in notice {
         Epoch, Decision, Proposal;

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use quorate_crypto::{Hash, PublicKey, Signature};
 use quorate_protocol::stream::Bookmark;
 use quorate_protocol::{Id, Name, Nonce, Payload, Reference};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 macro_rules! unchanged {
     ($($type:ty),*) => {$(
@@ -90,6 +90,15 @@ impl Wire<String> for Bookmark {
 }
 
 impl<P, T: Wire<P>> Wire<Vec<P>> for Vec<T> {
+    fn to_wire(&self) -> Vec<P> {
+        self.iter().map(T::to_wire).collect()
+    }
+    fn from_wire(wire: Vec<P>) -> Result<Self, Malformed> {
+        wire.into_iter().map(T::from_wire).collect()
+    }
+}
+
+impl<P, T: Wire<P> + Ord> Wire<Vec<P>> for BTreeSet<T> {
     fn to_wire(&self) -> Vec<P> {
         self.iter().map(T::to_wire).collect()
     }

@@ -16,7 +16,7 @@ use rand::{Rng, seq::IndexedRandom};
 use std::{rc::Rc, sync::Arc};
 
 /// The committees with these places in the first ranking are watched: whole, or through the inbox
-/// of one member.
+/// of one member. Those that lanes share cannot be watched, and take no place.
 const WATCHED_PLACES: [(usize, bool); 4] = [(0, false), (3, true), (15, false), (63, true)];
 
 /// An epoch, with the operators in its seats and the rule that set its threshold.
@@ -128,8 +128,10 @@ impl Lane<'_> {
             self.observer.begin(self.now, epoch);
         }
         let shard = epoch.committee().shard(self.plan.network.shards);
-        let ranking = self.schedule.ranking();
-        let watched = WATCHED_PLACES.iter().find(|(place, _)| ranking.get(*place) == Some(&number));
+        let unshared =
+            self.schedule.ranking().iter().filter(|&&it| self.turns[it as usize].is_none());
+        let is_at = |place| unshared.clone().nth(place) == Some(&number);
+        let watched = WATCHED_PLACES.iter().find(|(place, _)| is_at(*place));
         if watched.is_some() && !self.plan.shed && self.knows_every_item(number) {
             self.backlog.push_back((Task::StartWatch(number), None));
         }

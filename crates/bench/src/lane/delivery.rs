@@ -154,7 +154,8 @@ impl Lane<'_> {
             id: *id,
             wait_ms: 0,
         };
-        let sent = self.observer.sending(item.deliveries.due, &request, false);
+        let mut sent = self.observer.sending(item.deliveries.due, &request, false);
+        sent.may_lag = true;
         // A node that has joined since the start is trusted only from the read-back on.
         let is_known = self.observer.network.trust.accepts(&proof.receipt.key);
         let reply = if is_known && item.serial.is_multiple_of(VERIFY_EVERY) {

@@ -120,7 +120,12 @@ impl Lane<'_> {
     /// What was last taken to be sent has been handed to the client.
     pub fn note_departure(&mut self, now: Micros) {
         for alike in self.leaving.chunk_by(Micros::eq) {
-            self.measures.lag.add(now.saturating_sub(alike[0]), alike.len() as u64);
+            let due = alike[0];
+            self.measures.depart(
+                due.saturating_sub(self.start),
+                now.saturating_sub(due),
+                alike.len(),
+            );
         }
         self.leaving.clear();
     }

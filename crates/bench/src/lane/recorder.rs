@@ -1,10 +1,10 @@
 //! Hands a lane's records to a thread of their own, which checks them and encodes them for the file.
 
 use quorate_check::file::Chunk;
-use quorate_check::record::{Header, Record};
+use quorate_check::record::{Fact, Header, Record};
 use quorate_check::{Checker, Findings};
 use std::mem;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
 
 const BATCH: usize = 1024;
@@ -20,9 +20,14 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(lane: u16, header: Header, file: Option<ToFile>) -> Self {
+    /// With `no_clearances`, it is not recorded that an approval came without one.
+    pub fn new(lane: u16, header: Header, no_clearances: bool, file: Option<ToFile>) -> Self {
         let (batches, queue) = sync_channel(BACKLOG);
-        let checker = thread::spawn(move || check(lane, header, queue, file));
+        let excuse = move |mut batch: Vec<Record>| {
+            batch.retain(|record| !(no_clearances && lacks_clearance(record)));
+            batch
+        };
+        let checker = thread::spawn(move || check(lane, header, queue.iter().map(excuse), file));
         Self { batches, checker }
     }
 
@@ -44,10 +49,14 @@ impl Recorder {
     }
 }
 
+fn lacks_clearance(record: &Record) -> bool {
+    matches!(record, Record::About { fact: Fact::Cleared { clearance: None, .. }, .. })
+}
+
 fn check(
     lane: u16,
     header: Header,
-    batches: Receiver<Vec<Record>>,
+    batches: impl Iterator<Item = Vec<Record>>,
     mut file: Option<ToFile>,
 ) -> Findings {
     let mut checker = Checker::new(header);

@@ -1,5 +1,6 @@
 //! All that a lane knows of one committee, and the checks that span several of its items.
 
+mod clearances;
 mod epochs;
 mod lists;
 mod references;
@@ -111,6 +112,9 @@ impl Committee {
                 }
             }
             Fact::Told(_) => {}
+            Fact::Cleared { item, clearance, .. } => {
+                self.check_clearance(item, clearance, moment)?
+            }
             Fact::Forgot { item } => self.forget(item),
             Fact::Uncollected { item } => {
                 let outcome = self.decisions.get(&item).and_then(|it| it.item.outcome);
@@ -150,10 +154,11 @@ impl Committee {
                 Ask::Referenced(reference),
                 Answer::Refused(Refusal::NoSuchItem | Refusal::Interrupted),
             ) => self.handle_search(reference, None, moment),
-            (
-                Ask::Submit(item) | Ask::Vote(item, _) | Ask::Item(item),
-                Answer::Refused(Refusal::PastRetention),
-            ) if self.may_seem_dropped(item, moment) => Ok(()),
+            (Ask::Submit(item), Answer::Refused(Refusal::PastRetention))
+                if self.may_have_met_a_dropped_one(item, moment) =>
+            {
+                Ok(())
+            }
             (Ask::Certificate(item), _) => self.handle_answer(Ask::Item(item), answer, moment),
             (Ask::Submit(item) | Ask::Vote(item, _) | Ask::Item(item), _) => {
                 self.on_item(item, moment, |this| this.handle_item(item, ask, answer, moment))

@@ -106,12 +106,16 @@ impl Committee {
         shown.map_or(Ok(()), |shown| self.handle_answer(Ask::Submit(holder), shown, moment))
     }
 
-    /// An open that was turned away is answered from the decision that it met. Once the shard has
-    /// dropped anything, that looks like a decision past the retention.
-    pub(super) fn may_seem_dropped(&self, item: ItemId, moment: &Moment) -> bool {
-        let own = self.decisions.get(&item).filter(|it| it.item.accepted_at.is_none());
-        let sharing = own.and_then(|it| self.references.get(&it.claim?.0));
-        sharing.is_some_and(|all| all.len() > 1) && moment.may_have_dropped(0)
+    /// An open that was turned away is answered from the decision that it met, which is older.
+    pub(super) fn may_have_met_a_dropped_one(&self, item: ItemId, moment: &Moment) -> bool {
+        let Some(own) = self.decisions.get(&item).filter(|it| it.item.accepted_at.is_none()) else {
+            return false;
+        };
+        let sharing = own.claim.and_then(|(reference, _)| self.references.get(&reference));
+        let may_have_met =
+            |id: &&ItemId| own.met.as_ref().is_none_or(|it| it.holder == **id || !it.binds(moment));
+        let mut met = sharing.into_iter().flatten().filter(may_have_met);
+        met.any(|id| self.decisions[id].item.may_be_dropped(moment))
     }
 
     /// A read by reference has found `latest`, or nothing.

@@ -1,5 +1,6 @@
 //! Honest histories, and a doctored copy of one for each check.
 
+mod clearances;
 mod feed;
 mod files;
 mod lists;

@@ -19,6 +19,7 @@ pub fn epoch(number: u64, keys: &[Key], threshold: u32, rotation_threshold: u32)
         max_life: 2000 * SECOND,
         frozen: false,
         safeguards: None,
+        revoked: Vec::new(),
     }
 }
 

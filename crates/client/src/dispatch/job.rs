@@ -41,6 +41,8 @@ pub(crate) struct State {
     pub denials: u32,
     /// This is a write, and a copy of it that got no answer may yet take effect.
     pub in_doubt: bool,
+    /// Whatever a node answers ends it.
+    pub is_probe: bool,
     /// Why the request is unfinished, as far as the client knows.
     obstacle: Unknown,
     sink: Sink,
@@ -82,6 +84,7 @@ impl Job {
             stalls: 0,
             denials: 0,
             in_doubt: false,
+            is_probe: false,
             obstacle: Unknown::TimedOut,
             sink,
             waits_until: now + wait,

@@ -1,4 +1,5 @@
-//! The reads behind a watch: a page of events, a first look at what is open, and a recovery.
+//! The reads behind a watch: a page of events, a first look at what is open, the alarms that stand
+//! at its start, and a recovery.
 //!
 //! After a cursor has expired, whatever ended unseen either was open at that cursor, and so is in
 //! the memory, or opened later. The history is ordered by `submit_by_ms`, which is after an item's
@@ -14,8 +15,8 @@ use quorate_protocol::reply::{
     Change, Committees, DecisionView, Event, Events, Gap, GapCause, Items, Outcome, ProposalView,
 };
 use quorate_protocol::{
-    Alarm, Cursor, Epoch, EpochNumber, Failure, Id, MAX_PAGE, MAX_WAIT_MS, Millis, Name, Refusal,
-    Reply, Request, Subject, Topic, Unknown,
+    Alarm, AlarmCause, Cursor, Epoch, EpochNumber, Failure, Id, MAX_PAGE, MAX_WAIT_MS, Millis,
+    Name, Refusal, Reply, Request, Subject, Topic, Unknown,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,10 +31,18 @@ const UNREACHABLE_PAUSE: Duration = Duration::from_millis(500);
 
 pub(super) struct Finding {
     pub page: Events,
+    /// Alarms from before the page, if they were looked for. The watcher may have been told of some.
+    pub standing: Option<Vec<Event>>,
     pub survey: Option<Survey>,
     /// If the page was made from the history: where the shard stood once all of it had been read.
     pub recovered_at: Option<Events>,
     pub missing: Vec<Missing>,
+}
+
+impl From<Events> for Finding {
+    fn from(page: Events) -> Self {
+        Self { page, standing: None, survey: None, recovered_at: None, missing: Vec::new() }
+    }
 }
 
 /// How things stand, apart from the page's events.
@@ -94,6 +103,22 @@ impl From<ProposalView> for Sighting {
     }
 }
 
+impl Sighting {
+    fn event(&self, cursor: Cursor, outcome: Outcome, alarm: Option<Alarm>) -> Event {
+        let Self { id, committee, subject, epoch, epoch_hash, .. } = *self;
+        let change = Change::Item { subject, id, outcome };
+        Event { cursor, committee, epoch, epoch_hash, change, alarm }
+    }
+
+    /// Each shows the outcome that the proposal had when it was raised.
+    fn alarm_events(&self, cursor: Cursor) -> impl Iterator<Item = Event> {
+        self.alarms.iter().map(move |&alarm| match alarm.cause {
+            AlarmCause::Interrupted => self.event(cursor, Outcome::Interrupted, Some(alarm)),
+            _ => self.event(cursor, Outcome::Open, Some(alarm)),
+        })
+    }
+}
+
 fn sightings(items: Items) -> impl Iterator<Item = Sighting> {
     items.decisions.into_iter().map(Into::into).chain(items.proposals.into_iter().map(Into::into))
 }
@@ -127,19 +152,43 @@ struct Recovery {
 impl Reader {
     /// The next page. The first time, this also looks at what was there before the watch began.
     pub async fn follow(&self, after: Option<Cursor>, asked: Instant) -> Result<Finding, Failure> {
-        let finding = |page, survey| Finding { page, survey, recovered_at: None, missing: vec![] };
         if self.memory.is_whole {
-            return Ok(finding(self.events(after, MAX_WAIT_MS).await?, None));
+            return Ok(self.events(after, MAX_WAIT_MS).await?.into());
         }
         // In this order, no epoch or gap that follows the page counts as told, and no item is lacking.
         let live = self.live_epochs(asked).await?;
         let gaps = self.gaps(&live).await?;
         let page = self.events(after, 0).await?;
         if page.events.len() >= MAX_PAGE as usize {
-            return Ok(finding(page, None));
+            return Ok(page.into());
         }
         let survey = Survey { epochs: numbers(&live), open: self.open(&live).await?, gaps };
-        Ok(finding(page, Some(survey)))
+        Ok(Finding { survey: Some(survey), ..page.into() })
+    }
+
+    /// The next page, with the earlier alarms of the proposals that were open at `after`.
+    pub async fn resume(&self, after: Cursor) -> Result<Finding, Failure> {
+        let open = self.memory.items.iter();
+        let open = open.filter(|(_, it)| it.subject == Subject::Proposal && !it.has_ended());
+        let reads = Vec::from_iter(open.map(|(id, it)| self.client.proposal(it.committee, *id)));
+        let (mut reads, mut standing) = (stream::iter(reads).buffered(FAN_OUT), Vec::new());
+        while let Some(read) = reads.next().await {
+            match read {
+                // The page tells of these, or else the recovery does.
+                Err(Failure::Refused(
+                    Refusal::Interrupted
+                    | Refusal::PastRetention
+                    | Refusal::NoSuchItem
+                    | Refusal::Unrecognized { .. },
+                )) => {}
+                read => standing.extend(Sighting::from(read?).alarm_events(after)),
+            }
+        }
+        // It is read last, so unless it is full it holds each of those alarms that came after `after`.
+        let page = self.events(Some(after), 0).await?;
+        let gist = |event: &Event| (event.change, event.alarm.map(|it| it.cause));
+        standing.retain(|old| page.alarms.iter().all(|new| gist(new) != gist(old)));
+        Ok(Finding { standing: Some(standing), ..page.into() })
     }
 
     /// What has happened since `old`, as a page of events.
@@ -164,12 +213,7 @@ impl Reader {
             self.recover_one(&recovery, live, open).map(move |part| match part {
                 // Something has happened there, and the other committees must not wait for an upgrade.
                 Err(Failure::Refused(Refusal::Unrecognized { .. })) => {
-                    let (committee, epoch, epoch_hash) =
-                        (live.committee(), live.number(), live.hash());
-                    let change = Change::Unrecognized;
-                    let event =
-                        Event { cursor: new, committee, epoch, epoch_hash, change, alarm: None };
-                    Ok((vec![event], Vec::new()))
+                    Ok((vec![about_epoch(new, live, Change::Unrecognized)], Vec::new()))
                 }
                 part => part,
             })
@@ -193,6 +237,7 @@ impl Reader {
                 time_ms,
                 scope,
             },
+            standing: Some(Vec::new()),
             missing: lost.copied().map(Missing::Period).chain(missing.concat()).collect(),
             survey: Some(Survey { epochs: numbers(&live), open: Vec::new(), gaps }),
             recovered_at: Some(end),
@@ -211,41 +256,31 @@ impl Reader {
         found.extend(self.untold(recovery, committee).await?.into_iter().map(|it| (it.id, it)));
         let missing = self.look_up_the_rest(&mut chain, &mut found).await?;
 
-        let event = |epoch, epoch_hash, change| Event {
-            cursor: recovery.new,
-            committee,
-            epoch,
-            epoch_hash,
-            change,
-            alarm: None,
-        };
         let mut events = Vec::new();
         for number in self.first_untold_epoch(live, found.values())..=live.number() {
             let epoch = chain.get(number).await?;
             if self.concerns(&epoch)
                 || (number > 1 && self.concerns(&*chain.get(number - 1).await?))
             {
-                events.push(event(number, epoch.hash(), Change::EpochActivated));
+                events.push(about_epoch(recovery.new, &epoch, Change::EpochActivated));
             }
         }
         let mut found = Vec::from_iter(found.into_values());
         found.sort_by_key(|item| (item.epoch, item.opened_by_ms));
-        for Sighting { id, subject, epoch, epoch_hash, outcome, next, alarms, .. } in found {
-            let is_known = self.memory.items.contains_key(&id);
-            let is_ours = is_known
+        for item in found {
+            let known = self.memory.items.get(&item.id);
+            let is_ours = known.is_some()
                 || self.key().is_none()
-                || next.is_some_and(|next| self.concerns(&next))
-                || self.concerns(&*chain.get(epoch).await?);
-            let was_open = self.memory.items.get(&id).is_some_and(|item| !item.has_ended());
-            let opening =
-                (!is_known || (outcome == Outcome::Open && !was_open)).then_some(Outcome::Open);
-            let ending = Some(outcome).filter(|outcome| *outcome != Outcome::Open);
-            for outcome in opening.into_iter().chain(ending).filter(|_| is_ours) {
-                events.push(event(epoch, epoch_hash, Change::Item { subject, id, outcome }));
+                || item.next.as_ref().is_some_and(|next| self.concerns(next))
+                || self.concerns(&*chain.get(item.epoch).await?);
+            if !is_ours {
+                continue;
             }
-            let about = event(epoch, epoch_hash, Change::Item { subject, id, outcome });
-            let alarms = alarms.into_iter().filter(|_| is_ours);
-            events.extend(alarms.map(|alarm| Event { alarm: Some(alarm), ..about.clone() }));
+            let is_open = item.outcome == Outcome::Open;
+            let has_opened = known.is_none_or(|known| is_open && known.has_ended());
+            events.extend(has_opened.then(|| item.event(recovery.new, Outcome::Open, None)));
+            events.extend(item.alarm_events(recovery.new));
+            events.extend((!is_open).then(|| item.event(recovery.new, item.outcome, None)));
         }
         events.sort_by_key(|event| event.epoch);
         Ok((events, missing))
@@ -294,17 +329,21 @@ impl Reader {
                     missing.push(Missing::Item { committee, subject, id });
                     continue;
                 }
-                Err(Failure::Refused(Refusal::Interrupted)) => Sighting {
-                    id,
-                    committee,
-                    subject,
-                    epoch,
-                    epoch_hash: chain.get(epoch).await?.hash(),
-                    outcome: Outcome::Interrupted,
-                    opened_by_ms: 0,
-                    next: None,
-                    alarms: Vec::new(),
-                },
+                Err(Failure::Refused(Refusal::Interrupted)) => {
+                    let (judge, cause) = (chain.get(epoch).await?, AlarmCause::Interrupted);
+                    let alarm = item.lost_lock(&judge).map(|lock| Alarm { cause, lock });
+                    Sighting {
+                        id,
+                        committee,
+                        subject,
+                        epoch,
+                        epoch_hash: judge.hash(),
+                        outcome: Outcome::Interrupted,
+                        opened_by_ms: 0,
+                        next: None,
+                        alarms: Vec::from_iter(alarm),
+                    }
+                }
                 read => read?,
             };
             found.insert(id, sighting);
@@ -388,6 +427,11 @@ impl Reader {
         let end = Id::from_parts(Hash::ZERO, u64::MAX);
         Ok(self.client.history(epoch.committee(), Some(end), 1).await?.gaps)
     }
+}
+
+fn about_epoch(cursor: Cursor, epoch: &Epoch, change: Change) -> Event {
+    let (committee, epoch_hash) = (epoch.committee(), epoch.hash());
+    Event { cursor, committee, epoch: epoch.number(), epoch_hash, change, alarm: None }
 }
 
 fn numbers(live: &[Arc<Epoch>]) -> Vec<(Name, EpochNumber)> {

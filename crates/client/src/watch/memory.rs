@@ -5,9 +5,9 @@
 
 use super::catch_up::{Finding, Sighting};
 use super::{Missing, Progress};
-use quorate_protocol::reply::{Change, Event, Gap, Outcome};
+use quorate_protocol::reply::{Change, Event, Gap, LockView, Outcome};
 use quorate_protocol::{
-    Alarm, AlarmCause, Cursor, EpochNumber, Id, MAX_PAGE, Millis, Name, Subject, Weight,
+    Alarm, AlarmCause, Cursor, Epoch, EpochNumber, Id, MAX_PAGE, Millis, Name, Subject, Weight,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -24,7 +24,7 @@ pub(super) struct Memory {
     pub items: BTreeMap<Id, Item>,
     /// Those of the history's gaps that are no news.
     pub gaps: Vec<Gap>,
-    /// The last recovery may have told the events up to here. No later one is ever dropped.
+    /// The last recovery may have told the events up to here. Of later ones, only an alarm is ever dropped.
     overlap: Option<Cursor>,
     /// That of its pages, which must not change.
     #[serde(default)]
@@ -64,6 +64,8 @@ impl Alarms {
             AlarmCause::Recovery => self.recovery = true,
             AlarmCause::Waiting => self.waiting = true,
             AlarmCause::Veto => self.veto_weight = self.veto_weight.max(lock.veto_weight),
+            // The ending comes in the same step, and nothing is news after that.
+            AlarmCause::Interrupted => return true,
         }
         *self != before
     }
@@ -72,6 +74,22 @@ impl Alarms {
 impl Item {
     fn new(committee: Name, subject: Subject, epoch: EpochNumber) -> Self {
         Self { committee, subject, epoch, told: None, keep_until_ms: 0, alarms: Alarms::default() }
+    }
+
+    /// What is known of the lock of a proposal that the shard has lost. `parent` is the epoch that it named.
+    pub fn lost_lock(&self, parent: &Epoch) -> Option<LockView> {
+        let (safeguards, Alarms { recovery, veto_weight, .. }) =
+            (parent.config().safeguards.as_ref()?, self.alarms);
+        let guardians = safeguards.recovery.as_ref().filter(|_| recovery);
+        let delay_ms = guardians.map_or(safeguards.rotation_delay_ms, |it| it.delay_ms);
+        let veto_needed = safeguards.veto_threshold;
+        (self.subject == Subject::Proposal && delay_ms > 0).then_some(LockView {
+            recovery,
+            delay_ms,
+            approved_ms: None,
+            veto_weight,
+            veto_needed,
+        })
     }
 
     pub fn has_ended(&self) -> bool {
@@ -85,7 +103,9 @@ impl Memory {
     }
 
     pub fn take(&mut self, finding: Finding) -> Progress {
-        let Finding { page, survey, recovered_at, missing } = finding;
+        let Finding { page, standing, survey, recovered_at, missing } = finding;
+        let mut standing = standing.unwrap_or_default();
+        standing.retain(|alarm| self.is_news(alarm, page.time_ms, false));
         self.scope = Some(page.scope);
         let (recovered, mut events) = (recovered_at.is_some(), page.events);
         let is_full = !recovered && events.len() >= MAX_PAGE as usize;
@@ -94,7 +114,8 @@ impl Memory {
         let now_ms = recovered_at.as_ref().map_or(page.time_ms, |end| end.time_ms);
         self.overlap = recovered_at.map(|end| end.cursor).or(self.overlap);
         events.retain(|event| {
-            let may_repeat = self.overlap.is_some_and(|end| event.cursor.sequence <= end.sequence);
+            let may_repeat = event.alarm.is_some()
+                || self.overlap.is_some_and(|end| event.cursor.sequence <= end.sequence);
             self.is_news(event, now_ms, recovered) || !may_repeat
         });
         for gone in &missing {
@@ -117,6 +138,7 @@ impl Memory {
             self.items.retain(|_, it| !it.has_ended() || it.keep_until_ms >= page.time_ms);
             self.gaps.retain(|gap| gap.from_ms.max(gap.until_ms) >= page.time_ms);
         }
+        events.splice(..0, standing);
         Progress { events, recovered, missing, restarted: false }
     }
 

@@ -3,6 +3,9 @@
 //! A shard keeps only its latest events, and none across a restart of most of its replicas. So a
 //! position holds a [`Memory`] of what was told beside each cursor, and when the cursor has expired
 //! the watch works out from the history what it missed ([`catch_up`]).
+//!
+//! An alarm stands until it has been told. A watch begins with those that open proposals raised before
+//! its cursor, and a recovery also gives those of proposals that have ended.
 
 mod catch_up;
 mod memory;
@@ -93,13 +96,16 @@ pub struct Watch {
     polls: FuturesUnordered<BoxFuture<'static, (usize, Result<Finding, Failure>)>>,
     /// Its gaps have been reported as an error, and the position has yet to pass them.
     held: Option<(usize, Finding)>,
+    /// For each topic, whether this watch has looked for the alarms that stood when it started.
+    has_resumed: Vec<bool>,
 }
 
 impl Client {
-    /// Starts or resumes a watch.
+    /// Starts or resumes a watch. It first gives the alarms of open proposals that `position` has not told.
     pub fn watch(&self, position: Position) -> Watch {
-        let (listing, polls) = Default::default();
-        let watch = Watch { client: self.clone(), position, listing, polls, held: None };
+        let ((listing, polls, held), has_resumed) =
+            (Default::default(), vec![false; position.0.len()]);
+        let watch = Watch { client: self.clone(), position, listing, polls, held, has_resumed };
         (0..watch.position.0.len()).for_each(|place| watch.poll(place));
         watch
     }
@@ -142,6 +148,7 @@ impl Watch {
         };
         let Lane(_, start, memory) = &mut self.position.0[place];
         let cursor = finding.page.cursor;
+        self.has_resumed[place] |= finding.standing.is_some();
         let before = std::mem::replace(start, Start::After(cursor));
         let restarted = matches!(before, Start::After(old) if old.generation != cursor.generation);
         let progress = Progress { restarted, ..Arc::make_mut(memory).take(finding) };
@@ -159,6 +166,7 @@ impl Watch {
     fn poll(&self, place: usize) {
         let Lane(topic, start, memory) = self.position.0[place].clone();
         let (client, listing) = (self.client.clone(), self.listing.clone());
+        let must_resume = memory.is_whole && !self.has_resumed[place];
         let (reader, asked) = (Reader { client, listing, topic, memory }, Instant::now());
         let find = async move {
             let after = match start {
@@ -166,7 +174,11 @@ impl Watch {
                 Start::After(cursor) => Some(cursor),
                 Start::Unlisted => return reader.recover(None).await,
             };
-            match reader.follow(after, asked).await {
+            let found = match after {
+                Some(cursor) if must_resume => reader.resume(cursor).await,
+                _ => reader.follow(after, asked).await,
+            };
+            match found {
                 Err(Failure::Refused(Refusal::CursorExpired)) => reader.recover(after).await,
                 found => found,
             }

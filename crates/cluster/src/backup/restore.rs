@@ -59,8 +59,7 @@ pub fn restore(
         let files =
             disk.places.iter().map(|(path, place)| (place.clone(), Path::new(path).file_name()));
         copy_files(files.filter_map(|(place, name)| Some((place, name?.into()))), &dir, LOG_DIR)?;
-        let (mut store, _) =
-            Store::open(Arc::new(RealDisk::open(dir)?), LOG_DIR, Options::default())?;
+        let mut store = open_log(dir)?;
         let kept = BTreeSet::from_iter(listing.cuts.iter().map(|cut| cut.group()));
         let others = Vec::from_iter(store.groups().filter(|group| !kept.contains(group)));
         others.into_iter().for_each(|group| store.drop_group(group));
@@ -80,14 +79,37 @@ pub fn restore(
     let witness = manifest.witness.node;
     ledgers.copy_to(Arc::new(RealDisk::open(data(&witness))?), &heads)?;
 
-    // A node that needs more than one source's shards refills the rest when it starts.
+    // Files are copied fastest, so each node starts from those of the source that has most of its shards.
+    let placed = |listing: &Listing, node| {
+        let cuts = listing.cuts.iter().filter(|cut| shards[cut.shard as usize].is_placed_on(node));
+        Vec::from_iter(cuts.map(|cut| cut.group()))
+    };
+    let closest = |node| {
+        let shared = |listing: &&Listing| (listing.node == node, placed(listing, node).len());
+        manifest
+            .logs
+            .iter()
+            .max_by_key(shared)
+            .filter(|it| shared(it) > (false, 0))
+            .map(|it| it.node)
+    };
     for id in homes.keys() {
-        let log = closest_source(&manifest, *id).map(|source| (source, LOG_DIR));
+        let log = closest(*id).map(|source| (source, LOG_DIR));
         for (source, store) in log.into_iter().chain([(witness, STORE_DIR)]) {
             if source != *id {
                 let entries = fs::read_dir(data(&source).join(store))?;
                 let files = entries.map(|entry| entry.map(|it| (it.path(), it.file_name().into())));
                 copy_files(files.collect::<Result<Vec<_>, _>>()?, &data(id), store)?;
+            }
+        }
+    }
+    for id in homes.keys() {
+        let first = closest(*id);
+        for listing in manifest.logs.iter().filter(|it| Some(it.node) != first) {
+            let groups = placed(listing, *id);
+            if !groups.is_empty() {
+                let (mut store, source) = (open_log(data(id))?, open_log(data(&listing.node))?);
+                groups.into_iter().try_for_each(|group| store.copy_group(&source, group))?;
             }
         }
     }
@@ -115,14 +137,8 @@ fn copy_files(
     copied.into_iter().collect()
 }
 
-/// The source that has the most shards that belong on `node`, if any has one.
-fn closest_source(manifest: &Manifest, node: NodeId) -> Option<NodeId> {
-    let shared = |listing: &Listing| {
-        let views = listing.cuts.iter().map(|cut| &manifest.network.shards[cut.shard as usize]);
-        (listing.node == node, views.filter(|view| view.replicas.contains(&node)).count())
-    };
-    let closest = manifest.logs.iter().max_by_key(|listing| shared(listing))?;
-    (shared(closest) > (false, 0)).then_some(closest.node)
+fn open_log(data: PathBuf) -> Result<Store> {
+    Ok(Store::open(Arc::new(RealDisk::open(data)?), LOG_DIR, Options::default())?.0)
 }
 
 fn later_links(manifest: &Manifest, shards: &[BackedUp], paths: &[PathBuf]) -> Result<Later> {
@@ -201,7 +217,9 @@ fn stand_in(
     // Only these ran after the backup. A node that had left cannot know of a later epoch.
     let running = network.nodes.iter().filter(|node| !network.written_off.contains(&node.id));
     let earlier = Trust { nodes: running.map(|node| node.key).collect(), ..trust.clone() };
-    let mut stand_ins = StandIns { earlier: Some(earlier), ..StandIns::default() };
+    let gone = (0..network.next_node).filter(|id| network.nodes.iter().all(|it| it.id != *id));
+    let mut stand_ins =
+        StandIns { nodes: BTreeMap::new(), earlier: Some(earlier), gone: gone.collect() };
     for (Newcomer { node, .. }, old) in newcomers.into_iter().zip(&network.nodes) {
         (node.id, node.zone) = (old.id, old.zone.clone());
         let replaces = roster.entries().filter(|it| it.id == old.id).cloned().collect();

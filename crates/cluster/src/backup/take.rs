@@ -9,11 +9,11 @@ use crate::files::create_private_dir;
 use crate::source::Source;
 use anyhow::{Context, Result, bail, ensure};
 use quorate_client::{Client, ClusterFile};
-use quorate_core::{BackedUp, LOG_DIR};
+use quorate_core::{BackedUp, Cut, LOG_DIR};
 use quorate_crypto::Hash;
 use quorate_node::backup::{Listing, StoreKind, Wanted};
 use quorate_protocol::fleet::{Charter, Node};
-use quorate_protocol::reply::{FleetView, NodeReport};
+use quorate_protocol::reply::{FleetView, NodeReport, Progress};
 use quorate_protocol::{NodeId, ShardId};
 use quorate_store::{Error, SpoiltEntry};
 use quorate_witness::STORE_DIR;
@@ -31,6 +31,10 @@ const ATTEMPTS: usize = 5;
 /// How long a node gets to repair a file, or to learn that nobody can.
 const REPAIR_TIME: Duration = Duration::from_secs(30);
 
+/// A node, and the shards to take from it.
+type Choice = (NodeId, BTreeSet<ShardId>);
+type Floors = BTreeMap<ShardId, Progress>;
+
 struct Taker<'a> {
     client: &'a Client,
     runtime: &'a Handle,
@@ -40,8 +44,8 @@ struct Taker<'a> {
     /// The latest listing of each store that was copied.
     fetched: BTreeMap<(NodeId, StoreKind), Listing>,
     flawed: BTreeSet<Hash>,
-    /// Each node gets one more chance after a repair.
-    repaired: BTreeSet<NodeId>,
+    /// Each file of a node gets one more chance after a repair, which costs no attempt.
+    repaired: BTreeSet<(NodeId, String)>,
     failed: BTreeSet<NodeId>,
     asked_last: Option<NodeId>,
 }
@@ -77,13 +81,13 @@ pub fn take_backup(
         failed: BTreeSet::new(),
         asked_last: None,
     };
-    let mut outcome = taker.attempt();
-    for _ in 1..ATTEMPTS {
-        match &outcome {
-            Err(why) if !why.is::<Irreplaceable>() => taker.prepare_to_retry(why),
-            _ => break,
-        }
-        outcome = taker.attempt();
+    let (mut outcome, mut attempts) = (taker.attempt(), 1);
+    while let Err(why) = &outcome
+        && !why.is::<Irreplaceable>()
+        && attempts < ATTEMPTS + taker.repaired.len()
+    {
+        taker.prepare_to_retry(why);
+        (outcome, attempts) = (taker.attempt(), attempts + 1);
     }
     let manifest = outcome.with_context(|| format!("cannot back up to {}", dir.display()))?;
     let summary = BackupSummary::of(&manifest, |stamp| taker.folder.drafts().contains_key(stamp));
@@ -94,21 +98,20 @@ impl Taker<'_> {
     fn attempt(&mut self) -> Result<Manifest> {
         let taken_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let fleet = self.survey()?;
-        let floors = committed(&fleet)?;
         let (roster, trust) = self.runtime.block_on(self.client.roster())?;
+        let (chosen, charter) = (self.choose(&fleet)?, &roster.charter);
+        let floors = self.read_floors(&fleet, &chosen)?;
+        // By now the followers have applied as much.
         std::thread::sleep(PAUSE);
 
-        let (chosen, charter) = (self.choose(&fleet)?, &roster.charter);
         self.fetched.retain(|(source, _), _| chosen.iter().any(|(node, _)| node == source));
         let (mut logs, mut shards) = (Vec::new(), Vec::new());
         for (node, wanted) in chosen {
             let mut listing = self.fetch(&fleet, node, StoreKind::Log)?;
             listing.cuts.retain(|cut| wanted.contains(&cut.shard));
-            let is_current = listing.cuts.len() == wanted.len()
-                && listing.cuts.iter().all(|cut| (cut.lineage, cut.index) >= floors[&cut.shard]);
-            ensure!(is_current, "node {node} lags behind its shards");
+            ensure!(listing.cuts.len() == wanted.len(), "node {node} lags behind its shards");
             listing.lost_entries = self.check(&listing, LOG_DIR)?;
-            shards.extend(self.read_shards(&listing, charter)?);
+            shards.extend(self.read_shards(&listing, charter, &floors)?);
             logs.push(listing);
         }
 
@@ -126,6 +129,12 @@ impl Taker<'_> {
         let network = self.survey()?.network;
         let versions = [roster.version(), network.roster_version];
         ensure!(versions == [fleet.network.roster_version; 2], "the roster has changed meanwhile");
+        let nodes = BTreeSet::from_iter(network.nodes.iter().map(|node| node.id));
+        for (shard, copy) in contents.shards.iter().enumerate() {
+            if let Some(misfit) = copy.misfit(roster.version(), &nodes) {
+                bail!("shard {shard} {misfit}");
+            }
+        }
         let stamps = logs.iter().chain([&witness]).flat_map(|it| &it.files).map(|file| file.stamp);
         let stamps = BTreeSet::from_iter(stamps);
         let manifest = Manifest {
@@ -179,10 +188,35 @@ impl Taker<'_> {
         bytes.map_or(Ok(false), |it| self.folder.mend(stamp, entry.offset(), &it).map(|()| true))
     }
 
-    fn read_shards(&self, listing: &Listing, charter: &Charter) -> Result<Vec<BackedUp>> {
+    /// What each shard has acknowledged by now. The survey cannot say: it only helps to choose nodes.
+    fn read_floors(&mut self, fleet: &FleetView, chosen: &[Choice]) -> Result<Floors> {
+        let mut floors = Floors::new();
+        for (node, shards) in chosen {
+            self.asked_last = Some(*node);
+            for &shard in shards {
+                let floor = self.source.progress(entry(fleet, *node)?, shard);
+                let floor =
+                    floor.with_context(|| format!("cannot read shard {shard} through node {node}"));
+                floors.insert(shard, floor?);
+            }
+        }
+        Ok(floors)
+    }
+
+    fn read_shards(
+        &self,
+        listing: &Listing,
+        charter: &Charter,
+        floors: &Floors,
+    ) -> Result<Vec<BackedUp>> {
         let copy = StoreCopy::open(&self.folder, listing, LOG_DIR)?;
-        let read = |cut: &_| {
+        let read = |cut: &Cut| {
             let shard = copy.shard(charter, *cut)?;
+            ensure!(
+                shard.reaches(floors[&cut.shard]),
+                "node {} lags behind its shards",
+                listing.node
+            );
             self.earlier.iter().try_for_each(|it| it.check_covered(&shard, &copy.store))?;
             Ok(shard)
         };
@@ -196,7 +230,8 @@ impl Taker<'_> {
             let own = self.fetched.values_mut().filter(|listing| listing.node == node);
             own.for_each(|listing| listing.files.retain(|file| file.path != *path));
             self.discard_unlisted();
-            if self.have_repaired(node, path).is_ok() && self.repaired.insert(node) {
+            if self.have_repaired(node, path).is_ok() && self.repaired.insert((node, path.clone()))
+            {
                 return;
             }
         }
@@ -220,15 +255,13 @@ impl Taker<'_> {
         self.folder.discard(|stamp| !listed.contains(stamp));
     }
 
-    /// A node that was paused may first answer with the report that it had before, so this asks twice.
     fn survey(&self) -> Result<FleetView> {
         std::thread::sleep(PAUSE);
-        self.runtime.block_on(self.client.fleet())?;
         Ok(self.runtime.block_on(self.client.fleet())?)
     }
 
-    /// Few nodes that hold every shard between them, and the shards to take from each.
-    fn choose(&self, fleet: &FleetView) -> Result<Vec<(NodeId, BTreeSet<ShardId>)>> {
+    /// Few nodes that hold every shard between them.
+    fn choose(&self, fleet: &FleetView) -> Result<Vec<Choice>> {
         let is_whole = |it: &&NodeReport| it.witness_sure && it.lacks.is_empty() && it.damaged == 0;
         let earlier = self.earlier.iter().flat_map(|it| it.manifest.listings());
         let known = BTreeSet::from_iter(earlier.chain(self.fetched.values()).map(|it| it.node));
@@ -272,20 +305,4 @@ impl Taker<'_> {
 
 fn entry(fleet: &FleetView, node: NodeId) -> Result<&Node> {
     fleet.network.nodes.iter().find(|it| it.id == node).context("it has left")
-}
-
-/// How far each shard's log has been committed, by the word of a leader that serves it.
-fn committed(fleet: &FleetView) -> Result<BTreeMap<ShardId, (u32, u64)>> {
-    let mut applied = BTreeMap::new();
-    for leader in fleet.reports.iter().flat_map(|it| &it.replicas).filter(|it| it.serving) {
-        let most = applied.entry(leader.shard).or_default();
-        *most = leader.applied.max(*most);
-    }
-    let in_roster = |id: &NodeId| fleet.network.nodes.iter().any(|node| node.id == *id);
-    let floors = (0..).zip(&fleet.network.shards).map(|(shard, view)| {
-        ensure!(view.replicas.iter().all(in_roster), "shard {shard} still needs a removed node");
-        let index = applied.get(&shard).with_context(|| format!("shard {shard} does not serve"))?;
-        Ok((shard, (view.lineage, *index)))
-    });
-    floors.collect()
 }

@@ -13,7 +13,7 @@ pub enum Obstacle {
     FewWitnesses,
     /// The shard does not serve as it is.
     NotServing { shard: ShardId },
-    /// It would be left without a majority of sure replicas.
+    /// It might be left without a majority of sure replicas.
     FewVoters { shard: ShardId },
     /// No running replica would have its history. If disks are to go: no majority would.
     FewCopies { shard: ShardId },
@@ -27,8 +27,9 @@ impl Health {
         let witnesses = self.roster.iter().filter(|node| !absent.contains(node)).count();
         let is_witness = nodes.iter().any(|node| self.roster.contains(node));
         let fleet = (is_witness && 2 * witnesses <= self.nodes).then_some(Obstacle::FewWitnesses);
-        let touched =
-            self.shards.iter().filter(|it| it.replicas.iter().any(|it| nodes.contains(it)));
+        let holds =
+            |it: &&ShardHealth| it.replicas.iter().chain(&it.unplaced).any(|it| nodes.contains(it));
+        let touched = self.shards.iter().filter(holds);
         fleet
             .into_iter()
             .chain(touched.filter_map(|it| self.obstacle(it, going, loses_disks)))
@@ -44,7 +45,7 @@ impl Health {
         let copyless = among(&[&voteless[..], &it.copying, &self.damaged].concat());
         if it.state != ShardState::Serving {
             Some(Obstacle::NotServing { shard })
-        } else if among(&voteless) > minority {
+        } else if among(&voteless) > minority || it.unplaced.iter().any(|it| nodes.contains(it)) {
             Some(Obstacle::FewVoters { shard })
         } else {
             let are_few = copyless == replicas.len() || loses_disks && copyless > minority;

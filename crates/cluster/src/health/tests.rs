@@ -106,6 +106,18 @@ fn after_a_power_cut_a_shard_waits_for_every_missing_node() {
     assert!(with_sure_majority.awaited().is_empty());
 }
 
+#[test]
+fn a_node_that_reports_and_does_not_answer_a_sweep_is_named() {
+    let health = health_after(|it| {
+        it.reports.iter_mut().for_each(|report| report.witness_sure = false);
+        let leader = &mut it.reports[0].replicas[0];
+        (leader.serving, leader.waiting_for) = (false, vec![4, 5, 6]);
+    });
+    assert_eq!(health.shards[0].state, ShardState::Waiting);
+    assert_eq!(health.awaited(), [5].into(), "only node 5 can be written off as it is");
+    assert_eq!((health.mute, health.later), (vec![4], vec![6]));
+}
+
 fn start_copying(fleet: &mut FleetView, node: usize) {
     (fleet.reports[node].lacks, fleet.reports[node].replicas[0].entries_to_copy) = (vec![0], 7);
 }
@@ -134,6 +146,13 @@ fn the_only_current_copies_may_not_stop_while_a_third_is_behind() {
     });
     assert_eq!(health.obstacles_to_stopping(&[0, 1], false), [Obstacle::FewVoters { shard: 0 }]);
     assert_eq!(health.obstacles_to_stopping(&[1], false), []);
+}
+
+#[test]
+fn a_node_that_reports_a_replica_which_the_map_lacks_may_not_stop() {
+    let health = health_after(|it| it.reports[3].replicas = it.reports[1].replicas.clone());
+    assert_eq!(health.obstacles_to_stopping(&[3], true), [Obstacle::FewVoters { shard: 0 }]);
+    assert_eq!(health.obstacles_to_stopping(&[4], true), []);
 }
 
 #[test]

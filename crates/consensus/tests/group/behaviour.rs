@@ -301,3 +301,13 @@ fn a_leader_that_cannot_apply_hands_over() {
     group.propose(A, "x");
     assert!(group.run_until(2000, |it| it.leader() == Some(B)));
 }
+
+#[test]
+fn a_learner_that_brings_a_later_term_costs_no_election_timeout() {
+    let mut group = Group::led_by_a(3, 4);
+    group.node(D).disk.hard_state.term = 1000;
+    group.restart(D);
+    group.raft(A).add_learner(D).unwrap();
+    group.run(SHORT);
+    assert!(group.raft(A).role() == Role::Leader && group.raft(A).term() > 1000);
+}

@@ -89,7 +89,7 @@ pub(super) fn seats_in(answer: &Answer) -> usize {
 }
 
 /// This needs no majority: it proves itself, and a short one only leaves newer keys unknown.
-pub(super) fn roster_history(host: &Host) -> Result<RosterHistory, Stop> {
+pub(crate) fn roster_history(host: &Host) -> Result<RosterHistory, Stop> {
     let (charter, name) = (Charter::clone(&host.settings.charter), Name::fleet());
     let ledger = host.witness.witnessed(name.shard(charter.shards));
     let (mut orders, mut receipts) = (Vec::new(), Vec::new());

@@ -71,13 +71,16 @@ impl Core {
         group: Group,
         is_whole: bool,
         committed: Option<Position>,
+        votes_as_of: Option<Position>,
     ) -> Result<(), Stop> {
         let Self { host, shards, .. } = self;
         let (local, disk) = (shards.get(&group.shard).filter(|it| it.group() == group), &host.disk);
         let holds_as_much =
             if is_whole { disk.store.is_whole(group.id()) } else { disk.has_history(group) };
-        let Some(raft) = local.map(|it| it.raft()).filter(|it| holds_as_much && it.is_sure())
-        else {
+        let may_go =
+            |it: &&Shard| votes_as_of.is_none_or(|last| it.has_gone_on_without(leaver, last));
+        let raft = local.filter(may_go).map(|it| it.raft());
+        let Some(raft) = raft.filter(|it| holds_as_much && it.is_sure()) else {
             return Ok(());
         };
         let kept = committed.filter(|it| it.index >= disk.store.first_index(group.id()));
@@ -101,7 +104,12 @@ impl Core {
         let Self { host, shards, .. } = self;
         for shard in Vec::from_iter(shards.keys().copied()) {
             let local = &shards[&shard];
-            if local.is_retired(host) {
+            let votes_as_of = local.votes_as_of(host.id());
+            if votes_as_of.is_some() && unless_damaged(local.is_of_a_lost_move(host))? == Some(true)
+            {
+                // It may hold the last copy of what its shard lost.
+                host.disk.store.set_aside(local.group().id())?;
+            } else if local.seems_retired(host) {
                 let (group, voters) = (local.group(), host.witness.placement(shard).voters);
                 let successors =
                     voters.iter().filter(|it| local.successors.contains_key(it)).count();
@@ -111,8 +119,8 @@ impl Core {
                         shards.entry(shard).and_modify(|it| it.successors.clear());
                         let is_whole = host.disk.store.is_whole(group.id());
                         for voter in voters {
-                            host.outbox
-                                .send(voter, Message::Leaving { group, is_whole, committed });
+                            let ask = Message::Leaving { group, is_whole, committed, votes_as_of };
+                            host.outbox.send(voter, ask);
                         }
                     }
                     continue;
@@ -120,10 +128,8 @@ impl Core {
                 if local.successors.values().any(|has_lost_some| *has_lost_some) {
                     host.disk.store.set_aside(group.id())?;
                 }
-            } else if unless_damaged(local.is_of_a_lost_move(host))? == Some(true) {
-                // It may hold the last copy of what its shard lost.
-                host.disk.store.set_aside(local.group().id())?;
             } else {
+                shards.entry(shard).and_modify(|it| it.successors.clear());
                 continue;
             }
             let retired = shards.remove(&shard).expect("it was just found");

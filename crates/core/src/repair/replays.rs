@@ -39,8 +39,8 @@ impl ReplayStep {
     pub fn run(&mut self) {
         let (want, mut records) = (&self.want, Run::new());
         let last = want.needs_same_log_through().expect("only an entry proves itself");
-        let keep = |key: &_, record: &[u8]| {
-            if matches!(want, Want::Records(lost) if lost.includes(key)) {
+        let keep = |index, key: &_, record: &[u8]| {
+            if matches!(want, Want::Records(lost) if lost.includes(index, key)) {
                 records.push(key, record);
             }
         };

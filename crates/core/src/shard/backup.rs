@@ -11,11 +11,12 @@ use crate::fleet::readiness;
 use crate::host::Host;
 use crate::shard::Shards;
 use crate::{Stop, format};
-use quorate_consensus::{Entry, Index, Payload};
+use quorate_consensus::{Entry, Index, Membership, Payload};
 use quorate_crypto::Hash;
 use quorate_protocol::fleet::{Charter, Roster};
 use quorate_protocol::ledger::Head;
-use quorate_protocol::{Epoch, Link, Millis, Name, Refusal, ShardId};
+use quorate_protocol::reply::Progress;
+use quorate_protocol::{Epoch, Link, Millis, Name, NodeId, Refusal, ShardId};
 use quorate_shard::Replay;
 use quorate_shard::state::{Clocks, Command, Draft, ShardState};
 use quorate_store::{Error, FileSet, GroupId, Store};
@@ -140,6 +141,38 @@ impl BackedUp {
     /// How much of the shard it holds.
     pub fn extent(&self) -> Extent {
         self.extent
+    }
+
+    /// Whether it holds all that the shard had acknowledged when it gave `floor`.
+    ///
+    /// That must be its answer to [`Request::Progress`](quorate_protocol::Request::Progress), and no
+    /// node's report. A leader that was paused and cut off reports that it serves, and its followers
+    /// that they are up to date, while the others have gone on without them.
+    pub fn reaches(&self, floor: Progress) -> bool {
+        self.replay.reached().0.progress() >= floor
+    }
+
+    /// Whether its log or its ledger names the node. A restore must give each such node the log.
+    ///
+    /// Its source alone would not do. That may be a learner, or have just left, and the voters would
+    /// then elect a leader without it, and take the shard's decisions for lost.
+    pub fn is_placed_on(&self, node: NodeId) -> bool {
+        let (state, summary) = self.replay.reached();
+        summary.membership.as_ref().is_some_and(|it| it.contains(node))
+            || state.ledger().placement().nodes().any(|it| it == node)
+    }
+
+    /// Why the shard would not serve if it were restored onto `nodes`, which are those of that roster.
+    pub fn misfit(&self, roster_version: u64, nodes: &BTreeSet<NodeId>) -> Option<&'static str> {
+        let (state, summary) = self.replay.reached();
+        let has_quorum = |it: &Membership| it.is_quorum(|node| nodes.contains(&node));
+        if state.ordered_roster_version().is_some_and(|own| own != roster_version) {
+            Some("has another roster")
+        } else if !summary.membership.as_ref().is_some_and(has_quorum) {
+            Some("is still mostly on removed nodes")
+        } else {
+            None
+        }
     }
 
     /// Why this lacks something that an earlier backup holds, if it may. What the retention has

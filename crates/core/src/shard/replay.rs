@@ -28,20 +28,22 @@ impl Replay {
         self.state.next_index()
     }
 
-    /// Applies a few entries, and hands what they archive to `archive`. On reaching the checkpoint at
-    /// `last` it returns that. After [`Stop::Damaged`] nothing has changed, and it may be called again.
+    /// Applies a few entries, and hands each record that they archive to `archive`, with its entry's index.
+    /// On reaching the checkpoint at `last` it returns that.
+    /// After [`Stop::Damaged`] nothing has changed, and it may be called again.
     pub fn advance(
         &mut self,
         log: &Snapshot,
         max_bytes: usize,
         last: Index,
-        mut archive: impl FnMut(&Key, &[u8]),
+        mut archive: impl FnMut(Index, &Key, &[u8]),
     ) -> Result<Option<Bytes>, Stop> {
         for record in log.read(self.next_index(), max_bytes)? {
             let (entry, _) = format::decode(&record)?;
             if let Some(checkpoint) = self.state.apply(&entry)? {
-                let (bytes, _) =
-                    checkpoint.encode(|slot, id, record| archive(&archive::key(slot, id), record));
+                let (bytes, _) = checkpoint.encode(|slot, id, record| {
+                    archive(entry.index, &archive::key(slot, id), record)
+                });
                 if entry.index == last {
                     return Ok(Some(bytes.into()));
                 }

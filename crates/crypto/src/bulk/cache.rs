@@ -134,6 +134,28 @@ impl Cache {
         for head in Vec::from_iter(heads.inspect(|head| prefetch(*head))) {
             self.owners.get(*head as usize).map(prefetch);
         }
+        self.narrow.prefetch();
+        self.wide.prefetch();
+    }
+
+    /// As [`Self::find`] for each key. All chains are walked together, so that their misses overlap.
+    pub fn find_all<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a Bytes> + Clone,
+    ) -> Vec<Option<&Owner>> {
+        let owner = |slot| self.owners.get(slot as usize);
+        let mut owners =
+            Vec::from_iter(keys.clone().map(|key| owner(self.heads[self.bucket(key)])));
+        let mut is_walking = true;
+        while std::mem::take(&mut is_walking) {
+            for (found, key) in owners.iter_mut().zip(keys.clone()) {
+                if let Some(other) = found.filter(|it| it.key != *key) {
+                    *found = owner(other.next).inspect(|next| prefetch(*next));
+                    is_walking = true;
+                }
+            }
+        }
+        owners
     }
 
     pub fn find(&self, key: &Bytes) -> Option<&Owner> {

@@ -4,7 +4,7 @@
 //! So each chunk fits a huge page, which spares each read a walk of the page tables.
 
 use super::pages::{HUGE_PAGE_BYTES, Pages};
-use crate::engine::{Row, Shape, Table};
+use crate::engine::{Row, Shape, Table, prefetch};
 use std::ops::Range;
 
 pub(super) struct Slab {
@@ -44,7 +44,12 @@ impl Slab {
         Some(slot)
     }
 
-    #[inline]
+    /// Starts to fetch what [`Self::get`] reads, which is not the rows.
+    pub fn prefetch(&self) {
+        self.chunks.iter().for_each(prefetch);
+    }
+
+    #[inline(always)]
     pub fn get(&self, slot: usize) -> Table<'_> {
         let (chunk, rows) = self.place(slot);
         Table { shape: self.shape, rows: &self.chunks[chunk].rows()[rows] }

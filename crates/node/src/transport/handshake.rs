@@ -5,14 +5,16 @@
 //!
 //! ```text
 //! hello     oldest version: u16, newest version: u16, network: 32 bytes, caller's number: u32
-//! verdict   0 and the version to speak: u16; or 1 and the two versions of the node called; or 2 to 4
+//! verdict   0 and the version to speak: u16; or 1 and the two versions of the node called; or 2 to 4;
+//!           or 5 and the roster's version: u64, which asks for news and is followed by another verdict
+//! news      a length: u32, and `RosterNews` in postcard
 //! ```
 
 use super::socket::Socket;
 use super::version::{SPOKEN, Versions};
-use crate::known_peers::Peer;
+use crate::known_peers::{Admitted, Peer, PeerList};
 use quorate_crypto::{Hash, PublicKey, SecretKey, Signature};
-use quorate_protocol::NodeId;
+use quorate_protocol::{NodeId, fleet::RosterNews};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -35,6 +37,9 @@ const OTHER_VERSION: u8 = 1;
 const OTHER_NETWORK: u8 = 2;
 const NOT_IN_ROSTER: u8 = 3;
 const REMOVED: u8 = 4;
+const SHOW_NEWS: u8 = 5;
+/// Room for about 10,000 nodes that joined while the node called was away. A stranger can send it.
+const MAX_NEWS_BYTES: u32 = 1 << 20;
 
 pub(super) type Stream = TlsStream<Socket>;
 
@@ -85,6 +90,8 @@ pub(super) struct Caller {
     versions: Versions,
     network: Hash,
     pub id: NodeId,
+    /// Once it has been asked: the version of the roster that it has proved, or 0, and that one's new nodes.
+    pub shown: Option<(u64, PeerList)>,
 }
 
 /// A caller that passed every check, and waits to hear so.
@@ -131,7 +138,12 @@ impl Identity {
         Ok(Self { id, network, versions: SPOKEN, connector, acceptor })
     }
 
-    pub async fn dial(&self, peer: &Peer) -> io::Result<Box<Stream>> {
+    /// `news_after` is for a peer that knows only an earlier version of the roster, and so not this node.
+    pub async fn dial<News: Future<Output = RosterNews>>(
+        &self,
+        peer: &Peer,
+        news_after: impl FnOnce(u64) -> News,
+    ) -> io::Result<Box<Stream>> {
         let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&*peer.address)).await??;
         timeout(HANDSHAKE_TIMEOUT, async {
             // rustls demands a name, and sends none for an address.
@@ -144,13 +156,21 @@ impl Identity {
             let versions = self.versions.to_word().to_be_bytes();
             let hello = [&versions[..], &self.network.0, &self.id.to_be_bytes()];
             send(&mut stream, &hello.concat()).await?;
-            self.read_verdict(&mut stream).await.map(|()| stream)
+            let mut verdict = stream.read_u8().await?;
+            if verdict == SHOW_NEWS {
+                let news = news_after(stream.read_u64().await?).await;
+                let news = postcard::to_stdvec(&news).map_err(io::Error::other)?;
+                send(&mut stream, &[&(news.len() as u32).to_be_bytes(), &news[..]].concat())
+                    .await?;
+                verdict = stream.read_u8().await?;
+            }
+            self.read_verdict(verdict, &mut stream).await.map(|()| stream)
         })
         .await?
     }
 
-    async fn read_verdict(&self, stream: &mut Stream) -> io::Result<()> {
-        let why = match stream.read_u8().await? {
+    async fn read_verdict(&self, verdict: u8, stream: &mut Stream) -> io::Result<()> {
+        let why = match verdict {
             WELCOME => {
                 let chosen = stream.read_u16().await?;
                 let Err(why) = self.agree(Versions { oldest: chosen, newest: chosen }) else {
@@ -178,7 +198,7 @@ impl Identity {
             let mut network = Hash::ZERO;
             stream.read_exact(&mut network.0).await?;
             let id = stream.read_u32().await?;
-            Ok(Caller { key: proven_key(&stream)?, stream, versions, network, id })
+            Ok(Caller { key: proven_key(&stream)?, stream, versions, network, id, shown: None })
         })
         .await?
     }
@@ -198,6 +218,26 @@ impl Identity {
 impl Caller {
     pub fn welcome(self, version: u16) -> Welcome {
         Welcome { stream: self.stream, version }
+    }
+
+    /// Lets it prove that the roster has changed since `admitted`. Its network must have been checked.
+    pub async fn ask_for_news(mut self, admitted: Admitted) -> io::Result<Self> {
+        let (Admitted { roster_version, peers, .. }, mut bytes) = (admitted, Vec::new());
+        let stream = &mut self.stream;
+        timeout(HANDSHAKE_TIMEOUT, async {
+            send(stream, &[&[SHOW_NEWS][..], &roster_version.to_be_bytes()].concat()).await?;
+            let length = stream.read_u32().await?.min(MAX_NEWS_BYTES);
+            stream.take(length.into()).read_to_end(&mut bytes).await
+        })
+        .await??;
+        let verify = move || {
+            let news = postcard::from_bytes::<RosterNews>(&bytes).ok()?;
+            let (version, nodes) =
+                news.verify(self.network, roster_version, peers.keys().collect())?;
+            Some((version, PeerList::new(nodes)))
+        };
+        self.shown = Some(tokio::task::spawn_blocking(verify).await?.unwrap_or_default());
+        Ok(self)
     }
 
     /// Tells the caller why, and ends as a failed handshake.
@@ -319,7 +359,8 @@ mod tests {
         for (caller, called, key) in [(&impostor, &node, &honest), (&node, &impostor, &absent)] {
             let peer = Peer { id: called.id, key: key.public_key(), address: address.clone() };
             let answer = async { called.greet(listener.accept().await?.0).await.map(drop) };
-            let (dialled, greeted) = tokio::join!(caller.dial(&peer), answer);
+            let (dialled, greeted) =
+                tokio::join!(caller.dial(&peer, async |_| unreachable!()), answer);
             assert!(dialled.is_err() && greeted.is_err());
         }
     }
@@ -344,7 +385,8 @@ mod tests {
                 Err(why) => caller.refuse(why).await.map(|_| unreachable!()),
             }
         };
-        let (dialled, answered) = tokio::join!(caller.dial(&peer), answer);
+        let (dialled, answered) =
+            tokio::join!(caller.dial(&peer, async |_| unreachable!()), answer);
         (dialled.map(drop).map_err(|it| it.to_string()), answered.map_err(|it| it.to_string()))
     }
 

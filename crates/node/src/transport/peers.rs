@@ -1,4 +1,5 @@
-//! Who counts as a peer: the roster, and for a while the contacts from the node's configuration.
+//! Who counts as a peer: the roster, and for a while the contacts from the node's configuration, and
+//! the nodes of a later roster that a caller has shown.
 
 use super::handshake::Rejection;
 use crate::known_peers::{Admitted, Peer, PeerList};
@@ -12,6 +13,8 @@ pub(super) struct Peers {
     pub my_key: PublicKey,
     pub contacts: PeerList,
     pub uses_contacts: bool,
+    /// A version of the roster that a caller has proved, with the nodes that are new in it.
+    pub shown: (u64, PeerList),
     pub dial: BTreeMap<NodeId, String>,
 }
 
@@ -23,7 +26,7 @@ impl Peers {
         // The charter is older than any contact, and so is a roster that lacks this node.
         let contacts_are_newer = admitted.roster_version == 0 || !self.is_member(admitted);
         let peer = if contacts_are_newer { contact.or(listed) } else { listed.or(contact) };
-        let peer = peer.filter(|_| !admitted.is_out(id))?;
+        let peer = self.shown(admitted, id).or(peer).filter(|_| !admitted.is_out(id))?;
         let address = self.dial.get(&id).map_or(&*peer.address, String::as_str).into();
         Some(Peer { address, ..*peer })
     }
@@ -33,7 +36,8 @@ impl Peers {
     /// Contacts include nodes that are prepared and not voted in. So a member may call one, to find
     /// the fleet again, but takes calls only from nodes that its roster lists.
     pub fn check(&self, admitted: &Admitted, id: NodeId, key: PublicKey) -> Result<(), Rejection> {
-        let is_expected = admitted.peers.get(id).is_some() || !self.is_member(admitted);
+        let listed = admitted.peers.get(id).or(self.shown(admitted, id));
+        let is_expected = listed.is_some() || !self.is_member(admitted);
         if admitted.is_out(id) {
             Err(Rejection::Removed)
         } else if is_expected && self.get(admitted, id).is_some_and(|peer| peer.key == key) {
@@ -41,6 +45,12 @@ impl Peers {
         } else {
             Err(Rejection::NotInRoster)
         }
+    }
+
+    /// It counts only until the node has learnt that roster for itself.
+    fn shown(&self, admitted: &Admitted, id: NodeId) -> Option<&Peer> {
+        let (version, peers) = &self.shown;
+        peers.get(id).filter(|_| *version > admitted.roster_version)
     }
 
     fn is_member(&self, admitted: &Admitted) -> bool {

@@ -27,6 +27,12 @@ impl Host for Recorder {
         frames.into_iter().for_each(|frame| drop(self.0.send(Event::Frame(from, frame))));
     }
 
+    async fn roster_history(&self) -> Option<RosterHistory> {
+        None
+    }
+
+    fn recall(&self, _: Vec<NodeId>) {}
+
     fn peer_down(&self, peer: NodeId) {
         drop(self.0.send(Event::Down(peer)));
     }
@@ -42,7 +48,8 @@ struct End {
 fn settings(id: NodeId) -> Settings {
     let key = SecretKey::from_seed([id as u8; 32]);
     let known = watch::Sender::new(KnownPeers::none(NETWORK, id));
-    Settings { id, key, network: NETWORK, contacts: Vec::new(), dial: BTreeMap::new(), known }
+    let (contacts, dial, saved) = (Vec::new(), BTreeMap::new(), known.subscribe());
+    Settings { id, key, network: NETWORK, contacts, dial, known, saved }
 }
 
 impl End {

@@ -2,12 +2,14 @@
 
 mod charter;
 mod history;
+mod news;
 mod order;
 mod plan;
 mod roster;
 
 pub use charter::Charter;
 pub use history::{RosterHistory, RosterReceipt};
+pub use news::RosterNews;
 pub use order::{Order, SignedOrder};
 pub(crate) use plan::{Leaders, Plan};
 pub use roster::{FleetError, MAX_NODES, Node, Roster};

@@ -110,7 +110,9 @@ impl SignedOrder {
         if self.epoch_hash != fleet.hash() {
             return Err(Refusal::WrongEpoch { epoch: fleet.number() });
         }
-        if fleet.config().frozen {
+        // A thaw needs a shard that serves, and these two may be the only way to get one back.
+        let is_recovery = matches!(self.order, Order::WriteOff { .. } | Order::Rebuild { .. });
+        if fleet.config().frozen && !is_recovery {
             return Err(Refusal::Frozen { epoch: fleet.number() });
         }
         if now > self.deadline_ms {

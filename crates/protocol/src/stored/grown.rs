@@ -7,7 +7,7 @@ use super::{Read, V1, Write, layouts};
 use crate::{Endorsement, Epoch, Member, Name, Proposal, Signed};
 use quorate_crypto::PublicKey;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 layouts! {
     every version:
@@ -33,13 +33,23 @@ enum Rest {
     Plain,
     Frozen,
     Safeguarded(bool, #[serde(with = "V1")] crate::Safeguards),
+    /// Since version 4.
+    Revoking(bool, #[serde(with = "V1")] Option<crate::Safeguards>, BTreeSet<PublicKey>),
 }
 
 impl<const N: u8> Write<N> for crate::Config {
     fn write<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let Self { members, threshold, rotation_threshold, max_life_ms, frozen, safeguards } =
-            self.clone();
+        let Self {
+            members,
+            threshold,
+            rotation_threshold,
+            max_life_ms,
+            frozen,
+            safeguards,
+            revoked,
+        } = self.clone();
         let rest = match (safeguards, frozen) {
+            (safeguards, _) if !revoked.is_empty() => Rest::Revoking(frozen, safeguards, revoked),
             (None, false) => Rest::Plain,
             (None, true) => Rest::Frozen,
             (Some(safeguards), _) => Rest::Safeguarded(frozen, safeguards),
@@ -52,12 +62,21 @@ impl<const N: u8> Read<N> for crate::Config {
     fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let Config { members, threshold, rotation_threshold, max_life_ms, rest } =
             Config::deserialize(from)?;
-        let (frozen, safeguards) = match rest {
-            Rest::Plain => (false, None),
-            Rest::Frozen => (true, None),
-            Rest::Safeguarded(frozen, safeguards) => (frozen, Some(safeguards)),
+        let (frozen, safeguards, revoked) = match rest {
+            Rest::Plain => (false, None, BTreeSet::new()),
+            Rest::Frozen => (true, None, BTreeSet::new()),
+            Rest::Safeguarded(frozen, safeguards) => (frozen, Some(safeguards), BTreeSet::new()),
+            Rest::Revoking(frozen, safeguards, revoked) => (frozen, safeguards, revoked),
         };
-        Ok(Self { members, threshold, rotation_threshold, max_life_ms, frozen, safeguards })
+        Ok(Self {
+            members,
+            threshold,
+            rotation_threshold,
+            max_life_ms,
+            frozen,
+            safeguards,
+            revoked,
+        })
     }
 }
 

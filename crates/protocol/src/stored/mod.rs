@@ -22,7 +22,7 @@ pub struct Version<const N: u8>;
 pub type V1 = Version<1>;
 /// What release 0.2.0 wrote. Most types kept the layout of [`V1`].
 pub type V2 = Version<2>;
-/// What this release writes. Most types kept the layout of [`V2`].
+/// What release 0.3.0 wrote, and this one still does. Most types kept the layout of [`V2`].
 pub type V3 = Version<3>;
 
 /// A type that can be written in the layout of version `N`.

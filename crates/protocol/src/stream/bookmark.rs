@@ -9,7 +9,7 @@ use crate::{Generation, Id, Millis, Name, Prefixes, Refusal, ShardId};
 use quorate_crypto::Hash;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use std::{fmt, str::FromStr};
+use std::{collections::BTreeMap, fmt, str::FromStr};
 
 /// A place in a shard's feed. It is good on every node, and across restarts.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -80,6 +80,51 @@ impl Bookmark {
     }
 }
 
+/// Places in feeds that have one network and scope, or that name none. Users keep these bytes.
+type Run = (Option<(u32, u32)>, Vec<(ShardId, u64, Generation, u64, Millis, Option<(Name, Id)>)>);
+
+impl Bookmark {
+    /// A bookmark for each of several shards, in a third of the room that their texts take.
+    /// Each must be [of its shard](Self::is_of).
+    pub fn pack(all: &BTreeMap<ShardId, Self>) -> Vec<u8> {
+        let mut runs = Vec::<Run>::new();
+        for (&shard, &Self { number, generation, term, time_ms, inherited, feed }) in all {
+            let place = (shard, number, generation, term, time_ms, inherited);
+            let name = feed.map(|it| (it.network, it.scope));
+            match runs.last_mut().filter(|run| run.0 == name) {
+                Some((_, places)) => places.push(place),
+                None => runs.push((name, vec![place])),
+            }
+        }
+        let mut bytes = postcard::to_stdvec(&runs).expect("it serialises");
+        bytes.extend(fingerprint(Hash::of(&bytes)).to_be_bytes());
+        bytes
+    }
+
+    /// What was [packed](Self::pack), unless it is damaged.
+    pub fn unpack(bytes: &[u8]) -> Option<BTreeMap<ShardId, Self>> {
+        let mut all = BTreeMap::new();
+        for (name, places) in postcard::from_bytes::<Vec<Run>>(bytes).ok()? {
+            for (shard, number, generation, term, time_ms, inherited) in places {
+                let feed = name.map(|(network, scope)| FeedName { network, shard, scope });
+                let bookmark = Self { number, generation, term, time_ms, inherited, feed };
+                all.insert(shard, bookmark.is_in_range().then_some(bookmark)?);
+            }
+        }
+        (Self::pack(&all) == bytes).then_some(all)
+    }
+
+    /// False if it names another shard.
+    pub fn is_of(&self, shard: ShardId) -> bool {
+        self.feed.is_none_or(|it| it.shard == shard)
+    }
+
+    fn is_in_range(&self) -> bool {
+        (self.number | self.term | self.time_ms) < 1 << 63
+            && (self.inherited.is_none() || self.number == 0)
+    }
+}
+
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { number, generation, term, time_ms, inherited, feed } = self;
@@ -107,12 +152,12 @@ impl FromStr for Bookmark {
                 _ => return None,
             };
             let mut parts = numbers.splitn(5, '.');
-            let mut next = || parts.next()?.parse::<u64>().ok().filter(|it| *it < 1 << 63);
+            let mut next = || parts.next()?.parse::<u64>().ok();
             let (number, generation) = (next()?, next()?.try_into().ok()?);
             let (term, time_ms) = (next()?, next()?);
             let feed = parts.next().map_or(Some(None), |name| parse_feed(name).map(Some))?;
-            let bookmark = Self { number, generation, term, time_ms, inherited, feed };
-            (inherited.is_none() || number == 0).then_some(bookmark)
+            Some(Self { number, generation, term, time_ms, inherited, feed })
+                .filter(Self::is_in_range)
         };
         let bookmark = parse().ok_or("it is not a bookmark that a feed gave")?;
         let is_whole = bookmark.feed.is_none() || bookmark.to_string() == text;
@@ -159,6 +204,34 @@ mod tests {
                 assert!(flipped.parse::<Bookmark>().is_err(), "{flipped}");
             }
         }
+    }
+
+    #[test]
+    fn packed_bookmarks_keep_their_bytes_and_every_flipped_bit_is_refused() {
+        let inherited = Some(("a.b".parse().unwrap(), Id::ZERO));
+        let scoped = Bookmark { feed: Some(feed("ours", 4, Some("acme-"))), ..bookmark() };
+        let bare = Bookmark { number: 0, inherited, ..bookmark().unnamed() };
+        let all = BTreeMap::from([(3, bookmark()), (4, scoped), (200, bare)]);
+        let bytes = Bookmark::pack(&all);
+        assert_eq!(Hash::of(&bytes).to_string()[..16], *"1d35edfc74c77a42", "users keep these");
+        assert_eq!(Bookmark::unpack(&bytes), Some(all));
+        for bit in 0..bytes.len() * 8 {
+            let mut flipped = bytes.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(Bookmark::unpack(&flipped), None);
+            assert_eq!(Bookmark::unpack(&bytes[..bit / 8]), None);
+        }
+    }
+
+    /// A proxy allows 8 KiB for a header, and the node 16 KiB for the header and the URL together.
+    #[test]
+    fn the_bookmarks_of_128_old_shards_take_under_5000_characters_of_base64() {
+        let (number, generation, term, time_ms) = (1 << 41, u16::MAX, 1 << 55, 1 << 42);
+        let old = |shard| {
+            let feed = Some(feed("ours", shard, Some("acme-")));
+            (shard, Bookmark { number, generation, term, time_ms, inherited: None, feed })
+        };
+        assert!(Bookmark::pack(&(3968..4096).map(old).collect()).len() * 4 / 3 < 5000);
     }
 
     #[test]

@@ -1,6 +1,8 @@
 //! `quorate decision`.
 
-use super::{Ballot, List, Target, Wait, missing_from_list, none_missing, print_done, succeeded};
+use super::{
+    Ballot, List, Target, Wait, missing_from_list, none_missing, not_held, print_done, succeeded,
+};
 use crate::describe::{self, fields, holder, moment, past_holder, short};
 use crate::exit::{failure, unverified, usage};
 use crate::hindsight::{self, Hindsight};
@@ -12,8 +14,8 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Cast, DecisionView, Gap, Items, Outcome, Tally};
 use quorate_protocol::{
-    Choice, Endorsement, Epoch, EpochNumber, Failure, MAX_PAYLOAD_BYTES, Millis, Name, Payload,
-    Reference, Refusal, Subject,
+    Choice, Clearance, Endorsement, Epoch, EpochNumber, Failure, MAX_PAYLOAD_BYTES, Millis, Name,
+    Payload, Reference, Refusal, Subject,
 };
 use serde_json::{Value, json};
 use std::io::Read;
@@ -33,7 +35,7 @@ pub enum Command {
         #[arg(value_parser = edits::name)]
         committee: Name,
         /// What its opener gave to `decision open --reference`
-        #[arg(value_parser = edits::reference)]
+        #[arg(value_parser = Reference::pasted)]
         reference: Reference,
     },
     /// Vote for a decision; votes are final
@@ -42,7 +44,7 @@ pub enum Command {
     Reject(Ballot),
     /// End a decision that you opened
     Withdraw(Ballot),
-    /// Wait for the outcome; the exit code is 0 only for a verified approval
+    /// Wait for the outcome; the exit code is 0 only for a verified approval, and 11 if that is held
     Wait(Wait),
     /// List a committee's open decisions
     List {
@@ -80,7 +82,7 @@ pub struct Open {
     hex: Option<String>,
     /// Your own id for it, of up to 128 bytes. At most one decision with this reference is ever approved,
     /// and opening it again with the same payload gives the first
-    #[arg(long, value_name = "TEXT", value_parser = edits::reference)]
+    #[arg(long, value_name = "TEXT", value_parser = Reference::pasted_for_open)]
     reference: Option<Reference>,
     /// How long it stays open [default: 1d, or as long as the epoch allows]
     #[arg(long, value_name = "DURATION", value_parser = edits::millis)]
@@ -117,8 +119,11 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
                 (wait.target.committee, wait.target.resolve(session, Subject::Decision).await?);
             wait.bound(session.client()?.wait_decision(committee, id)).await?;
             let certificate = session.decision(committee, id).await?;
-            session.print(&to_json(&certificate), || headline(&certificate))?;
-            succeeded(certificate.outcome)
+            // Read last, so that it shows every freeze and revocation that was reported by now.
+            let live = session.live(committee).await?.epoch;
+            let json = with_hindsight(&certificate, &live);
+            session.print(&json, || headline(&certificate, &live))?;
+            succeeded(certificate.outcome).and(not_held(certificate.clearance(&live)))
         }
         Command::List { list, voted_by } => {
             let mut decisions = Vec::new();
@@ -139,11 +144,15 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         }
         Command::Certificate { target, out } => {
             let certificate = fetch(session, &target).await?;
-            let portable = session.portable(&certificate, &certificate.receipt).await?;
+            let live = session.live(target.committee).await?.epoch;
+            let mut portable = session.portable(&certificate, &certificate.receipt).await?;
+            // A freeze ends, and the file must then still verify as approved.
+            portable.clearance =
+                certificate.clearance(&live).filter(|it| *it == Clearance::Revoked);
             let Some(path) = out else { return terminal::print_json(&portable) };
             files::write_json(&path, &portable)?;
             session.print(&json!({"file": path, "outcome": certificate.outcome}), || {
-                format!("wrote {}: {}", path.display(), headline(&certificate))
+                format!("wrote {}: {}", path.display(), headline(&certificate, &live))
             })
         }
     }
@@ -224,6 +233,7 @@ fn tally(certificate: &Certificate) -> Tally {
         approvals: weight(&certificate.approvals),
         rejections: weight(&certificate.rejections),
         threshold: epoch.config().threshold,
+        clearance: None,
     }
 }
 
@@ -273,6 +283,7 @@ pub fn without_votes(certificate: &Certificate) -> Value {
     let mut json = request_json(&certificate.open.body, &certificate.epoch, certificate.opened_ms);
     if let (Value::Object(json), Value::Object(tally)) = (&mut json, json!(tally(certificate))) {
         json.extend(tally);
+        json.remove("clearance");
     }
     json
 }
@@ -282,6 +293,7 @@ pub fn with_hindsight(certificate: &Certificate, live: &Epoch) -> Value {
     let mut json = to_json(certificate);
     json["live_epoch"] = live.number().into();
     json["frozen"] = live.config().frozen.into();
+    json["clearance"] = json!(certificate.clearance(live));
     json["opener_retired"] = (!hindsight::may_open(live, &certificate.open.body.opener)).into();
     for (place, cast) in votes(certificate).iter().enumerate() {
         json["votes"][place]["retired"] = (live.weight_of(&cast.key) == 0).into();
@@ -289,13 +301,13 @@ pub fn with_hindsight(certificate: &Certificate, live: &Epoch) -> Value {
     json
 }
 
-pub fn headline(certificate: &Certificate) -> String {
-    let open = &certificate.open.body;
+fn headline(certificate: &Certificate, live: &Epoch) -> String {
+    let (open, clearance) = (&certificate.open.body, certificate.clearance(live));
     format!(
         "{} decision {} is {}",
         open.committee,
         short(open.id()),
-        describe::tally(&tally(certificate))
+        describe::tally(&Tally { clearance, ..tally(certificate) })
     )
 }
 
@@ -320,7 +332,7 @@ pub fn show(certificate: &Certificate, hindsight: &Hindsight) -> String {
         warnings = hindsight.warnings(epoch, &open.opener);
     }
     let payload = describe::payload(&open.payload);
-    format!("{}\n{}{payload}{warnings}", headline(certificate), fields(facts))
+    format!("{}\n{}{payload}{warnings}", headline(certificate, &hindsight.live), fields(facts))
 }
 
 fn table(
@@ -333,7 +345,10 @@ fn table(
         let name = |key: &PublicKey| past_holder(key, captured, live);
         [
             short(view.id),
-            view.tally.outcome.to_string(),
+            match view.tally.clearance.and_then(describe::hold) {
+                Some(_) => format!("{} (HELD)", view.tally.outcome),
+                None => view.tally.outcome.to_string(),
+            },
             view.tally.epoch.to_string(),
             format!("{} of {}", view.tally.approvals, view.tally.threshold),
             describe::time(view.opened_ms),

@@ -7,6 +7,7 @@ pub mod decision;
 pub mod demo;
 pub mod executor;
 pub mod fleet;
+mod holds;
 pub mod inbox;
 pub mod key;
 pub mod offline;
@@ -14,6 +15,7 @@ pub mod profile;
 mod prove;
 pub mod rotation;
 pub mod signer;
+mod thaw;
 pub mod verify;
 pub mod watch;
 
@@ -24,7 +26,7 @@ use crate::verified::IdPrefix;
 use crate::{describe, edits, terminal};
 use anyhow::Result;
 use quorate_protocol::reply::{Gap, Items, Outcome};
-use quorate_protocol::{Id, MAX_PAGE, Name, Subject, Topic};
+use quorate_protocol::{Clearance, Id, MAX_PAGE, Name, Subject, Topic};
 use std::time::Duration;
 
 /// One decision or proposal.
@@ -139,6 +141,13 @@ fn succeeded(outcome: Outcome) -> Result<()> {
             .into())
         }
     }
+}
+
+/// Follows a printed result, on whose exit code a script may pay.
+pub fn not_held(clearance: Option<Clearance>) -> Result<()> {
+    let Some(why) = clearance.and_then(describe::hold) else { return Ok(()) };
+    let summary = format!("do not act on this approval: {why}");
+    Err(Stop::Partly { code: crate::exit::HELD, summary }.into())
 }
 
 /// What stands for an empty list. Only a complete one may claim that there is nothing.

@@ -1,5 +1,6 @@
 //! `quorate sign` and `quorate submit`: the two halves of signing by file.
 
+use super::thaw::Thaw;
 use crate::describe::{count, holder, list};
 use crate::pins::Pin;
 use crate::session::Session;
@@ -25,6 +26,8 @@ pub struct Submit {
     /// Copies of one file that were signed apart are merged
     #[arg(required = true)]
     files: Vec<PathBuf>,
+    #[command(flatten)]
+    thaw: Thaw,
 }
 
 pub async fn sign(session: &Session, args: Sign) -> Result<()> {
@@ -109,6 +112,9 @@ pub async fn submit(session: &Session, args: Submit) -> Result<()> {
     if (1..items.len()).contains(&unsigned) {
         terminal::note(format!("leaving out {} that nobody has signed", count(unsigned, "item")));
         items.retain(|item| !item.signatures.is_empty());
+    }
+    for item in &items {
+        args.thaw.check(session, item).await?;
     }
     match items.as_slice() {
         [item] => session.submit_one(item).await.map_err(|why| qualify(why, item))?.print(session),

@@ -1,5 +1,6 @@
 //! `quorate rotation`.
 
+use super::thaw::Thaw;
 use super::{Ballot, List, Target, Wait, missing_from_list, none_missing, print_done, succeeded};
 use crate::describe::{self, fields, holder, moment, past_holder, short};
 use crate::edits::{self, Edits};
@@ -25,9 +26,9 @@ pub enum Command {
     /// Verify and show a proposal, what it changes and who it waits for
     Show(Target),
     /// Vote for a proposal; it runs by itself with the deciding vote
-    Approve(Ballot),
+    Approve(Approval),
     /// Agree to join, which proves that you hold the key that a proposal adds
-    Consent(Ballot),
+    Consent(Approval),
     /// Vote against a proposal, or decline to join
     Reject(Ballot),
     /// End a proposal that you made, unless it is approved and waits
@@ -63,7 +64,17 @@ pub struct Propose {
     #[arg(long, conflicts_with = "out")]
     approve: bool,
     #[command(flatten)]
+    thaw: Thaw,
+    #[command(flatten)]
     offline: Offline,
+}
+
+#[derive(clap::Args)]
+pub struct Approval {
+    #[command(flatten)]
+    ballot: Ballot,
+    #[command(flatten)]
+    thaw: Thaw,
 }
 
 #[derive(clap::Args)]
@@ -100,8 +111,13 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
                 .collect();
             session.print(&json, || show(&view, &parent))
         }
-        Command::Approve(ballot) | Command::Consent(ballot) => {
-            vote(session, ballot, Choice::Approve).await
+        Command::Approve(approval) | Command::Consent(approval) => {
+            let (item, warnings) = prepare_vote(session, &approval.ballot, Choice::Approve).await?;
+            approval.thaw.check(session, &item).await?;
+            print_done(
+                session,
+                session.carry_out_one(item, &warnings, &approval.ballot.offline).await?,
+            )
         }
         Command::Reject(ballot) => vote(session, ballot, Choice::Reject).await,
         Command::Withdraw(ballot) => vote(session, ballot, Choice::Withdraw).await,
@@ -161,10 +177,21 @@ async fn propose(session: &Session, args: &Propose) -> Result<()> {
     let warnings = lingering_votes(session, &view.epoch, &next).await?;
     let terms = args.offline.terms(&view, args.life, USUAL_LIFE_MS)?;
     let item = Signable::new(view.epoch, Act::Propose { terms, next });
+    args.thaw.check(session, &item).await?;
     print_done(session, session.start(item, &warnings, args.approve, &args.offline).await?)
 }
 
 async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
+    let (item, warnings) = prepare_vote(session, &ballot, choice).await?;
+    print_done(session, session.carry_out_one(item, &warnings, &ballot.offline).await?)
+}
+
+/// The vote, and the warnings to show with it.
+async fn prepare_vote(
+    session: &Session,
+    ballot: &Ballot,
+    choice: Choice,
+) -> Result<(Signable, String)> {
     let (view, parent) = fetch(session, &ballot.target).await?;
     if view.outcome != Outcome::Open && !session.repeats(&view.votes, choice, &ballot.offline)? {
         return Err(
@@ -188,8 +215,7 @@ async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
         _ => {}
     }
     let warnings = lingering_votes(session, &parent, &view.proposal.body.next).await?;
-    let item = Signable::vote_on(parent, &view, choice);
-    print_done(session, session.carry_out_one(item, &warnings, &ballot.offline).await?)
+    Ok((Signable::vote_on(parent, &view, choice), warnings))
 }
 
 /// Whoever signs a file may have one.

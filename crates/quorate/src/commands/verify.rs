@@ -4,7 +4,8 @@
 //! one path, and an export of any size is read a value at a time.
 
 use super::audit::{Coverage, Entry};
-use super::{decision, succeeded};
+use super::holds::Holds;
+use super::{decision, not_held, succeeded};
 use crate::describe::{self, count, fields};
 use crate::exit::{unverified, usage};
 use crate::files::{self, parse_json};
@@ -12,12 +13,13 @@ use crate::hindsight::Hindsight;
 use crate::session::Session;
 use crate::terminal;
 use crate::verified::portable::{learn_roster, unpack};
-use crate::verified::{contradiction, epoch_in, proof_error, timeline};
+use crate::verified::timeline::{self, Signers, When};
+use crate::verified::{contradiction, epoch_in, proof_error};
 use anyhow::{Context, Result};
 use quorate_crypto::{BulkVerifier, Hash, PublicKey};
 use quorate_protocol::proof::{Certificate, Chain, Trust};
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Epoch, EpochNumber, Id, Link, Millis, Name};
+use quorate_protocol::{Clearance, Epoch, EpochNumber, Id, Link, Millis, Name};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::{json, value::RawValue};
@@ -31,12 +33,13 @@ pub struct Args {
     /// /v1/roster before the proofs that need it
     #[arg(required = true)]
     files: Vec<PathBuf>,
-    /// Exit with code 8 unless every certificate is an approval; needs --genesis or a pin
+    /// Exit with code 8 unless every certificate is an approval, and 11 if the newest epoch known here
+    /// holds one; needs --genesis or a pin
     #[arg(long)]
     approved: bool,
-    /// Also show who could sign at this time, such as 2027-01-01T09:30:00Z
-    #[arg(long, value_name = "TIME", value_parser = super::audit::time)]
-    at: Option<Millis>,
+    /// Also show who could sign at this time, such as 2027-01-01T09:30:00Z, or on this day in UTC
+    #[arg(long, value_name = "TIME", value_parser = When::parse)]
+    at: Option<When>,
 }
 
 /// Tells the kinds of value apart.
@@ -46,6 +49,7 @@ struct Shape {
     open: Option<IgnoredAny>,
     charter: Option<IgnoredAny>,
     roster: Option<IgnoredAny>,
+    clearance: Option<Clearance>,
 }
 
 /// What has been verified about one committee.
@@ -69,6 +73,10 @@ struct Findings {
     /// With `--at`, the epoch that was live then, as far as these files go.
     #[serde(skip_serializing_if = "Option::is_none")]
     at: Option<Arc<Epoch>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    signers: Option<Signers>,
+    /// Whether an export covers all time, and so lists every restore.
+    states_all_gaps: bool,
     /// When the first decision under each epoch was opened.
     #[serde(skip)]
     first_opened_ms: BTreeMap<EpochNumber, Millis>,
@@ -84,6 +92,7 @@ struct Verifier<'a> {
     seen: HashSet<Id>,
     latest: Option<Certificate>,
     not_approved: Option<Outcome>,
+    holds: Holds,
     unproven: usize,
 }
 
@@ -96,12 +105,13 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         seen: HashSet::new(),
         latest: None,
         not_approved: None,
+        holds: Holds::default(),
         unproven: 0,
     };
     for path in &args.files {
         verifier.read(path).with_context(|| path.display().to_string())?;
     }
-    let Verifier { mut committees, seen, latest, unproven, not_approved, .. } = verifier;
+    let Verifier { mut committees, seen, latest, unproven, not_approved, holds, .. } = verifier;
     if committees.is_empty() {
         return Err(unverified("these files hold no proof"));
     }
@@ -119,14 +129,18 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         let links = &findings.chain.links;
         findings.activated_ms = links.iter().map(|link| link.activated_ms()).collect();
         let seen_live = |number| findings.first_opened_ms.get(&number).copied();
-        let place = args.at.map(|at| timeline::live_at(links, at, seen_live)).transpose()?;
-        findings.at = place.map(|place| links[place].epoch().clone());
+        let gaps = Vec::from_iter(findings.exports.iter().flatten().flat_map(|it| it.gaps.clone()));
+        findings.signers =
+            args.at.map(|at| Signers::of(links, &gaps, at, seen_live)).transpose()?;
+        findings.at = findings.signers.as_ref().map(|it| links[it.place].epoch().clone());
     }
     let only = latest.filter(|_| seen.len() == 1);
+    let held = holds.judge(session, committees.values().map(Findings::last))?;
     let json = json!({
         "committees": committees.values().collect::<Vec<_>>(),
         "decision": only.as_ref().map(decision::to_json),
         "unproven": unproven,
+        "held": held,
     });
     session.print(&json, || {
         let mut text: String = committees
@@ -137,12 +151,16 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
             let last = committees[&certificate.epoch.committee()].last().clone();
             decision::show(certificate, &Hindsight::of(certificate, last))
         }));
+        text += &held.describe();
         if unproven > 0 {
             text += &format!("Listed without proof: {}.", count(unproven, "decision"));
         }
         text
     })?;
-    not_approved.filter(|_| args.approved).map_or(Ok(()), succeeded)
+    if !args.approved {
+        return Ok(());
+    }
+    not_approved.map_or(Ok(()), succeeded).and(not_held(held.gravest()))
 }
 
 impl Verifier<'_> {
@@ -156,14 +174,17 @@ impl Verifier<'_> {
                 value.map_err(|why| unverified(format!("it is not JSON in UTF-8: {why}")))?;
             let entry = self.take(value.get()).with_context(|| format!("entry {}", read + 1))?;
             match entry {
-                Some(Entry::Export { committee, .. }) if export_began.is_none() => {
-                    export_began = Some((read, committee));
+                Some(Entry::Export { committee, since_ms, until_ms, .. })
+                    if export_began.is_none() =>
+                {
+                    export_began = Some((read, committee, since_ms.or(until_ms).is_none()));
                 }
                 Some(Entry::End { lines, coverage })
-                    if let Some((began, committee)) = export_began
+                    if let Some((began, committee, is_of_all_time)) = export_began
                         && read - began == lines
                         && let Some(findings) = self.committees.get_mut(&committee) =>
                 {
+                    findings.states_all_gaps |= is_of_all_time && coverage.is_some();
                     findings.exports.push(coverage);
                     export_began = None;
                 }
@@ -193,9 +214,10 @@ impl Verifier<'_> {
                     roster.map_or_else(|| parse(json), |_| unpack(&mut self.trust, json))?;
                 self.take_chain(chain).map(|()| None)
             }
-            Shape { open: Some(_), roster, .. } => {
-                let proof =
-                    roster.map_or_else(|| parse(json), |_| unpack(&mut self.trust, json))?;
+            Shape { open: Some(_), roster, clearance, .. } => {
+                let is_bare = roster.is_none() && clearance.is_none();
+                let proof = if is_bare { parse(json) } else { unpack(&mut self.trust, json) }?;
+                self.holds.note(&proof, clearance);
                 self.take_certificate(proof).map(|()| None)
             }
             Shape { charter: Some(_), .. } => {
@@ -242,6 +264,8 @@ impl Verifier<'_> {
                 completeness_verified: false,
                 activated_ms,
                 at: None,
+                signers: None,
+                states_all_gaps: false,
                 first_opened_ms,
                 chain,
             },
@@ -334,7 +358,7 @@ impl Findings {
         );
         let (epochs, times) =
             (count(self.epochs, "epoch"), if with_signers { self.times() } else { String::new() });
-        let at = self.at.as_ref().map(|it| self.describe_at(it)).unwrap_or_default();
+        let at = self.signers.as_ref().map(|it| self.describe_at(it)).unwrap_or_default();
         format!("verified {}: {epochs}\n{}{times}{signers}{at}", self.committee, fields(facts))
     }
 
@@ -354,17 +378,26 @@ impl Findings {
         terminal::indent(&terminal::listing(["EPOCH", "ACTIVATED", "DECIDES BY"], rows, ""))
     }
 
-    fn describe_at(&self, epoch: &Arc<Epoch>) -> String {
+    fn describe_at(&self, signers: &Signers) -> String {
+        let epoch = self.chain.links[signers.place].epoch();
         // Nothing under a receipt says how long the last epoch stayed live.
         let unless = if epoch == self.last() {
             ", unless a later one is missing from these files"
         } else {
             ""
         };
+        let restores = match self.states_all_gaps {
+            true => "",
+            false => {
+                "A restore would change this. Only an export with no --since or --until lists them all.\n"
+            }
+        };
         format!(
-            "At that time epoch {} was live{unless}:\n{}",
+            "{} epoch {} was live{unless}:\n{}{}{restores}",
+            signers.when.phrase(),
             epoch.number(),
-            describe::epoch(epoch)
+            describe::epoch(epoch),
+            signers.describe_earlier_keys()
         )
     }
 }

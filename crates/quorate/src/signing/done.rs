@@ -1,13 +1,14 @@
 //! What became of a signed item, key by key.
 
 use super::{Act, Signable};
+use crate::commands::not_held;
 use crate::describe::{self, short};
 use crate::exit::{self, Stop, Votes};
 use crate::session::Session;
 use crate::terminal::indent;
 use anyhow::Result;
 use quorate_protocol::reply::{Opened, Outcome};
-use quorate_protocol::{Id, Reply, Subject};
+use quorate_protocol::{Clearance, Id, Reply, Subject};
 use serde_json::{Value, json};
 
 /// A signed item that took effect, wholly or in part, and the last reply to it.
@@ -92,11 +93,22 @@ impl Done {
         exit::overall([0].into_iter().chain(self.votes.codes()).chain(setback))
     }
 
-    /// Prints the result, and fails if any part of it did.
+    /// Of the decision that an open has found.
+    fn clearance(&self) -> Option<Clearance> {
+        match (&self.reply, &self.item.act) {
+            (Reply::Opened(Opened { tally, .. }) | Reply::Voted(tally), Act::Open { .. }) => {
+                tally.clearance
+            }
+            _ => None,
+        }
+    }
+
+    /// Prints the result, and fails if any part of it did, or if an open found what can never be paid.
     pub fn print(&self, session: &Session) -> Result<()> {
         session.print(&self.json(), || self.text())?;
         let summary = match self.code() {
-            0 => return Ok(()),
+            0 => return not_held(self.clearance().filter(|it| *it == Clearance::Revoked)),
+            _ if self.outcome() == Some(Outcome::Interrupted) => "its outcome is `interrupted`",
             exit::UNKNOWN => "part of this took effect, and the rest may have",
             _ => "only part of this took effect",
         };

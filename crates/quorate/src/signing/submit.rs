@@ -12,7 +12,7 @@ use quorate_crypto::Hash;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Failure, Refusal, Reply, Request};
+use quorate_protocol::{Epoch, Failure, Refusal, Reply, Request};
 use serde_json::json;
 
 impl Session {
@@ -45,11 +45,17 @@ impl Session {
         let afterwards = match &item.act {
             Act::Found => self.pin_founded(item),
             Act::Order { order: Order::ChangeRoster { put, .. }, .. } => self.trust_nodes(put),
+            _ if done::outcome(&reply) == Some(Outcome::Executed) => self.pin_holds(item).await,
             _ => Ok(()),
         };
         let mut done = Done { item: item.clone(), reply, votes, setback: afterwards.err() };
         if let Err(why) = self.first_opened(&done).await {
             done.setback = Some(why.context("the decision that has the reference is not verified"));
+        } else if matches!(&done.reply, Reply::Opened(it) if it.tally.outcome == Outcome::Interrupted)
+        {
+            let why = "nothing can approve it now, and its reference stays taken; \
+                       find out whether it was paid before you open it under another";
+            done.setback = Some(Stop::Undecided(why.into()).into());
         }
         Ok(done)
     }
@@ -128,6 +134,16 @@ impl Session {
                 format!("{what} may have gone through, and was not saved for a retry ({why:#})")
             }
         })
+    }
+
+    /// `verify` and `sign` judge by the pin, so it follows at once a rotation that changes what is held.
+    async fn pin_holds(&self, item: &Signable) -> Result<()> {
+        let holds = |epoch: &Epoch| (epoch.config().frozen, epoch.config().revoked.len());
+        if item.next().is_some_and(|next| holds(next) != holds(&item.epoch)) {
+            let live = self.live(item.epoch.committee()).await;
+            live.context("this machine's pin is behind; run `quorate committee show`")?;
+        }
+        Ok(())
     }
 
     fn pin_founded(&self, item: &Signable) -> Result<()> {

@@ -6,6 +6,7 @@ use crate::exit::unverified;
 use crate::files::parse_json;
 use crate::session::Session;
 use anyhow::Result;
+use quorate_protocol::Clearance;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, Receipt, Trust};
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -19,11 +20,14 @@ pub struct Portable<'a, T> {
     proof: &'a T,
     #[serde(skip_serializing_if = "Option::is_none")]
     roster: Option<Arc<RosterHistory>>,
+    /// Unsigned. It keeps a reader with an older chain from taking a held approval for a clear one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub clearance: Option<Clearance>,
 }
 
 impl Session {
     pub async fn portable<'a, T>(&self, proof: &'a T, by: &Receipt) -> Result<Portable<'a, T>> {
-        Ok(Portable { proof, roster: self.history_for(by).await? })
+        Ok(Portable { proof, roster: self.history_for(by).await?, clearance: None })
     }
 
     /// Each page of a chain may have come from another node.
@@ -32,7 +36,7 @@ impl Session {
         for page in &proof.time_receipts {
             roster = self.history_for(&page.receipt).await?.or(roster);
         }
-        Ok(Portable { proof, roster })
+        Ok(Portable { proof, roster, clearance: None })
     }
 
     /// What a reader needs beside a proof with this receipt, if anything.
@@ -53,19 +57,22 @@ pub fn learn_roster(trust: &mut Trust, history: &RosterHistory) -> Result<()> {
     Ok(())
 }
 
-/// Reads a [`Portable`], and extends `trust` by the history that it carries.
+/// Reads a [`Portable`], and extends `trust` by the history that it carries. A certificate may also
+/// have the `clearance` that it had when it was saved.
 pub fn unpack<T: DeserializeOwned>(trust: &mut Trust, json: &str) -> Result<T> {
     #[derive(Deserialize)]
     struct Packed<T> {
-        roster: RosterHistory,
+        roster: Option<RosterHistory>,
+        #[serde(rename = "clearance")]
+        _clearance: Option<IgnoredAny>,
         #[serde(flatten)]
         proof: T,
         #[serde(flatten)]
         rest: BTreeMap<String, IgnoredAny>,
     }
-    let Packed { roster, proof, rest } = parse_json(json).map_err(unverified)?;
+    let Packed { roster, proof, rest, .. } = parse_json(json).map_err(unverified)?;
     if let Some(name) = rest.keys().next() {
         return Err(unverified(format!("unknown field `{name}`")));
     }
-    learn_roster(trust, &roster).map(|()| proof)
+    roster.iter().try_for_each(|roster| learn_roster(trust, roster)).map(|()| proof)
 }

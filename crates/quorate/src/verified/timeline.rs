@@ -1,19 +1,158 @@
-//! Which epoch was live at a given time.
+//! Who could sign at a given time: the epoch that was live, and the keys of earlier ones that still counted.
+//!
+//! The answer may name a key that had nothing left to sign, but never omits one. It rests on the chain
+//! and not on the decisions, since nothing proves that a list of those is whole.
 //!
 //! Release 0.1.0 did not record when it activated an epoch. Such a time is still bounded: a proposal
-//! is accepted at most a day before its `submit_by_ms`, and executes by its deadline.
+//! is accepted at most a day before its `submit_by_ms`, and executes by its deadline, unless it has to wait.
 
-use crate::describe::exact_time;
+use crate::commands::audit::time;
+use crate::describe::{self, exact_time};
 use crate::exit::{Stop, failure};
+use crate::terminal::{indent, table};
 use anyhow::Result;
-use quorate_protocol::{EpochNumber, Link, MAX_SUBMIT_WINDOW_MS, Millis, Refusal};
-use std::{ops::RangeInclusive, sync::Arc};
+use quorate_crypto::PublicKey;
+use quorate_protocol::reply::{Gap, GapCause};
+use quorate_protocol::{EpochNumber, Link, MAX_SUBMIT_WINDOW_MS, Millis, Name, Refusal};
+use serde::Serialize;
+use std::{collections::HashSet, ops::RangeInclusive, sync::Arc};
+
+const DAY_MS: Millis = 24 * 60 * 60 * 1000;
+
+/// An instant, or a whole day in UTC. Both ends are included.
+#[derive(Clone, Copy, Serialize)]
+pub struct When {
+    from_ms: Millis,
+    until_ms: Millis,
+}
+
+impl When {
+    pub fn parse(text: &str) -> Result<Self, &'static str> {
+        // Every form of a time of day follows the date after a `T` or a space.
+        let is_day = !text.trim().contains(['T', 't', ' ']);
+        let from_ms = time(text)?;
+        Ok(Self { from_ms, until_ms: from_ms + if is_day { DAY_MS - 1 } else { 0 } })
+    }
+
+    /// It begins a sentence about the live epoch.
+    pub fn phrase(self) -> &'static str {
+        match self.from_ms == self.until_ms {
+            true => "At that time",
+            false => "At the end of that day, in UTC,",
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct Signers {
+    #[serde(flatten)]
+    pub when: When,
+    /// The place in the chain of the epoch that was live at the end.
+    #[serde(skip)]
+    pub place: usize,
+    /// Keys that could sign although that epoch does not let them.
+    earlier_keys: Vec<EarlierKey>,
+}
+
+#[derive(Serialize)]
+struct EarlierKey {
+    name: Name,
+    key: PublicKey,
+    epoch: EpochNumber,
+    because: Because,
+}
+
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Because {
+    LiveThatDay,
+    OpenDecision,
+    /// A restored fleet serves its backup's epoch until it is shown the later ones, and does not record when that was.
+    Restore,
+}
+
+impl Signers {
+    /// `links` is a whole chain, and `gaps` are those of its history. `seen_live` may give a time by
+    /// which an undated epoch is known to have been activated.
+    pub fn of(
+        links: &[Arc<Link>],
+        gaps: &[Gap],
+        when: When,
+        seen_live: impl Fn(EpochNumber) -> Option<Millis>,
+    ) -> Result<Self> {
+        let losses = || gaps.iter().filter(|gap| gap.cause == GapCause::Loss);
+        // A backup lacks the epochs that followed it. Only a later one of those shows that none is missing.
+        let hides_epochs = |gap: &&Gap| {
+            let later = when.until_ms + 1..=gap.until_ms;
+            let is_known =
+                links.iter().any(|it| it.activated_ms().is_some_and(|at| later.contains(&at)));
+            overlaps(gap, &(when.from_ms..=when.until_ms)) && !is_known
+        };
+        if let Some(gap) = losses().find(hides_epochs) {
+            let (committee, gap) = (links[0].epoch().committee(), describe::gap(gap));
+            let summary =
+                format!("a restore may have lost the epoch that {committee} had then: {gap}");
+            return Err(Stop::Undecided(summary).into());
+        }
+        let place = live_at(links, when.until_ms, seen_live)?;
+        let live = links[place].epoch();
+        let (mut earlier_keys, mut named) = (Vec::new(), HashSet::new());
+        // A restored fleet takes no proofs for a committee once it has rotated that itself.
+        let restores = Vec::from_iter(losses().filter(|gap| {
+            let has_rotated =
+                |it: &Arc<Link>| (gap.until_ms + 1..=when.from_ms).contains(bounds(it).start());
+            gap.until_ms < when.until_ms && !links.iter().any(has_rotated)
+        }));
+        for [link, successor] in links[..=place].array_windows().rev() {
+            let (epoch, retired) = (link.epoch(), bounds(successor));
+            let because = if when.from_ms < when.until_ms && when.from_ms < *retired.end() {
+                Because::LiveThatDay
+            } else if restores.iter().any(|gap| overlaps(gap, &retired)) {
+                Because::Restore
+            } else if when.from_ms <= retired.end().saturating_add(epoch.config().max_life_ms) {
+                Because::OpenDecision
+            } else {
+                continue;
+            };
+            for member in epoch.members() {
+                let (name, key) = (member.name, member.key);
+                let stays = live.member(&key).is_some_and(|it| it.weight > 0 || member.weight == 0);
+                if !stays && named.insert(key) {
+                    earlier_keys.push(EarlierKey { name, key, epoch: epoch.number(), because });
+                }
+            }
+        }
+        Ok(Self { when, place, earlier_keys })
+    }
+
+    pub fn describe_earlier_keys(&self) -> String {
+        let row = |EarlierKey { name, key, epoch, because }: &EarlierKey| {
+            let because = match because {
+                Because::LiveThatDay => format!("epoch {epoch} was live earlier that day"),
+                Because::OpenDecision => format!("on any open decision of epoch {epoch}"),
+                Because::Restore => format!("if a restore had put epoch {epoch} back"),
+            };
+            [name.to_string(), because, key.to_string()]
+        };
+        match self.earlier_keys.is_empty() {
+            true => String::new(),
+            false => {
+                format!("Could also sign:\n{}", indent(&table(self.earlier_keys.iter().map(row))))
+            }
+        }
+    }
+}
+
+fn overlaps(gap: &Gap, times: &RangeInclusive<Millis>) -> bool {
+    gap.from_ms <= *times.end() && *times.start() <= gap.until_ms
+}
 
 /// The earliest and the latest time at which it can have been activated.
-fn bounds(link: &Link) -> RangeInclusive<Millis> {
+pub fn bounds(link: &Link) -> RangeInclusive<Millis> {
     match (link.activated_ms(), link) {
         (Some(at), _) => at..=at,
         (None, Link::Genesis { .. }) => 0..=Millis::MAX,
+        (None, Link::Rotation { wait: Some(wait), .. }) => wait.approved_ms..=Millis::MAX,
         (None, Link::Rotation { proposal, .. }) => {
             let terms = &proposal.body.terms;
             terms.submit_by_ms.saturating_sub(MAX_SUBMIT_WINDOW_MS)..=terms.deadline_ms
@@ -21,9 +160,8 @@ fn bounds(link: &Link) -> RangeInclusive<Millis> {
     }
 }
 
-/// The place, in a whole chain, of the epoch that was live `at` that time. `seen_live` may give a
-/// time by which an undated epoch is known to have been activated.
-pub fn live_at(
+/// The place of the epoch that was live `at` that time.
+fn live_at(
     links: &[Arc<Link>],
     at: Millis,
     seen_live: impl Fn(EpochNumber) -> Option<Millis>,

@@ -125,8 +125,8 @@ impl Network {
         run("env", &Vec::from_iter(settings.into_iter().chain(line.split(' '))), self.dir.path())
     }
 
-    /// Looks for all that was acknowledged. The first answer of each running node must be current.
-    pub fn check(&self, committees: &[Committee]) {
+    /// The first answer of each running node must be current.
+    pub fn check_epochs(&self, committees: &[Committee]) {
         for node in self.cluster.status().into_iter().filter(|node| node.up) {
             for committee in committees {
                 let mut response = String::new();
@@ -138,6 +138,11 @@ impl Network {
                 assert!(response.contains(&live), "node {}: {response}", node.id);
             }
         }
+    }
+
+    /// Looks for all that was acknowledged.
+    pub fn check(&self, committees: &[Committee]) {
+        self.check_epochs(committees);
         self.with_client(async |client| {
             for committee in committees {
                 committee.check_decisions(client).await;

@@ -150,3 +150,20 @@ fn a_fleet_whose_every_disk_was_wiped_runs_no_old_request_again() {
         assert_eq!(client.open(open).await, Err(Refusal::Interrupted.into()));
     });
 }
+
+#[test]
+fn the_status_tells_of_a_prepared_node_before_a_power_cut_waits_for_it() {
+    let network = Network::up(3, 3);
+    let status = || network.quorate("fleet status");
+    assert!(!status().contains("prepared"));
+    network.cluster.prepare(1).unwrap();
+    network.kill([0]);
+    network.cluster.start(0).unwrap();
+    until("it warns", || status().contains("prepared and not added: 1 node"));
+
+    network.kill(0..3);
+    (0..3).for_each(|id| network.cluster.start(id).unwrap());
+    until("it names it", || status().contains("WAITING for node 3 to be started\n"));
+    network.cluster.start(3).unwrap();
+    network.quorate("fleet status --wait 60s");
+}

@@ -138,11 +138,16 @@ fn a_certificate_that_is_not_valid_now_does_not_replace_a_working_one() {
     let machine = root.join("net/machines/127.0.0.1");
     let network = Network::of(LocalCluster::open(BINARY.as_ref(), &machine).unwrap(), dir);
     network.heal();
-    for ([from, to], why) in [([2020, 2021], "has expired"), ([2200, 2201], "is not valid yet")] {
+    for ([from, to], indent, why) in [
+        ([2020, 2021], "\n", "has expired"),
+        ([2020, 2021], "\n  ", "has expired"),
+        ([2200, 2201], "\n", "is not valid yet"),
+    ] {
         let key = rcgen::KeyPair::generate().unwrap();
         let mut wanted = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
         [wanted.not_before, wanted.not_after] = [from, to].map(|it| rcgen::date_time_ymd(it, 1, 1));
-        fs::write(machine.join("server.pem"), wanted.self_signed(&key).unwrap().pem()).unwrap();
+        let pem = wanted.self_signed(&key).unwrap().pem().replace('\n', indent);
+        fs::write(machine.join("server.pem"), pem.replace("  -", "-")).unwrap();
         fs::write(machine.join("server.key"), key.serialize_pem()).unwrap();
         network.reload(why);
         network.with_client(async |client| client.fleet().await.unwrap());

@@ -1,6 +1,7 @@
-//! A node that was voted out stays out, and says so.
+//! A node that was voted out stays out, and says so. Replacing or writing off nodes never strands the rest.
 
-use crate::harness::{Network, PATIENCE, run, until};
+use crate::damage::spoil_ledger;
+use crate::harness::{BINARY, Network, PATIENCE, run, until};
 use quorate_cluster::Health;
 use quorate_protocol::NodeId;
 use std::fs;
@@ -109,6 +110,67 @@ fn a_new_node_refuses_a_removed_founder_before_it_has_heard_from_the_fleet() {
     [4, REMOVED].into_iter().for_each(|id| network.cluster.start(id).unwrap());
     network.assert_told_and_silent(REMOVED);
     assert_eq!(network.metric(4, "quorate_peer_connections_total"), Some(0.0));
+}
+
+#[test]
+fn a_founder_that_was_down_while_all_the_others_were_replaced_joins_again() {
+    outlive_the_others(false);
+}
+
+#[test]
+fn a_founder_that_knows_nobody_is_lent_the_record_that_its_ledger_lacks() {
+    outlive_the_others(true);
+}
+
+fn outlive_the_others(is_damaged: bool) {
+    let network = Network::up(4, 3);
+    let mut committees = network.found_committees();
+    let name = committees[0].name();
+    let first = network.with_client(async |client| client.committee(name).await.unwrap());
+    network.work(&mut committees);
+    network.kill([0]);
+    if is_damaged {
+        spoil_ledger(&network, 0, first.epoch.config().members[0].key.as_bytes());
+    }
+    // On a machine of its own, nobody would keep its contacts up to date.
+    run("cp", &["contacts.json", "old.json"], network.dir.path());
+    run("sed", &["-i", "s/contacts.json/old.json/", "nodes/0/node.toml"], network.dir.path());
+    let joining = network.cluster.prepare(3).unwrap();
+    joining.iter().for_each(|node| network.cluster.start(node.id).unwrap());
+    fs::write(network.dir.path().join("new.json"), serde_json::to_vec(&joining).unwrap()).unwrap();
+    network.quorate("fleet add new.json --key fleet/operator.key --yes");
+    network.quorate("fleet remove 1-3 --key fleet/operator.key --yes");
+    until("no shard needs them", || (1..4).all(|id| network.log(id).contains("was removed")));
+    network.kill(1..4);
+
+    network.cluster.start(0).unwrap();
+    network.quorate("fleet status --healthy --wait 60s");
+    network.work(&mut committees);
+}
+
+#[test]
+fn a_frozen_fleet_committee_brings_its_shards_back_and_orders_nothing_else() {
+    let network = Network::up(6, 3);
+    let signed = |command: &str| format!("{command} --key fleet/operator.key --yes");
+    network.quorate(&signed("rotation propose fleet --freeze --approve"));
+    let map = network.with_client(async |client| client.fleet().await.unwrap().network);
+    let shard = quorate_protocol::Name::fleet().shard(map.shards.len() as u32);
+    let dead = &map.shards[shard as usize].replicas[..2];
+    network.kill(network.cluster.ids());
+    for id in network.cluster.ids().into_iter().filter(|id| !dead.contains(id)) {
+        network.cluster.start(id).unwrap();
+    }
+    until("status names them", || network.quorate("fleet status").contains("fleet write-off"));
+    network.quorate(&signed(&format!("fleet write-off {},{}", dead[0], dead[1])));
+    until("status advises it", || network.quorate("fleet status").contains("fleet rebuild"));
+    network.quorate(&signed("fleet rebuild --lost"));
+    network.quorate("fleet status --wait 60s");
+
+    let order = signed("fleet retention 90days");
+    let refused = format!("! QUORATE_HOME=home '{BINARY}' {order} --cluster cluster.toml 2>&1");
+    assert!(run("sh", &["-c", &refused], network.dir.path()).contains("frozen"));
+    network.quorate(&signed("rotation propose fleet --unfreeze --approve"));
+    network.quorate(&order);
 }
 
 #[test]

@@ -115,6 +115,45 @@ fn a_program_that_the_command_line_starts_keeps_its_huge_pages_and_an_idle_node_
     assert!(!mappings.lines().any(|line| line.starts_with("VmFlags:") && line.contains(" hg")));
 }
 
+/// Linux has had this mode since 6.18. On an older kernel both programs run in the default mode.
+#[test]
+#[allow(unsafe_code, reason = "no library that we use can set this mode")]
+fn a_program_that_the_command_line_starts_keeps_huge_pages_where_it_advises_them() {
+    use std::ffi::{c_int, c_ulong};
+    unsafe extern "C" {
+        fn prctl(option: c_int, ...) -> c_int;
+    }
+    let network = Network::up(1, 1);
+    network.quorate("key generate ann.key");
+    network.quorate("committee found till ann.pub --threshold 1 --key ann.key --yes");
+    network.quorate("decision open till pay --approve --key ann.key --yes");
+    let (set_thp_disable, [on, except_advised, none]): (c_int, [c_ulong; 3]) = (41, [1, 2, 0]);
+    let executor = "executor --state state --committee till --once -- cp /proc/self/status seen";
+    let script = format!("cp /proc/self/status given; QUORATE_HOME=home '{BINARY}' {executor}");
+    let mut shell = std::process::Command::new("sh");
+    shell.args(["-c", &script]).env("QUORATE_CLUSTER", "cluster.toml").current_dir(&network.dir);
+    // SAFETY: it is one system call with no pointer, which a forked child may make.
+    unsafe {
+        std::os::unix::process::CommandExt::pre_exec(&mut shell, move || {
+            prctl(set_thp_disable, on, except_advised, none, none);
+            Ok(())
+        });
+    }
+    assert!(shell.output().unwrap().status.success());
+    let [given, seen] = ["given", "seen"].map(|name| {
+        let status = fs::read_to_string(network.dir.path().join(name)).unwrap();
+        status.lines().find(|line| line.starts_with("THP_enabled:")).unwrap().to_owned()
+    });
+    assert_eq!(seen, given);
+}
+
+#[test]
+fn the_allocator_has_its_options_before_any_thread_has_a_heap() {
+    let script = format!("MIMALLOC_VERBOSE=1 '{BINARY}' --version 2>&1");
+    let at_its_start = run("sh", &["-c", &script], Path::new("."));
+    assert!(at_its_start.contains("'page_full_retain': 0"), "{at_its_start}");
+}
+
 #[test]
 fn a_node_names_stand_ins_that_are_damaged_or_of_another_restore() {
     let network = Network::up(1, 1);

@@ -1,7 +1,7 @@
 //! The nodes of a fleet's fixture in one thread, on simulated disks and a clock of their own.
 
 use crate::desk::Desk;
-use quorate_core::{Core, Now, Settings, Stop, Tuning};
+use quorate_core::{Now, Opened, Settings, Stop, Tuning};
 use quorate_crypto::{Algorithm, BulkVerifier, Hash, SecretKey};
 use quorate_node::config::{read_charter, read_json};
 use quorate_protocol::fleet::Charter;
@@ -38,9 +38,11 @@ pub struct Fleet {
     pub charter: Arc<Charter>,
     pub recorded: Arc<Recorded>,
     pub disks: BTreeMap<NodeId, SimDisk>,
-    running: BTreeMap<NodeId, Core>,
+    running: BTreeMap<NodeId, Opened>,
     /// The nodes that a failed write has stopped.
     pub crashed: Vec<NodeId>,
+    /// So a node may have to mend its ledgers, and then start anew.
+    pub is_damaged: bool,
     elapsed_ms: u64,
     starts: u64,
 }
@@ -71,6 +73,7 @@ impl Fleet {
             recorded: Arc::new(recorded),
             running: BTreeMap::new(),
             crashed: Vec::new(),
+            is_damaged: false,
             elapsed_ms: 0,
             starts: 0,
         }
@@ -98,7 +101,7 @@ impl Fleet {
             tuning: Tuning { checkpoint_ms: 1000, ..Tuning::default() },
         };
         let disk = Arc::new(self.disks[&id].clone());
-        match Core::open(settings, disk, Arc::default(), self.now()) {
+        match Opened::open(settings, disk, Arc::default(), self.now()) {
             Ok(core) => drop(self.running.insert(id, core)),
             Err(stop) => self.note_crash(id, stop),
         }
@@ -127,6 +130,10 @@ impl Fleet {
             let Some(mut core) = self.running.remove(&id) else { continue };
             let output = match core.step(now) {
                 Ok(output) => output,
+                Err(Stop::Mended) if self.is_damaged => {
+                    self.start(id);
+                    continue;
+                }
                 Err(stop) => {
                     self.note_crash(id, stop);
                     continue;
@@ -136,7 +143,7 @@ impl Fleet {
             for (to, frame) in output.frames {
                 match self.running.get_mut(&to) {
                     Some(peer) => peer.handle_frame(now, id, frame),
-                    None => core.handle_peer_down(now, to),
+                    None => core.with_core(|it| it.handle_peer_down(now, to)),
                 }
             }
             answer = output.responses.into_iter().map(|(_, it)| it.answer).next().or(answer);
@@ -156,7 +163,7 @@ impl Fleet {
         loop {
             self.run(500);
             assert_eq!(self.crashed, [0; 0], "a node stopped");
-            let all: Vec<_> = self.running.values().map(Core::metrics).collect();
+            let all: Vec<_> = self.running.values().map(Opened::metrics).collect();
             let held: usize = all.iter().map(|it| it.shards).sum();
             if held >= replicas && all.iter().all(|it| it.ready && it.witness_sure) {
                 break;

@@ -2,9 +2,10 @@
 //!
 //! The four nodes of each hold sealed segments, a full archive file, a trimmed log, two rebuilt shards,
 //! and a roster that grew, shrank and was rekeyed. Items of every outcome lie in the archive, in the last
-//! checkpoint and in the log after it. Version 2 adds time locks, recoveries, the feed and the new orders.
+//! checkpoint and in the log after it. Version 2 adds time locks, recoveries, the feed and the new orders,
+//! and version 3 references.
 //!
-//! `examples/fleet_fixture.rs` made version 2. Version 1 is by the same program as it stood at commit
+//! `examples/fleet_fixture.rs` made version 3 on release 0.3.0, and version 2 on 0.2.0. Version 1 is by the same program as it stood at commit
 //! 573e66b, in `fixtures/v1-fleet/made-by.rs`, on release 0.1.0.
 
 mod fleet;
@@ -22,7 +23,7 @@ use quorate_store::Disk;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-const VERSIONS: [u32; 2] = [1, 2];
+const VERSIONS: [u32; 3] = [1, 2, 3];
 
 /// What has become of the items that were open when the fixture was made.
 #[derive(Clone, Copy, PartialEq)]
@@ -205,6 +206,15 @@ impl Fleet {
                 assert_says(json!(listed), view);
                 assert_says(json!(read), certificate);
             }
+            assert_eq!(
+                listed.tally.may_act(),
+                read.outcome == Outcome::Approved,
+                "no key is revoked"
+            );
+            if let Some(reference) = listed.reference.clone() {
+                let found = self.ask(Request::Referenced { committee, reference });
+                assert_eq!(found, Reply::Decision(listed.clone().into()));
+            }
         }
         for view in list(recorded, "proposals") {
             let id = parse(&view["id"]);
@@ -361,7 +371,10 @@ fn every_disk_in_turn_is_wiped_and_refilled_from_the_others() {
 /// That start is the upgrade.
 #[test]
 fn the_power_may_fail_at_any_write_of_the_first_start() {
-    let mut fleet = Fleet::unpack(1);
+    [1, 3].map(Fleet::unpack).into_iter().for_each(cut_the_power_at_each_write);
+}
+
+fn cut_the_power_at_each_write(mut fleet: Fleet) {
     let images: Vec<_> = fleet.disks.values().map(|disk| disk.snapshot()).collect();
     for writes in 0.. {
         for (id, image) in fleet.ids().into_iter().zip(&images) {
@@ -383,6 +396,7 @@ fn the_power_may_fail_at_any_write_of_the_first_start() {
 #[test]
 fn a_flipped_bit_in_every_file_of_every_node_is_repaired() {
     for mut fleet in VERSIONS.map(Fleet::unpack) {
+        fleet.is_damaged = true;
         for (id, disk) in &fleet.disks {
             for (path, size) in disk.files() {
                 // At a different place on each node, and short of the last batch, which may be torn.

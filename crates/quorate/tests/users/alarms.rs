@@ -203,6 +203,103 @@ fn an_alarm_reaches_the_program_though_the_watch_is_killed_and_the_program_fails
     assert_eq!(watch(&desk, 1), ["veto"], "what was taken does not come again");
 }
 
+/// What a pager is given while its watch prints `count` events.
+fn paged(desk: &Desk, about: &str, count: usize) -> Vec<Value> {
+    let watch = format!("quorate watch {about} --state 'pager {about}' --count {count}");
+    desk.ok(&format!(": > paged; timeout 60 {watch} -- sh -c 'cat >> paged'"));
+    desk.read("paged").lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// The cause of each, and how its proposal stood when it was delivered.
+fn gist(alarms: &[Value]) -> Vec<[&Value; 2]> {
+    alarms.iter().map(|it| [&it["alarm"]["cause"], &it["proposal"]["outcome"]]).collect()
+}
+
+const WATCHES: [&str; 2] = ["vault", "-p alice"];
+const RESTART: &str = "quorate cluster down --dir net && quorate cluster up --dir net";
+
+#[test]
+fn a_new_watch_first_says_who_proposed_what_is_waiting_and_when_it_executes() {
+    let desk = vault(ONE_NODE);
+    let id = propose_takeover(&desk, "vault");
+    desk.json(&format!("quorate rotation reject vault {id} -p alice"));
+    approve(&desk, "vault", &id);
+    let lock = desk.json(&format!("quorate rotation show vault {id}"))["lock"].take();
+    for about in WATCHES {
+        let alarms = paged(&desk, about, 1);
+        assert_eq!(gist(&alarms), [["waiting", "open"]]);
+        let (alarm, text) = (&alarms[0], alarms[0]["text"].as_str().unwrap());
+        assert_eq!(alarm["executes_ms"], lock["approved_ms"].as_u64().unwrap() + 3_600_000);
+        assert_eq!(alarm["proposal"]["proposer_key"], desk.read("carol.pub").trim());
+        assert!(text.contains("by carol: -alice, -bob") && text.contains("waits until"), "{text}");
+    }
+    desk.json(&format!("quorate rotation veto vault {id} -p bob"));
+    for about in WATCHES {
+        assert_eq!(gist(&paged(&desk, about, 1)), [["veto", "open"]], "each comes once");
+    }
+}
+
+#[test]
+fn an_alarm_from_before_a_saved_position_stands_though_its_proposal_has_ended() {
+    let desk = vault(ONE_NODE);
+    let id = propose_takeover(&desk, "vault");
+    approve(&desk, "vault", &id);
+    assert!(paged(&desk, "vault", 0).is_empty());
+    desk.json(
+        "quorate rotation propose vault --freeze --approve -k alice.key -k bob.key -k erin.key",
+    );
+    assert_eq!(gist(&paged(&desk, "vault", 1)), [["waiting", "stale"]]);
+}
+
+#[test]
+fn a_takeover_that_ran_while_the_watch_was_away_is_an_alarm_past_an_expired_cursor() {
+    let desk = Desk::with_cluster(ONE_NODE, &["alice"]);
+    desk.json("quorate committee found vault alice.pub --threshold 1 --rotation-delay 100ms");
+    WATCHES.iter().for_each(|about| assert!(paged(&desk, about, 0).is_empty()));
+    let id = desk.id("quorate rotation propose vault --rotation-delay none --approve");
+    desk.ok(&format!("quorate rotation wait vault {id} && {RESTART}"));
+    for about in WATCHES {
+        let alarms = paged(&desk, about, 1);
+        assert_eq!(gist(&alarms), [["waiting", "executed"]]);
+        assert!(alarms[0]["text"].as_str().unwrap().contains("executed as epoch 2"));
+    }
+}
+
+#[test]
+fn a_locked_proposal_that_a_restart_interrupts_or_a_rollback_loses_is_an_alarm() {
+    let desk = vault(ONE_NODE);
+    let restart = |between: &str| desk.ok(&RESTART.replace("&&", &format!("&& {between} &&")));
+    let revoke = || desk.json("quorate key revoke erin.pub -k alice.key -k bob.key -k carol.key");
+    revoke();
+    WATCHES
+        .iter()
+        .for_each(|about| assert_eq!(gist(&paged(&desk, about, 1)), [["waiting", "open"]]));
+    restart("cp -R net/nodes/0/data backup");
+    for about in WATCHES {
+        let alarms = paged(&desk, about, 1);
+        assert_eq!(gist(&alarms), [["interrupted", "interrupted"]]);
+        let text = alarms[0]["text"].as_str().unwrap();
+        assert!(text.contains("-erin") && text.contains("propose it again"), "{text}");
+    }
+
+    revoke();
+    assert_eq!(gist(&paged(&desk, "vault", 2)), [["waiting", "open"]]);
+    restart("rm -r net/nodes/0/data && mv backup net/nodes/0/data");
+    let alarms = paged(&desk, "vault", 1);
+    assert_eq!(gist(&alarms), [[&json!("interrupted"), &Value::Null]]);
+}
+
+#[test]
+fn a_pager_outlives_a_hangup() {
+    let desk = vault(ONE_NODE);
+    let id = propose_recovery(&desk, "vault");
+    let program = "mkdir hung-up && kill -HUP $PPID $$; cat > paged";
+    desk.ok(&format!(
+        "timeout 60 env --default-signal=HUP quorate watch vault --state s --count 1 -- sh -c '{program}'"
+    ));
+    assert!(desk.read("paged").contains(&id));
+}
+
 #[test]
 fn a_veto_by_file_shows_that_the_delay_is_running() {
     let desk = vault(ONE_NODE);

@@ -1,7 +1,10 @@
 //! What an auditor can learn from an export, and what not.
 
+use crate::backup::{Stopper, UNPINNED};
 use crate::desk::{Desk, ONE_NODE, treasury};
 use serde_json::{Value, json};
+
+const DAY_MS: i64 = 86_400_000;
 
 fn time(ms: i64) -> String {
     jiff::Timestamp::from_millisecond(ms).unwrap().to_string()
@@ -43,13 +46,78 @@ fn an_export_shows_offline_who_could_sign_at_a_time() {
         .unwrap();
     let at = |ms| format!("quorate verify audit.jsonl --at {}", time(ms));
     assert!(desk.exits(0, &at(rotated_ms - 1), "epoch 1 was live:").contains("carol"));
-    assert!(!desk.exits(0, &at(rotated_ms), "epoch 2 was live, unless").contains("carol"));
+    // Her last decision can stay open for a week.
+    let answer = desk.exits(0, &at(rotated_ms), "epoch 2 was live, unless");
+    let (live, earlier) = answer.split_once("Could also sign:").unwrap();
+    assert!(!live.contains("carol") && earlier.contains("carol  on any open decision of epoch 1"));
+    assert!(desk.ok(&at(rotated_ms + 7 * DAY_MS)).contains("carol"));
+    assert!(!desk.exits(0, &at(rotated_ms + 7 * DAY_MS + 1), "epoch 2 was live").contains("carol"));
     desk.exits(4, &at(1), "founded later");
 
     let moved =
         desk.read("audit.jsonl").replace(&rotated_ms.to_string(), &(rotated_ms + 1).to_string());
     desk.write("audit.jsonl", moved);
     desk.exits(7, &at(rotated_ms), "receipt");
+}
+
+/// The live epoch's number, and each other key's name with why it could sign.
+fn signers(answer: &Value) -> Value {
+    let earlier = answer["signers"]["earlier_keys"].as_array().unwrap();
+    let earlier = Value::from_iter(earlier.iter().map(|it| json!([it["name"], it["because"]])));
+    json!([answer.get("epoch").unwrap_or(&answer["at"]["number"]), earlier])
+}
+
+#[test]
+fn a_date_covers_its_whole_day() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate rotation propose treasury --remove carol --approve -k alice.key -k bob.key");
+    let at = |time: &str| desk.json(&format!("quorate committee show treasury --at {time}"));
+    let rotated_ms = at("2999-01-01")["activated_ms"].as_i64().unwrap();
+    let on = |days| signers(&at(&time(rotated_ms + days * DAY_MS)[..10]));
+    assert_eq!(on(0), json!([2, [["carol", "live_that_day"]]]));
+    assert_eq!(on(7), json!([2, [["carol", "open_decision"]]]));
+    assert_eq!(on(8), json!([2, []]));
+}
+
+#[test]
+fn after_a_restore_no_key_that_could_sign_is_left_out() {
+    let desk = treasury(ONE_NODE);
+    let _stopper = Stopper(&desk, "restored");
+    let rotate = "rotation propose treasury --approve -k alice.key -k bob.key";
+    desk.json("quorate fleet backup --out backup");
+    desk.json(&format!("quorate {rotate} --remove carol"));
+    desk.json("quorate committee history treasury --times --out chain.json");
+    let chain = desk.json("quorate verify chain.json");
+    let [founded_ms, rotated_ms] =
+        [0, 1].map(|nth| chain["committees"][0]["activated_ms"][nth].as_i64().unwrap());
+    desk.ok("quorate cluster down --dir net");
+    desk.ok("quorate cluster restore --from backup --dir restored");
+    desk.ok("quorate cluster up --dir restored");
+    let show = |ms| format!("{UNPINNED} committee show treasury --at {}", time(ms));
+    let verify = |ms| format!("{UNPINNED} verify audit.jsonl --at {}", time(ms));
+    let export = format!(
+        "rm -f audit.jsonl; {UNPINNED} audit export treasury --allow-gaps --out audit.jsonl"
+    );
+    let check = |ms, expected: Option<Value>| {
+        desk.ok(&export);
+        let Some(expected) = expected else {
+            return [show(ms), verify(ms)].iter().for_each(|it| drop(desk.exits(6, it, "restore")));
+        };
+        assert_eq!(signers(&desk.json(&show(ms))), expected);
+        assert_eq!(signers(&desk.json(&verify(ms))["committees"][0]), expected);
+    };
+    let later_ms = founded_ms + 30 * DAY_MS;
+    check(rotated_ms, None);
+    check(later_ms, Some(json!([1, []])));
+
+    desk.json(&format!("{UNPINNED} committee prove chain.json"));
+    check(rotated_ms - 1, Some(json!([1, []])));
+    check(rotated_ms, None);
+    check(later_ms, Some(json!([2, [["carol", "restore"]]])));
+    desk.exits(0, &format!("quorate verify chain.json --at {}", time(later_ms)), "A restore would");
+
+    desk.json(&format!("{UNPINNED} {rotate} --drill"));
+    check(later_ms, Some(json!([3, []])));
 }
 
 /// The fixture's `treasury` got its three epochs from release 0.1.0, which recorded no times.

@@ -2,11 +2,14 @@
 
 use crate::backup::{RESTORED, Stopper, approve, connect};
 use crate::desk::{Desk, ONE_NODE, treasury};
-use quorate_protocol::{Choice, Open, Payload, Subject, Vote};
+use quorate_protocol::stream::{FeedQuery, Selection};
+use quorate_protocol::{Choice, Open, Payload, Reply, Request, Subject, Vote};
+use quorate_store::{Options, RealDisk, Store};
 use serde_json::Value;
 use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use tokio::runtime::Runtime;
 
 const BACK_UP: &str = "quorate fleet backup --out backup";
@@ -213,6 +216,67 @@ fn an_entry_that_is_damaged_on_every_node_stops_no_backup_and_is_kept_by_an_earl
     assert_eq!(desk.json(BACK_UP)["missing"], Value::Array(Vec::new()));
     desk.ok(&format!("{RESTORE} && quorate cluster up --dir restored"));
     desk.exits(0, &format!("quorate decision show treasury {id} {RESTORED}"), "the-last-copy");
+}
+
+#[test]
+fn two_entries_with_no_good_copy_stop_no_backup_and_no_reader_once_every_disk_is_replaced() {
+    let desk = treasury(THREE_NODES);
+    let texts = ["the-first-loss", "the-other-loss"];
+    for text in texts {
+        desk.id(&format!(
+            "quorate decision open treasury {text} --approve -k alice.key -k bob.key"
+        ));
+    }
+    approve_many(&desk, 40, 131_072);
+    for text in texts {
+        for file in desk.ok(&format!("grep -l {text} net/nodes/*/data/log/*.log")).lines() {
+            let bytes = fs::read(desk.path(file)).unwrap();
+            flip(
+                &desk,
+                file,
+                bytes.windows(text.len()).position(|it| it == text.as_bytes()).unwrap(),
+            );
+        }
+    }
+    desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+    (0..3).for_each(|node| refill(&desk, node));
+
+    assert_eq!(desk.json(BACK_UP)["missing"].as_array().unwrap().len(), 2);
+    let endings = Runtime::new().unwrap().block_on(async {
+        let (client, mut endings) = (connect(&desk, "net"), Vec::new());
+        let selection = Selection { proofs: true, ..Selection::default() };
+        let mut query = FeedQuery { selection, ..FeedQuery::default() };
+        while endings.len() < 42 {
+            let answer = client.call(Request::Outcomes(query.clone().into())).await.answer;
+            let Ok(Reply::Outcomes(page)) = answer else { panic!("{answer:?}") };
+            query.after = Some(page.bookmark);
+            endings.extend(page.endings);
+        }
+        endings
+    });
+    assert!(endings.iter().map(|it| it.proof.is_some()).eq((0..42).map(|nth| nth >= 2)));
+}
+
+#[test]
+fn a_restore_gives_each_shard_to_all_its_replicas_whichever_node_it_came_from() {
+    let desk = treasury("--nodes 4 --replicas 3 --shards 4 --threads 1");
+    let _stopper = Stopper(&desk, "restored");
+    let paid = approve(&desk, "");
+    approve_many(&desk, 40, 131_072);
+    desk.json(BACK_UP);
+    desk.ok(&format!("quorate cluster down --dir net && {RESTORE}"));
+    let manifest: Value = serde_json::from_str(&desk.read("backup/backup.json")).unwrap();
+    assert!(manifest["logs"].as_array().unwrap().len() > 1);
+    for (shard, view) in (0..).zip(manifest["network"]["shards"].as_array().unwrap()) {
+        for node in view["replicas"].as_array().unwrap() {
+            let disk = RealDisk::open(desk.path(&format!("restored/nodes/{node}/data"))).unwrap();
+            let (store, _) = Store::open(Arc::new(disk), "log", Options::default()).unwrap();
+            let is_copy = store.entry(shard, 1).is_ok() && store.is_whole(shard);
+            assert!(is_copy, "node {node} lacks shard {shard}");
+        }
+    }
+    desk.ok("quorate cluster up --dir restored");
+    desk.ok(&format!("quorate decision certificate treasury {paid} {RESTORED}"));
 }
 
 #[test]

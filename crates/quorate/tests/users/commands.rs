@@ -186,6 +186,23 @@ fn a_committee_file_may_be_untidy_but_not_mistyped() {
 }
 
 #[test]
+fn a_duration_that_could_be_minutes_or_months_is_refused_everywhere() {
+    let desk = treasury(ONE_NODE);
+    let member = "[[members]]\nname = 'alice'\nkey = 'alice.pub'";
+    desk.write("t.toml", format!("threshold = 1\nrotation_delay = '6m'\n{member}"));
+    for command in [
+        "committee found t --file t.toml -y",
+        "rotation propose treasury --recovery-delay 6M -y",
+        "decision open treasury pay --life 6m -y",
+        "fleet retention 6m -y",
+        "cluster up --dir net --timeout 6m",
+    ] {
+        desk.exits(2, &format!("quorate {command}"), "minutes or months");
+    }
+    desk.exits(9, "echo n | quorate rotation propose treasury --rotation-delay 6min", "6min");
+}
+
+#[test]
 fn a_hostile_payload_stays_text_and_never_meets_a_shell() {
     let desk = treasury(ONE_NODE);
     let payload =

@@ -1,8 +1,12 @@
 //! What the executor pays, what it holds, and what it leaves alone.
 
+mod programs;
+mod state;
+
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
 use quorate_client::{Client, ClusterFile, Options};
 use quorate_crypto::SecretKey;
+use quorate_executor::store::{Location, Overview};
 use quorate_protocol::{Choice, Config, Epoch, Link, Member, Open, Payload, Subject, Vote};
 use serde_json::{Value, json};
 use std::io::Write;
@@ -52,6 +56,14 @@ impl Desk {
 
     fn order(&self, order: &str) {
         self.json(&format!("quorate executor {order} --state state.json"));
+    }
+
+    /// The id and status of all that `executor status` lists.
+    fn waiting(&self) -> Vec<[String; 2]> {
+        let status = self.json("quorate executor status --state state.json");
+        let row =
+            |it: &Value| ["id", "status"].map(|field| it[field].as_str().unwrap_or("").into());
+        status["approvals"].as_array().unwrap().iter().map(row).collect()
     }
 
     /// Has a key of the test's own found each committee, and approve these payloads in it.
@@ -119,11 +131,19 @@ fn a_stranger_is_not_paid_until_its_genesis_is_given_and_then_misses_nothing() {
     desk.json(&format!("quorate committee show treasury-2 --genesis {genesis}"));
     assert_eq!(desk.execute(0, "", ""), numbers(3));
 
+    let ours = desk.json("quorate committee show treasury")["genesis"].take();
     desk.ok("rm -r state.json home/pins");
     assert_eq!(desk.execute(0, "--prefix treasury-", "not pinned"), NOTHING);
     assert_eq!(desk.execute(0, "--prefix treasury- --trust-prefix", ""), numbers(3));
     desk.ok("rm state.json");
-    assert_eq!(desk.execute(0, "--committee treasury", ""), ["ours"]);
+    // To name a committee is not to say whose it is.
+    assert_eq!(desk.execute(2, "--committee treasury", "--genesis"), NOTHING);
+    assert_eq!(
+        desk.execute(7, &format!("--committee treasury --genesis {genesis}"), "genesis"),
+        NOTHING
+    );
+    assert_eq!(desk.execute(0, &format!("--committee treasury --genesis {ours}"), ""), ["ours"]);
+    assert_eq!(desk.execute(0, "--committee treasury", ""), NOTHING);
 }
 
 #[test]
@@ -144,13 +164,10 @@ fn a_freeze_holds_every_approval_and_those_of_the_revoked_key_wait_for_an_operat
     desk.rotate("--unfreeze");
     desk.approve("treasury", "new", "alice bob");
     assert_eq!(
-        desk.execute(HELD, "", "opened by a key that epoch 2 retired"),
+        desk.execute(HELD, "", "opened by a key that epoch 2 revoked"),
         ["honest", "voted", "new"]
     );
-    let status = desk.json("quorate executor status --state state.json");
-    let held =
-        status["approvals"].as_array().unwrap().iter().map(|it| json!([it["id"], it["status"]]));
-    assert_eq!(Vec::from_iter(held), [json!([opened, "held"]), json!([late, "held"])]);
+    assert_eq!(desk.waiting(), [[&*opened, "held"], [&*late, "held"]]);
 
     desk.order(&format!("skip treasury {}", &opened[..12]));
     desk.exits(
@@ -163,19 +180,19 @@ fn a_freeze_holds_every_approval_and_those_of_the_revoked_key_wait_for_an_operat
     assert_eq!(desk.given()[0]["retired_keys"], json!([desk.read("carol.pub").trim()]));
 
     // An executor that was off throughout has only the chain to go by.
-    desk.ok("rm state.json state.json.orders");
+    desk.ok("rm state.json");
     let mut paid = desk.execute(HELD, "--long-lived", "");
     paid.sort();
     assert_eq!(paid, ["elsewhere", "honest", "new"]);
 }
 
 #[test]
-fn only_a_key_that_left_before_a_thaw_holds_an_approval() {
+fn only_a_revoked_key_holds_an_approval_and_a_release_excuses_no_later_one() {
     let desk = treasury(ONE_NODE);
     desk.approve("treasury", "routine", "carol alice");
+    desk.json("quorate rotation propose treasury --rekey carol=dana.pub --approve -k alice.key -k bob.key -k dana.key");
     desk.rotate("--freeze");
     desk.rotate("--unfreeze");
-    desk.json("quorate rotation propose treasury --rekey carol=dana.pub --approve -k alice.key -k bob.key -k dana.key");
     assert_eq!(desk.execute(0, "", ""), ["routine"]);
     let line = desk.given().remove(0);
     assert_eq!(
@@ -183,23 +200,21 @@ fn only_a_key_that_left_before_a_thaw_holds_an_approval() {
         json!([4, true, [desk.read("carol.pub").trim()]])
     );
 
-    // The freeze comes as an afterthought, and a release knows nothing of a later incident.
+    // No freeze is needed, and a release knows nothing of a later revocation.
     let id = desk.approve("treasury", "suspect", "dana alice");
     desk.order(&format!("release treasury {id}"));
-    desk.rotate("--remove carol");
-    desk.rotate("--freeze");
-    desk.rotate("--unfreeze");
-    assert_eq!(desk.execute(HELD, "", "epoch 5 retired"), NOTHING);
+    desk.json("quorate key revoke dana.pub -k alice.key -k bob.key");
+    assert_eq!(desk.execute(HELD, "", "epoch 5 revoked"), NOTHING);
 }
 
 #[test]
 fn a_failing_payment_blocks_only_its_committee_until_it_is_skipped() {
     let desk = treasury(ONE_NODE);
-    // More than the reader's window and one page of the feed together.
+    // More than a stuck committee keeps and one page of the feed together.
     let payloads = [vec!["bad".into()], numbers(600)].concat();
     desk.flood(["a-stuck".into()], &payloads);
     desk.flood((0..8).map(|it| format!("a-{it}")), &["fine".into()]);
-    for mode in ["", "--long-lived"] {
+    for mode in ["", "--long-lived", "--long-lived --batches"] {
         desk.ok("rm -f state.json*");
         let options = format!("--prefix a- --trust-prefix {mode}");
         assert_eq!(desk.execute(1, &options, "a-stuck: decision"), ["fine"; 8]);
@@ -214,7 +229,6 @@ fn a_failing_payment_blocks_only_its_committee_until_it_is_skipped() {
 #[test]
 fn a_running_executor_goes_round_a_program_that_hangs_and_reports_what_it_holds() {
     let desk = treasury(ONE_NODE);
-    // More than the reader's window, so the payment after them is out of its sight.
     desk.flood(["t-hung".into()], &[vec!["bad".into()], numbers(300)].concat());
     desk.approve("treasury", "first", "alice bob");
     desk.write("pay", PAY.replace("exit 1", "exec sleep 600"));
@@ -233,7 +247,7 @@ fn a_running_executor_goes_round_a_program_that_hangs_and_reports_what_it_holds(
     reports("done_total 1");
 
     let late = desk.id("quorate decision open treasury late --approve -k carol.key");
-    desk.rotate("--remove carol --freeze");
+    desk.json("quorate key revoke carol.pub --freeze -k alice.key -k bob.key");
     desk.json(&format!("quorate decision approve treasury {late} -p bob"));
     reports("frozen_committees 1");
     desk.rotate("--unfreeze");
@@ -252,22 +266,6 @@ fn a_running_executor_goes_round_a_program_that_hangs_and_reports_what_it_holds(
 }
 
 #[test]
-fn a_skip_does_not_pass_for_a_stop_when_the_program_may_have_paid() {
-    let desk = treasury(ONE_NODE);
-    let id = desk.approve("treasury", "slow", "alice bob");
-    desk.write("pay", "cat >> given; grep -q '\"next\"' given || exec sleep 600");
-    desk.write("given", "");
-    let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay"));
-    until("it is paid", || desk.paid() == ["slow"]);
-    until("it is listed", || desk.read("state.json").contains(&id.to_string()));
-    let skip = format!("quorate executor skip treasury {id} --state state.json -y");
-    desk.exits(0, &skip, "MAY ALREADY BE PAID");
-    // By then the program that hung has been ended, so it does not outlive the test.
-    desk.approve("treasury", "next", "alice bob");
-    until("the next is paid", || desk.paid() == ["slow", "next"]);
-}
-
-#[test]
 fn many_committees_are_each_paid_once_and_leave_nothing_in_the_state() {
     let desk = treasury(ONE_NODE);
     desk.flood((0..500).map(|it| format!("c{it}")), &numbers(2));
@@ -278,7 +276,8 @@ fn many_committees_are_each_paid_once_and_leave_nothing_in_the_state() {
         paid.entry(line["committee"].to_string()).or_default().push(payload);
     }
     assert!(paid.len() == 500 && paid.values().all(|it| *it == numbers(2)));
-    assert!(desk.read("state.json").len() < 1000);
+    let state = Overview::of(&Location::of(&desk.path("state.json")).unwrap()).unwrap();
+    assert!(state.follows.is_some() && state.committees.is_empty());
 }
 
 #[test]

@@ -19,17 +19,25 @@ fn the_guide_is_true() {
     assert_eq!(alarms, [json!(["vault", "waiting"])]);
 }
 
-/// Its address, and what is posted to it.
+/// Its address, and what it has taken. First it fails, then it sends the caller to a login page, and
+/// then it has moved.
 fn mock_webhook() -> (String, mpsc::Receiver<Value>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (address, (sender, posted)) = (listener.local_addr().unwrap(), mpsc::channel());
     std::thread::spawn(move || {
+        let mut excuses = ["500 Oops", "302 Found\r\nLocation: /login"].into_iter();
         for socket in listener.incoming().map(Result::unwrap) {
             let mut request = BufReader::new(&socket);
-            request.by_ref().lines().map(Result::unwrap).find(String::is_empty);
-            let body = serde_json::Deserializer::from_reader(request).into_iter().next();
-            sender.send(body.unwrap().unwrap()).unwrap();
-            (&socket).write_all(b"HTTP/1.0 204 No Content\r\n\r\n").unwrap();
+            let lines = request.by_ref().lines().map(Result::unwrap);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let mut bodies = serde_json::Deserializer::from_reader(request).into_iter();
+            let body = head[0].starts_with("POST").then(|| bodies.next().unwrap().unwrap());
+            let status = match head[0].split(' ').nth(1).unwrap() {
+                "/" => excuses.next().unwrap_or("308 Moved\r\nLocation: /moved"),
+                "/moved" => sender.send(body.unwrap()).map(|()| "204 No Content").unwrap(),
+                _ => "200 OK",
+            };
+            write!(&socket, "HTTP/1.0 {status}\r\n\r\n").unwrap();
         }
     });
     (format!("http://{address}/"), posted)

@@ -52,6 +52,24 @@ fn opening_again_gives_the_first_decision_even_after_a_restart() {
 }
 
 #[test]
+fn no_text_names_another_reference_than_it_does_in_the_api() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.id("quorate decision open treasury pay --reference w-1");
+    for (text, unseen) in
+        [("\u{feff}w-1", "FEFF"), ("w-1\u{a0}", "00A0"), ("w-1\u{3000}\r", "3000")]
+    {
+        desk.exits(4, &format!("quorate decision find treasury '{text}'"), "no such decision");
+        desk.exits(
+            2,
+            &format!("quorate decision open treasury pay --reference '{text}' -y"),
+            unseen,
+        );
+    }
+    let inner = desk.json("quorate decision open treasury pay --reference 'w\u{a0}-1'");
+    assert!(inner["id"] != id && inner["reference"] == "w\u{a0}-1", "{inner}");
+}
+
+#[test]
 fn a_stream_gives_a_reference_only_to_a_reader_that_asks() {
     let desk = treasury(ONE_NODE);
     let (referring, plain) = (desk.id(OPEN), desk.id("quorate decision open treasury plain"));
@@ -85,10 +103,12 @@ fn a_restore_keeps_the_references_of_its_backup_and_denies_none_that_it_lost() {
     let _stopper = lose_and_restore(&desk);
 
     for _and_after_a_power_cut in 0..2 {
-        for (reference, id) in [("paid", &paid), ("pending", &pending)] {
-            let again = format!("{UNPINNED} {} -k alice.key -y", open(reference));
-            desk.ok(&format!("{again} --json > again.json; true"));
-            assert!(desk.read("again.json").contains(id), "{}", desk.read("again.json"));
+        for (reference, id, code) in [("paid", &paid, 0), ("pending", &pending, 6)] {
+            for options in ["", "--approve"] {
+                let again =
+                    format!("{UNPINNED} {} -k alice.key -y --json {options}", open(reference));
+                desk.exits(code, &again, id);
+            }
         }
         desk.exits(6, &format!("{UNPINNED} decision find treasury lost"), "interrupted");
         desk.ok("quorate cluster down --dir restored && quorate cluster up --dir restored");

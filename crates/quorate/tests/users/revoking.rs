@@ -70,3 +70,115 @@ fn a_waiting_rotation_that_would_make_the_removal_stale_is_named() {
     desk.ok("quorate key revoke carol.pub --freeze -k alice.key -k bob.key -y");
     assert_eq!(outcome(&desk, "vault", &rival), "stale");
 }
+
+fn revoked(desk: &Desk, committee: &str, who: &str) -> bool {
+    let epoch = desk.json(&format!("quorate committee show {committee}"));
+    let key = desk.read(&format!("{who}.pub"));
+    epoch["revoked"].as_array().is_some_and(|all| all.contains(&key.trim().into()))
+}
+
+#[test]
+fn the_keys_own_takeover_is_named_until_it_is_stopped_though_it_drops_the_key() {
+    let desk = Desk::with_cluster(ONE_NODE, &["alice", "bob", "carol", "notary", "mallory"]);
+    desk.json(&format!(
+        "quorate committee found vault alice.pub bob.pub carol.pub --threshold 2 --rotation-delay 1h --guardian notary.pub {ALL} -k notary.key"
+    ));
+    let takeover = desk.id(
+        "quorate rotation propose vault --remove alice --remove bob --remove carol --remove notary --add mallory.pub --threshold 1 --approve -k notary.key -k mallory.key",
+    );
+    let named = format!("proposal {} is THE KEY'S OWN", &takeover[..12]);
+    desk.exits(10, "quorate key revoke notary.pub -p alice -y", &named);
+    let shown =
+        desk.exits(0, "quorate key revoke notary.pub -p bob -y", "NOT YET REVOKED in vault");
+    assert_eq!(outcome(&desk, "vault", &takeover), "vetoed", "{shown}");
+}
+
+#[test]
+fn a_members_own_proposal_is_opposed_and_its_own_revocation_is_not() {
+    let desk = desk();
+    let own = desk.id("quorate rotation propose vault --remove carol --add dana.pub -p carol");
+    let shown = desk.run("quorate key revoke carol.pub -p carol --out revoke.json").1;
+    assert!(shown.contains(&format!("proposal {}  veto", &own[..12])), "{shown}");
+    desk.exits(0, "quorate key revoke carol.pub -p carol -y", "is withdrawn");
+    let own = desk.id("quorate rotation propose vault --remove carol --add dana.pub -p carol");
+    let shown = desk.ok("quorate key revoke carol.pub -k alice.key -k bob.key -y");
+    assert_eq!(outcome(&desk, "vault", &own), "vetoed");
+    assert!(
+        shown.matches("is vetoed").count() == 1 && revoked(&desk, "treasury", "carol"),
+        "{shown}"
+    );
+}
+
+#[test]
+fn a_key_that_has_left_is_marked_where_it_once_sat() {
+    let desk = treasury(ONE_NODE);
+    let pair = "alice.pub bob.pub --threshold 2 -k alice.key -k bob.key";
+    desk.json(&format!("quorate committee found other {pair}"));
+    desk.json("quorate rotation propose other --drill --approve -k alice.key -k bob.key");
+    desk.json("quorate key replace carol.pub dana.pub -k alice.key -k bob.key -k dana.key");
+    assert!(!revoked(&desk, "treasury", "carol"), "a swap is routine");
+    desk.json("quorate key revoke carol.pub -k alice.key -k bob.key");
+    assert!(revoked(&desk, "treasury", "carol") && !revoked(&desk, "other", "carol"));
+    desk.exits(0, "quorate key revoke carol.pub -y", "no committee holds the old key");
+    desk.json("quorate key revoke carol.pub --also-in other -k alice.key -k bob.key");
+    assert!(revoked(&desk, "other", "carol"));
+}
+
+#[test]
+fn a_freeze_that_is_asked_for_comes_although_the_key_has_left() {
+    let desk = treasury(ONE_NODE);
+    let both = "-k alice.key -k bob.key";
+    desk.json(&format!("quorate rotation propose treasury --remove carol --approve {both}"));
+    let other = desk.id(&format!("quorate decision open treasury other --approve {both}"));
+    desk.json(&format!("quorate key revoke carol.pub --freeze {both}"));
+    assert!(revoked(&desk, "treasury", "carol"));
+    desk.exits(11, &format!("quorate decision wait treasury {other}"), "frozen");
+}
+
+#[test]
+fn nobody_is_told_that_it_is_done_while_a_former_seat_is_unmarked() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate committee found other bob.pub dana.pub --opener carol.pub --threshold 2 -k bob.key -k dana.key -k carol.key");
+    desk.json("quorate rotation propose other --remove carol --approve -k bob.key -k dana.key");
+    desk.json("quorate key revoke carol.pub -k alice.key -k bob.key");
+    desk.exits(0, "quorate key revoke carol.pub -p alice", "NOT YET REVOKED in other");
+
+    desk.ok("quorate key revoke carol.pub --out revoke.json");
+    desk.ok("quorate sign revoke.json -k bob.key -k dana.key -y && quorate submit revoke.json");
+    assert!(revoked(&desk, "other", "carol"));
+    desk.exits(0, "quorate key revoke carol.pub -p alice", "no committee holds the old key");
+}
+
+#[test]
+fn a_stolen_key_that_cannot_be_dropped_is_replaced_and_marked_at_once() {
+    let desk = Desk::with_cluster(ONE_NODE, &["alice", "carol", "dana"]);
+    let both = "-k alice.key -k carol.key";
+    desk.json(&format!("quorate committee found pair alice.pub carol.pub --threshold 2 {both}"));
+    desk.exits(2, &format!("quorate key revoke carol.pub {both} -y"), "key replace --revoke");
+    desk.json(&format!("quorate key replace carol.pub dana.pub --revoke {both} -k dana.key"));
+    assert!(revoked(&desk, "pair", "carol"));
+}
+
+#[test]
+fn a_scoped_credential_never_passes_for_one_that_saw_everything() {
+    let desk = desk();
+    desk.ok("quorate cluster down --dir net");
+    let token = "4f7c1d0e9b2a48d6a1c35e70";
+    let scope = r#"["treasury"]"#;
+    desk.write(
+        "net/credentials.toml",
+        format!("[acme]\ntokens = [\"{token}\"]\nread = {scope}\nwrite = {scope}\n"),
+    );
+    desk.ok(&format!(
+        "sed -i '1a credentials_file = \"../../credentials.toml\"' net/nodes/*/node.toml
+         sed -i '1a token = \"{token}\"' net/cluster.toml && quorate cluster start --dir net
+         quorate committee show treasury --timeout 60s"
+    ));
+    let revoke = "quorate key revoke carol.pub -k alice.key -k bob.key -y";
+    desk.exits(6, revoke, "NOT searched");
+    assert!(revoked(&desk, "treasury", "carol"));
+    desk.exits(6, revoke, "no committee in this credential's scope holds");
+    desk.exits(6, "quorate key revoke carol.pub --out revoke.json", "NOT searched");
+    desk.exits(0, &format!("{revoke} --within-scope"), "NOT searched");
+    desk.exits(0, "quorate key signed carol.pub", "NOT searched");
+}

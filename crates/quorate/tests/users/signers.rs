@@ -141,6 +141,70 @@ fn the_signer_waits_out_a_freeze() {
 }
 
 #[test]
+fn no_option_makes_the_signer_approve_in_a_freeze_or_for_a_revoked_key() {
+    let desk = treasury(ONE_NODE);
+    let theft = desk.id("quorate decision open treasury theft -p carol");
+    let backed = desk.id("quorate decision open treasury backed");
+    desk.json(&format!("quorate decision approve treasury {backed} -p carol"));
+    let honest = desk.id("quorate decision open treasury honest");
+    let sign = || desk.ok("quorate signer -p bob --once --trust-policy -- echo approve");
+    let approvals = || {
+        let show = |id| desk.json(&format!("quorate decision show treasury {id}"));
+        [&theft, &backed, &honest].map(|id| show(id)["approvals"].take())
+    };
+    desk.json("quorate key revoke carol.pub --freeze -k alice.key -k bob.key");
+    assert!(sign().contains("opened by a key that is REVOKED"));
+    assert_eq!(approvals(), [0, 1, 0]);
+    desk.json("quorate rotation propose treasury --unfreeze --approve -k alice.key -k bob.key");
+    sign();
+    assert_eq!(approvals(), [0, 1, 1]);
+}
+
+#[test]
+fn a_long_lived_signer_learns_of_a_freeze_while_the_node_of_its_inbox_is_paused() {
+    let desk = treasury("--nodes 3 --shards 1");
+    let id = desk.id("quorate decision open treasury theft --approve -p carol");
+    let wait_for = |file| format!("until [ -e {file} ]; do sleep 0.02; done");
+    let policy =
+        format!("while read -r _; do touch asked; {}; echo {id} approve; done", wait_for("go"));
+    let signer = format!(
+        "quorate signer -p bob --via 2 --json --long-lived -- timeout 120 sh -c '{policy}'"
+    );
+    let mut signer = Running::start(&desk, &signer);
+    desk.ok(&format!("timeout 60 sh -c '{}'", wait_for("asked")));
+    desk.cluster().pause(2).unwrap();
+    desk.json("quorate rotation propose treasury --remove carol --freeze --approve -k alice.key -k bob.key --via 0");
+    desk.write("go", "");
+    assert_eq!(signer.next()["action"], "abstain");
+    desk.cluster().resume(2).unwrap();
+    assert_eq!(desk.json(&format!("quorate decision show treasury {id}"))["approvals"], 1);
+}
+
+#[test]
+fn an_approval_that_a_slow_key_signed_across_a_freeze_is_not_sent() {
+    for mode in ["--", "--long-lived --"] {
+        let desk = treasury(ONE_NODE);
+        let id = desk.id("quorate decision open treasury pay");
+        desk.ok(&format!(
+            "quorate decision approve treasury {id} --out v && quorate sign v -p bob -y"
+        ));
+        let file: Value = serde_json::from_str(&desk.read("v")).unwrap();
+        let signature = file["items"][0]["signatures"][0]["signature"].as_str().unwrap();
+        let freeze =
+            "quorate rotation propose treasury --freeze --approve -k alice.key -k carol.key -y";
+        desk.write(
+            "key.sh",
+            format!("[ $1 = sign ] || exec cat bob.pub; {freeze} >&2; sleep 0.2; echo {signature}"),
+        );
+        let answer = if mode == "--" { "approve".into() } else { format!("{id} approve") };
+        let policy = format!("while read -r _; do echo {answer}; done");
+        let signer =
+            format!("quorate signer -k 'command:sh key.sh' --json {mode} sh -c '{policy}'");
+        assert_eq!(Running::start(&desk, &signer).next()["action"], "abstain", "{mode}");
+    }
+}
+
+#[test]
 fn the_old_key_cannot_delay_its_own_replacement() {
     let desk = treasury(ONE_NODE);
     let replace = |keys: &str| desk.json(&format!("quorate key replace carol.pub dana.pub {keys}"));

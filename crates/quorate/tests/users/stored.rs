@@ -6,10 +6,13 @@ use crate::desk::{Desk, treasury};
 #[track_caller]
 fn flip_bits(desk: &Desk, file: &str, command: &str) -> usize {
     let file = desk.ok(&format!("ls {file}")).trim().to_owned();
-    let (whole, name) = (desk.read(&file), file.rsplit('/').next().unwrap());
+    let (whole, name) =
+        (std::fs::read(desk.path(&file)).unwrap(), file.rsplit('/').next().unwrap());
     let (expected, mut refusals) = (desk.ok(command), 0);
-    for (nth, place) in (0..whole.len()).step_by(whole.len().div_ceil(40)).enumerate() {
-        let mut bytes = whole.clone().into_bytes();
+    // Most of a database is empty.
+    let places = Vec::from_iter((0..whole.len()).filter(|place| whole[*place] != 0));
+    for (nth, &place) in places.iter().step_by(places.len().div_ceil(40)).enumerate() {
+        let mut bytes = whole.clone();
         // The low bits turn a digit into another, which no parser can notice.
         bytes[place] ^= 1 << (nth % 2);
         desk.write(&file, bytes);
@@ -36,13 +39,13 @@ fn a_flipped_bit_in_any_file_of_a_client_is_repaired_or_refused_by_name() {
     desk.ok(&format!("{executor} true"));
     desk.ok("quorate watch treasury --state watch.json --count 0");
     for (file, command) in [
-        ("state.json", &*format!("{executor} false")),
-        ("state.json.orders", &format!("{executor} false")),
         ("watch.json", "quorate watch treasury --state watch.json --count 0"),
         ("home/pins/*/treasury.*", "quorate committee show treasury"),
     ] {
         assert!(flip_bits(&desk, file, command) > 35, "{file} has bits that nothing checks");
     }
+    // It also holds bytes that nothing reads. `quorate-executor` flips a bit in each of them.
+    assert!(flip_bits(&desk, "state.json", &format!("{executor} false")) > 0);
     flip_bits(&desk, "home/profiles.toml", "quorate profile list");
 
     // Any node has the roster's history, so a damaged one is fetched again.

@@ -24,9 +24,13 @@ fn execute(desk: &Desk, code: i32, options: &str, saying: &str) -> Vec<String> {
 }
 
 fn get(address: &str, path: &str) -> BufReader<TcpStream> {
+    get_with(address, path, "")
+}
+
+fn get_with(address: &str, path: &str, headers: &str) -> BufReader<TcpStream> {
     let mut socket = TcpStream::connect(address.trim_start_matches("http://")).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-    write!(socket, "GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+    write!(socket, "GET {path} HTTP/1.0\r\nHost: localhost\r\n{headers}\r\n").unwrap();
     BufReader::new(socket)
 }
 
@@ -165,8 +169,10 @@ fn a_feed_of_events_covers_all_shards_and_resumes_from_an_id_after_a_restart() {
     };
     approve(&desk, "before");
     let mut events = follow("from_now=true&proofs=true");
-    let (start, _) = events.next().unwrap();
-    assert_eq!(start.split(',').count(), 4);
+    let (start, page) = events.next().unwrap();
+    let places = Vec::from_iter(events.by_ref().take(3).map(|(_, page)| page).chain([page]));
+    let place = |page: &Value| format!("{}:{}", page["shard"], page["bookmark"].as_str().unwrap());
+    let of_release_3 = Vec::from_iter(places.iter().map(place)).join(",");
     let first = approve(&desk, "first");
     let (after_first, page) = events.find(|(_, page)| !ids(page).is_empty()).unwrap();
     assert_eq!(ids(&page), [&*first]);
@@ -174,7 +180,8 @@ fn a_feed_of_events_covers_all_shards_and_resumes_from_an_id_after_a_restart() {
 
     let second = approve(&desk, "second");
     desk.ok(&format!("quorate cluster down --dir net && quorate cluster up --dir net {cluster}"));
-    for (after, due) in [(start, &[&*first, &*second][..]), (after_first, &[&*second])] {
+    let both = &[&*first, &*second][..];
+    for (after, due) in [(start, both), (of_release_3, both), (after_first, &both[1..])] {
         let (_, page) = follow(&format!("committee=treasury&after={after}")).next().unwrap();
         assert!(ids(&page) == due && page["gap"] == "restart", "{page}");
     }
@@ -182,6 +189,37 @@ fn a_feed_of_events_covers_all_shards_and_resumes_from_an_id_after_a_restart() {
     assert!(read(&node, "/v1/outcomes?shards=1,9").contains("no shard 9"));
     let description = read(&node, "/openapi.json");
     assert!(description.contains("followInbox") && description.contains("followOutcomes"));
+}
+
+#[test]
+fn the_id_of_128_shards_is_short_and_outlasts_an_outage() {
+    let desk = Desk::with_cluster("--nodes 3 --shards 128", &[]);
+    let node = desk.cluster().node(0).unwrap().http;
+    // The first event's id, and whether that event is a failure.
+    let follow = |query: &str, header: &str| {
+        let headers = format!("Accept: text/event-stream\r\n{header}");
+        let stream = get_with(&node, &format!("/v1/outcomes?from_now=true{query}"), &headers);
+        let mut lines = stream.lines().map(Result::unwrap);
+        assert!(lines.by_ref().any(|line| line.is_empty()), "the head ends");
+        let event = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+        let id = event.iter().find_map(|line| line.strip_prefix("id: ")).unwrap_or_default();
+        (id.to_owned(), event.contains(&"event: failure".into()))
+    };
+    let (id, failed) = follow("", "");
+    assert!(!failed && (1..4000).contains(&id.len()), "{id}");
+    let (after, header) = (format!("&after={id}"), format!("Last-Event-ID: {id}\r\n"));
+    assert!(!follow(&after, &header).1);
+
+    let only = "&shards=7";
+    let (id, _) = follow(only, "");
+    let [one, two] = [1, 2].map(|it| desk.cluster().node(it).unwrap().pid.unwrap());
+    desk.ok(&format!("kill -9 {one} {two}"));
+    let by_header = (only.to_owned(), format!("Last-Event-ID: {id}\r\n"));
+    for (query, header) in [by_header, (format!("{only}&after={id}"), String::new())] {
+        // Until the node knows of the outage, a stream begins with its id alone.
+        let firsts = (0..60).map(|_| follow(&query, &header));
+        assert!(firsts.inspect(|(given, _)| assert_eq!(*given, id)).any(|(_, failed)| failed));
+    }
 }
 
 #[test]

@@ -1,25 +1,29 @@
 // Finding things, reading them, and keeping one's place.
 
 import assert from "node:assert/strict";
+import { get } from "node:https";
 import { test } from "node:test";
-import { as, cluster, read, run, whileHung } from "./cluster.js";
+import { SCOPED_TOKEN, as, cluster, read, run, whileHung } from "./cluster.js";
 import {
   DESK,
   PHONE,
   banner,
   browser,
   card,
+  find,
+  fitsAPhone,
   follow,
+  isOnScreen,
   item,
   keyIn,
   linkTo,
   listed,
   main,
+  moveBy,
   origin,
   page,
   screenshot,
   search,
-  settled,
   stranger,
   textOf,
   visit,
@@ -31,6 +35,50 @@ void test("without the token, nothing is served", async () => {
   for (const path of ["/", "/console/main.js", "/v1/committees"])
     assert.equal((await context.request.get(path)).status(), 401);
   await context.close();
+});
+
+void test("the console comes over TLS that the cluster's authority vouches for, and no other way", async () => {
+  const options = {
+    ca: await read("net/ca.pem"),
+    auth: `anyone:${await read("net/client.token")}`,
+  };
+  /** @type {number | undefined} */
+  const status = await new Promise((resolve, reject) => {
+    get(origin, options, (reply) => {
+      resolve(reply.resume().statusCode);
+    }).on("error", reject);
+  });
+  assert.equal(status, 200);
+  const headers = { authorization: `Basic ${btoa(options.auth)}` };
+  const plain = await fetch(origin.replace("https", "http"), { headers }).catch(() => null);
+  assert.ok(!plain?.ok);
+});
+
+void test("a wrong token shows nothing, and a scoped one only what it may read", async () => {
+  const wrong = await browser.newPage({
+    ...stranger,
+    httpCredentials: { username: "anyone", password: `${SCOPED_TOKEN}0` },
+  });
+  assert.equal((await wrong.goto("/"))?.status(), 401);
+  await wrong.close();
+
+  const tab = await browser.newPage(stranger);
+  /** @param {string} route */
+  async function shown(route) {
+    await tab.goto("about:blank");
+    await tab.goto(`${origin.replace("//", `//anyone:${SCOPED_TOKEN}@`)}/#/${route}`);
+    await tab.waitForSelector("body:not(:has([aria-busy])) main h1");
+    assert.ok(!(await tab.content()).includes(SCOPED_TOKEN));
+    return textOf(tab.locator("body"));
+  }
+  for (const route of ["", "committees/treasury", `?q=${await keyIn("alice.pub")}`]) {
+    const text = await shown(route);
+    assert.match(text, /treasury/, route);
+    assert.doesNotMatch(text, /vault|warden|not known/i, route);
+  }
+  for (const route of ["committees/warden", "fleet"])
+    assert.match(await shown(route), /Not known: .*credential/, route);
+  await tab.close();
 });
 
 void test("committees are paged, and found by prefix", async () => {
@@ -298,6 +346,19 @@ void test("another page of a list starts at its top, and a longer list at its fi
   await page.setViewportSize(DESK);
 });
 
+void test("after paging by keyboard, the focus is on the screen", async () => {
+  await page.setViewportSize({ ...DESK, height: 300 });
+  for (const [route, step] of Object.entries({
+    "": "Next",
+    "committees/vault-13/history": "Older",
+  })) {
+    await visit(route);
+    await moveBy(() => linkTo(step).press("Enter"));
+    assert.ok(await isOnScreen(main.locator(".card :focus")), route);
+  }
+  await page.setViewportSize(DESK);
+});
+
 void test("an address takes the start of an id, as the console and the command line print it", async () => {
   await visit("committees/treasury");
   for (const text of ["Pay Mallory", "Pay Acme", "+ frank", "stale"]) {
@@ -320,22 +381,41 @@ void test("a reference shows with its payload, stays text, and can be looked up"
   }
   await visit(`?q=${await keyIn("alice.pub")}&decisions=100`);
   assert.ok((await textOf(item("Pay Zoe"))).includes(shown));
-  /** @param {string} text */
-  async function find(text) {
-    await visit("committees/vault-15");
-    await page.getByRole("searchbox").fill(text);
-    await page.keyboard.press("Enter");
-    await page.waitForURL(/references/);
-    await page.getByRole("searchbox").waitFor({ state: "detached" });
-    await settled();
-    return textOf(main);
-  }
+  await visit("committees/vault-15");
   const found = await find(` ${reference} `);
   await screenshot("reference");
   assert.ok(found.includes(shown) && found.includes(`Id ${id}`), found);
   assert.equal(await page.locator("main img").count(), 0);
+  await visit("committees/vault-15");
   assert.match(await find(reference.toLowerCase()), /no decision that is still kept has this/);
   assert.match(await find(".."), /a browser cannot ask for this reference/);
+});
+
+void test("the field takes an id or a reference, and a miss leads on", async () => {
+  const open = (/** @type {string[]} */ ...args) =>
+    as("alice", "decision", "open", "vault-16", ...args);
+  const id = await open("The real one");
+  const hash = "ab".repeat(32);
+  for (const reference of [id, id.slice(0, 12)]) await open("A decoy", "--reference", reference);
+  for (const reference of [hash, "0123456789ab"])
+    await open(`Named ${reference}`, "--reference", reference);
+  for (const [text, payload] of Object.entries({
+    [id]: "The real one",
+    [id.slice(0, 12).toUpperCase()]: "The real one",
+    [id.slice(0, 12)]: "The real one",
+    [id.slice(0, 20)]: "The real one",
+    [hash]: `Named ${hash}`,
+    "0123456789ab": "Named 0123456789ab",
+  })) {
+    await visit("committees/vault-16");
+    assert.ok((await find(text)).includes(payload), text);
+  }
+  await visit("committees/vault-16/references/INV-404");
+  await fitsAPhone("not-found");
+  assert.equal(await page.getByRole("searchbox").inputValue(), "INV-404");
+  assert.match(await find("ffffffffffff"), /no id starts with f+; no decision .* this reference/);
+  await follow(linkTo("vault-16"));
+  assert.match(await textOf(main), /^vault-16 Live epoch/);
 });
 
 void test("an ended item shows no deadline to come, and a stale proposal shows what beat it", async () => {
@@ -384,15 +464,8 @@ void test("at a phone's width nothing is cut off, and the members come first", a
   ];
   for (const [at, route] of routes.entries()) {
     await visit(route);
-    await screenshot(`phone-${at}`);
-    const cut = await page.evaluate(() =>
-      [...document.querySelectorAll("body *")]
-        .filter((element) => element.getBoundingClientRect().right > innerWidth)
-        .map((element) => element.textContent),
-    );
-    assert.deepEqual(cut, [], route);
+    await fitsAPhone(`page-${at}`);
   }
-  await page.setViewportSize(DESK);
 });
 
 void test("a history says what it may lack", async () => {
@@ -452,4 +525,17 @@ void test("with most nodes down, nothing is reported absent", async () => {
   await visit("fleet");
   await screenshot("fleet-down");
   assert.match(await textOf(main), /Shards serving Not known.*Leads Node 2 no report/);
+});
+
+void test("with no quorum, a key's page does not wait for each shard in turn", async () => {
+  /** @type {string[]} */
+  const asked = [];
+  page.on(
+    "request",
+    (request) => request.url().includes("/v1/inbox/") && asked.push(request.url()),
+  );
+  await visit(`?q=${await keyIn("alice.pub")}`);
+  await fitsAPhone("key-down");
+  assert.match(await textOf(card("Decisions that it can vote on")), /Not known/);
+  assert.deepEqual(asked, []);
 });

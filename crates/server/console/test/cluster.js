@@ -1,7 +1,7 @@
 // A real cluster of five nodes, set up as in production: behind TLS and a token.
 
 import { execFile } from "node:child_process";
-import { randomInt } from "node:crypto";
+import { randomInt, randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
@@ -11,6 +11,8 @@ import { promisify } from "node:util";
 
 const NODES = 5;
 const MACHINE = "net/machines/127.0.0.1";
+/** It may read `treasury`, and nothing else. */
+export const SCOPED_TOKEN = randomUUID();
 
 const directory = await mkdtemp(join(tmpdir(), "quorate-console-"));
 const env = {
@@ -66,6 +68,15 @@ export async function start() {
   const machine = `host = "127.0.0.1"\nzone = "here"\nnodes = ${NODES}\nbase_port = ${port}`;
   await writeFile(join(directory, "fleet.toml"), `threads = 1\n[[machine]]\n${machine}\n`);
   await run("quorate", "cluster", "found", "fleet.toml", "--out", "net");
+  const credentials = join(directory, "credentials.toml");
+  await writeFile(credentials, `[auditor]\ntokens = ["${SCOPED_TOKEN}"]\nread = ["treasury"]\n`);
+  for (let node = 0; node < NODES; node++) {
+    const file = `${MACHINE}/nodes/${node}/node.toml`;
+    await writeFile(
+      join(directory, file),
+      `credentials_file = "${credentials}"\n${await read(file)}\n`,
+    );
+  }
   await cluster("up");
   await run(join(import.meta.dirname, "seed.sh"));
   return `https://127.0.0.1:${port + 1}`;

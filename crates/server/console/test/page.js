@@ -45,7 +45,10 @@ export async function visit(route) {
 }
 
 /** @param {import("playwright-core").Locator} link */
-export async function follow(link) {
+export const follow = (link) => moveBy(() => link.click());
+
+/** @param {() => Promise<unknown>} act Something that changes the address. */
+export async function moveBy(act) {
   const changed = page.evaluate(
     () =>
       new Promise((resolve) => {
@@ -54,15 +57,52 @@ export async function follow(link) {
         });
       }),
   );
-  await link.click();
+  await act();
   await changed;
   await settled();
 }
 
-/** @param {string} name */
-export async function screenshot(name) {
+/** @type {(name: string, options?: {fullPage: boolean}) => Promise<void>} */
+export async function screenshot(name, { fullPage } = { fullPage: true }) {
   const directory = process.env.SCREENSHOTS;
-  if (directory) await page.screenshot({ path: `${directory}/${name}.png`, fullPage: true });
+  if (directory) await page.screenshot({ path: `${directory}/${name}.png`, fullPage });
+}
+
+/**
+ * Checks that a phone cuts nothing off the page on show, and takes screenshots at both widths.
+ * @param {string} name
+ */
+export async function fitsAPhone(name) {
+  await page.setViewportSize(PHONE);
+  await screenshot(`${name}-phone`);
+  const cut = await page.evaluate(() =>
+    [...document.querySelectorAll("body *")]
+      .filter((element) => element.getBoundingClientRect().right > innerWidth)
+      .map((element) => element.textContent),
+  );
+  await page.setViewportSize(DESK);
+  await screenshot(name);
+  assert.deepEqual(cut, [], name);
+}
+
+/**
+ * Whether the reader can see it: on the screen, and under nothing else.
+ * @param {import("playwright-core").Locator} locator
+ */
+export const isOnScreen = (locator) =>
+  locator.evaluate((element) => {
+    const { x = -9, y = -9 } = element.getClientRects()[0] ?? {};
+    return element.contains(document.elementFromPoint(x + 4, y + 4));
+  });
+
+/**
+ * Looks for a decision with the field of the page on show.
+ * @param {string} text
+ */
+export async function find(text) {
+  await page.getByRole("searchbox").fill(text);
+  await moveBy(() => page.keyboard.press("Enter"));
+  return textOf(main);
 }
 
 /** @param {string} title */

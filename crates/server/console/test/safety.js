@@ -2,14 +2,20 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { as } from "./cluster.js";
+import { as, run } from "./cluster.js";
 import {
+  DESK,
+  PHONE,
   banner,
   card,
+  fitsAPhone,
   follow,
+  isOnScreen,
   item,
   keyIn,
+  linkTo,
   main,
+  moveBy,
   page,
   screenshot,
   textOf,
@@ -98,6 +104,197 @@ void test("no flood of decisions hides a takeover, and an open page hears of it"
   await banner.getByText(/flooded.*Vetoes: 1 of 2/).waitFor();
   await as("bob", "rotation", "veto", "flooded", id);
   await banner.getByText("flooded").waitFor({ state: "detached" });
+});
+
+void test("behind a flood, a key's page has the most urgent first, every committee, and a true count", async () => {
+  await as("bob", "decision", "open", "flooded", "Urgent", "--life", "1h");
+  for (let n = 10; n < 30; n++) await as("alice", "decision", "open", `vault-${n}`, `Rent ${n}`);
+  const key = await keyIn("alice.pub");
+  const all = await run("quorate", "inbox", "--key", "alice.pub", "--json");
+  const count = all.match(/"opened_ms"/g)?.length ?? 0;
+  assert.ok(count > 1025, `${count}`);
+  await visit(`?q=${key}`);
+  const inbox = card("Decisions that it can vote on");
+  assert.match(await textOf(inbox.locator(".item").first()), /^flooded: .* Urgent/);
+  assert.ok((await textOf(inbox)).includes(`vote on ${count.toLocaleString("en")}, `));
+  assert.equal(await inbox.getByRole("link", { name: /^vault-\d+ \(1\)$/ }).count(), 20);
+  await fitsAPhone("key-flooded");
+  await follow(linkTo("vault-29 (1)"));
+  assert.deepEqual(await inbox.locator("samp").allInnerTexts(), ["Rent 29"]);
+});
+
+void test("an inbox too long to read says so, with a command that works", async () => {
+  await visitAltered(
+    `?q=${await keyIn("judy.pub")}`,
+    /v1\/inbox\/[^/]+\/0\?/,
+    (/** @type {Items} */ page) => {
+      page.next = "0".repeat(80);
+      page.decisions = [];
+    },
+  );
+  const notice = card("Decisions that it can vote on").getByText("too many to read");
+  await fitsAPhone("key-cut");
+  const [program = "", ...args] = (await textOf(notice.locator("code"))).split(" ");
+  assert.match(await run(program, ...args), /Pay the notary/);
+});
+
+void test("a shard that does not answer costs a key's page only its own decisions", async () => {
+  const route = `?q=${await keyIn("alice.pub")}`;
+  await visitAltered(route, /v1\/proposals\?key/, (/** @type {Proposals} */ all) => {
+    all.unreachable = [3];
+  });
+  assert.match(
+    await textOf(card("Decisions that it can vote on")),
+    /At least \d.*Not known: .*shard 3 now.*: decision /,
+  );
+});
+
+void test("of over a thousand open decisions the newest is first, and the older follow", async () => {
+  await as("carol", "decision", "open", "flooded", "The newest");
+  await visit("committees/flooded");
+  const open = card("Open decisions");
+  const ids = () => open.locator(".row code").allInnerTexts();
+  assert.equal(await open.locator("samp").first().innerText(), "The newest");
+  await fitsAPhone("newest");
+  const first = await ids();
+  await follow(open.getByRole("link", { name: "Older" }));
+  assert.equal(new Set([...first, ...(await ids())]).size, 40);
+});
+
+void test("a new alarm is on the screen after Back, and while the reader is far down", async () => {
+  await found("ambushed", "--rotation-delay", "30d");
+  const alarm = banner.getByRole("link", { name: /ambushed/ });
+  /** @param {() => Promise<void>} check */
+  async function whileAlarmed(check) {
+    const id = await propose("carol dana erin", "ambushed", "--remove", "alice");
+    await alarm.waitFor();
+    await check();
+    await as("alice bob", "rotation", "veto", "ambushed", id);
+    await alarm.waitFor({ state: "detached" });
+  }
+  await page.setViewportSize({ ...DESK, height: 500 });
+  for (const name of ["board", "vault-20"]) {
+    await visit("");
+    await linkTo(name).scrollIntoViewIfNeeded();
+    await follow(linkTo(name));
+    await whileAlarmed(async () => {
+      await moveBy(() => page.goBack());
+      await screenshot(`back-${name}`, { fullPage: false });
+      assert.ok(await isOnScreen(alarm), name);
+    });
+  }
+  await page.setViewportSize(PHONE);
+  await visit("committees/treasury");
+  await item("Pay Acme").scrollIntoViewIfNeeded();
+  await whileAlarmed(async () => {
+    await screenshot("pinned-phone", { fullPage: false });
+    assert.ok(await isOnScreen(alarm));
+    // Once the reader has been up to it, it scrolls away like the rest.
+    await page.evaluate(() => {
+      scrollTo(0, 0);
+    });
+    await page.locator("#alarms:not(.pinned)").waitFor();
+    await item("Pay Acme").scrollIntoViewIfNeeded();
+    assert.ok(!(await isOnScreen(alarm)));
+  });
+  await page.setViewportSize(DESK);
+});
+
+void test("a held approval says so and why, wherever it shows, and an open page follows", async () => {
+  await found("robbed");
+  /** @type {(signers: string, text: string) => Promise<string>} */
+  async function approved(signers, text) {
+    const id = await as("alice", "decision", "open", "robbed", text, "--reference", text);
+    await as(signers, "decision", "approve", "robbed", id);
+    return id;
+  }
+  const ids = {
+    Rent: await approved("alice carol dana", "Rent"),
+    Loot: await approved("bob carol dana", "Loot"),
+  };
+  await as("bob", "decision", "open", "robbed", "More", "--approve");
+  const FROZEN = /approved, but HELD.*Do not act on this approval: the committee is frozen/;
+  const REVOKED = /approved, but HELD.*Do not act on this approval: it rests on a revoked key/;
+  const CLEAR = /^(?!.*(HELD|Do not act)).* approved /;
+  /** @type {(rent: RegExp, loot: RegExp) => Promise<void>} */
+  async function shows(rent, loot) {
+    /** @type {["Rent" | "Loot", RegExp][]} */
+    const expected = [
+      ["Rent", rent],
+      ["Loot", loot],
+    ];
+    // The committee's page has been open since before the change.
+    for (const [text, verdict] of expected)
+      await item(text)
+        .filter({ hasText: verdict === CLEAR ? /^(?!.*HELD)/ : verdict })
+        .waitFor();
+    for (const [text, verdict] of expected) {
+      await visit("committees/robbed/history");
+      assert.match(await textOf(item(text)), verdict);
+      for (const route of [`decisions/${ids[text]}`, `references/${text}`]) {
+        await visit(`committees/robbed/${route}`);
+        assert.match(await textOf(main), verdict, route);
+      }
+    }
+    await visit("committees/robbed");
+  }
+  await visit("committees/robbed");
+  await propose("alice carol dana", "robbed", "--max-life", "2d");
+  await shows(CLEAR, CLEAR);
+  await propose("alice carol dana", "robbed", "--freeze");
+  await shows(FROZEN, FROZEN);
+  await propose("alice carol dana", "robbed", "--revoke", "bob.pub");
+  await shows(FROZEN, REVOKED);
+  await fitsAPhone("held");
+  assert.match(await textOf(item("More")), /opened by a revoked key approved by a revoked key/);
+  await propose("alice carol dana", "robbed", "--unfreeze");
+  await shows(CLEAR, REVOKED);
+  await follow(item("Loot").getByRole("link", { name: "Decision" }));
+  await fitsAPhone("held-decision");
+  assert.match(await textOf(card("Votes")), /bob revoked since 1 ✓ approved/);
+});
+
+void test("only the service's word clears an approval", async () => {
+  for (const [clearance, shown] of [
+    ["revoked", "it rests on a revoked key"],
+    ["sanctioned", 'its clearance is "sanctioned" (unknown to this console)'],
+    [null, "the service did not say that it is clear"],
+  ]) {
+    const text = await visitAltered(
+      "committees/robbed/references/Rent",
+      /v1.*references/,
+      (/** @type {DecisionView} */ view) => {
+        view.tally.clearance = clearance;
+      },
+    );
+    assert.ok(text.includes(`Do not act on this approval: ${String(shown)}`), text);
+  }
+});
+
+void test("an epoch lists its revoked keys, and a proposal marks those that it adds", async () => {
+  const [bob, erin, ivan] = [
+    await keyIn("bob.pub"),
+    await keyIn("erin.pub"),
+    await keyIn("ivan.pub"),
+  ];
+  const revoked = () => card("Revoked keys").locator(".key").allInnerTexts();
+  const id = await propose("alice", "robbed", "--revoke", "erin.pub", "--revoke", "ivan.pub");
+  for (const [route, keys] of Object.entries({ "": [bob], "/epochs/3": [], "/epochs/4": [bob] })) {
+    await visit(`committees/robbed${route}`);
+    assert.deepEqual(await revoked(), keys, route);
+    assert.doesNotMatch(await textOf(main), /unknown to this console/);
+  }
+  await fitsAPhone("revoked-epoch");
+  assert.match(await textOf(card("How it was made")), /− bob .* REVOKES bob's key/);
+  await visit(`committees/robbed/proposals/${id}`);
+  await fitsAPhone("revoking");
+  const changes = await textOf(card("Changes"));
+  assert.ok(changes.includes(`REVOKES erin's key ${erin}`), changes);
+  assert.ok(changes.includes(`REVOKES a key with no seat ${ivan}`), changes);
+  assert.ok(!changes.includes(bob));
+  assert.deepEqual((await revoked()).sort(), [bob, erin, ivan].sort());
+  await visit(`?q=${erin}`);
+  assert.match(await textOf(item("robbed: proposal")), /revokes this key/);
 });
 
 void test("a flood of alarms does not hide those of the committee on show", async () => {

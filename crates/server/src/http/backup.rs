@@ -1,17 +1,31 @@
-//! `POST /backup` and `GET /access`, from which `quorate` makes backups and new nodes.
+//! `POST /backup`, `GET /backup/{shard}` and `GET /access`, from which `quorate` makes backups and new nodes.
 
 use super::{App, Caller, Problem, body::read, json};
 use crate::AccessList;
 use axum::body::Body;
-use axum::extract::{Extension, Request, State};
+use axum::extract::{Extension, Path, Request, State};
 use axum::{http::StatusCode, response::Response};
 use futures_util::stream::poll_fn;
-use quorate_protocol::Refusal;
+use quorate_protocol::{Refusal, Reply, ShardId};
 
 pub(super) async fn access(State(app): App, Extension(grant): Caller) -> Result<Response, Problem> {
     grant.permit_everything("read who has access").map_err(Problem::of)?;
     let credentials = app.gauges.credentials.access().hashed_credentials();
     Ok(json(StatusCode::OK, &AccessList { credentials, caller: grant.account.name }))
+}
+
+/// What a backup of the shard must hold. Only a leader that a majority confirms says so.
+pub(super) async fn progress(
+    State(app): App,
+    Extension(grant): Caller,
+    Path(shard): Path<ShardId>,
+) -> Result<Response, Problem> {
+    grant.permit_everything("back the node up").map_err(Problem::of)?;
+    let asked = app.intake.call(&grant, Ok(quorate_protocol::Request::Progress { shard })).await;
+    let Reply::Progress(progress) = asked.answer.map_err(Problem::of)? else {
+        unreachable!("that is the reply to this request");
+    };
+    Ok(json(StatusCode::OK, &progress))
 }
 
 /// The backend gives both bodies their meaning.

@@ -12,6 +12,7 @@ use futures_util::{StreamExt, stream};
 use quorate_api::MAX_BATCH_REQUESTS;
 use quorate_api::json::{BatchAnswer, BatchRequest};
 use quorate_protocol::{Refusal, Unknown};
+use serde::de::{Deserialize, Deserializer, Error, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
 /// A piece of the reply ends with the answer that takes it past this size.
@@ -49,13 +50,36 @@ async fn next_piece(
         .await
 }
 
-fn decode(body: &[u8]) -> Result<Vec<Decoded>, Refusal> {
-    let items: Vec<&RawValue> = parse_json(body)?;
-    if items.len() > MAX_BATCH_REQUESTS {
-        return Err(Refusal::invalid(format!(
-            "a batch holds at most {MAX_BATCH_REQUESTS} requests"
-        )));
+/// A batch's items, not yet parsed. It stops at the limit, since `0,` is an item.
+struct Items<'a>(Vec<&'a RawValue>);
+
+impl<'de> Deserialize<'de> for Items<'de> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_seq(Self(Vec::new()))
     }
+}
+
+impl<'de> Visitor<'de> for Items<'de> {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("a sequence")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Self, A::Error> {
+        while let Some(item) = items.next_element()? {
+            if self.0.len() == MAX_BATCH_REQUESTS {
+                let why = format!("a batch holds at most {MAX_BATCH_REQUESTS} requests");
+                return Err(A::Error::custom(why));
+            }
+            self.0.push(item);
+        }
+        Ok(self)
+    }
+}
+
+fn decode(body: &[u8]) -> Result<Vec<Decoded>, Refusal> {
+    let Items(items) = parse_json(body)?;
     let decode =
         |item: &RawValue| parse_json::<BatchRequest>(item.get().as_bytes()).map(Into::into);
     Ok(items.into_iter().map(decode).collect())

@@ -7,13 +7,10 @@ use crate::room::{Job, Room};
 use axum::extract::Request;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use bytes::Bytes;
-use quorate_api::MAX_MESSAGE_BYTES;
+use quorate_api::{MAX_MESSAGE_BYTES, MAX_REASON_CHARS};
 use quorate_protocol::{Refusal, Unknown};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::{fmt::Display, sync::Arc};
-
-/// An error may quote its input, which may be huge.
-const MAX_REASON_CHARS: usize = 400;
 
 /// The body, and its share of `budget`.
 pub(super) async fn read(
@@ -41,9 +38,9 @@ pub(super) async fn read(
 pub(super) async fn parse<T: Send + 'static>(
     body: Bytes,
     grant: &Grant,
-    parse: impl FnOnce(&[u8]) -> T + Send + 'static,
-) -> Result<T, Problem> {
-    grant.account.work_on(body.len(), move || parse(&body)).await.map_err(Problem::of)
+    parse: impl FnOnce(&[u8]) -> Result<T, Refusal> + Send + 'static,
+) -> Result<Result<T, Refusal>, Problem> {
+    body::parse(body, grant, move |body| parse(&body)).await.map_err(Problem::of)
 }
 
 pub(super) fn parse_json<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T, Refusal> {

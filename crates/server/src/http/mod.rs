@@ -40,6 +40,7 @@ pub(crate) fn router(intake: Arc<Intake>, inboxes: Arc<Inboxes>, gauges: Arc<Gau
         .merge(console::router())
         .route("/openapi.json", get(async || json(StatusCode::OK, &*DESCRIPTION)))
         .route("/backup", axum::routing::post(backup::backup))
+        .route("/backup/{shard}", get(backup::progress))
         .route("/access", get(backup::access))
         .route("/healthz", get(async || "up\n"))
         .route("/readyz", get(readiness))

@@ -67,7 +67,7 @@ fn merge(page: &mut Proposals, part: Items, limit: usize) -> usize {
             page.next = page.proposals.last().map(|view| view.id);
             break;
         }
-        seats += view.proposal.body.next.members().len() + view.votes.len();
+        seats += view.proposal.body.next.size() + view.votes.len();
     }
     seats
 }

@@ -12,6 +12,7 @@ use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{HeaderMap, HeaderName};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, body::Body};
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use futures_util::future::{BoxFuture, try_join_all};
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt};
@@ -71,17 +72,45 @@ fn parse_list<T, All: FromIterator<T>>(
     all.map_err(|why| Problem::of(Refusal::invalid(format!("{name}: {why}"))))
 }
 
-/// No bytes are a sign of life, and a failure must be the last.
-fn respond(chunks: impl Stream<Item = Result<Vec<u8>, Failure>> + Send + 'static) -> Response {
-    let chunks = chunks.map(|chunk| {
-        Ok::<_, Infallible>(match chunk {
-            Ok(events) if events.is_empty() => SIGN_OF_LIFE.to_vec(),
-            Ok(events) => events,
-            Err(why) => {
-                let json = serde_json::to_string(&ErrorBody::from(&why)).expect("it serialises");
-                format!("retry: {RETRY_MS}\nevent: failure\ndata: {json}\n\n").into_bytes()
-            }
-        })
+type Bookmarks = BTreeMap<ShardId, Bookmark>;
+
+fn id_of(bookmarks: &Bookmarks) -> String {
+    URL_SAFE_NO_PAD.encode(Bookmark::pack(bookmarks))
+}
+
+fn resumed_at(headers: &HeaderMap, after: Option<String>) -> Result<Bookmarks, Problem> {
+    let last = headers.get("last-event-id").filter(|id| !id.is_empty());
+    let last = last.map(|id| String::from_utf8_lossy(id.as_bytes()).into());
+    last.or(after).map_or(Ok(Bookmarks::new()), |id| parse_id(&id))
+}
+
+fn parse_id(id: &str) -> Result<Bookmarks, Problem> {
+    const DAMAGED: &str = "it is not an event's id, or is damaged";
+    if !id.contains(':') {
+        let packed = URL_SAFE_NO_PAD.decode(id.trim()).ok();
+        let bookmarks = packed.and_then(|bytes| Bookmark::unpack(&bytes));
+        return bookmarks.ok_or_else(|| Problem::of(Refusal::invalid(format!("after: {DAMAGED}"))));
+    }
+    // Until 0.3.0 it was a list such as `0:BOOKMARK,1:BOOKMARK`, which readers have saved.
+    parse_list("after", id, |place| {
+        let (shard, bookmark) = place.split_once(':').ok_or(DAMAGED)?;
+        let (shard, bookmark): (_, Bookmark) = (shard.parse()?, bookmark.parse()?);
+        Ok(bookmark.is_of(shard).then_some((shard, bookmark)).ok_or(DAMAGED)?)
+    })
+}
+
+/// The last event of a stream. A reader's last id starts empty on each connection, and every event
+/// sets it. So one that has no `id` line, and follows none, would make the reader forget its place.
+fn failure_event(why: &Failure, id: Option<&str>) -> Vec<u8> {
+    let id = id.map_or(String::new(), |id| format!("id: {id}\n"));
+    let json = serde_json::to_string(&ErrorBody::from(why)).expect("it serialises");
+    format!("{id}retry: {RETRY_MS}\nevent: failure\ndata: {json}\n\n").into_bytes()
+}
+
+/// No bytes are a sign of life.
+fn respond(chunks: impl Stream<Item = Vec<u8>> + Send + 'static) -> Response {
+    let chunks = chunks.map(|events| {
+        Ok::<_, Infallible>(if events.is_empty() { SIGN_OF_LIFE.to_vec() } else { events })
     });
     // Without the last, nginx holds events back until they fill a buffer.
     let unbuffered = (HeaderName::from_static("x-accel-buffering"), "no");
@@ -91,12 +120,18 @@ fn respond(chunks: impl Stream<Item = Result<Vec<u8>, Failure>> + Send + 'static
 
 /// An `EventSource` reconnects when a stream ends, but closes for good on any status other than 200.
 /// So it is told of a failure that may pass by a stream with that one event.
-pub(crate) fn turn_away(headers: &HeaderMap, failure: Failure) -> Response {
+pub(crate) fn turn_away(headers: &HeaderMap, query: Option<&str>, failure: Failure) -> Response {
+    let asked = parse_parameters([], query.unwrap_or_default());
+    let place = resumed_at(headers, asked.ok().and_then(|it: FeedParameters| it.after)).ok();
+    turn_away_at(headers, place.filter(|it| !it.is_empty()).as_ref().map(id_of).as_deref(), failure)
+}
+
+fn turn_away_at(headers: &HeaderMap, id: Option<&str>, failure: Failure) -> Response {
     let mut accepted = headers.get_all(ACCEPT).iter().filter_map(|it| it.to_str().ok());
     let may_pass =
         matches!(failure, Failure::Unknown(_) | Failure::Refused(Refusal::LimitReached { .. }));
     if may_pass && accepted.any(|types| types.trim().starts_with(EVENT_STREAM)) {
-        respond(stream::iter([Err(failure)]))
+        respond(stream::iter([failure_event(&failure, id)]))
     } else {
         Problem::of(failure).into_response()
     }
@@ -112,8 +147,10 @@ pub(super) async fn inbox(
         parse_parameters([], &query.unwrap_or_default()).map_err(Problem::of)?;
     let keys = parse_list("keys", &keys, |key| Ok(key.parse()?))?;
     Ok(match app.inboxes.follow(&grant, keys, Vec::new(), Form::Events { references }).await {
-        Ok(batches) => respond(batches.map(|batch| Ok(batch?.concat()))),
-        Err(failure) => turn_away(&headers, failure),
+        Ok(batches) => respond(batches.map(|batch| {
+            batch.map_or_else(|why| failure_event(&why.into(), None), |it| it.concat())
+        })),
+        Err(failure) => turn_away_at(&headers, None, failure),
     })
 }
 
@@ -125,15 +162,7 @@ pub(super) async fn feed(
 ) -> Result<Response, Problem> {
     let FeedParameters { committee, prefix, shards, proofs, references, after, from_now } =
         parse_parameters([], &query.unwrap_or_default()).map_err(Problem::of)?;
-    let resumed = headers.get("last-event-id").filter(|id| !id.is_empty());
-    let resumed = resumed.map(|id| String::from_utf8_lossy(id.as_bytes()).into());
-    let bookmarks = resumed.or(after).map(|list| {
-        parse_list("after", &list, |place| {
-            let (shard, bookmark) = place.split_once(':').ok_or("it is not an event's id")?;
-            Ok((shard.parse()?, bookmark.parse()?))
-        })
-    });
-    let bookmarks = bookmarks.transpose()?.unwrap_or_default();
+    let bookmarks = resumed_at(&headers, after)?;
     let only = shards.map(|list| parse_list("shards", &list, |shard| Ok(shard.parse()?)));
     let (intake, selection) = (
         app.intake.clone(),
@@ -142,15 +171,16 @@ pub(super) async fn feed(
     let mut feed = Feed { intake, grant, selection, bookmarks, asked: FuturesUnordered::new() };
     let first = match feed.start(only.transpose()?, from_now).await {
         Ok(first) => first,
-        Err(failure) => return Ok(turn_away(&headers, failure)),
+        Err(failure) => return Ok(turn_away_at(&headers, Some(&feed.id()), failure)),
     };
     let rest = stream::unfold(Some(feed), async |feed| {
         let mut feed = feed?;
-        let event = feed.next_event().await;
-        let feed = event.is_ok().then_some(feed);
-        Some((event, feed))
+        Some(match feed.next_event().await {
+            Ok(event) => (event, Some(feed)),
+            Err(why) => (failure_event(&why, None), None),
+        })
     });
-    Ok(respond(stream::iter([Ok(first)]).chain(rest)))
+    Ok(respond(stream::iter([first]).chain(rest)))
 }
 
 /// With its size in memory.
@@ -161,7 +191,7 @@ struct Feed {
     intake: Arc<Intake>,
     grant: Arc<Grant>,
     selection: Selection,
-    bookmarks: BTreeMap<ShardId, Bookmark>,
+    bookmarks: Bookmarks,
     asked: FuturesUnordered<BoxFuture<'static, Result<Page, Failure>>>,
 }
 
@@ -203,8 +233,7 @@ impl Feed {
     }
 
     fn id(&self) -> String {
-        let places = self.bookmarks.iter().map(|(shard, bookmark)| format!("{shard}:{bookmark}"));
-        Vec::from_iter(places).join(",")
+        id_of(&self.bookmarks)
     }
 
     fn ask(
@@ -214,7 +243,8 @@ impl Feed {
         wait_ms: u32,
     ) -> BoxFuture<'static, Result<Page, Failure>> {
         let (selection, after) = (self.selection.clone(), self.bookmarks.get(&shard).copied());
-        let query = FeedQuery { shard, selection, after, from_now, wait_ms, may_lag: wait_ms > 0 };
+        // A page that may lag would give no clearances.
+        let query = FeedQuery { shard, selection, after, from_now, wait_ms, may_lag: false };
         let (intake, grant) = (self.intake.clone(), self.grant.clone());
         let page = async move {
             let answer = intake.call(&grant, Ok(Request::Outcomes(query.into()))).await.answer;
@@ -239,5 +269,18 @@ impl Feed {
             event
         };
         Ok(self.grant.account.work_on(bytes, encode).await?)
+    }
+}
+
+#[tokio::test]
+async fn a_reader_that_is_turned_away_at_the_door_keeps_its_place() {
+    let id = id_of(&[(3, "900.2.7.1800000000000".parse().unwrap())].into());
+    for (header, query) in [(&*id, String::new()), ("", format!("from_now=true&after={id}"))] {
+        let headers = [(ACCEPT, EVENT_STREAM), (HeaderName::from_static("last-event-id"), header)];
+        let headers = HeaderMap::from_iter(headers.map(|(name, it)| (name, it.parse().unwrap())));
+        let busy = quorate_protocol::Unknown::Busy.into();
+        let body = turn_away(&headers, Some(&query), busy).into_body();
+        let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        assert!(body.starts_with(format!("id: {id}\n").as_bytes()), "{body:?}");
     }
 }

@@ -9,7 +9,7 @@ use quorate_protocol::stream::{BacklogQuery, MAX_INBOX_KEYS, Stretch};
 use quorate_protocol::{ShardId, Unknown};
 use std::task::{Context, Poll, Waker};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
-use tokio::{sync::Notify, time::Instant};
+use tokio::{sync::Notify, sync::Semaphore, time::Instant};
 
 /// A stream that has been sent nothing for this long gets an empty batch.
 const BEAT: Duration = Duration::from_secs(1);
@@ -62,8 +62,18 @@ impl Followers {
     }
 }
 
+/// Each shard that a stream is joining has a copy of its keys. This bounds them all, and further shards wait.
+pub(super) struct JoiningKeys(pub Arc<Semaphore>);
+
+impl Default for JoiningKeys {
+    fn default() -> Self {
+        Self(Semaphore::new(8 * MAX_INBOX_KEYS).into())
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Mailboxes {
+    pub joining_keys: JoiningKeys,
     by_id: HashMap<StreamId, Stream>,
     pub followers: Followers,
     last_id: StreamId,

@@ -17,6 +17,7 @@ pub(crate) use letter::Form;
 use crate::account::Account;
 use crate::credential::Grant;
 use crate::intake::Intake;
+use crate::meter::Connection;
 use crate::room::Room;
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -29,6 +30,9 @@ use tenant::Tenant;
 
 /// A stream takes one more of the node's places for each so many keys.
 const KEYS_PER_PLACE: usize = 128;
+/// What a key that is followed takes here and in the shards' subscriptions, and what a shard takes.
+const KEY_BYTES: usize = 384;
+const SHARD_BYTES: usize = 128;
 
 pub(crate) struct Inboxes {
     shared: Arc<Shared>,
@@ -65,6 +69,8 @@ impl Inboxes {
         if !(1..=MAX_INBOX_KEYS).contains(&keys.len()) {
             return Err(Refusal::invalid(format!("give from 1 to {MAX_INBOX_KEYS} keys")).into());
         }
+        let bytes = KEY_BYTES * keys.len() + size_of::<ShardId>() * shards.capacity();
+        let for_query = Connection::current().hold(bytes);
         keys.sort_unstable();
         keys.dedup();
         let Reply::Network(map) =
@@ -78,6 +84,8 @@ impl Inboxes {
         }
         shards.sort_unstable();
         shards.dedup();
+        let followed = if shards.is_empty() { count as usize } else { shards.len() };
+        let held = (for_query, Connection::current().hold(SHARD_BYTES * followed));
         let place = self.places.enter(Some(grant.account.clone()));
         let job = place.begin_job();
         if !place.grow(1 + keys.len() / KEYS_PER_PLACE) {
@@ -88,7 +96,7 @@ impl Inboxes {
             notices.retain(|it| it != letter::LEFT_OUT);
             notices
         });
-        Ok(batches.take_until(async move { (place.evicted().await, job).0 }))
+        Ok(batches.take_until(async move { (place.evicted().await, job, held).0 }))
     }
 
     fn tenant(&self, grant: &Grant) -> Arc<Tenant> {

@@ -33,7 +33,7 @@ pub async fn start(named: Value, limits: ServerLimits) -> TestNode {
     TestNode::with(Setup { security: security(named), limits, ..Setup::default() }).await.unwrap()
 }
 
-async fn two_tenants(limits: ServerLimits) -> TestNode {
+pub async fn two_tenants(limits: ServerLimits) -> TestNode {
     start(json!({"greedy": all_with(json!({})), "modest": all_with(json!({}))}), limits).await
 }
 
@@ -52,7 +52,7 @@ async fn get(node: &TestNode, name: &str, path: &str) -> Page {
     node.http(&format!("GET {path}"), &["Host: localhost", &authorization], "").await
 }
 
-async fn gauge(node: &TestNode, family: &str, name: &str) -> usize {
+pub async fn gauge(node: &TestNode, family: &str, name: &str) -> usize {
     let sample = format!("quorate_credential_{family}{{credential=\"{name}\"}} ");
     let page = get(node, "modest", "/metrics").await.body;
     page.lines().find_map(|line| line.strip_prefix(&sample)?.parse().ok()).unwrap()
@@ -216,7 +216,7 @@ async fn many_small_hoards_of_replies_do_not_cost_another_credential_its_larger_
 }
 
 /// Stopped time passes only when everything waits for it, and the task that this returns never does.
-fn stop_time() -> tokio::task::JoinHandle<()> {
+pub fn stop_time() -> tokio::task::JoinHandle<()> {
     tokio::time::pause();
     tokio::spawn(async {
         loop {

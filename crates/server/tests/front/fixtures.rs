@@ -5,8 +5,14 @@ use quorate_protocol::reply::{Outcome, Tally};
 use quorate_protocol::*;
 
 pub const NETWORK: Hash = Hash([7; 32]);
-pub const TALLY: Tally =
-    Tally { epoch: 1, outcome: Outcome::Open, approvals: 1, rejections: 0, threshold: 2 };
+pub const TALLY: Tally = Tally {
+    epoch: 1,
+    outcome: Outcome::Open,
+    approvals: 1,
+    rejections: 0,
+    threshold: 2,
+    clearance: None,
+};
 const TERMS: Terms = Terms { generation: 0, nonce: Nonce::ZERO, submit_by_ms: 1, deadline_ms: 2 };
 
 pub fn key(seed: u8) -> SecretKey {

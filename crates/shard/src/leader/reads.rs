@@ -106,7 +106,8 @@ impl Reads {
         witnessed: Head,
         out: &mut Output,
     ) {
-        let (cost, payer) = shard.state.cost(&pending.request);
+        let (cost, payer) =
+            (shard.state.cost(&pending.request), shard.state.payer(&pending.request));
         let waiting = &mut self.waiting[usize::from(lookup.needs_archive())];
         let basis = Some(Basis::of(shard, ballot));
         waiting.push(payer, cost.max(LEAST_COST), Read { pending, lookup, basis, witnessed });

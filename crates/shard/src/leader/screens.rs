@@ -3,15 +3,16 @@
 //! Nearly every reference is new, which the index tells in a microsecond or two. So they go to the host
 //! in batches, one at a time. One that the index knows costs a read of the archive too, and a batch
 //! makes only a few of those: a flood of duplicates must not hold up the opens of other committees.
+//! Whatever does not fit into the next batch takes [`Turns`].
 
-use super::queue::{Queue, shed_largest};
+use super::queue::{Queue, shed_down_to};
+use super::turns::Turns;
 use crate::replicated::Replicated;
 use crate::state::{ArchiveReader, Digest, Screened, Screening, ShardState, Slot, Use};
 use crate::{Effect, Output, Pending};
-use quorate_protocol::{Request, Unknown};
-use std::collections::VecDeque;
+use quorate_protocol::Request;
 
-/// Of each kind. Past it, the committee with most loses some.
+/// Of each kind. Past it, the payer with most loses some.
 const MAX_WAITING: usize = 20_000;
 const GLANCES_PER_BATCH: usize = 1024;
 const LOOKS_PER_BATCH: usize = 4;
@@ -58,11 +59,15 @@ impl Screen {
 
 #[derive(Default)]
 pub(super) struct Screens {
-    unseen: VecDeque<Pending>,
+    /// The next batch has room for these, so they need no turns.
+    next: Vec<Pending>,
+    unseen: Turns<Pending>,
     /// The index knows their references, and their batch had no read left for them.
-    suspects: VecDeque<Pending>,
+    suspects: Turns<Pending>,
+    /// What the last batch left unanswered, each with whether it is a suspect.
+    returned: Vec<(Pending, bool)>,
     /// See [`Use::Ending`], and how much of the ledger was witnessed when they were last tried.
-    awaiting_witnesses: Vec<Pending>,
+    awaiting_witnesses: Turns<Pending>,
     witnessed: u64,
     /// When the batch that is out left, and how long the last took.
     out_since: Option<u64>,
@@ -84,51 +89,52 @@ impl Screens {
         let witnessed = state.ledger().witnessed().length;
         let mut opens = queue.take_referring();
         if std::mem::replace(&mut self.witnessed, witnessed) != witnessed {
-            opens.append(&mut self.awaiting_witnesses);
+            opens.extend(self.awaiting_witnesses.extract(|_| true));
+        }
+        let wait_in =
+            |turns: &mut Turns<_>, it: Pending| turns.push(state.payer(&it.request), 1, it);
+        for (pending, is_suspect) in self.returned.drain(..) {
+            wait_in(if is_suspect { &mut self.suspects } else { &mut self.unseen }, pending);
         }
         for pending in opens {
             let Request::Open(open) = &*pending.request else { unreachable!("only opens refer") };
             match state.use_of(&open.body, pending.caller.screened) {
                 Use::Free | Use::Taken => queue.push_screened(pending),
-                Use::Ending if self.awaiting_witnesses.len() >= MAX_WAITING => {
-                    out.give_up(pending.caller, Unknown::Busy)
-                }
-                Use::Ending => self.awaiting_witnesses.push(pending),
+                Use::Ending => wait_in(&mut self.awaiting_witnesses, pending),
                 Use::Unscreened => {
                     if pending.caller.screened != Screened::No {
                         checkpoints.keep_archived_until(now + BATCHES_OF_CALM * self.took_ms);
                     }
-                    self.unseen.push_back(pending)
+                    match self.unseen.is_empty() && self.next.len() < GLANCES_PER_BATCH {
+                        true => self.next.push(pending),
+                        false => wait_in(&mut self.unseen, pending),
+                    }
                 }
             }
         }
-        for waiting in [&mut self.unseen, &mut self.suspects] {
-            if waiting.len() > MAX_WAITING {
-                shed_largest(waiting, out);
-            }
-        }
+        self.turns().into_iter().for_each(|turns| shed_down_to(MAX_WAITING, turns, out));
         if self.next_deadline() <= now {
             self.hand_out(now, state, queue, out);
         }
     }
 
+    fn turns(&mut self) -> [&mut Turns<Pending>; 3] {
+        [&mut self.unseen, &mut self.suspects, &mut self.awaiting_witnesses]
+    }
+
     fn hand_out(&mut self, now: u64, state: &ShardState, queue: &mut Queue, out: &mut Output) {
-        let mut opens = Vec::new();
-        let mut take = |from: &mut VecDeque<Pending>, most: usize| {
-            for mut pending in from.drain(..most.min(from.len())) {
-                let Request::Open(open) = &*pending.request else {
-                    unreachable!("only opens refer")
-                };
-                pending.caller.screened = Screened::No;
-                match state.key_of(&open.body) {
-                    Some((slot, key)) => opens.push((pending, slot, key)),
-                    None => queue.push_screened(pending),
-                }
-            }
-        };
         let looks = if now >= self.retry_at[1] { LOOKS_PER_BATCH } else { 0 };
-        take(&mut self.suspects, looks);
-        take(&mut self.unseen, GLANCES_PER_BATCH);
+        let suspects = (0..looks).map_while(|_| Some(self.suspects.pop()?.1));
+        let unseen = (self.next.len()..GLANCES_PER_BATCH).map_while(|_| Some(self.unseen.pop()?.1));
+        let mut opens = Vec::new();
+        for mut pending in suspects.chain(self.next.drain(..)).chain(unseen) {
+            let Request::Open(open) = &*pending.request else { unreachable!("only opens refer") };
+            pending.caller.screened = Screened::No;
+            match state.key_of(&open.body) {
+                Some((slot, key)) => opens.push((pending, slot, key)),
+                None => queue.push_screened(pending),
+            }
+        }
         self.out_since = Some(now);
         let screening = state.screening();
         let screen = Screen { screening, opens, looks, has_failed_to_look: false, failed_at: None };
@@ -146,9 +152,9 @@ impl Screens {
                 queue.push_again(pending);
             } else if failed_at.is_some_and(|at| nth >= at) {
                 self.retry_at[0] = now + RETRY_MS;
-                self.unseen.push_back(pending);
+                self.returned.push((pending, false));
             } else {
-                self.suspects.push_back(pending);
+                self.returned.push((pending, true));
             }
         }
     }
@@ -156,7 +162,9 @@ impl Screens {
     /// When the next batch is due.
     pub fn next_deadline(&self) -> u64 {
         let [batch, looks] = self.retry_at;
-        match (self.out_since.is_some(), self.unseen.is_empty(), self.suspects.is_empty()) {
+        let has_seen_all =
+            self.next.is_empty() && self.unseen.is_empty() && self.returned.is_empty();
+        match (self.out_since.is_some(), has_seen_all, self.suspects.is_empty()) {
             (true, ..) | (_, true, true) => u64::MAX,
             (_, false, _) => batch,
             (_, true, false) => batch.max(looks),
@@ -164,12 +172,9 @@ impl Screens {
     }
 
     pub fn extract(&mut self, mut is_wanted: impl FnMut(&Pending) -> bool) -> Vec<Pending> {
-        let mut taken = Vec::from_iter(self.awaiting_witnesses.extract_if(.., |it| is_wanted(it)));
-        for waiting in [&mut self.unseen, &mut self.suspects] {
-            let mut all = Vec::from(std::mem::take(waiting));
-            taken.extend(all.extract_if(.., |it| is_wanted(it)));
-            *waiting = all.into();
-        }
+        let mut taken = Vec::from_iter(self.next.extract_if(.., |it| is_wanted(it)));
+        taken.extend(self.returned.extract_if(.., |(it, _)| is_wanted(it)).map(|(it, _)| it));
+        self.turns().into_iter().for_each(|turns| taken.extend(turns.extract(&mut is_wanted)));
         taken
     }
 }

@@ -120,6 +120,9 @@ impl ShardState {
             }
             Request::Outcomes(ref query) => Ok(self.answer_feed(query, scope)),
             Request::Notices(ref asked) => self.answer_subscription(asked, scope),
+            Request::Progress { .. } => {
+                Ok(self.done(request, Ok(Some(Reply::Progress(self.progress())))))
+            }
             Request::Committees { .. } | Request::Network | Request::Fleet | Request::Roster => {
                 Err(Refusal::invalid("no shard answers this request"))
             }
@@ -157,7 +160,8 @@ impl ShardState {
         Ok(Answering::Lookup(Box::new(Lookup {
             committee,
             slot,
-            live: self.committee(slot).live().number,
+            live: self.live_in(slot).clone(),
+            clearance_position: self.committee(slot).live().clearance_position,
             recall: self.recall(),
             search,
             reveals: reveals.max(refusal).max(generation_position),
@@ -222,7 +226,8 @@ impl ShardState {
         Reply::Committee(CommitteeView { epoch: epoch.clone(), generation: self.saved.generation })
     }
 
-    /// Only an answer about one decision is free of the live epoch, so only it need not wait for it.
+    /// Only an answer about one decision need not wait for the live epoch, unless that is a freeze, a
+    /// thaw or a revocation and the decision is approved.
     fn answer_decision(
         &self,
         request: &Request,
@@ -232,11 +237,13 @@ impl ShardState {
         screened: Screened,
     ) -> Result<Answering, Refusal> {
         let slot = self.slot_of(committee)?;
-        let found = |decision: &Decision, reveals| {
+        let found = |decision: &Decision, reveals: u64| {
+            let (live, reveals) =
+                (self.live_in(slot), reveals.max(self.gate_of_clearance(decision)));
             let captured = self.epoch(slot, decision.epoch);
             match captured.filter(|_| !matches!(request, Request::Certificate { .. })) {
                 Some(captured) => {
-                    Ok(self.done_at(about_decision(request, decision, captured), reveals))
+                    Ok(self.done_at(about_decision(request, decision, captured, live), reveals))
                 }
                 None => {
                     let search = Search::Resident(Box::new(decision.clone()), captured.cloned());
@@ -273,7 +280,7 @@ impl ShardState {
                 otherwise,
             );
         }
-        if is_new {
+        if is_new || self.saved.duplicates.contains_key(&id) {
             return Ok(self.done(request, Err(otherwise)));
         }
         let search = Search::Archived { subject: Subject::Decision, id, otherwise };
@@ -345,16 +352,22 @@ impl ShardState {
     }
 }
 
-/// The answer to a vote, an open or a read, from its decision alone.
-pub(super) fn about_decision(request: &Request, decision: &Decision, captured: &Epoch) -> Standing {
-    let tally = decision.tally();
+/// The answer to a vote, an open or a read, from its decision and two epochs.
+pub(super) fn about_decision(
+    request: &Request,
+    decision: &Decision,
+    captured: &Epoch,
+    live: &Epoch,
+) -> Standing {
+    let tally = || decision.tally(captured, live);
     Ok(match request {
-        Request::Vote(vote) => {
-            let (_, novelty) = decision.check_vote(captured, vote)?;
-            (novelty == Novelty::Counted).then_some(Reply::Voted(tally))
-        }
-        Request::Open(_) => Some(decision.opened(captured)),
-        _ => Some(Reply::Decision(Box::new(decision.view(captured)))),
+        Request::Vote(vote) => match decision.check_vote(captured, vote) {
+            Ok((_, novelty)) => (novelty == Novelty::Counted).then(|| Reply::Voted(tally())),
+            Err(Refusal::DecisionEnded { .. }) => Err(Refusal::DecisionEnded { tally: tally() })?,
+            Err(refusal) => Err(refusal)?,
+        },
+        Request::Open(_) => Some(decision.opened(captured, live)),
+        _ => Some(Reply::Decision(Box::new(decision.view(captured, live)))),
     })
 }
 

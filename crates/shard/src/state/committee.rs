@@ -1,9 +1,11 @@
 //! One committee: its live epoch, and the older ones that decisions still hold.
 
+use super::decision::Decision;
 use super::usage::Usage;
 use super::{Clocks, Rate, Saved, Serial, ShardState, Slot};
+use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
-    Epoch, EpochNumber, MAX_SUBMIT_WINDOW_MS, Millis, Name, Quorum, Refusal, Terms,
+    Clearance, Epoch, EpochNumber, MAX_SUBMIT_WINDOW_MS, Millis, Name, Quorum, Refusal, Terms,
 };
 use std::sync::Arc;
 
@@ -29,6 +31,9 @@ pub(super) struct KeptEpoch {
     pub quorum: Quorum,
     /// Nothing may reveal the epoch until this much of the ledger is witnessed.
     pub ledger_position: u64,
+    /// The same for a clearance under it. It is earlier after a routine rotation, which so delays no
+    /// approval. It is not stored.
+    pub clearance_position: u64,
     /// Decisions in the arena that captured it.
     pub holders: u32,
     /// Those of them that are open, by the seat of their opener.
@@ -41,7 +46,16 @@ impl KeptEpoch {
     pub fn new(epoch: Arc<Epoch>, ledger_position: u64) -> Self {
         let (number, quorum, open) =
             (epoch.number(), epoch.quorum(), vec![0; epoch.members().len()]);
-        Self { epoch, number, quorum, ledger_position, holders: 0, open, long_ids: Vec::new() }
+        Self {
+            epoch,
+            number,
+            quorum,
+            ledger_position,
+            clearance_position: ledger_position,
+            holders: 0,
+            open,
+            long_ids: Vec::new(),
+        }
     }
 }
 
@@ -92,9 +106,13 @@ impl ShardState {
     /// Members and thresholds move together, since they are one value.
     pub(super) fn activate(&mut self, slot: Slot, epoch: Arc<Epoch>, ledger_position: u64) {
         self.seating.add(slot, &epoch);
-        self.charge_epochs(slot, |it| {
-            it.committee_mut(slot).epochs.push(KeptEpoch::new(epoch, ledger_position))
-        });
+        let mut kept = KeptEpoch::new(epoch, ledger_position);
+        if let Some(old) = self.committee(slot).epochs.last()
+            && Clearance::is_unchanged(&old.epoch, &kept.epoch)
+        {
+            kept.clearance_position = old.clearance_position;
+        }
+        self.charge_epochs(slot, |it| it.committee_mut(slot).epochs.push(kept));
         self.free_unheld_epochs(slot);
     }
 
@@ -106,6 +124,21 @@ impl ShardState {
                 events.keep_epoch(slot, freed.epoch, saved.events);
             }
         });
+    }
+
+    /// The ledger position that the clearance of `decision` reveals, if it has one.
+    ///
+    /// Without it: a thaw commits, a payer is told `clear`, and the shard burns before the fleet has
+    /// the thaw. The committee is then frozen, as far as anyone was ever told.
+    pub(super) fn gate_of_clearance(&self, decision: &Decision) -> u64 {
+        match decision.outcome {
+            Outcome::Approved => self.committee(decision.slot).live().clearance_position,
+            _ => 0,
+        }
+    }
+
+    pub(super) fn live_in(&self, slot: Slot) -> &Arc<Epoch> {
+        &self.committee(slot).live().epoch
     }
 
     pub(super) fn slot_of(&self, name: Name) -> Result<Slot, Refusal> {

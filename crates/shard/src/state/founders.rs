@@ -80,6 +80,10 @@ fn credential(founder: Name) -> String {
 }
 
 impl ShardState {
+    pub(super) fn founder_of(&self, slot: Slot) -> Option<Name> {
+        self.saved.founders.of_slot.get(&slot).copied()
+    }
+
     /// Follows [`Self::prepare`]. Each founding in `draft` gets its founder, or is taken out again.
     pub fn charge_founders<'a>(
         &self,

@@ -5,6 +5,7 @@
 
 use super::answer::{about_decision, about_proposal};
 use super::decision::Decision;
+use super::duplicates::Met;
 use super::lists::HistoryPage;
 use super::proving::rival;
 use super::references::{Digest, Referenced};
@@ -13,6 +14,7 @@ use super::streams::Unfinished;
 use super::{Gated, LogIndex, ProposalState, Slot};
 use bytes::Bytes;
 use quorate_protocol::proof::{Chain, Receipt};
+use quorate_protocol::reply::Outcome;
 use quorate_protocol::stored::Unreadable;
 use quorate_protocol::{
     Answer, Epoch, EpochNumber, Failure, Id, Link, Millis, Name, Refusal, Reply, Request, Subject,
@@ -23,9 +25,8 @@ use std::sync::Arc;
 /// An id does not say which epoch its proposal made, so only the newest links are searched for it.
 const WINNERS_SEARCHED: usize = 64;
 
-/// Takes a checkpoint's index, and its records with their keys.
-pub type VisitRun<'a> = dyn FnMut(LogIndex, &mut dyn Iterator<Item = (Slot, Id, &[u8])>) -> std::ops::ControlFlow<()>
-    + 'a;
+/// Takes a record with its key.
+pub type VisitRecord<'a> = dyn FnMut(Slot, Id, &[u8]) + 'a;
 
 /// The node's disk, as a [`Lookup`] reads it. It must hold what every checkpoint before the lookup
 /// archived, and may hold more. One that is still copying its history fails, and never says that
@@ -54,8 +55,19 @@ pub trait ArchiveReader {
     fn may_be_referenced(&self, _key: &Digest, _through: LogIndex) -> Result<bool, Failure> {
         Ok(true)
     }
-    /// Visits the records of each checkpoint after the entry `after`, oldest first, with its index.
-    fn runs_after(&self, after: LogIndex, visit: &mut VisitRun<'_>) -> Result<(), Failure>;
+    /// Visits the first *part* of the archive whose index is past `after`, and returns that index.
+    ///
+    /// A part has every record of the checkpoints since the part before, up to its index. They come in
+    /// any order, and among them may be repeats, and records of earlier or later parts.
+    fn read_part_after(
+        &self,
+        after: LogIndex,
+        visit: &mut VisitRecord<'_>,
+    ) -> Result<Option<LogIndex>, Failure>;
+    /// The index of the last part that has this record.
+    fn last_part_with(&self, slot: Slot, id: &Id) -> Result<LogIndex, Failure>;
+    /// Reports that an outcome which was archived and never dropped is not there, and gives what to answer.
+    fn lacks_outcome(&self, number: super::OutcomeNumber) -> Failure;
     /// Those of the links `first..=last` that have passed the gate.
     fn links(
         &self,
@@ -112,13 +124,15 @@ impl Item {
 pub struct Lookup {
     pub(super) committee: Name,
     pub(super) slot: Slot,
-    pub(super) live: EpochNumber,
+    pub(super) live: Arc<Epoch>,
     pub(super) recall: Recall,
     pub(super) search: Search,
     /// The ledger position that the answer reveals.
     pub(super) reveals: u64,
     /// The same for an answer about an archived decision, which is free of the live epoch.
     pub(super) generation_position: u64,
+    /// What such an answer reveals besides, if the decision is approved.
+    pub(super) clearance_position: u64,
 }
 
 pub(super) enum Search {
@@ -167,16 +181,23 @@ impl Lookup {
         let mut reveals = self.reveals;
         let answer = match &self.search {
             Search::Resident(decision, captured) => {
-                answer_decision(request, decision, captured.clone(), &mut links)
+                self.answer_decision(request, decision, captured.clone(), &mut links)
             }
             Search::Interrupted(proposal) => self.answer_ended(request, proposal, &mut links),
             Search::Archived { subject: Subject::Decision, id, otherwise } => {
                 self.archived(id, archive).and_then(|item| {
                     let Some(Item::Decision(decision)) = item else {
-                        return Err(self.absence(Subject::Decision, id, otherwise, archive));
+                        // An open that was turned away is known never to have been a decision.
+                        return Err(match Met::archived(self.slot, id, archive)? {
+                            Some(_) => otherwise.clone(),
+                            None => self.absence(Subject::Decision, id, otherwise, archive),
+                        });
                     };
-                    reveals = self.generation_position;
-                    answer_decision(request, &decision, None, &mut links)
+                    reveals = match decision.outcome {
+                        Outcome::Approved => self.generation_position.max(self.clearance_position),
+                        _ => self.generation_position,
+                    };
+                    self.answer_decision(request, &decision, None, &mut links)
                 })
             }
             Search::Archived { id, otherwise, .. } => {
@@ -187,8 +208,9 @@ impl Lookup {
                     let gated = at_the_gate.iter().find(|link| link.epoch().number() == number);
                     gated.cloned().map_or_else(|| links.link(number), Ok)
                 };
-                let chain =
-                    Chain::page(*from, *limit, *times, self.live, link, |it| archive.receipt(it));
+                let chain = Chain::page(*from, *limit, *times, self.live.number(), link, |it| {
+                    archive.receipt(it)
+                });
                 chain.map(|chain| Reply::Chain(Box::new(chain)))
             }
             Search::Proved { last, reply } => links.epoch(last.number()).and_then(|own| {
@@ -255,11 +277,13 @@ impl Lookup {
         // The chain outlasts a retention and a rebuild, so a retried winner says "executed" for ever,
         // and whoever waited on one while its shard was lost does not hear that it was interrupted.
         let named = match request {
-            Request::Propose(it) => Some(it.body.next.number()).filter(|it| *it <= self.live),
+            Request::Propose(it) => {
+                Some(it.body.next.number()).filter(|it| *it <= self.live.number())
+            }
             _ => None,
         };
         let searched = if self.recall.is_present(id) { 0 } else { WINNERS_SEARCHED };
-        for number in named.into_iter().chain((2..=self.live).rev().take(searched)) {
+        for number in named.into_iter().chain((2..=self.live.number()).rev().take(searched)) {
             let Some(link) = archive.links(self.committee, number, number)?.pop() else { continue };
             if let Some(winner) = self.winner(&link, id, links)? {
                 return Ok(about_proposal(request, &winner)?.expect("it has ended"));
@@ -285,7 +309,7 @@ impl Lookup {
         proposal: &ProposalState,
         links: &mut ReadAhead<'_, impl ArchiveReader>,
     ) -> Result<Option<ProposalState>, Failure> {
-        if !proposal.may_have_won(self.live) {
+        if !proposal.may_have_won(self.live.number()) {
             return Ok(None);
         }
         let link = links.link(proposal.next().number())?;
@@ -305,20 +329,27 @@ impl Lookup {
         let parent = links.epoch(link.epoch().number() - 1)?;
         Ok(ProposalState::winner(self.slot, parent, link))
     }
-}
 
-pub(super) fn answer_decision(
-    request: &Request,
-    decision: &Decision,
-    captured: Option<Arc<Epoch>>,
-    links: &mut ReadAhead<'_, impl ArchiveReader>,
-) -> Answer {
-    let captured = captured.map_or_else(|| links.epoch(decision.epoch), Ok)?;
-    decision.check_seats(&captured).map_err(|why| links.archive.unreadable(why))?;
-    if let Request::Certificate { .. } = request {
-        return Ok(Reply::Certificate(Box::new(decision.certificate(&captured, links.archive)?)));
+    pub(super) fn answer_decision(
+        &self,
+        request: &Request,
+        decision: &Decision,
+        captured: Option<Arc<Epoch>>,
+        links: &mut ReadAhead<'_, impl ArchiveReader>,
+    ) -> Answer {
+        let captured = captured.map_or_else(|| links.epoch(decision.epoch), Ok)?;
+        decision.check_seats(&captured).map_err(|why| links.archive.unreadable(why))?;
+        if let Request::Certificate { .. } = request {
+            let certificate = Box::new(decision.certificate(&captured, links.archive)?);
+            return Ok(
+                match certificate.clearance(&self.live).filter(|it| it.is_fenced(&self.live)) {
+                    Some(clearance) => Reply::HeldCertificate { certificate, clearance },
+                    None => Reply::Certificate(certificate),
+                },
+            );
+        }
+        Ok(about_decision(request, decision, &captured, &self.live)?.expect("it has ended"))
     }
-    Ok(about_decision(request, decision, &captured)?.expect("it has ended"))
 }
 
 /// Reads links that the fleet is known to have witnessed, though this node's copy may still lag.

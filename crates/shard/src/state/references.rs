@@ -15,7 +15,7 @@ use super::batch::ClaimEffect;
 use super::decision::{Decision, Opening};
 use super::duplicates::Met;
 use super::ended::Block;
-use super::lookup::{Item, ReadAhead, Search, answer_decision};
+use super::lookup::{Item, ReadAhead, Search};
 use super::stored::reference_in;
 use super::{
     Answering, ArchiveReader, Gated, LogIndex, Lookup, OutcomeNumber, Serial, ShardState, Slot,
@@ -71,9 +71,9 @@ impl Decision {
     }
 
     /// The answer to another open with its reference.
-    fn answer_rival(&self, payload: &Digest, captured: &Epoch) -> Answer {
+    fn answer_rival(&self, payload: &Digest, captured: &Epoch, live: &Epoch) -> Answer {
         match &self.claim {
-            Some(claim) if claim.payload == *payload => Ok(self.opened(captured)),
+            Some(claim) if claim.payload == *payload => Ok(self.opened(captured, live)),
             _ => Err(Refusal::ReferenceTaken { id: self.id.into() }.into()),
         }
     }
@@ -260,8 +260,9 @@ impl ShardState {
 
     pub(super) fn answer_turned_away(&self, claim: &Claim) -> Option<Gated> {
         let (latest, reveals) = self.latest_in_memory(&claim.key)?;
-        let answer = latest.answer_rival(&claim.payload, self.epoch(latest.slot, latest.epoch)?);
-        Some(self.gated_by(answer, reveals))
+        let (captured, live) = (self.epoch(latest.slot, latest.epoch)?, self.live_in(latest.slot));
+        let answer = latest.answer_rival(&claim.payload, captured, live);
+        Some(self.gated_by(answer, reveals.max(self.gate_of_clearance(&latest))))
     }
 
     /// Answers a read by reference, or an open that can open nothing any more and is not in memory.
@@ -378,7 +379,9 @@ impl Referenced {
         };
         let Request::Open(open) = request else {
             return match latest()? {
-                Some((captured, decision)) => answer_decision(request, &decision, captured, links),
+                Some((captured, decision)) => {
+                    lookup.answer_decision(request, &decision, captured, links)
+                }
                 None if self.has_lost_some || archive.lost().is_some() => {
                     Err(Refusal::Interrupted.into())
                 }
@@ -387,12 +390,13 @@ impl Referenced {
         };
         let answer_rival = |(captured, holder): Found, links: &mut ReadAhead<'_, _>| {
             let captured = captured.map_or_else(|| links.epoch(holder.epoch), Ok)?;
-            holder.answer_rival(&digest_of(&open.body.payload.0), &captured)
+            holder.check_seats(&captured).map_err(|why| archive.unreadable(why))?;
+            holder.answer_rival(&digest_of(&open.body.payload.0), &captured, &lookup.live)
         };
         let (mut met, mut absence) = (self.met, self.otherwise.clone());
         if let (Some(id), None) = (&self.own, met) {
             if let Some(Item::Decision(own)) = lookup.archived(id, archive)? {
-                return answer_decision(request, &own, None, links);
+                return lookup.answer_decision(request, &own, None, links);
             }
             met = Met::archived(lookup.slot, id, archive)?;
             absence = lookup.absence(Subject::Decision, id, &self.otherwise, archive);
@@ -413,8 +417,9 @@ impl Referenced {
         }
         // "Too late" is true of this request, but its sender may take it for "never opened". Nothing
         // records this answer, so only a decision that keeps the reference for good can be given.
+        use Refusal::{Interrupted, PastRetention, TooLate};
         let is_over =
-            matches!(absence, Failure::Refused(Refusal::TooLate { .. } | Refusal::Interrupted));
+            matches!(absence, Failure::Refused(TooLate { .. } | Interrupted | PastRetention));
         let is_final = |(_, it): &Found| it.keeps_reference() && it.outcome != Outcome::Open;
         let holder = is_over.then(latest).transpose()?.flatten().filter(is_final);
         match holder.map(|holder| answer_rival(holder, links)) {

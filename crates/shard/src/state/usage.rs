@@ -24,7 +24,7 @@ pub(super) fn decision_bytes(seats: usize) -> u64 {
 }
 
 pub(super) fn epoch_bytes(epoch: &Epoch) -> u64 {
-    512 + SEAT_BYTES * epoch.members().len() as u64
+    512 + SEAT_BYTES * epoch.size() as u64
 }
 
 /// With all the votes that it may come to hold.

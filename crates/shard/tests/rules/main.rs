@@ -3,6 +3,7 @@
 mod audits;
 mod bounds;
 mod effects;
+mod feed;
 mod model;
 mod proofs;
 mod public_bugs;

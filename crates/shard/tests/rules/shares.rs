@@ -281,7 +281,7 @@ fn a_page_of_a_long_list_looks_at_a_bounded_part_of_it_and_misses_nothing() {
     let pending = pages(&mut shard, Topic::Committee(epoch.committee()), 1000);
     assert_eq!(pending.iter().map(|page| page.decisions.len() as u64).sum::<u64>(), COUNT);
     let one = Request::History { committee: shard.name, after: None, limit: 1 };
-    assert!(shard.state.cost(&one).0 < 16 * 17_000, "it scans at most twice 8,192");
+    assert!(shard.state.cost(&one) < 16 * 17_000, "it scans at most twice 8,192");
 
     let stream = backlog(&mut shard, 'b');
     let unvoted = std::collections::HashSet::<Id>::from_iter(ids);
@@ -369,5 +369,5 @@ fn the_largest_rotation_costs_a_replica_one_check_of_each_signature() {
     }
     assert_eq!(verifier.signatures() - before, 1 + 667);
     assert_eq!(shard.live().number(), 2);
-    assert!(shard.state.cost(&votes[0]).0 > 16 << 10, "only a few share an entry");
+    assert!(shard.state.cost(&votes[0]) > 16 << 10, "only a few share an entry");
 }

@@ -4,7 +4,7 @@ use super::Hosts;
 use crate::{Losses, Scenario, World};
 use quorate_observer::Upset;
 use quorate_protocol::{NodeId, ShardId};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// How long a node goes by a clock that it no longer hears, and a little more.
 const CLOCK_MEMORY_MS: u64 = 1500;
@@ -19,11 +19,15 @@ pub(super) struct Bounds {
     restarted: BTreeSet<NodeId>,
     /// Nodes whose disk has lost something that they have not yet got back.
     lost: BTreeSet<NodeId>,
-    /// The replicas that had entries when they were last seen.
-    with_a_log: BTreeSet<(NodeId, ShardId)>,
+    /// The last entry of each replica that had some when it was last seen.
+    log_ends: BTreeMap<(NodeId, ShardId), u64>,
+    /// By shard, the first entry that no replica with the whole history was ever seen to have trimmed.
+    first_kept: BTreeMap<ShardId, u64>,
     /// Any record may have one rotten copy, which takes the place of one lost disk.
     pub has_rot: bool,
     founders: NodeId,
+    /// The least that the roster which witnesses every shard can be.
+    pub fleet_size: u32,
     machines_seen: NodeId,
     /// Until when a node may not have heard from another lately.
     split_until: u64,
@@ -40,8 +44,10 @@ impl Bounds {
             newborn: BTreeSet::new(),
             restarted: BTreeSet::new(),
             lost: BTreeSet::new(),
-            with_a_log: BTreeSet::new(),
+            log_ends: BTreeMap::new(),
+            first_kept: BTreeMap::new(),
             has_rot: world.scenario.rots,
+            fleet_size: world.scenario.nodes,
             founders: world.scenario.nodes,
             machines_seen: 0,
             split_until: 0,
@@ -52,17 +58,20 @@ impl Bounds {
 
     /// Counts a node's disk as lost, unless that would pass the minority that the scenario allows.
     pub fn admit_loss(&mut self, world: &World, id: NodeId) -> bool {
-        let fits = self.lost.iter().filter(|other| **other != id).count()
-            + usize::from(self.has_rot)
-            < minority(world);
+        let fits = self.could_lose(world, id);
         if fits {
             self.count(id, true);
         }
         fits
     }
 
+    pub fn could_lose(&self, world: &World, id: NodeId) -> bool {
+        self.lost.iter().filter(|other| **other != id).count() + usize::from(self.has_rot)
+            < self.minority(world)
+    }
+
     pub fn admit_rot(&mut self, world: &World) -> bool {
-        self.has_rot |= self.lost.len() < minority(world);
+        self.has_rot |= self.lost.len() < self.minority(world);
         self.has_rot
     }
 
@@ -108,18 +117,30 @@ impl Bounds {
     /// A replica on a full disk starts anew once the retention has passed its whole log. That loses
     /// nothing that is still owed, so it counts only as a restart.
     fn count_expired_logs(&mut self, world: &World) {
-        if world.scenario.retention_ms.is_none() && !world.scenario.gives_orders {
-            return;
+        let cores = || world.ids().filter_map(|id| Some((id, world.core(id)?)));
+        for (shard, first) in cores().flat_map(|(_, core)| core.trimmed_logs()) {
+            let known = self.first_kept.entry(shard).or_default();
+            *known = first.max(*known);
         }
-        for (id, core) in world.ids().filter_map(|id| Some((id, world.core(id)?))) {
+        for (id, core) in cores() {
             for (shard, raft) in core.replicas() {
                 if raft.last_index() > 0 {
-                    self.with_a_log.insert((id, shard));
-                } else if self.with_a_log.remove(&(id, shard)) && core.metrics().disk_low {
+                    self.log_ends.insert((id, shard), raft.last_index());
+                } else if let Some(end) = self.log_ends.remove(&(id, shard))
+                    && self.first_kept.get(&shard).is_some_and(|first| end + 1 < *first)
+                    && core.metrics().disk_low
+                {
                     self.count(id, false);
                 }
             }
         }
+    }
+
+    /// How many disks may be lost at once.
+    fn minority(&self, world: &World) -> usize {
+        let Scenario { losses, replicas, .. } = world.scenario;
+        let group = if losses == Losses::OfTheFleet { self.fleet_size } else { replicas };
+        (group as usize - 1) / 2
     }
 
     /// The upsets whose cause holds now.
@@ -152,11 +173,4 @@ impl Bounds {
         }
         causes
     }
-}
-
-/// How many disks may be lost at once.
-fn minority(world: &World) -> usize {
-    let Scenario { losses, nodes, replicas, .. } = world.scenario;
-    let group = if losses == Losses::OfTheFleet { nodes } else { replicas };
-    (group as usize - 1) / 2
 }

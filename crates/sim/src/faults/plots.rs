@@ -3,43 +3,27 @@
 //! A plot only says which kinds of fault come in which order. Its victims, its times and the fate
 //! of its disks are drawn, and the same bounds hold as for any other fault.
 
-use super::{Fate, Fault, Faults};
+use super::themes::Cast;
+use super::{Damage, Fate, Fault, Faults, Theme};
 use crate::backup::Backup;
 use crate::load::Load;
-use crate::orders::sign;
-use crate::{Lane, Losses, World, pick};
+use crate::{Lane, Losses, World};
+use quorate_consensus::Membership;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Id, Name, NodeId, Request, ShardId};
+use quorate_protocol::{Id, Name, NodeId, Reply, Request, ShardId};
 use rand::Rng;
-use rand::seq::SliceRandom;
-use std::collections::VecDeque;
-use strum::VariantArray;
+use rand::seq::IndexedRandom;
+use std::collections::{BTreeSet, VecDeque};
 
 /// The longest that a plot waits for a rotation or a replacement.
 const PATIENCE_MS: u64 = 9000;
 const RETRY_MS: u64 = 300;
 /// Longer than any plot. It ends with a mending.
-const UNTIL_MENDED_MS: u64 = 1_000_000;
-
-/// Which kinds of fault come in which order.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, VariantArray)]
-pub enum Theme {
-    /// A record reaches a bare majority. Then the power fails, most of those lose their disks, and
-    /// the rest of them are heard last.
-    Blackout,
-    /// A replica is cut off, and perhaps written off. Then others lose their disks and join it.
-    Exile,
-    /// Replicas go down in turn, each once the last is replaced, while the copy of the history crawls.
-    Attrition,
-    /// A few faults stay as they are, for longer than any timeout.
-    Stalemate,
-    /// A new fleet is made from a backup that lacks some epochs, and is shown true and false proofs.
-    Restore,
-}
+pub(super) const UNTIL_MENDED_MS: u64 = 1_000_000;
 
 #[derive(Debug)]
-enum Act {
+pub(super) enum Act {
     /// Draws the rest of the acts.
     Begin(Theme),
     Wait(u64),
@@ -51,8 +35,26 @@ enum Act {
     Start(Vec<NodeId>),
     /// In place of any other cut.
     Isolate(Vec<NodeId>),
-    /// The machines are up before their switch is.
-    IsolateEach,
+    /// From each other too, and on top of any other cut.
+    IsolateEach(Vec<NodeId>),
+    /// Waits for the instant at which the shard leaves its joint membership.
+    CutOffAsTheMoveEnds {
+        old: Vec<NodeId>,
+        /// The rest of the fleet still hears it.
+        is_heard: bool,
+    },
+    CutBothWays,
+    /// Adds so many machines and removes these, once no other change is under way.
+    ChangeRoster(u32, Vec<NodeId>),
+    /// Waits until every shard is witnessed by the newest roster, whose minority may then be lost.
+    AwaitRoster,
+    /// They lose the list of admitted nodes that is kept apart from their data.
+    Forget(Vec<NodeId>),
+    Destroy(Vec<NodeId>),
+    /// Does nothing if other faults may come, which could take the good copies.
+    Spoil(NodeId, &'static str, Damage),
+    /// Does nothing if other faults may come, either.
+    SmashArchives(Vec<NodeId>),
     Lag(Vec<NodeId>, Lane, u64),
     LosePieces(f64),
     Lose(Vec<NodeId>),
@@ -60,13 +62,17 @@ enum Act {
     /// Waits until a rotation is reported.
     Rotate,
     AwaitReplacement(NodeId),
+    /// Suspends the shard's leader for this long, and cuts it off with a minority of its followers.
+    Depose(u64),
+    /// Waits until that leader wakes. The next try at a backup goes through it or one of those.
+    AwaitWaking,
     /// Waits until it can be done.
     TakeBackup,
     /// Members save every committee's chain.
     SaveChains,
     /// A forgery that is still on its way could be as good as true for the next fleet.
-    AwaitProofs,
-    /// Does nothing unless the backup was taken, and no proof is on its way.
+    AwaitForgeries,
+    /// Does nothing unless the backup was taken, and no forgery is on its way.
     RestoreFleet,
     Prove,
     Forge,
@@ -82,16 +88,12 @@ pub(crate) struct Plot {
     since: Option<u64>,
     /// The latest try at a rotation, and its time.
     proposal: Option<(Id, u64)>,
-    /// With the time when it was taken.
+    /// With the time when it began.
     backup: Option<(Backup, u64)>,
+    /// The leader that was deposed, and then its followers.
+    deposed: Vec<NodeId>,
     /// No other fault comes between its acts.
     pub is_alone: bool,
-}
-
-/// The standing nodes in a random order: those of a shard, and the rest.
-struct Cast {
-    hosts: Vec<NodeId>,
-    others: Vec<NodeId>,
 }
 
 impl Plot {
@@ -105,7 +107,16 @@ impl Plot {
         }
         let acts =
             [Mend, AwaitRecovery, Wait(world.rng.random_range(0..1000)), Begin(theme)].into();
-        Self { committee, shard, acts, since: None, proposal: None, backup: None, is_alone }
+        Self {
+            committee,
+            shard,
+            acts,
+            since: None,
+            proposal: None,
+            backup: None,
+            deposed: Vec::new(),
+            is_alone,
+        }
     }
 
     pub fn is_over(&self) -> bool {
@@ -126,7 +137,23 @@ impl Plot {
                     faults.has_recovered() && load.is_founded() || waited_ms >= PATIENCE_MS
                 }
                 TakeBackup => self.take_backup(world, faults, load) || waited_ms >= PATIENCE_MS,
-                AwaitProofs => !load.client.is_proving() || waited_ms >= PATIENCE_MS,
+                AwaitWaking => self
+                    .deposed
+                    .first()
+                    .is_none_or(|id| world.machines[*id as usize].paused_until <= world.now()),
+                AwaitForgeries => !load.proofs.is_forging(&load.client) || waited_ms >= PATIENCE_MS,
+                ChangeRoster(added, ref removed) => {
+                    let is_given = change_roster(world, faults, load, added, removed);
+                    if !is_given && waited_ms >= PATIENCE_MS {
+                        // The rest of the plot needs that roster.
+                        self.acts = [Mend].into();
+                    }
+                    is_given || waited_ms >= PATIENCE_MS
+                }
+                AwaitRoster => await_roster(world, faults, load) || waited_ms >= PATIENCE_MS,
+                CutOffAsTheMoveEnds { ref old, is_heard } => {
+                    self.cut_off_at_end_of_move(world, old, is_heard) || waited_ms >= PATIENCE_MS
+                }
                 Rotate => self.rotate(world, load) || waited_ms >= PATIENCE_MS,
                 AwaitReplacement(id) => self.is_replaced(world, id) || waited_ms >= PATIENCE_MS,
                 _ => true,
@@ -156,13 +183,25 @@ impl Plot {
                     );
                 }
             }
+            Depose(span_ms) => self.depose(world, faults, *span_ms),
             RestoreFleet => self.restore_fleet(world, faults, load),
             Prove => load
                 .committees
                 .keys()
                 .for_each(|it| load.proofs.prove(world, &mut load.client, *it)),
             Forge => (0..3).for_each(|_| load.forge(world, self.committee)),
-            Wait(_) | AwaitRecovery | AwaitProofs | TakeBackup | AwaitReplacement(_) => {}
+            Wait(_) | AwaitRecovery | AwaitForgeries | TakeBackup | AwaitReplacement(_) => {}
+            ChangeRoster(..) | AwaitWaking | AwaitRoster | CutOffAsTheMoveEnds { .. } => {}
+            CutBothWays => world.cuts.extend(world.cuts.clone().into_iter().map(|(a, b)| (b, a))),
+            Forget(nodes) => nodes.iter().for_each(|id| world.forget_admitted(*id)),
+            Destroy(nodes) => faults.lose(world, nodes, &Fate::Destroyed),
+            Spoil(id, dir, damage) if self.is_alone => faults.damage(world, *id, dir, *damage),
+            SmashArchives(nodes) if self.is_alone => {
+                for disk in nodes.iter().map(|id| &world.machines[*id as usize].disk) {
+                    super::damage::smash_archives(&mut world.rng, disk);
+                }
+            }
+            Spoil(..) | SmashArchives(_) => {}
             Strike(fault, nodes) => nodes.iter().for_each(|id| faults.strike(world, *fault, *id)),
             KeepDown(nodes) => {
                 for &id in nodes {
@@ -175,7 +214,7 @@ impl Plot {
                 world.cuts.clear();
                 world.isolate(nodes);
             }
-            IsolateEach => world.ids().for_each(|id| world.isolate(&[id])),
+            IsolateEach(nodes) => nodes.iter().for_each(|id| world.isolate(&[*id])),
             Lag(nodes, lane, lag_ms) => {
                 for &id in nodes {
                     world.machine(id).slow_lanes_ms.insert(*lane, *lag_ms);
@@ -192,7 +231,8 @@ impl Plot {
             }
             WriteOff(id) => {
                 if faults.condemn(world, *id) {
-                    load.client.send(world, 0, sign(world, Order::WriteOff { nodes: vec![*id] }));
+                    let order = Order::WriteOff { nodes: vec![*id] };
+                    load.orders.committee.send(world, &mut load.client, 0, &order);
                 }
             }
             Mend => faults.relent(world),
@@ -211,15 +251,36 @@ impl Plot {
         false
     }
 
-    fn take_backup(&mut self, world: &World, faults: &Faults, load: &mut Load) -> bool {
-        let backup = faults.has_recovered().then(|| Backup::take(world)).flatten();
-        self.backup = backup.map(|it| (it, world.now()));
+    fn depose(&mut self, world: &mut World, faults: &Faults, span_ms: u64) {
+        let mut hosts = Cast::draw(world, faults, self.shard).hosts;
+        let leads = |id| world.replica(id, self.shard).is_some_and(|it| it.leader() == Some(id));
+        hosts.sort_by_key(|id| !leads(*id));
+        hosts.truncate(hosts.len().saturating_sub(1) / 2);
+        let now = world.now();
+        if let Some(&leader) = hosts.first().filter(|id| world.machine(**id).paused_until <= now) {
+            world.machine(leader).paused_until = now + span_ms;
+            world.machine(leader).monotonic_error_ms -= span_ms as i64;
+            world.isolate(&hosts);
+            self.deposed = hosts;
+        }
+    }
+
+    fn take_backup(&mut self, world: &mut World, faults: &Faults, load: &mut Load) -> bool {
+        let (deposed, began_at) = (std::mem::take(&mut self.deposed), world.now());
+        let via = deposed.choose(&mut world.rng).copied();
+        let via = via.unwrap_or_else(|| load.client.any_node(world));
         load.proofs.note_backup(&load.outcomes);
+        let backup = faults.has_recovered().then(|| Backup::take(world, via)).flatten();
+        self.backup = backup.map(|it| (it, began_at));
+        if !deposed.is_empty() {
+            world.cuts.clear();
+        }
         self.backup.is_some()
     }
 
     fn restore_fleet(&mut self, world: &mut World, faults: &mut Faults, load: &mut Load) {
-        let Some((backup, taken_at)) = self.backup.take().filter(|_| !load.client.is_proving())
+        let Some((backup, taken_at)) =
+            self.backup.take().filter(|_| !load.proofs.is_forging(&load.client))
         else {
             return;
         };
@@ -234,136 +295,56 @@ impl Plot {
         client.trust_every_machine(world);
     }
 
+    /// Ticks are too far apart to meet that instant, so this runs the world by itself while the shard is joint.
+    fn cut_off_at_end_of_move(&self, world: &mut World, old: &[NodeId], is_heard: bool) -> bool {
+        let membership = |world: &World| {
+            let leads = |id| world.replica(id, self.shard).filter(|it| it.leader() == Some(id));
+            world.ids().find_map(leads)?.membership().cloned()
+        };
+        let until = world.now() + RETRY_MS;
+        while membership(world).is_some_and(|it| it.is_joint()) && world.now() < until {
+            world.sleep(1);
+        }
+        let has_moved = |it: &Membership| !it.is_joint() && !old.iter().all(|id| it.contains(*id));
+        let Some(new) = membership(world).filter(has_moved) else { return false };
+        let side = Vec::from_iter(new.members().chain(old.iter().copied()));
+        world.isolate(&side);
+        world.cuts.retain(|(from, _)| !is_heard || !side.contains(from));
+        true
+    }
+
     fn is_replaced(&self, world: &World, id: NodeId) -> bool {
         let memberships = |node| world.replica(node, self.shard)?.membership();
         world.ids().filter_map(memberships).any(|it| !it.contains(id) && it.learners.is_empty())
     }
 }
 
-impl Cast {
-    fn draw(world: &mut World, faults: &Faults, shard: ShardId) -> Self {
-        let mut standing = Vec::from_iter(faults.standing(world));
-        standing.shuffle(&mut world.rng);
-        let (hosts, others) = standing.iter().partition(|id| faults.hosts().of(shard).contains(id));
-        Self { hosts, others }
+fn change_roster(
+    world: &mut World,
+    faults: &mut Faults,
+    load: &mut Load,
+    added: u32,
+    removed: &[NodeId],
+) -> bool {
+    let is_given = load.orders.change_roster(world, &mut load.client, added, removed);
+    if is_given {
+        faults.bounds.fleet_size -= (removed.len() as u32).saturating_sub(added);
     }
-
-    fn play(self, theme: Theme, world: &mut World) -> Vec<Act> {
-        match theme {
-            _ if self.hosts.len() < 3 => Vec::new(),
-            Theme::Blackout => self.blackout(world),
-            Theme::Exile => self.exile(world),
-            Theme::Attrition => self.attrition(world),
-            Theme::Stalemate => self.stalemate(world),
-            Theme::Restore => {
-                (0..pick(&mut world.rng, &[1, 1, 1, 2])).flat_map(|_| restore(world)).collect()
-            }
-        }
-    }
-
-    fn blackout(self, world: &mut World) -> Vec<Act> {
-        let rng = &mut world.rng;
-        let all = [self.hosts.clone(), self.others].concat();
-        let (holders, missing) = all.split_at(all.len() / 2 + 1);
-        let miss = match rng.random_range(0..3) {
-            0 => Isolate(missing.to_vec()),
-            _ => Lag(missing.to_vec(), Lane::Witness, pick(rng, &[50, 2000, 2000, 2000, 2000])),
-        };
-        let (lost, late) = holders.split_at(holders.len() - pick(rng, &[1, 1, 1, 1, 1, 2]));
-        let dark = if rng.random_bool(0.7) { all.clone() } else { [lost, missing].concat() };
-        // A shard elects nobody while one of its replicas is away, so that one can only be slow.
-        let is_needed = late.iter().any(|id| self.hosts.contains(id));
-        let delay = match rng.random_range(0..4) {
-            0 | 1 if is_needed => Strike(Fault::SlowLink, late.to_vec()),
-            _ if is_needed => IsolateEach,
-            0 | 1 => Isolate(late.to_vec()),
-            _ => KeepDown(late.to_vec()),
-        };
-        vec![
-            miss,
-            Rotate,
-            Wait(pick(rng, &[0, 20, 100])),
-            Strike(Fault::PowerCut, dark),
-            Lose(lost.to_vec()),
-            Mend,
-            delay,
-            Wait(rng.random_range(3000..7000)),
-        ]
-    }
-
-    fn exile(self, world: &mut World) -> Vec<Act> {
-        let rng = &mut world.rng;
-        let (exile, rest) = (self.hosts[0], &self.hosts[1..]);
-        let joiners = &rest[..pick(rng, &[rest.len() / 2, rest.len(), rest.len(), rest.len()])];
-        let mut acts = vec![Isolate(vec![exile])];
-        if rng.random_bool(0.3) {
-            // Another replica restarts meanwhile, so that a shard of three needs the write-off.
-            acts.push(Strike(Fault::Kill, rest[..rng.random_range(0..=1)].to_vec()));
-            acts.extend([Wait(rng.random_range(500..3000)), WriteOff(exile), Wait(1500)]);
-        }
-        acts.extend([
-            Rotate,
-            Lose(joiners.to_vec()),
-            Isolate([joiners, &[exile]].concat()),
-            Wait(rng.random_range(3000..7000)),
-        ]);
-        acts
-    }
-
-    fn attrition(self, world: &mut World) -> Vec<Act> {
-        let rng = &mut world.rng;
-        let mut acts = vec![match rng.random_range(0..8) {
-            0 => Lag(self.hosts.clone(), Lane::Reader, 2000),
-            1 => Lag(self.others.clone(), Lane::Background, UNTIL_MENDED_MS),
-            _ => LosePieces(pick(rng, &[0.7, 1.0, 1.0])),
-        }];
-        let (down, kept) = self.hosts.split_at(self.hosts.len() - pick(rng, &[0, 1, 1, 1, 2]));
-        acts.extend(down.iter().flat_map(|id| [KeepDown(vec![*id]), AwaitReplacement(*id)]));
-        if rng.random_bool(0.3) {
-            acts.extend([Start(down.to_vec()), Wait(rng.random_range(0..4000))]);
-        }
-        let last = if kept.is_empty() { &down[down.len() - 1..] } else { kept };
-        acts.extend([Lose(last.to_vec()), Wait(rng.random_range(3000..8000))]);
-        acts
-    }
-
-    fn stalemate(self, world: &mut World) -> Vec<Act> {
-        use Fault::*;
-        let (rng, mut acts) = (&mut world.rng, Vec::new());
-        let all = [self.hosts.clone(), self.others].concat();
-        for _ in 0..rng.random_range(1..=3) {
-            let among = if rng.random() { &self.hosts } else { &all };
-            let victim = vec![pick(rng, among)];
-            let lasting = [Partition, OneWayPartition, FullDisk, SlowDisk, SlowLane, SlowLink];
-            acts.push(match rng.random_range(0..5) {
-                0 | 1 => KeepDown(victim),
-                2 => Lose(victim),
-                _ => Strike(pick(rng, &lasting), victim),
-            });
-            acts.push(Wait(pick(rng, &[0, 300, 2000, 12_000])));
-        }
-        acts.push(Strike(pick(rng, &[Kill, PlannedStop, PowerCutOfAll]), self.hosts[..1].to_vec()));
-        acts.push(Wait(pick(rng, &[15_000, 15_000, 15_000, 130_000])));
-        acts
-    }
+    is_given
 }
 
-fn restore(world: &mut World) -> Vec<Act> {
-    let rng = &mut world.rng;
-    let mut acts = vec![Mend, TakeBackup];
-    acts.extend((0..pick(rng, &[0, 1, 1, 2, 3])).map(|_| Rotate));
-    acts.extend([
-        SaveChains,
-        Wait(rng.random_range(100..2000)),
-        AwaitProofs,
-        RestoreFleet,
-        Mend,
-        AwaitRecovery,
-    ]);
-    let mut shown = [Forge, Prove, Rotate, Forge];
-    if rng.random_bool(0.4) {
-        shown.shuffle(rng);
+fn await_roster(world: &mut World, faults: &mut Faults, load: &Load) -> bool {
+    let (roster, newest) = (&load.orders.roster, world.ids().end - 1);
+    if !load.orders.are_settled() || !world.metrics(newest).is_some_and(|it| it.ready) {
+        return false;
     }
-    acts.extend(shown.into_iter().flat_map(|act| [act, Wait(500)]));
-    acts
+    let Ok(Reply::Fleet(fleet)) = world.call(newest, Request::Fleet) else { return false };
+    let leaders = fleet.reports.iter().flat_map(|it| &it.replicas).filter(|it| it.serving);
+    let current = leaders.filter(|it| it.roster_version == roster.version()).map(|it| it.shard);
+    let is_over = BTreeSet::from_iter(current).len() == world.scenario.shards as usize;
+    if is_over {
+        faults.bounds.fleet_size = roster.nodes().len() as u32;
+        faults.summary.add("runs", "grown_fleets", 1);
+    }
+    is_over
 }

@@ -1,6 +1,7 @@
 //! Bits that flip in old data, on any number of nodes, but never in two copies of one record.
 
-use quorate_store::{Disk, SimDisk};
+use super::copy_of;
+use quorate_store::{Disk, Options, SimDisk, Store};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -12,8 +13,14 @@ const BATCH_MARK: &[u8] = b"QRTB";
 pub(super) struct Rot(Vec<(Vec<u8>, usize)>);
 
 impl Rot {
-    /// Returns the file and the offset, unless the draw was no good.
-    pub fn flip(&mut self, rng: &mut impl Rng, disk: &SimDisk) -> Option<(String, usize)> {
+    /// Returns the file and the offset, unless the draw was no good. A second flip in the changes of one
+    /// batch is past correcting, and loses the disk from there on, so it stays only if it `may_lose` it.
+    pub fn flip(
+        &mut self,
+        rng: &mut impl Rng,
+        disk: &SimDisk,
+        may_lose: impl FnOnce() -> bool,
+    ) -> Option<(String, usize)> {
         let (path, size) = disk.files().choose_weighted(rng, |(_, size)| *size).ok()?.clone();
         let mut bytes = vec![0; size as usize];
         disk.open(&path).and_then(|file| file.read_at(0, &mut bytes)).expect("a listed file");
@@ -27,9 +34,26 @@ impl Rot {
         if self.0.iter().any(is_twin) {
             return None;
         }
-        disk.flip_bit(&path, 8 * at as u64 + rng.random_range(0..8)).expect("a listed file");
+        let bit = 8 * at as u64 + rng.random_range(0..8);
+        disk.flip_bit(&path, bit).expect("a listed file");
+        if path.ends_with(".log") && opens_shorter(disk, &path) && !may_lose() {
+            disk.flip_bit(&path, bit).expect("a listed file");
+            return None;
+        }
+        // One bit is nearly always corrected in place, and two have the file rewritten.
+        if path.ends_with(".archive") && at > 0 {
+            disk.flip_bit(&path, 8 * (at as u64 - 1)).expect("a listed file");
+        }
         self.0.push((bytes, at));
         Some((path, at))
+    }
+}
+
+fn opens_shorter(disk: &SimDisk, segment: &str) -> bool {
+    let (dir, _) = segment.split_once('/').expect("it is in a store");
+    match Store::open(copy_of(disk), dir, Options::default()) {
+        Ok((_, recovered)) => recovered.set_aside.is_some(),
+        Err(_) => true,
     }
 }
 

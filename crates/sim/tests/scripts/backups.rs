@@ -1,9 +1,11 @@
-//! Whether a copy of a node holds all that an earlier copy did.
+//! Whether a copy of a node holds all that was acknowledged, and all that an earlier copy did.
 
+use crate::items::Item;
 use crate::refills::with_history;
 use crate::script::Script;
 use quorate_core::{BackedUp, Cut, Extent, LOG_DIR};
-use quorate_protocol::NodeId;
+use quorate_protocol::{NodeId, Reply, Request, reply::Outcome};
+use quorate_sim::{Backup, Scenario};
 use quorate_store::{Options, SimDisk, Store};
 use std::sync::Arc;
 
@@ -69,4 +71,116 @@ fn a_refilled_node_offers_no_shard_to_a_backup_until_its_files_hold_the_history(
         script.world.sleep(1);
     }
     assert!(stored(&mut script, 2).is_whole(0));
+}
+
+fn restore(script: &mut Script, backup: Backup) {
+    script.world.cuts.clear();
+    script.world.drop_frames();
+    for id in script.world.ids() {
+        script.world.kill(id);
+        script.world.machine(id).disk.wipe();
+        script.world.machine(id).slow_lanes_ms.clear();
+    }
+    backup.restore(&mut script.world, &[]);
+}
+
+/// Takes a backup through `via`, and returns the committee's epoch on a fleet that is restored from it.
+fn epoch_after_a_restore(script: &mut Script, via: NodeId) -> Option<u64> {
+    let backup = Backup::take(&mut script.world, via)?;
+    restore(script, backup);
+    script.start(&Vec::from_iter(script.world.ids()));
+    Some(script.read(0).0)
+}
+
+#[test]
+fn a_deposed_leader_and_its_follower_give_a_backup_no_floor() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let [leader, follower, other, ..] = script.replicas(0)[..] else { unreachable!() };
+    let wakes_at = script.world.now() + 20_000;
+    script.world.isolate(&[leader, follower]);
+    script.world.machine(leader).paused_until = wakes_at;
+    script.rotate(other);
+
+    // No time has passed for it, so both look sound.
+    script.world.machine(leader).monotonic_error_ms -= 20_000;
+    script.world.sleep(wakes_at + 150 - script.world.now());
+    assert!([leader, follower].iter().all(|it| script.world.metrics(*it).unwrap().ready));
+    assert_eq!(script.world.metrics(leader).unwrap().leading, 1);
+    assert_eq!(epoch_after_a_restore(&mut script, follower), None);
+    assert_eq!(epoch_after_a_restore(&mut script, other), Some(2));
+}
+
+#[test]
+fn a_backup_passes_over_a_ready_node_that_lacks_what_was_acknowledged() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let [leader, follower, ..] = script.replicas(0)[..] else { unreachable!() };
+    script.world.machine(follower).slow_lanes_ms.insert(quorate_sim::Lane::Log, 3000);
+    script.rotate(leader);
+    assert!(script.world.metrics(follower).unwrap().ready);
+    assert_eq!(epoch_after_a_restore(&mut script, follower), Some(2));
+}
+
+/// Four nodes with shards of three replicas, and an archived approval in each shard.
+fn spread(shards: u32) -> (Script, Vec<Item>) {
+    let mut scenario = Scenario::calm(4, 3, shards);
+    (scenario.tuning.checkpoint_ms, scenario.tuning.heal_after_ms) = (1000, 1500);
+    let mut script = Script::new(scenario);
+    let approve = |shard| {
+        script.turn_to(shard);
+        script.approved(0)
+    };
+    let approved = Vec::from_iter((0..shards).map(approve));
+    script.world.sleep(3000);
+    (script, approved)
+}
+
+fn assert_certified(script: &mut Script, approved: &[Item]) {
+    script.start(&Vec::from_iter(script.world.ids()));
+    for (shard, item) in (0..).zip(approved) {
+        script.turn_to(shard);
+        assert_eq!(script.certify(0, item), Ok(Outcome::Approved), "shard {shard}");
+    }
+}
+
+/// The voters elect a leader without it, so they must not be left to copy the shard from it.
+#[test]
+fn a_shard_that_was_backed_up_from_a_learner_is_restored_whole() {
+    for node in 0..4 {
+        let (mut script, approved) = spread(2);
+        script.world.kill(node);
+        script.world.sleep(20_000);
+        script.world.start(node);
+        let give_up_at = script.world.now() + 60_000;
+        let backup = loop {
+            assert!(
+                script.world.now() < give_up_at,
+                "node {node} never offered a shard as a learner"
+            );
+            script.world.sleep(1);
+            let world = &mut script.world;
+            let Ok(Reply::Network(map)) = world.call((node + 1) % 4, Request::Network) else {
+                panic!()
+            };
+            let is_learner = |cut: &Cut| !map.shards[cut.shard as usize].replicas.contains(&node);
+            let core = world.core(node).filter(|it| it.metrics().ready);
+            if core.is_some_and(|it| it.pin_files().cuts.iter().any(is_learner))
+                && let Some(backup) = Backup::take(world, node)
+            {
+                break backup;
+            }
+        };
+        restore(&mut script, backup);
+        assert_certified(&mut script, &approved);
+    }
+}
+
+#[test]
+fn a_restored_fleet_may_lose_any_disk_before_it_first_starts() {
+    for lost in 0..4 {
+        let (mut script, approved) = spread(3);
+        let backup = Backup::take(&mut script.world, 0).unwrap();
+        restore(&mut script, backup);
+        script.world.machine(lost).disk.wipe();
+        assert_certified(&mut script, &approved);
+    }
 }

@@ -65,7 +65,7 @@ impl Crossing {
         self.read_feed();
         let (script, asked) = (&mut self.script, self.asked);
         script.world.sleep(500);
-        let backup = Backup::take(&script.world).expect("the fleet is idle");
+        let backup = Backup::take(&mut script.world, 0).expect("the fleet is idle");
         let lost = script.ended(asked, "lost", Choice::Approve);
         let all = Vec::from_iter(script.world.ids());
         script.cut_power(&all);
@@ -110,7 +110,9 @@ impl Crossing {
                     (self.script.given(asked, &again), self.served_ms() - self.paid[at].1);
                 assert_eq!(given, Ok(first), "reference {at}, after {age_ms} ms");
             }
-            if self.paid.len() >= self.read.0 + LAG {
+            // A reader that the retention has passed is owed only a gap.
+            let waited_ms = self.served_ms() - self.paid[self.read.0].1;
+            if self.paid.len() >= self.read.0 + LAG || waited_ms >= RETENTION_MS / 2 {
                 self.read_feed();
             }
             self.script.world.sleep(200);
@@ -215,13 +217,12 @@ fn all_go_on_as_one_leader_after_another_is_written_off() {
         for node in crossing.replicas.clone() {
             crossing.script.world.kill(node);
             crossing.script.order(crossing.asked, Order::WriteOff { nodes: vec![node] }).unwrap();
-            // Until it is replaced, a second write-off would take two disks of three.
-            let deadline = crossing.script.world.now() + 8000;
-            while crossing.script.replicas(crossing.asked).contains(&node) {
-                assert!(crossing.script.world.now() < deadline, "node {node} was never replaced");
-                crossing.work(1);
-            }
-            crossing.work(1000);
+            crossing.work(5000);
+            // Otherwise the next write-off would take two disks of three.
+            assert!(
+                !crossing.script.replicas(crossing.asked).contains(&node),
+                "node {node} is not replaced"
+            );
         }
         crossing.finish(Outcome::Executed);
     }

@@ -1,14 +1,23 @@
 //! One committee's flood of costly requests does not hold up another's on the same shard.
 
+use crate::references::{ARCHIVED_MS, archiving};
 use crate::script::Script;
 use quorate_protocol::*;
-use quorate_sim::{Scenario, operator};
+use quorate_sim::{Lane, Scenario, operator};
 
 impl Script {
     fn time(&mut self, request: Request) -> u64 {
         let start = self.world.now();
         self.insist(0, request).unwrap();
         self.world.now() - start
+    }
+
+    /// How many of the tickets below `last` are answered before it, which must succeed.
+    fn answered_before(&mut self, last: u64) -> usize {
+        let answers = std::iter::repeat_with(|| self.world.advance(u64::MAX)).flatten();
+        let (place, (_, answer)) = answers.enumerate().find(|(_, it)| it.0 == last).unwrap();
+        answer.unwrap_or_else(|why| panic!("after {place} of the flood: {why}"));
+        place
     }
 }
 
@@ -42,6 +51,49 @@ fn a_rotation_overtakes_the_large_opens_of_another_committee() {
     }
     let place = order.iter().position(|nth| *nth == FLOOD).unwrap();
     assert!(place < 100, "it was answered after {place} of the flood");
+}
+
+#[test]
+fn an_archived_reference_is_found_beside_a_flood_of_another_committees() {
+    const FLOOD: u64 = 6000;
+    let mut script = archiving(Scenario::calm(3, 3, 1));
+    let (key, member) = operator(1);
+    let config = Config::new(vec![member], 1);
+    let hog = Epoch::first(script.world.charter.network(), "hog".parse().unwrap(), config).unwrap();
+    script.insist(0, Request::Found(Link::found(hog.clone(), [key]).into())).unwrap();
+    let mut again = Vec::new();
+    for epoch in [script.epoch.clone(), hog.into()] {
+        (script.name, script.epoch) = (epoch.committee(), epoch);
+        script.ended(0, "17", Choice::Approve);
+        again.push(script.refer(0, "17", "pay").request);
+    }
+    script.world.sleep(ARCHIVED_MS);
+    let leader = script.replicas(0)[0];
+    script.world.machine(leader).slow_lanes_ms.insert(Lane::Screen, 20);
+    (0..FLOOD).for_each(|nth| script.world.submit(leader, nth, again[1].clone()));
+    script.world.submit_after(5, leader, FLOOD, again[0].clone());
+    let place = script.answered_before(FLOOD);
+    assert!(place < 24, "it waited for {place} reads of the archive");
+}
+
+#[test]
+fn a_list_of_alarms_overtakes_another_credentials_lists_and_its_own_other_lists() {
+    const FLOOD: u64 = 600;
+    for (flooder, alarming) in [("acme", true), ("watcher", false)] {
+        let mut script = Script::new(Scenario::calm(3, 3, 1));
+        (0..100).for_each(|_| drop(script.prepare_rotation(0)));
+        for nth in 0..=FLOOD {
+            let (name, alarming) =
+                if nth < FLOOD { (flooder, alarming) } else { ("watcher", true) };
+            let sender = Sender::Reader(Box::new(name.parse().unwrap()), Prefixes::ALL);
+            let (committee, key, after) = Default::default();
+            let list = Request::Proposals { shard: 0, committee, key, alarming, after, limit: 100 };
+            script.world.senders.insert(nth, sender);
+            script.world.submit_after(nth / FLOOD, 0, nth, list);
+        }
+        let place = script.answered_before(FLOOD);
+        assert!(place < 30, "it was answered after {place} lists of {flooder}");
+    }
 }
 
 /// A storm of them would otherwise wait for the network, however idle the nodes were.

@@ -148,3 +148,52 @@ fn a_rebuild_outlives_a_power_cut() {
         script.rotate(old[2]);
     }
 }
+
+/// Only the stand-ins get the entry that makes them voters. The next leader overwrites it, and needs them
+/// no more. If there are two, they keep polling each other.
+#[test]
+fn a_replica_that_votes_only_by_an_overwritten_entry_is_dropped() {
+    for (absent, after_ms) in [1, 2].into_iter().flat_map(|it| [0, 100, 200].map(|ms| (it, ms))) {
+        let mut scenario = Scenario::calm(5 + absent as u32, 5, 1);
+        scenario.tuning.heal_after_ms = 1500;
+        let mut script = Script::new(scenario);
+        let old = script.replicas(0);
+        let (leader, stand_ins) = (old[0], script.others(&old));
+        let copies = |it: &Script| {
+            stand_ins.iter().filter(|id| it.world.metrics(**id).unwrap().shards > 0).count()
+        };
+        script.world.isolate(&old[5 - absent..]);
+        while copies(&script) < absent {
+            script.world.sleep(10);
+        }
+        script.world.sleep(after_ms + 20);
+        script.world.cuts.clear();
+        script.world.isolate(&[&[leader], &stand_ins[..]].concat());
+        script.world.sleep(5000);
+        script.restart(&stand_ins);
+        script.world.cuts.clear();
+        script.world.sleep(40_000);
+        assert_eq!(copies(&script), 0, "{absent} stand-ins, cut off after {after_ms} ms");
+        stand_ins.iter().for_each(|id| _ = script.await_standing(*id, None));
+        script.decide(leader);
+    }
+}
+
+/// The entry that makes the stand-in a voter is committed, but no witness can record that. Then the
+/// stand-in loses touch with the leader, and asks the others.
+#[test]
+fn a_voter_that_the_fleet_has_yet_to_record_is_kept() {
+    let mut scenario = Scenario::calm(6, 5, 1);
+    scenario.tuning.heal_after_ms = 1500;
+    let mut script = Script::new(scenario);
+    let old = script.replicas(0);
+    let stand_in = script.others(&old)[0];
+    for machine in &mut script.world.machines {
+        machine.slow_lanes_ms.insert(Lane::Witness, 600_000);
+    }
+    script.cut_power(&old[4..]);
+    script.world.sleep(10_000);
+    script.world.cuts.insert((old[0], stand_in));
+    script.world.sleep(30_000);
+    assert_eq!(script.world.metrics(stand_in).unwrap().shards, 1);
+}

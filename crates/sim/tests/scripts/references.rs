@@ -246,6 +246,24 @@ fn a_reference_goes_with_its_decision_when_the_retention_has_passed() {
     script.ended(0, "17", Choice::Approve);
 }
 
+/// What was dropped could be submitted for longer, so a new generation cannot tell whether the late open ran.
+#[test]
+fn a_late_duplicate_is_given_its_decision_while_the_retention_takes_others() {
+    let mut script = archiving(Scenario { retention_ms: Some(20_000), ..Scenario::calm(3, 3, 1) });
+    let old = script.open(0, 25_000);
+    script.send(0, old.vote(Choice::Approve)).unwrap();
+    script.world.sleep(20_000);
+    let first = script.ended(0, "17", Choice::Approve);
+    let late = script.sign_open_with(0, 1000, Payload("pay".into()), "17".parse().ok());
+    script.world.sleep(2000);
+    assert_eq!(script.given(0, &late), Ok((first.id, Outcome::Approved)));
+    script.cut_power(&[0, 1, 2]);
+    script.start(&[0, 1, 2]);
+    script.world.sleep(15_000);
+    assert_eq!(script.outcome(0, &old), Err(Refusal::PastRetention));
+    assert_eq!(script.given(0, &late), Ok((first.id, Outcome::Approved)));
+}
+
 #[test]
 fn after_a_known_loss_an_unknown_reference_is_not_denied() {
     let mut script = archiving(Scenario::calm(7, 3, 1));

@@ -370,7 +370,7 @@ fn a_replica_that_is_still_reading_its_log_back_is_not_handed_the_shard() {
 }
 
 #[test]
-fn a_leader_that_is_cut_from_most_witnesses_gives_way_to_a_replica_that_is_not() {
+fn a_leader_that_is_cut_from_most_witnesses_still_rotates() {
     let mut script = Script::new(Scenario::calm(7, 3, 1));
     let shard = script.replicas(0);
     let outsiders = script.others(&shard);
@@ -384,7 +384,7 @@ fn a_leader_that_is_cut_from_most_witnesses_gives_way_to_a_replica_that_is_not()
 }
 
 #[test]
-fn each_replica_tries_once_a_minute_to_reach_a_fleet_that_is_mostly_down() {
+fn a_fleet_that_is_mostly_down_moves_no_leader() {
     let mut script = Script::new(Scenario::calm(7, 3, 1));
     let shard = script.replicas(0);
     let (_, consent) = script.prepare_rotation(shard[0]);
@@ -392,7 +392,7 @@ fn each_replica_tries_once_a_minute_to_reach_a_fleet_that_is_mostly_down() {
     let elections = script.elections();
     assert!(script.world.call(shard[0], consent.clone()).is_err());
     script.world.sleep(50_000);
-    assert_eq!(script.elections() - elections, 2);
+    assert_eq!(script.elections(), elections);
     script.world.cuts.clear();
     script.execute(shard[0], consent);
 }

@@ -1,18 +1,21 @@
 //! The archive: each checkpoint adds one sorted *run* of records to the end of a *volume* file.
 //!
 //! Runs are never merged. Keys carry a stamp that roughly follows time, so a search skips every
-//! volume and run whose stamps it cannot want. Memory holds one summary per volume.
+//! volume and run whose stamps it cannot want. Memory holds one summary per volume. A reader who wants the
+//! records in the order of their checkpoints takes [`Part`]s, which a repair or a copy keeps true.
 
 mod block;
+mod part;
 mod rebuild;
 mod run;
 mod stamps;
 mod volume;
 
+pub use part::Part;
 pub use rebuild::{Gap, Rebuild};
 pub use run::Run;
 pub use stamps::Stamps;
-pub use volume::{Volume, append_run, close_volume, read_runs, search_volume};
+pub use volume::{Volume, append_run, close_volume, search_volume};
 
 use std::collections::BTreeMap;
 
@@ -78,7 +81,7 @@ impl Search {
     }
 
     /// Whether records with these stamps could change the result.
-    fn may_want(&self, stamps: &Stamps) -> bool {
+    pub fn may_want(&self, stamps: &Stamps) -> bool {
         let settled = self.low == self.high && self.found.len() == self.limit;
         let one_committee = self.low[..4] == self.high[..4];
         !settled

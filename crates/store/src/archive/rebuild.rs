@@ -1,10 +1,10 @@
-//! Replaces a damaged volume by a new one: its good blocks, and supplied records for the others.
+//! Replaces a damaged volume by a new one with the same [parts](super::Part): its good blocks, and
+//! supplied records for the others.
 //!
-//! A peer's volumes may be cut at other runs and hold another encoding, so what is lost is named by
-//! keys and stamps rather than by bytes. That can bring records of neighbouring runs too, which is
-//! harmless: a key that is archived twice is read once.
+//! A peer's volumes may be cut elsewhere and hold another encoding, so what is lost is named by its
+//! part, keys and stamps rather than by bytes. One part is finished before the next is begun.
 
-use super::volume::{Closing, add_run, close_volume, read_directory, read_fences, walk_runs};
+use super::volume::{Closing, PlacedRun, add_run, close_volume, list_runs, read_fences};
 use super::{KEY_BYTES, Key, Run, Stamps, Volume};
 use crate::files::{Dir, FileName, OpenFile};
 use crate::{Error, unless_damaged};
@@ -12,8 +12,13 @@ use crate::{Error, unless_damaged};
 pub struct Rebuild {
     pub old: Volume,
     pub new: Volume,
+    /// The part under way is that of the checkpoints after the first of these indexes, up to the second.
+    pub part: (u64, u64),
     /// The old runs still to copy, the newest first, once they have been listed.
-    runs: Option<Vec<(Stamps, u64)>>,
+    runs: Option<Vec<PlacedRun>>,
+    /// Whether the old volume goes on past those, and cannot be followed there.
+    has_unlisted_runs: bool,
+    /// What that part still lacks.
     pub gaps: Vec<Gap>,
     supplied: Run,
 }
@@ -32,20 +37,29 @@ impl Gap {
 }
 
 impl Rebuild {
-    pub fn new(old: Volume, number: u64) -> Self {
-        Self { old, new: Volume::new(number), runs: None, gaps: Vec::new(), supplied: Run::new() }
+    /// `after` is the index at which the volume before `old` ends.
+    pub fn new(old: Volume, after: u64, number: u64) -> Self {
+        Self {
+            old,
+            new: Volume::new(number),
+            part: (0, after),
+            runs: None,
+            has_unlisted_runs: false,
+            gaps: Vec::new(),
+            supplied: Run::new(),
+        }
     }
 
     /// Whether there is anything to do but wait for records.
     pub fn has_work(&self) -> bool {
-        self.runs.as_ref().is_none_or(|runs| !runs.is_empty())
-            || !self.supplied.is_empty()
-            || self.gaps.is_empty()
+        !self.supplied.is_empty() || self.gaps.is_empty()
     }
 
     /// Takes records for a gap, which is then filled up to `next`, or wholly.
     pub fn supply(&mut self, gap: usize, records: &Run, next: Option<Key>) {
-        records.records().for_each(|(key, value)| self.supplied.push(key, value));
+        // The gap's last key is the first of a good block.
+        let lost = records.records().filter(|(key, _)| **key != self.gaps[gap].high);
+        lost.for_each(|(key, value)| self.supplied.push(key, value));
         match next {
             Some(next) => self.gaps[gap].low = next,
             None => drop(self.gaps.remove(gap)),
@@ -56,56 +70,50 @@ impl Rebuild {
     pub fn step(&mut self, dir: &Dir) -> Result<bool, Error> {
         let old = unless_damaged(dir.open(FileName::Volume(self.old.number)))?;
         if self.runs.is_none() {
-            let (runs, is_all) = list_runs(old.as_ref(), &self.old)?;
-            self.gaps.extend((!is_all).then(|| Gap::whole(&self.old.stamps)));
-            self.runs = Some(runs.into_iter().rev().collect());
+            let listed = old.as_ref().map(|file| list_runs(file, &self.old)).transpose()?;
+            let (runs, is_all) = listed.unwrap_or_default();
+            (self.runs, self.has_unlisted_runs) = (Some(runs.into_iter().rev().collect()), !is_all);
         }
-        let add = |run: &Run| match run.is_empty() {
+        let add = |index, run: &Run| match run.is_empty() {
             true => Ok(self.new.clone()),
-            false => add_run(dir, &self.new, self.old.last_index, run, Closing::Never),
+            false => add_run(dir, &self.new, index, run, Closing::Never),
         };
-        if let Some(runs) = &mut self.runs
-            && let Some((stamps, fences_offset)) = runs.last()
-        {
-            let (run, gaps) = salvage(old.as_ref(), stamps, *fences_offset)?;
-            self.new = add(&run)?;
-            self.gaps.extend(gaps);
-            runs.pop();
-        } else if !self.supplied.is_empty() {
-            self.new = add(&self.supplied)?;
+        if !self.supplied.is_empty() {
+            self.new = add(self.part.1, &self.supplied)?;
             self.supplied = Run::new();
-        } else if self.gaps.is_empty() {
+        } else if let Some(runs) = &mut self.runs
+            && let Some(placed) = runs.last()
+        {
+            let ((run, gaps), index) = (salvage(old.as_ref(), placed)?, placed.index);
+            (self.new, self.gaps) = (add(index, &run)?, gaps);
+            runs.pop();
+            self.go_on_to(index);
+        } else if std::mem::take(&mut self.has_unlisted_runs) {
+            self.gaps.push(Gap::whole(&self.old.stamps));
+            self.go_on_to(self.old.last_index);
+        } else {
             if self.new.size > 0 && self.new.has_room() && !self.old.has_room() {
                 self.new = close_volume(dir, &self.new)?;
             }
             dir.sync()?;
+            self.new.last_index = self.old.last_index;
             return Ok(true);
         }
         Ok(false)
     }
-}
 
-/// The runs that can be found, and whether they are all.
-fn list_runs(
-    file: Option<&OpenFile>,
-    volume: &Volume,
-) -> Result<(Vec<(Stamps, u64)>, bool), Error> {
-    let Some(file) = file else { return Ok((Vec::new(), false)) };
-    if let Some(runs) = unless_damaged(read_directory(file, volume))? {
-        return Ok((runs, true));
+    fn go_on_to(&mut self, index: u64) {
+        // A volume may begin with runs that the one before it has too.
+        if index != self.part.1 {
+            self.part = (if self.part.1 < index { self.part.1 } else { 0 }, index);
+        }
     }
-    let mut runs = Vec::new();
-    let is_all = unless_damaged(walk_runs(file, volume, &mut runs))?.is_some();
-    Ok((runs, is_all))
 }
 
 /// The records in a run's good blocks, and what the others held.
-fn salvage(
-    file: Option<&OpenFile>,
-    stamps: &Stamps,
-    fences_offset: u64,
-) -> Result<(Run, Vec<Gap>), Error> {
-    let fences = file.map(|file| unless_damaged(read_fences(file, fences_offset))).transpose()?;
+fn salvage(file: Option<&OpenFile>, placed: &PlacedRun) -> Result<(Run, Vec<Gap>), Error> {
+    let PlacedRun { stamps, fences_offset, .. } = placed;
+    let fences = file.map(|file| unless_damaged(read_fences(file, *fences_offset))).transpose()?;
     let (Some(file), Some(fences)) = (file, fences.flatten()) else {
         return Ok((Run::new(), vec![Gap::whole(stamps)]));
     };

@@ -110,12 +110,12 @@ impl Draft {
         let number = self.name.number();
         let mut bytes = if self.size == 0 { encode_empty_head(number) } else { Vec::new() };
         for (index, entry) in indexes.clone().skip(locations.len()).zip(entries) {
-            let stored = entry.map_or(&[][..], |it| it);
-            let mut place = Location::of(self.group, index, stored, self.size + bytes.len() as u64);
-            // A hole fails its checksum.
-            place.checksum ^= u32::from(entry.is_none());
-            locations.push(place);
-            bytes.extend_from_slice(stored);
+            let offset = self.size + bytes.len() as u64;
+            locations.push(match entry {
+                Some(entry) => Location::of(self.group, index, entry, offset),
+                None => Location::of_hole(self.group, index, offset),
+            });
+            bytes.extend_from_slice(entry.map_or(&[], |it| it));
         }
         if indexes.start + locations.len() as u64 == indexes.end {
             let extent = Extent { first_index: indexes.start, locations: locations.clone().into() };

@@ -2,10 +2,9 @@
 
 use super::table::{Header, Reader, Table, Writer, draft_of, parse_file_name};
 use super::{Entry, Naming, digest, entry, hash, hash_in, rank, stamp_in};
-use crate::archive::{Stamps, Volume, read_runs};
-use crate::{Disk, Error, GroupId, Run, Snapshot, unless_damaged};
+use crate::archive::{Stamps, Volume};
+use crate::{Disk, Error, GroupId, Snapshot, unless_damaged};
 use std::collections::BTreeSet;
-use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 
 /// About a megabyte, and a few milliseconds.
@@ -160,7 +159,7 @@ fn load(
     Ok(tables)
 }
 
-/// Reads the records of at least one checkpoint after `after`, if there is one, and of more until it has `bytes`.
+/// Reads at least one part after `after`, if there is one, and of more until it has `bytes`.
 fn scan(
     archive: &Snapshot,
     after: u64,
@@ -168,39 +167,19 @@ fn scan(
     entry_of: impl Fn(&crate::Key, &[u8]) -> Option<Entry>,
 ) -> Result<Scanned, Error> {
     let mut scanned = Scanned::default();
-    let flow = visit_runs(archive, after, |index, run| {
-        let mut sum = match scanned.last {
-            Some((last, sum)) if last == index => sum,
-            Some(_) if scanned.bytes >= bytes => return Break(()),
-            _ => 0,
-        };
-        for (key, value) in run.records() {
+    for part in archive.copied_parts_after(after) {
+        if scanned.last.is_some() && scanned.bytes >= bytes {
+            return Ok(scanned);
+        }
+        let (part, mut sum) = (part?, 0u64);
+        part.read(|key, value| {
             sum = sum.wrapping_add(digest(key, value));
             scanned.fresh.extend(entry_of(key, value));
-        }
-        (scanned.last, scanned.bytes) = (Some((index, sum)), scanned.bytes + run.size());
-        Continue(())
-    })?;
-    Ok(Scanned { has_reached_end: flow.is_continue(), ..scanned })
-}
-
-/// Unlike [`Snapshot::runs_after`] it passes over no run of a volume. A repair gives all the runs of a
-/// volume the index of its last, and a peer may have copied that volume for the sake of its first.
-fn visit_runs(
-    archive: &Snapshot,
-    after: u64,
-    mut visit: impl FnMut(u64, &Run) -> ControlFlow<()>,
-) -> Result<ControlFlow<()>, Error> {
-    for volume in archive.volumes.iter().filter(|volume| volume.last_index > after) {
-        let mut whole = volume.clone();
-        whole.last_index = u64::MAX;
-        let mut visit = |index: u64, run: &Run| visit(index.min(volume.last_index), run);
-        if read_runs(&archive.dir, &whole, after, &mut visit)?.is_break() {
-            return Ok(Break(()));
-        }
+            scanned.bytes += key.len() + value.len();
+        })?;
+        scanned.last = Some((part.index, sum));
     }
-    let mut queued = archive.queued.iter().filter(|(index, run)| *index > after && !run.is_empty());
-    Ok(queued.try_for_each(|(index, run)| visit(*index, run)))
+    Ok(Scanned { has_reached_end: true, ..scanned })
 }
 
 /// Neighbouring tables on their way into one, without what the archive has dropped.

@@ -8,12 +8,13 @@
 //! hashed once, and an entry can later be verified without the rest of its batch.
 
 use crate::catalog::Change;
-use crate::files::{FileName, OpenFile, checksum, encode, u32_at, u64_at};
+use crate::files::{FileName, OpenFile, checksum, u32_at, u64_at};
 use crate::{Error, GroupId, MAX_ENTRY_BYTES, correct, unless_damaged};
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 4] = b"QRTB";
 const HEADER_BYTES: usize = 16;
+const USUAL_CHANGE_BYTES: usize = 32;
 const SEARCH_BYTES: u64 = 1 << 20;
 
 pub type Changes = Vec<(GroupId, Change)>;
@@ -30,6 +31,12 @@ pub struct Location {
 impl Location {
     pub fn of(group: GroupId, index: u64, entry: &[u8], offset: u64) -> Self {
         Self { offset, len: entry.len() as u32, checksum: checksum(entry, (group, index)) as u32 }
+    }
+
+    /// Stands for an entry of which nothing is known. It is empty, and fails its checksum.
+    pub fn of_hole(group: GroupId, index: u64, offset: u64) -> Self {
+        let empty = Self::of(group, index, &[], offset);
+        Self { checksum: empty.checksum ^ 1, ..empty }
     }
 
     pub fn end(&self) -> u64 {
@@ -94,7 +101,9 @@ impl Batch {
     pub fn close(&mut self, changes: &Changes) {
         let header = header(self.segment, self.offset, self.entry_bytes() as u64);
         self.bytes[..HEADER_BYTES].copy_from_slice(&header);
-        FileName::Segment(self.segment).put_frame(&mut self.bytes, self.offset, &encode(changes));
+        let room = Vec::with_capacity(USUAL_CHANGE_BYTES * changes.len());
+        let changes = postcard::to_extend(changes, room).expect("changes always encode");
+        FileName::Segment(self.segment).put_frame(&mut self.bytes, self.offset, &changes);
     }
 }
 

@@ -1,4 +1,5 @@
-//! Replaces a sealed segment that is missing, or whose batches can no longer be followed.
+//! Replaces a sealed segment that is missing, whose batches can no longer be followed, or that
+//! has no batches and a bad entry.
 //!
 //! ```text
 //! rewritten segment = preamble frame() entry... seal
@@ -6,22 +7,30 @@
 //!
 //! Entries that are still good are copied, and the others are supplied. The old file stays, and
 //! serves what it can, until the new one holds every entry that is needed.
+//!
+//! An entry that is known to be spoilt holds nothing up, since it may have no good copy anywhere. It is
+//! wanted by itself, and goes into the new file as it is if no supply has come.
 
 use super::sealed::{Sealed, encode_seal};
-use super::{Location, encode_empty_head};
+use super::{Location, Spoilt, encode_empty_head};
 use crate::catalog::{Extent, Extents};
-use crate::files::{Dir, FileName};
+use crate::files::{Dir, FileName, OpenFile};
 use crate::repair::STEP_BYTES;
 use crate::{Error, GroupId, unless_damaged};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+/// Of one group's spoilt entries, these many are wanted at a time.
+const MOST_WANTED: usize = 256;
+
 pub struct Rewrite {
     segment: u64,
     /// How much of the new file is written.
     size: u64,
     pub parts: BTreeMap<GroupId, Part>,
+    /// The old file's only faults are spoilt entries, and none has been supplied.
+    is_pointless: bool,
 }
 
 /// One group's entries.
@@ -33,6 +42,16 @@ pub struct Part {
     until: u64,
     /// Whether the old file has been found to lack the next entry.
     is_stuck: bool,
+    spoilt: BTreeMap<u64, Mend>,
+}
+
+/// How far a spoilt entry has come.
+enum Mend {
+    /// With its place in the old file.
+    Wanted(Location),
+    Supplied(Bytes),
+    /// With its place in the new one.
+    Written(Location),
 }
 
 impl Part {
@@ -49,9 +68,55 @@ impl Part {
         (self.is_stuck && !self.is_done()).then(|| self.next()..self.until)
     }
 
-    pub fn supply(&mut self, mut entries: Vec<Bytes>) {
+    /// The spoilt entries that have not been supplied.
+    fn wanted(&self) -> impl Iterator<Item = u64> {
+        self.spoilt.iter().filter(|(_, it)| matches!(it, Mend::Wanted(_))).map(|(index, _)| *index)
+    }
+
+    pub fn wants(&self) -> impl Iterator<Item = Range<u64>> {
+        self.wanted().take(MOST_WANTED).map(|index| index..index + 1).chain(self.lacks())
+    }
+
+    fn has_mends(&self) -> bool {
+        self.spoilt.values().any(|it| matches!(it, Mend::Supplied(_)))
+    }
+
+    fn can_copy(&self) -> bool {
+        self.has_mends() || !self.is_done() && !self.is_stuck
+    }
+
+    fn supply(&mut self, from: u64, mut entries: Vec<Bytes>) {
+        if let Some(mend) = self.spoilt.get_mut(&from) {
+            *mend = Mend::Supplied(entries.swap_remove(0));
+            return;
+        }
         entries.truncate((self.until - self.next()) as usize);
         (self.supplied, self.is_stuck) = (entries, false);
+    }
+
+    /// Adds the supplies for spoilt entries to the `draft` at `size`, so that they do not gather in memory.
+    fn write_mends(
+        &mut self,
+        draft: &OpenFile,
+        group: GroupId,
+        size: &mut u64,
+    ) -> Result<(), Error> {
+        let mut bytes = Vec::new();
+        for mend in self.spoilt.values() {
+            if let Mend::Supplied(entry) = mend {
+                bytes.extend_from_slice(entry);
+            }
+        }
+        draft.overwrite(*size, &bytes)?;
+        for (&index, mend) in &mut self.spoilt {
+            let Mend::Supplied(entry) = mend else { continue };
+            let location = Location::of(group, index, entry, *size);
+            (*mend, *size) = (Mend::Written(location), location.end());
+            if let Some(copied) = self.written.get_mut((index - self.first_index) as usize) {
+                *copied = location;
+            }
+        }
+        Ok(())
     }
 
     /// Leaves out the entries that are no longer `kept`, and says whether there were any.
@@ -59,30 +124,60 @@ impl Part {
         let before = self.next()..self.until;
         self.until = self.until.min(kept.end);
         if kept.start > self.next() && !self.is_done() {
-            *self = Self::from(kept.start.min(self.until)..self.until);
+            let spoilt = std::mem::take(&mut self.spoilt);
+            *self = Self { spoilt, ..Self::from(kept.start.min(self.until)..self.until) };
         }
+        self.spoilt.retain(|index, _| kept.contains(index));
         before != (self.next()..self.until)
     }
 }
 
 impl From<Range<u64>> for Part {
     fn from(Range { start: first_index, end: until }: Range<u64>) -> Self {
-        Self { first_index, written: Vec::new(), supplied: Vec::new(), until, is_stuck: false }
+        let (written, supplied, spoilt) = Default::default();
+        Self { first_index, written, supplied, until, is_stuck: false, spoilt }
     }
 }
 
 impl Rewrite {
     pub fn new(segment: u64, ranges: impl Iterator<Item = (GroupId, Range<u64>)>) -> Self {
         let parts = ranges.map(|(group, range)| (group, range.into())).collect();
-        Self { segment, size: 0, parts }
+        Self { segment, size: 0, parts, is_pointless: false }
+    }
+
+    /// The same for a file in which only these entries are wrong.
+    pub fn mending(mut self, spoilt: Vec<Spoilt>) -> Self {
+        for Spoilt { group, index, location } in spoilt {
+            let part = self.parts.get_mut(&group);
+            part.map(|part| part.spoilt.insert(index, Mend::Wanted(location)));
+        }
+        Self { is_pointless: true, ..self }
+    }
+
+    /// The entries that it wants one by one, the groups that are held up, and the file while it is replaced.
+    pub fn count(&self) -> usize {
+        let each = |part: &Part| part.wanted().count() + usize::from(part.lacks().is_some());
+        self.parts.values().map(each).sum::<usize>() + usize::from(!self.is_idle())
+    }
+
+    /// Takes at least one entry, from one that is wanted.
+    pub fn supply(&mut self, group: GroupId, from: u64, entries: Vec<Bytes>) {
+        self.parts.get_mut(&group).expect("it has a want").supply(from, entries);
+        self.is_pointless = false;
+    }
+
+    /// Whether it only waits, and has begun no new file. With nothing left to want, one is still
+    /// written, to leave out what was spoilt and is no longer kept.
+    pub fn is_idle(&self) -> bool {
+        self.is_pointless && self.parts.values().any(|part| !part.spoilt.is_empty())
     }
 
     pub fn is_complete(&self) -> bool {
-        self.size > 0 && self.parts.values().all(Part::is_done)
+        self.size > 0 && self.parts.values().all(|part| part.is_done() && !part.has_mends())
     }
 
     pub fn can_copy(&self) -> bool {
-        self.size == 0 || self.parts.values().any(|part| !part.is_done() && !part.is_stuck)
+        !self.is_idle() && (self.size == 0 || self.parts.values().any(Part::can_copy))
     }
 
     /// Adds some entries of one group to the new file. A failure changes nothing here.
@@ -93,23 +188,38 @@ impl Rewrite {
             dir.create(draft)?.write_at(0, &head)?;
             self.size = head.len() as u64;
         }
-        let is_ready = |(_, part): &(_, &mut Part)| !part.is_done() && !part.is_stuck;
-        let Some((&group, part)) = self.parts.iter_mut().find(is_ready) else { return Ok(()) };
+        let Some((&group, part)) = self.parts.iter_mut().find(|it| it.1.can_copy()) else {
+            return Ok(());
+        };
+        if part.has_mends() {
+            return part.write_mends(&dir.open(draft)?, group, &mut self.size);
+        }
         let old = unless_damaged(dir.open(name).and_then(Sealed::open))?;
         let (mut bytes, mut locations) = (Vec::new(), Vec::new());
         let (mut supplied, mut is_stuck) = (part.supplied.iter(), false);
         for index in part.next()..part.until {
-            let entry = match (supplied.next(), &old) {
-                (Some(entry), _) => Some(entry.to_vec()),
-                (None, _) if bytes.len() as u64 >= STEP_BYTES => break,
-                (None, Some(old)) => unless_damaged(old.entry(group, index))?,
-                (None, None) => None,
+            let (offset, given) = (self.size + bytes.len() as u64, supplied.next());
+            if given.is_none() && bytes.len() as u64 >= STEP_BYTES {
+                break;
+            }
+            let sound = |entry: Vec<u8>| (Location::of(group, index, &entry, offset), entry);
+            let placed = match (given, part.spoilt.get(&index), &old) {
+                (_, Some(Mend::Written(location)), _) => Some((*location, Vec::new())),
+                (Some(entry), ..) => Some(sound(entry.to_vec())),
+                (_, Some(Mend::Wanted(was)), _) => {
+                    let read = old.as_ref().map(|it| it.file.read(was.offset, was.len.into()));
+                    let kept = read.map(unless_damaged).transpose()?.flatten();
+                    let hole = (Location::of_hole(group, index, offset), Vec::new());
+                    Some(kept.map_or(hole, |bytes| (Location { offset, ..*was }, bytes)))
+                }
+                (.., Some(old)) => unless_damaged(old.entry(group, index))?.map(sound),
+                (.., None) => None,
             };
-            let Some(entry) = entry else {
+            let Some((location, entry)) = placed else {
                 is_stuck = true;
                 break;
             };
-            locations.push(Location::of(group, index, &entry, self.size + bytes.len() as u64));
+            locations.push(location);
             bytes.extend(entry);
         }
         dir.open(draft)?.overwrite(self.size, &bytes)?;

@@ -28,7 +28,7 @@ pub enum Finding {
     Nothing,
     /// These entries, and nothing else.
     Entries(Vec<Spoilt>),
-    /// The same in a segment without batches. Nothing vouches for their places, so it is a wreck.
+    /// The same in a segment without batches. Nothing vouches for their places, so it is rewritten.
     Rewritten(Vec<Spoilt>),
     /// The frame at this offset, and perhaps later ones.
     Frame(u64),
@@ -54,6 +54,15 @@ impl Inspection {
             Progress::Segment(_) => Finding::Wreck,
             Progress::Frames { offset, .. } => Finding::Frame(offset),
         })))
+    }
+
+    /// Takes every step.
+    pub fn finish(mut self, dir: &Dir) -> Result<Finding, Error> {
+        loop {
+            if let Some(finding) = self.step(dir, &mut Tally::default())? {
+                return Ok(finding);
+            }
+        }
     }
 
     fn check_more(&mut self, dir: &Dir, tally: &mut Tally) -> Result<Option<Finding>, Error> {

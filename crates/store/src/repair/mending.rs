@@ -18,10 +18,8 @@ pub enum Repair {
         after: u64,
     },
     Checkpoint(CheckpointRepair),
-    /// `after` is the index of the checkpoint that ended the volume before.
     Volume {
         group: GroupId,
-        after: u64,
         first_index: u64,
         rebuild: Rebuild,
     },
@@ -139,14 +137,20 @@ impl CheckpointRepair {
 impl Repair {
     /// How many damaged records it stands for.
     pub fn count(&self) -> usize {
-        if let Self::Entries(entries) = self { entries.len() } else { 1 }
+        match self {
+            Self::Entries(entries) => entries.len(),
+            Self::Segment { rewrite, .. } => rewrite.count(),
+            Self::Checkpoint(_) | Self::Volume { .. } => 1,
+        }
     }
 
     /// The file that it is writing in place of `name`, which is garbage if it is called off.
     pub fn draft(&self, name: FileName) -> Option<FileName> {
         match self {
             Self::Entries(_) => None,
-            Self::Segment { .. } => Some(FileName::Draft(name.number())),
+            Self::Segment { rewrite, .. } => {
+                (!rewrite.is_idle()).then(|| FileName::Draft(name.number()))
+            }
             Self::Checkpoint(repair) => Some(FileName::Checkpoint(repair.spare_number)),
             Self::Volume { rebuild, .. } => Some(FileName::Volume(rebuild.new.number)),
         }
@@ -160,14 +164,14 @@ impl Repair {
                 })
                 .collect(),
             Self::Segment { rewrite, .. } => (rewrite.parts.iter())
-                .filter_map(|(group, part)| Some((*group, part.lacks()?)))
+                .flat_map(|(group, part)| part.wants().map(|it| (*group, it)))
                 .map(|(group, it)| (group, Want::Entries { from: it.start, until: it.end }))
                 .collect(),
             Self::Checkpoint(repair) => (repair.wanted_chunk().into_iter())
                 .map(|chunk| (repair.group, Want::Checkpoint { index: repair.file.index, chunk }))
                 .collect(),
-            Self::Volume { group, after, first_index, rebuild } => (rebuild.gaps.iter())
-                .map(|gap| Lost::new(*after, rebuild.old.last_index, *first_index, gap))
+            Self::Volume { group, first_index, rebuild } => (rebuild.gaps.iter())
+                .map(|gap| Lost::new(rebuild.part, *first_index, gap))
                 .map(|lost| (*group, Want::Records(lost)))
                 .collect(),
         }
@@ -188,7 +192,7 @@ impl Repair {
                 good.is_some()
             }
             (Self::Segment { rewrite, .. }, _, Supply::Entries(entries)) if !entries.is_empty() => {
-                rewrite.parts.get_mut(&group).expect("it has a want").supply(entries);
+                rewrite.supply(group, want.entries().start, entries);
                 true
             }
             (

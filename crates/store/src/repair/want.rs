@@ -1,7 +1,7 @@
 //! What one store asks of another, and what it gets. Both travel between nodes.
 
 use super::STEP_BYTES;
-use crate::archive::{Gap, Search, Stamps, search_volume, stamp};
+use crate::archive::{Gap, Search, Stamps, stamp};
 use crate::backfill::{Lack, Loanable, Piece};
 use crate::catalog::CheckpointFile;
 use crate::files::{Dir, checksum};
@@ -118,14 +118,15 @@ impl Want {
 }
 
 impl Lost {
-    pub(crate) fn new(after: u64, through: u64, first_index: u64, gap: &Gap) -> Self {
+    pub(crate) fn new((after, through): (u64, u64), first_index: u64, gap: &Gap) -> Self {
         let (low, high) = (gap.low.to_vec(), gap.high.to_vec());
         Self { after, through, first_index, stamps: gap.stamps.clone(), low, high }
     }
 
-    /// Whether a record with this key may be among them.
-    pub fn includes(&self, key: &Key) -> bool {
-        (&self.low[..]..=&self.high[..]).contains(&&key[..])
+    /// Whether a record that the checkpoint at `index` archived under this key may be among them.
+    pub fn includes(&self, index: u64, key: &Key) -> bool {
+        (self.after + 1..=self.through).contains(&index)
+            && (&self.low[..]..=&self.high[..]).contains(&&key[..])
             && self.stamps.overlap(stamp(key), stamp(key))
     }
 
@@ -189,8 +190,13 @@ fn lend_records(snapshot: &Snapshot, lost: Lost, as_of: u64) -> Result<Supply, E
         return Ok(Supply::Absent);
     };
     let mut search = Search::new(low, high, PAGE_RECORDS + 1).among(lost.stamps);
-    let mut volumes = snapshot.volumes.iter().filter(|it| it.last_index > lost.after);
-    volumes.try_for_each(|volume| search_volume(&snapshot.dir, volume, &mut search))?;
+    for part in snapshot.copied_parts_after(lost.after) {
+        let part = part?;
+        part.search(&mut search)?;
+        if part.index >= lost.through {
+            break;
+        }
+    }
     let (mut page, mut next) = (Run::new(), None);
     for (count, (key, value)) in search.into_records().into_iter().enumerate() {
         if count == PAGE_RECORDS || page.size() >= PAGE_BYTES {

@@ -4,6 +4,7 @@ use super::{Background, Store};
 use crate::backfill::{Content, Draft, Lack, Piece, Step};
 use crate::catalog::{Change, Group};
 use crate::job::Work;
+use crate::repair::STEP_BYTES;
 use crate::{Error, GroupId, Want, unless_damaged};
 
 /// What has been copied of one group since its catalog last changed.
@@ -57,6 +58,28 @@ impl Store {
             }
             .into(),
         ))
+    }
+
+    /// Durably copies a group that this store lacks, with all the history that `from` has of it. It blocks.
+    pub fn copy_group(&mut self, from: &Self, id: GroupId) -> Result<(), Error> {
+        if let Some(checkpoint) = from.recover(id)?.checkpoint {
+            self.install_base(id, checkpoint.index, checkpoint.bytes);
+        }
+        while self.last_index(id) < from.last_index(id) {
+            for entry in from.read(id, self.last_index(id) + 1, STEP_BYTES as usize)? {
+                self.append(id, self.last_index(id) + 1, &entry);
+            }
+            self.flush()?;
+        }
+        self.set_state(id, from.state(id));
+        self.flush()?;
+        while let Some(want) = self.want_of_history(id)
+            && let Some(whole) = want.within(u64::MAX)
+            && self.supply(id, &want, from.lend(id, &whole).run())
+        {
+            self.flush()?;
+        }
+        Ok(())
     }
 
     pub(super) fn supply_history(&mut self, id: GroupId, want: &Want, piece: Piece) -> bool {

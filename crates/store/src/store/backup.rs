@@ -6,7 +6,7 @@ use crate::catalog::Group;
 use crate::files::{Dir, FileName};
 use crate::garbage::{Hold, locked};
 use crate::log::Spoilt;
-use crate::repair::{Finding, Inspection, Tally};
+use crate::repair::{Finding, Inspection};
 use crate::{BulkReader, Disk, Error, File, GroupId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -147,19 +147,17 @@ impl Store {
 impl CopyCheck {
     /// Reads the whole file, and checks every record. Damage to anything but entries is an error.
     pub fn run(self) -> Result<Vec<SpoiltEntry>, Error> {
-        let Self { places, dir, mut inspection } = self;
-        let (path, segment) = (dir.path_of(inspection.name), inspection.name.number());
+        let Self { places, dir, inspection } = self;
+        let name = inspection.name;
+        let (path, segment) = (dir.path_of(name), name.number());
         let file = ReadOnlyFile::InBulk(BulkReader::open(&places[&path])?.into());
         let disk = ReadOnlyDisk { places, in_bulk: Some((path.clone(), Arc::new(file))) };
         let dir = Dir::new(Arc::new(disk), dir.path);
-        let spoilt = loop {
-            match inspection.step(&dir, &mut Tally::default()) {
-                Ok(None) => {}
-                Ok(Some(Finding::Nothing)) => break Vec::new(),
-                Ok(Some(Finding::Entries(all) | Finding::Rewritten(all))) => break all,
-                Err(error) if !is_refusal(&error) => return Err(error),
-                _ => return Err(dir.damaged(inspection.name, DAMAGE)),
-            }
+        let spoilt = match inspection.finish(&dir) {
+            Ok(Finding::Nothing) => Vec::new(),
+            Ok(Finding::Entries(all) | Finding::Rewritten(all)) => all,
+            Err(error) if !is_refusal(&error) => return Err(error),
+            _ => return Err(dir.damaged(name, DAMAGE)),
         };
         Ok(spoilt
             .into_iter()

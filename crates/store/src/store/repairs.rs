@@ -289,8 +289,11 @@ impl Store {
                 self.log.roll_over();
                 None
             }
-            (Finding::Wreck | Finding::Rewritten(_), _) => {
-                let rewrite = Rewrite::new(number, self.log.ranges_in(number)?.into_iter());
+            (finding @ (Finding::Wreck | Finding::Rewritten(_)), _) => {
+                let mut rewrite = Rewrite::new(number, self.log.ranges_in(number)?.into_iter());
+                if let Finding::Rewritten(spoilt) = finding {
+                    rewrite = rewrite.mending(spoilt);
+                }
                 Some(Repair::Segment { rewrite, after: self.staged() })
             }
             (Finding::Frame(offset), FileName::Checkpoint(_)) => {
@@ -303,9 +306,9 @@ impl Store {
             (Finding::Frame(_), _) => {
                 let (group, after, old) =
                     catalog.volume(number).expect("only a needed file is repaired");
-                let rebuild = Rebuild::new(old.clone(), self.next_file);
+                let rebuild = Rebuild::new(old.clone(), after, self.next_file);
                 self.next_file += 1;
-                Some(Repair::Volume { group, after, first_index: self.first_index(group), rebuild })
+                Some(Repair::Volume { group, first_index: self.first_index(group), rebuild })
             }
         })
     }
@@ -334,6 +337,8 @@ impl Store {
             Ok(Some(Repaired::Segment)) => {
                 self.log.close_sealed_segments();
                 self.note_replaced(name);
+                // It may have taken spoilt entries along.
+                self.dir.suspects().extend((!repair.wants().is_empty()).then_some(name));
                 true
             }
             Ok(Some(Repaired::Checkpoint { group, with })) => {
@@ -407,7 +412,7 @@ impl Store {
             }
             Repair::Segment { rewrite, after } => {
                 for (group, part) in &mut rewrite.parts {
-                    let kept = match part.lacks() {
+                    let kept = match part.wants().min_by_key(|it| it.start) {
                         Some(lacks) if abandoned.contains(group) => 0..lacks.start,
                         _ => log.kept_in(name.number(), *group),
                     };

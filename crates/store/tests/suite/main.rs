@@ -8,6 +8,7 @@ mod index;
 mod log;
 mod model;
 mod repair;
+mod rereading;
 mod retention;
 mod sim_disk;
 mod snapshots;

@@ -4,7 +4,6 @@ use crate::damage::offset_of;
 use crate::model::{Player, view};
 use crate::{DIR, entry, files_ending, fill, open, run_of, stamped};
 use quorate_store::{Disk, Error, Run, SimDisk};
-use std::ops::ControlFlow;
 
 #[test]
 fn a_snapshot_shows_its_own_moment_and_then_lets_its_files_go() {
@@ -43,7 +42,7 @@ fn damage_that_a_snapshot_meets_is_wanted_by_the_store() {
 }
 
 #[test]
-fn runs_are_read_whole_and_in_order() {
+fn parts_are_read_whole_and_in_order() {
     let mut store = open(&SimDisk::new(1));
     fill(&mut store, 1, 4);
     for index in 1..=4 {
@@ -51,11 +50,11 @@ fn runs_are_read_whole_and_in_order() {
         store.checkpoint(1, index, 0, 1, "state", run_of(1000 * index..1000 * index + 500));
     }
     let mut seen = Vec::new();
-    let visit = |index, run: &quorate_store::Run| {
-        seen.push((index, run.records().map(|(key, _)| *key).collect::<Vec<_>>()));
-        ControlFlow::Continue(())
-    };
-    store.snapshot(1).runs_after(1, visit).unwrap();
+    for part in store.snapshot(1).parts_after(1).map(Result::unwrap) {
+        let mut keys = Vec::new();
+        part.read(|key, _| keys.push(*key)).unwrap();
+        seen.push((part.index, keys));
+    }
     let keys = |index: u64| (index, (1000 * index..1000 * index + 500).map(stamped).collect());
     assert_eq!(seen, [2, 3, 4].map(keys));
 }

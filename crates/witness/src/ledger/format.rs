@@ -20,6 +20,15 @@ pub(super) struct State {
     pub witnessed: Stamp,
 }
 
+impl State {
+    pub fn read(store: &Store, shard: ShardId) -> Result<Self, Error> {
+        match store.state(shard.into()) {
+            [] => Ok(Self::default()),
+            bytes => decode(bytes),
+        }
+    }
+}
+
 /// One entry of a shard's group: the record at that position of its ledger.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Entry {

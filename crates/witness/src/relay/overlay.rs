@@ -12,13 +12,15 @@ use xxhash_rust::xxh3::xxh3_64;
 const MAX_RADIX: u32 = 8;
 
 /// The positions `start..end` of an overlay.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Block {
     start: u32,
     end: u32,
 }
 
 impl Block {
+    pub const EMPTY: Self = Self { start: 0, end: 0 };
+
     pub fn len(self) -> u32 {
         self.end - self.start
     }
@@ -83,14 +85,16 @@ impl Overlay {
         self.nodes[position as usize]
     }
 
-    /// Whether a peer may ask this node to cover `block`.
-    pub fn is_mine(&self, block: Block) -> bool {
-        block.end <= self.len() && self.my_position.is_some_and(|me| block.contains(me))
+    /// Whether a peer may ask for `block` to be covered.
+    pub fn has(&self, block: Block) -> bool {
+        block.start <= block.end && block.end <= self.len()
     }
 
     /// Disjoint blocks that, with this node, make up `block`; the largest first.
     pub fn branches(&self, mut block: Block) -> Vec<Branch> {
-        let Some(me) = self.my_position else { return vec![self.entrance()] };
+        let Some(me) = self.my_position.filter(|me| block.contains(*me)) else {
+            return Vec::from_iter((block.len() > 0).then(|| self.entrance(block)));
+        };
         let mut branches = Vec::new();
         while block.len() > 1 {
             let mine = self.part_holding(block, me);
@@ -107,7 +111,7 @@ impl Overlay {
     /// nodes that pass a message to their first live branch never form a loop, and if the target is
     /// dead they agree on who stands in for it.
     pub fn towards(&self, mut target: u32) -> Vec<Branch> {
-        let Some(me) = self.my_position else { return vec![self.entrance()] };
+        let Some(me) = self.my_position else { return vec![self.entrance(self.everyone())] };
         let mut branches = Vec::new();
         let mut block = self.everyone();
         while block.len() > 1 {
@@ -129,9 +133,14 @@ impl Overlay {
         (0..block.len()).map(move |step| self.node_at(block.start + (offset + step) % block.len()))
     }
 
-    /// How a node outside the roster reaches it.
-    fn entrance(&self) -> Branch {
-        Branch { block: self.everyone(), offset: (rank(self.me).0 >> 40) as u32 }
+    /// The whole overlay as one branch, which the node at `offset` covers.
+    pub fn through(&self, offset: u32) -> Branch {
+        Branch { block: self.everyone(), offset }
+    }
+
+    /// How a node outside a block reaches it.
+    fn entrance(&self, block: Block) -> Branch {
+        Branch { block, offset: (rank(self.me).0 >> 40) as u32 }
     }
 
     fn parts(&self, block: Block) -> impl Iterator<Item = Block> + Clone {

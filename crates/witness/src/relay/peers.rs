@@ -60,7 +60,7 @@ struct Suspect {
 
 pub(crate) struct Peers {
     pub me: NodeId,
-    start: u64,
+    pub start: u64,
     serial: u64,
     /// The size of the newest roster, which slows retries: each one costs more in a large fleet.
     pub fleet_size: u64,

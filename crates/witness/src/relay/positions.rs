@@ -19,11 +19,6 @@ impl Positions {
         self.words.iter().map(|word| word.count_ones()).sum()
     }
 
-    pub fn has(&self, position: u32) -> bool {
-        let word = (position as usize / 64).checked_sub(self.first_word.into());
-        word.and_then(|at| self.words.get(at)).is_some_and(|word| word >> (position % 64) & 1 == 1)
-    }
-
     /// How many of these positions are not in `other`.
     pub fn len_without(&self, other: &Self) -> u32 {
         let others = |word: usize| {
@@ -83,7 +78,6 @@ mod tests {
             assert_eq!(bitmap.merge(&pair), plain.insert(a) | plain.insert(b));
             assert_eq!(bitmap.len() as usize, plain.len());
             let probe = rng.random_range(0..800);
-            assert_eq!(bitmap.has(probe), plain.contains(&probe));
             let rest = plain.len() - usize::from(plain.contains(&probe));
             assert_eq!(bitmap.len_without(&Positions::of(probe)) as usize, rest);
         }

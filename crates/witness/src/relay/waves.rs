@@ -8,6 +8,11 @@
 //!
 //! A wave stays parked at each node for a while. A node that starts or heals in that time is
 //! reached from its neighbour, without the origin asking the whole fleet again.
+//!
+//! One broken link must not hide a node. So a branch in which every node seems dead is also tried by
+//! a *detour* through a neighbour, and later tries start from each node that has answered, or from
+//! each in turn if none has. A node that names later nodes in its answer asks them as its *guests*, since
+//! only it may know their addresses.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,9 +20,11 @@ use std::sync::Arc;
 use quorate_protocol::NodeId;
 
 use super::overlay::{Block, Branch, Overlay};
-use super::peers::{Changes, Peers};
+use super::peers::{Changes, Peers, Search};
+use super::positions::Positions;
 use super::timers::Timers;
 use crate::message::{Ask, Body, Delegation, Ticket};
+use crate::respond::Responder;
 use crate::tally::Tally;
 
 /// Waves that one node relays at once. More are dropped, and their origins retry.
@@ -25,16 +32,10 @@ const MAX_WAVES: usize = 16_384;
 /// How long an incomplete report first waits for more answers. It doubles with each report.
 const LINGER_MS: u64 = 16;
 const MAX_LINGER_DOUBLINGS: u32 = 6;
+/// The guests that one node asks in one try. They take turns.
+const MAX_GUESTS: usize = 32;
 
 pub(crate) type WaveId = u64;
-
-/// The node's own part in waves.
-pub(crate) trait Respondent {
-    /// This node's answer, and the write that must be on disk before the answer counts. `None` if
-    /// it cannot answer yet.
-    fn answer(&mut self, ask: &Ask, position: u32) -> Option<(Tally, u64)>;
-    fn is_durable(&self, write: u64) -> bool;
-}
 
 enum Own {
     Unanswered,
@@ -55,6 +56,8 @@ enum Role {
     /// Asks again at each deadline, until released.
     Origin {
         retries: u32,
+        /// Those who have answered any try.
+        heard: Positions,
     },
     /// The origin has what it wanted; the wave goes on only to reach stragglers.
     Released,
@@ -74,9 +77,11 @@ struct Wave {
     roster: u64,
     overlay: Arc<Overlay>,
     ask: Arc<Ask>,
-    size: u32,
+    block: Block,
     own: Own,
     branches: Vec<(Branch, Progress)>,
+    /// The blocks that were tried by a detour, each with its helper until that has settled.
+    detours: BTreeMap<Block, Option<NodeId>>,
     tally: Tally,
     /// Whether the tally has grown since it was last reported.
     grew: bool,
@@ -90,6 +95,9 @@ pub(crate) struct Waves {
     timers: Timers<WaveId>,
     /// The waves that wait for this node's own answer.
     owed: BTreeSet<WaveId>,
+    /// The starts in the answers to waves launched here, and the newest wave that may miss a change.
+    starts: BTreeMap<NodeId, u64>,
+    outdated: WaveId,
 }
 
 impl Waves {
@@ -101,7 +109,8 @@ impl Waves {
         (roster, overlay): (u64, Arc<Overlay>),
         ask: Arc<Ask>,
     ) -> WaveId {
-        let (role, block) = (Role::Origin { retries: 0 }, overlay.everyone());
+        let role = Role::Origin { retries: 0, heard: Positions::default() };
+        let block = overlay.everyone();
         let wave = Wave::new(now, role, (roster, overlay), ask, block, peers.backoff(0));
         self.add(peers, wave)
     }
@@ -123,6 +132,15 @@ impl Waves {
         self.running[&id].is_settled()
     }
 
+    /// Notes a new start or a write-off, either of which may be a newly lost disk.
+    pub fn outdate(&mut self) {
+        self.outdated = self.running.last_key_value().map_or(0, |(id, _)| *id);
+    }
+
+    pub fn is_outdated(&self, id: WaveId) -> bool {
+        id <= self.outdated
+    }
+
     pub fn handle_delegation(
         &mut self,
         now: u64,
@@ -132,7 +150,7 @@ impl Waves {
         delegation: Delegation,
     ) {
         let Delegation { ticket, roster, block, lifetime, ask } = delegation;
-        if self.running.len() < MAX_WAVES && overlay.is_mine(block) {
+        if self.running.len() < MAX_WAVES && overlay.has(block) {
             let upstream =
                 Upstream { parent, ticket, reports: 0, told_settled: false, report_at: None };
             let role = Role::Relay(upstream);
@@ -141,15 +159,28 @@ impl Waves {
         }
     }
 
-    pub fn handle_report(&mut self, from: NodeId, id: WaveId, tally: Tally, settled: bool) {
+    pub fn handle_report(
+        &mut self,
+        id: WaveId,
+        (from, block): (NodeId, Block),
+        tally: Tally,
+        settled: bool,
+    ) {
+        let is_origin =
+            self.running.get(&id).is_some_and(|it| matches!(it.role, Role::Origin { .. }));
+        for (&node, &start) in tally.starts.iter().filter(|_| is_origin) {
+            if self.starts.insert(node, start) != Some(start) {
+                self.outdate();
+            }
+        }
         let Some(wave) = self.running.get_mut(&id) else { return };
         wave.grew |= wave.tally.merge(tally);
         self.timers.wake(id);
-        let position = wave.overlay.position(from);
-        for (branch, progress) in &mut wave.branches {
-            if settled && position.is_some_and(|position| branch.block.contains(position)) {
-                *progress = Progress::Settled;
-            }
+        if settled && wave.overlay.position(from).is_some_and(|at| block.contains(at)) {
+            let own = wave.branches.iter_mut().filter(|(branch, _)| branch.block == block);
+            own.for_each(|(_, progress)| *progress = Progress::Settled);
+        } else if settled {
+            wave.detours.entry(block).and_modify(|helper| *helper = None);
         }
     }
 
@@ -158,10 +189,13 @@ impl Waves {
             return;
         }
         for (&id, wave) in &mut self.running {
+            let is_lost =
+                |helper: Option<NodeId>| helper.is_some_and(|it| changes.lost.contains(&it));
+            let lost_a_helper = wave.detours.extract_if(.., |_, it| is_lost(*it)).count() > 0;
             for (_, progress) in &mut wave.branches {
                 let stale = match progress {
                     Progress::Delegated(node) => changes.lost.contains(node),
-                    Progress::Unreachable => changes.look_again,
+                    Progress::Unreachable => changes.look_again || lost_a_helper,
                     Progress::Unassigned | Progress::Settled => false,
                 };
                 if stale {
@@ -172,10 +206,10 @@ impl Waves {
         }
     }
 
-    pub fn advance(&mut self, now: u64, peers: &mut Peers, respondent: &mut impl Respondent) {
+    pub fn advance(&mut self, now: u64, peers: &mut Peers, responder: &mut Responder) {
         self.owed.retain(|&id| {
             let Some(wave) = self.running.get_mut(&id) else { return false };
-            let has_answered = wave.answer(respondent);
+            let has_answered = wave.answer(now, peers, id, responder);
             if has_answered {
                 self.timers.wake(id);
             }
@@ -185,7 +219,7 @@ impl Waves {
             let wave = self.running.get_mut(&id).expect("a wave ends only here");
             let is_live = now < wave.deadline || wave.repeat(now, peers);
             if is_live {
-                if !wave.answer(respondent) {
+                if !wave.answer(now, peers, id, responder) {
                     self.owed.insert(id);
                 }
                 wave.delegate(now, peers, id);
@@ -227,9 +261,10 @@ impl Wave {
             roster,
             overlay,
             ask,
-            size: block.len(),
+            block,
             own: Own::Unanswered,
             branches: branches.map(|branch| (branch, Progress::Unassigned)).collect(),
+            detours: BTreeMap::new(),
             tally: Tally::default(),
             grew: false,
             lifetime,
@@ -239,11 +274,28 @@ impl Wave {
 
     /// At its deadline the origin asks again; anywhere else the wave ends.
     fn repeat(&mut self, now: u64, peers: &Peers) -> bool {
-        let Role::Origin { retries } = &mut self.role else { return false };
+        let Role::Origin { retries, heard } = &mut self.role else { return false };
         *retries += 1;
         self.lifetime = peers.backoff(*retries);
         self.deadline = now + self.lifetime;
-        self.branches.iter_mut().for_each(|(_, progress)| *progress = Progress::Unassigned);
+        heard.merge(&self.tally.answered);
+        let live =
+            (0..self.block.len()).filter(|at| !peers.is_suspected(self.overlay.node_at(*at)));
+        // From outside the roster every try has gone through one node, which may reach no other.
+        let is_outside = self.overlay.my_position().is_none();
+        // A neighbour that cannot hear this node is not suspected while this node hears it.
+        let is_unheard = heard.len_without(&Positions::from_iter(self.overlay.my_position())) == 0;
+        let is_root =
+            |at: &u32| is_outside || is_unheard || Positions::of(*at).len_without(heard) == 0;
+        let roots = Vec::from_iter(live.filter(is_root));
+        let branches = match roots.get(*retries as usize % roots.len().max(1)) {
+            Some(&root) if *retries > 1 && Some(root) != self.overlay.my_position() => {
+                vec![self.overlay.through(root)]
+            }
+            _ => self.overlay.branches(self.block),
+        };
+        self.branches = branches.into_iter().map(|it| (it, Progress::Unassigned)).collect();
+        self.detours.clear();
         self.own = Own::Unanswered;
         if self.ask.answers_go_stale() {
             self.tally = Tally::default();
@@ -252,18 +304,29 @@ impl Wave {
     }
 
     /// Says whether this node's part is done.
-    fn answer(&mut self, respondent: &mut impl Respondent) -> bool {
-        let Some(position) = self.overlay.my_position() else {
+    fn answer(
+        &mut self,
+        now: u64,
+        peers: &mut Peers,
+        id: WaveId,
+        responder: &mut Responder,
+    ) -> bool {
+        let seat = self.overlay.my_position().filter(|at| self.block.contains(*at));
+        if seat.is_none() && (!self.ask.is_roll_call() || self.is_detour()) {
             self.own = Own::Done;
-            return true;
-        };
+        }
         if let Own::Unanswered = self.own
-            && let Some((answer, write)) = respondent.answer(&self.ask, position)
+            && let Some((answer, write)) = responder.answer(&self.ask, Positions::from_iter(seat))
         {
+            let count = if self.block == Block::EMPTY { 0 } else { answer.named.len() };
+            let guests = answer.named.iter().cycle().skip(now as usize % count.max(1));
+            for &guest in guests.take(count.min(MAX_GUESTS)) {
+                peers.send(guest, self.delegation(peers, id, Block::EMPTY));
+            }
             self.own = Own::Syncing { answer, write };
         }
         if let Own::Syncing { answer, write } = &mut self.own
-            && respondent.is_durable(*write)
+            && responder.ledgers.is_durable(*write)
         {
             self.grew |= self.tally.merge(std::mem::take(answer));
             self.own = Own::Done;
@@ -279,23 +342,36 @@ impl Wave {
     }
 
     fn delegate(&mut self, now: u64, peers: &mut Peers, id: WaveId) {
-        for (branch, progress) in &mut self.branches {
-            if *progress != Progress::Unassigned {
-                continue;
+        for at in 0..self.branches.len() {
+            let (branch, Progress::Unassigned) = self.branches[at] else { continue };
+            let search = peers.pick(now, &self.overlay, branch);
+            self.branches[at].1 = search.found().map_or(Progress::Unreachable, Progress::Delegated);
+            let mut to = search.found();
+            if search == Search::AllSuspected && self.may_go_round(branch.block) {
+                let mut nearest = self.overlay.branches(self.overlay.everyone()).into_iter().rev();
+                to = nearest.find_map(|other| peers.pick(now, &self.overlay, other).found());
+                self.detours.extend(to.map(|helper| (branch.block, Some(helper))));
             }
-            *progress = Progress::Unreachable;
-            if let Some(node) = peers.pick(now, &self.overlay, *branch).found() {
-                *progress = Progress::Delegated(node);
-                let delegation = Delegation {
-                    ticket: peers.ticket(id),
-                    roster: self.roster,
-                    block: branch.block,
-                    lifetime: self.lifetime,
-                    ask: self.ask.clone(),
-                };
-                peers.request(now, node, Body::Delegation(delegation));
+            if let Some(to) = to {
+                peers.request(now, to, self.delegation(peers, id, branch.block));
             }
         }
+    }
+
+    fn delegation(&self, peers: &Peers, id: WaveId, block: Block) -> Body {
+        let (roster, lifetime, ask) = (self.roster, self.lifetime, self.ask.clone());
+        Body::Delegation(Delegation { ticket: peers.ticket(id), roster, block, lifetime, ask })
+    }
+
+    fn is_detour(&self) -> bool {
+        let is_outside = self.overlay.my_position().is_some_and(|at| !self.block.contains(at));
+        is_outside && self.block != Block::EMPTY
+    }
+
+    /// Where a majority will do, a dead node is not worth a second message.
+    fn may_go_round(&self, block: Block) -> bool {
+        let needs_all = self.ask.is_roll_call() || matches!(*self.ask, Ask::Survey);
+        needs_all && !self.is_detour() && !self.detours.contains_key(&block)
     }
 
     fn schedule_report(&mut self, now: u64, peers: &Peers) {
@@ -317,9 +393,8 @@ impl Wave {
         }
         let settled = self.is_settled();
         let Role::Relay(upstream) = &mut self.role else { return };
-        let report =
-            Body::Report { ticket: upstream.ticket, tally: self.tally.clone().into(), settled };
-        peers.send(upstream.parent, report);
+        let (ticket, block, tally) = (upstream.ticket, self.block, self.tally.clone().into());
+        peers.send(upstream.parent, Body::Report { ticket, block, tally, settled });
         upstream.reports += 1;
         upstream.told_settled |= settled;
         upstream.report_at = None;
@@ -328,11 +403,13 @@ impl Wave {
 
     fn is_settled(&self) -> bool {
         let rests = |progress| matches!(progress, Progress::Settled | Progress::Unreachable);
-        matches!(self.own, Own::Done) && self.branches.iter().all(|&(_, progress)| rests(progress))
+        matches!(self.own, Own::Done)
+            && self.branches.iter().all(|&(_, progress)| rests(progress))
+            && self.detours.values().all(Option::is_none)
     }
 
     fn is_complete(&self) -> bool {
-        self.tally.answered.len() == self.size
+        self.tally.answered.len() == self.block.len() && self.tally.named.is_empty()
     }
 
     fn is_finished(&self) -> bool {

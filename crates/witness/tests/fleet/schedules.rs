@@ -169,34 +169,71 @@ fn below_its_floor_a_sweep_waits_for_everyone() {
     world.expect_within(10_000, "the sweep", World::is_settled);
 }
 
-/// A wiped witness tells the sweep that it has nothing, and only then hears from the old leader. If that
-/// made it sure, its disk would stop counting as lost, and the other holders could be wiped in turn.
+/// Three nodes hold N. Each in turn is wiped, answers with nothing, and catches up. So everyone has
+/// answered without N, though no two disks were ever lost at once. It is a sweep, or a poll for an order.
 #[test]
-fn a_witness_that_answers_a_sweep_drops_its_catch_up() {
-    let mut world = five_nodes();
-    let [relay, leader, wiped, sweeper, silent] = relay_first(&world);
-    world.elect(0, leader);
-    let links = move |late: Link| {
-        move |from, to| match (from, to) {
-            _ if from == silent || to == silent => Link::Cut,
-            _ if from == sweeper || to == sweeper || from == wiped => Link::Open,
-            _ if to == wiped => late,
-            _ => Link::Open,
+fn witnesses_that_are_wiped_in_turn_are_not_everyone() {
+    for is_sweep in [false, true] {
+        let mut world = five_nodes();
+        let [relay, second, third, asker, _] = relay_first(&world);
+        let holders = [relay, second, third];
+        world.elect(0, relay);
+        world.isolate(holders);
+        let head = world.rotate_and_wait(0);
+        let side =
+            move |moved: Option<NodeId>, node| holders.contains(&node) && Some(node) != moved;
+        let part = |world: &mut World, moved| {
+            let link = move |a, b| side(moved, a) == side(moved, b);
+            world.set_links(move |a, b| if link(a, b) { Link::Open } else { Link::Held });
+        };
+        part(&mut world, None);
+        let (now, placement) = (world.now, world.shards[0].placement.clone());
+        match is_sweep {
+            true => world.call(asker).sweep(now, 0, placement, 0),
+            false => drop(world.call(asker).poll(now, vec![(0, [].into())])),
         }
-    };
-    world.set_links(links(Link::Held));
-    world.restart_wiped(wiped);
-    world.run(20);
-    assert!(!world.witness(wiped).is_sure(0));
+        for (wiped, leader) in [(second, relay), (third, relay), (relay, second)] {
+            world.elect(0, leader);
+            world.run(10);
+            world.restart_wiped(wiped);
+            part(&mut world, Some(wiped));
+            world.run(10);
+            part(&mut world, None);
+            world.expect_within(50, "catch-up", |world| world.witness(wiped).is_restored(0));
+        }
+        world.run(2_000);
+        assert!(world.witness(asker).accepted(0).head().length < head.length);
+        if is_sweep {
+            assert_eq!(world.witness(asker).unheard(0), [second, third].into());
+        } else {
+            let is_empty =
+                |it: &Event| matches!(it, Event::Polled { ceilings, .. } if ceilings == &[None]);
+            assert!(world.events.iter().any(|(_, event)| is_empty(event)), "{:?}", world.events);
+        }
+    }
+}
 
-    world.restart(relay);
-    world.restart(leader);
-    world.elect_unanimously(0, sweeper);
-    world.run(50);
-    assert_eq!(world.witness(sweeper).unheard(0), [silent].into());
-    world.set_links(links(Link::Open));
+/// One holder of N is wiped, answers with nothing, and catches up. Only then are the other two written off.
+#[test]
+fn a_write_off_does_not_complete_the_answers_from_before_it() {
+    let mut world = five_nodes();
+    let [relay, wiped, third, asker, other] = relay_first(&world);
+    world.elect(0, relay);
+    world.isolate([relay, wiped, third]);
+    world.rotate_and_wait(0);
+    world.isolate([wiped, asker, other]);
+    world.restart_wiped(wiped);
+    // The first sweep makes its start known.
+    for _ in 0..2 {
+        let (now, placement) = (world.now, world.shards[0].placement.clone());
+        world.call(asker).sweep(now, 0, placement, 0);
+        world.run(1_000);
+    }
+    world.isolate([asker, other]);
+    world.expect_within(5_000, "catch-up", |world| world.witness(wiped).is_restored(0));
+    order(&mut world, asker, Order::WriteOff { nodes: vec![relay, third] });
     world.run(5_000);
-    assert!(!world.witness(wiped).is_sure(0));
+    assert_eq!(world.witness(asker).unheard(0), [wiped].into());
 }
 
 /// Here 7 of 15 lose their disks, and the one other node that has N is cut off.
@@ -333,6 +370,39 @@ fn a_sweep_by_founders_that_lost_their_disks_waits_for_the_nodes_that_joined_lat
         world.heal();
         world.expect_within(20_000, "the sweep", World::is_settled);
         assert_eq!(world.shards[0].head(), head);
+    }
+}
+
+/// Two founders missed the growth. The other three are rolled back to just after it, so they know the
+/// new roster and recall nobody beyond it. The ledger that is swept does not name that roster yet.
+#[test]
+fn a_sweep_waits_for_a_roster_that_an_answer_names() {
+    for sweeper in [0, 1] {
+        let mut world = World::founded(1, 5, 2);
+        let (fleet, shard) = (world.fleet_shard(), 1 - world.fleet_shard());
+        [fleet, shard].into_iter().for_each(|id| world.elect(id, 2));
+        let newcomers: Vec<_> = (0..6).map(|_| world.add_host()).collect();
+        world.isolate([0, 1]);
+        newcomers.iter().for_each(|&node| world.start(node));
+        world.order_roster(&newcomers, &[]);
+        world.run(10_000);
+        let backups = Vec::from_iter(world.hosts[2..5].iter().map(|host| host.disk.snapshot()));
+        world.append(shard, Record::Witnesses(1));
+        let head = world.rotate_and_wait(shard);
+
+        (2..5).for_each(|node| world.stop(node));
+        world.hosts[2..5].iter().zip(&backups).for_each(|(host, it)| host.disk.restore(it));
+        world.drop_packets_in_flight();
+        world.isolate(0..5);
+        (2..5).for_each(|node| world.start(node));
+        world.lose_records(shard, 0);
+        world.elect_unanimously(shard, sweeper);
+        world.run(10_000);
+        assert_eq!(world.shards[shard as usize].phase, Phase::Sweeping);
+
+        world.heal();
+        world.expect_within(20_000, "the sweep", |it| it.shards[shard as usize].is_serving());
+        assert_eq!(world.shards[shard as usize].head(), head);
     }
 }
 
@@ -479,9 +549,9 @@ fn a_witness_does_not_catch_up_during_a_sweep() {
 }
 
 /// Past the bound: N's only surviving copy is written off while everyone else restarts.
-/// N is lost, but the node that had it must not stay on a chain of its own.
+/// N is lost. The node that had it must not serve a chain of its own, nor drop what may be the last copy.
 #[test]
-fn past_the_bound_a_witness_drops_its_history_for_the_shards() {
+fn past_the_bound_a_witness_keeps_its_history_and_asks_to_be_stopped() {
     let mut world = five_nodes();
     let parent = world.shards[0].head();
     world.isolate([0, 1, 2]);
@@ -494,11 +564,40 @@ fn past_the_bound_a_witness_drops_its_history_for_the_shards() {
     world.rotate_and_wait(0);
 
     world.heal();
+    let is_told = |world: &World| world.events.contains(&(0, Event::Contradicted { shard: 0 }));
+    world.expect_within(10_000, "gossip", is_told);
+    assert!(world.witness(0).view(0, lost).unwrap().is_some());
+    assert!(world.witness(0).view(0, world.shards[0].head()).unwrap().is_none());
+}
+
+/// The founders have forgotten the growth altogether, and begun again under higher ballots.
+#[test]
+fn founders_that_went_back_are_stopped_and_the_later_nodes_go_on() {
+    let mut world = five_nodes();
+    let newcomers: Vec<_> = (0..6).map(|_| world.add_host()).collect();
+    newcomers.iter().for_each(|&node| world.start(node));
+    world.order_roster(&newcomers, &[]);
+    world.expect_within(10_000, "admission", World::has_converged);
+    world.append(0, Record::Witnesses(1));
+    let head = world.rotate_and_wait(0);
     world.expect_within(10_000, "gossip", World::has_converged);
-    assert!(world.witness(0).view(0, lost).unwrap().is_none());
-    world.run(100);
-    world.restart(0);
-    assert!(world.witness(0).view(0, world.shards[0].head()).unwrap().is_some());
+
+    let mut again = five_nodes();
+    (0..3).for_each(|_| {
+        again.elect_unanimously(0, 0);
+        again.expect_within(10_000, "a sweep", World::has_converged);
+    });
+    for node in 0..5 {
+        world.stop(node);
+        again.stop(node);
+        world.hosts[node as usize].disk.restore(&again.hosts[node as usize].disk.snapshot());
+    }
+    (0..5).for_each(|node| world.start(node));
+    world.run(20_000);
+    let told = world.events.iter().filter(|(_, it)| matches!(it, Event::Contradicted { .. }));
+    let told = std::collections::BTreeSet::from_iter(told.map(|(node, _)| *node));
+    assert_eq!(told, (0..5).collect());
+    assert!(newcomers.iter().all(|node| world.witness(*node).witnessed(0).head() == head));
 }
 
 #[test]
@@ -510,5 +609,5 @@ fn of_two_rebuilds_for_one_lineage_every_node_keeps_the_same() {
     world.call(0).sweep(now, 0, loser, 0);
     world.run(1_000);
     assert!(world.nodes().all(|node| world.witness(node).placement(0).voters == [2, 3, 4]));
-    assert_eq!(superseded_by(&world, 0), world.witness(4).rebuild(0));
+    assert_eq!(superseded_by(&world, 0), Some(&world.witness(4).placement(0)));
 }

@@ -2,14 +2,12 @@
 //!
 //! A fused multiply-add rounds once, so two of them give the high and the low part of a product
 //! exactly. That takes 27 products where the 32-bit multiplier takes 100. Every rounding here is
-//! deliberate, and what it drops is recovered: see `product`. It is rounding to nearest, the
+//! deliberate, and what it drops is recovered: see `registers::product`. It is rounding to nearest, the
 //! only mode in which Rust code may run. No value is subnormal, and -0 acts as 0 throughout.
 //!
 //! In magnitude, a tight limb of width w is at most 2^w, and a loose one is below 2^50. An `f64` holds
 //! every integer within 2^53, so a sum of three loose limbs is exact.
 
-#[allow(unsafe_code)]
-mod product;
 #[allow(unsafe_code)]
 mod registers;
 
@@ -103,7 +101,7 @@ impl Field for Avx2 {
 
     #[inline(always)]
     fn mul(self, a: &[Ymm; 6], b: &[Ymm; 6]) -> [Ymm; 6] {
-        product::product(a, b)
+        registers::product(a, b)
     }
 
     #[inline(always)]

@@ -1,7 +1,12 @@
 //! The instructions of AVX2 and FMA as safe functions.
 //!
 //! Only [`Avx2::detect`] makes an [`Avx2`], and only an [`Avx2`] makes a [`Ymm`]. So a function that
-//! holds either runs on a CPU that has the instructions.
+//! holds either runs on a CPU that has the instructions. Their fields are private, so no code but this
+//! module and its child can make one in another way.
+
+mod product;
+
+pub use product::product;
 
 use crate::engine::Bytes;
 use crate::engine::lanes::{Lanes, MAX_LANES, Mask, Word};
@@ -13,7 +18,7 @@ pub struct Avx2(());
 
 #[derive(Clone, Copy)]
 #[repr(transparent)]
-pub struct Ymm(pub(super) __m256i);
+pub struct Ymm(__m256i);
 
 impl Avx2 {
     pub fn detect() -> Option<Self> {

@@ -6,7 +6,7 @@
 //! The history says what belongs in it. Most certificates are taken from the feed meanwhile, which reads
 //! the disk in order; those that the feed did not give are then fetched one by one.
 
-mod listing;
+pub mod listing;
 mod spans;
 
 use crate::clock::now_ms;
@@ -85,7 +85,7 @@ pub struct Coverage {
     /// Not included.
     complete_until_ms: Millis,
     /// The history's gaps within the period that was asked for.
-    gaps: Vec<Gap>,
+    pub gaps: Vec<Gap>,
 }
 
 impl Coverage {

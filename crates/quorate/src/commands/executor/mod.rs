@@ -1,56 +1,45 @@
-//! `quorate executor`: hands each approved decision to a program, at least once and in order.
-//!
-//! The [`reader`] deals the feed's approvals into one queue for each committee, and a [`lane`] works
-//! each queue off. Queues and bookmarks are saved together ([`state`]), and an approval leaves its
-//! queue only once the program has said that it is done. So a crash can repeat a decision and never
-//! skips one, and a committee that cannot go on holds up no other.
+//! `quorate executor`: the command line of [`quorate_executor`], and the pinned chains that it pays by.
 
-mod incident;
-mod lane;
 mod monitor;
 mod operator;
-mod orders;
-mod pool;
-mod program;
-mod prover;
-mod reader;
-mod state;
 
-use crate::daemon;
+use crate::commands::decision;
 use crate::describe::count;
-use crate::exit::{self, Stop};
+use crate::exit::{self, Stop, unverified, usage};
 use crate::session::Session;
-use crate::{edits, terminal};
-use anyhow::{Error, Result};
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use crate::verified::proof_error;
+use crate::{daemon, edits, terminal};
+use anyhow::{Error, Result, ensure};
 use monitor::Monitor;
-use orders::OrderBook;
-use program::Program;
-use prover::Prover;
-use quorate_protocol::Name;
-use state::{Followed, Obstacle, State};
-use std::cell::{Cell, RefCell};
-use std::{collections::HashSet, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
-use tokio::sync::{Notify, Semaphore, mpsc};
-use tokio::time::{Instant, sleep};
+use quorate_client::Client;
+use quorate_crypto::BulkVerifier;
+use quorate_executor::record::{Followed, Obstacle};
+use quorate_executor::{Executor, Halt, Host, Options, Progress, machine::Rules, store::Location};
+use quorate_protocol::proof::{Certificate, ProofError};
+use quorate_protocol::{Epoch, EpochNumber, Name};
+use std::{ffi::OsString, net::SocketAddr, path::PathBuf, sync::Arc};
+use tokio::process::Command;
 
-const SAVE_EVERY: Duration = Duration::from_millis(100);
+/// Tables for 40,000 keys, each taken when its key first signs. Any other key costs four times as much.
+const VERIFIER_BYTES: usize = 256 << 20;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Args {
     #[command(subcommand)]
     command: Option<operator::Command>,
-    /// Keep the place in the feed, and what waits, here
+    /// Keep the place in the feed, what waits, and the operators' orders here
     #[arg(long, value_name = "FILE", required = true)]
     state: Option<PathBuf>,
-    /// Only this committee [default: those founded on this machine, or pinned with --genesis]
+    /// Only this committee [default: all that were founded on this machine, or pinned with --genesis]
     #[arg(long, value_name = "NAME", value_parser = edits::name)]
     committee: Option<Name>,
     /// Only those whose names start with this
     #[arg(long, value_name = "TEXT", value_parser = edits::name, conflicts_with = "committee")]
     prefix: Option<Name>,
     /// Also act for unpinned committees under --prefix. Whoever may found one there can then be paid
+    // It saves pinning thousands of committees. It is off because the default token lets anyone
+    // found one; turn it on where the credentials give the prefix to you alone (journal/executor.md).
     #[arg(long, requires = "prefix")]
     trust_prefix: bool,
     /// Take share I of N, counted from 0, while other executors take the rest
@@ -63,6 +52,8 @@ pub struct Args {
     #[arg(long)]
     once: bool,
     /// Go on although approvals are lost or past the retention
+    // It is off because what is missing is then never paid. Pass it for one run, once you have
+    // compared your own record with the gap (journal/executor-machine.md).
     #[arg(long)]
     allow_gaps: bool,
     /// Put the whole certificate in each line
@@ -71,139 +62,135 @@ pub struct Args {
     /// Serve /healthz and /metrics here, such as 127.0.0.1:9401
     #[arg(long, value_name = "ADDRESS", conflicts_with = "once")]
     listen: Option<SocketAddr>,
-    #[command(flatten)]
-    program: program::Args,
-}
-
-/// All its futures run on one thread, and none holds a borrow across an `await`.
-struct Executor<'a> {
-    session: &'a Session,
-    args: &'a Args,
-    /// How many the network has.
-    shards: Cell<u32>,
-    state: State,
-    orders: OrderBook,
-    prover: Prover<'a>,
-    program: Program,
-    monitor: Arc<Monitor>,
-    /// The committees that have a lane, and the way to give one more its own.
-    lanes: RefCell<HashSet<Name>>,
-    new_lanes: mpsc::UnboundedSender<Name>,
-    turns: Semaphore,
-    /// Lanes that met an obstacle have their own, so that a shard which is away stops no other.
-    stuck_turns: Semaphore,
-    /// Ends every lane's pause.
-    wake: Notify,
-    /// The reader has stopped, so a lane that meets an obstacle ends too.
-    is_closing: Cell<bool>,
+    /// Start the program once. It reads a line for each decision, and prints the id when that is done
+    // It saves a process and a sync for each payment. It is off because any program can be run for
+    // each; turn it on past a hundred payments a second (journal/executor-machine.md).
+    #[arg(long)]
+    long_lived: bool,
+    /// Give a long-lived program many lines at once. Each has then started: no freeze calls it back
+    // One read of the live epoch then serves many payments, which the peak needs. It is off because a
+    // program that pays its lines in turn would pay them through a freeze. Turn it on past a thousand
+    // payments a second, for a program that starts each line as it comes (journal/executor-machine.md).
+    #[arg(long, requires = "long_lived")]
+    batches: bool,
+    /// Programs at once, each for another committee. One that has run for a second no longer counts
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..), conflicts_with = "long_lived")]
+    jobs: u16,
+    /// Reads a decision as JSON, and exits 0 when that is done
+    #[arg(last = true, required = true, value_name = "PROGRAM")]
+    program: Vec<OsString>,
 }
 
 pub async fn run(session: &Session, mut args: Args) -> Result<()> {
-    if let Some(command) = args.command.take() {
-        return operator::run(session, command).await;
-    }
-    let path = args.state.as_deref().expect("it is required without a subcommand");
-    let Args { committee, prefix, part, .. } = args;
-    let follows = Followed { network: session.cluster()?.network, committee, prefix, part };
-    let (new_lanes, wanted_lanes) = mpsc::unbounded_channel();
-    let executor = Executor {
-        session,
-        args: &args,
-        shards: Cell::new(0),
-        state: State::open(path, follows)?,
-        orders: OrderBook::beside(path),
-        prover: Prover::new(session, args.certificate),
-        program: Program::start(args.program.clone())?,
-        monitor: Arc::default(),
-        lanes: RefCell::default(),
-        new_lanes,
-        turns: Semaphore::new(lane::TURNS_AT_ONCE),
-        stuck_turns: Semaphore::new(lane::TURNS_AT_ONCE),
-        wake: Notify::new(),
-        is_closing: Cell::new(false),
+    let ended = match args.command.take() {
+        Some(command) => operator::run(session, command).await,
+        None => execute(session, args).await,
     };
-    if let Some(address) = args.listen {
-        let address = daemon::monitor::serve(executor.monitor.clone(), address).await?;
-        terminal::note(format!("health and metrics are at http://{address}"));
-    }
-    let ended = daemon::until_stopped(executor.run(wanted_lanes)).await;
-    executor.state.save().await.and(ended)
+    ended.map_err(|why| match why.downcast_ref() {
+        Some(Halt::Gap(_)) => {
+            Stop::Partly { code: exit::UNKNOWN, summary: format!("{why:#}") }.into()
+        }
+        Some(Halt::Usage(_)) => usage(format!("{why:#}")),
+        Some(Halt::Unverified(_)) => unverified(format!("{why:#}")),
+        None => why,
+    })
 }
 
-impl Executor<'_> {
-    async fn run(&self, mut wanted_lanes: mpsc::UnboundedReceiver<Name>) -> Result<()> {
-        self.take_orders()?;
-        let feed = self.open_feed().await?;
-        self.state.waiting_committees().into_iter().for_each(|it| self.open_lane(it));
-        let (mut reader, mut chores) = (Box::pin(self.read(feed)), Box::pin(self.do_chores()));
-        let (mut lanes, mut read, mut failures) = (FuturesUnordered::new(), Ok(()), Vec::new());
-        while !(self.is_closing.get() && lanes.is_empty() && wanted_lanes.is_empty()) {
-            tokio::select! {
-                ended = &mut chores => return ended,
-                ended = &mut reader, if !self.is_closing.get() => {
-                    read = ended;
-                    self.is_closing.set(true);
-                    self.wake.notify_waiters();
-                }
-                Some(committee) = wanted_lanes.recv() => lanes.push(self.serve(committee)),
-                Some(ended) = lanes.next() => failures.extend(Result::err(ended)),
-            }
-        }
-        self.conclude(read, failures)
+async fn execute(session: &Session, args: Args) -> Result<()> {
+    let Args { committee, prefix, trust_prefix, part, from_now, once, allow_gaps, .. } = args;
+    let host = Chains { session, client: session.client()?, trust_prefix, monitor: Arc::default() };
+    if let Some(committee) = committee {
+        let ask = format!(
+            "nobody has given the genesis of {committee} here; get it from a member, and pass it once with --genesis"
+        );
+        ensure!(session.pins.demanded.is_some() || host.is_chosen(committee)?, usage(ask));
+    }
+    let rules = match (args.long_lived, args.batches) {
+        (false, _) => Rules::per_payment(args.jobs.into()),
+        (true, false) => Rules::long_lived(),
+        (true, true) => Rules::batches(),
+    };
+    let options = Options {
+        follows: Followed { network: session.cluster()?.network, committee, prefix, part },
+        from_now,
+        rules: Rules { once, allow_gaps, ..rules },
+        with_certificate: args.certificate,
+        program: args.program,
+        is_long_lived: args.long_lived,
+    };
+    // Under a name of its own, so that a `killall quorate` leaves it to do its work.
+    let mut guard = Command::new("/proc/self/exe");
+    guard.arg0("guard").arg("guard");
+    let state = Location::of(&args.state.expect("it is required without a subcommand"))?;
+    let executor = Executor::open(&state, options, guard)?;
+    if let Some(address) = args.listen {
+        let address = daemon::monitor::serve(host.monitor.clone(), address).await?;
+        terminal::note(format!("health and metrics are at http://{address}"));
+    }
+    let stopped = daemon::until_stopped(std::future::pending());
+    let Some(left) = executor.run(&host, stopped).await? else { return Ok(()) };
+    if left.unpinned > 0 {
+        let committees = count(left.unpinned, "committee");
+        terminal::note(format!("left alone: {committees} {}", Obstacle::Unpinned));
+    }
+    let summary = "approvals are held; `quorate executor status` lists them".into();
+    ensure!(left.frozen + left.held == 0, Stop::Partly { code: exit::HELD, summary });
+    Ok(())
+}
+
+/// A supervisor may signal every process of the service, and this one must be the last to go.
+pub async fn guard() -> Result<()> {
+    let mut guard = tokio::task::spawn_blocking(quorate_executor::program::stand_guard);
+    while !guard.is_finished() {
+        daemon::until_stopped(async { Ok((&mut guard).await?) }).await?;
+    }
+    Ok(())
+}
+
+struct Chains<'a> {
+    session: &'a Session,
+    client: &'a Client,
+    trust_prefix: bool,
+    monitor: Arc<Monitor>,
+}
+
+impl Host for Chains<'_> {
+    fn client(&self) -> &Client {
+        self.client
     }
 
-    fn open_lane(&self, committee: Name) {
-        if self.lanes.borrow_mut().insert(committee) {
-            self.new_lanes.send(committee).expect("the receiver outlives all that send");
-        }
+    fn verifier(&self) -> Arc<BulkVerifier> {
+        self.session.verifier.get_or_init(|| BulkVerifier::new(VERIFIER_BYTES).into()).clone()
     }
 
-    async fn do_chores(&self) -> Result<()> {
-        loop {
-            let began = Instant::now();
-            self.take_orders()?;
-            self.monitor.count(self.state.census());
-            self.state.save().await?;
-            // A large state is saved less often. That costs repeats after a crash, and not speed.
-            sleep(SAVE_EVERY.max(4 * began.elapsed())).await;
-        }
+    fn is_chosen(&self, committee: Name) -> Result<bool> {
+        Ok(self.trust_prefix
+            || self.session.pins.is_chosen(self.client.trust().network, committee)?)
     }
 
-    /// Carries out whatever an operator has ordered since the last call.
-    fn take_orders(&self) -> Result<()> {
-        if self.orders.refresh()? {
-            self.state.obey(&self.orders.get());
-            self.state.waiting_committees().into_iter().for_each(|it| self.open_lane(it));
-            self.wake.notify_waiters();
-        }
-        Ok(())
+    async fn live(&self, committee: Name) -> Result<Arc<Epoch>> {
+        Ok(self.session.live(committee).await?.epoch)
     }
 
-    /// Whether it was told to act for this committee. Anyone may be able to found one.
-    fn acts_for(&self, committee: Name) -> Result<bool> {
-        let Args { committee: named, trust_prefix, .. } = self.args;
-        let network = self.session.cluster()?.network;
-        Ok(named.is_some()
-            || *trust_prefix
-            || self.prover.knows(committee)
-            || self.session.pins.is_chosen(network, committee)?)
+    async fn ancestors(&self, child: Arc<Epoch>, number: EpochNumber) -> Result<Vec<Arc<Epoch>>> {
+        let mut ancestors = Vec::new();
+        self.session.walk_back(child, number, |it| ancestors.push(it.clone())).await?;
+        Ok(ancestors)
     }
 
-    fn conclude(&self, read: Result<()>, failures: Vec<Error>) -> Result<()> {
-        let census = self.state.census();
-        if census.unpinned > 0 {
-            let committees = count(census.unpinned, "committee");
-            terminal::note(format!("left alone: {committees} {}", Obstacle::Unpinned));
-        }
-        let mut errors = read.err().into_iter().chain(failures);
-        if let Some(first) = errors.next() {
-            errors.for_each(|other| terminal::note(format!("also: {other:#}")));
-            return Err(first);
-        }
-        if census.frozen + census.held == 0 {
-            return Ok(());
-        }
-        let summary = "approvals are held; `quorate executor status` lists them".into();
-        Err(Stop::Partly { code: exit::HELD, summary }.into())
+    fn describe(certificate: &Certificate) -> serde_json::Value {
+        decision::without_votes(certificate)
+    }
+
+    fn unproven(why: ProofError) -> Error {
+        proof_error(why)
+    }
+
+    fn note(&self, text: &str) {
+        terminal::note(text);
+    }
+
+    fn report(&self, progress: Progress) {
+        self.monitor.record(progress);
     }
 }

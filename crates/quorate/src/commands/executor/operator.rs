@@ -1,25 +1,29 @@
 //! An operator's commands for an executor: see what waits, and release or skip it.
 
-use super::orders::{Order, OrderBook, Verdict};
-use super::state::{self, Backlog, Obstacle, Saved};
 use crate::clock::now_ms;
 use crate::commands::decision;
 use crate::describe::{count, short};
-use crate::exit::usage;
+use crate::exit::{Stop, usage};
 use crate::hindsight::Hindsight;
 use crate::session::Session;
 use crate::verified::IdPrefix;
-use crate::{edits, files, terminal};
+use crate::{edits, terminal};
 use anyhow::{Result, ensure};
+use quorate_executor::record::{Approval, Obstacle, Order, Record, Ruling};
+use quorate_executor::store::{Location, Overview};
 use quorate_protocol::{Id, Name, Subject};
 use serde_json::json;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+/// How long a skip waits for the executor to end a payment that has started.
+const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// List the approvals that are held, and the committees that cannot go on
     Status(Which),
-    /// Have an approval paid although it rests on a key that was removed in an incident
+    /// Have an approval paid although it rests on a key that was revoked
     Release(Choice),
     /// Never give an approval to the program, whether it is held, failing or yet to come
     Skip(Choice),
@@ -58,42 +62,34 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     }
 }
 
-/// The state as the executor will have it, once it has read the orders.
-fn read(path: &Path) -> Result<Saved> {
-    let (mut saved, orders): (Saved, _) = (files::read_checked(path)?, OrderBook::beside(path));
-    orders.refresh()?;
-    saved.committees.values_mut().for_each(|backlog| backlog.obey(&orders.get()));
-    saved.committees.retain(|_, backlog| backlog.is_waiting() || !backlog.held.is_empty());
-    Ok(saved)
-}
-
 fn status(session: &Session, path: &Path) -> Result<()> {
-    let (committees, mut rows, mut json) = (read(path)?.committees, Vec::new(), Vec::new());
-    for (committee, Backlog { queue, more_after, obstacle, held }) in &committees {
-        let kind = match obstacle {
-            None => "queued",
+    let (mut rows, mut json) = (Vec::new(), Vec::new());
+    for (committee, it) in Overview::of(&Location::of(path)?)?.committees {
+        let kind = match it.backlog.obstacle {
+            None | Some(Obstacle::Slow) => "queued",
             Some(Obstacle::Unpinned) => "unpinned",
             Some(Obstacle::Frozen(_)) => "frozen",
             Some(Obstacle::Failing(_)) => "failing",
         };
-        let why = obstacle.as_ref().map(Obstacle::to_string).unwrap_or_default();
-        let mut add = |id: Id, kind: &str, why: &str| {
-            rows.push([committee.to_string(), short(id), kind.into(), why.into()]);
+        let why = it.backlog.obstacle.as_ref().map(Obstacle::to_string).unwrap_or_default();
+        let mut add = |id: Option<Id>, kind: &str, why: &str| {
+            rows.push([
+                committee.to_string(),
+                id.map_or("...".into(), short),
+                kind.into(),
+                why.into(),
+            ]);
             json.push(json!({"committee": committee, "id": id, "status": kind, "why": why}));
         };
-        held.iter().for_each(|it| add(it.id, "held", &it.why));
-        for (place, approval) in queue.iter().enumerate() {
-            let is_own = place == 0 || kind == "frozen";
-            add(approval.id, if is_own { kind } else { "queued" }, if is_own { &why } else { "" });
+        it.held.iter().for_each(|(approval, hold)| add(Some(approval.id), "held", &hold.why));
+        for (place, approval) in it.waiting.iter().enumerate() {
+            let (kind, why) =
+                if place == 0 || kind == "frozen" { (kind, &*why) } else { ("queued", "") };
+            add(Some(approval.id), kind, why);
         }
-        if more_after.is_some() {
-            let why = if queue.is_empty() && obstacle.is_some() {
-                &why
-            } else {
-                "any later ones are still in the feed"
-            };
-            rows.push([committee.to_string(), "...".into(), kind.into(), why.into()]);
-            json.push(json!({"committee": committee, "id": null, "status": kind, "why": why}));
+        if it.backlog.more_after.is_some() {
+            let is_first = it.waiting.is_empty() && !why.is_empty();
+            add(None, kind, if is_first { &why } else { "any later ones are still in the feed" });
         }
     }
     session.print(&json!({"approvals": json}), || {
@@ -103,40 +99,63 @@ fn status(session: &Session, path: &Path) -> Result<()> {
 
 impl Choice {
     /// The state is asked first, since the service may have lost what the executor still holds.
-    async fn ids(&self, session: &Session) -> Result<Vec<Id>> {
-        let (committee, mut saved) = (self.committee, read(&self.which.state)?);
-        let is_ours = saved.follows.network == session.cluster()?.network;
-        ensure!(is_ours, usage("that state file is of another network"));
-        let Backlog { queue, held, .. } = saved.committees.remove(&committee).unwrap_or_default();
-        let held = Vec::from_iter(held.iter().map(|it| it.id));
+    async fn ids(&self, session: &Session, overview: &Overview) -> Result<Vec<Id>> {
+        let network = session.cluster()?.network;
+        let follows = overview.follows.filter(|it| it.network == network);
+        let follows = follows.ok_or_else(|| usage("that state file is of another network"))?;
+        let (committee, own) = (self.committee, overview.committees.get(&self.committee));
+        let held = Vec::from_iter(own.iter().flat_map(|it| &it.held).map(|(it, _)| it.id));
         let Some(prefix) = &self.id else {
             ensure!(!held.is_empty(), usage(format!("no approval of {committee} is held")));
             return Ok(held);
         };
-        let known = held.into_iter().chain(queue.iter().map(|it| it.id));
+        let known = held.into_iter().chain(own.iter().flat_map(|it| &it.waiting).map(|it| it.id));
         match Vec::from_iter(known.filter(|id| prefix.starts(*id)))[..] {
             [id] => Ok(vec![id]),
             _ => {
-                // A mistyped id must not look like a payment that was stopped.
+                // A wrong state or a mistyped id must not look like a payment that was stopped.
+                let shard = committee.shard(session.client()?.network().await?.shards.len() as u32);
+                let other = format!(
+                    "that state's executor does not pay for {committee}, of shard {shard}; see its --committee, --prefix and --part"
+                );
+                ensure!(
+                    follows.selection().covers(&committee) && follows.takes(shard),
+                    usage(other)
+                );
                 let id = session.resolve(committee, Subject::Decision, prefix).await?;
                 session.client()?.decision(committee, id).await?;
-                terminal::note(
-                    "WARNING: it does not wait in this executor: it is yet to come, or WAS ALREADY PAID",
-                );
                 Ok(vec![id])
             }
         }
     }
 
-    fn order(&self, session: &Session, ids: &[Id], verdict: Verdict) -> Result<()> {
+    /// Returns once the order is stored, and a skipped payment no longer runs.
+    fn order(&self, session: &Session, state: &Location, ids: &[Id], ruling: Ruling) -> Result<()> {
         let (committee, approvals) = (self.committee, count(ids.len(), "approval"));
-        let (verb, done) = match verdict {
-            Verdict::Skipped => ("Skip for good", "skipped"),
-            Verdict::ReleasedIn(_) => ("Release", "released"),
+        let (verb, done) = match ruling {
+            Ruling::Skipped => ("Skip for good", "skipped"),
+            Ruling::ReleasedIn(_) => ("Release", "released"),
         };
         session.confirm(&format!("{verb} {approvals} of {committee}?"))?;
-        OrderBook::beside(&self.which.state)
-            .add(ids, Order { committee, verdict, at_ms: now_ms() })?;
+        let (mut store, at_ms, began) = (state.open()?, now_ms(), Instant::now());
+        let orders = Vec::from_iter(ids.iter().map(|&id| Order { committee, id, ruling, at_ms }));
+        let found = store.order(&orders)?;
+        let has_started = |found: &[Approval]| found.iter().any(|it| it.may_have_started);
+        if found.len() < ids.len() {
+            terminal::note(
+                "WARNING: it does not wait in this executor: it is yet to come, or WAS ALREADY PAID",
+            );
+        }
+        if ruling == Ruling::Skipped && has_started(&found) {
+            terminal::note(
+                "WARNING: the program may have been given it, so it MAY ALREADY BE PAID",
+            );
+            while has_started(&store.find(&orders)?) && state.try_lock()?.is_none() {
+                let late = "the skip is stored, but the executor has yet to end that payment";
+                ensure!(began.elapsed() < PATIENCE, Stop::Undecided(late.into()));
+                std::thread::sleep(Duration::from_millis(20));
+            }
+        }
         session.print(&json!({"committee": committee, done: ids}), || {
             ids.iter()
                 .map(|id| format!("{committee} decision {} is {done}\n", short(*id)))
@@ -146,30 +165,34 @@ impl Choice {
 }
 
 async fn release(session: &Session, choice: Choice) -> Result<()> {
-    let (ids, live) = (choice.ids(session).await?, session.live(choice.committee).await?.epoch);
+    let state = Location::of(&choice.which.state)?;
+    let overview = Overview::of(&state)?;
+    let ids = choice.ids(session, &overview).await?;
+    let live = session.live(choice.committee).await?.epoch;
     for id in &ids {
+        ensure!(!overview.skips(*id), usage(format!("{id} has been skipped, and that is final")));
         let certificate = session.decision(choice.committee, *id).await?;
         terminal::note(decision::show(&certificate, &Hindsight::of(&certificate, live.clone())));
     }
-    choice.order(session, &ids, Verdict::ReleasedIn(live.number()))
+    choice.order(session, &state, &ids, Ruling::ReleasedIn(live.number()))
 }
 
 async fn skip(session: &Session, choice: Choice) -> Result<()> {
-    let (ids, saved) = (choice.ids(session).await?, read(&choice.which.state)?);
-    let mut queue = saved.committees.get(&choice.committee).into_iter().flat_map(|it| &it.queue);
-    // An approval stays queued until the program has answered, and it may act long before that.
-    if queue.any(|it| ids.contains(&it.id)) {
-        terminal::note("WARNING: the program may have been given it, so it MAY ALREADY BE PAID");
-    }
-    choice.order(session, &ids, Verdict::Skipped)
+    let state = Location::of(&choice.which.state)?;
+    let ids = choice.ids(session, &Overview::of(&state)?).await?;
+    choice.order(session, &state, &ids, Ruling::Skipped)
 }
 
 fn rescope(session: &Session, path: &Path) -> Result<()> {
-    let _lock = state::lock(path)?;
-    let mut saved: Saved = files::read_checked(path)?;
+    let state = Location::of(path)?;
+    let (mut store, _lock, mut changes) = (state.open()?, state.lock()?, Vec::new());
     session.confirm("Pass over whatever the old scope hid, and the new one hides?")?;
-    saved.bookmarks.values_mut().for_each(|it| *it = it.unnamed());
-    files::write_checked(path, &saved)?;
+    store.read(|record| {
+        if let Record::Bookmark(shard, bookmark) = record {
+            changes.push((record.key(), Some(Record::Bookmark(shard, bookmark.unnamed()))));
+        }
+    })?;
+    store.save(changes)?;
     session.print(&json!({"state": path}), || {
         format!("{} now suits any scope, until its next run", path.display())
     })

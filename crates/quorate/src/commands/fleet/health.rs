@@ -27,7 +27,7 @@ pub async fn run(session: &Session, Args { wait, healthy }: Args) -> Result<()> 
     let will_do = |health: &Health| if healthy { health.healthy } else { health.serving };
     let shortfall = if healthy { "the fleet is not healthy" } else { "not every shard serves" };
     let progress = terminal::progress("asking every node", None);
-    let health = loop {
+    let mut health = loop {
         let health = client.fleet().await.map(|fleet| Health::of(&fleet));
         if health.as_ref().is_ok_and(will_do) || wait.is_none_or(|wait| started.elapsed() >= wait) {
             break health?;
@@ -36,6 +36,9 @@ pub async fn run(session: &Session, Args { wait, healthy }: Args) -> Result<()> 
         tokio::time::sleep(POLL).await;
     };
     drop(progress);
+    // A node that is mending a ledger looks down to its peers, and may hold the last copy of others.
+    health.mute.extend(session.reachable(&Vec::from_iter(health.awaited())).await?);
+    health.mute.sort_unstable();
     session.print(&health, || describe(&health))?;
     if (healthy || wait.is_some()) && !will_do(&health) {
         let code = quorate_api::exit_code(&Unknown::TimedOut.into());
@@ -79,32 +82,70 @@ fn describe(health: &Health) -> String {
         health.roster_version,
         fields(facts),
     );
-    if health.bare_majority {
+    // A roster never has fewer nodes than a shard has replicas, so a removal would be refused.
+    let (left, replicas) = (health.nodes - health.written_off.len(), health.replicas as usize);
+    if left < replicas {
+        let (nodes, lacking) = (count(left, "node"), replicas - left);
+        text += &format!(
+            "  {nodes} left for {replicas} replicas; `quorate fleet add` {lacking} more, and then remove those that are written off\n"
+        );
+    } else if health.bare_majority {
         text +=
             "  one more failure would stop every rotation; remove the nodes that are written off\n";
+    }
+    if !health.damaged.is_empty() {
+        text += "  if a repair never ends, start every node, and replace that disk if `quorate fleet can-stop --wipe` allows;\n";
+        text += "    otherwise the node's log names the `quorate node --give-up-...` that ends the wait\n";
     }
     // Shards of one cell fail alike, so they share a line.
     let mut troubles = BTreeMap::<_, Vec<_>>::new();
     for shard in health.shards.iter().filter(|shard| !shard.is_sound()) {
-        troubles.entry((serves(shard), trouble(shard))).or_default().push(shard.shard);
+        troubles.entry((serves(shard), trouble(health, shard))).or_default().push(shard.shard);
     }
     for ((_, trouble), shards) in troubles {
         text += &format!("  {}: {trouble}\n", numbered("shard", &shards));
     }
+    if !health.mute.is_empty() {
+        let nodes = numbered("node", &health.mute);
+        text += &format!(
+            "  running, but not answering: {nodes}; if that lasts, read its log, free its disk or mend the link,\n"
+        );
+        text +=
+            "    or else stop one node for good, and ask again for the order that writes it off\n";
+    }
+    if !health.later.is_empty() {
+        let nodes = numbered("node", &health.later);
+        text += &format!(
+            "  may have joined: {nodes}; start them, or else take them out of contacts.json and node.peers.json\n"
+        );
+    } else if health.prepared > 0 {
+        let nodes = count(health.prepared as usize, "node");
+        text += &format!(
+            "  prepared and not added: {nodes}; a power cut would wait for them, so add them or take them out of contacts.json\n"
+        );
+    }
+    // An order waits for every node that it does not name.
+    let is_enough = health.mute.is_empty() && health.later.is_empty();
     let awaited = Vec::from_iter(health.awaited());
-    if !awaited.is_empty() {
+    if is_enough && !awaited.is_empty() {
         let nodes = ranges(&awaited);
         text += &format!("  if they are gone for good, run `quorate fleet write-off {nodes}`\n");
     }
     text
 }
 
-fn trouble(shard: &ShardHealth) -> String {
+fn trouble(health: &Health, shard: &ShardHealth) -> String {
     let state = match shard.state {
         ShardState::Lost => return "LOST; run `quorate fleet rebuild --lost`".into(),
         ShardState::Waiting => {
             let nodes = numbered("node", &shard.waiting_for);
-            return format!("WAITING for {nodes} to be started or written off");
+            let any_of = |nodes: &[_]| shard.waiting_for.iter().any(|node| nodes.contains(node));
+            let goal = match (any_of(&health.mute), any_of(&health.later)) {
+                (true, _) => "answer",
+                (_, true) => "be started",
+                _ => "be started or written off",
+            };
+            return format!("WAITING for {nodes} to {goal}");
         }
         ShardState::Electing if !shard.leaving.is_empty() => "no leader in the roster yet",
         ShardState::Electing => "electing a leader",

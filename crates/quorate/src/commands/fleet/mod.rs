@@ -19,7 +19,7 @@ use futures_util::{StreamExt, stream};
 use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::{MAX_NODES, Node, Order};
 use quorate_protocol::reply::{FleetView, NetworkView};
-use quorate_protocol::{Epoch, Millis, Name, NodeId, Refusal, Request, Unknown};
+use quorate_protocol::{Epoch, Millis, Name, NodeId, Refusal, Unknown};
 use std::{collections::BTreeMap, collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 /// How long a node gets to show that it is alive.
@@ -211,6 +211,14 @@ async fn change_roster(
     remove: Vec<NodeId>,
     how: &How,
 ) -> Result<()> {
+    let stays = network.nodes.iter().map(|node| node.id).filter(|id| !remove.contains(id));
+    let (gone, standing): (Vec<_>, Vec<_>) = stays.partition(|id| network.written_off.contains(id));
+    if !gone.is_empty() && standing.len() + put.len() <= gone.len() {
+        return Err(usage(format!(
+            "that would leave no majority to witness anything; first remove {}",
+            numbered("node", &gone)
+        )));
+    }
     let order = Order::ChangeRoster { from_version: network.roster_version, put, remove };
     give(session, session.live(Name::fleet()).await?.epoch, vec![order], "", how).await
 }
@@ -279,24 +287,22 @@ fn write_off_warning(network: &NetworkView, nodes: &[NodeId]) -> String {
 }
 
 impl Session {
+    /// Those of these nodes that answer this client, whether or not the fleet hears them.
+    async fn reachable(&self, nodes: &[NodeId]) -> Result<Vec<NodeId>> {
+        let client = self.client()?.with_deadline(PROBE_TIME);
+        let _progress = terminal::progress("making sure that the nodes are down", None);
+        let probe = async |node: &NodeId| client.reaches(*node).await.then_some(*node);
+        let answers = stream::iter(nodes).map(probe).buffered(4 * IN_FLIGHT);
+        Ok(answers.filter_map(async |it| it).collect().await)
+    }
+
     /// A write-off must be true: a shard that is only cut off would go on beside its rebuilt self.
     /// The fleet may not hear a node that we can, or the other way round, so both are asked.
     pub async fn refuse_if_answering(&self, fleet: &FleetView, nodes: &[NodeId]) -> Result<()> {
-        let client = self.client()?;
-        let _progress = terminal::progress("making sure that the nodes are down", None);
         let reported = |node: &NodeId| fleet.reports.iter().any(|report| report.node == *node);
-        let probe = async |node: &NodeId| {
-            // The client turns to another node when this one is silent, so look at who answered.
-            let response = client.via(*node).with_deadline(PROBE_TIME).call(Request::Network).await;
-            let alive = reported(node) || (response.answer.is_ok() && response.served_by == *node);
-            alive.then_some(*node)
-        };
-        let alive: Vec<_> = stream::iter(nodes)
-            .map(probe)
-            .buffered(4 * IN_FLIGHT)
-            .filter_map(async |it| it)
-            .collect()
-            .await;
+        let (mut alive, silent): (Vec<_>, Vec<_>) = nodes.iter().copied().partition(reported);
+        alive.extend(self.reachable(&silent).await?);
+        alive.sort_unstable();
         if alive.is_empty() {
             return Ok(());
         }

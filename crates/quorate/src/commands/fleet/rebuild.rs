@@ -25,10 +25,11 @@ pub fn plan(fleet: &FleetView, shards: &[ShardId]) -> Result<Vec<Order>> {
         .filter(|report| !report.disk_low && !gone.contains(&report.node))
         .map(|report| (report.node, report.replicas.len()))
         .collect();
+    let left = network.nodes.iter().filter(|node| !gone.contains(&node.id)).count();
     let order = |shard: ShardId| {
         let old = &network.shards[shard as usize];
         let mut chosen: Vec<&Node> = Vec::new();
-        while chosen.len() < network.replicas as usize {
+        while chosen.len() < left.min(network.replicas as usize) {
             let crowding = |node: &&Node| {
                 let machines =
                     chosen.iter().filter(|other| other.machine() == node.machine()).count();

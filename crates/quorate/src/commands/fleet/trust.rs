@@ -3,12 +3,13 @@
 //! No client needs this to follow the roster. It serves a machine that is never online, and one
 //! that is to stop trusting nodes that have gone.
 
+use crate::exit::failure;
 use crate::session::Session;
 use crate::verified::chain_error;
 use crate::{files, terminal};
 use anyhow::Result;
 use quorate_client::{ClusterFile, NodeEntry};
-use quorate_protocol::fleet::Node;
+use quorate_protocol::{Name, Unknown, fleet::Node, reply::FleetView};
 use serde_json::json;
 
 pub async fn run(session: &Session, prune: bool) -> Result<()> {
@@ -16,6 +17,15 @@ pub async fn run(session: &Session, prune: bool) -> Result<()> {
     let written_off = client.network().await?.written_off;
     let (history, trust) = client.roster().await.map_err(chain_error)?;
     session.remember_roster().await?;
+    // One node's roster may be old. By that, nodes that have joined since would be distrusted for good.
+    if prune {
+        let FleetView { network, reports, .. } = client.fleet().await?;
+        if 2 * reports.len() <= network.nodes.len() || network.roster_version > history.version() {
+            let shard = Name::fleet().shard(network.shards.len() as u32);
+            return Err(failure(Unknown::WaitingForWitnesses { shard })
+                .context("most nodes must confirm the roster before any key is distrusted"));
+        }
+    }
     let mut serving = history.nodes();
     serving.retain(|node| !written_off.contains(&node.id) && !trust.distrusted.contains(&node.key));
 

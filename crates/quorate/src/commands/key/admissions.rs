@@ -1,10 +1,11 @@
-//! Open proposals that would give a retired key a seat, or a better one.
+//! Open proposals by which a retired key could keep or gain power.
 //!
 //! Removing a key from the committees that hold it is not enough while another is about to add it:
-//! the thief gives the key's consent, or has already, and the proposal runs by itself.
+//! the thief gives the key's consent, or has already, and the proposal runs by itself. Nor is it while
+//! a proposal of the thief's own is ahead of the removal, even one that drops the key for another of his.
 
 use super::each;
-use super::plan::{Goal, Planner};
+use super::plan::Planner;
 use crate::describe::{self, short};
 use crate::signing::{Done, Signable};
 use anyhow::{Context, Result};
@@ -17,10 +18,19 @@ use std::sync::Arc;
 pub struct Admission {
     parent: Arc<Epoch>,
     view: ProposalView,
-    /// It gives the key nothing new. But it waits, and will make the key's removal stale.
-    only_keeps: bool,
+    harm: Harm,
     /// What to sign against it, each with those of our keys that can.
     votes: Vec<(Choice, Vec<PublicKey>)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Harm {
+    /// It gives the key a seat, or a better one.
+    Admits,
+    /// The stolen key proposed it.
+    IsTheKeys,
+    /// It waits, and will make our change stale. It may be wanted, so its veto is left to people.
+    Outruns,
 }
 
 #[derive(Default)]
@@ -34,12 +44,14 @@ pub struct Admissions {
 impl Planner<'_> {
     pub async fn admissions(&self) -> Result<Admissions> {
         let listed = self.session.client()?.proposals(Some(self.old), false).await?;
-        let (seating, dropping): (Vec<_>, Vec<_>) =
-            listed.proposals.iter().partition(|view| view.proposal.body.next.holds(&self.old));
+        let is_the_keys =
+            |view: &ProposalView| self.goal.revoke && view.proposal.body.proposer == self.old;
+        let retires = |view: &ProposalView| self.is_done(&view.proposal.body.next);
+        let removals = Vec::from_iter(listed.proposals.iter().filter(|it| retires(it)));
         let outruns_removal = |view: &ProposalView| {
             let parent = view.proposal.body.next.parent();
-            let removals = dropping.iter().filter(|it| it.proposal.body.next.parent() == parent);
-            let removed_ms = removals.filter_map(|it| it.executes_ms()).min();
+            let rivals = removals.iter().filter(|it| it.proposal.body.next.parent() == parent);
+            let removed_ms = rivals.filter_map(|it| it.executes_ms()).min();
             view.executes_ms().is_some_and(|at| removed_ms.is_none_or(|removed| at <= removed))
         };
         let examine = async |view: &ProposalView| -> Result<_> {
@@ -47,16 +59,26 @@ impl Planner<'_> {
             let read = self.session.proposal(committee, id).await;
             let (view, parent) =
                 read.with_context(|| format!("{committee} proposal {}", short(id)))?;
-            let only_keeps = !gains(&self.old, &parent, &view.proposal.body.next);
-            if view.outcome != Outcome::Open || only_keeps && !outruns_removal(&view) {
+            let next = &view.proposal.body.next;
+            let harm = if view.outcome != Outcome::Open || self.would_propose(&parent, &view) {
                 return Ok(None);
-            }
-            let may_vote = !only_keeps && matches!(self.goal, Goal::Revoke { .. });
+            } else if gains(&self.old, &parent, next) {
+                Harm::Admits
+            } else if is_the_keys(&view) {
+                Harm::IsTheKeys
+            } else if outruns_removal(&view) {
+                Harm::Outruns
+            } else {
+                return Ok(None);
+            };
+            let may_vote = self.goal.revoke && harm != Harm::Outruns;
             let votes = if may_vote { self.votes_against(&view, &parent) } else { Vec::new() };
-            Ok(Some(Admission { parent, view, only_keeps, votes }))
+            Ok(Some(Admission { parent, view, harm, votes }))
         };
+        let suspects =
+            Vec::from_iter(listed.proposals.iter().filter(|it| !retires(it) || is_the_keys(it)));
         let mut all = Admissions { unreachable: listed.unreachable, ..Admissions::default() };
-        for examined in each("checking proposals", seating, examine).await {
+        for examined in each("checking proposals", suspects, examine).await {
             match examined {
                 Ok(admission) => all.found.extend(admission),
                 Err(why) => all.unexamined.push(why),
@@ -136,14 +158,17 @@ fn can_cast(choice: Choice, key: &PublicKey, view: &ProposalView, parent: &Epoch
 fn remedy(old: &PublicKey, view: &ProposalView, parent: &Epoch) -> Option<Choice> {
     let succession = Succession::of(parent, &view.proposal.body);
     let approvers = view.votes.iter().filter(|it| it.choice == Choice::Approve).map(|it| &it.key);
-    let passes_regardless = succession.tally(approvers.chain([old])).passes();
+    // The keys that a thief would add are his too.
+    let body = &view.proposal.body;
+    let added = body.next.keys().filter(|key| body.proposer == *old && !parent.holds(key));
+    let passes_regardless = succession.tally(approvers.chain([old]).chain(added)).passes();
     let others_weight = parent.config().total_weight() - parent.weight_of(old);
     if view.lock.is_some_and(|lock| others_weight >= lock.veto_needed) {
         Some(Choice::Veto)
     } else if !passes_regardless {
         Some(Choice::Reject)
     } else {
-        (!view.is_waiting() && view.proposal.body.proposer != *old).then_some(Choice::Withdraw)
+        (!view.is_waiting() && body.proposer != *old).then_some(Choice::Withdraw)
     }
 }
 
@@ -185,10 +210,17 @@ impl Admission {
 
     /// What it would do, and what can still stop it.
     pub fn warning(&self, old: &PublicKey) -> String {
-        let harm = if self.only_keeps {
-            "KEEP the key, and make its removal stale"
-        } else {
-            "ADMIT the key"
+        let next = &self.view.proposal.body.next;
+        let harm = match self.harm {
+            Harm::Admits => "would ADMIT the key".into(),
+            Harm::IsTheKeys => {
+                let change = describe::change_summary(self.parent.config(), next.config());
+                format!("is THE KEY'S OWN, and can execute ({change})")
+            }
+            Harm::Outruns if next.holds(old) => {
+                "would KEEP the key, and make its removal stale".into()
+            }
+            Harm::Outruns => "would drop the key UNMARKED, and make its revocation stale".into(),
         };
         let remedy = match remedy(old, &self.view, &self.parent) {
             Some(Choice::Withdraw) => {
@@ -198,7 +230,7 @@ impl Admission {
             None => "the committee rotates first, as by a freeze".into(),
         };
         format!(
-            "WARNING: in {}, proposal {} would {harm}, unless {remedy}. It is {}.\n",
+            "WARNING: in {}, proposal {} {harm}, unless {remedy}. It is {}.\n",
             self.committee(),
             short(self.id()),
             describe::standing(&self.view)

@@ -3,6 +3,7 @@
 mod admissions;
 mod plan;
 mod retire;
+mod scope;
 mod signed;
 
 use crate::exit::usage;
@@ -36,11 +37,12 @@ pub enum Command {
     /// Every member runs this same command, and so does the holder of the new key, to consent. It
     /// approves only proposals whose one change is this swap, and proposes where there is none.
     Replace(retire::Replace),
-    /// Propose, or approve, removing a key from every committee that holds it
+    /// Propose, or approve, removing a stolen key from every committee and marking it as revoked
     ///
-    /// Every member runs this same command, with the same options. It first shows what it would
-    /// sign in each committee, and where the key cannot be removed. It also votes against every open
-    /// proposal that would admit the key, and exits with 10 while any is left.
+    /// Once that executes, no approval that rests on the key is acted on, and it never gets a seat
+    /// again. Every member runs this same command, with the same options. It also marks the key in
+    /// those of your committees that it has left, votes against the key's own proposals and those that
+    /// would admit it, and exits with 10 while any of them is left.
     Revoke(retire::Revoke),
     /// List every founding, proposal, decision and change of the roster that a key has signed
     Signed(signed::Args),

@@ -3,23 +3,30 @@
 //! A proposer may withdraw, so a thief with the old key could propose the change first, collect the
 //! approvals, and take them away. A proposal by the old key therefore never stands in for our own.
 
-use crate::commands::rotation::USUAL_LIFE_MS;
+use super::each;
+use crate::commands::{all_reached, rotation::USUAL_LIFE_MS};
 use crate::describe::{self, count};
 use crate::edits::Edits;
 use crate::exit::{self, usage};
 use crate::hindsight::Lingering;
 use crate::session::Session;
 use crate::signing::{Act, Offline, Signable};
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{CommitteeView, ProposalView};
-use quorate_protocol::{Choice, Config, Epoch, Millis, Name, Succession, Topic};
-use std::{cmp::Reverse, sync::Arc};
+use quorate_protocol::{
+    Choice, Config, Epoch, EpochNumber, MAX_PAGE, Millis, Name, Succession, Topic,
+};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
-#[derive(Clone, Copy)]
-pub enum Goal {
-    Replace { new: PublicKey },
-    Revoke { freeze: bool, reject_opened: bool },
+#[derive(Clone, Copy, Default)]
+pub struct Goal {
+    /// The key that takes the old key's seats. Without one, they go.
+    pub heir: Option<PublicKey>,
+    /// The old key is stolen, so it is marked and its proposals are opposed.
+    pub revoke: bool,
+    pub freeze: bool,
+    pub reject_opened: bool,
 }
 
 pub struct Planner<'a> {
@@ -61,48 +68,75 @@ impl Planner<'_> {
             lingering: Vec::new(),
             warnings: String::new(),
         };
-        let Some(name) = live.name_of(&self.old) else { return Ok(plan) };
+        if self.is_done(live) {
+            return Ok(plan);
+        }
         let pending = self.session.client()?.pending(Topic::Committee(committee)).await?;
         plan.lingering =
             self.session.lingering_among(live, &pending.decisions, &[self.old]).await?;
-        plan.warnings.extend(Lingering::warning(&plan.lingering, name, &self.old));
+        let warning = |name| Lingering::warning(&plan.lingering, name, &self.old);
+        plan.warnings.extend(live.name_of(&self.old).and_then(warning));
         if live.config().frozen {
             plan.warnings += &format!("WARNING: {committee} is FROZEN, and stays so.\n");
         }
-        if let Goal::Revoke { reject_opened: true, .. } = self.goal {
+        if self.goal.reject_opened {
             plan.rejections = self.rejections(&plan).await?;
         }
-        if let Some(next) = self.choose_next(&mut plan, name) {
+        if let Some(next) = self.choose_next(&mut plan) {
             self.add_votes(&mut plan, &view, Arc::new(next), &pending.proposals)?;
         }
         Ok(plan)
     }
 
-    fn choose_next(&self, plan: &mut Plan, name: Name) -> Option<Epoch> {
+    /// Whether nothing is left to do in a committee that has reached `epoch`.
+    pub fn is_done(&self, epoch: &Epoch) -> bool {
+        if self.goal.revoke { epoch.has_revoked(&self.old) } else { !epoch.holds(&self.old) }
+    }
+
+    /// Whether this command could have made the same proposal, with or without a freeze.
+    pub fn would_propose(&self, parent: &Epoch, view: &ProposalView) -> bool {
+        let next = &*view.proposal.body.next;
+        let freeze = only_frozen(parent).filter(|_| view.lock.is_none());
+        self.retired(parent, next.config().frozen).iter().chain(&freeze).any(|it| it == next)
+    }
+
+    /// What follows `live`, once the old key is retired.
+    fn retired(&self, live: &Epoch, freeze: bool) -> Result<Epoch> {
+        let mut edits = Edits { freeze, ..Edits::default() };
+        match (live.name_of(&self.old), self.goal.heir) {
+            (Some(name), Some(heir)) => edits.rekey.push((name, heir)),
+            (name, _) => edits.remove.extend(name),
+        }
+        let mut config = edits.apply(live.config())?;
+        if self.goal.revoke {
+            config.revoke(self.old);
+        }
+        Ok(live.successor(config)?)
+    }
+
+    fn choose_next(&self, plan: &mut Plan) -> Option<Epoch> {
         let (live, committee) = (plan.live.clone(), plan.live.committee());
-        let (edits, instead) = match self.goal {
-            Goal::Replace { new } => (Edits { rekey: vec![(name, new)], ..<_>::default() }, ""),
-            Goal::Revoke { freeze, .. } => (
-                Edits { remove: vec![name], freeze, ..<_>::default() },
-                "; use `key replace`, or `rotation propose --remove` with a lower threshold",
-            ),
+        let instead = match self.goal.heir {
+            Some(_) => "",
+            None => {
+                "; use `key replace --revoke`, or `rotation propose --revoke` with a lower threshold"
+            }
         };
-        let next = edits.apply(live.config()).and_then(|config| Ok(live.successor(config)?));
-        let next = next.map_err(|why| {
+        let config = live.config();
+        let is_locked = config.safeguards.as_ref().is_some_and(|it| it.rotation_delay_ms > 0);
+        let next = self.retired(&live, self.goal.freeze).map_err(|why| {
             plan.warnings +=
                 &format!("WARNING: {committee} CANNOT drop this key: {why}{instead}.\n");
             plan.skipped = "the key cannot be dropped".into();
             plan.obstacle = Some(usage(format!("the key stays: {why}{instead}")));
         });
-        let config = live.config();
         if config.total_weight() - live.weight_of(&self.old) < config.rotation_threshold {
             plan.warnings +=
                 &format!("WARNING: {committee} cannot rotate without the old key's own vote.\n");
         }
-        let is_locked = config.safeguards.as_ref().is_some_and(|it| it.rotation_delay_ms > 0);
-        if edits.freeze && !config.frozen && (is_locked || next.is_err()) {
+        if self.goal.freeze && !config.frozen && (is_locked || next.is_err()) {
             plan.removal_follows = next.is_ok();
-            return live.successor(Config { frozen: true, ..config.clone() }).ok();
+            return only_frozen(&live);
         }
         next.ok()
     }
@@ -166,6 +200,46 @@ impl Planner<'_> {
         plan.votes.iter().try_for_each(Signable::check)
     }
 
+    /// The committees in which the old key once had a seat, and is not yet revoked. What it signed
+    /// there may be still unpaid. A whole network's chains are slow to read, so that waits until
+    /// nothing more urgent is left: no seat that it `holds`, and none beside our own keys.
+    pub async fn former_seats(&self, holds: bool) -> Result<Vec<Name>> {
+        if !self.goal.revoke {
+            return Ok(Vec::new());
+        }
+        let (client, mut own) = (self.session.client()?, Vec::new());
+        for key in self.keys.iter().flatten() {
+            own.extend(client.committees(Some(*key)).await?.epochs);
+        }
+        let found = self.former_seats_among(&own).await?;
+        if holds || !found.is_empty() {
+            return Ok(found);
+        }
+        let all = client.committees(None).await?;
+        all_reached(&all.unreachable)?;
+        self.former_seats_among(&all.epochs).await
+    }
+
+    async fn former_seats_among(&self, lives: &[Arc<Epoch>]) -> Result<Vec<Name>> {
+        let client = self.session.client()?;
+        let unmarked = lives.iter().filter(|live| !live.holds(&self.old) && !self.is_done(live));
+        let unmarked = BTreeMap::from_iter(unmarked.map(|live| (live.committee(), live.number())));
+        let search = async |(name, live): (Name, EpochNumber)| {
+            let mut from = 1;
+            while from < live {
+                let links = client.chain_page(name, from, MAX_PAGE).await.context(name)?.links;
+                ensure!(!links.is_empty(), "the chain of {name} lacks epoch {from}");
+                if links.iter().any(|link| link.epoch().holds(&self.old)) {
+                    return Ok(Some(name));
+                }
+                from += links.len() as EpochNumber;
+            }
+            Ok(None)
+        };
+        let found = each("reading chains", unmarked, search).await;
+        found.into_iter().filter_map(Result::transpose).collect()
+    }
+
     /// For each open decision that the old key opened, and on which we can still vote.
     async fn rejections(&self, plan: &Plan) -> Result<Vec<Signable>> {
         let mut items = Vec::new();
@@ -184,6 +258,11 @@ impl Planner<'_> {
         }
         Ok(items)
     }
+}
+
+/// It does not wait for a time lock.
+fn only_frozen(live: &Epoch) -> Option<Epoch> {
+    live.successor(Config { frozen: true, ..live.config().clone() }).ok()
 }
 
 impl Plan {

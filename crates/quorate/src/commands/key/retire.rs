@@ -4,20 +4,20 @@
 //! is pending before it proposes, which makes the command safe to run again and the same for everyone.
 
 use super::admissions::{Admission, Admissions};
-use super::each;
 use super::plan::{Goal, Plan, Planner};
+use super::{each, scope};
 use crate::commands::{all_reached, nothing};
 use crate::describe::{self, count};
 use crate::exit::{self, Stop, usage};
 use crate::session::Session;
 use crate::signing::{Act, Done, Offline, Signable};
 use crate::{edits, terminal};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Millis, Name};
 use serde_json::{Value, json};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(clap::Args)]
 pub struct Replace {
@@ -27,6 +27,9 @@ pub struct Replace {
     /// The public key that takes its seats
     #[arg(value_parser = quorate_keys::read_public_key)]
     new: PublicKey,
+    /// The old key is stolen: also do all that `key revoke` does
+    #[arg(long)]
+    revoke: bool,
     #[command(flatten)]
     common: Common,
 }
@@ -42,6 +45,9 @@ pub struct Revoke {
     /// Also reject the open decisions that the key opened
     #[arg(long)]
     reject_opened: bool,
+    /// Also mark it in this committee, where it has no seat; may be repeated
+    #[arg(long = "also-in", value_name = "NAME", value_parser = edits::name)]
+    also_in: Vec<Name>,
     #[command(flatten)]
     common: Common,
 }
@@ -51,20 +57,25 @@ struct Common {
     /// How long new proposals stay open [default: 3d]
     #[arg(long, value_name = "DURATION", value_parser = edits::millis)]
     life: Option<Millis>,
+    /// With a scoped credential: exit 0 though a revoked key may sit in committees that it cannot see
+    #[arg(long)]
+    within_scope: bool,
     #[command(flatten)]
     offline: Offline,
 }
 
-pub async fn replace(session: &Session, Replace { old, new, common }: Replace) -> Result<()> {
+pub async fn replace(session: &Session, args: Replace) -> Result<()> {
+    let Replace { old, new, revoke, common } = args;
     if old == new {
         return Err(usage("the two keys are the same"));
     }
-    run(session, old, Goal::Replace { new }, &common).await
+    run(session, old, Goal { heir: Some(new), revoke, ..Goal::default() }, &[], &common).await
 }
 
 pub async fn revoke(session: &Session, args: Revoke) -> Result<()> {
-    let Revoke { old, freeze, reject_opened, common } = args;
-    run(session, old, Goal::Revoke { freeze, reject_opened }, &common).await
+    let Revoke { old, freeze, reject_opened, also_in, common } = args;
+    let goal = Goal { heir: None, revoke: true, freeze, reject_opened };
+    run(session, old, goal, &also_in, &common).await
 }
 
 /// What became of one committee's plan.
@@ -75,18 +86,40 @@ struct Report {
     rejections: Vec<Result<Done>>,
 }
 
-async fn run(session: &Session, old: PublicKey, goal: Goal, common: &Common) -> Result<()> {
-    let Common { life, offline } = common;
+async fn run(
+    session: &Session,
+    old: PublicKey,
+    goal: Goal,
+    also_in: &[Name],
+    common: &Common,
+) -> Result<()> {
+    let Common { life, within_scope, offline } = common;
     let keys = offline.out.is_none().then(|| session.signing_keys()).transpose()?;
     let planner = Planner { session, old, goal, keys, life: *life, offline };
     // In this order, a proposal that executes meanwhile is found as one or the other.
     let admissions = planner.admissions().await?;
     let holders = session.client()?.committees(Some(old)).await?;
+    // No failure of these may keep the key from being retired where it sits.
+    let mut unexamined = Vec::new();
+    let is_scoped = scope::is_limited(session, old, &holders.unreachable).await;
+    let is_scoped = is_scoped.map_err(|why| unexamined.push(why)).unwrap_or_default();
+    let former = planner.former_seats(!holders.epochs.is_empty()).await;
+    let former = former.map_err(|why| unexamined.push(why));
+    let all_seen = || match is_scoped && goal.revoke && !within_scope {
+        true => {
+            let summary =
+                "run this with a credential that sees all committees, or pass --within-scope";
+            Err(Stop::Partly { code: exit::UNKNOWN, summary: summary.into() }.into())
+        }
+        false => Ok(()),
+    };
     let mut unreachable =
         BTreeSet::from_iter(holders.unreachable.into_iter().chain(admissions.unreachable));
     let (opposed, unopposed): (Vec<_>, Vec<_>) =
         admissions.found.into_iter().partition(Admission::has_votes);
-    let names: Vec<_> = holders.epochs.iter().map(|epoch| epoch.committee()).collect();
+    let seatless = [&former.unwrap_or_default(), also_in].concat();
+    let names = holders.epochs.iter().map(|epoch| epoch.committee());
+    let names = Vec::from_iter(BTreeSet::from_iter(names.chain(seatless.iter().copied())));
     let plans = each("checking committees", &names, |name| planner.plan(*name)).await;
     let signing = review(&planner, &plans.iter().flatten().collect::<Vec<_>>(), &opposed);
     if let Some(path) = &offline.out {
@@ -103,11 +136,12 @@ async fn run(session: &Session, old: PublicKey, goal: Goal, common: &Common) -> 
             terminal::note(format!("{name} {}: {why:#}", exit::label(why)));
         }
         unopposed.iter().for_each(|it| terminal::note(it.warning(&old).trim_end()));
+        is_scoped.then(|| terminal::note(scope::UNSEEN));
         all_reached(&Vec::from_iter(unreachable))?;
-        all_examined(&admissions.unexamined)?;
+        all_examined(admissions.unexamined.iter().chain(&unexamined))?;
         none_left(unopposed.len())?;
         let code = |plan: &Result<Plan>| plan.as_ref().map_or_else(exit::code, Plan::code);
-        return exit::conclude(plans.iter().map(code));
+        return exit::conclude(plans.iter().map(code)).and_then(|()| all_seen());
     }
     if signing > 0 {
         session.confirm(&format!("Sign in {}?", count(signing, "committee")))?;
@@ -119,7 +153,7 @@ async fn run(session: &Session, old: PublicKey, goal: Goal, common: &Common) -> 
         opposition.flat_map(|(it, all)| all.iter().map(|vote| (it.committee(), vote))),
     );
     // What was done is printed even if this fails.
-    let left = Left::find(&planner, &names).await.unwrap_or_else(|why| Left {
+    let left = Left::find(&planner, &names, &seatless).await.unwrap_or_else(|why| Left {
         admissions: Admissions { unexamined: vec![why], ..<_>::default() },
         ..<_>::default()
     });
@@ -136,7 +170,9 @@ async fn run(session: &Session, old: PublicKey, goal: Goal, common: &Common) -> 
         "opposed": Value::from_iter(opposition.iter().map(|(name, vote)| result_json(*name, vote))),
         "admissions": Value::from_iter(left.admissions.found.iter().map(|it| it.json(&old))),
         "admitted": left.admitted,
+        "unfinished": left.unfinished.keys().collect::<Vec<_>>(),
         "unreachable": unreachable,
+        "scoped": is_scoped,
     });
     session.print(&json, || {
         let lines = rows().map(|(name, report)| match report {
@@ -144,14 +180,16 @@ async fn run(session: &Session, old: PublicKey, goal: Goal, common: &Common) -> 
             Err(why) => failed(*name, why),
         });
         let held = match names.len() {
+            0 if is_scoped => "no committee in this credential's scope holds the old key\n".into(),
             0 => format!("{}\n", nothing("no committee holds the old key", &unreachable)),
             _ => lines.collect(),
         };
         let votes: String =
             opposition.iter().map(|(name, vote)| result_text(*name, vote)).collect();
-        held + &votes + &left.warnings(&old)
+        held + &votes + &left.warnings(&planner)
     })?;
-    all_examined(&left.admissions.unexamined)?;
+    is_scoped.then(|| terminal::note(scope::UNSEEN));
+    all_examined(left.admissions.unexamined.iter().chain(&unexamined))?;
     all_reached(&unreachable)?;
     let concluded = exit::conclude(reports.iter().filter_map(|report| match report {
         Ok(report) => report.code(),
@@ -160,7 +198,7 @@ async fn run(session: &Session, old: PublicKey, goal: Goal, common: &Common) -> 
     if exit::code_of(&concluded) != exit::UNKNOWN {
         none_left(left.admissions.found.len() + left.admitted.len())?;
     }
-    concluded
+    concluded.and_then(|()| all_seen())
 }
 
 /// The ways in that the key still has, looked for anew once everything is signed.
@@ -169,43 +207,53 @@ struct Left {
     admissions: Admissions,
     /// Committees that have admitted it since they were listed.
     admitted: Vec<Name>,
+    /// Where it is not yet retired, and whether each is frozen.
+    unfinished: BTreeMap<Name, bool>,
 }
 
 impl Left {
-    async fn find(planner: &Planner<'_>, planned: &[Name]) -> Result<Self> {
-        let mut admissions = planner.admissions().await?;
-        let holders = planner.session.client()?.committees(Some(planner.old)).await?;
+    async fn find(planner: &Planner<'_>, planned: &[Name], seatless: &[Name]) -> Result<Self> {
+        let (client, mut admissions) = (planner.session.client()?, planner.admissions().await?);
+        let holders = client.committees(Some(planner.old)).await?;
         admissions.unreachable.extend(holders.unreachable);
-        let names = holders.epochs.iter().map(|epoch| epoch.committee());
-        let admitted = names.filter(|name| planned.binary_search(name).is_err()).collect();
-        Ok(Self { admissions, admitted })
+        // One that cannot be read has a failed plan to show for it.
+        let others = each("checking again", seatless, |name| client.committee(*name)).await;
+        let live =
+            holders.epochs.into_iter().chain(others.into_iter().flatten().map(|it| it.epoch));
+        let live = live.filter(|epoch| !planner.is_done(epoch));
+        let unfinished = BTreeMap::from_iter(live.map(|it| (it.committee(), it.config().frozen)));
+        let admitted = unfinished.keys().filter(|name| planned.binary_search(name).is_err());
+        Ok(Self { admissions, admitted: admitted.copied().collect(), unfinished })
     }
 
-    fn warnings(&self, old: &PublicKey) -> String {
+    fn warnings(&self, planner: &Planner<'_>) -> String {
         let admitted =
             |name| format!("WARNING: {name} has just ADMITTED the key. Run this again.\n");
-        let open = self.admissions.found.iter().map(|it| it.warning(old));
-        open.chain(self.admitted.iter().map(admitted)).collect()
+        let paying =
+            self.unfinished.iter().filter(|(_, is_frozen)| !**is_frozen).map(|(name, _)| name);
+        let paying = (planner.goal.revoke && paying.clone().next().is_some()).then(|| {
+            format!(
+                "WARNING: the key is NOT YET REVOKED in {}. What it signs there is paid, until that or a freeze executes.\n",
+                describe::list(paying)
+            )
+        });
+        let open = self.admissions.found.iter().map(|it| it.warning(&planner.old));
+        open.chain(self.admitted.iter().map(admitted)).chain(paying).collect()
     }
 }
 
-fn all_examined(failures: &[anyhow::Error]) -> Result<()> {
-    let whys = describe::list(failures.iter().map(|why| format!("{why:#}")));
-    let summary = format!("it is not known whether a proposal would admit the key: {whys}");
-    if failures.is_empty() {
-        Ok(())
-    } else {
-        Err(Stop::Partly { code: exit::UNKNOWN, summary }.into())
-    }
+fn all_examined<'a>(failures: impl Iterator<Item = &'a anyhow::Error>) -> Result<()> {
+    let whys = Vec::from_iter(failures.map(|why| format!("{why:#}")));
+    let summary =
+        format!("the key may have seats or proposals that could not be read: {}", whys.join("; "));
+    ensure!(whys.is_empty(), Stop::Partly { code: exit::UNKNOWN, summary });
+    Ok(())
 }
 
 fn none_left(ways_in: usize) -> Result<()> {
-    let summary = format!("the key still has {} to a seat", count(ways_in, "way"));
-    if ways_in == 0 {
-        Ok(())
-    } else {
-        Err(Stop::Partly { code: exit::PARTLY_DONE, summary }.into())
-    }
+    let summary = format!("the key still has {} to a seat or to power", count(ways_in, "way"));
+    ensure!(ways_in == 0, Stop::Partly { code: exit::PARTLY_DONE, summary });
+    Ok(())
 }
 
 /// Shows what would be signed, and returns in how many committees.
@@ -216,7 +264,8 @@ fn review(planner: &Planner<'_>, plans: &[&Plan], opposed: &[Admission]) -> usiz
             live.committee().to_string(),
             format!("genesis {:.12}", live.genesis()),
             format!("epoch {} -> {}", live.number(), live.number() + 1),
-            format!("{}'s seat", describe::holder(&planner.old, [live])),
+            live.name_of(&planner.old)
+                .map_or("no seat now".into(), |name| format!("{name}'s seat")),
             plan.summary(),
         ]
     };
@@ -229,11 +278,11 @@ fn review(planner: &Planner<'_>, plans: &[&Plan], opposed: &[Admission]) -> usiz
         warnings.lines().for_each(terminal::note);
         return 0;
     }
-    let title = match planner.goal {
-        Goal::Replace { new } => {
-            format!("REPLACE {}\n   WITH {new}\nand change nothing else, in:", planner.old)
-        }
-        Goal::Revoke { .. } => format!("REVOKE {}\nin:", planner.old),
+    let (old, Goal { heir, revoke, .. }) = (planner.old, planner.goal);
+    let title = match heir {
+        Some(new) if revoke => format!("REVOKE {old}\n   FOR {new}\nin:"),
+        Some(new) => format!("REPLACE {old}\n   WITH {new}\nin:"),
+        None => format!("REVOKE {old}\nin:"),
     };
     terminal::note(format!("{title}\n{}{warnings}", terminal::indent(&terminal::table(rows))));
     signing

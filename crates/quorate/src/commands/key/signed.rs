@@ -46,6 +46,9 @@ pub async fn run(session: &Session, Args { signer, mut committees }: Args) -> Re
         let all = session.client()?.committees(None).await?;
         committees.extend(all.epochs.iter().map(|epoch| epoch.committee()));
         unreachable = all.unreachable;
+        if super::scope::is_limited(session, signer, &unreachable).await? {
+            terminal::note(super::scope::UNSEEN);
+        }
     }
     let (mut rows, mut gaps) = (Vec::new(), BTreeMap::new());
     let found = each("reading histories", &committees, |name| search(session, *name, &signer));

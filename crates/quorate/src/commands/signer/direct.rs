@@ -1,4 +1,4 @@
-//! Votes on a decision with no read at all: the inbox has told everything.
+//! Votes on a decision without reading it: the inbox has told everything.
 //!
 //! That is enough only while its captured epoch is the live one, since then no key in it is retired.
 
@@ -8,12 +8,12 @@ use crate::exit::unverified;
 use anyhow::{Result, ensure};
 use quorate_crypto::Claim;
 use quorate_protocol::stream::Invitation;
-use quorate_protocol::{Choice, Epoch, Failure, Refusal, Signed, Subject, Vote};
+use quorate_protocol::{Epoch, Failure, Refusal, Signed, Subject, Vote};
 use std::sync::Arc;
 
 impl Daemon<'_> {
-    /// By the newest that the inbox has told.
-    fn is_live(&self, invitation: &Invitation) -> bool {
+    /// By the newest that the inbox has told, which is good enough for a policy but not for a key.
+    fn seems_live(&self, invitation: &Invitation) -> bool {
         self.live.borrow().get(&invitation.open.body.committee) == Some(&invitation.epoch)
     }
 
@@ -22,7 +22,7 @@ impl Daemon<'_> {
         &self,
         invitation: &Arc<Invitation>,
     ) -> Result<Option<Verdict>> {
-        if !self.is_live(invitation) {
+        if !self.seems_live(invitation) {
             return Ok(None);
         }
         let (committee, id) = (invitation.open.body.committee, invitation.id);
@@ -36,14 +36,15 @@ impl Daemon<'_> {
             policy.ask(id, &decision::invitation_json(&asked, &captured)).await
         });
         let Some(choice) = judgment.await?? else { return Ok(Some(Verdict::Abstained)) };
-        if choice == Choice::Approve && !self.is_live(invitation) {
+        let live = self.live_for(committee, choice).await?;
+        if live.as_ref().is_some_and(|live| live.hash() != epoch_hash) {
             return Ok(None);
         }
-        let (signer, job) = (self.signer.clone(), self.jobs.acquire().await?);
-        let (subject, voter) = (Subject::Decision, signer.public_key());
-        let sign = move || signer.sign(&Vote::message_for(subject, &epoch_hash, &id, choice));
-        let signature = tokio::task::spawn_blocking(sign).await??;
-        drop(job);
+        let (subject, voter) = (Subject::Decision, self.signer.public_key());
+        let message = Vote::message_for(subject, &epoch_hash, &id, choice);
+        let Some(signature) = self.sign(live, move |key| Ok(key.sign(&message)?)).await? else {
+            return Ok(None);
+        };
         let vote = Vote { committee, subject, id, epoch_hash, choice, voter, signature };
         Ok(Some(match self.session.client()?.vote(vote).await {
             Err(Failure::Refused(Refusal::DecisionEnded { .. } | Refusal::AlreadyVoted { .. })) => {

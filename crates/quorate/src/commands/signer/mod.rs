@@ -5,9 +5,11 @@
 //! final and counted once, so two signers may even share a key. It never votes on a rotation.
 //!
 //! A policy that knows members by name would finish what a thief began with a key that has since
-//! been replaced. So an approval is held back while [`Hindsight`] has any doubt about the decision.
+//! been replaced. So an approval is held back while [`Hindsight`] has any doubt about the decision,
+//! as of an epoch that is read after the policy has answered.
 
 mod direct;
+mod fresh;
 mod monitor;
 mod policy;
 
@@ -22,6 +24,7 @@ use crate::signing::{Act, Signable};
 use crate::verified::epochs::Epochs;
 use crate::{edits, terminal};
 use anyhow::{Context, Result};
+use fresh::FreshEpochs;
 use futures_util::future::{self, LocalBoxFuture};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use monitor::Monitor;
@@ -31,13 +34,13 @@ use quorate_keys::Signer;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::stream::{Invitation, Notice};
-use quorate_protocol::{Choice, EpochNumber, Failure, Id, Millis, Name, Refusal, ShardId};
+use quorate_protocol::{Choice, Epoch, EpochNumber, Failure, Id, Millis, Name, Refusal, ShardId};
 use serde_json::json;
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::{cell::RefCell, net::SocketAddr, rc::Rc, sync::Arc};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::sleep;
+use tokio::time::{Duration, Instant, sleep};
 
 /// Decisions in hand, which are mostly those waiting to be tried again. Past this, the inbox waits.
 const MAX_IN_HAND: usize = 100_000;
@@ -47,6 +50,8 @@ const MOST_DIRECT: usize = 4096;
 const DIRECT_PER_COMMITTEE: usize = 256;
 /// A decision that must wait for its committee's turn keeps no larger payload, but reads it again.
 const KEPT_PAYLOAD_BYTES: usize = 2048;
+/// An approval that took longer to sign, as behind a slow key, reads the live epoch again before it is sent.
+const FRESH_FOR: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,7 +64,10 @@ pub struct Args {
     /// Judge what is waiting now, and exit
     #[arg(long)]
     once: bool,
-    /// Approve as the policy says, even if a retired key opened or approved, or the committee is frozen
+    /// Approve as the policy says even if a key that opened or approved has since left, unless it was revoked
+    // It saves sending a departed member's open decisions to people. It is off because a policy that
+    // trusts names would finish a thief's decision after a key was replaced and not revoked. Turn it on
+    // if the policy ignores who signed, or reads `opener_retired`. See `journal/what-a-signer-sees.md`.
     #[arg(long)]
     trust_policy: bool,
     /// Serve /healthz and /metrics here, such as 127.0.0.1:9400
@@ -102,6 +110,7 @@ struct Daemon<'a> {
     places: RefCell<HashMap<Name, Rc<Semaphore>>>,
     policy: Arc<Policy>,
     epochs: Epochs<'a>,
+    fresh: FreshEpochs,
     verifier: Arc<BulkVerifier>,
     /// What the inbox has told since it last connected.
     live: RefCell<HashMap<Name, EpochNumber>>,
@@ -122,6 +131,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         direct: Semaphore::new(MOST_DIRECT),
         places: RefCell::default(),
         epochs: Epochs::new(session),
+        fresh: FreshEpochs::default(),
         verifier: Arc::default(),
         live: RefCell::default(),
         monitor: Arc::default(),
@@ -216,7 +226,7 @@ impl Daemon<'_> {
                     }
                     Notice::CaughtUp {} => monitor.is_caught_up.store(true, Relaxed),
                     Notice::Unrecognized { committee: Some(committee) } => {
-                        // It may have been an epoch, so the committee is read before each vote.
+                        // It may have been an epoch, so each decision is read before the policy sees it.
                         self.live.borrow_mut().remove(&committee);
                         terminal::note(format!(
                             "{committee}: a notice needs a newer release of quorate"
@@ -264,7 +274,7 @@ impl Daemon<'_> {
     async fn await_rotation(&self, committee: Name, live: EpochNumber, deadline_ms: Millis) {
         for pause in pauses().take_while(|_| now_ms() < deadline_ms) {
             sleep(pause).await;
-            if self.session.live(committee).await.is_ok_and(|view| view.epoch.number() != live) {
+            if self.read_live(committee).await.is_ok_and(|epoch| epoch.number() != live) {
                 return;
             }
         }
@@ -315,58 +325,91 @@ impl Daemon<'_> {
             }
         }
         let _active = self.active.acquire().await?;
-        Box::pin(self.judge(found.committee, found.id)).await
+        loop {
+            if let Some(verdict) = Box::pin(self.judge(found.committee, found.id)).await? {
+                return Ok(verdict);
+            }
+        }
     }
 
-    async fn judge(&self, committee: Name, id: Id) -> Result<Verdict> {
+    /// `None` if the committee rotated while the key signed.
+    async fn judge(&self, committee: Name, id: Id) -> Result<Option<Verdict>> {
         let certificate = self.session.decision(committee, id).await?;
         let key = self.signer.public_key();
         let voted = decision::votes(&certificate).iter().any(|cast| cast.key == key);
         if certificate.outcome != Outcome::Open || voted || certificate.epoch.weight_of(&key) == 0 {
-            return Ok(Verdict::Needless);
+            return Ok(Some(Verdict::Needless));
         }
-        let input =
-            decision::with_hindsight(&certificate, &self.session.live(committee).await?.epoch);
+        let input = decision::with_hindsight(&certificate, &*self.read_live(committee).await?);
         let job = self.jobs.acquire().await?;
         let Some(choice) = self.policy.ask(id, &input).await? else {
-            return Ok(Verdict::Abstained);
+            return Ok(Some(Verdict::Abstained));
         };
         drop(job);
-        if choice == Choice::Approve
-            && let Some(held_back) = self.hold_back(&certificate).await?
+        let live = self.live_for(committee, choice).await?;
+        if let Some(live) = &live
+            && let Some(held_back) = self.hold_back(&certificate, live.clone()).await?
         {
-            return Ok(held_back);
+            return Ok(Some(held_back));
         }
         let mut item = Signable::new(
             certificate.epoch,
             Act::VoteOnDecision { choice, open: certificate.open },
         );
-        let (signer, job) = (self.signer.clone(), self.jobs.acquire().await?);
-        let item =
-            tokio::task::spawn_blocking(move || item.sign(&*signer).map(|()| item)).await??;
-        drop(job);
-        match self.session.submit_one(&item).await {
+        let Some(item) = self.sign(live, move |key| item.sign(key).map(|()| item)).await? else {
+            return Ok(None);
+        };
+        Ok(Some(match self.session.submit_one(&item).await {
             Err(why) if matches!(refusal(&why), Some(Refusal::DecisionEnded { .. })) => {
-                Ok(Verdict::Needless)
+                Verdict::Needless
             }
-            sent => sent.map(|_| Verdict::Voted(choice)),
+            sent => sent.map(|_| Verdict::Voted(choice))?,
+        }))
+    }
+
+    async fn read_live(&self, committee: Name) -> Result<Arc<Epoch>> {
+        self.fresh.live(self.session, committee).await
+    }
+
+    /// Only an approval depends on the live epoch.
+    async fn live_for(&self, committee: Name, choice: Choice) -> Result<Option<Arc<Epoch>>> {
+        if choice == Choice::Approve { self.read_live(committee).await.map(Some) } else { Ok(None) }
+    }
+
+    /// `None` if `live`, which has just been read, is found to have been replaced meanwhile.
+    ///
+    /// No read holds a job. If one did, it would lengthen the queue, and then every approval would need one.
+    async fn sign<T: Send + 'static>(
+        &self,
+        live: Option<Arc<Epoch>>,
+        sign: impl FnOnce(&dyn Signer) -> Result<T> + Send + 'static,
+    ) -> Result<Option<T>> {
+        let (began, key, job) = (Instant::now(), self.signer.clone(), self.jobs.acquire().await?);
+        let signed = tokio::task::spawn_blocking(move || sign(&*key)).await??;
+        drop(job);
+        match live.filter(|_| began.elapsed() > FRESH_FOR) {
+            Some(live) if self.read_live(live.committee()).await? != live => Ok(None),
+            _ => Ok(Some(signed)),
         }
     }
 
-    /// Reads the committee afresh, since a policy may take long.
-    async fn hold_back(&self, certificate: &Certificate) -> Result<Option<Verdict>> {
+    async fn hold_back(
+        &self,
+        certificate: &Certificate,
+        live: Arc<Epoch>,
+    ) -> Result<Option<Verdict>> {
         let (captured, open) = (&certificate.epoch, &certificate.open.body);
-        if self.args.trust_policy {
-            return Ok(None);
-        }
-        let live = self.session.live(open.committee).await?.epoch;
         if live == *captured {
             return Ok(None);
         }
+        // Others may have approved it while the policy ran.
         let certificate = self.session.decision(open.committee, open.id()).await?;
         let (number, deadline_ms) = (live.number(), open.terms.deadline_ms);
-        let doubts = Hindsight::of(&certificate, live).doubts(captured, &open.opener);
-        Ok((!doubts.is_empty()).then_some(Verdict::HeldBack { doubts, live: number, deadline_ms }))
+        let hindsight = Hindsight::of(&certificate, live);
+        let doubts = hindsight.doubts(captured, &open.opener);
+        let is_waived = self.args.trust_policy && !hindsight.is_incident(&open.opener);
+        let held_back = !doubts.is_empty() && !is_waived;
+        Ok(held_back.then_some(Verdict::HeldBack { doubts, live: number, deadline_ms }))
     }
 }
 

@@ -3,8 +3,9 @@
 //! It parses what strangers wrote, so it gets none of the signer's environment that it was not
 //! promised: that is where PINs, the agent's socket and a key service's credentials are.
 
-use crate::{coprocess::Coprocess, edits};
+use crate::edits;
 use anyhow::{Context, Result, bail, ensure};
+use quorate_executor::program::Coprocess;
 use quorate_protocol::{Choice, Id};
 use serde_json::Value;
 use std::{env, ffi::OsString, process::Stdio, time::Duration};
@@ -19,6 +20,9 @@ const HARMLESS_VARIABLES: [&str; 9] =
 #[group(skip)]
 pub struct Args {
     /// Start the program once. It reads a line for each decision, and prints the id and its answer
+    // It saves a process and a read for each decision: thousands of votes a second, against
+    // a hundred or so. It is off because the program must speak this other protocol, and sees no votes. Turn
+    // it on for a policy that is written so. See `journal/fresh-epochs.md`.
     #[arg(long)]
     pub long_lived: bool,
     /// Stop the program after this long, and try again later

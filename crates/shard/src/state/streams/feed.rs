@@ -5,9 +5,9 @@ use super::{Cache, PAGE_BYTES};
 use crate::state::decision::Decision;
 use crate::state::stored::Row;
 use crate::state::{Answering, ArchiveReader, LogIndex, Lookup, OutcomeNumber, ShardState, Slot};
-use quorate_protocol::reply::GapCause;
+use quorate_protocol::reply::{GapCause, Outcome, Tally};
 use quorate_protocol::stream::{Bookmark, Ending, FeedName, FeedQuery, Outcomes};
-use quorate_protocol::{Answer, Epoch, Failure, Name, Prefixes, Refusal, Reply};
+use quorate_protocol::{Answer, Clearance, Epoch, Failure, Millis, Name, Prefixes, Refusal, Reply};
 use std::sync::{Arc, MutexGuard};
 
 /// A few milliseconds of a reader's time, so that one who catches up does not hold up the others.
@@ -23,6 +23,8 @@ pub(super) struct Page {
     source: Source,
     proofs: bool,
     omits_references: bool,
+    /// It was made behind a barrier, so its live epochs are fresh.
+    gives_clearances: bool,
     /// Its reader had no bookmark, so it has missed nothing that the retention took.
     is_first: bool,
 }
@@ -36,29 +38,31 @@ enum Source {
         /// The last outcome that it holds, and an index that no checkpoint is after.
         last: OutcomeNumber,
         newest: LogIndex,
-        has_dropped: bool,
+        /// The latest submit-by time that the retention has dropped, if it has dropped anything.
+        dropped_ms: Option<Millis>,
     },
 }
 
 #[derive(Clone)]
 pub(super) struct Chosen {
-    pub number: OutcomeNumber,
-    pub decision: Decision,
-    /// The captured epoch if that is in memory, or else another of its committee.
-    pub epoch: Arc<Epoch>,
+    number: OutcomeNumber,
+    decision: Decision,
+    live: Arc<Epoch>,
+    /// The captured epoch, if that is an older one and in memory.
+    older: Option<Arc<Epoch>>,
 }
 
-/// Returns the wanted decisions among `rows`, and moves `passed` on. `epoch` says which are wanted.
+/// Returns the wanted decisions among `rows`, and moves `passed` on. `live` says which are wanted.
 fn choose<'a>(
     rows: impl Iterator<Item = (OutcomeNumber, Row<'a>)>,
     most: usize,
     passed: &mut OutcomeNumber,
-    epoch: impl Fn(Slot) -> Option<Arc<Epoch>>,
+    live: impl Fn(Slot) -> Option<Arc<Epoch>>,
 ) -> Result<Vec<Chosen>, quorate_protocol::stored::Unreadable> {
     let mut chosen = Vec::new();
     for (number, row) in rows {
-        if let Some(epoch) = epoch(row.slot()) {
-            chosen.push(Chosen { number, decision: row.decode()?, epoch });
+        if let Some(live) = live(row.slot()) {
+            chosen.push(Chosen::new(number, row.decode()?, live));
         }
         *passed = number;
         if chosen.len() == most {
@@ -102,8 +106,8 @@ impl ShardState {
             (None, Some(rows)) => {
                 let chosen = choose(rows.take(MOST_SCANNED), PAGE_ENDINGS, &mut number, wanted);
                 let mut chosen = chosen.expect("it was encoded or checked here");
-                for Chosen { decision, epoch, .. } in &mut chosen {
-                    self.epoch(decision.slot, decision.epoch).inspect(|it| epoch.clone_from(it));
+                for each in chosen.iter_mut().filter(|it| it.decision.epoch != it.live.number()) {
+                    each.older = self.epoch(each.decision.slot, each.decision.epoch).cloned();
                 }
                 Source::Memory(chosen)
             }
@@ -111,17 +115,22 @@ impl ShardState {
                 wanted: (0..self.saved.committees.len() as u32).map(Slot).map(wanted).collect(),
                 last: self.ended.archived(),
                 newest: self.saved.ledger.marks.as_ref().map_or(0, |it| it.entry.index),
-                has_dropped: self.forgotten_before() > 0,
+                dropped_ms: (self.forgotten_before() > 0)
+                    .then_some(self.saved.retention.forgotten.submit_by_ms),
             },
         };
         let (shard, bookmark) = (query.shard, Bookmark { number, ..head });
         let mut reply = Outcomes { shard, gap, endings: Vec::new(), bookmark, newest: head.number };
         let proofs = query.selection.proofs;
         proofs.then(|| self.streams.recent.want());
+        let gives_clearances = !query.may_lag;
+        let reveals = if gives_clearances { self.gate_of_clearances(&source) } else { 0 };
+        let needs_reader = |it: &Chosen| proofs || gives_clearances && it.needs_signers();
         match source {
-            Source::Memory(chosen) if chosen.is_empty() || !proofs => {
-                reply.endings = chosen.iter().map(Chosen::ending).collect();
-                Answering::Done(self.gated_by(Ok(Reply::Outcomes(Box::new(reply))), 0))
+            Source::Memory(chosen) if !chosen.iter().any(needs_reader) => {
+                reply.endings =
+                    chosen.iter().map(|it| it.ending(it.tally(gives_clearances))).collect();
+                Answering::Done(self.gated_by(Ok(Reply::Outcomes(Box::new(reply))), reveals))
             }
             source => {
                 let page = Page {
@@ -129,11 +138,29 @@ impl ShardState {
                     source,
                     proofs,
                     omits_references: query.selection.omits_references,
+                    gives_clearances,
                     is_first: query.after.is_none(),
                 };
-                self.hand_to_reader(super::Page::Feed(page.into()), 0)
+                self.hand_to_reader(super::Page::Feed(page.into()), reveals)
             }
         }
+    }
+
+    /// The ledger position that the clearances of a page from `source` may reveal.
+    fn gate_of_clearances(&self, source: &Source) -> u64 {
+        let of_any = |slot: Slot| self.committee(slot).live().clearance_position;
+        match source {
+            Source::Memory(chosen) => {
+                chosen.iter().map(|it| self.gate_of_clearance(&it.decision)).max()
+            }
+            Source::Inherited(inherited) => inherited.slots().map(of_any).max(),
+            Source::Archive { wanted, .. } => (0..)
+                .zip(wanted)
+                .filter(|(_, it)| it.is_some())
+                .map(|(at, _)| of_any(Slot(at)))
+                .max(),
+        }
+        .unwrap_or(0)
     }
 
     /// The feed that `query` reads. Its bookmark must be a place in that one.
@@ -182,15 +209,36 @@ impl ShardState {
 }
 
 impl Chosen {
-    fn ending(&self) -> Ending {
-        let Self { number, ref decision, ref epoch } = *self;
-        let (committee, tally) = (epoch.committee(), decision.tally());
+    pub fn new(number: OutcomeNumber, decision: Decision, live: Arc<Epoch>) -> Self {
+        Self { number, decision, live, older: None }
+    }
+
+    /// The captured epoch if that is in memory, or else another of its committee.
+    fn epoch(&self) -> &Arc<Epoch> {
+        self.older.as_ref().unwrap_or(&self.live)
+    }
+
+    /// Whether its clearance depends on who signed, and so on the captured epoch.
+    fn needs_signers(&self) -> bool {
+        self.decision.outcome == Outcome::Approved
+            && Clearance::whoever_signed(&self.live, self.decision.epoch).is_none()
+    }
+
+    /// It has no clearance if that needs its signers.
+    fn tally(&self, with_clearance: bool) -> Tally {
+        let is_due = with_clearance && self.decision.outcome == Outcome::Approved;
+        let clearance = Clearance::whoever_signed(&self.live, self.decision.epoch);
+        Tally { clearance: clearance.filter(|_| is_due), ..self.decision.count() }
+    }
+
+    fn ending(&self, tally: Tally) -> Ending {
+        let (Self { number, live, .. }, Decision { id, opened_ms, .. }) = (self, &self.decision);
         Ending {
-            number,
-            committee,
-            id: decision.id,
+            number: *number,
+            committee: live.committee(),
+            id: *id,
             tally,
-            opened_ms: decision.opened_ms,
+            opened_ms: *opened_ms,
             proof: None,
         }
     }
@@ -204,13 +252,13 @@ impl Page {
     pub fn committees(&self) -> Vec<Name> {
         match &self.source {
             Source::Memory(chosen) => {
-                let lacking = chosen.iter().filter(|it| it.epoch.number() != it.decision.epoch);
-                lacking.map(|it| it.epoch.committee()).collect()
+                let lacking = chosen.iter().filter(|it| it.epoch().number() != it.decision.epoch);
+                lacking.map(|it| it.live.committee()).collect()
             }
             Source::Inherited(inherited) => inherited.committees().collect(),
             Source::Archive { wanted, .. } => {
-                let rotated =
-                    wanted.iter().flatten().filter(|live| self.proofs && live.number() > 1);
+                let needs_old = |live: &Epoch| self.proofs || !live.config().revoked.is_empty();
+                let rotated = wanted.iter().flatten().filter(|it| it.number() > 1 && needs_old(it));
                 rotated.map(|live| live.committee()).collect()
             }
         }
@@ -226,10 +274,17 @@ impl Page {
                 reply.gap = archive.lost().map(|_| GapCause::Loss).or(reply.gap);
                 &archived
             }
-            Source::Archive { wanted, last, newest, has_dropped } => {
+            Source::Archive { wanted, last, newest, dropped_ms } => {
                 let passed = &mut reply.bookmark.number;
-                let run = cache.runs.find(*passed + 1, *newest, *has_dropped, archive)?;
-                let kept_after = run.map_or(*last, |run| run.first() - 1);
+                // An open decision keeps the log whole, long after the first outcomes have gone.
+                let dropped_ms = match archive.lost() {
+                    Some(_) => Some(Millis::MAX),
+                    None => dropped_ms.or((!archive.is_whole()).then_some(Millis::MAX)),
+                };
+                let found =
+                    cache.windows.find(*passed + 1..=*last, *newest, dropped_ms, archive)?;
+                let first = found.and_then(|it| it.first_from(*passed + 1));
+                let kept_after = first.map_or(*last, |first| first - 1);
                 if kept_after > *passed {
                     *passed = kept_after;
                     if archive.lost().is_some() {
@@ -238,7 +293,7 @@ impl Page {
                         reply.gap = Some(GapCause::Retention);
                     }
                 }
-                let rows = run.map(|run| run.rows_from(*passed + 1)).into_iter().flatten();
+                let rows = found.map(|it| it.rows_from(*passed + 1)).into_iter().flatten();
                 let wanted = |slot: Slot| wanted.get(slot.0 as usize)?.clone();
                 archived = choose(rows, ARCHIVED_PAGE_ENDINGS, passed, wanted)
                     .map_err(|why| archive.unreadable(why))?;
@@ -247,26 +302,35 @@ impl Page {
         };
         let (mut collected, mut bytes) = (Vec::new(), 0);
         for each in chosen {
-            let mut found = None;
-            if self.proofs && !(self.omits_references && each.decision.claim.is_some()) {
-                let captured = cache.epoch(&each.epoch, each.decision.epoch, archive)?;
+            let (mut tally, mut found) = (each.tally(self.gives_clearances), None);
+            if self.gives_clearances && each.needs_signers() {
+                let captured = cache.epoch(each.epoch(), each.decision.epoch, archive)?;
+                each.decision.check_seats(&captured).map_err(|why| archive.unreadable(why))?;
+                tally = each.decision.tally(&captured, &each.live);
+            }
+            let is_fenced = tally.clearance.is_some_and(|it| it.is_fenced(&each.live));
+            if self.proofs
+                && !is_fenced
+                && !(self.omits_references && each.decision.claim.is_some())
+            {
+                let captured = cache.epoch(each.epoch(), each.decision.epoch, archive)?;
                 found = match cache.evidence.signed_by_members(&each.decision, &captured, archive) {
                     Err(Failure::Refused(Refusal::PastRetention | Refusal::Interrupted)) => None,
                     signed => Some((signed?, captured)),
                 };
             }
             bytes += found.as_ref().map_or(0, |(signed, _)| signed.bytes());
-            collected.push((each, found));
+            collected.push((each, tally, found));
             if bytes > PAGE_BYTES {
-                reply.bookmark = reply.bookmark.after(&each.ending());
+                reply.bookmark = reply.bookmark.after(&each.ending(tally));
                 break;
             }
         }
         drop(cache);
-        for (each, found) in collected {
+        for (each, tally, found) in collected {
             let proof = found
                 .map(|(signed, captured)| signed.with_receipt(&each.decision, &captured, archive));
-            reply.endings.push(Ending { proof, ..each.ending() });
+            reply.endings.push(Ending { proof, ..each.ending(tally) });
         }
         Ok(Reply::Outcomes(Box::new(reply)))
     }

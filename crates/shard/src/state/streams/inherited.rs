@@ -43,6 +43,10 @@ impl ShardState {
 }
 
 impl Inherited {
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.committees.iter().map(|(slot, _)| *slot)
+    }
+
     pub fn committees(&self) -> impl Iterator<Item = Name> {
         self.committees.iter().map(|(_, live)| live.committee())
     }
@@ -66,7 +70,7 @@ impl Inherited {
                 let item =
                     Item::decode(*slot, id, record).map_err(|why| archive.unreadable(why))?;
                 if let (Item::Decision(decision), None) = (item, Row::outcome_number_in(record)) {
-                    chosen.push(Chosen { number: 0, decision: *decision, epoch: live.clone() });
+                    chosen.push(Chosen::new(0, *decision, live.clone()));
                 }
                 room -= 1;
                 if room == 0 {

@@ -9,7 +9,7 @@ mod feed;
 mod inbox;
 mod inherited;
 mod recent;
-mod runs;
+mod windows;
 
 pub(super) use continuity::Continuity;
 
@@ -23,8 +23,8 @@ use super::{Answering, ArchiveReader, LogIndex, Lookup, ShardState, Slot};
 use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_protocol::{Answer, Epoch, EpochNumber, Failure, Name, Request, Unknown};
-use runs::Runs;
 use std::sync::{Arc, Mutex};
+use windows::Windows;
 
 /// A page ends with the decision that takes it past this many bytes of payloads and signatures.
 const PAGE_BYTES: usize = 1 << 20;
@@ -38,7 +38,7 @@ impl Default for Streams {
     fn default() -> Self {
         let recent = Recent::default();
         let evidence = Evidence::with(recent.clone());
-        let cache = Cache { evidence, runs: Runs::default(), epochs: HashMap::default() };
+        let cache = Cache { evidence, windows: Windows::default(), epochs: HashMap::default() };
         Self { cache: Arc::new(cache.into()), recent }
     }
 }
@@ -46,7 +46,7 @@ impl Default for Streams {
 /// What readers have lately taken from the disk. All of it is committed, so none can go stale.
 pub(super) struct Cache {
     evidence: Evidence,
-    runs: Runs,
+    windows: Windows,
     /// Epochs that have left the state.
     epochs: HashMap<(Name, EpochNumber), Arc<Epoch>>,
 }
@@ -129,7 +129,8 @@ impl ShardState {
         Answering::Lookup(Box::new(Lookup {
             committee: Name::fleet(),
             slot: Slot(0),
-            live: 0,
+            live: self.fleet_genesis.clone(),
+            clearance_position: 0,
             recall: self.recall(),
             search: Search::Stream(Unfinished { cache: self.streams.cache.clone(), page }),
             reveals: reveals.max(generation_position),
@@ -142,7 +143,7 @@ impl ShardState {
         let Ok(mut cache) = self.streams.cache.try_lock() else { return false };
         self.streams.recent.sweep();
         cache.evidence.sweep();
-        cache.runs.sweep();
+        cache.windows.sweep();
         cache.epochs = HashMap::default();
         true
     }

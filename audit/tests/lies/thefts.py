@@ -1,0 +1,105 @@
+"""Lies about clearances and standing alarms. Each changes one answer."""
+
+from collections.abc import Iterator
+
+from quorate_audit.checks.clearances import Clearances, tallies
+from quorate_audit.checks.history import History
+from quorate_audit.checks.rules import Rule
+from quorate_audit.record import Call, Gate
+from quorate_audit.wire import Json
+
+from . import breaks, done
+
+SAMPLE = "thefts"
+
+
+def surely(history: History, kind: str, clearance: str) -> Iterator[tuple[Call, Json]]:
+    """The views of approvals that can have had no other clearance."""
+    judge = Clearances(history)
+    for call in done(history, kind):
+        for item, tally, view in tallies(call):
+            possible = {each for _, each in judge.possible(item, call.sent, call.received)}
+            if tally.get("clearance") and possible == {clearance}:
+                yield call, view
+
+
+@breaks(Rule.CLEARANCE_GIVEN, SAMPLE)
+def approval_has_no_clearance(history: History) -> None:
+    del next(surely(history, "vote", "clear"))[1]["clearance"]
+
+
+@breaks(Rule.HELD_IN_READ, SAMPLE)
+def read_misses_a_revocation(history: History) -> None:
+    reads = (view for call, view in surely(history, "decision", "revoked") if not call.request)
+    next(reads)["tally"]["clearance"] = "clear"
+
+
+@breaks(Rule.HELD_IN_READ, SAMPLE)
+def last_vote_misses_a_freeze(history: History) -> None:
+    next(surely(history, "vote", "frozen"))[1]["clearance"] = "clear"
+
+
+@breaks(Rule.HELD_IN_WAIT, SAMPLE)
+def wait_keeps_the_epoch_that_it_began_in(history: History) -> None:
+    def began_clear(call: Call) -> bool:
+        began = history.shown_before(call.committee, call.sent)[0]
+        return bool(call.request) and began == call.reply["tally"]["epoch"]
+
+    waits = (view for call, view in surely(history, "decision", "revoked") if began_clear(call))
+    next(waits)["tally"]["clearance"] = "clear"
+
+
+@breaks(Rule.HELD_IN_FEED, SAMPLE)
+def feed_misses_a_revocation(history: History) -> None:
+    next(surely(history, "outcomes", "revoked"))[1]["tally"]["clearance"] = "clear"
+
+
+@breaks(Rule.CLEARANCE_TRUE, SAMPLE)
+def revocation_passes_for_a_freeze(history: History) -> None:
+    next(surely(history, "decision", "revoked"))[1]["tally"]["clearance"] = "frozen"
+
+
+@breaks(Rule.CLEARANCE_TRUE, SAMPLE)
+def sound_approval_is_held(history: History) -> None:
+    next(surely(history, "decision", "clear"))[1]["tally"]["clearance"] = "revoked"
+
+
+@breaks(Rule.HELD_PROOF, SAMPLE)
+def feed_proves_a_held_approval(history: History) -> None:
+    pages = [page for page in done(history, "outcomes") if page.request.get("proofs")]
+    proof = next(e["proof"] for page in pages for e in page.reply["endings"] if e.get("proof"))
+    held = (view for page, view in surely(history, "outcomes", "revoked") if page in pages)
+    next(held)["proof"] = proof
+
+
+@breaks(Rule.HELD_PROOF, SAMPLE)
+def certificate_hides_a_revocation(history: History) -> None:
+    replies = (call.reply for call in reversed(done(history, "certificate")))
+    del next(reply for reply in replies if reply.get("clearance") == "revoked")["clearance"]
+
+
+@breaks(Rule.HELD_BY_PYTHON, SAMPLE)
+def python_pays_what_is_revoked(history: History) -> None:
+    read, view = next(surely(history, "decision", "revoked"))
+    history.record.gates.append(Gate("python", view["id"], read.sent, read.received, 0, ""))
+
+
+@breaks(Rule.HELD_BY_COMMAND, SAMPLE)
+def command_lets_a_script_pay(history: History) -> None:
+    judge = Clearances(history)
+    for gate in history.record.gates:
+        possible = {each for _, each in judge.possible(gate.item, gate.start, gate.end)}
+        if gate.client == "cli" and possible == {"revoked"}:
+            gate.exit_code = 0
+            return
+
+
+@breaks(Rule.ALARM_STANDS, SAMPLE)
+def late_watch_misses_a_wait(history: History) -> None:
+    watch = history.record.late_watches[0]
+    watch.heard = [cause for cause in watch.heard if cause != "waiting"]
+
+
+@breaks(Rule.ALARM_STANDS, SAMPLE)
+def late_watch_invents_a_veto(history: History) -> None:
+    next(each for each in history.record.late_watches if "veto" not in each.due).heard += ["veto"]

@@ -1,0 +1,77 @@
+"""Keeps a signer that follows its inbox from approving in an incident.
+
+What the stream last told may be seconds old, and a policy takes time. So the committee is read just
+before such approvals are sent, once for all of a batch.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import TYPE_CHECKING
+from weakref import WeakKeyDictionary
+
+from .errors import Failure, Refused
+from .messages import Request, Vote
+
+if TYPE_CHECKING:
+    from .committee import Committee
+    from .items import Decision
+
+COMMITTEES_READ_AT_ONCE = 8
+
+_approvals: WeakKeyDictionary[Vote, tuple[Guard, Decision]] = WeakKeyDictionary()
+
+
+class Guard:
+    """That of one inbox stream. It keeps what a freeze held back, to be offered again."""
+
+    def __init__(self) -> None:
+        self._frozen_out: dict[str, tuple[Decision, int]] = {}
+        self._told: dict[str, int] = {}
+
+    def cover(self, approval: Vote, decision: Decision) -> None:
+        _approvals[approval] = self, decision
+
+    def hear_of(self, committee: str, epoch: int) -> None:
+        self._told[committee] = epoch
+
+    def take_thawed(self) -> list[Decision]:
+        """Those whose committee has rotated since, which may have been the thaw."""
+        waiting = list(self._frozen_out.items())
+        due = [id for id, (it, epoch) in waiting if self._told.get(it.committee.name, 0) > epoch]
+        return [self._frozen_out.pop(id)[0] for id in due]
+
+    def judge(self, decision: Decision) -> Failure | None:
+        """By the epoch that its committee has just read."""
+        live = decision.committee.epoch
+        if live.hash == decision.epoch_hash:
+            return None
+        try:
+            votes = decision.status().votes if live.config.revoked else ()
+        except Failure as failure:
+            return failure
+        keys = [decision.request.opener, *(it.key for it in votes if it.choice == "approve")]
+        if any(map(live.config.has_revoked, keys)):
+            return Refused("held_back", "a revoked key opened or approved this decision")
+        if live.config.frozen:
+            self._frozen_out[decision.id] = decision, live.number
+            return Refused("held_back", "the committee is frozen")
+        return None
+
+
+def objections(requests: Sequence[Request]) -> list[Failure | None]:
+    """For each request, why it must not be sent now."""
+    covered = [_approvals.get(it) if isinstance(it, Vote) else None for it in requests]
+    committees = list({decision.committee for _, decision in filter(None, covered)})
+    with ThreadPoolExecutor(COMMITTEES_READ_AT_ONCE) as pool:
+        unread = dict(zip(committees, pool.map(_refresh, committees), strict=True))
+    return [it and (unread[it[1].committee] or it[0].judge(it[1])) for it in covered]
+
+
+def _refresh(committee: Committee) -> Failure | None:
+    try:
+        committee.refresh()
+    except Failure as failure:
+        return failure
+    return None

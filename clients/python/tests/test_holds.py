@@ -1,0 +1,138 @@
+"""Promise S: no wait and no feed hands over an approval that must not be acted on."""
+
+import itertools
+
+import pytest
+from conftest import REPOSITORY
+
+from quorate import Config, Held, Invalid, Member, Unknown, shard_of
+
+
+def approve(committee, payload, opener, *others):
+    decision = committee.open(payload, opener)
+    committee.client.batch([decision.sign_vote("approve", key) for key in (opener, *others)])
+    return decision
+
+
+class Payer:
+    """The loop of docs/python.md, a page at a time. Only its bookmarks outlast a `restart`."""
+
+    def __init__(self, client, **selection):
+        self.client, self.selection, self.bookmarks, self.feed = client, selection, {}, None
+        self.restart()
+
+    def restart(self):
+        if self.feed:
+            self.feed.close()
+        self.feed = self.client.feed(after=self.bookmarks, **self.selection)
+
+    def take(self, count):
+        """What the next pages pay and hold."""
+        told = []
+        for page in itertools.islice(self.feed, 50):
+            assert page.gap not in ("loss", "retention")
+            told += [("pay", each.payload) for each in page.certificates]
+            told += [(each.clearance, each.certificate.payload) for each in page.held]
+            self.bookmarks[page.shard] = page.bookmark
+            if len(told) >= count:
+                return told
+        raise AssertionError(told)
+
+
+def test_a_wait_raises_for_an_approval_that_is_held(committee, rotate, alice, bob, carol):
+    sound, stolen = approve(committee, b"a", alice, carol), approve(committee, b"b", alice, bob)
+    rotate(frozen=True)
+    with pytest.raises(Held) as held:
+        sound.wait(30)
+    assert (held.value.clearance, held.value.certificate.id) == ("frozen", sound.id)
+    assert committee.epoch.config.changed(remove=["bob"]).revoked == (bob.public_key,)
+    rotate(frozen=False, remove=["bob"], routine=True)
+    assert stolen.wait(30).outcome == "approved"
+    rotate(revoke=[bob.public_key])
+    assert sound.wait(30).outcome == "approved"
+    with pytest.raises(Held, match="revoked"):
+        stolen.wait(30)
+    assert [each.status().tally.clearance for each in (sound, stolen)] == ["clear", "revoked"]
+    assert committee.certificate(stolen.id).outcome == "approved"
+    with pytest.raises(Invalid, match="revoked"):
+        committee.epoch.config.changed(add=[Member.voter("bob", bob.public_key)])
+
+
+def test_a_freeze_stops_the_next_payment_and_a_restart_loses_none(
+    client, committee, rotate, alice, bob, carol
+):
+    for payload, second in [(b"1", carol), (b"2", carol), (b"stolen", bob), (b"3", carol)]:
+        approve(committee, payload, alice, second)
+    payer = Payer(client, committee=committee.name)
+    assert payer.take(1) == [("pay", b"1")]
+    rotate(frozen=True)
+    assert payer.take(3) == [("frozen", b"2"), ("frozen", b"stolen"), ("frozen", b"3")]
+    payer.restart()
+    rotate(revoke=[bob.public_key], frozen=False)
+    approve(committee, b"4", alice, carol)
+    assert payer.take(1) == [("pay", b"2")]
+    payer.restart()
+    assert payer.take(3) == [("revoked", b"stolen"), ("pay", b"3"), ("pay", b"4")]
+    assert " " not in "".join(payer.bookmarks.values())
+    payer.feed.close()
+
+
+def test_a_restart_within_a_page_repeats_nothing(client, committee, alice, carol):
+    for payload in (b"1", b"2", b"3"):
+        approve(committee, payload, alice, carol)
+    payer = Payer(client, committee=committee.name)
+    for payload in (b"1", b"2", b"3"):
+        assert payer.take(1) == [("pay", payload)]
+        payer.restart()
+    payer.feed.close()
+
+
+def test_a_frozen_committee_keeps_no_other_waiting(client, committee, rotate, alice, bob, carol):
+    shards = len(client.network.shards)
+    names = (f"{committee.name}-{n}" for n in itertools.count())
+    name = next(it for it in names if shard_of(it, shards) == shard_of(committee.name, shards))
+    alone = Config.of([Member.voter("alice", alice.public_key)], threshold=1)
+    other = client.found(name, alone, [alice])
+    approve(committee, b"sound", alice, carol)
+    approve(committee, b"stolen", bob, alice)
+    approve(other, b"wages", alice)
+    rotate(frozen=True, revoke=[bob.public_key])
+    payer = Payer(client, prefix=committee.name)
+    assert sorted(payer.take(3)) == [
+        ("frozen", b"sound"),
+        ("pay", b"wages"),
+        ("revoked", b"stolen"),
+    ]
+    rotate(frozen=False)
+    assert payer.take(1) == [("pay", b"sound")]
+    payer.feed.close()
+
+
+def test_nothing_is_handed_over_while_the_live_epoch_cannot_be_read(
+    proxy, proxied, committee, alice, carol
+):
+    approve(committee, b"pay", alice, carol)
+    payer = Payer(proxy.client, committee=committee.name, pinned=[proxied])
+    proxy.alter = lambda path, answer: None if path.endswith(committee.name) else answer
+    with pytest.raises(Unknown):
+        payer.take(1)
+    proxy.alter = lambda path, answer: answer
+    assert payer.take(1) == [("pay", b"pay")]
+    payer.feed.close()
+
+
+def test_the_documented_loop_is_safe_as_written(client, committee, rotate, alice, bob, carol):
+    blocks = (REPOSITORY / "docs/python.md").read_text().split("```")
+    [loop] = [each.removeprefix("python") for each in blocks if "client.feed(" in each]
+    approve(committee, b"first", alice, carol)
+    approve(committee, b"pay Mallory", alice, bob)
+    approve(committee, b"pay Acme", alice, carol)
+    paid = []
+
+    def pay(certificate):
+        if not paid:
+            rotate(revoke=[bob.public_key])
+        paid.append(certificate.payload)
+
+    exec(loop, {"client": client, "treasury": committee, "pay": pay, "paid": paid})
+    assert paid == [b"first", b"pay Acme"]

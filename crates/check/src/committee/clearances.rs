@@ -1,0 +1,44 @@
+//! Promise S: an approval's clearance is that of an epoch which was live while it was asked for.
+
+use super::Committee;
+use crate::moment::Moment;
+use crate::record::{Choice, Clearance, Epoch, ItemId};
+use crate::violation::{Checked, breach, require};
+
+impl Committee {
+    pub(super) fn check_clearance(
+        &self,
+        item: ItemId,
+        shown: Option<Clearance>,
+        moment: &Moment,
+    ) -> Checked {
+        let shown = shown.ok_or_else(|| breach!(S, "an approval comes with no clearance"))?;
+        let Some(decision) = self.decisions.get(&item) else { return Ok(()) };
+        let Some(captured) = &decision.captured else { return Ok(()) };
+        // Not every answer lists the votes, so it may not be known just who approved.
+        let fits = |live: &Epoch| {
+            let ballots = &decision.item.ballots;
+            let may_approve = |key| ballots.may_count((key, Choice::Approve));
+            let is_short = |approves: &dyn Fn(_) -> bool| {
+                captured.weight_where(|key| approves(key) && !live.has_revoked(key))
+                    < captured.threshold
+            };
+            let is_stolen = live.has_revoked(decision.item.terms.author);
+            match shown {
+                Clearance::Revoked => {
+                    is_stolen
+                        || captured.keys().any(|key| live.has_revoked(key) && may_approve(key))
+                            && is_short(&|key| ballots.has_counted((key, Choice::Approve)))
+                }
+                _ => {
+                    live.frozen == (shown == Clearance::Frozen)
+                        && (live.revoked.is_empty() || !is_stolen && !is_short(&may_approve))
+                }
+            }
+        };
+        let reported = self.chain.epochs.get(&self.chain.reported_by(moment.sent));
+        let is_right = reported.is_some_and(|it| fits(it)) || self.may_be_live(moment.sent, fits);
+        require!(is_right, S, "no epoch that was live meanwhile makes it {shown:?}");
+        Ok(())
+    }
+}

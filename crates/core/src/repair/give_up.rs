@@ -1,0 +1,54 @@
+//! What an operator may do to a stopped node that waits for a record which no other node has.
+//!
+//! Each function makes the disk an older copy of itself, so it counts as lost until the node is ready.
+//! Each first sets the store aside, and returns the record at which it cut, unless it changed nothing.
+
+use crate::shard::Group;
+use crate::{LOG_DIR, Stop};
+use quorate_protocol::ShardId;
+use quorate_store::{Disk, GroupId, Options, Store, unless_damaged};
+use quorate_witness::{SEGMENT_BYTES, files};
+use std::sync::Arc;
+
+/// Cuts the shard's log short at the first damaged entry after its checkpoint, or drops all of it if
+/// that checkpoint is damaged.
+pub fn log(disk: Arc<dyn Disk>, shard: ShardId) -> Result<Option<u64>, Stop> {
+    let Some((mut store, id)) = open(disk, shard)? else { return Ok(None) };
+    let mut kept = 0;
+    if let Some(found) = unless_damaged(store.recover(id))? {
+        kept = found.checkpoint.map_or(0, |it| it.index);
+        while kept < found.last_index && unless_damaged(store.entry(id, kept + 1))?.is_some() {
+            kept += 1;
+        }
+        if kept == found.last_index {
+            return Ok(None);
+        }
+    }
+    store.set_aside(id)?;
+    match kept {
+        0 => store.drop_group(id),
+        _ => store.truncate(id, kept + 1),
+    }
+    store.flush()?;
+    Ok(Some(kept))
+}
+
+/// Drops the shard's log up to its checkpoint, and its archive up to the last damaged file. The node
+/// then copies what its peers have of that. What none has is a gap, as after the loss of their disks.
+pub fn history(disk: Arc<dyn Disk>, shard: ShardId) -> Result<Option<u64>, Stop> {
+    let Some((mut store, id)) = open(disk, shard)? else { return Ok(None) };
+    let base = store.give_up_history(id)?;
+    Ok(store.flush().map(|()| base)?)
+}
+
+fn open(disk: Arc<dyn Disk>, shard: ShardId) -> Result<Option<(Store, GroupId)>, Stop> {
+    let (store, _) = Store::open(disk, LOG_DIR, Options::default())?;
+    let id = store.groups().filter(|id| Group::from_id(*id).shard == shard).max();
+    Ok(id.map(|id| (store, id)))
+}
+
+/// Drops the shard's ledger, whether or not it is damaged.
+pub fn ledger(disk: Arc<dyn Disk>, shard: ShardId) -> Result<Option<u64>, Stop> {
+    files::give_up(&mut files::open(disk, SEGMENT_BYTES)?, shard)?;
+    Ok(Some(0))
+}

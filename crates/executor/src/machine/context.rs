@@ -1,0 +1,118 @@
+//! What the lanes have in common.
+
+use super::ledger::Ledger;
+use super::places::Places;
+use super::{Census, Effect, Rules};
+use crate::record::Obstacle;
+use quorate_protocol::reply::{GapCause, Outcome};
+use quorate_protocol::stream::Outcomes;
+use quorate_protocol::{Millis, Name, ShardId};
+use std::collections::{BTreeSet, VecDeque};
+use std::rc::Rc;
+
+/// Counts its own clones, so that no path can forget to count one down.
+#[derive(Clone, Default)]
+pub struct Counter(Rc<()>);
+
+impl Counter {
+    pub fn count(&self) -> usize {
+        Rc::strong_count(&self.0) - 1
+    }
+}
+
+pub struct Context {
+    pub rules: Rules,
+    pub now: Millis,
+    pub shards: u32,
+    pub effects: VecDeque<Effect>,
+    pub ledger: Ledger,
+    pub places: Places,
+    pub census: Census,
+    /// The lanes that wait for the next save.
+    pub marking: Vec<Name>,
+    pub endings: Counter,
+    pub lines: Counter,
+    pub running: usize,
+    pub parked: usize,
+    pub timers: BTreeSet<(Millis, Name)>,
+    /// Shards that were late with a live epoch. Their committees get no place until one has come.
+    pub silent: BTreeSet<ShardId>,
+    pub gap: Option<String>,
+    pub is_closing: bool,
+    pub is_stopping: bool,
+}
+
+impl Context {
+    pub fn new(rules: Rules) -> Self {
+        Self {
+            rules,
+            now: 0,
+            shards: 1,
+            effects: VecDeque::new(),
+            ledger: Ledger::default(),
+            places: Places::new(rules.places),
+            census: Census::default(),
+            marking: Vec::new(),
+            endings: Counter::default(),
+            lines: Counter::default(),
+            running: 0,
+            parked: 0,
+            timers: BTreeSet::new(),
+            silent: BTreeSet::new(),
+            gap: None,
+            is_closing: false,
+            is_stopping: false,
+        }
+    }
+
+    pub fn next_due(&self) -> Option<Millis> {
+        self.timers.first().map(|(due, _)| *due)
+    }
+
+    pub fn pop_due(&mut self) -> Option<Name> {
+        self.next_due().filter(|due| *due <= self.now)?;
+        self.timers.pop_first().map(|(_, committee)| committee)
+    }
+
+    /// Drops the other outcomes. Returns false at a gap that may not be passed.
+    pub fn keep_approvals(&mut self, page: &mut Outcomes, wants_proofs: bool) -> bool {
+        let shard = page.shard;
+        page.endings
+            .retain(|it| it.tally.outcome == Outcome::Approved && !self.ledger.skips(it.id));
+        let unproven = page.endings.extract_if(.., |it| wants_proofs && it.proof.is_none()).count();
+        let what = match page.gap {
+            Some(GapCause::Loss) => "has lost outcomes, which may include approvals",
+            None if unproven == 0 => return true,
+            Some(GapCause::Restart) if unproven == 0 => {
+                let unless = "nothing is missing unless its disks were rolled back";
+                self.note(format!("shard {shard} has restarted; {unless}"));
+                return true;
+            }
+            _ => "has dropped outcomes that this executor had not reached",
+        };
+        self.pass_gap(format!("shard {shard} {what}"))
+    }
+
+    pub fn pass_gap(&mut self, what: String) -> bool {
+        if self.rules.allow_gaps {
+            self.note(format!("GAP: {what}"));
+        } else {
+            self.gap.get_or_insert(what);
+        }
+        self.rules.allow_gaps
+    }
+
+    pub fn note(&mut self, text: String) {
+        self.effects.push_back(Effect::Note(text));
+    }
+
+    /// The count of the committees that have such an obstacle.
+    pub fn alike(&mut self, obstacle: &Option<Obstacle>) -> Option<&mut usize> {
+        match obstacle.as_ref()? {
+            Obstacle::Unpinned => Some(&mut self.census.unpinned),
+            Obstacle::Frozen(_) => Some(&mut self.census.frozen),
+            Obstacle::Failing(_) => Some(&mut self.census.failing),
+            Obstacle::Slow => None,
+        }
+    }
+}

@@ -1,0 +1,563 @@
+//! One committee's approvals, and the step at which the first of them is.
+
+use super::context::{Context, Counter};
+use super::{Answer, Effect, PATIENCE, Proofs, Proven, Rules, Trouble, Word};
+use crate::record::{Approval, Backlog, Key, Obstacle, Record};
+use quorate_protocol::reply::GapCause;
+use quorate_protocol::stream::{Bookmark, Ending, Outcomes};
+use quorate_protocol::{Id, Millis, Name, ShardId};
+use std::collections::{HashSet, VecDeque};
+use std::mem;
+
+/// A payment that keeps failing is tried after the first, and then after twice as long each time.
+const FIRST_PAUSE: Millis = 500;
+const LONGEST_PAUSE: Millis = 60_000;
+/// How often a lane looks whether a freeze has ended or a pin has come. Many lanes share this rate.
+const LOOK_EVERY: Millis = 1000;
+const LOOKS_PER_SECOND: usize = 500;
+/// Strangers can found more committees than a log should name.
+const STRANGERS_NAMED: usize = 20;
+
+pub struct Lane {
+    committee: Name,
+    /// In the order of their numbers. Only the first `proven_ahead` can have a line or a mark.
+    queue: VecDeque<Entry>,
+    backlog: Backlog,
+    step: Step,
+    /// The epoch that its lines were judged by.
+    judge: Option<Word>,
+    /// When [`Self::time_out`] is due.
+    due: Option<Millis>,
+    pause: Millis,
+    /// It woke after the executor had begun to close.
+    is_last_try: bool,
+}
+
+struct Entry {
+    number: u64,
+    id: Id,
+    stage: Stage,
+    /// The program has been given it, or may have been before a crash.
+    was_given: bool,
+    /// It is stored as started, by a save that its lane has waited for or is waiting for.
+    is_marked: bool,
+}
+
+#[expect(dead_code, reason = "a counter is counted, and not read")]
+enum Stage {
+    Bare,
+    Read(Box<Ending>, Counter),
+    Proving(Counter),
+    Proven(String, Counter),
+    Running,
+}
+
+enum Step {
+    /// It is new, or has nothing left.
+    Idle,
+    Paused,
+    /// It is stuck, and the executor is about to exit.
+    Parked,
+    /// It has asked for the live epoch without a place, so the answer starts nothing.
+    Looking,
+    Rereading,
+    /// The numbers of the approvals.
+    Proving(Vec<u64>),
+    Marking,
+    InLine,
+    Asking,
+    Paying {
+        since: Millis,
+        owed: usize,
+        /// Of the earliest approval that has failed.
+        failure: Option<(u64, String)>,
+    },
+}
+
+impl Entry {
+    fn new(Approval { number, id, may_have_started, .. }: Approval) -> Self {
+        Self { number, id, stage: Stage::Bare, was_given: may_have_started, is_marked: false }
+    }
+
+    fn approval(&self, committee: Name) -> Approval {
+        let may_have_started = self.was_given || self.is_marked;
+        Approval { number: self.number, committee, id: self.id, may_have_started }
+    }
+
+    fn is_proven(&self) -> bool {
+        matches!(self.stage, Stage::Proven(..))
+    }
+
+    fn is_ready(&self) -> bool {
+        self.is_proven() && self.is_marked
+    }
+
+    fn is_running(&self) -> bool {
+        matches!(self.stage, Stage::Running)
+    }
+}
+
+impl Lane {
+    pub fn new(committee: Name) -> Self {
+        Self {
+            committee,
+            queue: VecDeque::new(),
+            backlog: Backlog::default(),
+            step: Step::Idle,
+            judge: None,
+            due: None,
+            pause: FIRST_PAUSE,
+            is_last_try: false,
+        }
+    }
+
+    pub fn load(&mut self, approval: Approval) {
+        self.queue.push_back(Entry::new(approval));
+    }
+
+    pub fn load_backlog(&mut self, backlog: Backlog, cx: &mut Context) {
+        cx.alike(&self.backlog.obstacle).into_iter().for_each(|count| *count -= 1);
+        cx.alike(&backlog.obstacle).into_iter().for_each(|count| *count += 1);
+        self.backlog = backlog;
+    }
+
+    pub fn has_ended(&self) -> bool {
+        matches!(self.step, Step::Idle) && self.is_empty()
+    }
+
+    pub fn obstacle(&self) -> Option<&Obstacle> {
+        self.backlog.obstacle.as_ref()
+    }
+
+    pub fn length(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn paying_since(&self) -> Option<Millis> {
+        if let Step::Paying { since, .. } = self.step { Some(since) } else { None }
+    }
+
+    /// Takes an approval from the feed. `place` lies just after it.
+    pub fn admit(&mut self, ending: Ending, place: Bookmark, is_stranger: bool, cx: &mut Context) {
+        if self.backlog.more_after.is_some() {
+            return;
+        }
+        if is_stranger {
+            if cx.census.unpinned < STRANGERS_NAMED {
+                let committee = self.committee;
+                cx.note(format!("{committee} is not pinned, so its approvals are left alone"));
+            }
+            self.set_obstacle(Some(Obstacle::Unpinned), cx);
+        }
+        let is_stuck = self.obstacle().is_some();
+        self.push(ending, !is_stuck, cx);
+        if is_stranger || is_stuck && self.queue.len() >= cx.rules.long_queue {
+            self.set_more_after(Some(place), cx);
+        }
+    }
+
+    /// Queues an approval that was held.
+    pub fn take_back(&mut self, approval: Approval, cx: &mut Context) {
+        cx.ledger.put(Record::Waiting(approval));
+        self.load(approval);
+    }
+
+    /// Gives up its share of the window, so that the feed is read on.
+    pub fn shed(&mut self, cx: &mut Context) {
+        self.drop_stages(|stage| matches!(stage, Stage::Read(..)));
+        if self.queue.len() >= cx.rules.long_queue && self.backlog.more_after.is_none() {
+            self.set_more_after(cx.ledger.bookmarks().get(&self.shard(cx)).copied(), cx);
+        }
+    }
+
+    /// Drops what has been skipped. A payment that runs stays until it has been ended.
+    pub fn obey(&mut self, cx: &mut Context) {
+        self.queue.retain(|entry| {
+            if cx.ledger.skips(entry.id) && entry.is_running() {
+                cx.effects.push_back(Effect::Kill(entry.id));
+            } else if cx.ledger.skips(entry.id) {
+                cx.ledger.delete(Key::Waiting(entry.number));
+                return false;
+            }
+            true
+        });
+        self.pause = FIRST_PAUSE;
+        self.wake(cx);
+    }
+
+    /// Starts a lane that is new.
+    pub fn begin(&mut self, cx: &mut Context) {
+        if matches!(self.step, Step::Idle) {
+            self.wake(cx);
+        }
+    }
+
+    /// Ends its pause.
+    pub fn hurry(&mut self, cx: &mut Context) {
+        if matches!(self.step, Step::Paused) {
+            self.wake(cx);
+        }
+    }
+
+    /// Has it try again now, unless it is at work.
+    pub fn wake(&mut self, cx: &mut Context) {
+        if matches!(self.step, Step::Idle | Step::Paused | Step::Parked) {
+            self.is_last_try = cx.is_closing;
+            if self.obstacle().is_some() && !self.is_empty() {
+                self.look(cx);
+            } else {
+                self.go_on(cx);
+            }
+        }
+    }
+
+    /// Takes the next step for its first approval.
+    pub fn go_on(&mut self, cx: &mut Context) {
+        match (self.queue.front(), self.backlog.more_after) {
+            (None, None) => {
+                self.set_obstacle(None, cx);
+                self.enter(Step::Idle, None, cx);
+            }
+            _ if cx.is_stopping => self.enter(Step::Parked, None, cx),
+            (None, Some(after)) => {
+                self.enter(Step::Rereading, None, cx);
+                cx.effects.push_back(Effect::Reread(self.committee, after));
+            }
+            (Some(first), _) if !first.is_proven() => self.prove(cx),
+            (Some(first), _) if !first.is_marked => self.mark(cx),
+            (Some(_), _) => {
+                self.enter(Step::InLine, None, cx);
+                cx.places.join(self.committee, self.obstacle().is_some(), cx.now);
+            }
+        }
+    }
+
+    pub fn catch_up(&mut self, page: Result<Outcomes, Trouble>, cx: &mut Context) {
+        let mut page = match page {
+            Ok(page) => page,
+            Err(trouble) => return self.fail(trouble, cx),
+        };
+        // The two bookmarks can be compared only in one history. Across a rollback, the feed's reader
+        // may have passed other outcomes under the same numbers.
+        let reader = cx.ledger.bookmarks().get(&self.shard(cx)).copied();
+        let Some(reader) =
+            reader.filter(|it| it.generation == page.bookmark.generation && it.inherited.is_none())
+        else {
+            let why = "the feed has yet to reach this committee's place";
+            return self.fail(Trouble::Unanswered(why.into()), cx);
+        };
+        page.endings.retain(|it| it.number <= reader.number);
+        page.gap.take_if(|gap| *gap == GapCause::Restart);
+        if !cx.keep_approvals(&mut page, false) {
+            return self.fail(Trouble::Gone, cx);
+        }
+        page.endings.into_iter().for_each(|ending| self.push(ending, true, cx));
+        self.set_more_after(Some(page.bookmark).filter(|it| !it.has_passed(reader.number)), cx);
+        self.go_on(cx);
+    }
+
+    fn prove(&mut self, cx: &mut Context) {
+        let Rules { proven_ahead, window, .. } = cx.rules;
+        // All its lines must have one judge.
+        for entry in self.queue.iter_mut().take(proven_ahead).filter(|it| it.is_proven()) {
+            entry.stage = Stage::Bare;
+        }
+        let count = window.saturating_sub(cx.lines.count()).clamp(1, proven_ahead);
+        let claim = |entry: &mut Entry| {
+            let ending = match mem::replace(&mut entry.stage, Stage::Proving(cx.lines.clone())) {
+                Stage::Read(ending, _) => Some(ending),
+                _ => None,
+            };
+            (entry.number, (entry.id, ending))
+        };
+        let (numbers, claims) = self.queue.iter_mut().take(count).map(claim).unzip();
+        self.enter(Step::Proving(numbers), None, cx);
+        cx.effects.push_back(Effect::Prove(self.committee, claims));
+    }
+
+    /// Holds what rests on a revoked key, and keeps the lines up to the first that has no proof.
+    pub fn sort_out(&mut self, proofs: Result<Proofs, Trouble>, cx: &mut Context) {
+        let Step::Proving(numbers) = &mut self.step else { unreachable!("it asked for proofs") };
+        let (numbers, committee) = (mem::take(numbers), self.committee);
+        let proofs = match proofs {
+            Ok((word, _)) if word.is_frozen => return self.meet(Obstacle::Frozen(word.number), cx),
+            Ok((word, proofs)) => {
+                self.judge = Some(word);
+                proofs
+            }
+            Err(trouble) => return self.fail(trouble, cx),
+        };
+        for (number, proof) in numbers.into_iter().zip(proofs) {
+            let Ok(at) = self.queue.binary_search_by_key(&number, |it| it.number) else { continue };
+            let id = self.queue[at].id;
+            match proof {
+                Ok(Proven { hold: Some(hold), .. }) if !cx.ledger.excuses(id, &hold) => {
+                    cx.note(format!("HELD: {committee} {:.12}, {}", id.to_string(), hold.why));
+                    let entry = Entry { is_marked: false, ..self.remove(at, cx) };
+                    cx.ledger.put(Record::Held(entry.approval(committee), hold));
+                }
+                Ok(Proven { line, .. }) => {
+                    self.queue[at].stage = Stage::Proven(line, cx.lines.clone());
+                }
+                // It comes up again once those before it are paid.
+                Err(_) if at > 0 => {
+                    self.drop_stages(|stage| matches!(stage, Stage::Proving(_)));
+                    break;
+                }
+                Err(Trouble::Gone)
+                    if cx.pass_gap(format!("{committee} no longer holds the approval {id}")) =>
+                {
+                    self.remove(at, cx);
+                }
+                Err(trouble) => return self.fail(trouble, cx),
+            }
+        }
+        self.go_on(cx);
+    }
+
+    fn mark(&mut self, cx: &mut Context) {
+        let proven = self.queue.iter_mut().take_while(|it| it.is_proven());
+        for entry in proven.take(cx.rules.marked_ahead) {
+            entry.is_marked = true;
+            cx.ledger.put(Record::Waiting(entry.approval(self.committee)));
+        }
+        self.enter(Step::Marking, None, cx);
+        cx.marking.push(self.committee);
+    }
+
+    /// Takes back the marks of what has not started, so that a skip can say so.
+    pub fn unmark(&mut self, cx: &mut Context) {
+        for entry in self.queue.iter_mut().take(cx.rules.proven_ahead) {
+            if mem::take(&mut entry.is_marked) && !entry.was_given {
+                cx.ledger.put(Record::Waiting(entry.approval(self.committee)));
+            }
+        }
+    }
+
+    /// It has been granted a place.
+    pub fn take_turn(&mut self, cx: &mut Context) {
+        if cx.silent.contains(&self.shard(cx)) {
+            return self.look(cx);
+        }
+        self.enter(Step::Asking, Some(PATIENCE), cx);
+        cx.effects.push_back(Effect::Ask(self.committee));
+    }
+
+    fn look(&mut self, cx: &mut Context) {
+        self.enter(Step::Looking, None, cx);
+        cx.effects.push_back(Effect::Ask(self.committee));
+    }
+
+    pub fn hear(&mut self, word: Result<Word, Trouble>, cx: &mut Context) {
+        let word = match word {
+            Ok(word) => word,
+            Err(trouble) => return self.fail(trouble, cx),
+        };
+        cx.silent.remove(&self.shard(cx));
+        if word.is_frozen {
+            return self.meet(Obstacle::Frozen(word.number), cx);
+        }
+        if matches!(self.obstacle(), Some(Obstacle::Unpinned | Obstacle::Frozen(_))) {
+            self.set_obstacle(None, cx);
+        }
+        if self.judge != Some(word) {
+            self.drop_stages(|stage| matches!(stage, Stage::Proven(..)));
+        }
+        if matches!(self.step, Step::Asking) && self.queue.front().is_some_and(Entry::is_ready) {
+            self.start(cx);
+        } else {
+            self.go_on(cx);
+        }
+    }
+
+    fn start(&mut self, cx: &mut Context) {
+        let most = if self.obstacle().is_some() { 1 } else { cx.rules.lines_at_once };
+        // After a loss the feed may repeat an approval, and the program must not have it twice at once.
+        let mut ids = HashSet::new();
+        let ready =
+            self.queue.iter_mut().take(most).take_while(|it| it.is_ready() && ids.insert(it.id));
+        let lines = Vec::from_iter(ready.map(|entry| {
+            entry.was_given = true;
+            match mem::replace(&mut entry.stage, Stage::Running) {
+                Stage::Proven(line, _) => (entry.id, line),
+                _ => unreachable!("it is ready"),
+            }
+        }));
+        cx.running += lines.len();
+        let paying = Step::Paying { since: cx.now, owed: lines.len(), failure: None };
+        self.enter(paying, Some(PATIENCE), cx);
+        cx.places.start(self.committee);
+        cx.effects.push_back(Effect::Start(self.committee, lines));
+    }
+
+    pub fn settle(&mut self, id: Id, answer: Answer, cx: &mut Context) {
+        let at = self.queue.iter().position(|it| it.id == id && it.is_running());
+        let (Some(at), Step::Paying { owed, failure, .. }) = (at, &mut self.step) else {
+            unreachable!("only a payment that runs is answered")
+        };
+        (*owed, cx.running) = (*owed - 1, cx.running - 1);
+        let is_over = answer == Answer::Done || cx.ledger.skips(id);
+        let (number, is_last) = (self.queue[at].number, *owed == 0);
+        cx.census.done += u64::from(answer == Answer::Done);
+        if let Answer::Failed(why) = answer
+            && !is_over
+            && failure.as_ref().is_none_or(|(earliest, _)| number < *earliest)
+        {
+            *failure = Some((number, why));
+        }
+        let failure = failure.take_if(|_| is_last);
+        self.queue[at].stage = Stage::Bare;
+        if is_over {
+            self.remove(at, cx);
+        }
+        match failure {
+            Some((_, why)) => self.fail(Trouble::Failed(why), cx),
+            None if is_last => {
+                if is_over {
+                    cx.places.remember(self.committee, self.due.is_some());
+                    self.pause = FIRST_PAUSE;
+                    self.set_obstacle(None, cx);
+                }
+                self.go_on(cx);
+            }
+            None => {}
+        }
+    }
+
+    pub fn time_out(&mut self, cx: &mut Context) {
+        self.due = None;
+        match self.step {
+            // By the time that the answer comes, a freeze may have been reported long since.
+            Step::Asking => {
+                self.enter(Step::Looking, None, cx);
+                let shard = self.shard(cx);
+                if cx.silent.insert(shard) {
+                    cx.note(format!("shard {shard} is slow to answer, so its payments wait"));
+                }
+            }
+            Step::Paying { .. } => {
+                if !cx.rules.must_probe {
+                    cx.places.free(self.committee);
+                }
+                if self.obstacle().is_none() {
+                    self.set_obstacle(Some(Obstacle::Slow), cx);
+                }
+            }
+            _ => self.wake(cx),
+        }
+    }
+
+    fn fail(&mut self, trouble: Trouble, cx: &mut Context) {
+        let why = match trouble {
+            Trouble::Unpinned => return self.meet(Obstacle::Unpinned, cx),
+            // The feed's reader says when the cluster is away. Even `once` tries again, since the
+            // lane may be waiting for that reader.
+            Trouble::Unanswered(why) => {
+                let pause = (!self.is_last_try).then_some(FIRST_PAUSE);
+                return self.rest(Obstacle::Failing(why), pause, cx);
+            }
+            Trouble::Gone => {
+                let why = "the service no longer holds its next approval".into();
+                return self.rest(Obstacle::Failing(why), None, cx);
+            }
+            Trouble::Failed(why) => why,
+        };
+        cx.census.failures += 1;
+        let pause = self.tries_again(cx).then_some(self.pause);
+        self.pause = LONGEST_PAUSE.min(2 * self.pause);
+        if pause.is_some() {
+            cx.note(format!("{}: {why}; trying again", self.committee));
+        }
+        self.rest(Obstacle::Failing(why), pause, cx);
+    }
+
+    /// For an obstacle that ends by itself, as far as the executor is concerned.
+    fn meet(&mut self, obstacle: Obstacle, cx: &mut Context) {
+        let is_news = self.obstacle() != Some(&obstacle) || !self.tries_again(cx);
+        if is_news && obstacle != Obstacle::Unpinned {
+            cx.note(format!("HELD: every approval of {}, which is {obstacle}", self.committee));
+        }
+        let alike = cx.alike(&Some(obstacle.clone())).map_or(0, |count| *count);
+        let pause = LOOK_EVERY * (1 + alike / LOOKS_PER_SECOND) as Millis;
+        self.rest(obstacle, self.tries_again(cx).then_some(pause), cx);
+    }
+
+    fn tries_again(&self, cx: &Context) -> bool {
+        !self.is_last_try && !cx.rules.once
+    }
+
+    /// Keeps only its ids, until the pause is over. With none, it rests until an order comes.
+    fn rest(&mut self, obstacle: Obstacle, pause: Option<Millis>, cx: &mut Context) {
+        self.unmark(cx);
+        self.drop_stages(|_| true);
+        if self.is_empty() {
+            return self.go_on(cx);
+        }
+        self.set_obstacle(Some(obstacle), cx);
+        match pause {
+            Some(pause) => {
+                self.enter(Step::Paused, Some(if cx.is_closing { 0 } else { pause }), cx)
+            }
+            None => self.enter(Step::Parked, None, cx),
+        }
+    }
+
+    fn enter(&mut self, step: Step, time_out: Option<Millis>, cx: &mut Context) {
+        if !matches!(step, Step::Asking | Step::Paying { .. }) {
+            cx.places.free(self.committee);
+        }
+        cx.parked += usize::from(matches!(step, Step::Parked));
+        cx.parked -= usize::from(matches!(mem::replace(&mut self.step, step), Step::Parked));
+        if let Some(due) = mem::replace(&mut self.due, time_out.map(|it| cx.now + it)) {
+            cx.timers.remove(&(due, self.committee));
+        }
+        cx.timers.extend(self.due.map(|due| (due, self.committee)));
+    }
+
+    fn push(&mut self, ending: Ending, keeps_proof: bool, cx: &mut Context) {
+        let (number, committee) = (cx.ledger.next_number(), self.committee);
+        self.take_back(Approval { number, committee, id: ending.id, may_have_started: false }, cx);
+        if let Some(entry) = self.queue.back_mut().filter(|_| keeps_proof && ending.proof.is_some())
+        {
+            entry.stage = Stage::Read(ending.into(), cx.endings.clone());
+        }
+    }
+
+    fn remove(&mut self, at: usize, cx: &mut Context) -> Entry {
+        let entry = self.queue.remove(at).expect("it was found there");
+        cx.ledger.delete(Key::Waiting(entry.number));
+        entry
+    }
+
+    fn drop_stages(&mut self, which: impl Fn(&Stage) -> bool) {
+        self.queue.iter_mut().filter(|it| which(&it.stage)).for_each(|it| it.stage = Stage::Bare);
+    }
+
+    fn set_obstacle(&mut self, obstacle: Option<Obstacle>, cx: &mut Context) {
+        self.set_backlog(Backlog { obstacle, more_after: self.backlog.more_after }, cx);
+    }
+
+    fn set_more_after(&mut self, more_after: Option<Bookmark>, cx: &mut Context) {
+        self.set_backlog(Backlog { more_after, ..self.backlog.clone() }, cx);
+    }
+
+    fn set_backlog(&mut self, backlog: Backlog, cx: &mut Context) {
+        if backlog == self.backlog {
+            return;
+        }
+        if backlog == Backlog::default() {
+            cx.ledger.delete(Key::Backlog(self.committee));
+        } else {
+            cx.ledger.put(Record::Backlog(self.committee, backlog.clone()));
+        }
+        self.load_backlog(backlog, cx);
+    }
+
+    fn is_empty(&self) -> bool {
+        self.queue.is_empty() && self.backlog.more_after.is_none()
+    }
+
+    fn shard(&self, cx: &Context) -> ShardId {
+        self.committee.shard(cx.shards)
+    }
+}

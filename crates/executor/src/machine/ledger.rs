@@ -1,0 +1,84 @@
+//! The machine's memory of bookmarks, holds and orders, and the changes that it has yet to save.
+
+use crate::record::{Approval, Changes, Hold, Key, Order, Record, Ruling};
+use quorate_client::Bookmarks;
+use quorate_protocol::stream::Bookmark;
+use quorate_protocol::{EpochNumber, Id, ShardId};
+use std::collections::HashMap;
+
+#[derive(Default)]
+pub struct Ledger {
+    changes: Changes,
+    bookmarks: Bookmarks,
+    /// Each with its [`Hold::since`], and whether it may have started.
+    holds: HashMap<Id, (EpochNumber, bool)>,
+    rulings: HashMap<Id, Ruling>,
+    last_number: u64,
+}
+
+impl Ledger {
+    pub fn load(&mut self, record: &Record) {
+        match record {
+            Record::Bookmark(shard, bookmark) => drop(self.bookmarks.insert(*shard, *bookmark)),
+            Record::Held(approval, hold) => {
+                self.holds.insert(approval.id, (hold.since, approval.may_have_started));
+            }
+            _ => {}
+        }
+        if let Record::Waiting(approval) | Record::Held(approval, _) = record {
+            self.last_number = self.last_number.max(approval.number);
+        }
+    }
+
+    pub fn put(&mut self, record: Record) {
+        self.load(&record);
+        self.changes.push((record.key(), Some(record)));
+    }
+
+    pub fn delete(&mut self, key: Key) {
+        self.changes.push((key, None));
+    }
+
+    pub fn take_changes(&mut self) -> Changes {
+        std::mem::take(&mut self.changes)
+    }
+
+    /// It is greater than that of any approval which is stored.
+    pub fn next_number(&self) -> u64 {
+        self.last_number + 1
+    }
+
+    pub fn bookmarks(&self) -> &Bookmarks {
+        &self.bookmarks
+    }
+
+    pub fn advance(&mut self, shard: ShardId, bookmark: Bookmark) {
+        self.put(Record::Bookmark(shard, bookmark));
+    }
+
+    pub fn held(&self) -> usize {
+        self.holds.len()
+    }
+
+    pub fn skips(&self, id: Id) -> bool {
+        self.rulings.get(&id) == Some(&Ruling::Skipped)
+    }
+
+    pub fn excuses(&self, id: Id, hold: &Hold) -> bool {
+        matches!(self.rulings.get(&id), Some(Ruling::ReleasedIn(epoch)) if *epoch >= hold.since)
+    }
+
+    /// Returns the approval if the order has released it from its hold.
+    pub fn obey(&mut self, Order { committee, id, ruling, .. }: Order) -> Option<Approval> {
+        let standing = self.rulings.entry(id).or_insert(ruling);
+        *standing = ruling.max(*standing);
+        let (since, may_have_started) = *self.holds.get(&id)?;
+        if *standing < Ruling::ReleasedIn(since) {
+            return None;
+        }
+        self.holds.remove(&id);
+        self.delete(Key::Held(id));
+        let number = self.next_number();
+        (!self.skips(id)).then_some(Approval { number, committee, id, may_have_started })
+    }
+}

@@ -1,0 +1,132 @@
+//! Which committee may start a payment next.
+//!
+//! Nothing tells a payment that will hang from one that will not, so each gets a place, and loses it
+//! if it is slow. It then runs on, and holds up only its own committee. Three rules keep a crowd of
+//! such committees from making the others queue:
+//!
+//! - Every second place goes to whoever came last, so it need not wait until the crowd has been tried.
+//! - One place is kept for those that have just come: any whose last payment was prompt, and the
+//!   newest that has yet to be tried.
+//! - Committees in trouble have a line of their own. While others wait, it gets one place at most,
+//!   and one turn in three.
+
+use super::PATIENCE;
+use quorate_protocol::{Millis, Name};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+/// A claim to the kept place outlasts two payments that hang there. A crowd's claims end together.
+const NEW_FOR: Millis = 5 * PATIENCE / 2;
+
+#[derive(Default)]
+pub struct Places {
+    /// Without the one that is kept, if there are two or more.
+    ordinary: usize,
+    has_kept: bool,
+    /// The committees that wait, by their tickets, each with the time at which it came.
+    sound: BTreeMap<u64, (Name, Millis)>,
+    troubled: BTreeMap<u64, (Name, Millis)>,
+    /// The tickets in `sound` that may have a claim to the kept place.
+    untried: BTreeSet<u64>,
+    prompt: BTreeSet<u64>,
+    /// For each committee that has been paid.
+    was_prompt: HashMap<Name, bool>,
+    taken: HashMap<Name, Kind>,
+    /// How many of each [`Kind`] are taken.
+    counts: [usize; 3],
+    /// Whose turn it is for an ordinary place: the newest, the oldest, or one in trouble.
+    turn: u8,
+    last_ticket: u64,
+    /// The place whose payment has started last, with a number for that start, and whether it was probed.
+    last_start: Option<(Name, u64, bool)>,
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Sound,
+    Troubled,
+    Kept,
+}
+
+impl Places {
+    pub fn new(places: usize) -> Self {
+        Self { ordinary: (places - 1).max(1), has_kept: places > 1, ..Self::default() }
+    }
+
+    pub fn join(&mut self, committee: Name, has_obstacle: bool, now: Millis) {
+        let is_prompt = if has_obstacle { Some(&false) } else { self.was_prompt.get(&committee) };
+        self.last_ticket += 1;
+        self.untried.extend(is_prompt.is_none().then_some(self.last_ticket));
+        self.prompt.extend((is_prompt == Some(&true)).then_some(self.last_ticket));
+        let line = if is_prompt == Some(&false) { &mut self.troubled } else { &mut self.sound };
+        line.insert(self.last_ticket, (committee, now));
+    }
+
+    pub fn remember(&mut self, committee: Name, was_prompt: bool) {
+        self.was_prompt.insert(committee, was_prompt);
+    }
+
+    /// Gives a free place to a committee that waits.
+    pub fn grant(&mut self, now: Millis) -> Option<Name> {
+        let (kind, ticket) = self.choose_kept(now).or_else(|| self.choose_ordinary())?;
+        let (committee, _) =
+            self.sound.remove(&ticket).or_else(|| self.troubled.remove(&ticket))?;
+        self.untried.remove(&ticket);
+        self.prompt.remove(&ticket);
+        self.counts[kind as usize] += 1;
+        self.taken.insert(committee, kind);
+        Some(committee)
+    }
+
+    fn is_full(&self) -> bool {
+        self.counts[Kind::Sound as usize] + self.counts[Kind::Troubled as usize] >= self.ordinary
+    }
+
+    fn choose_kept(&mut self, now: Millis) -> Option<(Kind, u64)> {
+        let is_new = |ticket: &u64| now < self.sound[ticket].1 + NEW_FOR;
+        while self.prompt.first().is_some_and(|it| !is_new(it)) {
+            self.prompt.pop_first();
+        }
+        let is_free = self.has_kept && self.is_full() && self.counts[Kind::Kept as usize] == 0;
+        let claims =
+            self.untried.last().filter(|it| is_new(it)).into_iter().chain(self.prompt.first());
+        claims.min().filter(|_| is_free).map(|ticket| (Kind::Kept, *ticket))
+    }
+
+    fn choose_ordinary(&mut self) -> Option<(Kind, u64)> {
+        let may_trouble = self.counts[Kind::Troubled as usize] == 0 || self.sound.is_empty();
+        let choices = [
+            self.sound.keys().next_back().map(|it| (Kind::Sound, *it)),
+            self.sound.keys().next().map(|it| (Kind::Sound, *it)),
+            self.troubled.keys().next().filter(|_| may_trouble).map(|it| (Kind::Troubled, *it)),
+        ];
+        let mut turns = (self.turn..self.turn + 3).map(|it| it % 3).filter(|_| !self.is_full());
+        let (turn, choice) = turns.find_map(|it| Some((it, choices[usize::from(it)]?)))?;
+        self.turn = turn + 1;
+        Some(choice)
+    }
+
+    pub fn free(&mut self, committee: Name) {
+        self.last_start.take_if(|(own, ..)| *own == committee);
+        if let Some(kind) = self.taken.remove(&committee) {
+            self.counts[kind as usize] -= 1;
+        }
+    }
+
+    pub fn start(&mut self, committee: Name) {
+        self.last_ticket += 1;
+        self.last_start = Some((committee, self.last_ticket, false));
+    }
+
+    /// The number of the last start, once, if others wait for its place.
+    pub fn probe(&mut self) -> Option<u64> {
+        let is_wanted = !self.sound.is_empty() || !self.troubled.is_empty();
+        let (_, number, is_probed) = self.last_start.as_mut().filter(|_| is_wanted)?;
+        (!std::mem::replace(is_probed, true)).then_some(*number)
+    }
+
+    pub fn free_probed(&mut self, number: u64) {
+        if let Some((committee, ..)) = self.last_start.filter(|it| it.1 == number) {
+            self.free(committee);
+        }
+    }
+}

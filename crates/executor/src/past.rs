@@ -1,0 +1,100 @@
+//! The end of a committee's chain, and the hold that it puts on an approval.
+
+use crate::record::Hold;
+use quorate_crypto::PublicKey;
+use quorate_protocol::proof::Certificate;
+use quorate_protocol::{Clearance, Epoch, EpochNumber};
+use std::sync::Arc;
+
+/// What an approval can rest on.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Deed {
+    Opened,
+    Approved,
+}
+
+impl Deed {
+    pub fn is_allowed(self, epoch: &Epoch, key: &PublicKey) -> bool {
+        match self {
+            Self::Opened => epoch.member(key).is_some_and(|member| member.may_open),
+            Self::Approved => epoch.weight_of(key) > 0,
+        }
+    }
+
+    pub fn all_in(certificate: &Certificate) -> impl Iterator<Item = (Self, PublicKey)> {
+        let approvals = certificate.approvals.iter().map(|by| (Self::Approved, by.key));
+        [(Self::Opened, certificate.open.body.opener)].into_iter().chain(approvals)
+    }
+}
+
+/// Newest first, from the live epoch.
+#[derive(Clone)]
+pub struct Past(pub Vec<Arc<Epoch>>);
+
+impl Past {
+    pub fn live(&self) -> &Arc<Epoch> {
+        &self.0[0]
+    }
+
+    pub fn oldest(&self) -> &Arc<Epoch> {
+        self.0.last().expect("it starts with one")
+    }
+
+    pub fn epoch(&self, number: EpochNumber) -> Option<&Arc<Epoch>> {
+        self.0.get(usize::try_from(self.live().number().checked_sub(number)?).ok()?)
+    }
+
+    /// The hold for a revoked key. It must reach back to the epoch that the certificate captured.
+    pub fn revocation(&self, certificate: &Certificate) -> Option<Hold> {
+        if certificate.clearance(self.live()) != Some(Clearance::Revoked) {
+            return None;
+        }
+        let revokes = |parent: &Epoch, child: &Epoch, _, key: &PublicKey| {
+            child.has_revoked(key) && !parent.has_revoked(key)
+        };
+        let hold = last_step(self.steps(certificate), certificate, "revoked", revokes);
+        Some(hold.expect("the captured epoch has revoked none of its own keys"))
+    }
+
+    /// The hold for an incident that has no mark, since a client of release 0.3.0 could make none. The
+    /// sign is that a key left with or during a freeze, in a committee that had never marked one.
+    ///
+    /// That release also held for a key which left before a freeze. So does this, if the approval
+    /// `is_inherited` from it, or an incident that spans the upgrade would pay its thief at the thaw.
+    pub fn unmarked_incident(&self, certificate: &Certificate, is_inherited: bool) -> Option<Hold> {
+        let is_calm = |step: &&[Arc<Epoch>]| step.iter().all(|epoch| !epoch.config().frozen);
+        let removes = |parent: &Epoch, child: &Epoch, deed: Deed, key: &PublicKey| {
+            deed.is_allowed(parent, key) && !deed.is_allowed(child, key)
+        };
+        let steps = self.steps(certificate).skip_while(is_calm);
+        let steps =
+            steps.filter(|it| is_inherited || !is_calm(it) && it[0].config().revoked.is_empty());
+        last_step(steps, certificate, "retired in an incident", removes)
+    }
+
+    /// Each epoch since the one that the certificate captured, with its parent.
+    fn steps(&self, certificate: &Certificate) -> impl Iterator<Item = &[Arc<Epoch>]> {
+        let captured = certificate.epoch.number();
+        self.0.windows(2).take_while(move |step| step[0].number() > captured)
+    }
+}
+
+/// The newest of `steps` that `strikes` one of the certificate's keys.
+fn last_step<'a>(
+    mut steps: impl Iterator<Item = &'a [Arc<Epoch>]>,
+    certificate: &Certificate,
+    fate: &str,
+    strikes: impl Fn(&Epoch, &Epoch, Deed, &PublicKey) -> bool,
+) -> Option<Hold> {
+    steps.find_map(|step| {
+        let mut deeds = Deed::all_in(certificate);
+        let (deed, key) = deeds.find(|(deed, key)| strikes(&step[1], &step[0], *deed, key))?;
+        let deed = if deed == Deed::Opened { "opened" } else { "approved" };
+        let (since, name) = (step[0].number(), certificate.epoch.name_of(&key));
+        let whose = name.map_or(String::new(), |name| format!("{name}'s "));
+        Some(Hold {
+            since,
+            why: format!("{deed} by a key that epoch {since} {fate}: {whose}{key}"),
+        })
+    })
+}

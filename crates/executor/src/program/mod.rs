@@ -1,0 +1,116 @@
+//! The program that acts on approvals, started for each or once for all.
+
+mod coprocess;
+mod group;
+
+pub use coprocess::{Bystander, Coprocess};
+pub use group::stand_guard;
+
+pub(crate) use group::Guard;
+
+use crate::machine::Answer;
+use anyhow::{Result, anyhow, ensure};
+use futures_util::FutureExt;
+use futures_util::future::LocalBoxFuture;
+use group::Group;
+use quorate_protocol::Id;
+use std::{cell::RefCell, collections::HashMap, ffi::OsString};
+use tokio::{io::AsyncWriteExt, process::Command, sync::oneshot};
+
+pub(crate) struct Program {
+    words: Vec<OsString>,
+    guard: Guard,
+    coprocess: Option<Coprocess>,
+    /// Without a coprocess: the payments that run. To drop one's entry ends it.
+    running: RefCell<HashMap<Id, oneshot::Sender<()>>>,
+}
+
+impl Program {
+    pub fn start(words: Vec<OsString>, is_long_lived: bool, guard: Guard) -> Result<Self> {
+        let own = words.clone();
+        let coprocess =
+            is_long_lived.then(|| Coprocess::new(move || command(&own)).guarded(guard.clone()));
+        coprocess.iter().try_for_each(Coprocess::start)?;
+        Ok(Self { words, guard, coprocess, running: RefCell::default() })
+    }
+
+    /// Gives it the lines, and returns a future of each one's answer.
+    pub fn give(&self, lines: Vec<(Id, String)>) -> Vec<LocalBoxFuture<'_, (Id, Answer)>> {
+        // Only once: a second start could give it a line whose predecessor has died with the first.
+        let started = self.coprocess.iter().try_for_each(Coprocess::start);
+        let give = |(id, line)| {
+            let judge = move |result: Result<()>| match result {
+                Ok(()) => (id, Answer::Done),
+                Err(why) if why.is::<Bystander>() => (id, Answer::Cut),
+                Err(why) => (id, Answer::Failed(format!("decision {id}: {why:#}"))),
+            };
+            match (&started, &self.coprocess) {
+                (Err(why), _) => std::future::ready(judge(Err(anyhow!("{why:#}")))).boxed_local(),
+                (Ok(()), None) => self.run(id, line).map(judge).boxed_local(),
+                (Ok(()), Some(coprocess)) => {
+                    coprocess.ask(id, line).map(|it| is_done(&it?)).map(judge).boxed_local()
+                }
+            }
+        };
+        lines.into_iter().map(give).collect()
+    }
+
+    fn run(&self, id: Id, line: String) -> impl Future<Output = Result<()>> {
+        let (keep, is_dropped) = oneshot::channel();
+        self.running.borrow_mut().insert(id, keep);
+        let group = Group::start(&mut command(&self.words), Some(self.guard.clone()));
+        let run = async move {
+            let mut group = group?;
+            let mut input = group.leader.stdin.take().expect("it is piped");
+            // A program may act without reading, so only its status is judged.
+            let feed = async move {
+                _ = input.write_all(format!("{line}\n").as_bytes()).await;
+                drop(input);
+                std::future::pending().await
+            };
+            let status = tokio::select! {
+                status = group.leader.wait() => status.map_err(anyhow::Error::from),
+                _ = is_dropped => Err(Bystander("the program was ended".into()).into()),
+                never = feed => never,
+            };
+            if status.as_ref().is_ok_and(|it| it.success()) {
+                group.let_go();
+                return Ok(());
+            }
+            // Otherwise a child could still be paying when the payment is tried again.
+            group.end().await;
+            Err(anyhow!("the program failed ({})", status?))
+        };
+        run.inspect(move |_| drop(self.running.borrow_mut().remove(&id)))
+    }
+
+    /// Gives true once a long-lived program wants a line after those that it has.
+    pub fn probe(&self) -> impl Future<Output = bool> + use<> {
+        self.coprocess.as_ref().expect("only a long-lived program is probed").probe()
+    }
+
+    /// Ends whatever works on this payment.
+    pub fn kill(&self, id: Id) {
+        self.running.borrow_mut().remove(&id);
+        self.coprocess.iter().for_each(|it| it.kill(id));
+    }
+
+    /// Ends all of it. Each answer that is owed still comes.
+    pub async fn finish(&self) {
+        self.running.take();
+        if let Some(coprocess) = &self.coprocess {
+            coprocess.finish().await;
+        }
+    }
+}
+
+fn is_done(answer: &str) -> Result<()> {
+    ensure!(answer.is_empty(), "the program printed {answer:?} after the id");
+    Ok(())
+}
+
+fn command(words: &[OsString]) -> Command {
+    let mut command = Command::new(&words[0]);
+    command.args(&words[1..]);
+    command
+}

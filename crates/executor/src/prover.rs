@@ -1,0 +1,228 @@
+//! Checks approvals against their committee's pinned chain, and makes the program's lines.
+
+use crate::machine::{Proven, Word};
+use crate::past::{Deed, Past};
+use crate::pool::Pool;
+use crate::shell::is_unanswered;
+use crate::{Halt, Host};
+use anyhow::{Result, ensure};
+use futures_util::{StreamExt, stream};
+use quorate_client::ChainError;
+use quorate_crypto::BulkVerifier;
+use quorate_protocol::proof::{Certificate, ProofError, Trust};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::stream::Ending;
+use quorate_protocol::{Epoch, EpochNumber, Failure, Id, Millis, Name, Refusal};
+use serde_json::json;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeSet, HashMap};
+use std::{sync::Arc, thread};
+
+/// More would outrun the one thread that feeds them, and each keeps a heap of its own.
+const MOST_THREADS: usize = 8;
+/// Past this, the chains are all forgotten and read again as they are needed.
+const MOST_EPOCHS: usize = 32_768;
+/// The certificates of one committee that are fetched together.
+const FETCHES_AT_ONCE: usize = 64;
+/// The executor's clock may be so far behind the service's.
+const CLOCK_MARGIN: Millis = 600_000;
+
+/// Nobody gave the committee's genesis.
+#[derive(Debug, thiserror::Error)]
+#[error("it is not pinned")]
+pub struct Unpinned;
+
+pub struct Prover<'a, H> {
+    host: &'a H,
+    /// Each from the last live epoch that was tied to its committee's pin.
+    pasts: RefCell<HashMap<Name, Arc<Past>>>,
+    epochs: Cell<usize>,
+    pool: Arc<Pool<Claim, Result<Proven, ProofError>>>,
+}
+
+/// A certificate that has yet to be verified.
+struct Claim {
+    certificate: Certificate,
+    trust: Arc<Trust>,
+    past: Arc<Past>,
+}
+
+impl<'a, H: Host> Prover<'a, H> {
+    pub fn new(host: &'a H, with_certificate: bool, upgraded_ms: Option<Millis>) -> Self {
+        let threads = thread::available_parallelism().map_or(1, |it| MOST_THREADS.min(it.get()));
+        let verifier: Arc<BulkVerifier> = host.verifier();
+        let verify = move |claims: Vec<Claim>| {
+            let all = Vec::from_iter(
+                claims.iter().map(|it| (&it.certificate, &*it.trust, it.captured())),
+            );
+            let verdicts = Certificate::verify_all(&all, &verifier);
+            let prove = |claim: &Claim| claim.prove::<H>(with_certificate, upgraded_ms);
+            claims
+                .iter()
+                .zip(verdicts)
+                .map(|(claim, verdict)| verdict.map(|_| prove(claim)))
+                .collect()
+        };
+        Self {
+            host,
+            pasts: RefCell::default(),
+            epochs: Cell::new(0),
+            pool: Pool::new(threads, verify),
+        }
+    }
+
+    /// A pin that cannot be read counts, so that its committee reports it.
+    pub fn is_chosen(&self, committee: Name) -> bool {
+        self.known(committee).is_some() || self.host.is_chosen(committee).unwrap_or(true)
+    }
+
+    /// The live epoch, read now.
+    pub async fn word(&self, committee: Name) -> Result<Word> {
+        self.read_live(committee).await.map(|past| word_of(&past))
+    }
+
+    fn known(&self, committee: Name) -> Option<Arc<Past>> {
+        self.pasts.borrow().get(&committee).cloned()
+    }
+
+    /// It leaves the pin alone unless the committee has rotated.
+    async fn read_live(&self, committee: Name) -> Result<Arc<Past>> {
+        if let Some(known) = self.known(committee)
+            && self.host.client().committee(committee).await?.epoch == *known.live()
+        {
+            return Ok(known);
+        }
+        ensure!(self.host.is_chosen(committee)?, Unpinned);
+        Ok(self.keep(Past(vec![Box::pin(self.host.live(committee)).await?])))
+    }
+
+    fn keep(&self, past: Past) -> Arc<Past> {
+        let (past, mut pasts) = (Arc::new(past), self.pasts.borrow_mut());
+        if self.epochs.get() > MOST_EPOCHS {
+            pasts.clear();
+            self.epochs.set(0);
+        }
+        let replaced = pasts.insert(past.live().committee(), past.clone());
+        self.epochs.update(|it| it + past.0.len() - replaced.map_or(0, |it| it.0.len()));
+        past
+    }
+
+    /// One result for each approval, in order, or none if the committee is frozen. The epoch that they
+    /// are judged by may no longer be live.
+    pub async fn prove(
+        &self,
+        committee: Name,
+        approvals: Vec<(Id, Option<Box<Ending>>)>,
+    ) -> Result<(Word, Vec<Result<Proven>>)> {
+        let is_enough = |past: &Arc<Past>| {
+            let is_covered = |it: &Ending| it.tally.epoch <= past.live().number();
+            !word_of(past).is_frozen
+                && approvals.iter().all(|it| it.1.as_deref().is_some_and(is_covered))
+        };
+        let mut past = match self.known(committee).filter(is_enough) {
+            Some(known) => known,
+            None => self.read_live(committee).await?,
+        };
+        let (word, mut claims) = (word_of(&past), Vec::with_capacity(approvals.len()));
+        if word.is_frozen {
+            return Ok((word, Vec::new()));
+        }
+        let fetch = async |(id, ending): (Id, Option<Box<Ending>>)| match ending {
+            Some(ending) => (id, Ok(Evidence::Read(ending))),
+            None => (id, Box::pin(self.fetch(committee, id)).await),
+        };
+        let mut all = stream::iter(approvals).map(fetch).buffered(FETCHES_AT_ONCE);
+        while let Some((id, evidence)) = all.next().await {
+            let claim = self.claim(id, evidence, &mut past).await;
+            let is_last = claim.as_ref().is_err_and(is_unanswered);
+            claims.push(claim.map(|it| self.pool.submit(it)));
+            if is_last {
+                break;
+            }
+        }
+        let finish = async |proof: Result<_>| Result::map_err(proof?.await, H::unproven);
+        Ok((word, stream::iter(claims).then(finish).collect().await))
+    }
+
+    async fn fetch(&self, committee: Name, id: Id) -> Result<Evidence> {
+        let certificate = self.host.client().certificate(committee, id).await?;
+        Ok(Evidence::Fetched(certificate.into()))
+    }
+
+    async fn claim(
+        &self,
+        id: Id,
+        evidence: Result<Evidence>,
+        past: &mut Arc<Past>,
+    ) -> Result<Claim> {
+        let certificate = match evidence? {
+            Evidence::Fetched(certificate) => {
+                // The feed has shown its approval, so otherwise the shard has lost that since.
+                ensure!(
+                    certificate.outcome == Outcome::Approved,
+                    Failure::from(Refusal::Interrupted)
+                );
+                self.reach(past, certificate.epoch.number()).await?;
+                *certificate
+            }
+            Evidence::Read(ending) => {
+                let captured = self.reach(past, ending.tally.epoch).await?;
+                ending.into_certificate(captured).ok_or(Failure::from(Refusal::PastRetention))?
+            }
+        };
+        let is_its_own = certificate.open.body.id() == id;
+        ensure!(is_its_own, Halt::Unverified("its request has another id".into()));
+        let trust = match Box::pin(self.host.client().trust_for(&certificate.receipt)).await {
+            Ok(trust) => trust,
+            Err(ChainError::Failure(why)) => return Err(why.into()),
+            Err(ChainError::Proof(why)) => return Err(H::unproven(why)),
+        };
+        Ok(Claim { certificate, trust, past: past.clone() })
+    }
+
+    /// Extends `past` back to the epoch with this number, and returns that.
+    async fn reach(&self, past: &mut Arc<Past>, number: EpochNumber) -> Result<Arc<Epoch>> {
+        if past.oldest().number() > number.max(1) {
+            let older = Box::pin(self.host.ancestors(past.oldest().clone(), number.max(1))).await?;
+            *past = self.keep(Past([past.0.clone(), older].concat()));
+        }
+        Ok(past
+            .epoch(number)
+            .cloned()
+            .ok_or_else(|| Halt::Unverified(format!("there is no epoch {number}")))?)
+    }
+}
+
+enum Evidence {
+    Read(Box<Ending>),
+    Fetched(Box<Certificate>),
+}
+
+fn word_of(past: &Past) -> Word {
+    let live = past.live();
+    Word { number: live.number(), hash: live.hash(), is_frozen: live.config().frozen }
+}
+
+impl Claim {
+    fn captured(&self) -> &Epoch {
+        self.past.epoch(self.certificate.epoch.number()).expect("it was reached")
+    }
+
+    fn prove<H: Host>(&self, with_certificate: bool, upgraded_ms: Option<Millis>) -> Proven {
+        let (captured, Self { certificate, past, .. }) = (self.captured(), self);
+        let (live, mut line) = (&**past.live(), H::describe(certificate));
+        let is_retired = |(deed, key): &(Deed, _)| live != captured && !deed.is_allowed(live, key);
+        let retired = Vec::from_iter(Deed::all_in(certificate).filter(is_retired));
+        line["live_epoch"] = live.number().into();
+        line["opener_retired"] = retired.iter().any(|(deed, _)| *deed == Deed::Opened).into();
+        line["retired_keys"] = json!(BTreeSet::from_iter(retired.iter().map(|(_, key)| key)));
+        if with_certificate {
+            line["certificate"] = json!(certificate);
+        }
+        let is_inherited = upgraded_ms.is_some_and(|it| certificate.opened_ms < it + CLOCK_MARGIN);
+        let inferred = past.unmarked_incident(certificate, is_inherited);
+        let hold =
+            inferred.into_iter().chain(past.revocation(certificate)).max_by_key(|it| it.since);
+        Proven { line: line.to_string(), hold }
+    }
+}

@@ -1,0 +1,162 @@
+//! What an executor stores: small records, each under a key of its own.
+
+use quorate_crypto::Hash;
+use quorate_protocol::stream::{Bookmark, Selection};
+use quorate_protocol::{EpochNumber, Id, Millis, Name, ShardId};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// What to write, or with `None` to delete, in one transaction. The last change of a key counts.
+pub type Changes = Vec<(Key, Option<Record>)>;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Record {
+    Origin(Origin),
+    /// Each approval before it is done, has a record, or lies after its committee's `more_after`.
+    Bookmark(ShardId, Bookmark),
+    Backlog(Name, Backlog),
+    Waiting(Approval),
+    Held(Approval, Hold),
+    /// Only an operator's command writes one. It is kept for good, since a restore can bring its approval again.
+    Order(u64, Order),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Key {
+    Origin,
+    Bookmark(ShardId),
+    Backlog(Name),
+    Waiting(u64),
+    Held(Id),
+    Order(u64),
+}
+
+/// How the state began.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Origin {
+    pub follows: Followed,
+    /// A shard without a bookmark is not to be read from its oldest outcome.
+    pub from_now: bool,
+    /// When it was taken over from a release that had no mark for a revoked key.
+    pub upgraded_ms: Option<Millis>,
+}
+
+/// A bookmark passes over whatever was not followed, so a state serves only one choice of these.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Followed {
+    pub network: Hash,
+    pub committee: Option<Name>,
+    pub prefix: Option<Name>,
+    /// It takes the shards that leave the first as their remainder by the second.
+    pub part: (u32, u32),
+}
+
+/// A committee that has fallen behind. One that keeps up has no such record.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Backlog {
+    /// Its approvals after this are left in the feed, to be read again.
+    pub more_after: Option<Bookmark>,
+    pub obstacle: Option<Obstacle>,
+}
+
+/// Why a committee's queue does not move.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Obstacle {
+    Unpinned,
+    Frozen(EpochNumber),
+    Failing(String),
+    Slow,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Approval {
+    /// It orders a committee's approvals.
+    pub number: u64,
+    pub committee: Name,
+    pub id: Id,
+    /// Stored before the program is given it. So if this is false, it never was.
+    pub may_have_started: bool,
+}
+
+/// Why an approval waits for an operator.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hold {
+    /// The last epoch that revoked one of its keys. Only a release that knew of it counts.
+    pub since: EpochNumber,
+    pub why: String,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Order {
+    pub committee: Name,
+    pub id: Id,
+    pub ruling: Ruling,
+    pub at_ms: Millis,
+}
+
+/// Of two for one approval, the greater stands.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ruling {
+    /// It excuses the keys that were revoked up to this epoch, and no later ones.
+    ReleasedIn(EpochNumber),
+    Skipped,
+}
+
+impl Followed {
+    pub fn selection(&self) -> Selection {
+        Selection { committee: self.committee, prefix: self.prefix, ..Selection::default() }
+    }
+
+    pub fn takes(&self, shard: ShardId) -> bool {
+        shard % self.part.1 == self.part.0
+    }
+}
+
+impl Record {
+    pub fn key(&self) -> Key {
+        match self {
+            Self::Origin(_) => Key::Origin,
+            Self::Bookmark(shard, _) => Key::Bookmark(*shard),
+            Self::Backlog(committee, _) => Key::Backlog(*committee),
+            Self::Waiting(approval) => Key::Waiting(approval.number),
+            Self::Held(approval, _) => Key::Held(approval.id),
+            Self::Order(number, _) => Key::Order(*number),
+        }
+    }
+}
+
+/// The texts of one kind sort as their numbers do.
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Origin => f.write_str("origin"),
+            Self::Bookmark(shard) => write!(f, "bookmark {shard}"),
+            Self::Backlog(committee) => write!(f, "backlog {committee}"),
+            Self::Waiting(number) => write!(f, "waiting {number:016x}"),
+            Self::Held(id) => write!(f, "held {id}"),
+            Self::Order(number) => write!(f, "order {number:016x}"),
+        }
+    }
+}
+
+impl fmt::Display for Obstacle {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Unpinned => f.write_str(
+                "not pinned; to act for one, run `quorate committee show NAME --genesis HASH`",
+            ),
+            Self::Frozen(epoch) => write!(f, "frozen in epoch {epoch}"),
+            Self::Failing(why) => f.write_str(why),
+            Self::Slow => f.write_str("the program has taken over a second"),
+        }
+    }
+}

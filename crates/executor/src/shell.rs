@@ -1,0 +1,482 @@
+//! Does what the [`Machine`] asks, on one thread, and tells it the results.
+
+use crate::Halt;
+use crate::machine::{Answer, Census, Effect, Machine, Proven, Rules, Trouble, Word};
+use crate::program::{Guard, Program};
+use crate::prover::{Prover, Unpinned};
+use crate::record::{Changes, Followed, Order, Origin, Record};
+use crate::store::{Location, Store};
+use anyhow::{Context, Error, Result, anyhow, ensure};
+use futures_util::future::{LocalBoxFuture, join_all};
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use quorate_client::{Client, Feed, FeedOptions};
+use quorate_crypto::BulkVerifier;
+use quorate_protocol::proof::{Certificate, ProofError};
+use quorate_protocol::stream::{FeedQuery, Outcomes, Selection};
+use quorate_protocol::{Epoch, EpochNumber, Failure, Id, Millis, Name, Refusal, ShardId};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::{ffi::OsString, pin::pin, time::Duration};
+use tokio::process::{Child, Command};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// Between the tries to reach the cluster.
+const PAUSE: Duration = Duration::from_millis(500);
+/// How long the payments that run may take to end, once the executor is told to stop. Docker's patience is 10 s.
+const GRACE: Duration = Duration::from_secs(5);
+/// How long it goes on with what it has read, once the feed has failed for good.
+const LAST_MINUTE: Duration = Duration::from_secs(60);
+const REPORT_EVERY: Duration = Duration::from_millis(100);
+/// The committees of one shard that are proved or read again together. A shard that is away has only its own.
+const TASKS_PER_SHARD: usize = 64;
+/// So many results are taken together, so that they share their saves and their writes.
+const EVENTS_AT_ONCE: usize = 256;
+
+/// What the executor needs of the program around it: above all, chains that descend from a pin.
+#[expect(async_fn_in_trait, reason = "its futures stay on one thread")]
+pub trait Host {
+    fn client(&self) -> &Client;
+    fn verifier(&self) -> Arc<BulkVerifier>;
+    /// Whether somebody gave it this committee's genesis. Anyone may be able to found one.
+    fn is_chosen(&self, committee: Name) -> Result<bool>;
+    /// The live epoch, read now and verified.
+    async fn live(&self, committee: Name) -> Result<Arc<Epoch>>;
+    /// Those of a verified epoch, newest first, back to the one with this number.
+    async fn ancestors(&self, child: Arc<Epoch>, number: EpochNumber) -> Result<Vec<Arc<Epoch>>>;
+    /// The fields of the program's line that the certificate alone gives.
+    fn describe(certificate: &Certificate) -> serde_json::Value;
+    fn unproven(why: ProofError) -> Error;
+    fn note(&self, text: &str);
+    fn report(&self, progress: Progress);
+}
+
+pub enum Progress {
+    Heard(ShardId),
+    CaughtUp,
+    Counted(Census),
+}
+
+pub struct Options {
+    pub follows: Followed,
+    pub from_now: bool,
+    pub rules: Rules,
+    pub with_certificate: bool,
+    pub program: Vec<OsString>,
+    pub is_long_lived: bool,
+}
+
+/// An executor that has its state, and has yet to run.
+pub struct Executor {
+    options: Options,
+    origin: Origin,
+    is_new: bool,
+    machine: Machine,
+    store: Arc<Mutex<Store>>,
+    guard: (Guard, Child),
+}
+
+enum Event {
+    Saved(Result<Vec<Order>>),
+    Word(Name, Result<Word>),
+    Reread(Name, Result<Box<Outcomes>>),
+    Proofs(Name, Vec<Id>, Result<(Word, Vec<Result<Proven>>)>),
+    Answer(Name, Id, Answer),
+    Reading(Option<u64>),
+}
+
+impl Executor {
+    /// `guard` starts a process that calls [`crate::program::stand_guard`].
+    pub fn open(state: &Location, options: Options, guard: Command) -> Result<Self> {
+        let (lock, is_new) = (state.lock()?, !state.exists());
+        let Options { follows, from_now, .. } = options;
+        let mut store = state.open_locked(Some(Origin { follows, from_now, upgraded_ms: None }))?;
+        let (mut machine, mut origin) = (Machine::new(options.rules), None);
+        store.read(|record| match record {
+            Record::Origin(stored) => origin = Some(stored),
+            record => machine.load(record),
+        })?;
+        let other = "the state was made for another network, --committee, --prefix or --part; give each its own --state";
+        let origin = origin.filter(|it| it.follows == follows).ok_or(Halt::Usage(other.into()))?;
+        let (store, guard) = (Arc::new(store.into()), Guard::start(guard, lock)?);
+        Ok(Self { options, origin, is_new, machine, store, guard })
+    }
+
+    /// Returns what is left, unless it was `stopped`. By then none of its programs runs.
+    pub async fn run(mut self, host: &impl Host, stopped: impl Future) -> Result<Option<Census>> {
+        let mut stopped = pin!(stopped.fuse());
+        let (feed, shards) = tokio::select! {
+            opened = self.open_feed(host) => opened?,
+            _ = &mut stopped => return Ok(None),
+        };
+        let Self { options, origin, machine, store, guard: (guard, mut guardian), .. } = self;
+        let ended = {
+            let program = Program::start(options.program, options.is_long_lived, guard)?;
+            let prover = Prover::new(host, options.with_certificate, origin.upgraded_ms);
+            let turns = Vec::from_iter((0..shards).map(|_| Semaphore::new(TASKS_PER_SHARD)));
+            let mut shell = Shell {
+                host,
+                rules: options.rules,
+                machine,
+                store,
+                program: &program,
+                prover: &prover,
+                turns: &turns,
+                tasks: FuturesUnordered::new(),
+                is_saving: false,
+                census: None,
+                next_census: Instant::now(),
+                failures: BTreeMap::new(),
+                began: Instant::now(),
+            };
+            shell.machine.start(0, shards);
+            let ended = tokio::select! {
+                ended = shell.work(feed, stopped) => ended,
+                _ = guardian.wait() => Err(anyhow!("the programs' guard has gone")),
+            };
+            let finished = shell.finish().await;
+            ended.and_then(|left| finished.map(|()| left))
+        };
+        guardian.wait().await?;
+        ended
+    }
+
+    async fn open_feed(&mut self, host: &impl Host) -> Result<(Feed, u32)> {
+        let follows = self.origin.follows;
+        let (client, once) = (host.client(), self.options.rules.once);
+        let count =
+            persist(host, once, async || Ok(client.network().await?.shards.len() as u32)).await?;
+        if let Some(committee) = follows.committee {
+            persist(host, once, async || host.live(committee).await).await?;
+        }
+        let selection = Selection { proofs: true, ..follows.selection() };
+        let shards = Vec::from_iter(selection.shards(count).filter(|it| follows.takes(*it)));
+        let from_now = self.origin.from_now || self.options.from_now;
+        if from_now {
+            self.start_from_now(host, &selection, &shards).await?;
+        }
+        let after = self.machine.bookmarks().clone();
+        let options = FeedOptions { selection, after, from_now, shards: Some(shards) };
+        Ok((persist(host, once, async || Ok(client.feed(options.clone()).await?)).await?, count))
+    }
+
+    /// "Now" is when the state was made. A shard that gives no place then has none later: what it
+    /// approves from then on cannot be told from what it approved before.
+    async fn start_from_now(
+        &mut self,
+        host: &impl Host,
+        selection: &Selection,
+        shards: &[ShardId],
+    ) -> Result<()> {
+        if self.is_new {
+            let ask = async |shard: &ShardId| {
+                let query = FeedQuery {
+                    shard: *shard,
+                    selection: selection.clone(),
+                    from_now: true,
+                    ..FeedQuery::default()
+                };
+                let page = host.client().outcomes(query).await?;
+                let record = Record::Bookmark(page.shard, page.bookmark);
+                let changes = [(record.key(), Some(record.clone()))].into();
+                save(&self.store, changes).await.map(|orders| (record, orders))
+            };
+            for answer in join_all(shards.iter().map(ask)).await {
+                match answer {
+                    Ok((record, orders)) => {
+                        let orders = orders.into_iter().map(|it| Record::Order(0, it));
+                        orders.chain([record]).for_each(|it| self.machine.load(it));
+                    }
+                    Err(why) if is_unanswered(&why) => {}
+                    Err(why) => return Err(why),
+                }
+            }
+        }
+        for shard in shards.iter().filter(|it| !self.machine.bookmarks().contains_key(it)) {
+            let what = format!(
+                "shard {shard} gave no place when --from-now began, so what it approves before it gives one is skipped"
+            );
+            ensure!(self.options.rules.allow_gaps, Halt::Gap(what));
+            host.note(&format!("GAP: {what}"));
+        }
+        Ok(())
+    }
+}
+
+struct Shell<'a, H> {
+    host: &'a H,
+    rules: Rules,
+    machine: Machine,
+    store: Arc<Mutex<Store>>,
+    program: &'a Program,
+    prover: &'a Prover<'a, H>,
+    /// For each shard.
+    turns: &'a [Semaphore],
+    tasks: FuturesUnordered<LocalBoxFuture<'a, Event>>,
+    is_saving: bool,
+    /// It is reported once it is saved, so that `executor status` lists whatever a metric counts.
+    census: Option<Census>,
+    next_census: Instant,
+    /// The last error of each committee that is failing, for the exit code.
+    failures: BTreeMap<Name, Error>,
+    began: Instant,
+}
+
+impl<'a, H: Host> Shell<'a, H> {
+    async fn work(
+        &mut self,
+        mut feed: Feed,
+        mut stopped: impl Future + Unpin,
+    ) -> Result<Option<Census>> {
+        // For each shard that it has yet to catch up with, the newest outcome when this began.
+        let mut goals = BTreeMap::from_iter(feed.shards().iter().map(|shard| (*shard, None)));
+        let (mut read, mut is_caught_up, mut is_stopped) = (Ok(()), false, false);
+        let mut last_moment = None;
+        let mut alarm = pin!(sleep_until(self.began));
+        loop {
+            if goals.is_empty() && !is_caught_up && self.rules.once {
+                self.machine.close();
+            }
+            self.perform();
+            if goals.is_empty() && !std::mem::replace(&mut is_caught_up, true) && !self.rules.once {
+                self.host.report(Progress::CaughtUp);
+                self.host.note("caught up; following the feed");
+            }
+            let now = Instant::now();
+            if read.is_err() || self.machine.gap().is_some() {
+                last_moment.get_or_insert(now + LAST_MINUTE);
+            }
+            if self.machine.is_finished() || last_moment.is_some_and(|it| now >= it) {
+                break;
+            }
+            let due = self.machine.deadline().map(|it| self.began + Duration::from_millis(it));
+            let due = due.into_iter().chain(last_moment).min().unwrap_or(now + LAST_MINUTE);
+            if alarm.deadline() != due {
+                alarm.as_mut().reset(due);
+            }
+            let next_page = persist(self.host, self.rules.once, async || Ok(feed.next().await?));
+            tokio::select! {
+                Some(event) = self.tasks.next() => self.handle_all(event)?,
+                page = next_page, if self.machine.wants_page() => match page {
+                    Ok(page) => {
+                        self.host.report(Progress::Heard(page.shard));
+                        let goal = goals.get_mut(&page.shard).map(|it| *it.get_or_insert(page.newest));
+                        if goal.is_some_and(|it| page.bookmark.has_passed(it)) {
+                            goals.remove(&page.shard);
+                        }
+                        self.tell_time();
+                        self.machine.handle_page(page, |it| self.prover.is_chosen(it));
+                    }
+                    Err(why) => {
+                        read = Err(why.context("cannot read the feed"));
+                        self.machine.close();
+                    }
+                },
+                _ = &mut stopped => {
+                    (is_stopped, last_moment) = (true, Some(now + GRACE));
+                    self.machine.stop();
+                }
+                () = &mut alarm => self.tell_time(),
+            }
+        }
+        if is_stopped { Ok(None) } else { self.conclude(read).map(Some) }
+    }
+
+    fn conclude(&mut self, read: Result<()>) -> Result<Census> {
+        let gap = self.machine.gap().map(|what| Halt::Gap(what.into()).into());
+        let failures = std::mem::take(&mut self.failures).into_iter();
+        let failures = failures
+            .filter(|it| self.machine.is_failing(it.0))
+            .map(|(name, why)| why.context(name));
+        let mut errors = read.err().into_iter().chain(gap).chain(failures);
+        let Some(first) = errors.next() else { return Ok(self.machine.census()) };
+        errors.for_each(|other| self.host.note(&format!("also: {other:#}")));
+        Err(first)
+    }
+
+    /// Ends every program, and saves what they have answered.
+    async fn finish(mut self) -> Result<()> {
+        self.machine.stop();
+        self.perform();
+        self.program.finish().await;
+        while self.is_saving || !self.machine.is_finished() {
+            let event = self.tasks.next().await.expect("something is owed");
+            self.handle(event)?;
+        }
+        save(&self.store, self.machine.take_changes()).await.map(drop)
+    }
+
+    fn tell_time(&mut self) {
+        self.machine.handle_time(self.began.elapsed().as_millis() as Millis);
+    }
+
+    fn handle_all(&mut self, first: Event) -> Result<()> {
+        let mut next = Some(first);
+        for _ in 0..EVENTS_AT_ONCE {
+            let Some(event) = next.take() else { return Ok(()) };
+            self.handle(event)?;
+            next = self.tasks.next().now_or_never().flatten();
+        }
+        next.map_or(Ok(()), |event| self.handle(event))
+    }
+
+    fn handle(&mut self, event: Event) -> Result<()> {
+        self.tell_time();
+        match event {
+            Event::Saved(orders) => {
+                self.is_saving = false;
+                self.machine.handle_saved(orders?);
+                self.census
+                    .take()
+                    .into_iter()
+                    .for_each(|it| self.host.report(Progress::Counted(it)));
+            }
+            Event::Word(committee, word) => {
+                let word = word.map_err(|why| self.trouble(committee, why));
+                self.machine.handle_word(committee, word);
+            }
+            Event::Reread(committee, page) => {
+                let page = page.map_err(|why| self.trouble(committee, why));
+                self.machine.handle_reread(committee, page.map(|it| *it));
+            }
+            Event::Proofs(committee, ids, proofs) => {
+                let proofs =
+                    proofs.map_err(|why| self.trouble(committee, why)).map(|(word, proofs)| {
+                        let judge = |(proof, id): (Result<Proven>, Id)| match proof {
+                            Err(why) if is_gone(&why) => Err(Trouble::Gone),
+                            proof => proof.map_err(|why| {
+                                self.trouble(committee, why.context(format!("decision {id}")))
+                            }),
+                        };
+                        // Backwards, so that the error which is kept is the earliest.
+                        let mut proofs =
+                            Vec::from_iter(proofs.into_iter().zip(ids).rev().map(judge));
+                        proofs.reverse();
+                        (word, proofs)
+                    });
+                self.machine.handle_proofs(committee, proofs);
+            }
+            Event::Answer(committee, id, answer) => {
+                if let Answer::Failed(why) = &answer {
+                    self.failures.insert(committee, anyhow!("{why}"));
+                }
+                self.machine.handle_answer(committee, id, answer);
+            }
+            Event::Reading(probe) => {
+                probe.into_iter().for_each(|it| self.machine.handle_reading(it))
+            }
+        }
+        Ok(())
+    }
+
+    fn trouble(&mut self, committee: Name, why: Error) -> Trouble {
+        if why.is::<Unpinned>() {
+            return Trouble::Unpinned;
+        }
+        let kind = if is_unanswered(&why) { Trouble::Unanswered } else { Trouble::Failed };
+        let trouble = kind(format!("{why:#}"));
+        self.failures.insert(committee, why);
+        trouble
+    }
+
+    fn perform(&mut self) {
+        while let Some(effect) = self.machine.poll_effect() {
+            let (prover, turns) = (self.prover, self.turns);
+            let turn = move |committee: Name| {
+                turns[committee.shard(turns.len() as u32) as usize].acquire()
+            };
+            match effect {
+                Effect::Save(changes) => {
+                    self.is_saving = true;
+                    if self.next_census <= Instant::now() {
+                        self.census = Some(self.machine.census());
+                        self.next_census = Instant::now() + REPORT_EVERY;
+                    }
+                    self.spawn(save(&self.store, changes).map(Event::Saved));
+                }
+                Effect::Ask(committee) => {
+                    self.spawn(prover.word(committee).map(move |it| Event::Word(committee, it)));
+                }
+                Effect::Reread(committee, after) => {
+                    let query = FeedQuery {
+                        shard: committee.shard(turns.len() as u32),
+                        // A program that takes a line at a time would keep the proofs of many lanes long.
+                        selection: Selection {
+                            committee: Some(committee),
+                            proofs: self.rules.lines_at_once > 1,
+                            ..Selection::default()
+                        },
+                        // The stored bookmarks are named for the executor's own selection.
+                        after: Some(after.unnamed()),
+                        ..FeedQuery::default()
+                    };
+                    let client = self.host.client();
+                    self.spawn(async move {
+                        let _turn = turn(committee).await;
+                        Event::Reread(
+                            committee,
+                            client.outcomes(query).await.map(Box::new).map_err(Error::from),
+                        )
+                    });
+                }
+                Effect::Prove(committee, approvals) => self.spawn(async move {
+                    let (_turn, ids) =
+                        (turn(committee).await, approvals.iter().map(|it| it.0).collect());
+                    Event::Proofs(committee, ids, prover.prove(committee, approvals).await)
+                }),
+                Effect::Start(committee, lines) => {
+                    for answer in self.program.give(lines) {
+                        self.spawn(answer.map(move |(id, it)| Event::Answer(committee, id, it)));
+                    }
+                }
+                Effect::Kill(id) => self.program.kill(id),
+                Effect::Probe(probe) => {
+                    self.spawn(
+                        self.program.probe().map(move |it| Event::Reading(it.then_some(probe))),
+                    );
+                }
+                Effect::Note(text) => self.host.note(&text),
+            }
+        }
+    }
+
+    fn spawn(&self, task: impl Future<Output = Event> + 'a) {
+        self.tasks.push(task.boxed_local());
+    }
+}
+
+fn save(
+    store: &Arc<Mutex<Store>>,
+    changes: Changes,
+) -> impl Future<Output = Result<Vec<Order>>> + use<> {
+    let store = store.clone();
+    let saved =
+        tokio::task::spawn_blocking(move || store.lock().expect("no save panics").save(changes));
+    async { saved.await.context("the save was cut short")? }
+}
+
+/// Tries again for as long as the cluster gives no answer, unless it is to try `once`.
+async fn persist<T>(
+    host: &impl Host,
+    once: bool,
+    mut attempt: impl AsyncFnMut() -> Result<T>,
+) -> Result<T> {
+    loop {
+        match attempt().await {
+            Err(why) if is_unanswered(&why) && !once => {
+                host.note(&format!("waiting for the cluster: {why:#}"));
+                sleep(PAUSE).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+pub fn is_unanswered(why: &Error) -> bool {
+    matches!(why.downcast_ref(), Some(Failure::Unknown(_)))
+}
+
+fn is_gone(why: &Error) -> bool {
+    use Refusal::{Interrupted, NoSuchItem, PastRetention};
+    matches!(why.downcast_ref(), Some(Failure::Refused(Interrupted | PastRetention | NoSuchItem)))
+}

@@ -1,0 +1,138 @@
+//! A state's files: where they are, whose they are, and who may use them.
+
+use super::{Store, upgrade};
+use crate::record::{Origin, Record};
+use anyhow::{Context, Result, ensure};
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, fchown};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+/// How long an executor waits for the guard of the last to end its programs.
+const LOCK_PATIENCE: Duration = Duration::from_secs(3);
+
+/// A state's name, with its links followed, so that all its names lead to one lock.
+pub struct Location {
+    pub(super) given: PathBuf,
+    pub(super) real: PathBuf,
+}
+
+impl Location {
+    pub fn of(given: &Path) -> Result<Self> {
+        let mut path = std::path::absolute(given)?;
+        let real = loop {
+            match (fs::canonicalize(&path), fs::read_link(&path)) {
+                // A link to a state that has yet to be made.
+                (Err(why), Ok(target)) if why.kind() == ErrorKind::NotFound => {
+                    path = path.with_file_name(target);
+                }
+                (Err(why), _) if why.kind() == ErrorKind::NotFound => break path,
+                (real, _) => break real.with_context(|| given.display().to_string())?,
+            }
+        };
+        Ok(Self { given: given.into(), real })
+    }
+
+    pub fn exists(&self) -> bool {
+        self.real.exists()
+    }
+
+    /// Keeps other executors from this state, until every copy of the result is closed.
+    pub fn lock(&self) -> Result<File> {
+        let began = Instant::now();
+        loop {
+            if let Some(lock) = self.try_lock()? {
+                return Ok(lock);
+            }
+            let is_patient = began.elapsed() < LOCK_PATIENCE;
+            ensure!(
+                is_patient,
+                "another executor, or its program, is using {}",
+                self.given.display()
+            );
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    pub fn try_lock(&self) -> Result<Option<File>> {
+        let path = self.real.with_added_extension("lock");
+        // Reading is enough for a lock, so it does not matter that root may have made the file.
+        let lock = File::open(&path).or_else(|_| self.create_beside(&path));
+        let lock = lock.with_context(|| format!("cannot write beside {}", self.given.display()))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => Ok(None),
+            locked => Ok(locked.map(|()| Some(lock))?),
+        }
+    }
+
+    fn create_beside(&self, path: &Path) -> io::Result<File> {
+        let file = File::create(path)?;
+        self.share_owner(&file).map(|()| file)
+    }
+
+    /// Gives a new file the state's owner and mode, if there is a state.
+    fn share_owner(&self, file: &File) -> io::Result<()> {
+        let Ok(state) = fs::metadata(&self.real) else { return Ok(()) };
+        if file.metadata()?.uid() != state.uid() {
+            fchown(file, Some(state.uid()), Some(state.gid()))?;
+        }
+        file.set_permissions(state.permissions())
+    }
+
+    /// Makes the state, or replaces that of an earlier release. A crash leaves it as it was, or whole.
+    /// The caller holds the lock.
+    fn create(&self, records: Vec<Record>) -> Result<()> {
+        let draft = tempfile::Builder::new().prefix(".executor").tempfile_in(self.folder())?;
+        Store::fill(draft.path(), records)?;
+        self.share_owner(draft.as_file())?;
+        // SQLite would apply the log of a state that was deleted to this one.
+        for suffix in ["-wal", "-shm"] {
+            let mut name = self.real.clone().into_os_string();
+            name.push(suffix);
+            remove_if_present(name.as_ref())?;
+        }
+        draft.as_file().sync_all()?;
+        draft.persist(&self.real)?;
+        Ok(File::open(self.folder())?.sync_all()?)
+    }
+
+    fn folder(&self) -> &Path {
+        self.real.parent().unwrap_or(&self.real)
+    }
+
+    /// Visits the records in the order of their keys. It leaves an earlier release's state as it is.
+    pub fn read(&self, visit: impl FnMut(Record)) -> Result<()> {
+        let Some(records) = upgrade::read(self)? else { return Store::open(self)?.read(visit) };
+        records.into_iter().for_each(visit);
+        Ok(())
+    }
+
+    /// For the holder of the lock. A state that does not exist yet gets this `origin`.
+    pub fn open_locked(&self, origin: Option<Origin>) -> Result<Store> {
+        let records = match origin.filter(|_| !self.exists()) {
+            Some(origin) => Some(upgrade::orders(self)?.chain([Record::Origin(origin)]).collect()),
+            None => upgrade::read(self)?,
+        };
+        if let Some(records) = records {
+            self.create(records)
+                .with_context(|| format!("cannot write {}", self.given.display()))?;
+            upgrade::tidy(self)?;
+        }
+        Store::open(self)
+    }
+
+    /// For an operator's command, which an executor may be running beside.
+    pub fn open(&self) -> Result<Store> {
+        if !upgrade::is_due(self)? {
+            return Store::open(self);
+        }
+        let _lock = self.lock().context("restart the executor with this release first")?;
+        self.open_locked(None)
+    }
+}
+
+pub(super) fn remove_if_present(path: &Path) -> io::Result<()> {
+    fs::remove_file(path)
+        .or_else(|why| if why.kind() == ErrorKind::NotFound { Ok(()) } else { Err(why) })
+}

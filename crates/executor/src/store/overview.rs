@@ -1,0 +1,55 @@
+//! A state as the executor will have it, once it has read the orders.
+
+use super::Location;
+use crate::record::{Approval, Backlog, Followed, Hold, Record, Ruling};
+use anyhow::Result;
+use quorate_protocol::{Id, Name};
+use std::collections::{BTreeMap, HashMap};
+
+#[derive(Default)]
+pub struct Overview {
+    pub follows: Option<Followed>,
+    pub committees: BTreeMap<Name, Remainder>,
+    rulings: HashMap<Id, Ruling>,
+}
+
+/// What is left to do for one committee, each part in its order.
+#[derive(Default)]
+pub struct Remainder {
+    pub held: Vec<(Approval, Hold)>,
+    pub waiting: Vec<Approval>,
+    pub backlog: Backlog,
+}
+
+impl Overview {
+    pub fn of(state: &Location) -> Result<Self> {
+        let mut overview = Self::default();
+        let Self { follows, committees, rulings } = &mut overview;
+        state.read(|record| match record {
+            Record::Origin(origin) => *follows = Some(origin.follows),
+            Record::Bookmark(..) => {}
+            Record::Backlog(name, backlog) => committees.entry(name).or_default().backlog = backlog,
+            Record::Waiting(it) => committees.entry(it.committee).or_default().waiting.push(it),
+            Record::Held(it, hold) => {
+                committees.entry(it.committee).or_default().held.push((it, hold))
+            }
+            Record::Order(_, order) => {
+                let standing = rulings.entry(order.id).or_insert(order.ruling);
+                *standing = order.ruling.max(*standing);
+            }
+        })?;
+        for Remainder { held, waiting, .. } in committees.values_mut() {
+            held.sort_by_key(|(it, _)| it.number);
+            let ruled = held.extract_if(.., |(it, hold)| {
+                rulings.get(&it.id) >= Some(&Ruling::ReleasedIn(hold.since))
+            });
+            waiting.extend(ruled.map(|(it, _)| it));
+            waiting.retain(|it| rulings.get(&it.id) != Some(&Ruling::Skipped));
+        }
+        Ok(overview)
+    }
+
+    pub fn skips(&self, id: Id) -> bool {
+        self.rulings.get(&id) == Some(&Ruling::Skipped)
+    }
+}

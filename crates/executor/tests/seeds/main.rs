@@ -1,0 +1,124 @@
+//! The machine alone, in a world that one seed chooses: a service, a disk, a program and an operator.
+//!
+//! A run has three parts. In the *storm* anything may happen. In the *calm* the troubles stay, and a
+//! sound committee must be paid as if they were not there. Then all is *mended*, and every approval
+//! must be accounted for. `EXECUTOR_SEEDS=0..10000` runs more than the usual share.
+
+mod checks;
+mod plot;
+mod service;
+mod world;
+
+use quorate_executor::machine::{Machine, Rules};
+use quorate_executor::record::{Backlog, Key, Record};
+use quorate_protocol::stream::Bookmark;
+use service::{Service, Temper};
+use std::collections::BTreeSet;
+use std::panic::catch_unwind;
+use std::{env, ops::Range, thread};
+use world::{Kind, World};
+
+/// What some seed of any hundred must have come to.
+const MARKS: [&str; 14] = [
+    "a crash cut a payment",
+    "a gap stopped it",
+    "a gap was passed",
+    "a probe freed a place",
+    "a release was paid",
+    "a run with --once ended",
+    "a skip ended a payment",
+    "a skip found it unstarted",
+    "a stop was clean",
+    "an approval was gone",
+    "an approval was held",
+    "the feed waited for room",
+    "the feed was read again",
+    "the live epoch came too late",
+];
+
+fn seeds() -> Range<u64> {
+    let Ok(text) = env::var("EXECUTOR_SEEDS") else { return 0..300 };
+    let (first, end) = text.split_once("..").expect("EXECUTOR_SEEDS is FIRST..END");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn no_seed_breaks_a_promise() {
+    const THREADS: usize = 4;
+    let share = |nth| {
+        let play = |seed| (seed, catch_unwind(|| plot::play(seed)));
+        Vec::from_iter(seeds().skip(nth).step_by(THREADS).map(play))
+    };
+    let runs = thread::scope(|scope| {
+        let threads = Vec::from_iter((0..THREADS).map(|nth| scope.spawn(move || share(nth))));
+        Vec::from_iter(threads.into_iter().flat_map(|it| it.join().unwrap()))
+    });
+    let failed = Vec::from_iter(runs.iter().filter(|it| it.1.is_err()).map(|it| it.0));
+    assert!(failed.is_empty(), "{} seeds failed: {failed:?}", failed.len());
+    if runs.len() >= 100 {
+        let marks = BTreeSet::from_iter(runs.into_iter().flat_map(|it| it.1.unwrap()));
+        assert_eq!(Vec::from_iter(marks), MARKS);
+    }
+}
+
+/// In the world's time, and in records written. `measure/executor.py` has the real time.
+#[test]
+fn a_committee_pays_no_more_beside_20_000_holds_and_500_hung_committees() {
+    for (kind, rules) in [
+        (Kind::PerPayment, Rules::per_payment(8)),
+        (Kind::Threaded, Rules::long_lived()),
+        (Kind::Batches, Rules::batches()),
+    ] {
+        let cost = |holds: usize, hung: usize| {
+            let mut world = World::new(0, 2, kind, rules);
+            let (sound, robbed) =
+                (world.service.found(Temper::Sound), world.service.found(Temper::Sound));
+            (0..holds).for_each(|_| world.approve(robbed, 0));
+            world.service.revoke(robbed, 0, world.now);
+            world.start();
+            world.run_for(20_000);
+            for _ in 0..hung {
+                let committee = world.service.found(Temper::Hangs);
+                (0..20).for_each(|_| world.approve(committee, 0));
+            }
+            // Most of them have yet to be tried, unless the program is long-lived.
+            world.run_for(10_000);
+            let (began, written) = (world.now, world.records_written);
+            (0..300).for_each(|_| world.approve(sound, 0));
+            while world.unpaid(sound) > 0 {
+                world.run_for(1);
+            }
+            (world.now - began, world.records_written - written)
+        };
+        let (alone, beside) = (cost(0, 0), cost(20_000, 500));
+        assert!(
+            2 * beside.0 <= 3 * alone.0 && 2 * beside.1 <= 3 * alone.1,
+            "{kind:?}: {alone:?} {beside:?}"
+        );
+    }
+}
+
+/// Chance seldom draws this: a committee's own page is read before a rollback, and comes after it.
+#[test]
+fn a_page_from_before_a_rollback_does_not_pass_for_what_came_after() {
+    let mut service = Service { shards: vec![Default::default()], ..Service::default() };
+    let committee = service.found(Temper::Sound);
+    let mut machine = Machine::new(Rules { allow_gaps: true, ..Rules::per_payment(1) });
+    let behind = Backlog { more_after: Some(Bookmark::default()), obstacle: None };
+    machine.load(Record::Backlog(committee, behind.clone()));
+    machine.start(0, 1);
+    service.end(committee, None);
+    let late = service.page(0, Some(committee), None, 10);
+
+    service.lose_newest(0, 1);
+    service.approve(committee, 0);
+    machine.handle_page(service.page(0, None, None, 10), |_| true);
+    machine.handle_reread(committee, Ok(late));
+    let stored = machine.take_changes().into_iter().rfind(|it| it.0 == Key::Backlog(committee));
+    let is_behind =
+        |it: Record| matches!(it, Record::Backlog(_, it) if it.more_after == behind.more_after);
+    assert!(
+        stored.is_none_or(|(_, it)| it.is_some_and(is_behind)),
+        "the new approval is passed over"
+    );
+}

@@ -1,0 +1,178 @@
+//! Whether an approval may be acted on: promise S.
+//!
+//! An outcome is judged by the epoch that the decision captured, and never changes. Its clearance is
+//! judged by the live epoch, and does. Every epoch lists all the keys that its committee has ever
+//! revoked, so those two epochs are all of the chain that is needed. `journal/revocation.md` says why.
+
+use crate::proof::Certificate;
+use crate::reply::Outcome;
+use crate::{Epoch, EpochNumber, MAX_REVOKED, Weight};
+use quorate_crypto::PublicKey;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, fmt};
+
+/// Whether an approval may be acted on now. The gravest sorts last.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Clearance {
+    /// It may.
+    Clear,
+    /// Not until its committee thaws.
+    Frozen,
+    /// Not even then: a revoked key opened it, or it is short of its threshold without such keys.
+    Revoked,
+}
+
+impl Clearance {
+    /// For a decision that `approvers` approved in `captured`. Each counts once.
+    ///
+    /// It reads none of them unless the committee has revoked a key.
+    pub fn of<'a>(
+        live: &Epoch,
+        captured: &Epoch,
+        opener: &PublicKey,
+        approvers: impl IntoIterator<Item = &'a PublicKey>,
+    ) -> Self {
+        Self::whoever_signed(live, captured.number()).unwrap_or_else(|| {
+            let sound = approvers.into_iter().filter(|key| !live.has_revoked(key));
+            let weight: Weight = captured.weight_among(sound);
+            if live.has_revoked(opener) || weight < captured.config().threshold {
+                Self::Revoked
+            } else {
+                Self::if_sound(live)
+            }
+        })
+    }
+
+    /// The clearance of every approval of the epoch `captured`, if they all have the same.
+    ///
+    /// No epoch seats a key that it has revoked, so the live epoch's own approvals rest on none.
+    #[inline]
+    pub fn whoever_signed(live: &Epoch, captured: EpochNumber) -> Option<Self> {
+        (captured == live.number() || live.config().revoked.is_empty())
+            .then(|| Self::if_sound(live))
+    }
+
+    /// Whether every approval has the same clearance under `next` as under `live`, as after a routine rotation.
+    pub fn is_unchanged(live: &Epoch, next: &Epoch) -> bool {
+        let (old, new) = (live.config(), next.config());
+        (old.frozen, &old.revoked) == (new.frozen, &new.revoked) && new.revoked.len() < MAX_REVOKED
+    }
+
+    /// Whether the service keeps such an approval's proof from where release 0.3.0's clients look for it.
+    ///
+    /// They would pay on the proof alone, and never read the epoch that revoked the key.
+    pub fn is_fenced(self, live: &Epoch) -> bool {
+        self != Self::Clear && !live.config().revoked.is_empty()
+    }
+
+    #[inline]
+    fn if_sound(live: &Epoch) -> Self {
+        if live.config().frozen { Self::Frozen } else { Self::Clear }
+    }
+}
+
+impl fmt::Display for Clearance {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl Certificate {
+    /// Nothing unless it is an approval. It is as fresh as `live`, so read that just before you act.
+    pub fn clearance(&self, live: &Epoch) -> Option<Clearance> {
+        let approvers = self.approvals.iter().map(|by| &by.key);
+        (self.outcome == Outcome::Approved)
+            .then(|| Clearance::of(live, &self.epoch, &self.open.body.opener, approvers))
+    }
+
+    /// Those of its opener and its approvers that `live` has revoked.
+    pub fn revoked_keys(&self, live: &Epoch) -> BTreeSet<PublicKey> {
+        let keys = self.approvals.iter().map(|by| by.key).chain([self.open.body.opener]);
+        keys.filter(|key| live.has_revoked(key)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Clearance::{Clear, Frozen, Revoked};
+    use super::*;
+    use crate::{Config, EpochError, Member};
+    use quorate_crypto::Hash;
+
+    fn key(who: impl Into<u32>) -> PublicKey {
+        PublicKey::from_bytes(&Hash::of(&who.into().to_le_bytes()).0).unwrap()
+    }
+
+    /// `h` weighs 2, and the others 1.
+    fn config(seated: &str, revoked: &str, frozen: bool) -> Config {
+        let member = |who: char| Member {
+            weight: 1 + u16::from(who == 'h'),
+            ..Member::voter(who.to_string().parse().unwrap(), key(who))
+        };
+        let revoked = revoked.chars().map(key).collect();
+        Config { frozen, revoked, ..Config::new(seated.chars().map(member).collect(), 2) }
+    }
+
+    fn first() -> Epoch {
+        Epoch::first(Hash::ZERO, "vault".parse().unwrap(), config("abcdh", "", false)).unwrap()
+    }
+
+    fn judge(live: &Epoch, opener: char, approvers: &str) -> Clearance {
+        Clearance::of(live, &first(), &key(opener), &Vec::from_iter(approvers.chars().map(key)))
+    }
+
+    #[test]
+    fn an_approval_is_held_by_a_freeze_or_by_a_revoked_key_that_it_needs() {
+        for (seated, revoked, frozen, opener, approvers, expected) in [
+            ("abcdh", "", false, 'a', "ab", Clear),
+            ("cdh", "", false, 'a', "ab", Clear),
+            ("abcdh", "", true, 'a', "ab", Frozen),
+            ("bcdh", "a", false, 'a', "bc", Revoked),
+            ("bcdh", "a", false, 'b', "ab", Revoked),
+            ("bcdh", "a", true, 'b', "ab", Revoked),
+            ("bcdh", "a", false, 'b', "abb", Revoked),
+            ("bcdh", "a", false, 'b', "bc", Clear),
+            ("bcdh", "a", true, 'b', "bc", Frozen),
+            ("bcdh", "a", false, 'b', "ah", Clear),
+            ("bcd", "ah", false, 'b', "ah", Revoked),
+            ("abcdh", "z", false, 'a', "ab", Clear),
+        ] {
+            let live = first().successor(config(seated, revoked, frozen)).unwrap();
+            assert_eq!(judge(&live, opener, approvers), expected, "{live:?} {opener} {approvers}");
+        }
+    }
+
+    #[test]
+    fn a_key_can_be_revoked_long_after_it_left_and_stays_revoked() {
+        let retired = first().successor(config("bcd", "", false)).unwrap();
+        let marked = retired.successor(config("bcd", "a", false)).unwrap();
+        let later = marked.successor(config("bc", "", false)).unwrap();
+        assert_eq!(
+            [&retired, &marked, &later].map(|it| judge(it, 'b', "ab")),
+            [Clear, Revoked, Revoked]
+        );
+        let seated_again = later.successor(config("abc", "", false));
+        assert_eq!(seated_again, Err(EpochError::Revoked("a".parse().unwrap())));
+
+        let (network, name, unmarked) = (Hash::ZERO, marked.committee(), config("bc", "", false));
+        let forgetful = Epoch::new(network, name, marked.genesis(), 4, marked.hash(), unmarked);
+        assert!(later.follows(&marked) && !forgetful.unwrap().follows(&marked));
+    }
+
+    #[test]
+    fn once_the_list_is_full_every_key_that_leaves_is_revoked() {
+        let mut next = config("bcd", "", false);
+        (1000..).take(MAX_REVOKED - 1).for_each(|who: u32| next.revoke(key(who)));
+        assert_eq!(judge(&first().successor(next.clone()).unwrap(), 'b', "ab"), Clear);
+        next.revoke(key('z'));
+        next.revoke(key('a'));
+        let full = first().successor(next.clone()).unwrap();
+        assert_eq!([judge(&full, 'b', "ab"), judge(&full, 'b', "bc")], [Revoked, Clear]);
+        next.revoked.insert(key('a'));
+        assert_eq!(first().successor(next), Err(EpochError::ManyRevoked));
+    }
+}

@@ -1,0 +1,92 @@
+//! Which of the approvals in some files are held, as far as can be known with no network.
+//!
+//! A later file may bring a later epoch, so each approval is kept, in brief, until all are read.
+
+use crate::describe::{self, count, short};
+use crate::session::Session;
+use anyhow::Result;
+use quorate_crypto::Hash;
+use quorate_protocol::proof::Certificate;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Clearance, Epoch, Id, Name, Seat};
+use serde::Serialize;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+/// A report names this many.
+const MOST_NAMED: usize = 20;
+
+#[derive(Default)]
+pub struct Holds {
+    /// By the hash of the epoch that they captured.
+    approvals: HashMap<Hash, (Arc<Epoch>, Vec<Approval>)>,
+}
+
+struct Approval {
+    id: Id,
+    opener: Seat,
+    approvers: Box<[Seat]>,
+    /// What the service said when the certificate was fetched, if it said that it was held.
+    stated: Option<Clearance>,
+}
+
+#[derive(Serialize)]
+pub struct Held(BTreeMap<Id, Clearance>);
+
+impl Holds {
+    /// The caller verifies it.
+    pub fn note(&mut self, certificate: &Certificate, stated: Option<Clearance>) {
+        let (epoch, open) = (&certificate.epoch, &certificate.open.body);
+        let is_approved = certificate.outcome == Outcome::Approved;
+        let Some(opener) = epoch.seat_of(&open.opener).filter(|_| is_approved) else { return };
+        let approvers =
+            certificate.approvals.iter().filter_map(|by| epoch.seat_of(&by.key)).collect();
+        let (_, all) = self.approvals.entry(epoch.hash()).or_insert((epoch.clone(), Vec::new()));
+        all.push(Approval { id: open.id(), opener, approvers, stated });
+    }
+
+    /// Judges by the last epoch of each committee's chain, or by its pin if that is later.
+    pub fn judge<'a>(
+        self,
+        session: &Session,
+        lasts: impl Iterator<Item = &'a Arc<Epoch>>,
+    ) -> Result<Held> {
+        let mut newest = HashMap::<Name, Arc<Epoch>>::new();
+        for last in lasts {
+            let pinned =
+                session.pins.get(last.network(), last.committee())?.and_then(|it| it.verified);
+            let later =
+                pinned.filter(|it| it.genesis() == last.genesis() && it.number() > last.number());
+            newest.insert(last.committee(), later.unwrap_or(last.clone()));
+        }
+        let mut held = BTreeMap::new();
+        for (captured, approvals) in self.approvals.values() {
+            let live = &newest[&captured.committee()];
+            let key = |seat: &Seat| &captured.members()[usize::from(*seat)].key;
+            for Approval { id, opener, approvers, stated } in approvals {
+                let found = Clearance::of(live, captured, key(opener), approvers.iter().map(key));
+                let gravest = stated.map_or(found, |stated| stated.max(found));
+                held.extend((gravest != Clearance::Clear).then_some((*id, gravest)));
+            }
+        }
+        Ok(Held(held))
+    }
+}
+
+impl Held {
+    pub fn gravest(&self) -> Option<Clearance> {
+        self.0.values().copied().max()
+    }
+
+    pub fn describe(&self) -> String {
+        let line = |(id, clearance): (&Id, &Clearance)| {
+            Some(format!("HELD: {}, since {}.\n", short(*id), describe::hold(*clearance)?))
+        };
+        let mut text: String = self.0.iter().take(MOST_NAMED).filter_map(line).collect();
+        if self.0.len() > MOST_NAMED {
+            text +=
+                &format!("HELD: {} in all; --json lists them.\n", count(self.0.len(), "approval"));
+        }
+        text
+    }
+}

@@ -1,0 +1,36 @@
+//! Live epochs that are as new as the question, at one read for many decisions.
+//!
+//! The last epoch that an inbox has told is no such thing. Pause the node that serves the stream, and
+//! freeze the committee through another: for seconds the stream is silent, and looks up to date.
+
+use crate::session::Session;
+use anyhow::Result;
+use quorate_protocol::{Epoch, Name};
+use std::{cell::RefCell, collections::HashMap, rc::Rc, sync::Arc, time::Instant};
+use tokio::sync::Mutex;
+
+/// When a committee's last read began, and what it found.
+type LastRead = Mutex<Option<(Instant, Arc<Epoch>)>>;
+
+#[derive(Default)]
+pub struct FreshEpochs(RefCell<HashMap<Name, Rc<LastRead>>>);
+
+impl FreshEpochs {
+    /// Verified, and from a read that began after this call. Those who ask during one read share the next.
+    pub async fn live(&self, session: &Session, committee: Name) -> Result<Arc<Epoch>> {
+        let (asked, last) =
+            (Instant::now(), self.0.borrow_mut().entry(committee).or_default().clone());
+        let mut last = last.lock().await;
+        let began = Instant::now();
+        let live = match &*last {
+            Some((read, live)) if *read > asked => return Ok(live.clone()),
+            // That saves reading the pin.
+            Some((_, known)) if session.client()?.committee(committee).await?.epoch == *known => {
+                known.clone()
+            }
+            _ => Box::pin(session.live(committee)).await?.epoch,
+        };
+        *last = Some((began, live.clone()));
+        Ok(live)
+    }
+}

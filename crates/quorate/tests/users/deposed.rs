@@ -1,0 +1,68 @@
+//! Nodes that the fleet has gone on without still give their old view. No command may act on it.
+
+#[allow(dead_code, reason = "the bench uses all of it")]
+#[path = "../../../bench/src/faults/proxy.rs"]
+mod proxy;
+
+use crate::backup::{Stopper, UNPINNED, approve, remove_carol};
+use crate::desk::treasury;
+use proxy::{Cut, Proxies};
+use quorate_client::ClusterFile;
+use quorate_protocol::NodeId;
+use std::time::Duration;
+
+#[test]
+fn a_backup_through_the_follower_of_a_deposed_leader_lacks_nothing() {
+    let desk = treasury("--nodes 5 --shards 1 --threads 1");
+    let (_stopper, cluster) = (Stopper(&desk, "restored"), desk.cluster());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let proxies = Proxies::start(&runtime, &cluster).unwrap();
+    cluster.down().unwrap();
+    cluster.ids().into_iter().for_each(|id| cluster.set_dial(id, proxies.dial_table(id)).unwrap());
+    desk.ok("quorate cluster up --dir net && quorate fleet status --healthy --wait 60s");
+    let status = desk.json("quorate fleet status");
+    let leader = status["shards"][0]["leader"].as_u64().unwrap() as NodeId;
+    let side = vec![leader, (leader + 1) % 5];
+    let mut file = ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
+    file.nodes.retain(|node| node.id == side[1]);
+    desk.write("follower.toml", file.to_toml());
+
+    side.iter().for_each(|id| cluster.pause(*id).unwrap());
+    proxies.set(Cut { side: side.clone(), mute: true, deaf: true, resets: true });
+    let paid = approve(&desk, "");
+    remove_carol(&desk, "treasury");
+    let rest = Vec::from_iter(cluster.ids().into_iter().filter(|id| !side.contains(id)));
+    rest.iter().for_each(|id| cluster.kill(*id).unwrap());
+    cluster.resume(side[1]).unwrap();
+    let mut backup =
+        desk.shell("quorate fleet backup --out backup --cluster follower.toml").spawn().unwrap();
+    std::thread::sleep(Duration::from_millis(150));
+    cluster.resume(leader).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    proxies.set(Cut::default());
+    desk.ok("quorate cluster up --dir net");
+    if !backup.wait().unwrap().success() {
+        desk.ok("quorate fleet backup --out backup --cluster follower.toml");
+    }
+
+    desk.ok(
+        "quorate cluster down --dir net && quorate cluster restore --from backup --dir restored",
+    );
+    desk.ok("quorate cluster up --dir restored");
+    assert_eq!(desk.json(&format!("{UNPINNED} committee show treasury"))["epoch"], 2);
+    assert_eq!(
+        desk.json(&format!("{UNPINNED} decision show treasury {paid}"))["outcome"],
+        "approved"
+    );
+}
+
+#[test]
+fn no_key_is_distrusted_on_the_word_of_a_node_that_missed_an_order() {
+    let desk = treasury("--nodes 3 --shards 1 --threads 1");
+    desk.ok("quorate cluster stop --dir net 2 && quorate cluster grow --dir net --nodes 1");
+    let (cluster, before) = (desk.cluster(), desk.read("net/cluster.toml"));
+    cluster.down().and_then(|()| cluster.start(2)).unwrap();
+    desk.ok("timeout 60 sh -c 'until quorate fleet nodes; do sleep 0.1; done'");
+    desk.exits(6, "quorate fleet trust --prune --yes", "most nodes must confirm");
+    assert_eq!(desk.read("net/cluster.toml"), before);
+}

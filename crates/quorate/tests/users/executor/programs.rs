@@ -1,0 +1,154 @@
+//! How the executor starts and ends its programs.
+
+use super::{EXECUTOR, NOTHING, numbers, until};
+use crate::desk::{Desk, ONE_NODE, Running, treasury};
+
+/// Notes its pid and waits for the bank. It runs under `timeout`, which gives it a group of its own.
+const BANK: &str =
+    "echo $$ >> pids; until [ -e bank-is-back ]; do sleep 0.05; done; echo paid >> ledger";
+const ID: &str = r#"id=${line#*'"id":"'}; id=${id%%'"'*}"#;
+
+impl Desk {
+    /// A program of either kind, which runs `body` for each `$line`.
+    fn program(&self, mode: &str, body: &str) -> String {
+        let answer = if mode.contains("--long-lived") { "echo $id" } else { "" };
+        self.write("pay", format!("while read -r line; do {ID}\n{body}\n{answer}\ndone"));
+        format!("{EXECUTOR} {mode} -- sh pay")
+    }
+
+    /// Starts an executor, and waits until its payment hangs two processes below its program.
+    fn hang(&self, mode: &str) -> Running {
+        self.ok("rm -f pids bank-is-back ledger");
+        self.write("bank", BANK);
+        let command = self.program(mode, "timeout 600 sh bank");
+        let executor = Running::start(self, &format!("sh -c 'echo $$ > executor; exec {command}'"));
+        until("the payment hangs", || self.run("test -s pids").0 == 0);
+        executor
+    }
+
+    fn banks_running(&self) -> usize {
+        let runs = |pid: &&str| {
+            std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|it| !it.contains(") Z"))
+        };
+        self.read("pids").lines().filter(runs).count()
+    }
+}
+
+#[test]
+fn a_skip_returns_once_nothing_of_the_payment_runs_and_says_that_it_had_started() {
+    let desk = treasury(ONE_NODE);
+    for mode in ["", "--long-lived", "--long-lived --batches"] {
+        let id = desk.approve("treasury", "slow", "alice bob");
+        let _executor = desk.hang(mode);
+        // Through a link, it is still the same state.
+        desk.ok("ln -sf state.json link");
+        let skip = format!("quorate executor skip treasury {id} --state link -y");
+        desk.exits(0, &skip, "MAY ALREADY BE PAID");
+        assert_eq!(desk.banks_running(), 0, "{mode}");
+        desk.write("bank-is-back", "");
+        desk.approve("treasury", "next", "alice bob");
+        until("the next is done", || desk.path("ledger").exists() && desk.waiting().is_empty());
+        assert_eq!(desk.read("ledger"), "paid\n");
+    }
+}
+
+#[test]
+fn no_program_outlives_an_executor_that_is_stopped_or_killed() {
+    let desk = treasury(ONE_NODE);
+    for (mode, signal) in [("", "TERM"), ("", "KILL"), ("--long-lived", "KILL")] {
+        desk.approve("treasury", "slow", "alice bob");
+        let _executor = desk.hang(mode);
+        desk.ok(&format!("kill -{signal} $(cat executor); while ! flock -n state.json.lock true; do sleep 0.05; done"));
+        assert_eq!(desk.banks_running(), 0, "{mode} {signal}");
+        desk.ok(&format!("touch bank-is-back; {EXECUTOR} --once {mode} -- sh pay"));
+        assert_eq!(desk.read("ledger"), "paid\n");
+    }
+}
+
+#[test]
+fn a_second_executor_is_refused_under_any_name_and_a_stop_lets_a_payment_finish() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "slow", "alice bob");
+    let _executor = desk.hang("");
+    desk.exits(
+        1,
+        "ln -s state.json link; quorate executor --state link -- false",
+        "another executor",
+    );
+    desk.ok("kill $(cat executor); touch bank-is-back; flock state.json.lock true");
+    assert_eq!(desk.read("ledger"), "paid\n");
+    assert_eq!(desk.execute(0, "", ""), NOTHING);
+}
+
+#[test]
+fn a_failed_program_leaves_no_child_to_pay_beside_the_next_try() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "twice", "alice bob");
+    desk.write("bank", BANK);
+    for mode in ["--once", "--once --long-lived"] {
+        desk.write("pids", "");
+        let body = "sh bank >/dev/null 2>&1 & until [ -s pids ]; do sleep 0.05; done; exit 1";
+        desk.exits(1, &desk.program(mode, body), "the program");
+        assert_eq!(desk.banks_running(), 0, "{mode}");
+    }
+}
+
+#[test]
+fn a_long_lived_program_is_given_no_line_that_would_wait_through_a_freeze() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate committee found other alice.pub --threshold 1");
+    desk.write("given", "");
+    desk.approve("other", "first", "alice");
+    let body = r#"echo "$line" >> given; until [ -e gate ]; do sleep 0.05; done"#;
+    let _executor = Running::start(&desk, &desk.program("--long-lived", body));
+    until("it is busy", || desk.paid() == ["first"]);
+    desk.approve("other", "second", "alice");
+    desk.approve("treasury", "stolen", "alice bob");
+    until("all three wait", || desk.waiting().len() == 3);
+    desk.rotate("--freeze");
+    desk.json("quorate rotation propose other --freeze --approve");
+    desk.write("gate", "");
+    let are_frozen = || desk.waiting().iter().filter(|[_, status]| status == "frozen").count() == 2;
+    until("both are held", || are_frozen() || desk.paid().len() > 1);
+    assert_eq!(desk.paid(), ["first"]);
+
+    // It can now say that these never started.
+    let [id, _] = desk.waiting().remove(0);
+    let output = desk.ok(&format!("quorate executor skip other {id} --state state.json -y"));
+    assert!(!output.contains("WARNING"), "{output}");
+}
+
+#[test]
+fn a_long_reason_is_one_failure_and_does_not_end_the_program() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate committee found other alice.pub --threshold 1");
+    desk.approve("other", "bad", "alice");
+    desk.approve("treasury", "good", "alice bob");
+    let body = r#"echo $$ >> pids; case $line in *'"bad"'*) printf '%s declined \377%5000s\n' $id .; continue;; esac"#;
+    desk.exits(1, &desk.program("--once --long-lived", body), "printed \"declined");
+    let pids = desk.read("pids");
+    assert!(
+        matches!(Vec::from_iter(pids.lines())[..], [first, second] if first == second),
+        "{pids}"
+    );
+    assert_eq!(desk.waiting().len(), 1);
+}
+
+#[test]
+fn more_committees_than_there_are_jobs_hang_and_another_is_still_paid() {
+    let desk = treasury(ONE_NODE);
+    desk.flood((0..20).map(|it| format!("t-{it}")), &[vec!["bad".into()], numbers(15)].concat());
+    // The first try fails, so that they also hang as retries. A long-lived program reads on.
+    let hang = r#"case $line in *'"bad"'*) mkdir tried-$id 2>/dev/null && exit 1; echo >> hung; exec sleep 600;; esac"#;
+    let never_answer = r#"case $line in *'"bad"'*) echo >> hung; continue;; esac"#;
+    for (mode, body) in [("", hang), ("--long-lived", never_answer)] {
+        desk.ok("rm -f state.json; : > hung; : > given");
+        let command = desk.program(mode, &format!("{body}\necho \"$line\" >> given"));
+        let command = command.replace(" -- ", " --prefix t --trust-prefix -- ");
+        let _executor = Running::start(&desk, &command);
+        until("all hang", || desk.read("hung").lines().count() == 20);
+        desk.approve("treasury", &format!("sound{}", mode.len()), "alice bob");
+        until("it is paid", || desk.paid().contains(&format!("sound{}", mode.len())));
+        assert!(desk.paid().iter().all(|it| it.starts_with("sound")));
+    }
+}

@@ -1,0 +1,179 @@
+//! The executor's state and pins: how they begin, whose they are, and what earlier releases left.
+
+use super::{EXECUTOR, HELD, NOTHING, until};
+use crate::desk::{BINARY, Desk, ONE_NODE, Running, treasury};
+use quorate_protocol::checked;
+use serde_json::{Value, json};
+use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
+
+impl Desk {
+    /// The state and the orders of release 0.3.0, which has read the whole feed.
+    fn write_old_state(&self, treasury: Value, orders: Value) {
+        let network =
+            quorate_client::ClusterFile::load(self.path("net/cluster.toml")).unwrap().network;
+        let follows =
+            json!({"network": network, "committee": null, "prefix": null, "part": [0, 1]});
+        let node = self.cluster().node(0).unwrap().http;
+        let bookmark = |shard: u32| {
+            let page = super::read(&node, &format!("/v1/outcomes/{shard}?from_now=true"));
+            page.split_once("\r\n\r\n").unwrap().1.parse::<Value>().unwrap()["bookmark"].take()
+        };
+        let bookmarks = json!({"0": bookmark(0), "1": bookmark(1)});
+        let state = json!({"version": 1, "follows": follows, "bookmarks": bookmarks, "committees": {"treasury": treasury}});
+        self.write("state.json", checked::seal(&state));
+        self.write("state.json.orders", checked::seal(&json!({"version": 1, "orders": orders})));
+    }
+}
+
+#[test]
+fn an_incident_of_an_earlier_release_is_still_held_although_the_upgrade_is_killed() {
+    let desk = treasury(ONE_NODE);
+    let [held, released, stolen] =
+        ["held", "released", "stolen"].map(|it| desk.approve("treasury", it, "carol alice"));
+    let [skipped, honest] =
+        ["skipped", "honest"].map(|it| desk.approve("treasury", it, "alice bob"));
+    // That release had no mark, so this key leaves without one.
+    desk.rotate("--remove carol");
+    desk.rotate("--freeze");
+    let hold = |id: &str| json!({"id": id, "removed_in": 2, "why": "an incident"});
+    let order = |verdict: Value| json!({"committee": "treasury", "verdict": verdict, "at_ms": 1});
+    for delay_ms in (0..60).step_by(4) {
+        desk.write_old_state(
+            json!({"queue": [stolen, skipped, honest], "obstacle": {"frozen": 3}, "held": [hold(&held), hold(&released)]}),
+            json!({&skipped: order(json!("skipped")), &released: order(json!({"released_in": 3}))}),
+        );
+        let expected =
+            [[&*held, "held"], [&stolen, "frozen"], [&honest, "frozen"], [&released, "frozen"]];
+        assert_eq!(desk.waiting(), expected);
+        let executor = Running::start(&desk, &format!("{EXECUTOR} -- false 2> /dev/null"));
+        std::thread::sleep(Duration::from_millis(delay_ms));
+        drop(executor);
+        assert_eq!(desk.waiting(), expected, "killed after {delay_ms} ms");
+        assert_eq!(desk.execute(HELD, "", "frozen"), NOTHING);
+        assert_eq!(desk.waiting(), expected);
+    }
+    desk.rotate("--unfreeze");
+    assert_eq!(desk.execute(HELD, "", "epoch 2 retired in an incident"), ["honest", "released"]);
+    assert_eq!(desk.waiting(), [[&*held, "held"], [&stolen, "held"]]);
+}
+
+#[test]
+fn a_key_that_an_old_client_removes_in_a_freeze_is_held_until_its_committee_uses_marks() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "stolen", "carol alice");
+    // These are the epochs that release 0.3.0 proposes.
+    desk.rotate("--remove carol --freeze --routine");
+    desk.rotate("--unfreeze");
+    assert_eq!(desk.execute(HELD, "", "epoch 2 retired in an incident"), NOTHING);
+
+    desk.rotate("--add dana.pub --revoke carol.pub -k dana.key");
+    desk.approve("treasury", "routine", "dana alice");
+    desk.rotate("--remove dana --freeze --routine");
+    desk.rotate("--unfreeze");
+    assert_eq!(desk.execute(HELD, "", ""), ["routine"]);
+}
+
+#[test]
+fn a_pin_of_release_0_2_is_no_choice_even_once_release_0_3_has_copied_it() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "paid", "alice bob");
+    let genesis = desk.json("quorate committee show treasury")["genesis"].take();
+    let pin = desk.ok("ls home/pins/*/treasury.pin").trim().to_owned();
+    desk.write(
+        &pin.replace(".pin", ".json"),
+        json!({"version": 1, "genesis": genesis, "verified": null}).to_string(),
+    );
+    assert_eq!(desk.execute(0, "", "treasury is not pinned"), NOTHING);
+    std::fs::remove_file(desk.path(&pin)).unwrap();
+    desk.json("quorate committee show treasury");
+    assert_eq!(desk.execute(0, "", "left alone"), NOTHING);
+    desk.json(&format!("quorate committee show treasury --genesis {genesis}"));
+    desk.rotate("--drill");
+    assert_eq!(desk.execute(0, "", ""), ["paid"]);
+}
+
+#[test]
+fn a_shard_that_was_away_when_from_now_began_is_a_gap() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "before", "alice bob");
+    desk.ok("quorate cluster down --dir net");
+    let executor = Running::start(&desk, &format!("{EXECUTOR} --from-now -- false"));
+    until("it has a state", || desk.path("state.json").exists());
+    drop(executor);
+    desk.ok(&format!("quorate cluster up --dir net {ONE_NODE}"));
+    desk.approve("treasury", "meanwhile", "alice bob");
+    for options in ["--from-now", ""] {
+        assert_eq!(desk.execute(6, options, "gave no place"), NOTHING);
+    }
+    assert_eq!(desk.execute(0, "--allow-gaps", "GAP: shard 1"), NOTHING);
+    desk.approve("treasury", "after", "alice bob");
+    assert_eq!(desk.execute(0, "--from-now", ""), ["after"]);
+}
+
+#[test]
+fn an_approval_that_passes_the_retention_while_frozen_stops_a_running_executor() {
+    let desk = treasury("--nodes 1 --shards 1 --retention 5s");
+    desk.json("quorate committee found other alice.pub --threshold 1");
+    let pay = "quorate decision open treasury lost --life 10s --approve -k alice.key -k bob.key";
+    let id = desk.id(pay);
+    desk.rotate("--freeze");
+    let run = format!("sh -c 'timeout 240 {EXECUTOR} -- true 2> notes; echo $? > code'");
+    let _executor = Running::start(&desk, &run);
+    until("it is dropped", || {
+        desk.json("quorate decision open other filler --life 2s --approve");
+        desk.run(&format!("quorate decision show treasury {id} --json"))
+            .1
+            .contains("past_retention")
+    });
+    assert!(desk.waiting().contains(&[id.clone(), "frozen".into()]));
+    desk.rotate("--unfreeze");
+    until("it exits", || desk.run("test -s code").0 == 0);
+    assert_eq!(desk.read("code"), "6\n");
+    assert!(
+        desk.read("notes").contains(&format!("GAP: treasury no longer holds the approval {id}"))
+    );
+    assert_eq!(desk.execute(0, "--allow-gaps", &id), NOTHING);
+}
+
+#[test]
+fn an_order_is_refused_in_a_state_that_does_not_follow_its_committee() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate committee found other alice.pub --threshold 1");
+    let id = desk.approve("treasury", "pay", "alice bob");
+    let shard = "treasury".parse::<quorate_protocol::Name>().unwrap().shard(2);
+    for options in ["--committee other", "--prefix o", &format!("--part {}/2", 1 - shard)] {
+        desk.ok("rm -f state.json");
+        assert_eq!(desk.execute(0, options, ""), NOTHING);
+        let skip = format!("quorate executor skip treasury {id} --state state.json -y");
+        desk.exits(2, &skip, "does not pay for treasury");
+    }
+}
+
+/// Without root there is no second user, and the same steps run as one.
+#[test]
+fn an_order_of_root_leaves_the_state_to_the_user_of_the_service() {
+    let desk = treasury(ONE_NODE);
+    let [first, second] = ["bad"; 2].map(|it| desk.approve("treasury", it, "alice bob"));
+    let own = std::fs::metadata(desk.path("")).unwrap().uid();
+    let (user, run_as) = match own {
+        0 => (65534, "setpriv --reuid 65534 --regid 65534 --clear-groups"),
+        _ => (own, ""),
+    };
+    let order = |id: &str| json!({id: {"committee": "treasury", "verdict": "skipped", "at_ms": 1}});
+    desk.write_old_state(
+        json!({"queue": [first, second], "more_after": null}),
+        order(&"0".repeat(80)),
+    );
+    desk.approve("treasury", "later", "alice bob");
+    desk.write("pay", super::PAY);
+    desk.ok(&format!("cp '{BINARY}' copy; : > given; chown {user} . given state.json*; chown -R {user} home net/cluster.toml"));
+    // This one takes over the old state, and the next is given beside a running executor.
+    desk.order(&format!("skip treasury {first}"));
+    let _executor =
+        Running::start(&desk, &format!("{run_as} ./copy executor --state state.json -- sh pay"));
+    until("it fails", || desk.waiting().first() == Some(&[second.clone(), "failing".into()]));
+    desk.order(&format!("skip treasury {second}"));
+    until("it goes on", || desk.paid() == ["later"]);
+    assert_eq!(desk.ok(&format!("find state.json* ! -uid {user}")), "");
+}

@@ -1,0 +1,228 @@
+//! Promise S for scripts and for the Rust client: nothing tells them to pay an approval that is held.
+
+use crate::desk::{Desk, ONE_NODE, treasury};
+use quorate_client::{Approvals, Client, ClusterFile, Options, Owing, Turn};
+use quorate_protocol::stream::Selection;
+use serde_json::Value;
+
+const HONEST: &str = "-k alice.key -k bob.key";
+
+fn approved(desk: &Desk, committee: &str, payload: &str, keys: &str) -> String {
+    desk.id(&format!(
+        "quorate decision open {committee} {payload} --reference {payload} --approve {keys}"
+    ))
+}
+
+fn rotate(desk: &Desk, edits: &str) {
+    desk.json(&format!("quorate rotation propose treasury {edits} --approve {HONEST}"));
+}
+
+fn get(desk: &Desk, path: &str) -> String {
+    let node = &ClusterFile::load(desk.path("net/cluster.toml")).unwrap().nodes[0].address;
+    desk.ok(&format!("curl -sf 'http://{node}/v1/{path}'"))
+}
+
+#[test]
+fn waiting_exits_11_for_an_approval_that_is_held() {
+    let desk = treasury(ONE_NODE);
+    let sound = approved(&desk, "treasury", "sound", HONEST);
+    let stolen = approved(&desk, "treasury", "stolen", "-k alice.key -k carol.key");
+    let wait = |code, id: &str, saying| {
+        desk.exits(code, &format!("quorate decision wait treasury {id}"), saying)
+    };
+    rotate(&desk, "--freeze");
+    wait(11, &sound, "HELD, since the committee is frozen");
+    rotate(&desk, "--unfreeze --remove carol --routine");
+    wait(0, &stolen, "is approved");
+
+    let revoke =
+        format!("quorate rotation propose treasury --revoke carol.pub --approve {HONEST} --yes");
+    desk.exits(0, &revoke, "revoke a key with no seat");
+    wait(0, &sound, "is approved");
+    wait(11, &stolen, "HELD, since it rests on a revoked key");
+    desk.exits(11, &format!("quorate decision wait treasury {stolen} --json"), r#""revoked""#);
+    desk.exits(0, &format!("quorate decision show treasury {stolen}"), "carol (revoked key)");
+    desk.exits(0, "quorate decision list treasury --all", "approved (HELD)");
+    desk.exits(11, "quorate decision open treasury stolen --reference stolen --yes", "revoked key");
+    desk.exits(
+        2,
+        &format!("quorate rotation propose treasury --add carol.pub {HONEST} --yes"),
+        "is revoked",
+    );
+}
+
+#[test]
+fn a_key_that_leaves_with_or_during_a_freeze_is_revoked() {
+    for rotations in
+        [["--freeze --remove carol", "--unfreeze"], ["--freeze", "--unfreeze --remove carol"]]
+    {
+        let desk = treasury(ONE_NODE);
+        let stolen = approved(&desk, "treasury", "stolen", "-k alice.key -k carol.key");
+        rotations.iter().for_each(|edits| rotate(&desk, edits));
+        desk.exits(11, &format!("quorate decision wait treasury {stolen}"), "revoked key");
+    }
+}
+
+#[test]
+fn verifying_offline_goes_by_the_newest_epoch_that_it_knows() {
+    let desk = treasury(ONE_NODE);
+    let sound = approved(&desk, "treasury", "sound", HONEST);
+    let stolen = approved(&desk, "treasury", "stolen", "-k alice.key -k carol.key");
+    desk.ok(&format!("quorate decision certificate treasury {sound} --out sound.json"));
+    desk.ok(&format!("quorate decision certificate treasury {stolen} --out stolen.json"));
+    desk.ok("quorate committee history treasury --out old.json");
+    rotate(&desk, "--revoke carol.pub");
+    desk.ok("quorate committee history treasury --out new.json");
+    desk.write(
+        "saved.json",
+        get(&desk, &format!("committees/treasury/decisions/{stolen}/certificate")),
+    );
+    desk.ok(&format!("quorate decision certificate treasury {stolen} --out late.json"));
+    let genesis = &desk.json("quorate committee show treasury")["genesis"];
+
+    let stranger =
+        format!("QUORATE_HOME=other quorate verify --cluster net/cluster.toml --genesis {genesis}");
+    desk.exits(0, &format!("{stranger} old.json stolen.json --approved"), "is approved");
+    for files in [
+        "new.json stolen.json",
+        "old.json stolen.json sound.json new.json",
+        "old.json saved.json",
+        "old.json late.json",
+    ] {
+        desk.exits(11, &format!("{stranger} {files} --approved"), "rests on a revoked key");
+        desk.exits(0, &format!("{stranger} {files}"), "HELD");
+    }
+    desk.exits(0, &format!("{stranger} new.json sound.json --approved"), "is approved");
+    desk.exits(11, "quorate verify old.json stolen.json --approved", "rests on a revoked key");
+}
+
+#[test]
+fn verifying_offline_knows_what_this_machine_has_just_revoked_or_frozen() {
+    for (command, saying) in [
+        ("key revoke carol.pub", "rests on a revoked key"),
+        ("rotation propose treasury --freeze --approve", "frozen"),
+    ] {
+        let desk = treasury(ONE_NODE);
+        let stolen = approved(&desk, "treasury", "stolen", "-k alice.key -k carol.key");
+        desk.ok(&format!("quorate decision certificate treasury {stolen} --out stolen.json"));
+        desk.ok("quorate committee history treasury --out old.json");
+        desk.json(&format!("quorate {command} {HONEST}"));
+        desk.exits(11, "quorate verify old.json stolen.json --approved", saying);
+    }
+}
+
+const THAW: &str = "quorate rotation propose treasury --unfreeze -k alice.key --yes";
+
+/// Frozen, under a time lock.
+fn locked() -> Desk {
+    let desk = treasury(ONE_NODE);
+    rotate(&desk, "--rotation-delay 1h");
+    rotate(&desk, "--freeze");
+    desk
+}
+
+#[test]
+fn a_thaw_is_refused_while_a_revocation_is_open() {
+    let desk = locked();
+    let thaw = desk.id("quorate rotation propose treasury --unfreeze");
+    let approve = format!("quorate rotation approve treasury {thaw}");
+    desk.ok(&format!("{approve} --out vote.json && quorate sign vote.json --yes"));
+    let id = desk.id("quorate rotation propose treasury --revoke carol.pub");
+
+    let advice = format!("quorate rotation wait treasury {}", &id[..12]);
+    for command in [THAW, &format!("{approve} --yes"), "quorate submit vote.json"] {
+        desk.exits(2, command, &advice);
+        desk.ok(&format!("{command} --thaw-anyway"));
+    }
+    desk.ok(&format!("quorate rotation reject treasury {thaw} -k bob.key --yes"));
+    desk.ok(&format!("quorate rotation withdraw treasury {id} --yes"));
+    desk.ok(THAW);
+}
+
+#[test]
+fn a_thaw_is_refused_after_a_restart_has_cancelled_a_revocation() {
+    let desk = locked();
+    rotate(&desk, "--revoke carol.pub");
+    desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+    desk.exits(2, THAW, "would revoke carol. It is interrupted");
+    desk.ok(&format!("{THAW} --revoke carol.pub"));
+}
+
+#[test]
+fn a_thaw_is_refused_after_a_rival_has_made_a_revocation_stale_unless_it_was_the_thiefs() {
+    let desk = treasury(ONE_NODE);
+    rotate(&desk, "--freeze");
+    desk.json("quorate rotation propose treasury --revoke alice.pub -k carol.key");
+    desk.json("quorate rotation propose treasury --revoke carol.pub");
+    rotate(&desk, "--drill");
+    desk.exits(2, THAW, "would revoke carol. It is stale");
+    rotate(&desk, "--revoke carol.pub");
+    rotate(&desk, "--unfreeze");
+}
+
+#[test]
+fn http_gives_the_clearance_in_reads_pages_and_streams() {
+    let desk = treasury(ONE_NODE);
+    let id = approved(&desk, "treasury", "stolen", "-k alice.key -k carol.key");
+    let ask = |path: &str| get(&desk, path).parse::<Value>().unwrap();
+    let clearances = || {
+        let (read, page) = (
+            ask(&format!("committees/treasury/decisions/{id}")),
+            ask("outcomes/0?committee=treasury"),
+        );
+        [read["tally"]["clearance"].clone(), page["endings"][0]["tally"]["clearance"].clone()]
+    };
+    assert_eq!(clearances(), ["clear"; 2]);
+    let late = desk.id("quorate decision open treasury late --approve -k carol.key");
+    let node = &ClusterFile::load(desk.path("net/cluster.toml")).unwrap().nodes[0].address;
+    let follow = format!("curl -sN 'http://{node}/v1/outcomes?committee=treasury' >stream");
+    let _stream = crate::desk::Running::start(&desk, &follow);
+    let streamed = |what: &str| {
+        desk.ok(&format!("timeout 120 sh -c 'until grep -qs {what} stream; do sleep 0.1; done'"))
+    };
+    streamed("clear");
+
+    rotate(&desk, "--revoke carol.pub");
+    assert_eq!(clearances(), ["revoked"; 2]);
+    assert_eq!(ask("committees/treasury")["revoked"][0], desk.read("carol.pub").trim());
+    desk.exits(0, &format!("quorate decision approve treasury {late} --yes"), "HELD");
+    streamed("revoked");
+}
+
+async fn next(approvals: &mut Approvals) -> String {
+    let text = |payload: &[u8]| String::from_utf8_lossy(payload).into_owned();
+    match approvals.next().await.unwrap() {
+        Turn::Act(it) => format!("pay {}", text(&it.open.body.payload.0)),
+        Turn::Held(it, clearance) => format!("{clearance} {}", text(&it.open.body.payload.0)),
+        Turn::Gap(cause) => panic!("{cause:?}"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_rust_payer_stops_between_two_payments_and_goes_on_after_a_restart_and_the_thaw() {
+    let desk = treasury("--nodes 1 --shards 1");
+    desk.json("quorate committee found payroll alice.pub --threshold 1");
+    approved(&desk, "treasury", "first", HONEST);
+    approved(&desk, "treasury", "second", HONEST);
+    approved(&desk, "treasury", "stolen", "-k alice.key -k carol.key");
+    approved(&desk, "treasury", "third", HONEST);
+    approved(&desk, "payroll", "wages", "");
+    let file = ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
+    let client = Client::new(&file, Options::default()).unwrap();
+    let mut approvals = client.approvals(Selection::default(), Owing::default()).await.unwrap();
+    assert_eq!(next(&mut approvals).await, "pay first");
+    rotate(&desk, "--freeze --revoke carol.pub");
+    assert_eq!(next(&mut approvals).await, "frozen second");
+    assert_eq!(next(&mut approvals).await, "pay wages");
+
+    let saved = serde_json::to_string(approvals.position()).unwrap();
+    let saved = serde_json::from_str(&saved).unwrap();
+    let mut approvals = client.approvals(Selection::default(), saved).await.unwrap();
+    approved(&desk, "payroll", "bonus", "");
+    assert_eq!(next(&mut approvals).await, "pay bonus");
+    rotate(&desk, "--unfreeze");
+    approved(&desk, "treasury", "fourth", HONEST);
+    for expected in ["pay second", "revoked stolen", "pay third", "pay fourth"] {
+        assert_eq!(next(&mut approvals).await, expected);
+    }
+}

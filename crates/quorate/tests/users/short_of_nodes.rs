@@ -1,0 +1,58 @@
+//! A fleet with fewer live nodes than replicas: what its status advises works, and so do its backups.
+
+use crate::backup::{RESTORED, Stopper, UNPINNED, approve, remove_carol};
+use crate::desk::treasury;
+
+const ADD_ONE: &str = "4 nodes left for 5 replicas; `quorate fleet add` 1 more, and then remove";
+
+/// Four live nodes cannot take five replicas, so a shard that has all four goes on naming the node that was removed.
+#[test]
+fn a_fleet_that_is_short_of_nodes_is_backed_up_and_restored() {
+    let desk = treasury("--nodes 6 --shards 4 --threads 1");
+    let (_stopper, cluster) = (Stopper(&desk, "restored"), desk.cluster());
+    let paid = approve(&desk, "");
+    [4, 5].into_iter().for_each(|id| cluster.kill(id).unwrap());
+    desk.json("quorate fleet write-off 4,5 -k net/fleet/operator.key");
+    assert!(desk.ok("quorate fleet status --wait 60s").contains(ADD_ONE));
+    desk.json("quorate fleet backup --out backup");
+    desk.json("quorate fleet remove 4 -k net/fleet/operator.key");
+    assert!(desk.ok("quorate fleet status --wait 60s").contains("still needs removed node 4"));
+    remove_carol(&desk, "treasury");
+    desk.json("quorate fleet backup --out backup");
+
+    desk.ok(
+        "quorate cluster down --dir net && quorate cluster restore --from backup --dir restored",
+    );
+    desk.ok("quorate cluster up --dir restored");
+    desk.ok(&format!("quorate fleet status --healthy --wait 60s {RESTORED}"));
+    assert_eq!(desk.json(&format!("{UNPINNED} committee show treasury"))["epoch"], 2);
+    assert_eq!(
+        desk.json(&format!("{UNPINNED} decision show treasury {paid}"))["outcome"],
+        "approved"
+    );
+}
+
+#[test]
+fn a_fleet_of_five_adds_a_node_before_it_removes_one() {
+    let desk = treasury("--nodes 5 --shards 4 --threads 1");
+    desk.cluster().kill(4).unwrap();
+    desk.json("quorate fleet write-off 4 -k net/fleet/operator.key");
+    assert!(desk.ok("quorate fleet status --wait 60s").contains(ADD_ONE));
+    desk.ok("quorate cluster grow --dir net --nodes 1");
+    desk.json("quorate fleet backup --out backup");
+    desk.json("quorate fleet remove 4 -k net/fleet/operator.key");
+    desk.ok("quorate fleet status --healthy --wait 60s");
+    desk.json("quorate fleet backup --out backup");
+}
+
+#[test]
+fn no_removal_leaves_half_of_the_roster_written_off() {
+    let desk = treasury("--nodes 7 --replicas 3 --shards 1 --threads 1");
+    (4..7).for_each(|id| desk.cluster().kill(id).unwrap());
+    desk.json("quorate fleet write-off 4-6 -k net/fleet/operator.key");
+    desk.ok("quorate fleet status --wait 60s");
+    let refusal = desk.ok("! quorate fleet remove 3 -k net/fleet/operator.key --yes 2>&1");
+    assert!(refusal.contains("first remove nodes 4-6"), "{refusal}");
+    desk.json("quorate fleet remove 3-6 -k net/fleet/operator.key");
+    desk.ok("quorate fleet status --healthy --wait 60s");
+}

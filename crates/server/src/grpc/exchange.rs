@@ -1,0 +1,132 @@
+//! One stream of batches. It has no task of its own: polling it for responses reads its requests.
+//!
+//! So a client that stops reading is no longer read from, and what it is owed stays bounded.
+
+use super::framing::{self, Messages};
+use crate::intake::Intake;
+use crate::meter::Meter;
+use crate::responder::{Letter, Session};
+use crate::{credential::Grant, room::Room};
+use axum::body::Body;
+use bytes::Bytes;
+use futures_util::{FutureExt, Stream, future::BoxFuture};
+use prost::Message;
+use quorate_api::MAX_BATCH_REQUESTS;
+use quorate_api::batch::{Requests, Responses};
+use std::task::{Context, Poll, ready};
+use std::{collections::VecDeque, pin::Pin, sync::Arc};
+use tonic::Status;
+
+/// Batches that have come together are entered together, up to about this many requests or batches.
+const ENTERED_TOGETHER: usize = 128;
+/// Or up to about this many bytes.
+const BYTES_TOGETHER: usize = 64 << 10;
+
+pub(super) struct Exchange {
+    intake: Arc<Intake>,
+    session: Session,
+    meter: Arc<Meter>,
+    /// `None` once the client has finished sending.
+    requests: Option<Messages>,
+    is_probed: bool,
+    unanswered: usize,
+    /// Holds the stream's place, until another credential needs it.
+    evicted: BoxFuture<'static, ()>,
+}
+
+fn too_many_streams() -> Status {
+    Status::unavailable("this node has too many streams")
+}
+
+impl Exchange {
+    pub fn open(
+        intake: Arc<Intake>,
+        streams: &Arc<Room>,
+        grant: Arc<Grant>,
+        meter: Arc<Meter>,
+        body: Body,
+    ) -> Result<Self, Status> {
+        let place = streams.enter(Some(grant.account.clone()));
+        let job = place.begin_job();
+        let session = place.grow(1).then(|| intake.responder.open_session(grant)).flatten();
+        Ok(Self {
+            intake,
+            session: session.ok_or_else(too_many_streams)?,
+            requests: Some(Messages::new(body, &meter)),
+            meter,
+            is_probed: false,
+            unanswered: 0,
+            evicted: async move { (place.evicted().await, job).0 }.boxed(),
+        })
+    }
+
+    /// Enters the next few batches as one, and returns whether there may be more.
+    fn read(&mut self, cx: &mut Context<'_>) -> Result<bool, Status> {
+        let (mut batches, mut length, mut bytes, mut has_more) = (Vec::new(), 0, 0, false);
+        while !has_more
+            && let Some(requests) = &mut self.requests
+            && let Poll::Ready(next) = requests.poll_next(cx)?
+        {
+            let Some(message) = next else {
+                self.requests = None;
+                break;
+            };
+            bytes += framing::HEAD_BYTES + message.len();
+            let decoded =
+                decode(message).inspect_err(|_| self.session.grant.account.waste(bytes))?;
+            // An empty batch asks for a sign of life.
+            self.is_probed |= decoded.count == 0;
+            length += decoded.count;
+            batches.push(decoded.decoded);
+            has_more = length.max(batches.len()) >= ENTERED_TOGETHER || bytes >= BYTES_TOGETHER;
+        }
+        if !batches.is_empty() {
+            self.intake.enter(&self.session, bytes, length, batches.into_iter().flatten());
+        }
+        self.unanswered += length;
+        Ok(has_more)
+    }
+
+    fn encode(&mut self, letters: VecDeque<Letter>) -> Bytes {
+        let mut batch = Responses::new(self.intake.pressure.crowding_percent(), letters.len());
+        letters.iter().for_each(|letter| batch.push(letter.tag, &letter.response));
+        self.unanswered -= letters.len();
+        self.is_probed = false;
+        framing::encode(&batch)
+    }
+}
+
+fn decode(message: Bytes) -> Result<Requests, Status> {
+    match Requests::decode(message).map_err(|why| Status::internal(why.to_string()))? {
+        Requests { count, .. } if count > MAX_BATCH_REQUESTS => Err(Status::invalid_argument(
+            format!("the batch has {count} requests, and the limit is {MAX_BATCH_REQUESTS}"),
+        )),
+        requests => Ok(requests),
+    }
+}
+
+impl Stream for Exchange {
+    type Item = Result<Bytes, Status>;
+
+    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        if self.evicted.poll_unpin(cx).is_ready() {
+            self.evicted = std::future::pending().boxed();
+            return Poll::Ready(Some(Err(too_many_streams())));
+        }
+        let letters = loop {
+            let has_more = self.read(cx)?;
+            match self.session.poll_responses(cx) {
+                Poll::Ready(letters) => {
+                    break letters.map_err(|it| Status::unavailable(it.to_string()))?;
+                }
+                Poll::Pending if self.is_probed => break VecDeque::new(),
+                Poll::Pending if has_more => ready!(self.meter.poll_turn(cx)),
+                Poll::Pending if self.requests.is_none() && self.unanswered == 0 => {
+                    return Poll::Ready(None);
+                }
+                Poll::Pending => return Poll::Pending,
+            }
+        };
+        Poll::Ready(Some(Ok(self.encode(letters))))
+    }
+}

@@ -1,0 +1,113 @@
+//! The feed assumes no more of the archive's parts than the store promises.
+
+use crate::shard::{LIFE_MS, Shard};
+use quorate_protocol::reply::GapCause;
+use quorate_protocol::stream::{Bookmark, FeedQuery};
+use quorate_protocol::{Answer, Choice, Id, Reply, Request, Unknown};
+use quorate_shard::state::Command;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+/// A dozen checkpoints, some with no outcome. Returns the decisions in the order of their numbers.
+fn archiving() -> (Shard, Vec<Id>) {
+    let (mut shard, mut decided) = (Shard::new("a", 1), Vec::new());
+    for count in [0, 3, 1, 0, 0, 5, 2, 4, 0, 1, 6, 2] {
+        for _ in 0..count {
+            let item = shard.open('a').unwrap();
+            shard.vote(&item, 'a', Choice::Approve).unwrap();
+            decided.push(item.id);
+        }
+        shard.restart();
+    }
+    (shard, decided)
+}
+
+fn page(shard: &Shard, after: Option<u64>) -> Answer {
+    let after = after.map(|number| Bookmark { number, ..shard.state.bookmark() });
+    shard.answer(&Request::Outcomes(FeedQuery { after, ..FeedQuery::default() }.into())).unwrap()
+}
+
+#[test]
+fn no_layout_of_the_archive_hides_an_outcome_or_a_gap() {
+    let (mut shard, decided) = archiving();
+    let written = shard.disk.parts.clone();
+    let records = Vec::from_iter(written.iter().flat_map(|(_, records)| records.clone()));
+    for seed in 0..2000 {
+        let (mut rng, mut parts) = (SmallRng::seed_from_u64(seed), written.clone());
+        shard.disk.is_trimmed = rng.random();
+        parts.drain(..usize::from(shard.disk.is_trimmed) * rng.random_range(0..=parts.len()));
+        let dropped = (records.len() - parts.iter().map(|it| it.1.len()).sum::<usize>()) as u64;
+        parts.dedup_by(|later, kept| {
+            let is_merged = rng.random_ratio(1, 4);
+            if is_merged {
+                kept.0 = later.0;
+                kept.1.append(&mut later.1);
+            }
+            is_merged
+        });
+        for (_, own) in &mut parts {
+            let strays = *[0, 0, 1, 3, 10].choose(&mut rng).unwrap();
+            own.extend(records.choose_multiple(&mut rng, strays).cloned());
+            own.shuffle(&mut rng);
+        }
+        shard.disk.parts = parts;
+        (0..2).for_each(|_| assert!(shard.state.sweep_cache()));
+
+        let mut after = rng.random::<bool>().then(|| rng.random_range(0..decided.len() as u64));
+        while after < Some(decided.len() as u64) {
+            let Ok(Reply::Outcomes(page)) = page(&shard, after) else { panic!("seed {seed}") };
+            let (from, last) = (after.unwrap_or(0), page.bookmark.number);
+            // A stray copy of a dropped outcome may be given or not.
+            let skipped_to = last - page.endings.len() as u64;
+            assert!(from < last && (from..=from.max(dropped)).contains(&skipped_to), "seed {seed}");
+            let due = (skipped_to + 1..=last).map(|it| (it, decided[it as usize - 1]));
+            assert!(page.endings.iter().map(|it| (it.number, it.id)).eq(due), "seed {seed}");
+            let has_missed = after.is_some() && skipped_to > from;
+            assert_eq!(page.gap, has_missed.then_some(GapCause::Retention), "seed {seed}");
+            after = Some(page.bookmark.number);
+        }
+    }
+}
+
+#[test]
+fn an_outcome_that_is_missing_for_no_reason_is_reported_and_not_skipped() {
+    for (missing, after) in [(1, None), (5, Some(4)), (24, Some(23))] {
+        let (mut shard, decided) = archiving();
+        for (_, records) in &mut shard.disk.parts {
+            records.retain(|(_, id, _)| *id != decided[missing as usize - 1]);
+        }
+        assert_eq!(page(&shard, after), Err(Unknown::Busy.into()));
+        assert_eq!(shard.disk.lacked.get(), Some(missing));
+    }
+}
+
+#[test]
+fn a_retention_excuses_no_outcome_that_follows_one_which_it_keeps() {
+    for (missing, is_trimmed) in [(26, false), (26, true), (27, true), (28, true)] {
+        let (mut shard, mut decided) = archiving();
+        for _ in 0..4 {
+            shard.wait(LIFE_MS);
+            shard.command(Command::Age { lived_ms: LIFE_MS, retention_ms: LIFE_MS });
+        }
+        assert!(shard.state.forgotten_before() > 0);
+        let dropped = Vec::from_iter(shard.disk.parts.drain(..).flat_map(|(_, records)| records));
+        for _ in 0..2 {
+            for _ in 0..2 {
+                let item = shard.open('a').unwrap();
+                shard.vote(&item, 'a', Choice::Approve).unwrap();
+                decided.push(item.id);
+            }
+            shard.restart();
+        }
+        shard.disk.is_trimmed = is_trimmed;
+        shard.disk.parts[0].1.push(dropped[0].clone());
+        for (_, records) in &mut shard.disk.parts {
+            records.retain(|(_, id, _)| *id != decided[missing as usize - 1]);
+        }
+        // A stray copy of a dropped outcome does not make a true gap an error.
+        let Ok(Reply::Outcomes(first)) = page(&shard, Some(10)) else { panic!("no page") };
+        assert_eq!((first.gap, first.endings[0].number), (Some(GapCause::Retention), 25));
+        assert_eq!(page(&shard, Some(missing - 1)), Err(Unknown::Busy.into()));
+        assert_eq!(shard.disk.lacked.get(), Some(missing));
+    }
+}

@@ -1,0 +1,140 @@
+//! Damage to a stopped node that is checked against every other disk, so that it can be aimed.
+
+use super::Faults;
+use crate::World;
+use bytes::Bytes;
+use quorate_consensus::{Entry, Payload};
+use quorate_core::LOG_DIR;
+use quorate_protocol::{NodeId, ShardId};
+use quorate_store::{Disk, GroupId, Options, SimDisk, Store, Want};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use strum::VariantArray;
+
+const TRIES: usize = 6;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, VariantArray)]
+pub(crate) enum Damage {
+    /// A sealed one, with the checksums of its entries.
+    LostSegment,
+    SpoiltEntry,
+}
+
+pub(crate) fn copy_of(disk: &SimDisk) -> Arc<SimDisk> {
+    let copy = SimDisk::new(0);
+    copy.restore(&disk.snapshot());
+    Arc::new(copy)
+}
+
+/// The store of that directory, on a copy of the disk. It has put right what it can by itself.
+pub(crate) fn inspect(disk: &SimDisk, dir: &str) -> Option<Store> {
+    let (mut store, _) = Store::open(copy_of(disk), dir, Options::default()).ok()?;
+    for now in (0..10_000).step_by(100) {
+        store.tick(now);
+        store.flush().ok()?;
+    }
+    Some(store)
+}
+
+fn entries(disk: &SimDisk, dir: &str) -> BTreeSet<(GroupId, u64, Bytes)> {
+    let Some(store) = &inspect(disk, dir) else { return BTreeSet::new() };
+    let of_group = |group| {
+        let kept = store.first_index(group)..=store.last_index(group);
+        kept.filter_map(move |index| Some((group, index, store.entry(group, index).ok()?)))
+    };
+    store.groups().flat_map(of_group).collect()
+}
+
+/// Removes a sealed segment of that store, if it has one.
+pub(super) fn lose_segment(rng: &mut impl Rng, disk: &SimDisk, dir: &str) -> Option<()> {
+    // Those of a copied history have longer numbers, and would sort last.
+    let segments = segments(disk, dir).into_iter().filter(|it| it.0.contains("/0"));
+    let (path, _) = Vec::from_iter(segments).into_iter().rev().skip(1).take(3).choose(rng)?;
+    disk.remove(&path).and_then(|()| disk.sync_dir(dir)).ok()
+}
+
+/// Spoils each archive file past correcting. That loses nothing, since the log can make them again.
+pub(super) fn smash_archives(rng: &mut impl Rng, disk: &SimDisk) {
+    for (path, size) in disk.files().into_iter().filter(|it| it.0.ends_with(".archive") && it.1 > 7)
+    {
+        // The disk may have been told to fail.
+        _ = disk.open(&path).and_then(|it| it.write_at(rng.random_range(0..size - 7), b"smashed"));
+    }
+}
+
+fn segments(disk: &SimDisk, dir: &str) -> Vec<(String, u64)> {
+    let is_segment = |path: &str| path.starts_with(&format!("{dir}/")) && path.ends_with(".log");
+    disk.files().into_iter().filter(|(path, _)| is_segment(path)).collect()
+}
+
+fn spoil_entry(rng: &mut impl Rng, disk: &SimDisk, dir: &str, entry: &[u8]) -> Option<()> {
+    let (path, at) = segments(disk, dir).into_iter().find_map(|(path, size)| {
+        let mut bytes = vec![0; size as usize];
+        disk.open(&path).and_then(|file| file.read_at(0, &mut bytes)).ok()?;
+        Some((path, bytes.windows(entry.len()).position(|it| it == entry)?))
+    })?;
+    disk.flip_bit(&path, rng.random_range(8 * at..8 * (at + entry.len())) as u64).ok()
+}
+
+/// Whether the entries before `until`, which are lost, ended a term that nothing on this disk names.
+fn is_unprovable(store: &Store, group: GroupId, until: u64) -> bool {
+    // The first byte is the format's version.
+    let entry = |index| postcard::from_bytes::<Entry>(&store.entry(group, index).ok()?[1..]).ok();
+    entry(until).is_some_and(|next| {
+        let before = (store.first_index(group)..until).rev().find_map(entry);
+        matches!(next.payload, Payload::Elected { .. })
+            && before.is_some_and(|it| it.term + 1 < next.term)
+    })
+}
+
+impl Faults {
+    /// Call this as a log is given up. A copy that cannot be shown to be one mends nothing, so the disk
+    /// is lost after all. Giving up anything else excuses nothing, since a repair should have worked.
+    pub fn count_if_unprovable(&mut self, world: &World, id: NodeId, shard: ShardId) {
+        let Some(store) = inspect(&world.machines[id as usize].disk, LOG_DIR) else { return };
+        let is_lost = |(group, want): (GroupId, Want)| {
+            group as ShardId == shard
+                && matches!(want, Want::Entries { until, .. } if is_unprovable(&store, group, until))
+        };
+        if store.wants().into_iter().any(is_lost) {
+            self.bounds.count(id, true);
+        }
+    }
+
+    /// Every entry that it costs keeps a good copy on a node that is not gone, so no disk counts as lost.
+    pub(super) fn damage(&mut self, world: &mut World, id: NodeId, dir: &str, damage: Damage) {
+        if world.is_up(id) || self.destroyed.contains(&id) {
+            return;
+        }
+        let disk = world.machine(id).disk.clone();
+        let is_lender = |it: &NodeId| *it != id && !self.condemned.contains(it);
+        let lenders = self.standing(world).filter(is_lender);
+        // A replica that the shard has left lends nothing, and one of a moving shard may be about to.
+        let lends = |node: NodeId, group: GroupId| {
+            let hosts = || self.hosts().of(group as ShardId);
+            dir != LOG_DIR
+                || hosts().len() == world.scenario.replicas as usize && hosts().contains(&node)
+        };
+        let copies = lenders.flat_map(|node| {
+            let held = entries(&world.machines[node as usize].disk, dir);
+            held.into_iter().filter(move |(group, ..)| lends(node, *group))
+        });
+        let (copies, own) = (BTreeSet::from_iter(copies), entries(&disk, dir));
+        let before = disk.snapshot();
+        for _ in 0..TRIES {
+            let done = match damage {
+                Damage::LostSegment => lose_segment(&mut world.rng, &disk, dir),
+                Damage::SpoiltEntry => (own.intersection(&copies).choose(&mut world.rng))
+                    .and_then(|(.., entry)| spoil_entry(&mut world.rng, &disk, dir, entry)),
+            };
+            if done.is_some() && own.difference(&entries(&disk, dir)).all(|it| copies.contains(it))
+            {
+                tracing::debug!(now = world.now(), id, dir, ?damage, "damage");
+                return self.summary.note("damage", damage);
+            }
+            disk.restore(&before);
+        }
+    }
+}

@@ -1,0 +1,294 @@
+//! Promise S in the service: every answer that shows an approval says whether it may be acted on.
+
+#[path = "scripts/script.rs"]
+mod script;
+
+use quorate_protocol::Clearance::{Clear, Frozen, Revoked};
+use quorate_protocol::reply::{Outcome, Tally};
+use quorate_protocol::stream::{Bookmark, FeedQuery, Outcomes, Selection};
+use quorate_protocol::*;
+use quorate_sim::{Scenario, operator};
+use script::Script;
+use std::sync::Arc;
+
+/// Operators 1 and 2 and the thief sit on a committee that any two can rotate, and any one can decide.
+struct Story {
+    script: Script,
+    nonces: u128,
+}
+
+const THIEF: usize = 3;
+
+#[derive(Clone)]
+struct Decision {
+    open: Box<Signed<Open>>,
+    captured: Arc<Epoch>,
+    approver: usize,
+}
+
+impl Decision {
+    fn vote(&self, by: usize) -> Request {
+        let (id, key) = (self.open.body.id(), operator(by).0);
+        Request::Vote(Vote::sign(Subject::Decision, &self.captured, id, Choice::Approve, key))
+    }
+
+    fn read(&self) -> Request {
+        let (committee, id) = (self.open.body.committee, self.open.body.id());
+        Request::Item { committee, subject: Subject::Decision, id, wait_ms: 0 }
+    }
+}
+
+impl Story {
+    fn new(nodes: u32, checkpoint_ms: u64) -> Self {
+        let mut scenario = Scenario::calm(nodes, 3, 1);
+        scenario.tuning.checkpoint_ms = checkpoint_ms;
+        let mut story = Self { script: Script::new(scenario), nonces: 1 << 64 };
+        let seated = Config::new([1, 2, THIEF].map(|who| operator(who).1).into(), 1);
+        let last = story.prepare(0, seated, &[1, 2, THIEF]);
+        story.script.execute(0, last);
+        story
+    }
+
+    fn terms(&mut self, node: NodeId) -> Terms {
+        self.nonces += 1;
+        let (generation, now) = (self.script.read(node).1, self.script.world.time_of_day());
+        let nonce = Nonce(self.nonces.to_be_bytes());
+        Terms { generation, nonce, submit_by_ms: now + 600_000, deadline_ms: now + 600_000 }
+    }
+
+    /// Returns the last of the votes, unsent.
+    fn prepare(&mut self, node: NodeId, next: Config, voters: &[usize]) -> Request {
+        let (live, proposer) = (self.script.epoch.clone(), operator(1).0);
+        let (next, terms) = (live.successor(next).unwrap().into(), self.terms(node));
+        let proposal = Proposal { next, proposer: proposer.public_key(), terms }.sign(proposer);
+        let id = proposal.body.id();
+        self.script.insist(node, Request::Propose(proposal.into())).unwrap();
+        let vote =
+            |by: &usize| Vote::sign(Subject::Proposal, &live, id, Choice::Approve, operator(*by).0);
+        let mut votes = Vec::from_iter(voters.iter().map(vote).map(Request::Vote));
+        let last = votes.pop().unwrap();
+        votes.into_iter().for_each(|it| drop(self.script.insist(node, it).unwrap()));
+        last
+    }
+
+    fn prepare_edit(&mut self, node: NodeId, edit: impl FnOnce(&mut Config)) -> Request {
+        let mut next = self.script.epoch.config().clone();
+        edit(&mut next);
+        self.prepare(node, next, &[1, 2])
+    }
+
+    fn rotate(&mut self, node: NodeId, edit: impl FnOnce(&mut Config)) {
+        let last = self.prepare_edit(node, edit);
+        self.script.execute(node, last);
+    }
+
+    fn signed(&mut self, opener: usize, reference: &str) -> Box<Signed<Open>> {
+        let (terms, live, key) = (self.terms(0), &self.script.epoch, operator(opener).0);
+        let (committee, genesis, opener) = (live.committee(), live.genesis(), key.public_key());
+        let (payload, reference) = (Payload::default(), Some(reference.parse().unwrap()));
+        Open { committee, genesis, opener, terms, payload, reference }.sign(key).into()
+    }
+
+    fn open(&mut self, opener: usize, approver: usize) -> Decision {
+        let open = self.signed(opener, &format!("w-{}", self.nonces));
+        self.script.insist(0, Request::Open(open.clone())).unwrap();
+        Decision { open, captured: self.script.epoch.clone(), approver }
+    }
+
+    fn approve(&mut self, decision: &Decision) -> Option<Clearance> {
+        self.tally(decision.vote(decision.approver)).clearance
+    }
+
+    fn decide(&mut self, opener: usize, approver: usize) -> Decision {
+        let decision = self.open(opener, approver);
+        assert_eq!(self.approve(&decision), Some(Clear));
+        decision
+    }
+
+    fn tally(&mut self, request: Request) -> Tally {
+        match self.script.insist(0, request) {
+            Ok(Reply::Voted(tally)) | Err(Refusal::DecisionEnded { tally }) => tally,
+            Ok(Reply::Opened(opened)) => opened.tally,
+            Ok(Reply::Decision(view)) => view.tally,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn page(&mut self, request: Request) -> Outcomes {
+        let Ok(Reply::Outcomes(page)) = self.script.insist(0, request) else { panic!("no page") };
+        *page
+    }
+
+    /// Asks in every way that there is.
+    #[track_caller]
+    fn expect(&mut self, decision: &Decision, expected: Clearance) {
+        let (committee, id) = (self.script.name, decision.open.body.id());
+        let reference = decision.open.body.reference.clone().unwrap();
+        let requests = [
+            decision.read(),
+            decision.vote(decision.approver),
+            decision.vote(if decision.approver == 2 { 1 } else { 2 }),
+            Request::Open(decision.open.clone()),
+            Request::Open(self.signed(1, reference.as_str())),
+            Request::Referenced { committee, reference },
+        ];
+        let mut tallies = Vec::from(requests.map(|it| self.tally(it)));
+        let history = Request::History { committee, after: None, limit: 100 };
+        let Ok(Reply::Items(history)) = self.script.insist(0, history) else { panic!() };
+        tallies.push(history.decisions.iter().find(|it| it.id == id).unwrap().tally);
+
+        let is_fenced = expected != Clear && !self.script.epoch.config().revoked.is_empty();
+        for proofs in [false, true] {
+            let mut after = None;
+            let ending = loop {
+                let page = self.page(feed(after, proofs, false));
+                let is_last = page.is_caught_up();
+                after = Some(page.bookmark);
+                match page.endings.into_iter().find(|it| it.id == id) {
+                    Some(ending) => break ending,
+                    None => assert!(!is_last, "the feed lacks it"),
+                }
+            };
+            assert_eq!(ending.proof.is_some(), proofs && !is_fenced);
+            tallies.push(ending.tally);
+        }
+        for (nth, tally) in tallies.iter().enumerate() {
+            assert_eq!(
+                (tally.outcome, tally.clearance),
+                (Outcome::Approved, Some(expected)),
+                "way {nth}"
+            );
+        }
+        let certificate = match self.script.insist(0, Request::Certificate { committee, id }) {
+            Ok(Reply::Certificate(certificate)) if !is_fenced => certificate,
+            Ok(Reply::HeldCertificate { certificate, clearance })
+                if is_fenced && clearance == expected =>
+            {
+                certificate
+            }
+            other => panic!("{other:?}"),
+        };
+        assert_eq!(certificate.clearance(&self.script.epoch), Some(expected));
+    }
+}
+
+fn feed(after: Option<Bookmark>, proofs: bool, may_lag: bool) -> Request {
+    let selection = Selection { proofs, ..Selection::default() };
+    Request::Outcomes(FeedQuery { selection, after, may_lag, ..FeedQuery::default() }.into())
+}
+
+fn remove_thief(config: &mut Config) {
+    config.members.retain(|member| member.key != operator(THIEF).1.key);
+}
+
+fn revoke_thief(config: &mut Config) {
+    remove_thief(config);
+    config.revoke(operator(THIEF).1.key);
+}
+
+/// With frequent checkpoints the decisions are in the archive, and their epoch has left memory.
+#[test]
+fn every_answer_about_an_approval_follows_the_freeze_the_revocation_and_the_thaw() {
+    for checkpoint_ms in [1000, 10_000_000] {
+        let mut story = Story::new(3, checkpoint_ms);
+        let all = [story.decide(1, 2), story.decide(THIEF, 1), story.decide(1, THIEF)];
+        let expect = |story: &mut Story, clearances: [Clearance; 3]| {
+            story.script.world.sleep(5000);
+            all.iter().zip(clearances).for_each(|(it, expected)| story.expect(it, expected));
+        };
+        story.rotate(0, |it| it.frozen = true);
+        expect(&mut story, [Frozen; 3]);
+        story.rotate(0, |it| it.frozen = false);
+        story.rotate(0, remove_thief);
+        expect(&mut story, [Clear; 3]);
+        story.rotate(0, revoke_thief);
+        expect(&mut story, [Clear, Revoked, Revoked]);
+        story.rotate(0, |it| it.frozen = true);
+        expect(&mut story, [Frozen, Revoked, Revoked]);
+        story.rotate(0, |it| it.frozen = false);
+        story.script.cut_power(&[0, 1, 2]);
+        story.script.start(&[0, 1, 2]);
+        expect(&mut story, [Clear, Revoked, Revoked]);
+    }
+}
+
+#[test]
+fn a_vote_after_the_revocation_still_counts_and_its_reply_says_that_the_approval_is_held() {
+    let mut story = Story::new(3, 10_000_000);
+    let [sound, thiefs, frozen] =
+        [(1, 2), (1, THIEF), (1, 2)].map(|(by, approver)| story.open(by, approver));
+    story.rotate(0, revoke_thief);
+    assert_eq!(story.tally(thiefs.read()).clearance, None);
+    assert_eq!([story.approve(&sound), story.approve(&thiefs)], [Some(Clear), Some(Revoked)]);
+    story.rotate(0, |it| it.frozen = true);
+    assert_eq!(story.approve(&frozen), Some(Frozen));
+}
+
+#[test]
+fn no_proposal_takes_a_revocation_back() {
+    let mut story = Story::new(3, 10_000_000);
+    story.rotate(0, revoke_thief);
+    let (live, proposer) = (story.script.epoch.clone(), operator(1).0);
+    let config = Config { revoked: [].into(), ..live.config().clone() };
+    let next = Epoch::new(
+        live.network(),
+        live.committee(),
+        live.genesis(),
+        live.number() + 1,
+        live.hash(),
+        config,
+    );
+    let proposal = Proposal {
+        next: next.unwrap().into(),
+        proposer: proposer.public_key(),
+        terms: story.terms(0),
+    };
+    let refusal = story.script.insist(0, Request::Propose(proposal.sign(proposer).into()));
+    assert!(refusal.unwrap_err().to_string().contains("revoked"));
+}
+
+/// The shard alone has the rotation, so it may yet be lost.
+#[test]
+fn a_thaw_at_the_gate_clears_nothing_and_a_routine_rotation_there_delays_nothing() {
+    for (checkpoint_ms, is_thaw) in
+        [(1000, true), (10_000_000, true), (1000, false), (10_000_000, false)]
+    {
+        let mut story = Story::new(9, checkpoint_ms);
+        let (ended, open) = (story.decide(1, 2), story.open(1, 2));
+        story.rotate(0, |it| it.frozen = is_thaw);
+        story.script.world.sleep(5000);
+        let shard = story.script.replicas(0);
+        let last = story.prepare_edit(shard[0], |it| it.frozen = false);
+        let others = story.script.others(&shard);
+        story.script.cut_power(&others);
+        assert!(matches!(story.script.world.call(shard[0], last), Err(Failure::Unknown(_))));
+        for request in
+            [ended.read(), ended.vote(2), open.vote(2), open.read(), feed(None, false, false)]
+        {
+            let answer = story.script.world.call(shard[0], request.clone());
+            let waits = matches!(answer, Err(Failure::Unknown(_)));
+            assert_eq!(waits, is_thaw, "{request:?}: {answer:?}");
+        }
+        story.script.start(&others);
+        assert_eq!(story.tally(open.read()).clearance, Some(Clear));
+    }
+}
+
+#[test]
+fn a_deposed_leader_clears_nothing() {
+    let mut story = Story::new(3, 10_000_000);
+    let start = story.page(feed(None, false, false)).bookmark;
+    story.decide(1, 2);
+    let leader = story.script.replicas(0)[0];
+    story.script.world.isolate(&[leader]);
+    let Ok(Reply::Outcomes(page)) = story.script.world.call(leader, feed(Some(start), false, true))
+    else {
+        panic!("a page that may lag needs no quorum")
+    };
+    assert_eq!(
+        (page.endings[0].tally.outcome, page.endings[0].tally.clearance),
+        (Outcome::Approved, None)
+    );
+    let fresh = story.script.world.call(leader, feed(Some(start), false, false));
+    assert!(matches!(fresh, Err(Failure::Unknown(_))), "{fresh:?}");
+}

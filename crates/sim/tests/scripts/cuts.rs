@@ -1,0 +1,160 @@
+//! A shard that has a quorum serves every node that reaches one of its replicas, whichever links are cut.
+
+use crate::script::Script;
+use quorate_protocol::fleet::Order;
+use quorate_protocol::*;
+use quorate_sim::{Lane, Scenario, operator};
+
+impl Script {
+    fn cut_between(&mut self, node: NodeId, others: &[NodeId]) {
+        self.world.cuts.extend(others.iter().flat_map(|id| [(*id, node), (node, *id)]));
+    }
+
+    /// The one replica that has been elected, whether or not it serves.
+    pub fn winner(&self) -> NodeId {
+        let leads = |id: &NodeId| self.world.metrics(*id).is_some_and(|it| it.leading > 0);
+        self.world.ids().find(leads).expect("a replica leads")
+    }
+}
+
+/// The second replica may hear the leader and say so, though the leader does not hear it.
+#[test]
+fn a_node_that_is_cut_from_the_leader_goes_round_by_a_follower() {
+    for (is_deaf, is_mute) in [(true, false), (false, true), (true, true)] {
+        let mut script = Script::new(Scenario::calm(5, 3, 1));
+        let shard = script.replicas(0);
+        let (leader, entries) = (shard[0], [shard[1], script.others(&shard)[0]]);
+        for entry in entries {
+            script.world.cuts.extend(is_deaf.then_some((entry, leader)));
+            script.world.cuts.extend(is_mute.then_some((leader, entry)));
+        }
+        for entry in entries {
+            let start = script.world.now();
+            script.decide(entry);
+            script.rotate(entry);
+            let wait = script.world.now() - start;
+            assert!(wait < 2500, "{wait} ms at node {entry} with {:?}", script.world.cuts);
+        }
+        assert_eq!(script.winner(), leader);
+    }
+}
+
+/// The winner of a unanimous election reaches only its fellow replicas. They reach everyone.
+/// If it has the longest log, no other can be elected in its place.
+#[test]
+fn a_sweeping_leader_that_the_fleet_cannot_hear_is_heard_through_its_replicas() {
+    for (seed, has_longest_log) in [(0, false), (1, false), (2, true), (3, true)] {
+        let mut script = Script::seeded(Scenario::calm(9, 3, 1), seed);
+        let shard = script.replicas(0);
+        if has_longest_log {
+            let (open, _) = script.decision(shard[0]);
+            script.cut_power(&shard[1..]);
+            script.world.submit(shard[0], 0, open);
+            script.world.drop_frames();
+            script.world.sleep(100);
+        }
+        script.world.isolate(&shard);
+        script.restart(&shard);
+        script.world.sleep(3000);
+        let winner = script.winner();
+        script.world.cuts.clear();
+        script.cut_between(winner, &script.others(&shard));
+        script.world.sleep(6000);
+        let (open, _) = script.decision(shard[1]);
+        script.world.call(shard[1], open).unwrap();
+    }
+}
+
+/// The fleet has long been out of every replica's reach.
+#[test]
+fn a_gate_opens_once_any_one_replica_reaches_the_fleet() {
+    for reaching in 0..5 {
+        let mut script = Script::new(Scenario::calm(11, 5, 1));
+        let shard = script.replicas(0);
+        let (_, consent) = script.prepare_rotation(shard[0]);
+        script.world.isolate(&shard);
+        assert!(script.world.call(shard[0], consent.clone()).is_err());
+        script.world.sleep(20_000);
+        script.world.cuts.retain(|(from, to)| ![*from, *to].contains(&shard[reaching]));
+        let start = script.world.now();
+        script.execute(shard[0], consent);
+        let wait = script.world.now() - start;
+        assert!(wait < 7000, "{wait} ms, by replica {reaching}");
+    }
+}
+
+/// Restarted witnesses ask for the ledger's end by way of one node, which may be any of them.
+#[test]
+fn witnesses_catch_up_though_one_node_is_cut_from_the_leader() {
+    for shards in [1, 2, 3] {
+        let mut script = Script::new(Scenario::calm(9, 3, shards));
+        let shard = script.replicas(0);
+        script.cut_power(&shard[..1]);
+        script.world.sleep(2000);
+        let leader = script.replicas(shard[1])[0];
+        script.cut_between(leader, &shard[..1]);
+        script.start(&shard[..1]);
+        let outsiders = script.others(&shard);
+        script.restart(&outsiders);
+        script.rotate(leader);
+        assert_eq!(script.replicas(leader)[0], leader);
+    }
+}
+
+/// Its polls come more often than the others can finish one of their own.
+#[test]
+fn a_deaf_replica_that_stands_first_keeps_no_other_from_being_elected() {
+    let mut script = Script::new(Scenario { latency_ms: 120, ..Scenario::calm(3, 3, 1) });
+    let shard = script.replicas(0);
+    script.world.cuts.extend([(shard[1], shard[0]), (shard[2], shard[0])]);
+    script.world.sleep(5000);
+    assert_ne!(script.winner(), shard[0]);
+    script.decide(shard[1]);
+}
+
+/// Until its shard has left the founders' roster, a new node asks that roster from outside, by way of
+/// one founder. Here two of them reach only the new nodes.
+#[test]
+fn a_new_leader_does_not_ask_the_old_roster_only_through_a_founder_that_is_cut_off() {
+    for first in 0..5 {
+        let mut script = Script::new(Scenario::calm(5, 5, 11));
+        let absent = [first, (first + 2) % 5];
+        let present = script.others(&absent);
+        absent.iter().for_each(|id| script.world.isolate(&[*id]));
+        script.world.sleep(2000);
+        let put = [(); 2].map(|()| quorate_sim::node(script.world.add_machine(present.clone())));
+        let growth = Order::ChangeRoster { from_version: 0, put: put.to_vec(), remove: vec![] };
+        script.order(present[0], growth).unwrap();
+        // So that the new nodes lead before any move is witnessed.
+        for id in &present {
+            script.world.machine(*id).slow_lanes_ms.insert(Lane::Witness, 3000);
+        }
+        script.world.sleep(3000);
+        script.world.machines.iter_mut().for_each(|it| it.slow_lanes_ms.clear());
+        script.world.sleep(10_000);
+        for shard in 0..11 {
+            let topic = Topic::Inbox { key: operator(1).1.key, shard };
+            let answer =
+                script.world.call(present[0], Request::Pending { topic, after: None, limit: 1 });
+            assert!(answer.is_ok(), "shard {shard} without {absent:?}: {answer:?}");
+        }
+    }
+}
+
+/// Six nodes cannot hear the leader. It hears their calls, so it never suspects them for long.
+#[test]
+fn a_gate_gets_past_deaf_nodes_that_the_leader_still_hears() {
+    let mut script = Script::new(Scenario { latency_ms: 40, ..Scenario::calm(11, 5, 1) });
+    let (leader, deaf) = (0, [1, 2, 5, 7, 8, 10]);
+    script.world.cuts.extend(deaf.map(|id| (leader, id)));
+    for (ticket, node) in (0..1000).zip(deaf.into_iter().cycle()) {
+        script.world.submit_after(50 * ticket, node, ticket, script.reading());
+    }
+    for _ in 0..6 {
+        let start = script.world.now();
+        script.rotate(leader);
+        let wait = script.world.now() - start;
+        assert!(wait < 7000, "{wait} ms");
+    }
+    assert_eq!(script.winner(), leader);
+}

@@ -1,0 +1,189 @@
+//! Old entries and archived records with no good copy: they cost no more than they must, and the
+//! status never says healthy while a reader is stuck.
+
+use crate::items::{DAY_MS, Item};
+use crate::script::Script;
+use quorate_core::{LOG_DIR, give_up};
+use quorate_protocol::reply::{GapCause, Outcome};
+use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Selection};
+use quorate_protocol::*;
+use quorate_sim::Scenario;
+use quorate_store::{Disk, Options, Scrub, Store};
+use std::sync::Arc;
+
+const ALL: [NodeId; 3] = [0, 1, 2];
+
+fn archiving() -> Script {
+    let mut scenario = Scenario::calm(3, 3, 1);
+    (scenario.tuning.checkpoint_ms, scenario.tuning.consensus.tail_bytes) = (1000, 0);
+    Script::new(scenario)
+}
+
+/// Decisions that are approved, and then archived.
+fn archived<const COUNT: usize>(script: &mut Script) -> [Item; COUNT] {
+    let items = [(); COUNT].map(|()| script.approved(0));
+    script.world.sleep(5000);
+    items
+}
+
+/// Overwrites these bytes in the node's files with this ending.
+fn smash(script: &mut Script, node: NodeId, ending: &str, found: &[u8]) {
+    let (disk, mut count) = (script.world.machine(node).disk.clone(), 0);
+    for (path, size) in disk.files().into_iter().filter(|(path, _)| path.ends_with(ending)) {
+        let (file, mut bytes) = (disk.open(&path).unwrap(), vec![0; size as usize]);
+        file.read_at(0, &mut bytes).unwrap();
+        if let Some(at) = bytes.windows(found.len()).position(|it| it == found) {
+            file.write_at(at as u64, b"smashed").and_then(|()| file.sync()).unwrap();
+            count += 1;
+        }
+    }
+    assert_eq!(count, 1);
+}
+
+fn spoil_approval(script: &mut Script, node: NodeId, item: &Item) {
+    let Request::Vote(vote) = item.vote(Choice::Approve) else { unreachable!() };
+    smash(script, node, ".log", &vote.signature.0);
+}
+
+fn scrub(script: &mut Script) {
+    script.world.sleep(Scrub::default().every_ms + 10_000);
+}
+
+fn after(after: Option<Bookmark>) -> Request {
+    let selection = Selection { proofs: true, ..Selection::default() };
+    Request::Outcomes(FeedQuery { selection, after, ..FeedQuery::default() }.into())
+}
+
+/// All of the feed from its start, and the gaps that it reports.
+fn feed(script: &mut Script) -> (Vec<Ending>, Vec<GapCause>) {
+    let (mut endings, mut gaps, mut bookmark) = (Vec::new(), Vec::new(), None);
+    loop {
+        let Ok(Reply::Outcomes(page)) = script.insist(0, after(bookmark)) else { panic!() };
+        let is_caught_up = page.is_caught_up();
+        endings.extend(page.endings);
+        gaps.extend(page.gap);
+        bookmark = Some(page.bookmark);
+        if is_caught_up {
+            return (endings, gaps);
+        }
+    }
+}
+
+fn awaiting_repair(script: &mut Script) -> Vec<NodeId> {
+    script.world.sleep(500);
+    script.fleet(0).reports.iter().filter(|it| it.damaged > 0).map(|it| it.node).collect()
+}
+
+#[test]
+fn two_entries_with_no_good_copy_cost_two_proofs_however_many_disks_are_replaced() {
+    let mut script = archiving();
+    let items = archived::<4>(&mut script);
+    for (node, lost) in ALL.into_iter().flat_map(|node| [(node, 0), (node, 1)]) {
+        spoil_approval(&mut script, node, &items[lost]);
+    }
+    scrub(&mut script);
+    for node in ALL {
+        script.replace_disk(node);
+        scrub(&mut script);
+        // Nor do they keep a later entry of their file from its repair.
+        spoil_approval(&mut script, node, &items[3]);
+        scrub(&mut script);
+
+        let (endings, gaps) = feed(&mut script);
+        assert!(endings.iter().map(|it| it.id).eq(items.iter().map(|it| it.id)) && gaps.is_empty());
+        assert!(endings.iter().map(|it| it.proof.is_some()).eq([false, false, true, true]));
+        assert_eq!(awaiting_repair(&mut script), [0; 0]);
+        assert_eq!(script.world.metrics(node).unwrap().health.damaged, 2);
+        assert_eq!(script.world.core(node).unwrap().pin_files().lost_entries.len(), 2);
+    }
+}
+
+#[test]
+fn a_lost_file_that_no_peer_can_fill_keeps_its_node_unready() {
+    let mut script = archiving();
+    let [lost, _] = archived(&mut script);
+    ALL.into_iter().for_each(|node| spoil_approval(&mut script, node, &lost));
+    script.replace_disk(2);
+    scrub(&mut script);
+    let disk = script.world.machine(2).disk.clone();
+    let copied = disk.files().into_iter().filter(|(path, _)| path.starts_with("log/1"));
+    copied.for_each(|(path, _)| disk.open(&path).unwrap().truncate(0).unwrap());
+    script.world.kill(2);
+    script.world.start(2);
+    scrub(&mut script);
+    assert_eq!(awaiting_repair(&mut script), [2]);
+
+    script.replace_disk(2);
+    scrub(&mut script);
+    assert_eq!(awaiting_repair(&mut script), [0; 0]);
+}
+
+/// The record could be computed again, but for an entry that is lost too.
+#[test]
+fn an_outcome_with_no_good_copy_waits_for_an_operator_and_then_leaves_a_gap() {
+    let mut script = archiving();
+    let [lost] = archived(&mut script);
+    for node in ALL {
+        spoil_approval(&mut script, node, &lost);
+        smash(&mut script, node, ".archive", &lost.id.hash().0[16..]);
+    }
+    scrub(&mut script);
+    let [later] = archived(&mut script);
+    assert_eq!(script.world.call(0, after(None)), Err(Unknown::Busy.into()));
+    assert_eq!(awaiting_repair(&mut script), ALL);
+
+    for node in ALL {
+        script.world.kill(node);
+        let disk = Arc::new(script.world.machine(node).disk.clone());
+        assert!(give_up::history(disk, 0).unwrap().is_some());
+        script.world.start(node);
+        script.world.sleep(5000);
+    }
+    ALL.into_iter().for_each(|node| _ = script.await_standing(node, None));
+    let newest = script.approved(0);
+    let (endings, gaps) = feed(&mut script);
+    assert_eq!(Vec::from_iter(endings.iter().map(|it| it.id)), [later.id, newest.id]);
+    assert_eq!(gaps, [GapCause::Loss]);
+    assert_eq!(script.outcome(0, &lost), Err(Refusal::Interrupted));
+    assert_eq!(script.outcome(0, &later), Ok(Outcome::Approved));
+    assert_eq!(script.certify(0, &newest), Ok(Outcome::Approved));
+    scrub(&mut script);
+    assert_eq!(awaiting_repair(&mut script), [0; 0]);
+}
+
+#[test]
+fn a_history_that_one_node_gives_up_comes_back_from_the_others() {
+    let mut script = archiving();
+    let [item] = archived(&mut script);
+    script.world.kill(0);
+    smash(&mut script, 0, ".archive", &item.id.hash().0[16..]);
+    give_up::history(Arc::new(script.world.machine(0).disk.clone()), 0).unwrap().unwrap();
+    script.world.start(0);
+    script.await_standing(0, None);
+    script.world.sleep(5000);
+    assert_eq!(script.replicas(0)[0], 0);
+    assert_eq!(script.certify(0, &item), Ok(Outcome::Approved));
+    assert_eq!(feed(&mut script).1, []);
+}
+
+/// Every checksum is right, so no scrubber would notice.
+#[test]
+fn a_node_whose_reads_keep_failing_says_that_it_is_damaged() {
+    let mut script = archiving();
+    // It keeps the log whole, so that the files show no sign of a trim.
+    script.open(0, DAY_MS);
+    archived::<2>(&mut script);
+    script.world.kill(0);
+    let disk = Arc::new(script.world.machine(0).disk.clone());
+    let (mut store, _) = Store::open(disk, LOG_DIR, Options::default()).unwrap();
+    store.trim(0, u64::MAX).and_then(|()| store.flush()).unwrap();
+    script.world.start(0);
+    scrub(&mut script);
+    assert_eq!((script.replicas(0)[0], awaiting_repair(&mut script)), (0, vec![]));
+
+    for _ in 0..7 {
+        assert_eq!(script.world.call(0, after(None)), Err(Unknown::Busy.into()));
+        script.world.sleep(1000);
+    }
+    assert_eq!(awaiting_repair(&mut script), [0]);
+}

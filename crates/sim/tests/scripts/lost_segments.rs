@@ -1,0 +1,102 @@
+//! A lost segment takes its checksums with it, so its lender must be shown to have the same log.
+
+use crate::script::Script;
+use quorate_protocol::NodeId;
+use quorate_protocol::reply::Outcome;
+use quorate_sim::Scenario;
+use quorate_store::{Disk, Options, SimDisk, Store};
+use std::sync::Arc;
+
+fn with_a_segment_for_each_batch() -> Script {
+    let mut scenario = Scenario::calm(5, 5, 1);
+    scenario.tuning.segment_bytes = 1;
+    Script::new(scenario)
+}
+
+fn remove(script: &mut Script, node: NodeId, paths: &[String]) {
+    let disk = &script.world.machine(node).disk;
+    paths.iter().for_each(|path| disk.remove(path).unwrap());
+    disk.sync_dir("log").unwrap();
+}
+
+fn entries(script: &mut Script, node: NodeId) -> Vec<bytes::Bytes> {
+    let copy = SimDisk::new(0);
+    copy.restore(&script.world.machine(node).disk.snapshot());
+    let (store, _) = Store::open(Arc::new(copy), "log", Options::default()).unwrap();
+    (1..=store.last_index(0)).map(|index| store.entry(0, index).unwrap()).collect()
+}
+
+fn sealed_segments(script: &mut Script, node: NodeId) -> Vec<String> {
+    let paths = script.world.machine(node).disk.files().into_iter().map(|(path, _)| path);
+    let mut all = Vec::from_iter(paths.filter(|it| it.starts_with("log/") && it.ends_with(".log")));
+    all.pop();
+    all
+}
+
+/// The holder loses the end of one term, and keeps all of the next. Only the old leader has that end,
+/// and it has nothing of the next term. Two more disks are wiped, and one replica was away throughout.
+#[test]
+fn an_old_leader_lends_the_end_of_its_term() {
+    let mut script = with_a_segment_for_each_batch();
+    let nodes = script.replicas(0);
+    let (leader, absent, holder) = (nodes[0], nodes[1], nodes[2]);
+    script.world.kill(absent);
+    script.approved(holder);
+    script.world.sleep(1000);
+    let kept = sealed_segments(&mut script, holder);
+    let early = script.approved(holder);
+    script.world.sleep(1000);
+    let lost = sealed_segments(&mut script, holder).split_off(kept.len());
+    script.world.kill(leader);
+    let late = script.approved(holder);
+
+    script.cut_power(&nodes[2..]);
+    script.wipe_disks(&nodes[3..]);
+    script.world.drop_frames();
+    remove(&mut script, holder, &lost);
+    script.start(&nodes);
+    script.world.sleep(20_000);
+    assert_eq!(script.world.metrics(holder).unwrap().health.damaged, 0);
+    for item in [early, late] {
+        assert_eq!(script.outcome(holder, &item), Ok(Outcome::Approved));
+    }
+}
+
+/// The holder loses a whole term. The leader before that term has other entries in its place.
+#[test]
+fn a_deposed_leader_lends_nothing_in_place_of_a_lost_term() {
+    let mut script = with_a_segment_for_each_batch();
+    let nodes = script.replicas(0);
+    let deposed = nodes[0];
+    let opens = [(); 20].map(|()| script.decision(deposed).0);
+    script.world.sleep(1000);
+    let kept =
+        Vec::from_iter(script.world.ids().map(|node| sealed_segments(&mut script, node).len()));
+    script.world.isolate(&[deposed]);
+    for (ticket, open) in (1..).zip(opens) {
+        script.world.submit(deposed, ticket, open);
+        script.world.sleep(10);
+    }
+    script.world.kill(deposed);
+    script.read(nodes[1]);
+    script.world.sleep(1000);
+    let second =
+        script.world.core(nodes[1]).unwrap().replicas().next().unwrap().1.leader().unwrap();
+    let holder = script.others(&[deposed, second])[0];
+    let lost = sealed_segments(&mut script, holder).split_off(kept[holder as usize]);
+    assert!(entries(&mut script, deposed).len() >= entries(&mut script, holder).len());
+    script.world.kill(second);
+    script.approved(holder);
+
+    script.cut_power(&script.others(&[deposed, second]));
+    script.world.drop_frames();
+    script.world.cuts.clear();
+    let written = entries(&mut script, holder);
+    remove(&mut script, holder, &lost);
+    script.start(&[holder, deposed]);
+    script.world.sleep(5000);
+    assert_ne!(script.world.metrics(holder).unwrap().health.damaged, 0, "it took other entries");
+    script.start(&nodes);
+    script.world.sleep(20_000);
+    assert!(entries(&mut script, holder).starts_with(&written));
+}

@@ -1,0 +1,132 @@
+//! The ledgers as they lie in the store, whether or not they load: what repair may know of them.
+//!
+//! Nothing here says how much this node holds. A ledger that stops at a damaged record would pass
+//! for a short one, so only [`Ledgers`](super::Ledgers), which loads all or nothing, can tell.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use quorate_protocol::ShardId;
+use quorate_protocol::ledger::{Ballot, Head, Record};
+use quorate_store::{Disk, GroupId, Options, Store, Want, unless_damaged};
+use serde::{Deserialize, Serialize};
+
+use super::Stamp;
+use super::format::{Entry, Header, State, encode};
+use crate::{Error, STORE_DIR};
+
+/// Opens a witness's store. Each shard's ledger is the group of that number, and the detached
+/// orders are a later group. It is [`Error::Damaged`] only if no catalog can be read.
+pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64) -> Result<Store, Error> {
+    // Recent records are read on the node's loop, to pass them on and to link new ones to them.
+    let options = Options { segment_bytes, is_cached: true, ..Options::default() };
+    let (store, recovered) = Store::open(disk, STORE_DIR, options)?;
+    if let Some(copy) = &recovered.set_aside {
+        tracing::error!(copy, "the end of the witness's log is past repair; starting without it");
+    }
+    Ok(store)
+}
+
+/// Names a prefix of a ledger to a lender.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Voucher {
+    head: Head,
+    /// The prefix's last record, since no other node may have that one.
+    last: Option<Record>,
+}
+
+impl Voucher {
+    /// Names a prefix that includes the first of these records. Others are surest to have a witnessed one.
+    pub fn over(store: &Store, shard: ShardId, records: Range<u64>) -> Result<Option<Self>, Error> {
+        let State { accepted, witnessed, .. } = State::read(store, shard)?;
+        let next = head(store, shard, records.end)?;
+        let nearer = next.filter(|next| next.length < witnessed.head.length);
+        let end = head(store, shard, store.last_index(shard.into()))?;
+        let heads = [nearer, Some(witnessed.head), next, Some(accepted.head), end];
+        let Some(head) = heads.into_iter().flatten().find(|it| it.length >= records.start) else {
+            return Ok(None);
+        };
+        let last = unless_damaged(Entry::read(store, shard, head.length))?;
+        Ok(Some(Self { head, last: last.map(|entry| entry.record) }))
+    }
+
+    /// How many of a lender's records are known to be those of the voucher's maker.
+    pub fn shared_with(&self, lender: &Store, shard: ShardId) -> Result<u64, Error> {
+        if head(lender, shard, self.head.length)? == Some(self.head) {
+            return Ok(self.head.length);
+        }
+        let parent = head(lender, shard, self.head.length.saturating_sub(1))?;
+        let leads_there =
+            |it: &Head| self.last.as_ref().is_some_and(|last| it.after(last) == self.head);
+        Ok(parent.filter(leads_there).map_or(0, |it| it.length))
+    }
+}
+
+/// The stored prefix of that length, if its last record can be read.
+fn head(store: &Store, shard: ShardId, length: u64) -> Result<Option<Head>, Error> {
+    if !(1..=store.last_index(shard.into())).contains(&length) {
+        return Ok(None);
+    }
+    let header = unless_damaged(Header::read(store, shard, length))?;
+    Ok(header.map(|header| Head { length, digest: header.digest }))
+}
+
+/// The position of the first damaged record without which the shard's ledger does not load.
+pub fn obstacle(store: &mut Store, shard: ShardId) -> Result<Option<u64>, Error> {
+    let group = shard.into();
+    let checkpoint = unless_damaged(store.recover(group))?.and_then(|it| it.checkpoint);
+    for position in checkpoint.map_or(0, |it| it.index) + 1..=store.last_index(group) {
+        if unless_damaged(store.entry(group, position))?.is_none() {
+            return Ok(Some(position));
+        }
+    }
+    Ok(None)
+}
+
+/// Paces the scrubber and makes the repairs that need no peer. Call it about ten times a second.
+pub fn tend(store: &mut Store, shards: u32, now: u64) -> Result<(), Error> {
+    store.tick(now);
+    for (group, want) in store.wants() {
+        if group >= shards.into() {
+            shed_damaged_orders(store, shards)?;
+        } else if let Want::Checkpoint { index, .. } = want {
+            // It only shortens a start, and the next one will do as well.
+            store.give_up_checkpoint(group, index);
+        }
+    }
+    Ok(())
+}
+
+/// Leaves out the detached orders that cannot be read. Nodes store them in any order, so they are
+/// not fetched by index; gossip brings them back.
+pub(crate) fn shed_damaged_orders(store: &mut Store, shards: u32) -> Result<(), Error> {
+    let Some(group) = store.groups().find(|group| *group >= shards.into()) else { return Ok(()) };
+    let read = |store: &Store| -> Result<Vec<_>, Error> {
+        (1..=store.last_index(group)).map(|at| unless_damaged(store.entry(group, at))).collect()
+    };
+    if read(store)?.contains(&None) {
+        // The store may be able to put it right by itself.
+        store.flush()?;
+    }
+    let orders = read(store)?;
+    if orders.contains(&None) {
+        store.drop_group(group);
+        (1..).zip(orders.iter().flatten()).for_each(|(at, order)| store.append(group, at, order));
+    }
+    Ok(())
+}
+
+/// Drops a ledger, and keeps only its promise. Only an operator may ask for this: it is a lost disk.
+///
+/// The part before the damage goes too. It would count as witnessed, though it has no ballot of its
+/// own, and so any peer that lags would contradict it.
+pub fn give_up(store: &mut Store, shard: ShardId) -> Result<(), Error> {
+    let (group, mut state) = (GroupId::from(shard), State::read(store, shard)?);
+    state.promised = state.promised.max(state.accepted.ballot);
+    state.witnessed = Stamp { ballot: Ballot::default(), head: Head::EMPTY };
+    state.accepted = state.witnessed;
+    store.set_aside(group)?;
+    store.drop_group(group);
+    store.set_state(group, &encode(&state));
+    store.flush()
+}

@@ -1,0 +1,237 @@
+//! Counting answers: a majority for the gate, and the [`Ceiling`] for everything that must know
+//! that nobody has more.
+//!
+//! A reported record is on a majority, say A, B and C of five. Any sure majority includes one of them.
+//! But after a power cut nobody is sure, and A and B may be back with old disks: the other four then
+//! look as they would had nothing been lost. So without a sure majority it takes *everyone* who is not
+//! written off. Only then has C been heard, whichever minority lost its disks.
+//!
+//! Everyone means today's fleet. Three founders, of which two were wiped and one missed the growth,
+//! are all of the only roster that their disks know. So each answer names the newest roster that its
+//! maker knows and the later nodes that it recalls, and those must answer too.
+//!
+//! It also means everyone at one moment. Otherwise A could be wiped, answer with nothing and catch up,
+//! then B, and then C, though no two disks were ever lost at once. So each answer names the start
+//! that gave it, and they count only if every start and every write-off was known before the question was put.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use quorate_protocol::ledger::{Head, Placement};
+use quorate_protocol::{NodeId, ShardId};
+
+use crate::Error;
+use crate::context::Context;
+use crate::ledger::Stamp;
+use crate::message::Ask;
+use crate::relay::overlay::Overlay;
+use crate::relay::positions::Positions;
+use crate::relay::waves::WaveId;
+use crate::tally::Tally;
+
+/// Proof that no record of a shard which had passed the gate, when the poll began, lies past
+/// `head`. Only a poll makes one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Ceiling {
+    /// The end of the local copy, which has all that any answer spoke of. It may not be witnessed.
+    pub head: Head,
+    /// As much of it as is witnessed, or is on the disk of everyone who answered.
+    pub lasting: Head,
+    /// Where the shard lives as of `head`. It does nothing without most of these voters.
+    pub placement: Placement,
+    /// Private, so that no other module can make one.
+    best: Stamp,
+}
+
+impl Ceiling {
+    /// Whether no answer spoke of more than this.
+    pub(crate) fn is_within(&self, stamp: Stamp) -> bool {
+        self.best <= stamp || self.best.head == stamp.head
+    }
+}
+
+/// One request, put to every roster that turns out to matter.
+pub(crate) struct Poll {
+    ask: Arc<Ask>,
+    /// By roster version.
+    canvasses: BTreeMap<u64, Canvass>,
+    /// In a roll call: the later nodes that any answer has named, and all who have answered.
+    named: BTreeSet<NodeId>,
+    heard: BTreeSet<NodeId>,
+    /// Those of them who spoke of nothing that is unknown here, and the least that any held. Each try
+    /// of a wave starts afresh, and in a large fleet no one try may hear every node.
+    kept: BTreeMap<ShardId, (BTreeSet<NodeId>, Stamp)>,
+}
+
+struct Canvass {
+    wave: WaveId,
+    overlay: Arc<Overlay>,
+    /// They never count, whatever they say, but they stay in the size of the roster.
+    written_off: Positions,
+    /// The size of the fleet's set of write-offs when `written_off` was drawn from it.
+    write_offs_seen: usize,
+}
+
+impl Canvass {
+    fn has_sure_majority(&self, cx: &Context, shard: ShardId) -> bool {
+        let tally = cx.waves.tally(self.wave);
+        let unsure = tally.findings.get(&shard).map(|it| it.unsure.len_without(&self.written_off));
+        let answered = tally.answered.len_without(&self.written_off);
+        2 * answered.saturating_sub(unsure.unwrap_or(0)) > self.overlay.len()
+    }
+
+    fn standing(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
+        let nodes = (0..self.overlay.len()).map(|at| self.overlay.node_at(at));
+        nodes.filter(|node| !cx.fleet.written_off().contains(node))
+    }
+}
+
+impl Poll {
+    pub fn new(ask: Ask) -> Self {
+        let (canvasses, named, heard, kept) = Default::default();
+        Self { ask: Arc::new(ask), canvasses, named, heard, kept }
+    }
+
+    /// Whether a sure majority has answered in every roster that witnesses the first `length` records
+    /// of the local copy, from the last one known to be witnessed onwards.
+    ///
+    /// This is what makes a change of roster joint. A `Witnesses` record counts in both rosters, so
+    /// whoever still asks the old one finds the record there, and must then ask the new one too.
+    pub fn has_sure_majority(&mut self, cx: &mut Context, shard: ShardId, length: u64) -> bool {
+        let rosters = cx.ledgers.get(shard).rosters_up_to(length);
+        self.ask(cx, &rosters)
+            && rosters.iter().all(|it| self.canvasses[it].has_sure_majority(cx, shard))
+    }
+
+    /// The proof, once the answers give it. It takes everyone to find fewer than `floor` records.
+    /// The `excused` are not waited for, so the caller must count their disks as lost.
+    pub fn ceiling(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        floor: u64,
+        excused: &BTreeSet<NodeId>,
+    ) -> Result<Option<Ceiling>, Error> {
+        let best = self.adopt_best(cx, shard)?;
+        let length = cx.ledgers.get(shard).accepted.head.length;
+        let is_sure = self.has_sure_majority(cx, shard, length) && length >= floor;
+        self.take_roll(cx, shard, best.is_some());
+        let is_enough = is_sure || self.has_everyone(cx, shard, length >= floor, excused);
+        let ledger = cx.ledgers.get(shard);
+        let least = self.kept.get(&shard).map(|(_, least)| *least);
+        let least =
+            least.filter(|it| it.ballot == ledger.accepted.ballot && *it <= ledger.accepted);
+        Ok(best.filter(|_| is_enough).map(|best| Ceiling {
+            best,
+            head: ledger.accepted.head,
+            lasting: ledger.witnessed.max(least.unwrap_or_default()).head,
+            placement: cx.fleet.placement(shard, ledger.placements().next()),
+        }))
+    }
+
+    pub fn tallies<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = &'a Tally> + Clone {
+        self.canvasses.values().map(|canvass| cx.waves.tally(canvass.wave))
+    }
+
+    /// The nodes that still matter, have not answered, and are not written off.
+    pub fn unheard(&self, cx: &Context, shard: ShardId) -> BTreeSet<NodeId> {
+        let oldest = cx.ledgers.get(shard).rosters_up_to(0)[0];
+        let asked = self.canvasses.range(oldest..).flat_map(|(_, it)| it.standing(cx));
+        asked
+            .chain(cx.fleet.later_among(&self.named))
+            .filter(|it| !self.heard.contains(it))
+            .collect()
+    }
+
+    /// Stops the retries, and forgets the answers. Every poll must end this way.
+    pub fn release(&mut self, cx: &mut Context) {
+        (self.named, self.heard, self.kept) = Default::default();
+        for canvass in std::mem::take(&mut self.canvasses).into_values() {
+            cx.waves.release(canvass.wave);
+        }
+    }
+
+    /// The highest prefix in any answer, if the local copy has reached it. Otherwise it is fetched.
+    fn adopt_best(&self, cx: &mut Context, shard: ShardId) -> Result<Option<Stamp>, Error> {
+        let findings = self.tallies(cx).filter_map(|tally| tally.findings.get(&shard));
+        let witnessed = findings.clone().map(|finding| finding.witnessed).max();
+        let best = findings.map(|finding| (finding.best, finding.holder)).max();
+        let (Some((best, holder)), Some(witnessed)) = (best, witnessed) else {
+            return Ok(Some(Stamp::default()));
+        };
+        if !cx.reach(shard, best, Some(holder)) {
+            return Ok(None);
+        }
+        cx.ledgers.mark_witnessed(shard, witnessed)?;
+        Ok(Some(best))
+    }
+
+    fn take_roll(&mut self, cx: &Context, shard: ShardId, holds_best: bool) {
+        for tally in self.canvasses.values().map(|canvass| cx.waves.tally(canvass.wave)) {
+            let Some(found) = tally.findings.get(&shard).filter(|_| self.ask.is_roll_call()) else {
+                continue;
+            };
+            self.named.extend(&tally.named);
+            self.heard.extend(tally.starts.keys());
+            let (kept, least) = self.kept.entry(shard).or_insert((BTreeSet::new(), found.least));
+            *least = found.least.min(*least);
+            if holds_best && tally.roster <= cx.fleet.newest().version() {
+                kept.extend(tally.starts.keys());
+            }
+        }
+    }
+
+    fn has_everyone(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        sure_will_do: bool,
+        excused: &BTreeSet<NodeId>,
+    ) -> bool {
+        let ledger = cx.ledgers.get(shard);
+        let mut rosters = ledger.rosters_up_to(ledger.accepted.head.length);
+        rosters.push(cx.fleet.newest().version());
+        if !self.kept.contains_key(&shard) || !self.ask(cx, &rosters) {
+            return false;
+        }
+        let (kept, _) = &self.kept[&shard];
+        let will_do = |it: &Canvass| {
+            let count = it.standing(cx).filter(|node| kept.contains(node)).count() as u32;
+            let is_done = |node| kept.contains(&node) || excused.contains(&node);
+            sure_will_do && it.has_sure_majority(cx, shard)
+                || 2 * count > it.overlay.len() && it.standing(cx).all(is_done)
+        };
+        let has_all = rosters.iter().all(|roster| will_do(&self.canvasses[roster]))
+            && cx.fleet.later_among(&self.named).all(|node| kept.contains(&node))
+            && kept.contains(&cx.peers.me);
+        let is_one_moment = self.canvasses.values().all(|it| !cx.waves.is_outdated(it.wave));
+        if has_all && !is_one_moment {
+            self.release(cx);
+            self.ask(cx, &rosters);
+        }
+        has_all && is_one_moment
+    }
+
+    /// Asks those rosters that have not been asked, and says whether all are known here.
+    fn ask(&mut self, cx: &mut Context, rosters: &[u64]) -> bool {
+        for &roster in rosters {
+            let Some(overlay) = cx.fleet.overlay(roster) else { return false };
+            let canvass = self.canvasses.entry(roster).or_insert_with(|| Canvass {
+                wave: cx.waves.launch(
+                    cx.now,
+                    &mut cx.peers,
+                    (roster, overlay.clone()),
+                    self.ask.clone(),
+                ),
+                overlay: overlay.clone(),
+                written_off: Positions::default(),
+                write_offs_seen: 0,
+            });
+            let gone = cx.fleet.written_off();
+            if std::mem::replace(&mut canvass.write_offs_seen, gone.len()) != gone.len() {
+                canvass.written_off = gone.iter().filter_map(|&it| overlay.position(it)).collect();
+            }
+        }
+        true
+    }
+}
