@@ -1,15 +1,20 @@
 //! Clusters of real node processes, on real disks and sockets.
 
 mod commands;
+mod cutoffs;
 mod damage;
 mod harness;
 mod inboxes;
 #[cfg(feature = "outside-tools")]
 mod monitoring;
+mod orders;
 mod readiness;
 mod reload;
 mod removal;
+mod sectors;
 mod settings;
+mod sizes;
+mod starts;
 mod sweeps;
 mod tenants;
 

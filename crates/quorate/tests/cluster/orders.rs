@@ -1,0 +1,1 @@
+//! Orders to the fleet, and the status that advises them.

@@ -1,0 +1,1 @@
+//! Disks that lose or spoil parts of their files.

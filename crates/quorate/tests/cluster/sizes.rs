@@ -1,0 +1,1 @@
+//! Valid requests that are as large as the limits allow.
