@@ -11,6 +11,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("refusals", "ReferenceTaken"),
     ("runs", "rotten_bits rewinds collected found_by_reference invitations restores"),
     ("runs", "untrue_write_offs grown_fleets fleet_rotations retired_orders"),
+    ("runs", "cutoffs"),
     ("clearances", "Clear Frozen Revoked"),
     ("modes", "paced spaced_syncs"),
     ("proofs", "taken"),

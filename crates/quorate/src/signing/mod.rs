@@ -4,6 +4,7 @@
 //! in a [`Bundle`] file instead, and `quorate sign` and `quorate submit` do the remaining steps.
 
 mod done;
+mod in_force;
 mod review;
 mod signable;
 mod submit;

@@ -45,6 +45,9 @@ impl Session {
         let afterwards = match &item.act {
             Act::Found => self.pin_founded(item),
             Act::Order { order: Order::ChangeRoster { put, .. }, .. } => self.trust_nodes(put),
+            Act::Order { order: Order::SetLimits { from_version, .. }, .. } => {
+                self.await_limits(from_version + 1).await
+            }
             _ if done::outcome(&reply) == Some(Outcome::Executed) => self.pin_holds(item).await,
             _ => Ok(()),
         };

@@ -2,12 +2,12 @@
 
 use super::gate::Gate;
 use super::service_clock::ServiceClock;
-use crate::Context;
 use crate::replicated::Replicated;
 use crate::state::{Command, PARTS_OF_RETENTION};
+use crate::{Context, Effect};
 use quorate_consensus::Index;
-use quorate_protocol::Millis;
 use quorate_protocol::ledger::Ballot;
+use quorate_protocol::{Millis, Name, ShardId};
 
 /// Every node stores every mark, so both spans grow with the number of shards. The fleet then
 /// witnesses at most 20 marks a second for expiries, and 1,000 for everything else.
@@ -29,8 +29,11 @@ pub(super) struct InternalCommands {
     /// By the monotonic clock.
     next_mark_at: u64,
     behind_since: Option<u64>,
+    /// It reads the shard's own ledger, since the fleet committee's may be unreadable for long.
     lock_clock: ServiceClock,
     age_clock: ServiceClock,
+    /// The step of age that is due, and since when. It deletes, so it waits for a roster as new as that.
+    lived: Option<(Millis, u64)>,
 }
 
 /// An entry that the shard needs even if no request does. It may be for its time alone.
@@ -57,7 +60,9 @@ impl InternalCommands {
         }
         // Two rosters at a time must agree, so the last change has to pass the gate first.
         let roster_version = cx.roster.version();
-        if roster_version > ledger.roster_version() && !ledger.changes_witnesses_after(length) {
+        let follows_roster =
+            roster_version > ledger.roster_version() && !ledger.changes_witnesses_after(length);
+        if follows_roster {
             commands.push(Command::WitnessBy { roster_version });
         }
         if self.mark_at(shard, gate) <= cx.clock() {
@@ -67,13 +72,16 @@ impl InternalCommands {
         if cx.has_closed_proving && state.takes_proofs() {
             commands.push(Command::CloseProving);
         }
+        // The limits are those of the ledger's roster. So they never go back, and its version tells of them.
         let limits = cx.roster.limits(&cx.settings.charter);
-        if limits != *state.limits() && is_roster_current(cx, shard) {
+        if limits != *state.limits()
+            && (follows_roster || roster_version == ledger.roster_version())
+        {
             commands.push(Command::Limits(limits));
         }
         commands.extend(self.step_of_age(cx, shard, gate));
         let lengths_ms = state.next_step_ms().map(|longest_ms| MIN_LOCK_STEP_MS..=longest_ms);
-        let served_ms = self.lock_clock.advance(cx, shard, gate, lengths_ms);
+        let served_ms = self.lock_clock.advance(cx, shard, gate, shard.group.shard, lengths_ms);
         commands.extend(served_ms.map(|span_ms| Command::Served { span_ms }));
         if self.has_time_been_ahead(cx, shard) {
             commands.push(Command::SetTimeBack);
@@ -88,11 +96,27 @@ impl InternalCommands {
     pub fn logged(&mut self, cx: &Context<'_>, shard: &Replicated, index: Index, has_mark: bool) {
         self.logged_at = index;
         self.lock_clock.logged(cx, shard);
-        self.age_clock.logged(cx, shard);
+        if self.lived.take_if(|(_, since)| cx.has_read_since(fleet_shard(cx), *since)).is_some() {
+            self.age_clock.logged(cx, shard);
+        }
         if has_mark {
             let gap_ms = MARK_GAP_MS_PER_SHARD * u64::from(cx.settings.charter.shards);
             self.next_mark_at = cx.clock() + gap_ms;
         }
+    }
+
+    /// The reads of the fleet that its clocks wait for.
+    pub fn awaited_reads(
+        &self,
+        cx: &Context<'_>,
+        shard: &Replicated,
+    ) -> impl Iterator<Item = Effect> {
+        let for_locks = self.lock_clock.probes_since().map(|since| (shard.group.shard, since));
+        let aged_since = self.lived.map(|(_, since)| since).or(self.age_clock.probes_since());
+        let wanted = for_locks.into_iter().chain(aged_since.map(|since| (fleet_shard(cx), since)));
+        wanted
+            .filter(|(shard, since)| !cx.has_read_since(*shard, *since))
+            .map(|(shard, since)| Effect::ReadFleet { shard, since })
     }
 
     /// When the monotonic clock alone next makes something due.
@@ -120,11 +144,19 @@ impl InternalCommands {
         shard: &Replicated,
         gate: &Gate,
     ) -> Option<Command> {
-        let retention_ms = current_retention_ms(cx, shard).filter(|_| shard.is_whole);
-        let longest_ms = retention_ms.map(|it| MAX_AGE_STEP_MS.min(it / PARTS_OF_RETENTION));
-        let lengths_ms = longest_ms.map(|it| MIN_AGE_STEP_MS.min(it)..=it);
-        let lived_ms = self.age_clock.advance(cx, shard, gate, lengths_ms)?;
-        Some(Command::Age { lived_ms, retention_ms: retention_ms? })
+        let Some(retention_ms) = cx.roster.retention_ms().filter(|_| shard.is_whole) else {
+            self.age_clock.stop(cx);
+            self.lived = None;
+            return None;
+        };
+        if self.lived.is_none() {
+            let longest_ms = MAX_AGE_STEP_MS.min(retention_ms / PARTS_OF_RETENTION);
+            let lengths_ms = Some(MIN_AGE_STEP_MS.min(longest_ms)..=longest_ms);
+            let lived_ms = self.age_clock.advance(cx, shard, gate, fleet_shard(cx), lengths_ms);
+            self.lived = lived_ms.map(|it| (it, cx.clock()));
+        }
+        let (lived_ms, since) = self.lived?;
+        cx.has_read_since(fleet_shard(cx), since).then_some(Command::Age { lived_ms, retention_ms })
     }
 
     fn has_time_been_ahead(&mut self, cx: &Context<'_>, shard: &Replicated) -> bool {
@@ -134,12 +166,7 @@ impl InternalCommands {
     }
 }
 
-/// The network's retention, unless this node may have an old one: a copy that was wiped starts
-/// from the charter's, which may be far shorter.
-fn current_retention_ms(cx: &Context<'_>, shard: &Replicated) -> Option<Millis> {
-    cx.roster.retention_ms().filter(|_| is_roster_current(cx, shard))
-}
-
-fn is_roster_current(cx: &Context<'_>, shard: &Replicated) -> bool {
-    cx.roster_is_current && cx.roster.version() >= shard.state.ledger().roster_version()
+/// Its ledger holds the roster.
+fn fleet_shard(cx: &Context<'_>) -> ShardId {
+    Name::fleet().shard(cx.settings.charter.shards)
 }

@@ -2,8 +2,9 @@
 //!
 //! It measures in short *slices*, each of which is a probe. A slice ends only once a read made at its
 //! start could have been answered: the log is applied, and the ledger witnessed, as far as they then
-//! reached. An outage of any length, of the shard or of the fleet, is thus one slice, and no slice
-//! counts for more than a second.
+//! reached, and a majority of the fleet has answered a read that began since. An outage of any length,
+//! of the shard, of the fleet or of the links between them, is thus the rest of one slice and one
+//! more, which count for a second together.
 //!
 //! The slices are logged in *steps*. A leader that falls loses the step under way, so a step is a
 //! small part of the time for which it has led.
@@ -13,7 +14,7 @@ use crate::Context;
 use crate::clocks::Span;
 use crate::replicated::Replicated;
 use quorate_consensus::Index;
-use quorate_protocol::Millis;
+use quorate_protocol::{Millis, ShardId};
 use std::ops::RangeInclusive;
 
 /// A service that takes longer than this to answer is not counted as up.
@@ -53,14 +54,16 @@ impl Slice {
     }
 
     /// The next needs fresh readings of a quorum's clocks to start from.
-    fn may_end(&self, cx: &Context<'_>, shard: &Replicated, gate: &Gate) -> bool {
+    fn may_end(&self, cx: &Context<'_>, shard: &Replicated, gate: &Gate, read: ShardId) -> bool {
         shard.applied >= self.last_index
             && gate.witnessed().length >= self.ledger_length
+            && cx.has_read_since(read, self.span.began_at)
             && Span::can_begin(cx, shard)
     }
 
     fn served_ms(&self, cx: &Context<'_>, shard: &Replicated) -> Millis {
-        self.span.length_ms(cx, shard).min(LONGEST_SLICE_MS)
+        let has_met_outage = cx.clock() > self.span.began_at + LONGEST_SLICE_MS;
+        self.span.length_ms(cx, shard).min(if has_met_outage { SLICE_MS } else { Millis::MAX })
     }
 }
 
@@ -72,12 +75,14 @@ impl Step {
 
 impl ServiceClock {
     /// The time served in the step that is due, if one is. It stays due until it is [logged](Self::logged).
-    /// The clock runs only while it is given the lengths that a step may have.
+    /// The clock runs only while it is given the lengths that a step may have. Its probes read the
+    /// ledger of the shard `read`.
     pub fn advance(
         &mut self,
         cx: &Context<'_>,
         shard: &Replicated,
         gate: &Gate,
+        read: ShardId,
         lengths_ms: Option<RangeInclusive<Millis>>,
     ) -> Option<Millis> {
         let serving_since = *self.serving_since.get_or_insert(cx.clock());
@@ -90,7 +95,7 @@ impl ServiceClock {
         self.step_due_at = Some(due_at);
         let is_due = due_at <= cx.clock();
         if !is_due && cx.clock() < step.slice.span.began_at + SLICE_MS
-            || !step.slice.may_end(cx, shard, gate)
+            || !step.slice.may_end(cx, shard, gate, read)
         {
             return None;
         }
@@ -102,6 +107,11 @@ impl ServiceClock {
         is_due.then_some(served_ms)
     }
 
+    /// Drops the step that is under way.
+    pub fn stop(&mut self, cx: &Context<'_>) {
+        *self = Self { serving_since: self.serving_since.or(Some(cx.clock())), ..Self::default() };
+    }
+
     /// The next step begins as the last is sealed, so no time is counted twice, and none is dropped.
     pub fn logged(&mut self, cx: &Context<'_>, shard: &Replicated) {
         if std::mem::take(&mut self.is_due) {
@@ -109,7 +119,12 @@ impl ServiceClock {
         }
     }
 
+    /// When the slice began that is under way.
+    pub fn probes_since(&self) -> Option<u64> {
+        Some(self.step.as_ref()?.slice.span.began_at)
+    }
+
     pub fn next_deadline(&self) -> Option<u64> {
-        Some(self.step_due_at?.min(self.step.as_ref()?.slice.span.began_at + SLICE_MS))
+        Some(self.step_due_at?.min(self.probes_since()? + SLICE_MS))
     }
 }

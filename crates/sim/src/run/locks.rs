@@ -59,7 +59,12 @@ impl Run {
         assert_eq!(self.load.outcomes[&id], Outcome::Executed);
     }
 
-    fn found_locked(&mut self, prefix: &str, shard: ShardId, rotation_delay_ms: Millis) -> Name {
+    pub(super) fn found_locked(
+        &mut self,
+        prefix: &str,
+        shard: ShardId,
+        rotation_delay_ms: Millis,
+    ) -> Name {
         let mut names = (0..).filter_map(|at| format!("{prefix}{at}").parse::<Name>().ok());
         let name = names.find(|it| it.shard(self.world.scenario.shards) == shard).expect("a name");
         let safeguards = Some(Safeguards { rotation_delay_ms, veto_threshold: 1, recovery: None });

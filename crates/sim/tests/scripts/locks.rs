@@ -15,7 +15,7 @@ fn lock(rotation_delay_ms: Millis) -> Option<Safeguards> {
 }
 
 /// The script, with a lock on its committee, and the replicas of its one shard.
-fn locked(scenario: Scenario, delay_ms: Millis) -> (Script, Vec<NodeId>) {
+pub fn locked(scenario: Scenario, delay_ms: Millis) -> (Script, Vec<NodeId>) {
     let mut script = Script::new(scenario);
     let locking = script.propose(0, |config| config.safeguards = lock(delay_ms));
     script.execute(0, locking.vote(Choice::Approve));
@@ -23,7 +23,7 @@ fn locked(scenario: Scenario, delay_ms: Millis) -> (Script, Vec<NodeId>) {
     (script, replicas)
 }
 
-fn begin_takeover(script: &mut Script, node: NodeId) -> Item {
+pub fn begin_takeover(script: &mut Script, node: NodeId) -> Item {
     let takeover = script.propose(node, |config| config.safeguards = None);
     assert_eq!(script.send(node, takeover.vote(Choice::Approve)), Ok(Outcome::Open));
     takeover

@@ -1,0 +1,123 @@
+//! What a node heard before it was cut off or paused says nothing about the present.
+
+use crate::locks::{begin_takeover, locked};
+use crate::script::Script;
+use quorate_protocol::fleet::Order;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::*;
+use quorate_sim::Scenario;
+
+/// Nine nodes, and a committee on a shard that shares none with the fleet committee's. Also that
+/// shard's replicas, and a node that is none of them.
+fn apart_from_the_fleet_committee(retention_ms: Option<u64>) -> (Script, Vec<NodeId>, NodeId) {
+    let mut scenario = Scenario { retention_ms, ..Scenario::calm(9, 3, 3) };
+    scenario.tuning.checkpoint_ms = 1000;
+    let mut script = Script::new(scenario);
+    let (fleets, shards) = (script.replicas(0), script.fleet(0).network.shards);
+    let apart = shards.iter().position(|it| it.replicas.iter().all(|id| !fleets.contains(id)));
+    script.turn_to(apart.unwrap() as ShardId);
+    script.world.sleep(2000);
+    let replicas = script.replicas(0);
+    (script, replicas, fleets[0])
+}
+
+#[test]
+fn a_shard_that_is_cut_off_drops_nothing_once_history_is_kept_for_ever() {
+    let (mut script, replicas, outsider) = apart_from_the_fleet_committee(Some(20_000));
+    let before = script.approved(replicas[0]);
+    script.world.isolate(&replicas);
+    script.order(outsider, Order::SetRetention { from_version: 0, retention_ms: None }).unwrap();
+    let after = script.approved(replicas[0]);
+    script.world.sleep(120_000);
+    script.world.cuts.clear();
+    script.world.sleep(10_000);
+    for item in [before, after] {
+        assert_eq!(script.outcome(outsider, &item), Ok(Outcome::Approved));
+    }
+}
+
+#[test]
+fn time_apart_from_the_fleet_does_not_count_towards_the_retention() {
+    let (mut script, replicas, outsider) = apart_from_the_fleet_committee(Some(20_000));
+    let item = script.approved(replicas[0]);
+    script.world.isolate(&replicas);
+    script.world.sleep(120_000);
+    script.world.cuts.clear();
+    script.world.sleep(15_000);
+    assert_eq!(script.outcome(outsider, &item), Ok(Outcome::Approved));
+    script.world.sleep(15_000);
+    assert_eq!(script.outcome(outsider, &item), Err(Refusal::PastRetention));
+}
+
+/// The cut and the order come at each moment of the last second of the item's retention.
+#[test]
+fn what_comes_of_age_just_after_history_is_kept_for_ever_stays() {
+    let begin = || {
+        let (mut script, replicas, outsider) = apart_from_the_fleet_committee(Some(20_000));
+        let item = script.approved(replicas[0]);
+        (script, replicas, outsider, item)
+    };
+    let (mut script, replicas, _, item) = begin();
+    while script.outcome(replicas[0], &item).is_ok() {
+        script.world.sleep(20);
+    }
+    let dropped_at = script.world.now();
+    for early_ms in (200..1000).step_by(100) {
+        let (mut script, replicas, outsider, item) = begin();
+        while script.world.now() < dropped_at - early_ms {
+            assert!(script.outcome(replicas[0], &item).is_ok());
+            script.world.sleep(20);
+        }
+        script.world.isolate(&replicas);
+        let order = Order::SetRetention { from_version: 0, retention_ms: None };
+        script.order(outsider, order).unwrap();
+        let as_reported = script.outcome(replicas[0], &item);
+        script.world.sleep(5000);
+        assert_eq!(script.outcome(replicas[0], &item), as_reported, "{early_ms} ms early");
+    }
+}
+
+#[test]
+fn a_lock_stands_still_while_most_of_its_shard_is_cut_off_from_the_fleet() {
+    let (mut script, replicas) = locked(Scenario::calm(7, 3, 1), 20_000);
+    let takeover = begin_takeover(&mut script, replicas[0]);
+    let outsider = script.others(&replicas)[0];
+    script.world.sleep(1000);
+    script.world.isolate(&replicas[..2]);
+    script.world.sleep(60_000);
+    script.world.cuts.clear();
+    script.world.sleep(17_000);
+    assert_eq!(script.send(outsider, takeover.vote(Choice::Veto)), Ok(Outcome::Vetoed));
+}
+
+#[test]
+fn each_cut_from_the_fleet_counts_for_a_second_of_a_lock_at_most() {
+    let (mut script, replicas) = locked(Scenario::calm(7, 3, 1), 600_000);
+    let takeover = begin_takeover(&mut script, replicas[0]);
+    script.world.sleep(540_000);
+    for _ in 0..19 {
+        script.world.isolate(&replicas);
+        script.world.sleep(5000);
+        script.world.cuts.clear();
+        script.world.sleep(2000);
+    }
+    assert_eq!(script.send(replicas[0], takeover.vote(Choice::Veto)), Ok(Outcome::Vetoed));
+}
+
+/// Nobody becomes sure of that shard, so no read of it succeeds.
+#[test]
+fn a_lock_opens_while_the_fleet_committees_shard_is_down_and_most_nodes_have_restarted() {
+    let (mut script, replicas, outsider) = apart_from_the_fleet_committee(None);
+    let safeguards = Safeguards { rotation_delay_ms: 20_000, veto_threshold: 1, recovery: None };
+    let locking = script.propose(outsider, |config| config.safeguards = Some(safeguards));
+    script.execute(outsider, locking.vote(Choice::Approve));
+    let down = script.fleet(0).network.shards[Name::fleet().shard(3) as usize].replicas.clone();
+    script.cut_power(&down[..2]);
+    for node in script.others(&[&replicas, &down[..2]].concat()) {
+        script.restart(&[node]);
+        script.world.sleep(5000);
+    }
+    let takeover = begin_takeover(&mut script, replicas[0]);
+    script.world.sleep(24_000);
+    assert_eq!(script.outcome(replicas[0], &takeover), Ok(Outcome::Executed));
+}
