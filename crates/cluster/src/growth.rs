@@ -16,6 +16,7 @@ use quorate_protocol::reply::{FleetView, NetworkView};
 use quorate_protocol::{Endorsement, Name, NodeId};
 use rustix::process::Signal;
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -31,6 +32,14 @@ pub struct Contacts {
     pub retention: Retention,
     /// Its nodes include removed ones that a shard still needs. Absent if the charter says as much.
     admitted: Option<NetworkView>,
+    /// Removed nodes that may have to start again, for which they need their entries.
+    lingering: Vec<Node>,
+}
+
+/// Waits until no other command adds nodes to `dir` or removes any, and keeps it so until dropped.
+pub fn lock(dir: &Path) -> Result<File> {
+    let locked = File::open(dir).and_then(|file| file.lock().map(|()| file));
+    locked.with_context(|| format!("cannot lock {}", dir.display()))
 }
 
 impl Contacts {
@@ -40,14 +49,20 @@ impl Contacts {
         let (fleet, history) = read.context("cannot read the roster")?;
         let (network, mut admitted) = (fleet.network.clone(), fleet.network.clone());
         admitted.nodes.extend(still_needed(&fleet, &history?.0));
-        let mut prepared = read_contacts(&dir.join(CONTACTS))?;
-        prepared.retain(|node| node.id >= network.next_node);
+        let (prepared, mut lingering): (Vec<_>, Vec<_>) = read_contacts(&dir.join(CONTACTS))?
+            .into_iter()
+            .partition(|it| it.id >= network.next_node);
+        let lists = |view: &NetworkView, id| view.nodes.iter().any(|node| node.id == id);
+        lingering.retain(|&Node { id, .. }| {
+            !lists(&network, id) && (lists(&admitted, id) || node_dir(dir, id).exists())
+        });
         let next_id = prepared.iter().map(|node| node.id + 1).max().unwrap_or(network.next_node);
         Ok(Self {
             nodes: [network.nodes, prepared].concat(),
             next_id,
             retention: Retention(network.retention_ms),
             admitted: (admitted.roster_version > 0).then_some(admitted),
+            lingering,
         })
     }
 
@@ -65,7 +80,7 @@ impl Contacts {
         clients.add_nodes(&nodes);
         files::guard_secrets(dir)?;
         files::write(&path, &clients.to_toml())?;
-        files::write(&dir.join(CONTACTS), &contacts_text(&nodes))?;
+        files::write(&dir.join(CONTACTS), &contacts_text(&[&nodes[..], &self.lingering].concat()))?;
         files::write_json(&dir.join(JOINING), &joining)
     }
 }
@@ -107,7 +122,9 @@ impl LocalCluster {
     /// Adds `count` nodes, and returns when the shards have spread over them.
     pub fn grow(&self, count: u32) -> Result<Vec<NodeId>> {
         self.fleet_keys()?;
-        let joining = self.prepare(count)?;
+        // Numbers are admitted in order, so a second growth must wait for the vote too.
+        let _alone = lock(&self.dir)?;
+        let joining = self.write_newcomers(count)?;
         let ids = joining.iter().map(|node| node.id).collect();
         self.admit(joining)?;
         Ok(ids)
@@ -115,6 +132,12 @@ impl LocalCluster {
 
     /// Writes the files of `count` new nodes, configured like the newest one.
     pub fn prepare(&self, count: u32) -> Result<Vec<Node>> {
+        let _alone = lock(&self.dir)?;
+        self.write_newcomers(count)
+    }
+
+    fn write_newcomers(&self, count: u32) -> Result<Vec<Node>> {
+        self.reload()?;
         let newest = self.ids().pop().context("no nodes live in this directory")?;
         let like: Config = read_toml(&self.process(newest).dir.join(NODE_CONFIG))?;
         ensure!(like.tls.is_none(), "nodes for a fleet's machines are prepared from a fleet file");
@@ -140,6 +163,8 @@ impl LocalCluster {
 
     /// Votes nodes out, and stops them once their shards have moved. Their files go to `removed/`.
     pub fn remove(&self, ids: &[NodeId]) -> Result<()> {
+        let _alone = lock(&self.dir)?;
+        self.reload()?;
         ids.iter().try_for_each(|id| self.node(*id).map(drop))?;
         self.change_roster(Vec::new(), ids.into())?;
         // A client that knows only these nodes reads their map once a second, and so finds the others.

@@ -5,7 +5,7 @@ use crate::authority::Authority;
 use crate::files::{self, *};
 use crate::fleet_file::FleetFile;
 use crate::founding::{Founding, Newcomer, shared};
-use crate::growth::Contacts;
+use crate::growth::{self, Contacts};
 use crate::layout;
 use anyhow::{Context, Result, ensure};
 use quorate_client::ClusterFile;
@@ -68,6 +68,7 @@ pub fn prepare(path: &Path, out: &Path, certify: bool) -> Result<Vec<Node>> {
     let authority = certify.then(|| authority(out)).transpose().context(
         "cannot make certificates that clients would accept; to bring your own, add --no-certificates",
     )?;
+    let _alone = growth::lock(out)?;
     let contacts = Contacts::fetch(out)?;
     ensure!(
         fleet.retention.is_none_or(|named| named == contacts.retention),
