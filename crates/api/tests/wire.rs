@@ -384,7 +384,14 @@ impl Samples {
             ),
             Reply::Network(self.network().into()),
             Reply::Fleet(
-                FleetView { network, reports, down, order_epoch: self.maybe(self.epoch()) }.into(),
+                FleetView {
+                    network,
+                    reports,
+                    down,
+                    order_epoch: self.maybe(self.epoch()),
+                    older_rosters: vec![OlderRoster { version: self.any(), nodes: vec![1, 2] }],
+                }
+                .into(),
             ),
             Reply::Ordered { roster_version: self.any() },
             Reply::Roster(self.history().into()),

@@ -18,6 +18,8 @@ pub struct Health {
     /// Every shard serves, and nothing below needs attention. So the fleet can lose any one node,
     /// unless it was founded with one replica of each shard.
     pub healthy: bool,
+    /// A write-off of every node that is down could be given now.
+    pub takes_orders: bool,
     /// That of the node that was asked.
     pub roster_version: u64,
     /// Absent if ended items are kept for ever.
@@ -42,6 +44,10 @@ pub struct Health {
     pub disk_low: Vec<NodeId>,
     /// Nodes that do not find themselves in the roster under the key that they hold.
     pub not_in_roster: Vec<NodeId>,
+    /// Nodes that clients refuse, since their TLS certificate has expired or is not valid yet.
+    pub bad_certificate: Vec<NodeId>,
+    /// Removed nodes that still count in the roster which witnesses some shard.
+    pub still_witnessing: Vec<NodeId>,
     /// Nodes that are about to stop.
     pub stopping: Vec<NodeId>,
     /// Nodes whose tokens or credentials differ from those that most have.
@@ -59,6 +65,11 @@ pub struct Health {
     #[serde(skip)]
     roster: BTreeSet<NodeId>,
     #[serde(skip)]
+    older_rosters: Vec<BTreeSet<NodeId>>,
+    /// Nodes of any roster that report a sure witness, and are not stopping.
+    #[serde(skip)]
+    witnesses: BTreeSet<NodeId>,
+    #[serde(skip)]
     next_node: NodeId,
 }
 
@@ -75,7 +86,7 @@ pub struct ShardHealth {
     pub replicas: Vec<NodeId>,
     /// Replicas in the roster that did not report.
     pub missing: Vec<NodeId>,
-    /// Replicas on removed nodes. Those are not asked for reports, and must run until the shard has left.
+    /// Replicas on removed nodes. Those must run until the shard has left.
     pub leaving: Vec<NodeId>,
     /// Replicas that restarted, and whose votes do not count yet.
     pub unsure: Vec<NodeId>,
@@ -127,22 +138,29 @@ struct ShardReports<'a> {
 impl Health {
     /// Judges the answer to a `Fleet` request.
     pub fn of(fleet: &FleetView) -> Self {
-        let FleetView { network, reports, down, .. } = fleet;
+        let FleetView { network, reports: all_reports, down, older_rosters, .. } = fleet;
+        let roster = BTreeSet::from_iter(network.nodes.iter().map(|node| node.id));
+        // A removed node speaks only for the replicas that it still has to hold.
+        let reports = Vec::from_iter(all_reports.iter().filter(|it| roster.contains(&it.node)));
         let are_most = |count: usize| 2 * count > network.nodes.len();
         let sure = reports.iter().filter(|report| report.witness_sure).count();
         let nodes = Nodes {
             sweeps_need_all: are_most(reports.len()) && !are_most(sure),
             roster_version: network.roster_version,
-            roster: network.nodes.iter().map(|node| node.id).collect(),
-            up: reports.iter().map(|report| report.node).collect(),
+            roster,
+            up: all_reports.iter().map(|report| report.node).collect(),
             gone: network.written_off.iter().copied().collect(),
         };
         let mut by_shard = BTreeMap::<_, ShardReports>::new();
-        for report in reports {
-            for replica in &report.replicas {
+        for report in all_reports {
+            let counts = |shard: ShardId| {
+                let placed = network.shards.get(shard as usize).map_or(&[][..], |it| &it.replicas);
+                nodes.roster.contains(&report.node) || placed.contains(&report.node)
+            };
+            for replica in report.replicas.iter().filter(|it| counts(it.shard)) {
                 by_shard.entry(replica.shard).or_default().replicas.push((report.node, replica));
             }
-            for shard in &report.lacks {
+            for shard in report.lacks.iter().filter(|it| counts(**it)) {
                 by_shard.entry(*shard).or_default().lacking.insert(report.node);
             }
         }
@@ -160,9 +178,14 @@ impl Health {
         let written_off: Vec<_> = nodes.roster.intersection(&nodes.gone).copied().collect();
         let size = nodes.roster.len();
         let awaited = BTreeSet::from_iter(shards.iter().flat_map(|it| it.waiting_for.clone()));
+        let older_rosters: Vec<BTreeSet<_>> =
+            older_rosters.iter().map(|it| it.nodes.iter().copied().collect()).collect();
+        let removed = BTreeSet::from_iter(older_rosters.iter().flat_map(|it| it - &nodes.roster));
+        let witnesses = all_reports.iter().filter(|it| it.witness_sure && !it.stopping);
         let mut health = Self {
             serving: shards.iter().all(|shard| shard.state == ShardState::Serving),
             healthy: false,
+            takes_orders: fleet.order_epoch.is_some(),
             roster_version: network.roster_version,
             retention_ms: network.retention_ms,
             replicas: network.replicas,
@@ -171,18 +194,27 @@ impl Health {
             bare_majority: !written_off.is_empty() && 2 * (written_off.len() + 1) >= size,
             written_off,
             catching_up: reporting(|it| !it.witness_sure),
-            entries_to_copy: reports.iter().map(to_copy).filter(|(_, left)| *left > 0).collect(),
+            entries_to_copy: reports
+                .iter()
+                .copied()
+                .map(to_copy)
+                .filter(|(_, left)| *left > 0)
+                .collect(),
             damaged: reporting(|it| it.damaged > 0),
             disk_low: reporting(|it| it.disk_low),
             not_in_roster: reporting(|it| it.not_in_roster),
+            bad_certificate: reporting(|it| it.bad_certificate),
+            still_witnessing: removed.difference(&nodes.gone).copied().collect(),
             stopping: reporting(|it| it.stopping),
-            other_access: with_other_access(reports),
+            other_access: with_other_access(&reports),
             mute: awaited.intersection(&nodes.up).copied().collect(),
             later: awaited.range(network.next_node..).copied().collect(),
             prepared: reports.iter().map(|it| it.prepared).max().unwrap_or(0),
-            near_limits: reports.iter().flat_map(|it| it.near_limits.clone()).collect(),
+            near_limits: all_reports.iter().flat_map(|it| it.near_limits.clone()).collect(),
             shards,
             roster: nodes.roster,
+            older_rosters,
+            witnesses: witnesses.map(|it| it.node).filter(|it| !nodes.gone.contains(it)).collect(),
             next_node: network.next_node,
         };
         let ailing = [
@@ -191,6 +223,7 @@ impl Health {
             &health.damaged,
             &health.disk_low,
             &health.not_in_roster,
+            &health.bad_certificate,
             &health.stopping,
             &health.other_access,
         ];
@@ -258,7 +291,7 @@ impl Health {
     }
 }
 
-fn with_other_access(reports: &[NodeReport]) -> Vec<NodeId> {
+fn with_other_access(reports: &[&NodeReport]) -> Vec<NodeId> {
     let mut counts = BTreeMap::<u32, usize>::new();
     reports.iter().for_each(|report| *counts.entry(report.access).or_default() += 1);
     let usual = counts.into_iter().max_by_key(|(_, count)| *count).map(|(access, _)| access);
@@ -279,7 +312,7 @@ impl ShardHealth {
             reports.iter().filter(|(_, it)| it.leads).max_by_key(|(_, it)| (it.serving, it.term));
         let sure = |node: &NodeId| reports.iter().any(|(by, it)| by == node && it.sure);
         let is_missing = |node: &NodeId| roster.contains(node) && !up.contains(node);
-        // Of a removed node, only its fellow replicas can say that it is down.
+        // A removed node that is busy copying may miss a survey, so its fellow replicas say if it is down.
         let mut waiting_for = BTreeSet::from_iter(among(&is_missing));
         let awaited =
             BTreeSet::from_iter(reports.iter().flat_map(|(_, it)| it.waiting_for.clone()));

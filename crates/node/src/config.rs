@@ -115,6 +115,27 @@ impl Config {
         Ok(config)
     }
 
+    /// Refuses a limit under which the node would look well, and serve nobody.
+    pub(crate) fn check_limits(&self) -> Result<()> {
+        const LEAST_BYTES: u32 = 64 << 10;
+        let limits = self.limits.unwrap_or_default();
+        for (name, value, least) in [
+            ("connections", limits.connections, 1),
+            ("streams", limits.streams, 1),
+            ("in_flight", limits.in_flight, 1),
+            ("waiting", limits.waiting, 1),
+            ("body_bytes", limits.body_bytes, LEAST_BYTES),
+            ("reply_bytes", limits.reply_bytes, LEAST_BYTES),
+            ("buffer_bytes", limits.buffer_bytes, LEAST_BYTES),
+        ] {
+            anyhow::ensure!(
+                value >= least,
+                "`limits.{name}` must be at least {least}; leave it out for the default"
+            );
+        }
+        Ok(())
+    }
+
     /// The files that nobody else may read.
     pub(crate) fn secrets(&self) -> impl Iterator<Item = &PathBuf> {
         let tls_key = self.tls.iter().map(|tls| &tls.key);

@@ -381,13 +381,25 @@ pub struct ShardView {
 pub struct FleetView {
     /// The view of the node that was asked.
     pub network: NetworkView,
-    /// One for each node that answered.
+    /// One for each node that answered. Removed nodes are asked while a shard needs them.
     pub reports: Vec<NodeReport>,
     /// Nodes of the roster that did not report.
     pub down: Vec<NodeId>,
     /// The epoch that a write-off or rebuild must name, provided that most nodes reported. It is
     /// given even while the fleet committee cannot be read, and is not a read of that committee.
     pub order_epoch: Option<Arc<Epoch>>,
+    /// Those that still witness a shard. Each must keep a majority.
+    #[serde(default)]
+    pub older_rosters: Vec<OlderRoster>,
+}
+
+/// The roster at an earlier version.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct OlderRoster {
+    /// That version.
+    pub version: u64,
+    /// Its nodes, removed ones included.
+    pub nodes: Vec<NodeId>,
 }
 
 /// What one node says of itself.
@@ -422,6 +434,9 @@ pub struct NodeReport {
     /// How many of its contacts have yet to join the roster. After a power cut, shards wait for them.
     #[serde(default)]
     pub prepared: u32,
+    /// Its TLS certificate has expired or is not valid yet, so clients refuse it.
+    #[serde(default)]
+    pub bad_certificate: bool,
 }
 
 /// A committee, or a member of it, that has lately used four fifths or more of a limit.

@@ -180,14 +180,15 @@ structs! {
     }
     NodeReport {
         node, version, disk_low, witness_sure, lacks, damaged, replicas, near_limits, access,
-        not_in_roster, stopping, prepared
+        not_in_roster, stopping, prepared, bad_certificate
     }
     NearLimit { name, committee, whose, used, limit }
     FeedQuery { shard, selection, after, from_now, wait_ms, may_lag }
     Ending { number, committee, id, tally, opened_ms, proof }
     Proof { open, approvals, rejections, withdrawal, receipt }
     Invitation { id, open, epoch, epoch_hash, opened_ms }
-    FleetView { network, reports, down, order_epoch }
+    OlderRoster { version, nodes }
+    FleetView { network, reports, down, order_epoch, older_rosters }
 }
 
 impl Wire<pb::Outcomes> for Outcomes {

@@ -3,14 +3,17 @@
 use super::{Health, ShardHealth, ShardState};
 use quorate_protocol::{NodeId, ShardId};
 use serde::Serialize;
+use std::collections::BTreeSet;
 
 /// Why they may not.
 #[derive(Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case", tag = "obstacle")]
 #[allow(missing_docs, reason = "each names its shard")]
 pub enum Obstacle {
-    /// Rotations would stop, for want of a majority of sure witnesses.
+    /// Rotations would stop, for want of a majority of sure witnesses in a roster that still has a say.
     FewWitnesses,
+    /// No node would be left whose certificate clients accept.
+    NoCertificate,
     /// The shard does not serve as it is.
     NotServing { shard: ShardId },
     /// It might be left without a majority of sure replicas.
@@ -23,10 +26,18 @@ impl Health {
     /// A node that does not report is taken to be down, and its disk to be lost. So is one that is stopping.
     pub fn obstacles_to_stopping(&self, nodes: &[NodeId], loses_disks: bool) -> Vec<Obstacle> {
         let going = &[nodes, &self.stopping].concat();
-        let absent = [&going[..], &self.down, &self.written_off, &self.catching_up].concat();
-        let witnesses = self.roster.iter().filter(|node| !absent.contains(node)).count();
-        let is_witness = nodes.iter().any(|node| self.roster.contains(node));
-        let fleet = (is_witness && 2 * witnesses <= self.nodes).then_some(Obstacle::FewWitnesses);
+        let stays = |node: &&NodeId| self.witnesses.contains(node) && !nodes.contains(node);
+        let loses_majority = |roster: &BTreeSet<NodeId>| {
+            nodes.iter().any(|node| roster.contains(node))
+                && 2 * roster.iter().filter(stays).count() <= roster.len()
+        };
+        let are_few = self.older_rosters.iter().chain([&self.roster]).any(loses_majority);
+        let is_refused = |node: &NodeId| self.bad_certificate.contains(node);
+        let shuts_out =
+            !nodes.iter().all(is_refused) && self.roster.iter().filter(stays).all(is_refused);
+        let fleet = are_few
+            .then_some(Obstacle::FewWitnesses)
+            .or(shuts_out.then_some(Obstacle::NoCertificate));
         let holds =
             |it: &&ShardHealth| it.replicas.iter().chain(&it.unplaced).any(|it| nodes.contains(it));
         let touched = self.shards.iter().filter(holds);

@@ -1,7 +1,7 @@
 use super::*;
 use quorate_crypto::{Hash, SecretKey};
 use quorate_protocol::fleet::Node;
-use quorate_protocol::reply::NetworkView;
+use quorate_protocol::reply::{NetworkView, OlderRoster};
 
 const ALL: [NodeId; 5] = [0, 1, 2, 3, 4];
 
@@ -37,7 +37,13 @@ fn sound_fleet() -> FleetView {
         written_off: Vec::new(),
         shards: vec![ShardView { lineage: 0, lost: false, replicas: vec![0, 1, 2] }],
     };
-    FleetView { network, reports: ALL.map(report).into(), down: Vec::new(), order_epoch: None }
+    FleetView {
+        network,
+        reports: ALL.map(report).into(),
+        down: Vec::new(),
+        order_epoch: None,
+        older_rosters: Vec::new(),
+    }
 }
 
 fn health_after(change: impl FnOnce(&mut FleetView)) -> Health {
@@ -167,4 +173,55 @@ fn nodes_may_stop_while_every_majority_stays() {
     let restarted = health_after(|it| it.reports[2].replicas[0].sure = false);
     assert_eq!(restarted.obstacles_to_stopping(&[1], false), [Obstacle::FewVoters { shard: 0 }]);
     assert_eq!(restarted.obstacles_to_stopping(&[2, 3], false), []);
+}
+
+/// Nodes 5 to 7 were removed, and a shard is still witnessed by them and by nodes 3 and 4.
+fn add_older_roster(fleet: &mut FleetView) {
+    fleet.network.next_node = 8;
+    fleet.older_rosters = vec![OlderRoster { version: 0, nodes: (3..8).collect() }];
+    let removed = |node| NodeReport { node, not_in_roster: true, ..fleet.reports[4].clone() };
+    let reports = [5, 6].map(removed);
+    fleet.reports.extend(reports);
+}
+
+#[test]
+fn removed_nodes_may_not_stop_while_their_roster_needs_them_for_its_majority() {
+    let health = health_after(add_older_roster);
+    assert_eq!(
+        (&health.still_witnessing[..], &health.not_in_roster[..]),
+        (&[5, 6, 7][..], &[][..])
+    );
+    assert_eq!(health.obstacles_to_stopping(&[5, 7], true), []);
+    assert_eq!(health.obstacles_to_stopping(&[5, 6], true), [Obstacle::FewWitnesses]);
+    assert_eq!(health.obstacles_to_stopping(&[3, 4], false), [Obstacle::FewWitnesses]);
+}
+
+#[test]
+fn a_shard_on_removed_nodes_is_judged_by_their_reports() {
+    let on_removed_nodes = |waiting_for: &[NodeId]| {
+        health_after(|it| {
+            add_older_roster(it);
+            it.network.shards[0].replicas = vec![5, 6, 7];
+            for (old, new) in [(0, 5), (1, 6)] {
+                it.reports[new].replicas = std::mem::take(&mut it.reports[old].replicas);
+            }
+            it.reports[2].replicas.clear();
+            for report in it.reports[5..].iter_mut().filter(|_| !waiting_for.is_empty()) {
+                report.replicas =
+                    vec![ReplicaReport { waiting_for: waiting_for.into(), ..<_>::default() }];
+            }
+        })
+    };
+    let serving = on_removed_nodes(&[]);
+    assert!(serving.serving && !serving.healthy && serving.awaited().is_empty());
+    assert_eq!(on_removed_nodes(&[7]).awaited(), [7].into());
+}
+
+#[test]
+fn the_last_node_that_clients_accept_may_not_stop() {
+    let health =
+        health_after(|it| it.reports[1..].iter_mut().for_each(|it| it.bad_certificate = true));
+    assert!(health.serving && !health.healthy);
+    assert_eq!(health.obstacles_to_stopping(&[0], false), [Obstacle::NoCertificate]);
+    assert_eq!(health.obstacles_to_stopping(&[1], false), []);
 }

@@ -6,10 +6,12 @@ mod news;
 mod order;
 mod plan;
 mod roster;
+mod spread;
 
 pub use charter::Charter;
 pub use history::{RosterHistory, RosterReceipt};
 pub use news::RosterNews;
 pub use order::{Order, SignedOrder};
-pub(crate) use plan::{Leaders, Plan};
+pub(crate) use plan::{Derived, Plan};
 pub use roster::{FleetError, MAX_NODES, Node, Roster};
+pub use spread::{crowds, outlive_any_machine};

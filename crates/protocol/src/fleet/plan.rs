@@ -5,7 +5,8 @@
 //! A new plan starts from the last one and moves as little as it can.
 
 use super::Node;
-use crate::{NodeId, ShardId};
+use super::spread::spread;
+use crate::NodeId;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::OnceLock;
 
@@ -16,14 +17,27 @@ const LOOKAHEAD: usize = 64;
 pub(crate) struct Plan {
     pub cells: Vec<Vec<NodeId>>,
     pub shards: Vec<Vec<NodeId>>,
-    pub leaders: Leaders,
+    pub derived: Derived,
 }
 
-/// Each shard's preferred leader. These follow from the rest, so they are neither stored nor compared.
-#[derive(Debug, Clone, Default, Eq)]
-pub(crate) struct Leaders(OnceLock<Vec<NodeId>>);
+/// What follows from a plan and its roster, and so is neither stored, copied nor compared.
+#[derive(Debug, Default, Eq)]
+pub(crate) struct Derived(OnceLock<Homes>);
 
-impl PartialEq for Leaders {
+/// By shard.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Homes {
+    pub replicas: Vec<Vec<NodeId>>,
+    pub leaders: Vec<NodeId>,
+}
+
+impl Clone for Derived {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+impl PartialEq for Derived {
     fn eq(&self, _: &Self) -> bool {
         true
     }
@@ -34,16 +48,17 @@ impl Plan {
         Self {
             cells: Vec::new(),
             shards: vec![Vec::new(); shards as usize],
-            leaders: Leaders::default(),
+            derived: Derived::default(),
         }
     }
 
-    pub fn replicas(&self, shard: ShardId) -> &[NodeId] {
-        &self.shards[shard as usize]
-    }
-
-    pub fn leader(&self, shard: ShardId, nodes: &[Node]) -> NodeId {
-        self.leaders.0.get_or_init(|| leaders(&self.shards, nodes))[shard as usize]
+    /// A founding plan stands as it is, since it says where each shard began.
+    pub(super) fn homes(&self, nodes: &[Node], is_founding: bool) -> &Homes {
+        self.derived.0.get_or_init(|| {
+            let replicas =
+                if is_founding { self.shards.clone() } else { spread(&self.shards, nodes) };
+            Homes { leaders: leaders(&replicas, nodes), replicas }
+        })
     }
 
     /// The plan for `nodes`, of which there are at least `replicas`.
@@ -59,7 +74,7 @@ impl Plan {
                 fill(&mut shards[shard], replicas, &mut free, &nodes);
             }
         }
-        Self { cells, shards, leaders: Leaders::default() }
+        Self { cells, shards, derived: Derived::default() }
     }
 
     /// Keeps the fullest old cells, fills them up, and makes new cells of the nodes left over.

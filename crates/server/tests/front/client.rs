@@ -352,7 +352,13 @@ async fn a_node_is_down_only_if_a_second_node_does_not_hear_it_either() {
             let reports =
                 up.into_iter().map(|node| reply::NodeReport { node, ..Default::default() });
             let (network, reports) = (network.clone(), reports.collect());
-            let view = reply::FleetView { network, reports, down, order_epoch: None };
+            let view = reply::FleetView {
+                network,
+                reports,
+                down,
+                order_epoch: None,
+                older_rosters: Vec::new(),
+            };
             Some(Response { answer: Ok(Reply::Fleet(view.into())), served_by: id })
         });
     }

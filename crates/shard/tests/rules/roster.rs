@@ -113,3 +113,20 @@ fn every_size_from_five_to_fifty_and_back_has_a_whole_plan() {
     assert!(matches!(change(&roster, 0..0, 49..50), Err(FleetError::Size { nodes: 4, .. })));
     assert_eq!(change(&roster, 3..4, 0..0), Err(FleetError::Node(3, "its number was used before")));
 }
+
+#[test]
+fn no_change_of_roster_gives_one_machine_most_of_a_shard() {
+    for (machines, added, removed) in
+        (3..9).flat_map(|it| (0..4).flat_map(move |added| (0..2).map(move |out| (it, added, out))))
+    {
+        let (founders, all) = (3 * machines, 3 * (machines + added));
+        let roster = change(&found(founders, 20), founders..all, 0..removed).unwrap();
+        for shard in 0..20 {
+            let planned = roster.planned(shard);
+            let on = |id: &NodeId| planned.iter().filter(|it| *it / 3 == id / 3).count();
+            assert!(planned.iter().all(|id| on(id) <= 2), "{founders} to {all}: {planned:?}");
+            assert_eq!(BTreeSet::from_iter(planned).len(), 5);
+            assert!(planned.contains(&roster.preferred_leader(shard)));
+        }
+    }
+}

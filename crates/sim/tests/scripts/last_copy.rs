@@ -223,3 +223,53 @@ fn a_history_is_lent_to_a_replica_whose_checkpoints_are_behind_the_lenders() {
     script.world.lost_pieces = 0.0;
     script.await_that("it was whole", |it| !it.is_copying(2));
 }
+
+/// Every new voter is wiped while the shard is joint, and votes again long before it has the history.
+#[test]
+fn a_move_does_not_end_until_most_new_voters_have_the_history() {
+    let (mut script, oldest) = with_history(13, 3, 100);
+    let old = script.replicas(0);
+    let asked = script.others(&old)[0];
+    let removal = Order::ChangeRoster { from_version: 0, put: Vec::new(), remove: old.clone() };
+    script.order(asked, removal).unwrap();
+    let new = loop {
+        assert!(script.world.now() < 120_000, "the shard never moved");
+        script.world.sleep(1);
+        let mut rafts = old.iter().flat_map(|id| script.world.core(*id).unwrap().replicas());
+        if let Some(joint) = rafts.find_map(|(_, it)| it.membership().filter(|it| it.is_joint())) {
+            break Vec::from_iter(joint.voters.iter().copied());
+        }
+    };
+    script.world.lost_pieces = 1.0;
+    new.iter().for_each(|node| script.replace_disk(*node));
+    script.world.sleep(20_000);
+    script.world.lost_pieces = 0.0;
+    script.await_that("it moved", |it| !it.replicas(asked).iter().any(|id| old.contains(id)));
+    assert_eq!(script.certify(asked, &oldest), Ok(Outcome::Approved));
+}
+
+/// One voter is being refilled, so the first stand-in stays a learner when it dies.
+#[test]
+fn a_shard_that_heals_beside_a_dead_learner_goes_on() {
+    for seed_ms in [0, 30, 60] {
+        let (mut script, oldest) = with_history(7, 3, 600);
+        script.world.sleep(seed_ms);
+        let founders = script.replicas(0);
+        let (leader, spares) = (founders[0], script.slow_the_spares(&founders));
+        script.replace_disk(founders[1]);
+        script.world.machine(founders[1]).slow_lanes_ms.insert(Lane::Background, 1000);
+        script.await_standing(founders[1], Some("copying_history"));
+        script.world.kill(founders[2]);
+        script.await_that("a stand-in began", |it| spares.iter().any(|id| it.is_copying(*id)));
+        let first = *spares.iter().find(|id| script.is_copying(**id)).unwrap();
+        script.world.kill(first);
+        spares.iter().for_each(|id| script.world.machine(*id).slow_disk_ms = 0);
+        script
+            .await_that("it moved", |it| it.replicas(leader).iter().any(|id| spares.contains(id)));
+        assert!(script.is_copying(founders[1]));
+        script.world.sleep(5000);
+        script.decide(leader);
+        script.await_that("it was replaced", |it| !it.replicas(leader).contains(&founders[2]));
+        assert_eq!(script.certify(leader, &oldest), Ok(Outcome::Approved));
+    }
+}

@@ -73,7 +73,11 @@ fn describe(Verdict { nodes, can_stop, obstacles }: &Verdict, wipe: bool) -> Str
     for obstacle in obstacles {
         let (reason, shard) = match *obstacle {
             Obstacle::FewWitnesses => {
-                text += "  rotations would stop, without a majority of the fleet\n";
+                text += "  rotations would stop, without a majority of the fleet, or of an older roster that still witnesses a shard\n";
+                continue;
+            }
+            Obstacle::NoCertificate => {
+                text += "  no node would be left whose TLS certificate is valid\n";
                 continue;
             }
             Obstacle::NotServing { shard } => ("not serving as it is", shard),

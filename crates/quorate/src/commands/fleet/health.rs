@@ -37,7 +37,10 @@ pub async fn run(session: &Session, Args { wait, healthy }: Args) -> Result<()> 
     };
     drop(progress);
     // A node that is mending a ledger looks down to its peers, and may hold the last copy of others.
-    health.mute.extend(session.reachable(&Vec::from_iter(health.awaited())).await?);
+    let running = session.reachable(&Vec::from_iter(health.awaited())).await?;
+    // An order waits for every node that it does not name.
+    health.takes_orders &= running.is_empty();
+    health.mute.extend(running);
     health.mute.sort_unstable();
     session.print(&health, || describe(&health))?;
     if (healthy || wait.is_some()) && !will_do(&health) {
@@ -57,6 +60,7 @@ fn describe(health: &Health) -> String {
         ("awaiting repair", &health.damaged),
         ("low on disk", &health.disk_low),
         ("key not in the roster", &health.not_in_roster),
+        ("certificate not valid", &health.bad_certificate),
         ("stopping", &health.stopping),
         ("other tokens", &health.other_access),
     ];
@@ -105,6 +109,10 @@ fn describe(health: &Health) -> String {
     for ((_, trouble), shards) in troubles {
         text += &format!("  {}: {trouble}\n", numbered("shard", &shards));
     }
+    if !health.healthy && !health.still_witnessing.is_empty() {
+        let nodes = numbered("node", &health.still_witnessing);
+        text += &format!("  removed, and still witnessing a shard: {nodes}; keep them running\n");
+    }
     if !health.mute.is_empty() {
         let nodes = numbered("node", &health.mute);
         text += &format!(
@@ -124,12 +132,12 @@ fn describe(health: &Health) -> String {
             "  prepared and not added: {nodes}; a power cut would wait for them, so add them or take them out of contacts.json\n"
         );
     }
-    // An order waits for every node that it does not name.
-    let is_enough = health.mute.is_empty() && health.later.is_empty();
     let awaited = Vec::from_iter(health.awaited());
-    if is_enough && !awaited.is_empty() {
+    if health.takes_orders && !awaited.is_empty() {
         let nodes = ranges(&awaited);
         text += &format!("  if they are gone for good, run `quorate fleet write-off {nodes}`\n");
+    } else if !awaited.is_empty() && health.mute.is_empty() && health.later.is_empty() {
+        text += "  no write-off can be given until most nodes answer with their disks; start all that you can\n";
     }
     text
 }
