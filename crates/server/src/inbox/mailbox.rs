@@ -53,8 +53,8 @@ struct Arrears {
     is_asking: bool,
 }
 
+#[derive(Default)]
 struct Lane {
-    shard: ShardId,
     letters: VecDeque<Arc<Letter>>,
     owed: Owed,
     credit: isize,
@@ -86,8 +86,9 @@ impl Mailbox {
     pub fn post(&mut self, draft: &mut Draft) {
         let Label { shard, committee, owed } = draft.label;
         let is_decision = owed.decisions.is_some();
-        // Its first list will hold this item, and in its right place.
-        let mut must_wait = !owed.epoch && self.arrears.get(&shard).is_some_and(|it| it.is_joining);
+        // Its first list will hold this item in its right place, and the epoch as it is by then.
+        // News that comes meanwhile may be older than the stream.
+        let mut must_wait = self.arrears.get(&shard).is_some_and(|it| it.is_joining);
         must_wait |= self.letter_bytes >= 2 * WINDOW_BYTES;
         if let Some(lane) = self.lanes.get_mut(&committee) {
             let is_piling_up = self.letter_bytes >= WINDOW_BYTES && !lane.letters.is_empty();
@@ -113,8 +114,8 @@ impl Mailbox {
 
     fn sort_into_lanes(&mut self) {
         while let Some(letter) = self.in_order.pop_front() {
-            let Label { shard, committee, .. } = letter.label;
-            let lane = self.lanes.entry(committee).or_insert_with(|| Lane::new(shard));
+            let committee = letter.label.committee;
+            let lane = self.lanes.entry(committee).or_default();
             self.turns.extend(lane.letters.is_empty().then_some(committee));
             lane.letters.push_back(letter);
         }
@@ -122,38 +123,22 @@ impl Mailbox {
 
     fn owe(&mut self, Label { shard, committee, owed }: Label) {
         self.sort_into_lanes();
-        let lane = self.lanes.entry(committee).or_insert_with(|| Lane::new(shard));
+        let lane = self.lanes.entry(committee).or_default();
         if lane.owed == Owed::NOTHING {
             self.arrears.entry(shard).or_default().owed.push_back(committee);
         }
         lane.owed = lane.owed.and(owed);
     }
 
-    /// Turns its letters back into debts: all of them, or those of one shard.
-    pub fn drop_letters(&mut self, only: Option<ShardId>) {
+    /// Turns its letters back into debts.
+    pub fn drop_letters(&mut self) {
         self.sort_into_lanes();
         for committee in std::mem::take(&mut self.turns) {
             let lane = self.lanes.get_mut(&committee).expect("it has a turn");
-            if only.is_some_and(|only| only != lane.shard) {
-                self.turns.push_back(committee);
-                continue;
-            }
             for letter in std::mem::take(&mut lane.letters) {
                 self.letter_bytes -= letter.bytes.len();
                 self.owe(letter.label);
             }
-        }
-    }
-
-    /// The shard's serials may mean other items now.
-    pub fn rejoin(&mut self, shard: ShardId) {
-        self.drop_letters(Some(shard));
-        let arrears = self.arrears.entry(shard).or_default();
-        (arrears.is_joining, arrears.is_asking) = (true, false);
-        for committee in &arrears.owed {
-            let lane = self.lanes.get_mut(committee).expect("it is owed something");
-            lane.owed = Owed::ALL;
-            lane.start_ends_at = lane.start_ends_at.and(Some(u64::MAX));
         }
     }
 
@@ -256,12 +241,5 @@ impl Start {
         if let Self::Lanes(left) = self {
             *left -= 1;
         }
-    }
-}
-
-impl Lane {
-    fn new(shard: ShardId) -> Self {
-        let (letters, owed, credit, start_ends_at) = Default::default();
-        Self { shard, letters, owed, credit, start_ends_at }
     }
 }

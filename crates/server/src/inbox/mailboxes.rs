@@ -240,14 +240,6 @@ impl Mailboxes {
         self.change(id, |mailbox| mailbox.note_joined(shard));
     }
 
-    /// Returns the streams that follow the shard.
-    pub fn rejoin(&mut self, shard: ShardId) -> Vec<StreamId> {
-        self.books.askers.entry(shard).or_default().streams.clear();
-        let streams = Vec::from_iter(self.on_shard(shard));
-        streams.iter().for_each(|id| self.change(*id, |mailbox| mailbox.rejoin(shard)));
-        streams
-    }
-
     /// It is told when a stream has something to ask of the shard.
     pub fn bell(&mut self, shard: ShardId) -> Arc<Notify> {
         self.books.askers.entry(shard).or_default().has_work.clone()
@@ -296,7 +288,7 @@ impl Mailboxes {
         let is_hoarding =
             |it: &&mut Stream| it.reader == Reader::Busy && it.mailbox.letter_bytes() > window;
         for stream in streams.values_mut().filter(is_hoarding) {
-            stream.change(books, |mailbox| mailbox.drop_letters(None));
+            stream.change(books, Mailbox::drop_letters);
             stream.reader = Reader::Stalled;
         }
         let debts = |it: &Stream| it.mailbox.bytes() - it.mailbox.letter_bytes();
