@@ -66,6 +66,16 @@ def paid(file: str) -> list[str]:
     return [json.loads(line)["id"] for line in lines]
 
 
+def approvals_so_far(feed: Iterator[Any]) -> list[str]:
+    """A page may end anywhere, as where a checkpoint did."""
+    ids: list[str] = []
+    for page in feed:
+        ids += [each.id for each in page.certificates]
+        if page.caught_up:
+            break
+    return ids
+
+
 def all_goes_on(client: quorate.Client) -> None:
     members = "alice.pub bob.pub carol.pub --threshold 2 --rotation-delay 1h"
     ask(OLD, f"committee found treasury {members} {KEYS}")
@@ -104,7 +114,7 @@ def all_goes_on(client: quorate.Client) -> None:
     run(OLD, "executor --state paid.json --committee treasury --once -- tee -a paid")
     assert paid("paid") == [first, last]
     with client.feed(committee="treasury") as feed:
-        assert [each.id for each in next(feed).certificates] == [first, last]
+        assert approvals_so_far(feed) == [first, last]
 
     # A freeze alone takes nothing from them.
     ask(NEW, "rotation propose treasury --freeze --approve -k alice.key -k bob.key")

@@ -82,7 +82,6 @@ def test_an_inbox_passes_over_what_it_cannot_show_in_full(proxy, client, committ
 
 @pytest.mark.parametrize(("outcome", "gap"), [("withdrawn", None), ("approved", "loss")])
 def test_a_feed_names_the_outcomes_that_it_cannot_verify(proxy, committee, alice, outcome, gap):
-    # From the shard's start, other tests' outcomes would cut the pages anywhere.
     with proxy.client.feed(committee=committee.name, from_now=True) as feed:
         start = next(feed)
     decisions = [committee.open(payload, alice) for payload in (b"a", b"b", b"c")]
@@ -90,18 +89,26 @@ def test_a_feed_names_the_outcomes_that_it_cannot_verify(proxy, committee, alice
         decision.withdraw(alice)
 
     def newer(path, page):
-        if len(page.get("endings", ())) == 3:
-            page["endings"][0]["tally"]["outcome"] = "escalated"
-            page["endings"][1]["tally"]["outcome"] = outcome
-            page["endings"][1]["proof"]["open"]["body"]["pay_also"] = "mallory"
+        for ending in page.get("endings", ()):
+            if ending["id"] == decisions[0].id:
+                ending["tally"]["outcome"] = "escalated"
+            if ending["id"] == decisions[1].id:
+                ending["tally"]["outcome"] = outcome
+                ending["proof"]["open"]["body"]["pay_also"] = "mallory"
         return page
 
     proxy.alter = newer
     feed = proxy.client.feed(committee=committee.name, after={start.shard: start.bookmark})
     with feed, pytest.warns(UnrecognizedWarning):
-        page = next(feed)
-    assert (page.gap, page.unrecognized) == (gap, (decisions[0].id, decisions[1].id))
-    assert [each.payload for each in page.certificates] == [b"c"]
+        # A checkpoint may end a page anywhere.
+        pages = [next(feed)]
+        while not pages[-1].caught_up:
+            pages.append(next(feed))
+    assert [id for page in pages for id in page.unrecognized] == [decisions[0].id, decisions[1].id]
+    assert all(
+        page.gap == (gap if decisions[1].id in page.unrecognized else None) for page in pages
+    )
+    assert [each.payload for page in pages for each in page.certificates] == [b"c"]
 
 
 def test_a_new_refusal_is_a_refusal(proxy, proxied, alice):
