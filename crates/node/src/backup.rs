@@ -28,7 +28,7 @@ static TURNS: Semaphore = Semaphore::const_new(3);
 
 /// The body of a request.
 #[derive(Debug, Serialize, Deserialize)]
-#[serde(untagged)]
+#[serde(untagged, try_from = "Fields")]
 pub enum Asked {
     /// See [`Wanted`].
     Files(Wanted),
@@ -37,6 +37,30 @@ pub enum Asked {
         /// The path of a file whose copy was damaged, for the node to repair.
         damaged: String,
     },
+}
+
+/// An untagged enum would first be read as a tree, which can take 65 times the size of its text.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Fields {
+    store: Option<StoreKind>,
+    held: Option<BTreeSet<Hash>>,
+    damaged: Option<String>,
+}
+
+impl TryFrom<Fields> for Asked {
+    type Error = &'static str;
+
+    fn try_from(Fields { store, held, damaged }: Fields) -> Result<Self, Self::Error> {
+        const PATH_BYTES: usize = 4096;
+        match (store, held, damaged) {
+            (Some(store), Some(held), None) => Ok(Self::Files(Wanted { store, held })),
+            (None, None, Some(damaged)) if damaged.len() <= PATH_BYTES => {
+                Ok(Self::Inspection { damaged })
+            }
+            _ => Err("give `store` and `held`, or else the path that is `damaged`"),
+        }
+    }
 }
 
 /// Asks a node for the files of one store.
@@ -164,4 +188,20 @@ fn list(node: NodeId, root: &Path, files: &FileSet) -> io::Result<Vec<Listed>> {
         listed.push(Listed { path: path.clone(), size, stamp });
     }
     Ok(listed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Asked;
+
+    #[test]
+    fn a_request_is_refused_at_its_first_wrong_byte() {
+        let nested = format!(r#"{{"store":[{}0]}}"#, "[[0]],".repeat(100_000));
+        let refusal = serde_json::from_str::<Asked>(&nested).unwrap_err();
+        assert!(refusal.line() == 1 && refusal.column() <= 10, "{refusal}");
+        for sound in [r#"{"store":"log","held":[]}"#, r#"{"damaged":"log/1.segment"}"#] {
+            let asked: Asked = serde_json::from_str(sound).unwrap();
+            assert_eq!(serde_json::to_string(&asked).unwrap(), sound);
+        }
+    }
 }

@@ -1,6 +1,7 @@
 //! `POST /backup`, `GET /backup/{shard}` and `GET /access`, from which `quorate` makes backups and new nodes.
 
-use super::{App, Caller, Problem, body::read, json};
+use super::body::{parse, read};
+use super::{App, Caller, Problem, json};
 use crate::AccessList;
 use axum::body::Body;
 use axum::extract::{Extension, Path, Request, State};
@@ -36,7 +37,7 @@ pub(super) async fn backup(
 ) -> Result<Body, Problem> {
     grant.permit_everything("back the node up").map_err(Problem::of)?;
     let (request, _share) = read(call, &app.gauges.body_bytes, &grant).await?;
-    let started = app.intake.backend.backup(&request);
-    let mut pieces = started.map_err(|why| Problem::of(Refusal::invalid(why)))?;
+    let start = move |request: &[u8]| app.intake.backend.backup(request).map_err(Refusal::invalid);
+    let mut pieces = parse(request, &grant, start).await?.map_err(Problem::of)?;
     Ok(Body::from_stream(poll_fn(move |context| pieces.poll_recv(context))))
 }
