@@ -131,6 +131,11 @@ impl Link {
         all
     }
 
+    /// Its epoch's [size](Epoch::size), and its signatures. What it costs to keep or to send follows this.
+    pub fn size(&self) -> usize {
+        self.epoch().size() + self.signers().len() + self.wait().map_or(0, |it| it.vetoes.len())
+    }
+
     /// Present if it waited out a time lock or a recovery delay.
     pub fn wait(&self) -> Option<&Wait> {
         match self {

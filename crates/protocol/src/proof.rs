@@ -138,6 +138,11 @@ impl Chain {
         Canonical::new("quorate/1/epoch-receipt").raw(&last.hash().0).finish()
     }
 
+    /// The [sizes](Link::size) of its links together.
+    pub fn size(&self) -> usize {
+        self.links.iter().map(|link| link.size()).sum()
+    }
+
     /// Up to `limit` links from epoch `from`, and fewer if they are large.
     ///
     /// Times are left out unless they are asked for or a link needs them, because readers that
@@ -153,7 +158,7 @@ impl Chain {
         let (mut links, mut seats) = (Vec::new(), 0);
         for number in (from.max(1)..=live).take(limit as usize) {
             let link = link(number)?;
-            seats += link.epoch().size();
+            seats += link.size();
             links.push(link);
             if seats >= MAX_PAGE_SEATS {
                 break;

@@ -78,12 +78,8 @@ pub(super) fn seats_in(answer: &Answer) -> usize {
             Ok(Reply::Committees(page)) if page.epochs.is_empty() && page.next.is_some() => {
                 MAX_PAGE_SEATS
             }
-            Ok(Reply::Committees(page)) => {
-                page.epochs.iter().map(|it| 8 + it.members().len()).sum()
-            }
-            Ok(Reply::Chain(chain)) => {
-                chain.links.iter().map(|it| 8 + 2 * it.epoch().members().len()).sum()
-            }
+            Ok(Reply::Committees(page)) => page.epochs.iter().map(|it| 8 + it.size()).sum(),
+            Ok(Reply::Chain(chain)) => 8 * chain.links.len() + chain.size(),
             _ => 0,
         }
 }
@@ -129,7 +125,7 @@ fn list(
     while let Some((name, view)) = names.next() {
         let Some(epoch) = view.epoch(&name)? else { continue };
         // One that does not hold the key costs as much to read, so a page may end with none.
-        seats += epoch.members().len().max(LEAST_SEATS);
+        seats += epoch.size().max(LEAST_SEATS);
         page.epochs.extend(key.is_none_or(|key| epoch.holds(key)).then_some(epoch));
         if page.epochs.len() == limit as usize || seats >= MAX_PAGE_SEATS {
             page.next = names.peek().map(|_| name);

@@ -143,6 +143,62 @@ fn a_filling_disk_refuses_the_heaviest_writer_first_and_a_removal_never() {
     shard.rotate(config("ab", 2));
 }
 
+fn on_low_disks(shard: &mut Shard) {
+    shard.state.set_room(Room { disk_tight: Some(2), disk_low: Some(2), ..Room::default() });
+}
+
+#[test]
+fn proposals_that_one_member_has_left_keep_out_no_removal_once_disks_are_low() {
+    let mut shard = Shard::new("abm", 2);
+    (0..40).for_each(|_| drop(shard.propose('m', config("m", 1)).unwrap()));
+    on_low_disks(&mut shard);
+    shard.rotate(config("ab", 2));
+}
+
+#[test]
+fn no_minority_of_twenty_five_keeps_out_its_removal_on_low_disks() {
+    let (honest, hostile) = ("abcdefghijklm", "nopqrstuvwxy");
+    let mut shard = Shard::new(&[honest, hostile].concat(), 13);
+    on_low_disks(&mut shard);
+    for by in hostile.chars().chain(hostile.chars()) {
+        let live = shard.live();
+        let (litter, _) = shard.proposing(&live, by, config(hostile, 1));
+        shard.run_unchecked(&litter);
+    }
+    shard.rotate(config(honest, 7));
+}
+
+#[test]
+#[should_panic(expected = "open bug H11")]
+fn a_minority_of_a_large_committee_keeps_out_no_removal_on_low_disks() {
+    let mut shard = Shard::new("a", 1);
+    let (keys, first) = found_large(&mut shard, 100);
+    on_low_disks(&mut shard);
+    let next = Arc::new(first.successor(first.config().clone()).unwrap());
+    let mut propose = |by: &SecretKey| {
+        let (next, proposer) = (next.clone(), by.public_key());
+        let proposal = Proposal { next, proposer, terms: shard.terms() }.sign(by);
+        shard.run_unchecked(&Request::Propose(proposal.into())).unwrap()
+    };
+    keys[1..33].iter().for_each(|hostile| drop(propose(hostile)));
+    assert!(propose(&keys[0]).is_ok(), "open bug H11: a third of the seats keep out a removal");
+}
+
+/// Two thirds of its members decide.
+fn found_large(shard: &mut Shard, size: usize) -> (Vec<SecretKey>, Epoch) {
+    let keys =
+        Vec::from_iter((0..size).map(|seat| SecretKey::from_seed(Hash::of(&seat.to_le_bytes()).0)));
+    let member = |(seat, key): (_, &SecretKey)| {
+        Member::voter(format!("m{seat}").parse().unwrap(), key.public_key())
+    };
+    let threshold = (2 * size).div_ceil(3) as Weight;
+    let config = Config::new(keys.iter().enumerate().map(member).collect(), threshold);
+    shard.name = "assembly".parse().unwrap();
+    let first = Epoch::first(shard.charter.network(), shard.name, config).unwrap();
+    shard.run(Request::Found(Link::found(first.clone(), &keys).into())).unwrap();
+    (keys, first)
+}
+
 #[test]
 fn the_last_room_for_committees_goes_to_small_ones() {
     let mut shard = Shard::new("ab", 2);
@@ -347,15 +403,8 @@ fn the_largest_rotation_costs_a_replica_one_check_of_each_signature() {
     let (mut shard, verifier) = (Shard::new("a", 1), Arc::<BulkVerifier>::default());
     shard.state = ShardState::new(&shard.charter, &shard.charter.roster(), 0, verifier.clone());
     shard.state.set_indexed(true);
-    let keys = Vec::from_iter(
-        (0..MAX_MEMBERS).map(|seat| SecretKey::from_seed(Hash::of(&seat.to_le_bytes()).0)),
-    );
-    let member = |(seat, key): (_, &SecretKey)| {
-        Member::voter(format!("m{seat}").parse().unwrap(), key.public_key())
-    };
-    let config = Config::new(keys.iter().enumerate().map(member).collect(), 667);
-    let first = Epoch::first(shard.charter.network(), shard.name, config.clone()).unwrap();
-    shard.run(Request::Found(Link::found(first.clone(), &keys).into())).unwrap();
+    let (keys, first) = found_large(&mut shard, MAX_MEMBERS);
+    let config = first.config().clone();
     let (next, proposer) = (first.successor(config).unwrap().into(), keys[0].public_key());
     let proposal = Proposal { next, proposer, terms: shard.terms() };
     let approve = |key| Vote::sign(Subject::Proposal, &first, proposal.id(), Choice::Approve, key);
