@@ -121,8 +121,8 @@ impl Credentials {
         Ok(Self { address, access })
     }
 
-    /// Later handshakes and calls use `security`, and connections whose token it withdraws or whose
-    /// credential it changes are closed. On an error, nothing changes.
+    /// Later handshakes and calls use `security`, and calls whose token it withdraws or whose
+    /// credential it changes are ended. On an error, nothing changes.
     pub fn replace(&self, security: &Security) -> Result<(), SetupError> {
         let old = self.access();
         let new = old.successor(security, self.address)?;

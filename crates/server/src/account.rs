@@ -1,8 +1,10 @@
 //! What each credential holds of a node, so that a shortage falls on whoever caused it.
 
 use crate::throttle::Work;
+use quorate_crypto::Hash;
 use quorate_protocol::{Name, Refusal, Request, Unknown};
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 use std::fmt;
 use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -60,9 +62,27 @@ struct Rates {
     /// Apart, so that no flood of decisions keeps a committee from removing whoever sends it.
     governance: Rate,
     foundings: Rate,
+    /// The latest that were counted. A client resends one for as long as its shard is away.
+    geneses: VecDeque<Hash>,
     waste: Rate,
     /// By [`Work`].
     work: [Rate; 3],
+}
+
+impl Rates {
+    fn take_founding(&mut self, genesis: Hash, most: NonZeroU32) -> bool {
+        const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+        const REMEMBERED: usize = 1024;
+        if self.geneses.contains(&genesis) {
+            return true;
+        }
+        let fits = self.foundings.take(most, DAY);
+        if fits {
+            self.geneses.truncate(REMEMBERED - 1);
+            self.geneses.push_front(genesis);
+        }
+        fits
+    }
 }
 
 /// A token bucket, kept as the moment at which it will be full again.
@@ -214,25 +234,27 @@ impl Account {
     /// Counts a request against the quota, or says which part of that is used up.
     pub fn spend(&self, quota: &Quota, request: &Request) -> Result<(), Refusal> {
         const SECOND: Duration = Duration::from_secs(1);
-        const DAY: Duration = Duration::from_secs(24 * 60 * 60);
         let rates = || self.rates();
-        let founds = match request {
-            Request::Prove(chain) => chain.links.first().is_some_and(|it| it.epoch().number() == 1),
-            other => matches!(other, Request::Found(_)),
+        let first_link = match request {
+            Request::Prove(chain) => chain.links.first(),
+            Request::Found(link) => Some(link),
+            _ => None,
         };
-        if request.is_governance() && !founds {
+        let genesis = first_link.map(|it| it.epoch()).filter(|it| it.number() == 1);
+        if request.is_governance() && genesis.is_none() {
             let fits = |most| rates().governance.take(most, SECOND);
             return self.within("requests_per_s", quota.requests_per_s, fits);
         }
-        self.check_memory(quota, 0)?;
+        self.check_memory(quota, self.bytes())?;
         let fits = |most| rates().requests.take(most, SECOND);
         self.within("requests_per_s", quota.requests_per_s, fits)?;
-        let foundings = quota.foundings_per_day.filter(|_| founds);
-        self.within("foundings_per_day", foundings, |most| rates().foundings.take(most, DAY))
+        let Some(genesis) = genesis else { return Ok(()) };
+        let fits = |most| rates().take_founding(genesis.hash(), most);
+        self.within("foundings_per_day", quota.foundings_per_day, fits)
     }
 
-    pub fn check_memory(&self, quota: &Quota, more: usize) -> Result<(), Refusal> {
-        let fits = |mib: NonZeroU32| self.bytes() + more <= (mib.get() as usize) << 20;
+    pub fn check_memory(&self, quota: &Quota, bytes: usize) -> Result<(), Refusal> {
+        let fits = |mib: NonZeroU32| bytes <= (mib.get() as usize) << 20;
         self.within("memory_mib", quota.memory_mib, fits)
     }
 
@@ -265,7 +287,7 @@ impl fmt::Display for Account {
 pub struct Quota {
     /// Governance is counted apart from the rest.
     pub requests_per_s: Option<NonZeroU32>,
-    /// Counted from the node's start.
+    /// Counted from the node's start. A genesis that is sent again counts once.
     pub foundings_per_day: Option<NonZeroU32>,
     /// Open at once.
     pub connections: Option<NonZeroU32>,

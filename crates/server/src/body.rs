@@ -1,5 +1,6 @@
 //! Reading a call's whole body, within the node's budget for all of them.
 
+use crate::account::Pool;
 use crate::credential::Grant;
 use crate::limits::UNIT_BYTES;
 use crate::room::{Job, Room};
@@ -44,9 +45,11 @@ pub(crate) async fn read(
             if bytes.len() + data.len() > most {
                 return Err(Unread::TooLarge);
             }
-            // A vote always fits, so a credential at its quota can still remove whoever put it there.
+            // Only bodies count here, since this one may remove the member whose waits fill the quota.
+            // A vote always fits.
             if bytes.len() + data.len() > UNIT_BYTES {
-                grant.account.check_memory(&grant.terms.quota, data.len())?;
+                let bodies = grant.account.held(Pool::Bodies) + data.len();
+                grant.account.check_memory(&grant.terms.quota, bodies)?;
             }
             if !share.grow(data.len()) {
                 return Err(Unread::NoRoom);

@@ -41,6 +41,8 @@ pub(crate) struct Meter {
 #[derive(Default)]
 struct State {
     grant: Option<Arc<Grant>>,
+    /// Those of its earlier calls, as behind a proxy.
+    other_grants: Vec<Arc<Grant>>,
     held: usize,
     /// Each [`Held`] has one.
     slots: usize,
@@ -100,6 +102,7 @@ pub(crate) struct Held(Arc<Meter>, usize);
 pub(crate) struct Call {
     held: Held,
     job: Option<Job>,
+    grant: Option<Arc<Grant>>,
 }
 
 impl Meter {
@@ -118,6 +121,12 @@ impl Meter {
     /// That of its latest allowed call.
     pub fn grant(&self) -> Option<Arc<Grant>> {
         self.lock().grant.clone()
+    }
+
+    /// Whether it has shown a token, and every one that it has shown is withdrawn.
+    pub fn is_revoked(&self) -> bool {
+        let State { grant, other_grants, .. } = &*self.lock();
+        grant.is_some() && grant.iter().chain(other_grants).all(|it| it.is_revoked())
     }
 
     /// Makes each poll of `connection` a turn. It reads more only once its calls have dealt with the last.
@@ -178,7 +187,8 @@ impl Meter {
         let headers = call.headers().iter();
         let head = headers.map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
         let target = call.uri().path_and_query().map_or(0, |it| it.as_str().len());
-        Call { held: self.hold(CALL_BYTES + target + head.sum::<usize>()), job: None }
+        let held = self.hold(CALL_BYTES + target + head.sum::<usize>());
+        Call { held, job: None, grant: None }
     }
 
     pub fn hold(self: &Arc<Self>, bytes: usize) -> Held {
@@ -260,7 +270,12 @@ impl Call {
             meter.place.charge_to(&grant.account);
             meter.buffers.charge_to(&grant.account);
         }
-        state.grant = Some(grant.clone());
+        if let Some(other) = state.grant.replace(grant.clone()).filter(|it| !Arc::ptr_eq(it, grant))
+        {
+            state.other_grants.retain(|it| !it.is_revoked() && !Arc::ptr_eq(it, grant));
+            state.other_grants.push(other);
+        }
+        self.grant = Some(grant.clone());
         Ok(self.job.insert(meter.place.begin_job()).rank)
     }
 
@@ -278,7 +293,7 @@ impl Drop for Call {
     }
 }
 
-/// Each piece is charged until it is written.
+/// Each piece is charged until it is written. None follows the withdrawal of the call's token.
 struct Response {
     body: Body,
     whole: Option<Held>,
@@ -293,7 +308,10 @@ impl HttpBody for Response {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        let Self { body, whole, call: Call { held: Held(meter, _), .. } } = &mut *self;
+        let Self { body, whole, call: Call { held: Held(meter, _), grant, .. } } = &mut *self;
+        if grant.as_ref().is_some_and(|it| it.is_revoked()) {
+            return Poll::Ready(Some(Err(axum::Error::new("its credential has changed"))));
+        }
         ready!(meter.poll_turn(cx));
         let charge = |it: Bytes| whole.take().unwrap_or_else(|| meter.hold(it.len())).with(it);
         Pin::new(body).poll_frame(cx).map_ok(|frame| frame.map_data(charge))

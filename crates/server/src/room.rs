@@ -90,6 +90,18 @@ impl Room {
         Arc::new(Share { room: self.clone(), id, evicted })
     }
 
+    /// Takes so much for a stream, if there is room. It is kept until the future is dropped, and that
+    /// ends when another needs it.
+    pub fn take_for(
+        self: &Arc<Self>,
+        account: &Arc<Account>,
+        amount: usize,
+    ) -> Option<impl Future<Output = ()> + use<>> {
+        let share = self.enter(Some(account.clone()));
+        let job = share.begin_job();
+        share.grow(amount).then_some(async move { (share.evicted().await, job).0 })
+    }
+
     fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder of this lock panics")
     }

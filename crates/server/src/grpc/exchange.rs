@@ -46,9 +46,8 @@ impl Exchange {
         meter: Arc<Meter>,
         body: Body,
     ) -> Result<Self, Status> {
-        let place = streams.enter(Some(grant.account.clone()));
-        let job = place.begin_job();
-        let session = place.grow(1).then(|| intake.responder.open_session(grant)).flatten();
+        let evicted = streams.take_for(&grant.account, 1).ok_or_else(too_many_streams)?;
+        let session = intake.responder.open_session(grant);
         Ok(Self {
             intake,
             session: session.ok_or_else(too_many_streams)?,
@@ -56,7 +55,7 @@ impl Exchange {
             meter,
             is_probed: false,
             unanswered: 0,
-            evicted: async move { (place.evicted().await, job).0 }.boxed(),
+            evicted: evicted.boxed(),
         })
     }
 

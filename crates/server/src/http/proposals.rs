@@ -30,6 +30,7 @@ pub(super) async fn list(
     else {
         unreachable!("that is the reply to this request");
     };
+    let grant = grant.prepaid();
     let ask = |shard| {
         let (intake, grant) = (intake.clone(), grant.clone());
         let request = Request::Proposals { shard, committee: None, key, alarming, after, limit };

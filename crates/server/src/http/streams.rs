@@ -18,7 +18,7 @@ use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt};
 use quorate_api::ErrorBody;
 use quorate_protocol::stream::{Bookmark, FeedQuery, Outcomes, Selection};
-use quorate_protocol::{Failure, Name, Refusal, Reply, Request, ShardId};
+use quorate_protocol::{Failure, Name, Refusal, Reply, Request, ShardId, Unknown};
 use schemars::JsonSchema;
 use serde::Deserialize;
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
@@ -168,6 +168,9 @@ pub(super) async fn feed(
         app.intake.clone(),
         Selection { committee, prefix, proofs, omits_references: !references },
     );
+    let Some(evicted) = app.gauges.streams.take_for(&grant.account, 1) else {
+        return Ok(turn_away_at(&headers, Some(&id_of(&bookmarks)), Unknown::Busy.into()));
+    };
     let mut feed = Feed { intake, grant, selection, bookmarks, asked: FuturesUnordered::new() };
     let first = match feed.start(only.transpose()?, from_now).await {
         Ok(first) => first,
@@ -180,13 +183,13 @@ pub(super) async fn feed(
             Err(why) => (failure_event(&why, None), None),
         })
     });
-    Ok(respond(stream::iter([first]).chain(rest)))
+    Ok(respond(stream::iter([first]).chain(rest).take_until(evicted)))
 }
 
 /// With its size in memory.
 type Page = (Box<Outcomes>, usize);
 
-/// It has one request at each shard, charged to its credential, and asks again only as it is read.
+/// It has one request at each shard, and asks again only as it is read.
 struct Feed {
     intake: Arc<Intake>,
     grant: Arc<Grant>,
@@ -207,6 +210,7 @@ impl Feed {
         else {
             unreachable!("that is the reply to this request");
         };
+        self.grant = self.grant.prepaid();
         let count = map.shards.len() as ShardId;
         if let Some(shard) =
             only.iter().flatten().chain(self.bookmarks.keys()).find(|it| **it >= count)
@@ -278,7 +282,7 @@ async fn a_reader_that_is_turned_away_at_the_door_keeps_its_place() {
     for (header, query) in [(&*id, String::new()), ("", format!("from_now=true&after={id}"))] {
         let headers = [(ACCEPT, EVENT_STREAM), (HeaderName::from_static("last-event-id"), header)];
         let headers = HeaderMap::from_iter(headers.map(|(name, it)| (name, it.parse().unwrap())));
-        let busy = quorate_protocol::Unknown::Busy.into();
+        let busy = Unknown::Busy.into();
         let body = turn_away(&headers, Some(&query), busy).into_body();
         let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
         assert!(body.starts_with(format!("id: {id}\n").as_bytes()), "{body:?}");

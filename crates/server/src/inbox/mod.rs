@@ -86,17 +86,14 @@ impl Inboxes {
         shards.dedup();
         let followed = if shards.is_empty() { count as usize } else { shards.len() };
         let held = (for_query, Connection::current().hold(SHARD_BYTES * followed));
-        let place = self.places.enter(Some(grant.account.clone()));
-        let job = place.begin_job();
-        if !place.grow(1 + keys.len() / KEYS_PER_PLACE) {
-            return Err(Unknown::Busy.into());
-        }
+        let places = 1 + keys.len() / KEYS_PER_PLACE;
+        let evicted = self.places.take_for(&grant.account, places).ok_or(Unknown::Busy)?;
         let batches = self.tenant(grant).open(keys, (shards, count), form);
         let batches = batches.map_ok(|mut notices| {
             notices.retain(|it| it != letter::LEFT_OUT);
             notices
         });
-        Ok(batches.take_until(async move { (place.evicted().await, job, held).0 }))
+        Ok(batches.take_until(async move { (evicted.await, held).0 }))
     }
 
     fn tenant(&self, grant: &Grant) -> Arc<Tenant> {

@@ -58,10 +58,6 @@ pub async fn gauge(node: &TestNode, family: &str, name: &str) -> usize {
     page.lines().find_map(|line| line.strip_prefix(&sample)?.parse().ok()).unwrap()
 }
 
-fn found() -> Request {
-    Request::Found(Link::found(genesis(), [&key(1)]).into())
-}
-
 #[tokio::test]
 async fn each_scope_opens_its_own_requests_and_no_others() {
     let named = json!({
@@ -91,7 +87,7 @@ async fn each_scope_opens_its_own_requests_and_no_others() {
     let groups: [(&[Request], &str); 5] = [
         (&reads, "reader"),
         (&writes, "writer"),
-        (&[found()], "founder"),
+        (&[found("treasury")], "founder"),
         (&[Request::Fleet], "operator"),
         (&[Request::Network, Request::Roster], "reader writer founder neighbour operator"),
     ];
@@ -116,16 +112,16 @@ async fn a_quota_is_named_and_spares_governance_and_other_credentials() {
     let named = json!({"greedy": all_with(quota), "modest": all_with(json!({}))});
     let node = start(named.clone(), ServerLimits::default()).await;
     let propose = Request::Propose(proposal(&genesis()).into());
-    let got = codes(&node, "greedy", &[found(), found(), read(), read(), propose]).await;
+    let got = codes(&node, "greedy", &[found("a"), found("b"), read(), read(), propose]).await;
     assert_eq!(got, ["done", "limit_reached", "done", "limit_reached", "done"]);
-    assert_eq!(codes(&node, "modest", &vec![found(); 5]).await, ["done"; 5]);
+    assert_eq!(codes(&node, "modest", &["a", "b", "c", "d", "e"].map(found)).await, ["done"; 5]);
 
     let mut raised = named;
     raised["greedy"]["quota"]["requests_per_s"] = 1_000_000.into();
     node.credentials.replace(&security(raised)).unwrap();
     let headers =
         [&*format!("Authorization: Bearer {}", token("greedy")), "Content-Type: application/json"];
-    let Request::Found(link) = found() else { unreachable!() };
+    let Request::Found(link) = found("b") else { unreachable!() };
     let refusal = loop {
         let page =
             node.http("POST /v1/committees", &headers, &json!(link).to_string()).await.json();
@@ -364,7 +360,7 @@ async fn a_reload_ends_the_streams_of_a_changed_credential_and_no_others() {
     assert_eq!(codes(&node, "newer", &[read()]).await, ["done"], "an error changes nothing");
 
     replace(Security { token: Some(token("old")), ..security(json!({"a": {}})) }).unwrap();
-    assert_eq!(codes(&node, "old", &[read(), found()]).await, ["done"; 2]);
+    assert_eq!(codes(&node, "old", &[read(), found("treasury")]).await, ["done"; 2]);
     let denied = node.exchange_as(&token("newer")).await.err().unwrap();
     assert_eq!(denied.code(), Code::Unauthenticated);
 }

@@ -28,6 +28,16 @@ pub fn genesis() -> Epoch {
     Epoch::first(NETWORK, treasury(), Config::new(vec![alice], 1)).unwrap()
 }
 
+pub fn first_epoch(name: &str, members: u8) -> Epoch {
+    let member = |seed| Member::voter(format!("m{seed}").parse().unwrap(), key(seed).public_key());
+    let config = Config::new((1..=members).map(member).collect(), 1);
+    Epoch::first(NETWORK, name.parse().unwrap(), config).unwrap()
+}
+
+pub fn found(name: &str) -> Request {
+    Request::Found(Link::found(first_epoch(name, 1), [&key(1)]).into())
+}
+
 pub fn vote() -> Vote {
     Vote::sign(Subject::Decision, &genesis(), Id::ZERO, Choice::Approve, &key(1))
 }

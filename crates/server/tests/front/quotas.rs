@@ -1,0 +1,121 @@
+//! What a quota or a limit of the front counts, and what it must let through.
+
+use crate::cluster::Cluster;
+use crate::credentials::{all_with, start, stop_time, token, two_tenants};
+use crate::fixtures::*;
+use crate::mock::*;
+use quorate_protocol::reply::Items;
+use quorate_protocol::stream::Outcomes;
+use quorate_protocol::*;
+use quorate_server::ServerLimits;
+use serde_json::{Value, json};
+use std::iter::repeat_n;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+async fn acme_with(quota: Value, limits: ServerLimits) -> TestNode {
+    start(json!({"acme": all_with(quota)}), limits).await
+}
+
+async fn call(node: &TestNode, call: &str, body: &str) -> Page {
+    let authorization = format!("Authorization: Bearer {}", token("acme"));
+    node.http(call, &[&authorization, "Content-Type: application/json"], body).await
+}
+
+/// So many shards, each with no proposal, and one page of outcomes at a time.
+async fn serve_shards(node: &TestNode, count: usize) {
+    let mut map = Cluster::of(1).await.map;
+    map.shards = vec![map.shards[0].clone(); count];
+    node.mock.script(move |request| {
+        let reply = match request {
+            Request::Network => Reply::Network(map.clone().into()),
+            Request::Outcomes(query) if query.wait_ms > 0 => return None,
+            Request::Outcomes(query) => {
+                let (shard, bookmark) = (query.shard, "900.2.7.1800000000000".parse().unwrap());
+                let page = Outcomes { shard, gap: None, endings: Vec::new(), bookmark, newest: 0 };
+                Reply::Outcomes(page.into())
+            }
+            _ => {
+                let (decisions, proposals, next, gaps) = Default::default();
+                let cursor = Cursor { generation: 0, sequence: 0 };
+                Reply::Items(Items { decisions, proposals, next, cursor, gaps }.into())
+            }
+        };
+        Some(Response { answer: Ok(reply), served_by: 0 })
+    });
+}
+
+/// Gives the status too.
+async fn follow_feed(node: &TestNode) -> (u16, BufReader<TcpStream>) {
+    let mut socket = BufReader::new(TcpStream::connect(node.address).await.unwrap());
+    let call = "GET /v1/outcomes?from_now=true HTTP/1.0";
+    let head = format!("{call}\r\nAuthorization: Bearer {}\r\n\r\n", token("acme"));
+    socket.write_all(head.as_bytes()).await.unwrap();
+    let mut status = String::new();
+    socket.read_line(&mut status).await.unwrap();
+    (status[9..12].parse().unwrap(), socket)
+}
+
+#[tokio::test]
+async fn a_call_that_asks_every_shard_counts_once_against_the_rate() {
+    let node = acme_with(json!({"requests_per_s": 2}), ServerLimits::default()).await;
+    serve_shards(&node, 16).await;
+    let _ticking = stop_time();
+    assert_eq!(call(&node, "GET /v1/proposals?alarming=true", "").await.status, 200);
+    assert_eq!(follow_feed(&node).await.0, 200);
+    assert_eq!(call(&node, "GET /v1/proposals", "").await.json()["code"], "limit_reached");
+}
+
+#[tokio::test]
+async fn feeds_count_as_streams() {
+    let node = acme_with(json!({}), ServerLimits { streams: 2, ..Default::default() }).await;
+    serve_shards(&node, 1).await;
+    let mut feeds = Vec::new();
+    for _ in 0..3 {
+        feeds.push(follow_feed(&node).await);
+    }
+    assert_eq!(Vec::from_iter(feeds.iter().map(|it| it.0)), [200, 200, 503]);
+}
+
+#[tokio::test]
+async fn a_founding_that_is_sent_again_counts_once() {
+    let node = acme_with(json!({"foundings_per_day": 2}), ServerLimits::default()).await;
+    let mut stream = node.exchange_as(&token("acme")).await.unwrap();
+    stream.send(0, ["a", "a", "a", "b", "c", "a"].map(|name| encoded(&found(name))));
+    let codes = Vec::from_iter(stream.codes(6).await.into_values());
+    assert_eq!(codes, ["done", "done", "done", "done", "limit_reached", "done"]);
+}
+
+#[tokio::test]
+async fn waits_that_fill_the_quota_of_memory_keep_out_no_removal() {
+    let node = acme_with(json!({"memory_mib": 1}), ServerLimits::default()).await;
+    node.mock.script(|request| request.is_write().then(|| counted(0)));
+    let mut hostile = node.exchange_as(&token("acme")).await.unwrap();
+    hostile.send(0, repeat_n(encoded(&wait()), 1000));
+    assert!(hostile.codes(1).await.values().all(|code| *code == "limit_reached"));
+    let removal = json!(proposal(&first_epoch("treasury", 250))).to_string();
+    let page = call(&node, "POST /v1/proposals", &removal).await;
+    assert_eq!(page.status, 200, "{page:?}");
+}
+
+#[tokio::test]
+async fn a_proof_is_held_back_by_its_signatures_and_not_by_its_members() {
+    let node = two_tenants(ServerLimits::default()).await;
+    let mut greedy = node.exchange_as(&token("greedy")).await.unwrap();
+    let padded = Link::rotation(proposal(&genesis()), rotation(&genesis()).signers().repeat(4000));
+    let receipt = proof::Receipt::new(&key(1), b"");
+    let links = vec![padded.into()];
+    let chain = proof::Chain { links, receipt, live: 2, time_receipts: Vec::new() };
+    let proof = encoded(&Request::Prove(chain.into()));
+    let ticking = stop_time();
+    greedy.send(0, repeat_n(proof, 3));
+    let first = greedy.codes(1).await;
+    for _ in 0..20 {
+        greedy.send(9, [encoded(&read())]);
+        assert_eq!(greedy.codes(1).await, [(9, "done")].into());
+    }
+    assert_eq!(first, [(0, "done")].into());
+    ticking.abort();
+    tokio::time::resume();
+    assert_eq!(greedy.codes(2).await, [(1, "done"), (2, "done")].into());
+}
