@@ -63,16 +63,17 @@ impl Backup {
     /// Fills the empty disks of a new fleet. Returns those of `chains` that were taken whole.
     pub fn restore(mut self, world: &mut World, chains: &[Arc<Chain>]) -> Vec<Arc<Chain>> {
         world.appoint_stand_ins();
-        let (mut heads, mut taken) = (BTreeMap::new(), Vec::new());
+        let (mut ends, mut taken) = (BTreeMap::new(), Vec::new());
+        let mut shards = self.logs.values().flat_map(|log| &log.shards);
+        let roster = shards.find_map(|(_, shard)| shard.roster()).expect(SOUND).clone();
         for log in self.logs.values_mut() {
             let mut store = log.open();
             let is_kept = |group| log.shards.iter().any(|(cut, _)| cut.group() == group);
             let others = Vec::from_iter(store.groups().filter(|group| !is_kept(*group)));
             others.into_iter().for_each(|group| store.drop_group(group));
             for (cut, shard) in &mut log.shards {
-                heads.insert(cut.shard, shard.ledger_head());
                 shard
-                    .declare_restored(&mut store, self.taken_ms..world.time_of_day())
+                    .declare_restored(&mut store, &roster, self.taken_ms..world.time_of_day())
                     .expect(SOUND);
                 for chain in chains {
                     let name = chain.links[0].epoch().committee();
@@ -86,10 +87,11 @@ impl Backup {
                         taken.push(chain.clone());
                     }
                 }
+                ends.insert(cut.shard, shard.ledger());
             }
             store.flush().expect(SOUND);
         }
-        let heads = Vec::from_iter(heads.into_values());
+        let ends = Vec::from_iter(ends.into_values());
         for (id, machine) in (0..).zip(&world.machines) {
             machine.disk.set_capacity(u64::MAX);
             let disk = Arc::new(machine.disk.clone());
@@ -98,11 +100,13 @@ impl Backup {
             }
             let (mut store, _) = Store::open(disk, LOG_DIR, Options::default()).expect(SOUND);
             for (_, log) in self.logs.iter().filter(|(source, _)| **source != id) {
-                for (cut, _) in log.shards.iter().filter(|(_, shard)| shard.is_placed_on(id)) {
+                for (cut, _) in
+                    log.shards.iter().filter(|(cut, _)| roster.planned(cut.shard).contains(&id))
+                {
                     store.copy_group(&log.open(), cut.group()).expect(SOUND);
                 }
             }
-            self.ledgers.copy_to(Arc::new(machine.disk.clone()), &heads).expect(SOUND);
+            self.ledgers.copy_to(Arc::new(machine.disk.clone()), &ends).expect(SOUND);
         }
         taken
     }

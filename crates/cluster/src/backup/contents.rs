@@ -7,7 +7,6 @@ use anyhow::{Context, Result, ensure};
 use quorate_core::{BackedUp, Cut, LOG_DIR};
 use quorate_node::backup::{Listed, Listing};
 use quorate_protocol::fleet::Charter;
-use quorate_protocol::ledger::Head;
 use quorate_store::{CopyCheck, Error, ReadOnlyDisk, SpoiltEntry, Store};
 use quorate_witness::{STORE_DIR, StoredLedgers};
 use std::sync::Arc;
@@ -122,9 +121,5 @@ impl Contents {
             }
         }
         Self::new(shards, ledgers, charter)
-    }
-
-    pub fn heads(&self) -> Vec<Head> {
-        self.shards.iter().map(BackedUp::ledger_head).collect()
     }
 }

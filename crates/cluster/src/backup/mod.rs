@@ -17,6 +17,7 @@ use anyhow::{Context, Result};
 use contents::Contents;
 use folder::Folder;
 use manifest::Manifest;
+use quorate_core::BackedUp;
 use quorate_crypto::Hash;
 use quorate_protocol::Millis;
 use serde::Serialize;
@@ -48,8 +49,10 @@ pub struct BackupSummary {
 /// Checks every byte of the backup in `dir`. It needs no cluster, and changes nothing.
 pub fn verify_backup(dir: &Path) -> Result<BackupSummary> {
     let _lock = lock_for_reading(dir)?;
-    let manifest = Manifest::load(dir)?;
-    Contents::read(&Folder::new(dir), &manifest)?;
+    let mut manifest = Manifest::load(dir)?;
+    // The manifest of release 0.2.0 does not say whether a history is whole.
+    let shards = Contents::read(&Folder::new(dir), &manifest)?.shards;
+    manifest.extents = shards.iter().map(BackedUp::extent).collect();
     Ok(BackupSummary::of(&manifest, |_| true))
 }
 

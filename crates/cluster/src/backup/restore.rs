@@ -41,8 +41,10 @@ pub fn restore(
     ensure!(is_vacant, "{} is not empty", out.display());
     let (_lock, folder) = (lock_for_reading(from)?, Folder::new(from));
     let manifest = Manifest::load(from)?;
-    let contents = Contents::read(&folder, &manifest)?;
-    let (heads, Contents { mut shards, ledgers }) = (contents.heads(), contents);
+    let Contents { mut shards, ledgers } = Contents::read(&folder, &manifest)?;
+    let roster = shards.iter().find_map(BackedUp::roster).context("no shard holds the roster")?;
+    let roster = roster.clone();
+    ensure!(roster.version() == manifest.roster.version(), "its shards have another roster");
     let later = later_links(&manifest, &shards, chains)?;
 
     let parent = std::path::absolute(out)?.with_file_name("");
@@ -65,7 +67,7 @@ pub fn restore(
         others.into_iter().for_each(|group| store.drop_group(group));
         for cut in &listing.cuts {
             let shard = &mut shards[cut.shard as usize];
-            shard.declare_restored(&mut store, manifest.taken_ms..now_ms)?;
+            shard.declare_restored(&mut store, &roster, manifest.taken_ms..now_ms)?;
             let count = manifest.roster.charter.shards;
             for (name, links) in later.iter().filter(|(name, _)| name.shard(count) == cut.shard) {
                 for link in links {
@@ -77,11 +79,12 @@ pub fn restore(
         store.flush()?;
     }
     let witness = manifest.witness.node;
-    ledgers.copy_to(Arc::new(RealDisk::open(data(&witness))?), &heads)?;
+    let ends = Vec::from_iter(shards.iter().map(BackedUp::ledger));
+    ledgers.copy_to(Arc::new(RealDisk::open(data(&witness))?), &ends)?;
 
     // Files are copied fastest, so each node starts from those of the source that has most of its shards.
     let placed = |listing: &Listing, node| {
-        let cuts = listing.cuts.iter().filter(|cut| shards[cut.shard as usize].is_placed_on(node));
+        let cuts = listing.cuts.iter().filter(|cut| roster.planned(cut.shard).contains(&node));
         Vec::from_iter(cuts.map(|cut| cut.group()))
     };
     let closest = |node| {
@@ -109,7 +112,15 @@ pub fn restore(
             let groups = placed(listing, *id);
             if !groups.is_empty() {
                 let (mut store, source) = (open_log(data(id))?, open_log(data(&listing.node))?);
-                groups.into_iter().try_for_each(|group| store.copy_group(&source, group))?;
+                for group in groups {
+                    store.copy_group(&source, group)?;
+                    let is_whole = store.is_whole(group) || !source.is_whole(group);
+                    ensure!(
+                        is_whole,
+                        "cannot copy a history of node {} to node {id}",
+                        listing.node
+                    );
+                }
             }
         }
     }

@@ -129,12 +129,11 @@ impl Taker<'_> {
         let network = self.survey()?.network;
         let versions = [roster.version(), network.roster_version];
         ensure!(versions == [fleet.network.roster_version; 2], "the roster has changed meanwhile");
-        let nodes = BTreeSet::from_iter(network.nodes.iter().map(|node| node.id));
-        for (shard, copy) in contents.shards.iter().enumerate() {
-            if let Some(misfit) = copy.misfit(roster.version(), &nodes) {
-                bail!("shard {shard} {misfit}");
-            }
-        }
+        let ordered = contents.shards.iter().find_map(BackedUp::roster).map(|it| it.version());
+        ensure!(
+            ordered == Some(roster.version()),
+            "the fleet committee's shard has another roster"
+        );
         let stamps = logs.iter().chain([&witness]).flat_map(|it| &it.files).map(|file| file.stamp);
         let stamps = BTreeSet::from_iter(stamps);
         let manifest = Manifest {
@@ -262,7 +261,10 @@ impl Taker<'_> {
 
     /// Few nodes that hold every shard between them.
     fn choose(&self, fleet: &FleetView) -> Result<Vec<Choice>> {
-        let is_whole = |it: &&NodeReport| it.witness_sure && it.lacks.is_empty() && it.damaged == 0;
+        let is_whole = |it: &&NodeReport| {
+            let is_listed = entry(fleet, it.node).is_ok();
+            is_listed && it.witness_sure && it.lacks.is_empty() && it.damaged == 0
+        };
         let earlier = self.earlier.iter().flat_map(|it| it.manifest.listings());
         let known = BTreeSet::from_iter(earlier.chain(self.fetched.values()).map(|it| it.node));
         let (mut left, mut chosen) = (BTreeSet::from_iter(0..fleet.network.shards.len()), vec![]);

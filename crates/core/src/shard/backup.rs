@@ -14,9 +14,9 @@ use crate::{Stop, format};
 use quorate_consensus::{Entry, Index, Membership, Payload};
 use quorate_crypto::Hash;
 use quorate_protocol::fleet::{Charter, Roster};
-use quorate_protocol::ledger::Head;
+use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::reply::Progress;
-use quorate_protocol::{Epoch, Link, Millis, Name, NodeId, Refusal, ShardId};
+use quorate_protocol::{Epoch, Link, Millis, Name, Refusal, ShardId};
 use quorate_shard::Replay;
 use quorate_shard::state::{Clocks, Command, Draft, ShardState};
 use quorate_store::{Error, FileSet, GroupId, Store};
@@ -152,27 +152,9 @@ impl BackedUp {
         self.replay.reached().0.progress() >= floor
     }
 
-    /// Whether its log or its ledger names the node. A restore must give each such node the log.
-    ///
-    /// Its source alone would not do. That may be a learner, or have just left, and the voters would
-    /// then elect a leader without it, and take the shard's decisions for lost.
-    pub fn is_placed_on(&self, node: NodeId) -> bool {
-        let (state, summary) = self.replay.reached();
-        summary.membership.as_ref().is_some_and(|it| it.contains(node))
-            || state.ledger().placement().nodes().any(|it| it == node)
-    }
-
-    /// Why the shard would not serve if it were restored onto `nodes`, which are those of that roster.
-    pub fn misfit(&self, roster_version: u64, nodes: &BTreeSet<NodeId>) -> Option<&'static str> {
-        let (state, summary) = self.replay.reached();
-        let has_quorum = |it: &Membership| it.is_quorum(|node| nodes.contains(&node));
-        if state.ordered_roster_version().is_some_and(|own| own != roster_version) {
-            Some("has another roster")
-        } else if !summary.membership.as_ref().is_some_and(has_quorum) {
-            Some("is still mostly on removed nodes")
-        } else {
-            None
-        }
+    /// The newest roster, if this is the fleet committee's shard.
+    pub fn roster(&self) -> Option<&Roster> {
+        self.replay.reached().0.ordered_roster()
     }
 
     /// Why this lacks something that an earlier backup holds, if it may. What the retention has
@@ -204,10 +186,32 @@ impl BackedUp {
         self.replay.reached().0.live_epoch(committee).cloned()
     }
 
+    /// The ledger at the cut, and the records that the restore has added to it.
+    pub fn ledger(&self) -> (Head, Vec<Record>) {
+        let added = self.replay.reached().0.ledger().records_after(self.extent.ledger.length);
+        (self.extent.ledger, added.cloned().collect())
+    }
+
     /// Stages the cut in a copy of the store, and behind it the news of the restore. `lost` runs from
     /// the start of the backup until now.
-    pub fn declare_restored(&mut self, store: &mut Store, lost: Range<Millis>) -> Result<(), Stop> {
-        self.append(store, Command::Restored { taken_ms: lost.start, until_ms: lost.end })
+    ///
+    /// The shard may have been on its way to other nodes, or have named some that are gone. It is put
+    /// where `roster` plans it, and the caller must give each of those nodes the log. One step is
+    /// safe, since no other replica exists.
+    pub fn declare_restored(
+        &mut self,
+        store: &mut Store,
+        roster: &Roster,
+        lost: Range<Millis>,
+    ) -> Result<(), Stop> {
+        self.command(store, Command::Restored { taken_ms: lost.start, until_ms: lost.end })?;
+        let (state, summary) = self.replay.reached();
+        let version = summary.membership.as_ref().map_or(0, |it| it.version);
+        let version = 1 + version.max(state.ledger().placement().version);
+        let voters = roster.planned(self.extent.cut.shard).iter().copied();
+        let membership = Membership { version, ..Membership::founding(voters) };
+        self.append(store, Payload::Membership(membership))?;
+        self.command(store, Command::WitnessBy { roster_version: roster.version() })
     }
 
     /// Stages a later link behind that, unless a running shard would refuse it.
@@ -217,15 +221,19 @@ impl BackedUp {
         link: Arc<Link>,
     ) -> Result<Result<(), Refusal>, Stop> {
         match self.replay.reached().0.check_proof(&link) {
-            Ok(()) => self.append(store, Command::Prove(link)).map(Ok),
+            Ok(()) => self.command(store, Command::Prove(link)).map(Ok),
             refused => Ok(refused),
         }
     }
 
-    fn append(&mut self, store: &mut Store, command: Command) -> Result<(), Stop> {
-        let (term, index) = (self.replay.reached().1.last().term, self.replay.next_index());
+    fn command(&mut self, store: &mut Store, command: Command) -> Result<(), Stop> {
         // It carries no time, which would expire what the lost history may have approved.
-        let payload = Payload::Data(Draft::new(Clocks::default(), vec![command]).encode().into());
+        let draft = Draft::new(Clocks::default(), vec![command]);
+        self.append(store, Payload::Data(draft.encode().into()))
+    }
+
+    fn append(&mut self, store: &mut Store, payload: Payload) -> Result<(), Stop> {
+        let (term, index) = (self.replay.reached().1.last().term, self.replay.next_index());
         let (entry, mut bytes, group) =
             (Entry { term, index, payload }, Vec::new(), self.extent.cut.group());
         self.replay.apply(&entry)?;

@@ -207,7 +207,8 @@ fn an_entry_that_is_damaged_on_every_node_stops_no_backup_and_is_kept_by_an_earl
         flip(&desk, file, bytes.windows(13).position(|it| it == b"the-last-copy").unwrap());
     }
 
-    desk.exits(0, "quorate fleet backup --out other", "lacks entry");
+    desk.exits(10, "quorate fleet backup --out other", "lacks entry");
+    desk.exits(10, "quorate fleet backup --verify other", "is incomplete: ");
     let partial = Stopper(&desk, "partial");
     desk.exits(0, "quorate cluster restore --from other --dir partial", "lacks entry");
     desk.ok("quorate cluster up --dir partial");
@@ -241,7 +242,9 @@ fn two_entries_with_no_good_copy_stop_no_backup_and_no_reader_once_every_disk_is
     desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
     (0..3).for_each(|node| refill(&desk, node));
 
-    assert_eq!(desk.json(BACK_UP)["missing"].as_array().unwrap().len(), 2);
+    desk.exits(10, &format!("{BACK_UP} --json > summary.json"), "is incomplete");
+    let summary: Value = serde_json::from_str(&desk.read("summary.json")).unwrap();
+    assert_eq!(summary["missing"].as_array().unwrap().len(), 2);
     let endings = Runtime::new().unwrap().block_on(async {
         let (client, mut endings) = (connect(&desk, "net"), Vec::new());
         let selection = Selection { proofs: true, ..Selection::default() };

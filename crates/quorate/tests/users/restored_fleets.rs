@@ -1,1 +1,183 @@
 //! What a restored fleet holds, and who is taken for one of its own.
+
+use crate::backup::{RESTORED, Stopper, UNPINNED, approve, connect, remove_carol};
+use crate::desk::{BINARY, Desk, ONE_NODE, treasury};
+use crate::restores::{lose_and_restore, with_a_vote_added};
+use quorate_client::ClusterFile;
+use quorate_cluster::LocalCluster;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Name, NodeId};
+use serde_json::Value;
+use std::time::{Duration, Instant};
+use tokio::runtime::Runtime;
+
+const OPERATOR: &str = "-k net/fleet/operator.key --yes";
+const HEALTHY: &str = "quorate fleet status --healthy --wait 120s";
+
+/// Repeats a command that needs nodes which may still be starting.
+#[track_caller]
+fn insist(desk: &Desk, script: &str) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while let (1.., said) = desk.run(script) {
+        assert!(Instant::now() < deadline, "`{script}`:\n{said}");
+    }
+}
+
+fn manifest(desk: &Desk, backup: &str) -> Value {
+    serde_json::from_str(&desk.read(&format!("{backup}/backup.json"))).unwrap()
+}
+
+/// Starts the restored nodes but one, whose disk is lost before it ever ran.
+fn start_without(desk: &Desk, lost: NodeId) {
+    let cluster = LocalCluster::open(BINARY.as_ref(), &desk.path("restored")).unwrap();
+    desk.ok(&format!("rm -r restored/nodes/{lost}/data"));
+    cluster.ids().into_iter().filter(|id| *id != lost).for_each(|id| cluster.start(id).unwrap());
+}
+
+/// Backs up again and again from when `change` begins, until a backup has that many nodes.
+fn back_up_during(desk: &Desk, change: &str, backup: &str, nodes: usize) {
+    let deadline = Instant::now() + Duration::from_secs(240);
+    std::thread::scope(|scope| {
+        scope.spawn(|| desk.ok(change));
+        while desk.run(&format!("rm -rf {backup} && quorate fleet backup --out {backup}")).0 != 0
+            || manifest(desk, backup)["network"]["nodes"].as_array().unwrap().len() != nodes
+        {
+            assert!(Instant::now() < deadline, "no backup of {nodes} nodes could be made");
+        }
+    });
+}
+
+#[test]
+fn backups_of_a_fleet_in_motion_restore_whole_and_outlast_the_node_that_they_came_from() {
+    const SHARDS: u32 = 4;
+    let options = format!("--nodes 5 --replicas 3 --shards {SHARDS} --threads 1");
+    let desk = Desk::with_cluster(&options, &["alice", "bob"]);
+    let names = (0..).map(|number| format!("c{number}").parse::<Name>().unwrap());
+    let on = |shard| names.clone().find(|name| name.shard(SHARDS) == shard).unwrap();
+    let (names, mut approved) = (Vec::from_iter((0..SHARDS).map(on)), Vec::new());
+    for name in &names {
+        desk.json(&format!(
+            "quorate committee found {name} alice.pub bob.pub --threshold 1 -k alice.key -k bob.key --timeout 60s"
+        ));
+    }
+    let heal =
+        format!("for _ in $(seq 60); do quorate fleet write-off 2 {OPERATOR} && break; done");
+    let changes = [
+        (5, "quorate cluster stop --dir net 0 && quorate cluster up --dir net".to_owned()),
+        (8, "quorate cluster grow --dir net --nodes 3".into()),
+        (7, "quorate cluster remove --dir net 1".into()),
+        (6, "quorate cluster remove --dir net 5".into()),
+        (11, "quorate cluster grow --dir net --nodes 5".into()),
+        (11, format!("quorate cluster stop --dir net 2 && {heal}")),
+    ];
+    for (stage, (nodes, change)) in changes.iter().enumerate() {
+        for &name in &names {
+            let open =
+                format!("quorate decision open {name} pay --approve -k bob.key --timeout 60s");
+            approved.push((name, desk.id(&open).parse().unwrap()));
+        }
+        back_up_during(&desk, change, &format!("backup-{stage}"), *nodes);
+    }
+    for name in &names {
+        desk.json(&format!(
+            "quorate rotation propose {name} --remove bob --approve -k alice.key -k bob.key --timeout 60s"
+        ));
+        desk.ok(&format!("quorate committee history {name} --out {name}.chain --timeout 60s"));
+    }
+    desk.cluster().down().unwrap();
+
+    for stage in 0..changes.len() {
+        let (backup, _stopper) = (format!("backup-{stage}"), Stopper(&desk, "restored"));
+        desk.ok(&format!("quorate fleet backup --verify {backup} && rm -rf restored elsewhere"));
+        desk.ok(&format!("quorate cluster restore --from {backup} --dir restored --chain *.chain"));
+        let source = manifest(&desk, &backup)["logs"][0]["node"].as_u64().unwrap();
+        start_without(&desk, source as NodeId);
+        insist(&desk, &format!("{UNPINNED} fleet write-off {source} {OPERATOR}"));
+        Runtime::new().unwrap().block_on(async {
+            let client = connect(&desk, "restored");
+            for &(name, id) in &approved[..names.len() * (stage + 1)] {
+                let outcome = client.certificate(name, id).await.map(|it| it.outcome);
+                assert_eq!(outcome, Ok(Outcome::Approved), "{name} in {backup}");
+                let epoch = client.committee(name).await.unwrap().epoch;
+                assert_eq!(epoch.number(), 2, "{name} in {backup}");
+            }
+        });
+    }
+}
+
+/// With no node to move to, the shard goes on naming the one that was removed.
+#[test]
+fn a_shard_that_named_a_removed_node_is_restored_onto_as_many_nodes_as_it_has_replicas() {
+    let desk = treasury("--nodes 6 --shards 4 --threads 1");
+    let _stopper = Stopper(&desk, "restored");
+    let paid = approve(&desk, "");
+    desk.ok(HEALTHY);
+    [4, 5].into_iter().for_each(|id| desk.cluster().kill(id).unwrap());
+    insist(&desk, &format!("quorate fleet write-off 4,5 {OPERATOR}"));
+    desk.ok("quorate fleet status --wait 120s");
+    insist(&desk, &format!("quorate fleet remove 4 {OPERATOR}"));
+    insist(&desk, "quorate fleet backup --out backup");
+    desk.cluster().down().unwrap();
+    desk.ok("quorate cluster restore --from backup --dir restored");
+
+    desk.ok("rm -r restored/nodes/0/data restored/nodes/1/data");
+    desk.ok("quorate cluster start --dir restored 2 3 5");
+    insist(&desk, &format!("{UNPINNED} fleet write-off 0,1 {OPERATOR}"));
+    desk.ok(&format!("quorate fleet status --wait 60s {RESTORED}"));
+    desk.ok(&format!("quorate decision certificate treasury {paid} {RESTORED}"));
+}
+
+#[test]
+fn a_restored_fleet_takes_its_first_order_from_the_fleet_committee_of_its_chain() {
+    let desk = Desk::with_cluster("--nodes 3 --shards 2 --threads 1", &["dana"]);
+    let _stopper = Stopper(&desk, "restored");
+    desk.json("quorate fleet backup --out backup");
+    let rekey = "quorate rotation propose fleet --rekey operator=dana.pub --approve";
+    let id = desk.id(&format!("{rekey} -k net/fleet/operator.key"));
+    desk.json(&format!("quorate rotation consent fleet {id} -k dana.key"));
+    desk.ok("quorate committee history fleet --out fleet.json && quorate cluster down --dir net");
+    desk.ok("quorate cluster restore --from backup --dir restored --chain fleet.json");
+    start_without(&desk, 2);
+
+    let epoch = || {
+        let fleet = async { connect(&desk, "restored").fleet().await.unwrap() };
+        Runtime::new().unwrap().block_on(fleet).order_epoch
+    };
+    assert_eq!((0..600).find_map(|_| epoch()).unwrap().number(), 2);
+    insist(&desk, &format!("{UNPINNED} fleet write-off 2 -k dana.key --yes"));
+}
+
+#[test]
+fn trusting_the_roster_keeps_a_restored_fleets_own_nodes_and_those_that_are_prepared() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate fleet backup --out backup");
+    let _stopper = lose_and_restore(&desk);
+    desk.ok("quorate cluster prepare --dir restored --nodes 1");
+    let load = |dir: &str| ClusterFile::load(desk.path(dir).join("cluster.toml")).unwrap();
+    let (lost, own) = (load("net").nodes, load("restored").nodes);
+    assert_eq!(own.len(), 2);
+    for options in ["", "--prune", "--prune"] {
+        desk.json(&format!("{UNPINNED} fleet trust {options}"));
+        assert_eq!(load("restored").nodes, own, "after `fleet trust {options}`");
+    }
+    assert_eq!(load("restored").distrusted_keys, [lost[0].key]);
+}
+
+#[test]
+fn a_proof_of_several_chains_tries_each_and_exits_as_refused_only_if_none_was_taken() {
+    let desk = treasury(ONE_NODE);
+    let members = "alice.pub bob.pub carol.pub --threshold 2 -k alice.key -k bob.key -k carol.key";
+    for name in ["first", "last"] {
+        desk.json(&format!("quorate committee found {name} {members}"));
+    }
+    desk.json("quorate fleet backup --out backup");
+    ["first", "treasury", "last"].into_iter().for_each(|name| remove_carol(&desk, name));
+    let _stopper = lose_and_restore(&desk);
+    desk.write("padded.json", with_a_vote_added(&desk, "treasury.json", "dana.key").1);
+
+    let prove = |files| format!("{UNPINNED} committee prove {files}");
+    desk.exits(3, &prove("padded.json padded.json"), "not have been counted");
+    desk.exits(1, &prove("first.json absent.json"), "absent.json");
+    assert_eq!(desk.json(&format!("{UNPINNED} committee show first"))["epoch"], 1);
+    desk.exits(10, &prove("first.json padded.json last.json"), "last is at epoch 2");
+}

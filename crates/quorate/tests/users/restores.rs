@@ -6,7 +6,7 @@ use quorate_client::ClusterFile;
 use quorate_cluster::reserve_ports;
 use quorate_crypto::SecretKey;
 use quorate_protocol::proof::{Chain, TimeReceipt};
-use quorate_protocol::{Choice, Endorsement, Link, Proposal, Signed, Subject, Vote, Wait};
+use quorate_protocol::{Choice, Endorsement, Id, Link, Proposal, Signed, Subject, Vote, Wait};
 use std::sync::Arc;
 use tokio::runtime::Runtime;
 
@@ -34,6 +34,16 @@ fn approval(proposal: &Signed<Proposal>, by: &SecretKey) -> Endorsement {
     Endorsement::new(by, &vote)
 }
 
+/// The proposal of a saved chain's second epoch, and that chain with one more approval of it.
+pub fn with_a_vote_added(desk: &Desk, file: &str, by: &str) -> (Id, String) {
+    let mut chain: Chain = serde_json::from_str(&desk.read(file)).unwrap();
+    let Link::Rotation { proposal, approvals, .. } = Arc::make_mut(&mut chain.links[1]) else {
+        panic!("epoch 2 comes from a rotation")
+    };
+    approvals.push(approval(proposal, &key(desk, by)));
+    (proposal.body.id(), serde_json::to_string(&chain).unwrap())
+}
+
 #[test]
 fn a_true_chain_with_a_vote_added_is_refused_and_stops_no_node() {
     let desk = treasury(ONE_NODE);
@@ -41,13 +51,9 @@ fn a_true_chain_with_a_vote_added_is_refused_and_stops_no_node() {
     remove_carol(&desk, "treasury");
     let _stopper = lose_and_restore(&desk);
     for extra in ["dana.key", "bob.key"] {
-        let mut chain: Chain = serde_json::from_str(&desk.read("treasury.json")).unwrap();
-        let Link::Rotation { proposal, approvals, .. } = Arc::make_mut(&mut chain.links[1]) else {
-            panic!("epoch 2 comes from a rotation")
-        };
-        approvals.push(approval(proposal, &key(&desk, extra)));
-        let show = format!("{UNPINNED} rotation show treasury {}", proposal.body.id());
-        desk.write("padded.json", serde_json::to_string(&chain).unwrap());
+        let (id, padded) = with_a_vote_added(&desk, "treasury.json", extra);
+        let show = format!("{UNPINNED} rotation show treasury {id}");
+        desk.write("padded.json", padded);
         desk.exits(3, &format!("{UNPINNED} committee prove padded.json"), "not have been counted");
         desk.exits(
             1,

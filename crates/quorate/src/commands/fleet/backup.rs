@@ -1,9 +1,10 @@
 //! `quorate fleet backup`.
 
 use crate::describe::{count, time};
+use crate::exit::{PARTLY_DONE, Stop};
 use crate::session::Session;
 use crate::terminal;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
 use quorate_cluster::{take_backup, verify_backup};
 use std::path::PathBuf;
@@ -33,12 +34,17 @@ pub fn run(session: &Session, Args { out, verify }: Args) -> Result<()> {
     for missing in &summary.missing {
         terminal::note(format!("WARNING: the backup lacks {missing}, which no node had"));
     }
+    let is_whole = summary.missing.is_empty();
     session.print(&summary, || {
         let (shards, at) = (count(summary.shards, "shard"), time(summary.taken_ms));
         let (all, new) = (HumanBytes(summary.bytes), HumanBytes(summary.new_bytes));
+        let state = if is_whole { "whole" } else { "incomplete" };
         match out {
             Some(_) => format!("backed up {shards} as of {at}: {all}, of which {new} is new"),
-            None => format!("the backup of {shards} as of {at} is whole: {all}"),
+            None => format!("the backup of {shards} as of {at} is {state}: {all}"),
         }
-    })
+    })?;
+    let summary = "the backup is incomplete; a restore brings back the rest".into();
+    ensure!(is_whole, Stop::Partly { code: PARTLY_DONE, summary });
+    Ok(())
 }

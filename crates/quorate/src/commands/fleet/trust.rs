@@ -9,31 +9,52 @@ use crate::verified::chain_error;
 use crate::{files, terminal};
 use anyhow::Result;
 use quorate_client::{ClusterFile, NodeEntry};
-use quorate_protocol::{Name, Unknown, fleet::Node, reply::FleetView};
+use quorate_protocol::reply::{FleetView, NetworkView};
+use quorate_protocol::{Name, Unknown, fleet::Node};
 use serde_json::json;
 
 pub async fn run(session: &Session, prune: bool) -> Result<()> {
     let (client, old) = (session.client()?, session.cluster()?);
-    let written_off = client.network().await?.written_off;
     let (history, trust) = client.roster().await.map_err(chain_error)?;
     session.remember_roster().await?;
     // One node's roster may be old. By that, nodes that have joined since would be distrusted for good.
-    if prune {
+    let unconfirmed = |map: &NetworkView, what: &'static str| {
+        let shard = Name::fleet().shard(map.shards.len() as u32);
+        Err(failure(Unknown::WaitingForWitnesses { shard }).context(what))
+    };
+    let map = if prune {
         let FleetView { network, reports, .. } = client.fleet().await?;
         if 2 * reports.len() <= network.nodes.len() || network.roster_version > history.version() {
-            let shard = Name::fleet().shard(network.shards.len() as u32);
-            return Err(failure(Unknown::WaitingForWitnesses { shard })
-                .context("most nodes must confirm the roster before any key is distrusted"));
+            let what = "most nodes must confirm the roster before any key is distrusted";
+            return unconfirmed(&network, what);
+        }
+        network
+    } else {
+        client.network().await?
+    };
+    let mut serving = Vec::new();
+    for listed in history.nodes().into_iter().filter(|it| !map.written_off.contains(&it.id)) {
+        match map.nodes.iter().find(|it| it.id == listed.id && **it != listed) {
+            None => serving.push(listed),
+            Some(_) if map.roster_version != history.version() => {
+                return unconfirmed(&map, "the roster is changing; try again");
+            }
+            // The roster names the lost node. No order vouches for its stand-in, so the file must.
+            Some(stand_in) if old.nodes.iter().any(|it| it.key == stand_in.key) => {
+                serving.push(stand_in.clone());
+            }
+            Some(_) => {}
         }
     }
-    let mut serving = history.nodes();
-    serving.retain(|node| !written_off.contains(&node.id) && !trust.distrusted.contains(&node.key));
+    serving.retain(|node| !trust.distrusted.contains(&node.key));
 
     let mut new = old.clone();
     new.add_nodes(&serving);
     new.retire(trust.nodes.iter().copied());
     if prune {
-        new.nodes.retain(|entry| serving.iter().any(|node| node.id == entry.id));
+        // A number that the roster has never had is that of a node which is prepared to join.
+        let is_prepared = |id| history.entries().all(|it| it.id < id);
+        new.nodes.retain(|it| is_prepared(it.id) || serving.iter().any(|node| node.id == it.id));
         new.retire(trust.nodes.iter().copied());
         new.distrusted_keys.append(&mut new.retired_keys);
     }
