@@ -12,6 +12,8 @@ pub struct Report {
     pub reload_failed: bool,
     pub certificate: Option<Validity>,
     pub is_removed: bool,
+    /// The core has gone back to a roster before one that this node has known.
+    pub has_forgotten_nodes: bool,
     /// Zero unless it beats.
     pub period: Duration,
     pub load: quorate_core::Load,

@@ -177,10 +177,35 @@ fn a_founder_that_was_called_answers_nothing_beside_those_that_were_not() {
     [1, 2].into_iter().for_each(|id| network.cluster.pause(id).unwrap());
     later.iter().for_each(|id| network.cluster.resume(*id).unwrap());
     let peers = network.data_dir(0).with_file_name("node.peers.json");
-    until("it is called", || fs::read_to_string(&peers).unwrap().contains("later"));
+    // One that goes on to take the true ledger lists the later nodes as admitted instead.
+    let names_them = |list: String| list.contains("later") || list.contains(r#""next_node":7"#);
+    until("it is called", || names_them(fs::read_to_string(&peers).unwrap()));
     later.iter().for_each(|id| network.cluster.pause(*id).unwrap());
     network.wipe(&[0]);
     [1, 2].into_iter().for_each(|id| network.cluster.resume(id).unwrap());
+    network.start_without(&[0], &later, &committees);
+}
+
+/// Its list of peers is as after a call that has brought it the whole roster.
+#[test]
+fn a_founder_that_has_known_the_later_roster_answers_nothing_beside_those_that_began_again() {
+    let network = Network::up(3, 3);
+    let first_contacts = fs::read(network.contacts()).unwrap();
+    let later = network.cluster.grow(4).unwrap();
+    let committees = network.found_committees();
+    let list = |id| network.data_dir(id).with_file_name("node.peers.json");
+    until("it lists them", || fs::read_to_string(list(0)).unwrap().contains(r#""next_node":7"#));
+    let true_list = fs::read(list(0)).unwrap();
+    later.iter().for_each(|id| network.cluster.pause(*id).unwrap());
+    network.wipe(&[0, 1, 2]);
+    (0..3).for_each(|id| fs::remove_file(list(id)).unwrap());
+    fs::write(network.contacts(), first_contacts).unwrap();
+    (0..3).for_each(|id| network.cluster.start(id).unwrap());
+    (0..3).for_each(|id| {
+        until("it is ready", || network.get(id, "/readyz").starts_with("HTTP/1.1 200"))
+    });
+    network.wipe(&[0]);
+    fs::write(list(0), true_list).unwrap();
     network.start_without(&[0], &later, &committees);
 }
 
