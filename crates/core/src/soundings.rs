@@ -10,6 +10,8 @@ use std::collections::BTreeMap;
 pub(crate) struct Soundings {
     /// See [`Context::fleet_read_at`](quorate_shard::Context::fleet_read_at).
     pub read_at: BTreeMap<ShardId, u64>,
+    /// See [`Context::live_roster`](quorate_shard::Context::live_roster).
+    pub live_roster: u64,
     /// Each with the time when it began.
     under_way: BTreeMap<Token, (ShardId, u64)>,
 }

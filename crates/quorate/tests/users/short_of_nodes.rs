@@ -52,7 +52,7 @@ fn no_removal_leaves_half_of_the_roster_written_off() {
     desk.json("quorate fleet write-off 4-6 -k net/fleet/operator.key");
     desk.ok("quorate fleet status --wait 60s");
     let refusal = desk.ok("! quorate fleet remove 3 -k net/fleet/operator.key --yes 2>&1");
-    assert!(refusal.contains("first remove nodes 4-6"), "{refusal}");
+    assert!(refusal.contains("first remove nodes [4, 5, 6]"), "{refusal}");
     desk.json("quorate fleet remove 3-6 -k net/fleet/operator.key");
     desk.ok("quorate fleet status --healthy --wait 60s");
 }

@@ -60,8 +60,9 @@ impl InternalCommands {
         }
         // Two rosters at a time must agree, so the last change has to pass the gate first.
         let roster_version = cx.roster.version();
-        let follows_roster =
-            roster_version > ledger.roster_version() && !ledger.changes_witnesses_after(length);
+        let follows_roster = roster_version > ledger.roster_version()
+            && roster_version == cx.live_roster
+            && !ledger.changes_witnesses_after(length);
         if follows_roster {
             commands.push(Command::WitnessBy { roster_version });
         }

@@ -97,6 +97,9 @@ fn describe(health: &Health) -> String {
         text +=
             "  one more failure would stop every rotation; remove the nodes that are written off\n";
     }
+    if health.serving && 2 * up <= health.nodes {
+        text += "  half the roster is down; if that is nodes which were added and never started, start them or `quorate fleet remove` them\n";
+    }
     if !health.damaged.is_empty() {
         text += "  if a repair never ends, start every node, and replace that disk if `quorate fleet can-stop --wipe` allows;\n";
         text += "    otherwise the node's log names the `quorate node --give-up-...` that ends the wait\n";

@@ -211,14 +211,6 @@ async fn change_roster(
     remove: Vec<NodeId>,
     how: &How,
 ) -> Result<()> {
-    let stays = network.nodes.iter().map(|node| node.id).filter(|id| !remove.contains(id));
-    let (gone, standing): (Vec<_>, Vec<_>) = stays.partition(|id| network.written_off.contains(id));
-    if !gone.is_empty() && standing.len() + put.len() <= gone.len() {
-        return Err(usage(format!(
-            "that would leave no majority to witness anything; first remove {}",
-            numbered("node", &gone)
-        )));
-    }
     let order = Order::ChangeRoster { from_version: network.roster_version, put, remove };
     give(session, session.live(Name::fleet()).await?.epoch, vec![order], "", how).await
 }

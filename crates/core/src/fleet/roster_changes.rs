@@ -1,0 +1,86 @@
+//! A roster without a live majority would witness nothing, not even the order that puts it right.
+//!
+//! So the node where a change enters surveys the fleet before it passes the order on. The shard cannot
+//! judge that, since it replays its orders. Newcomers are not heard until they are admitted, so here
+//! they count as up, and shards keep their old witnesses until a survey has reached most of the new.
+
+use super::Statuses;
+use crate::host::{Host, Origin, Pending};
+use quorate_protocol::fleet::{Node, Order, Roster, outlive_any_machine};
+use quorate_protocol::{Failure, NodeId, Refusal, Request, Unknown};
+
+/// In a smaller roster no key could ever be replaced, if the others had to be a majority.
+const LEAST_NODES_TO_SPARE_ONE: usize = 3;
+
+/// Whether this is a change of roster that has entered here, and has yet to be [passed](pass_on).
+pub(crate) fn awaits_survey(Pending { caller, request }: &Pending) -> bool {
+    matches!(&**request, Request::Order(it) if matches!(it.order, Order::ChangeRoster { .. }))
+        && matches!(caller.origin, Origin::Client(_))
+        && !caller.is_surveyed
+}
+
+/// Sends it to the fleet committee's shard, with a fresh deadline, unless it would do harm.
+pub(super) fn pass_on(host: &mut Host, pending: Pending, reached: &Statuses) {
+    let Request::Order(signed) = &*pending.request else { unreachable!("it awaited a survey") };
+    if let Err(failure) = check(host, &signed.order, reached) {
+        return host.reply(pending.caller, Err(failure));
+    }
+    let mut pending = Pending::new(host.clock(), pending.caller.origin, pending.request);
+    pending.caller.is_surveyed = true;
+    host.returned.push(pending);
+}
+
+pub(super) fn has_majority(roster: &Roster, reached: &Statuses) -> bool {
+    !are_half(roster, |node| !reached.contains_key(&node))
+}
+
+fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<(), Failure> {
+    let (old, gone) = (host.witness.roster(), host.witness.written_off());
+    if order.roster_version() > Some(old.version()) {
+        return Err(Unknown::Busy.into());
+    }
+    // The shard says whether it is done already, or what is wrong with it.
+    let Ok(new) = old.apply(order) else { return Ok(()) };
+    let real = |node: &Node| host.settings.stand_ins.resolve(node).clone();
+    // Such a node is cut off as soon as the order is witnessed, in every roster.
+    let must_restart = |node: NodeId| {
+        let (before, after) = (old.node(node).map(real), new.node(node).map(real));
+        old.nodes().len() >= LEAST_NODES_TO_SPARE_ONE
+            && before
+                .zip(after)
+                .is_some_and(|(a, b)| (a.key, a.peer_address) != (b.key, b.peer_address))
+    };
+    let stops_without = |is_out: &dyn Fn(NodeId) -> bool| {
+        let is_out = |node| is_out(node) || gone.contains(&node) || must_restart(node);
+        are_half(&new, is_out)
+            || old.nodes().iter().any(|node| must_restart(node.id)) && are_half(old, is_out)
+    };
+    let outlives_a_machine = |roster: &Roster| {
+        let standing = roster.nodes().iter().filter(|node| !gone.contains(&node.id));
+        let replicas = host.settings.charter.replicas as usize;
+        outlive_any_machine(Vec::from_iter(standing.map(real)).iter(), replicas)
+    };
+    let is_silent = |node| old.node(node).is_some() && !reached.contains_key(&node);
+    if stops_without(&|_| false) {
+        let dead = Vec::from_iter(gone.iter().filter(|node| new.node(**node).is_some()));
+        let advice = match dead.is_empty() {
+            true => "change fewer nodes at a time".into(),
+            false => format!("first remove nodes {dead:?}, which are written off"),
+        };
+        Err(Refusal::order(format!("that would leave no majority to witness anything; {advice}"))
+            .into())
+    } else if outlives_a_machine(old) && !outlives_a_machine(&new) {
+        let reason = "one machine would hold half the nodes or most of a shard, and its loss would \
+                      lose decisions; add nodes on other machines first, or with the same order";
+        Err(Refusal::order(reason).into())
+    } else if stops_without(&is_silent) {
+        let reason = "too few nodes answer for that roster to have a majority; start the others, or remove them first";
+        Err(Unknown::Disconnected { reason: reason.into() }.into())
+    } else {
+        Ok(())
+    }
+}
+
+fn are_half(roster: &Roster, counts: impl Fn(NodeId) -> bool) -> bool {
+    2 * roster.nodes().iter().filter(|node| counts(node.id)).count() >= roster.nodes().len()
+}
