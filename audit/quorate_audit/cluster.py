@@ -126,8 +126,9 @@ class Cluster:
     async def refresh(self) -> None:
         status = await self.quorate("cluster", "status", "--dir", self._directory, "--json")
         self._status = json.loads(status)
-        listed = tomllib.loads((self.file).read_text())["nodes"]
-        self._node_keys |= {node["key"] for node in listed}
+        file = tomllib.loads((self.file).read_text())
+        self.access.restore = file.get("restore")
+        self._node_keys |= {node["key"] for node in file["nodes"]}
         self.urls.clear()
         scheme = "https://" if self.access.authority else "http://"
         for id_, node in self._nodes().items():

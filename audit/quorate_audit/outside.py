@@ -38,6 +38,7 @@ class GivenCluster(Cluster):
     async def found(self, network: Network) -> Messages:
         given, access = tomllib.loads(self.file.read_text()), self.access
         access.network, access.token = given["network"], given.get("token")
+        access.restore = given.get("restore")
         if name := given.get("ca_file"):
             access.authority = (self.file.parent / name).read_text()
         if name := given.get("token_file"):

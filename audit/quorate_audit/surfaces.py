@@ -62,6 +62,8 @@ class Access:
     token: str | None = None
     named: dict[str, str] = field(default_factory=dict)
     """The tokens of other credentials."""
+    restore: str | None = None
+    """The id by which a restored fleet goes."""
 
 
 def surfaces_for(kind: str) -> list[str]:
@@ -152,7 +154,7 @@ class Surfaces:
         valid = self._access.named.get(call.credential, self._access.token)
         token = valid if call.token is None else call.token
         bearer = {"authorization": f"Bearer {token}"} if token else {}
-        return {"quorate-network": self._access.network} | bearer
+        return {"quorate-network": self._access.restore or self._access.network} | bearer
 
     async def _http(self, call: Call) -> None:
         if call.kind in WRITES:

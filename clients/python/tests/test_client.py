@@ -254,6 +254,8 @@ def test_tls_and_token(tmp_path):
             read(token_file=tmp_path / "other/client.token")
         with pytest.raises(Refused, match="wrong_network"):
             read(network="1" * 64)
+        with pytest.raises(Refused, match="wrong_network"):
+            read(restore="1" * 64)
         with pytest.raises(quorate.Unknown, match="CERTIFICATE_VERIFY_FAILED"):
             read(timeout=1, ca_file=tmp_path / "other/ca.pem")
     finally:

@@ -19,6 +19,8 @@ pub struct ClusterFile {
     pub version: u32,
     /// The network's id.
     pub network: Hash,
+    /// The id of the restore that made this fleet, if one did.
+    pub restore: Option<Hash>,
     /// The hash of the fleet committee's first epoch.
     pub fleet_genesis: Hash,
     /// Use TLS, with the system's certificate authorities.
@@ -84,6 +86,7 @@ impl ClusterFile {
         let mut file = Self {
             version: VERSION,
             network,
+            restore: None,
             fleet_genesis,
             tls: false,
             ca_file: None,
@@ -120,6 +123,12 @@ impl ClusterFile {
     /// If a path in it is not Unicode.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("paths are Unicode")
+    }
+
+    /// Tells this fleet from every other, also from one that was restored from its backup. Nodes turn
+    /// away a client that names another.
+    pub fn fleet_id(&self) -> Hash {
+        self.restore.unwrap_or(self.network)
     }
 
     /// Trusts these nodes too. Each replaces any entry with its number, whose key is then retired.

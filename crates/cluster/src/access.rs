@@ -1,6 +1,6 @@
 //! Whom new nodes let in: those whom the fleet does, whatever the files of its founding say.
 
-use crate::files::{CLUSTER_FILE, CREDENTIALS, TOKEN};
+use crate::files::{CLUSTER_FILE, CREDENTIALS, TOKEN, TOKENS, create_private_dir};
 use crate::founding::shared;
 use crate::local::ask;
 use crate::source::Source;
@@ -65,11 +65,16 @@ impl Access {
 
     /// Puts a new token into `out`, for a new or restored network. Every lost machine had the tokens
     /// of the token file, so it replaces those. If there were none, it joins the backup's credential.
+    ///
+    /// Any token of a backup may have been withdrawn since, so each named credential gets a new one too.
     pub fn with_new_token(before: Option<AccessList>, out: &Path) -> Result<Self> {
-        let token = hex::encode(rand::random::<[u8; 32]>());
-        private::write(&out.join(TOKEN), &format!("{token}\n"))?;
+        let token = new_token(&out.join(TOKEN))?;
         let (caller, credentials) = before.map(|it| (it.caller, it.credentials)).unzip();
         let mut access = Self::new(credentials.unwrap_or_default(), vec![token.clone()]);
+        for (name, credential) in &mut access.named {
+            create_private_dir(&out.join(TOKENS))?;
+            credential.tokens = vec![hashed(&new_token(&out.join(TOKENS).join(name.as_str()))?)];
+        }
         match caller.and_then(|name| access.named.get_mut(&name)) {
             Some(credential) if access.default.is_empty() => credential.tokens.push(hashed(&token)),
             _ => access.default = vec![hashed(&token)],
@@ -111,6 +116,11 @@ impl Access {
             self.default.iter().filter(|it| self.known.iter().all(|own| hashed(own) != **it));
         known.chain(others).map(String::as_str).collect()
     }
+}
+
+fn new_token(path: &Path) -> Result<String> {
+    let token = hex::encode(rand::random::<[u8; 32]>());
+    private::write(path, &format!("{token}\n")).map(|()| token)
 }
 
 fn hashes<'a>(tokens: impl Iterator<Item = &'a str>) -> Vec<String> {

@@ -19,6 +19,7 @@ pub const NODES: &str = "nodes";
 pub const REMOVED: &str = "removed";
 pub const MACHINES: &str = "machines";
 pub const TOKEN: &str = "client.token";
+pub const TOKENS: &str = "tokens";
 pub const CREDENTIALS: &str = "credentials.toml";
 pub const AUTHORITY: &str = "ca.pem";
 pub const AUTHORITY_KEY: &str = "ca.key";
@@ -50,7 +51,9 @@ pub fn write(path: &Path, text: &str) -> Result<()> {
 /// Makes the secrets of a cluster's directory private again, as after a copy that dropped their modes.
 /// The directory itself stays as it is, since other users' clients may read `cluster.toml` there.
 pub fn guard_secrets(dir: &Path) -> Result<()> {
-    for name in [FLEET_KEYS, NODES, REMOVED, MACHINES, TOKEN, AUTHORITY_KEY, CERTIFICATE_KEY] {
+    for name in
+        [FLEET_KEYS, NODES, REMOVED, MACHINES, TOKEN, TOKENS, AUTHORITY_KEY, CERTIFICATE_KEY]
+    {
         private::restrict(&dir.join(name))?;
     }
     let path = dir.join(CLUSTER_FILE);

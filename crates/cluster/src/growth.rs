@@ -69,7 +69,8 @@ impl Contacts {
     /// Tells a new node, whose files are in `cluster`, which nodes are out.
     pub fn introduce(&self, cluster: &Path, id: NodeId) -> Result<()> {
         let config = node_dir(cluster, id).join(NODE_CONFIG);
-        self.admitted.iter().try_for_each(|network| quorate_node::introduce(&config, id, network))
+        let fleet = ClusterFile::load(cluster.join(CLUSTER_FILE))?.fleet_id();
+        self.admitted.iter().try_for_each(|it| quorate_node::introduce(&config, fleet, id, it))
     }
 
     /// Tells the nodes and the clients of `dir` about `joining`, and lists them for the order.

@@ -7,13 +7,16 @@ use quorate_crypto::Hash;
 use quorate_node::backup::{Asked, Listing, Wanted};
 use quorate_protocol::{ShardId, fleet::Node, reply::Progress};
 use quorate_server::AccessList;
+use reqwest::StatusCode;
 use reqwest::blocking::{Client, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use std::io::{BufRead, BufReader, Read};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How long a node may send nothing.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// The wait after a request that was over the credential's rate.
+const QUOTA_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Source {
     http: Client,
@@ -30,7 +33,12 @@ impl Source {
         let tls =
             tls.unwrap_or_else(|| quorate_client::tls_trusting(rustls::RootCertStore::empty()));
         let http = Client::builder().use_preconfigured_tls(tls).no_proxy().timeout(PATIENCE);
-        Ok(Self { http: http.build()?, scheme, token: file.read_token()?, network: file.network })
+        Ok(Self {
+            http: http.build()?,
+            scheme,
+            token: file.read_token()?,
+            network: file.fleet_id(),
+        })
     }
 
     /// The bytes of the files that are not held follow one another, in the listing's order.
@@ -71,10 +79,25 @@ impl Source {
 
     fn send(&self, request: RequestBuilder) -> Result<Response> {
         let request = self.token.iter().fold(request, |it, token| it.bearer_auth(token));
-        let response = request.header(NETWORK_HEADER, self.network.to_string()).send()?;
+        let request = request.header(NETWORK_HEADER, self.network.to_string());
+        let send = || request.try_clone().expect("its body is in memory").send();
+        let is_over = |it: &Response| it.status() == StatusCode::TOO_MANY_REQUESTS;
+        let response = within_rate(send, |it| it.as_ref().is_ok_and(is_over))?;
         if !response.status().is_success() {
             bail!("it says {}: {}", response.status(), response.text()?.trim());
         }
         Ok(response)
+    }
+}
+
+/// Asks again for as long as the answer is that the credential is over its rate.
+pub fn within_rate<T>(ask: impl Fn() -> T, is_over: impl Fn(&T) -> bool) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let answer = ask();
+        if !is_over(&answer) || Instant::now() >= deadline {
+            return answer;
+        }
+        std::thread::sleep(QUOTA_PAUSE);
     }
 }

@@ -2,8 +2,10 @@
 //!
 //! A backup holds no node's private key, and the roster changes only by the fleet committee's order,
 //! which needs a running fleet. So restored nodes keep the roster, and read its old entries as theirs.
-//! With new keys all round, they can never talk to the fleet that the backup came from.
+//! The network's id stays too, since every signature binds it. So they go by the id of their restore,
+//! wherever a node, a disk or a client of the fleet that the backup came from could be taken for theirs.
 
+use quorate_crypto::Hash;
 use quorate_protocol::fleet::Node;
 use quorate_protocol::proof::Trust;
 use quorate_protocol::{NodeId, Refusal, Request, Verified};
@@ -14,6 +16,9 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StandIns {
+    /// Drawn at random by each restore. Those of releases before 0.4.0 have none.
+    #[serde(default)]
+    pub restore: Option<Hash>,
     /// By the number that each has taken.
     pub nodes: BTreeMap<NodeId, StandIn>,
     /// Whose receipt shows that an epoch was activated after the backup.

@@ -20,6 +20,8 @@ pub fn is_unclaimed(dir: &Path) -> bool {
 }
 
 /// Creates and locks the directory, and makes it private. Another node's state would make two replicas of one.
+///
+/// For a restored fleet, `network` is the id of its restore.
 pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
     let attempt = || {
         let disk = RealDisk::open(dir)?;
@@ -33,7 +35,7 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
             let is_ours = (1..=FORMAT).any(|format| *found == owner(format));
             ensure!(
                 is_ours,
-                "its file `{OWNER}` says {found:?}, and by node.toml and charter.json this is {ours:?}"
+                "its file `{OWNER}` says {found:?}, and by node.toml, charter.json and any stand-ins.json this is {ours:?}"
             );
         }
         if found.as_ref() != Some(&ours) {

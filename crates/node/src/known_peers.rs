@@ -166,13 +166,14 @@ pub fn default_path(config: &Path) -> PathBuf {
 
 /// Tells a node that has yet to start who is in the fleet, so that it never trusts the founders that
 /// have left. `network` must also list the removed nodes that a shard still needs.
-pub fn introduce(config: &Path, node: NodeId, network: &NetworkView) -> Result<()> {
+/// `fleet` is the id of the restore, or else of the network.
+pub fn introduce(config: &Path, fleet: Hash, node: NodeId, network: &NetworkView) -> Result<()> {
     let admitted = Admitted {
         roster_version: network.roster_version,
         next_node: network.next_node,
         peers: PeerList::new(network.nodes.clone()),
     };
-    KnownPeers { admitted, ..KnownPeers::none(network.network, node) }.save(&default_path(config))
+    KnownPeers { admitted, ..KnownPeers::none(fleet, node) }.save(&default_path(config))
 }
 
 /// Writes each change to `path`, unless the charter says as much. Each then shows in the result.

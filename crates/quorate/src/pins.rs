@@ -8,6 +8,7 @@
 use crate::exit::unverified;
 use crate::files::{self, Version};
 use anyhow::{Context, Result};
+use quorate_client::ClusterFile;
 use quorate_crypto::Hash;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::{Epoch, Name};
@@ -107,18 +108,19 @@ impl Pins {
         Ok(())
     }
 
-    /// No committee has this name.
-    fn roster_path(&self, network: Hash) -> PathBuf {
-        self.folder.join(format!("{network}/_roster.json"))
+    /// No committee has this name. A restore forgets later orders, so each has a roster of its own.
+    fn roster_path(&self, file: &ClusterFile) -> PathBuf {
+        let restore = file.restore.map(|id| format!("-{id}")).unwrap_or_default();
+        self.folder.join(format!("{}/_roster{restore}.json", file.network))
     }
 
     /// One that cannot be read is as good as none, since any node has it.
-    pub fn roster(&self, network: Hash) -> Option<RosterHistory> {
-        files::read_json(&self.roster_path(network)).ok()
+    pub fn roster(&self, file: &ClusterFile) -> Option<RosterHistory> {
+        files::read_json(&self.roster_path(file)).ok()
     }
 
-    pub fn keep_roster(&self, history: &RosterHistory) -> Result<()> {
-        files::write(&self.roster_path(history.charter.network()), serde_json::to_vec(history)?)
+    pub fn keep_roster(&self, file: &ClusterFile, history: &RosterHistory) -> Result<()> {
+        files::write(&self.roster_path(file), serde_json::to_vec(history)?)
     }
 
     pub fn forget(&self, network: Hash, committee: Name) -> Result<()> {

@@ -104,7 +104,7 @@ impl Session {
         let options = quorate_client::Options { deadline, via, ..Default::default() };
         once(&self.client, || {
             let file = self.cluster()?;
-            let client = Client::remembering(file, self.pins.roster(file.network), options)?;
+            let client = Client::remembering(file, self.pins.roster(file), options)?;
             self.roster_kept.store(client.known_history().map_or(0, |it| it.version()), Relaxed);
             Ok(client)
         })
@@ -128,7 +128,8 @@ impl Session {
             return Ok(());
         }
         // The caller has its answer, and the next command tries again.
-        client.roster().await.map_or(Ok(()), |(history, _)| self.pins.keep_roster(&history))
+        let Ok((history, _)) = client.roster().await else { return Ok(()) };
+        self.pins.keep_roster(self.cluster()?, &history)
     }
 
     /// Never empty.

@@ -33,6 +33,7 @@ class Cluster(Struct, forbid_unknown_fields=True):
     token_file: str | None = None
     retired_keys: tuple[PublicKey, ...] = ()
     distrusted_keys: tuple[PublicKey, ...] = ()
+    restore: Hash | None = None
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Cluster:
@@ -54,7 +55,7 @@ class Cluster(Struct, forbid_unknown_fields=True):
         return Trust(self.network, keys, self.fleet_genesis, frozenset(self.distrusted_keys))
 
     def headers(self) -> dict[str, str]:
-        headers = {"Quorate-Network": self.network}
+        headers = {"Quorate-Network": self.restore or self.network}
         token = Path(self.token_file).read_text("utf-8-sig") if self.token_file else self.token
         if token is not None:
             token = token.strip()

@@ -144,7 +144,7 @@ impl Dialer {
 
 fn metadata(file: &ClusterFile) -> Result<MetadataMap, ConfigError> {
     let mut metadata = MetadataMap::new();
-    metadata.insert(NETWORK_HEADER, file.network.to_string().parse().expect("hex is ASCII"));
+    metadata.insert(NETWORK_HEADER, file.fleet_id().to_string().parse().expect("hex is ASCII"));
     if let Some(token) = file.read_token()? {
         let header = format!("Bearer {token}").parse().map_err(|_| ConfigError::Token)?;
         metadata.insert("authorization", header);

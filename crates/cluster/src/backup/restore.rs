@@ -12,6 +12,7 @@ use crate::machines;
 use anyhow::{Context, Result, ensure};
 use quorate_client::ClusterFile;
 use quorate_core::{BackedUp, LOG_DIR, StandIn, StandIns};
+use quorate_crypto::Hash;
 use quorate_node::backup::Listing;
 use quorate_node::config::{Config, read_toml};
 use quorate_protocol::fleet::Node;
@@ -182,12 +183,13 @@ fn write_nodes(
     fleet: Option<&Path>,
 ) -> Result<BTreeMap<NodeId, PathBuf>> {
     let (charter, mut homes) = (&manifest.roster.charter, BTreeMap::new());
+    let restore = Hash(rand::random());
     let nodes = if let Some(path) = fleet {
         let fleet: FleetFile = read_toml(path)?;
         let mut machines = fleet.newcomers(path, 0)?;
         machines::nodes(&machines, &[])?;
         let newcomers = machines.iter_mut().flat_map(|(_, newcomers)| newcomers).collect();
-        let nodes = stand_in(manifest, newcomers, machines::cluster_file(charter), out)?;
+        let nodes = stand_in(manifest, restore, newcomers, machines::cluster_file(charter), out)?;
         let access = Access::with_new_token(manifest.access.clone(), out)?;
         machines::write_with_new_authority(&fleet, &machines, charter, &access, out)?;
         for (host, newcomers) in &machines {
@@ -203,14 +205,16 @@ fn write_nodes(
             access.write(out)?;
             (clients.token_file, template) = (Some(TOKEN.into()), access.config());
         }
-        let nodes = stand_in(manifest, newcomers.iter_mut().collect(), clients, out)?;
+        let nodes = stand_in(manifest, restore, newcomers.iter_mut().collect(), clients, out)?;
         newcomers.iter().try_for_each(|it| it.write(out, &template))?;
         homes.extend(nodes.iter().map(|node| (node.id, out.to_owned())));
         nodes
     };
     let network = NetworkView { nodes, ..manifest.network.clone() };
     for (id, home) in &homes {
-        quorate_node::introduce(&node_dir(home, *id).join(NODE_CONFIG), *id, &network)?;
+        let dir = node_dir(home, *id);
+        quorate_node::introduce(&dir.join(NODE_CONFIG), restore, *id, &network)?;
+        quorate_node::claim_data_dir(&dir.join(NODE_DATA), restore, *id)?;
     }
     Ok(homes)
 }
@@ -218,6 +222,7 @@ fn write_nodes(
 /// Gives the newcomers the roster's numbers and zones, in order, and writes the files that say so.
 fn stand_in(
     manifest: &Manifest,
+    restore: Hash,
     newcomers: Vec<&mut Newcomer>,
     mut clients: ClusterFile,
     out: &Path,
@@ -229,15 +234,21 @@ fn stand_in(
     let running = network.nodes.iter().filter(|node| !network.written_off.contains(&node.id));
     let earlier = Trust { nodes: running.map(|node| node.key).collect(), ..trust.clone() };
     let gone = (0..network.next_node).filter(|id| network.nodes.iter().all(|it| it.id != *id));
-    let mut stand_ins =
-        StandIns { nodes: BTreeMap::new(), earlier: Some(earlier), gone: gone.collect() };
+    let gone = gone.collect();
+    let (restore, earlier) = (Some(restore), Some(earlier));
+    let mut stand_ins = StandIns { restore, nodes: BTreeMap::new(), earlier, gone };
+    let known = roster.entries().chain(&network.nodes).map(|node| &node.key);
+    let known = BTreeSet::from_iter(known.chain(&trust.nodes).chain(&trust.distrusted));
     for (Newcomer { node, .. }, old) in newcomers.into_iter().zip(&network.nodes) {
+        let key = node.key;
+        ensure!(!known.contains(&key), "{key} is a key of the old fleet; give each node a new one");
         (node.id, node.zone) = (old.id, old.zone.clone());
         let replaces = roster.entries().filter(|it| it.id == old.id).cloned().collect();
         stand_ins.nodes.insert(old.id, StandIn { node: node.clone(), replaces });
     }
     let nodes = Vec::from_iter(stand_ins.nodes.values().map(|it| it.node.clone()));
     (clients.nodes, clients.distrusted_keys) = (Vec::new(), trust.distrusted.clone());
+    clients.restore = restore;
     clients.add_nodes(&nodes);
     clients.retire(trust.nodes.iter().copied());
     files::write(&out.join(CLUSTER_FILE), &clients.to_toml())?;
@@ -263,7 +274,7 @@ fn report(manifest: &Manifest, later: &Later) -> String {
     }
     let named = manifest.access.iter().flat_map(|it| it.credentials.keys());
     for name in named.filter(|name| name.as_str() != quorate_server::DEFAULT_CREDENTIAL) {
-        text += &format!("  the credential {name} has the tokens that it had then\n");
+        text += &format!("  the credential {name} has a new token, in {TOKENS}/{name}\n");
     }
     text + "Decisions and proposals that had not ended by then read `interrupted`.\n\
         WARNING: any other committee that rotated since is back at its old epoch, removed keys included, \

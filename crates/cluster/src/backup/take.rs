@@ -6,15 +6,15 @@ use super::earlier::{ADVICE, Earlier, Irreplaceable};
 use super::folder::{Checksum, FILES, Folder};
 use super::manifest::{Manifest, VERSION};
 use crate::files::create_private_dir;
-use crate::source::Source;
+use crate::source::{Source, within_rate};
 use anyhow::{Context, Result, bail, ensure};
-use quorate_client::{Client, ClusterFile};
+use quorate_client::{ChainError, Client, ClusterFile};
 use quorate_core::{BackedUp, Cut, LOG_DIR};
 use quorate_crypto::Hash;
 use quorate_node::backup::{Listing, StoreKind, Wanted};
 use quorate_protocol::fleet::{Charter, Node};
 use quorate_protocol::reply::{FleetView, NodeReport, Progress};
-use quorate_protocol::{NodeId, ShardId};
+use quorate_protocol::{Failure, NodeId, Refusal, ShardId};
 use quorate_store::{Error, SpoiltEntry};
 use quorate_witness::STORE_DIR;
 use std::collections::{BTreeMap, BTreeSet};
@@ -98,7 +98,10 @@ impl Taker<'_> {
     fn attempt(&mut self) -> Result<Manifest> {
         let taken_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let fleet = self.survey()?;
-        let (roster, trust) = self.runtime.block_on(self.client.roster())?;
+        let (roster, trust) = within_rate(
+            || self.runtime.block_on(self.client.roster()),
+            |it| matches!(it, Err(ChainError::Failure(why)) if is_over_rate(why)),
+        )?;
         let (chosen, charter) = (self.choose(&fleet)?, &roster.charter);
         let floors = self.read_floors(&fleet, &chosen)?;
         // By now the followers have applied as much.
@@ -256,7 +259,8 @@ impl Taker<'_> {
 
     fn survey(&self) -> Result<FleetView> {
         std::thread::sleep(PAUSE);
-        Ok(self.runtime.block_on(self.client.fleet())?)
+        let ask = || self.runtime.block_on(self.client.fleet());
+        Ok(within_rate(ask, |it| it.as_ref().is_err_and(is_over_rate))?)
     }
 
     /// Few nodes that hold every shard between them.
@@ -303,6 +307,10 @@ impl Taker<'_> {
         };
         copy().with_context(|| format!("cannot copy from node {node}"))
     }
+}
+
+fn is_over_rate(failure: &Failure) -> bool {
+    matches!(failure, Failure::Refused(Refusal::LimitReached { .. }))
 }
 
 fn entry(fleet: &FleetView, node: NodeId) -> Result<&Node> {

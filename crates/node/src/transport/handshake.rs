@@ -4,7 +4,7 @@
 //! here for the node that was dialled, and by the switchboard for a caller, before any frame moves.
 //!
 //! ```text
-//! hello     oldest version: u16, newest version: u16, network: 32 bytes, caller's number: u32
+//! hello     oldest version: u16, newest version: u16, fleet: 32 bytes, caller's number: u32
 //! verdict   0 and the version to speak: u16; or 1 and the two versions of the node called; or 2 to 4;
 //!           or 5 and the roster's version: u64, which asks for news and is followed by another verdict
 //! news      a length: u32, and `RosterNews` in postcard
@@ -49,7 +49,7 @@ pub(super) enum Rejection {
         "this node speaks {ours} of the peer protocol, and the other {theirs}; upgrade the older one"
     )]
     Version { ours: Versions, theirs: Versions },
-    #[error("the two nodes belong to different networks")]
+    #[error("the two nodes belong to different networks, or restores of one")]
     Network,
     #[error("the caller's key is not in the roster of the node that it called")]
     NotInRoster,
@@ -78,6 +78,8 @@ impl Rejection {
 pub(super) struct Identity {
     pub id: NodeId,
     network: Hash,
+    /// What a hello names. It is the network's id, unless the fleet was restored.
+    fleet: Hash,
     versions: Versions,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
@@ -88,6 +90,9 @@ pub(super) struct Caller {
     stream: Box<Stream>,
     pub key: PublicKey,
     versions: Versions,
+    /// As its hello says.
+    fleet: Hash,
+    /// That of the node which it has called.
     network: Hash,
     pub id: NodeId,
     /// Once it has been asked: the version of the roster that it has proved, or 0, and that one's new nodes.
@@ -103,6 +108,10 @@ pub(super) struct Welcome {
 impl Identity {
     pub fn new(id: NodeId, key: &SecretKey, network: Hash) -> anyhow::Result<Self> {
         Self::showing(key.public_key(), id, key, network)
+    }
+
+    pub fn of_fleet(self, fleet: Hash) -> Self {
+        Self { fleet, ..self }
     }
 
     fn showing(
@@ -135,7 +144,7 @@ impl Identity {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own)));
         server.send_tls13_tickets = 0;
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Ok(Self { id, network, versions: SPOKEN, connector, acceptor })
+        Ok(Self { id, network, fleet: network, versions: SPOKEN, connector, acceptor })
     }
 
     /// `news_after` is for a peer that knows only an earlier version of the roster, and so not this node.
@@ -154,7 +163,7 @@ impl Identity {
                 return Err(refused("another key than the roster's answers at that address"));
             }
             let versions = self.versions.to_word().to_be_bytes();
-            let hello = [&versions[..], &self.network.0, &self.id.to_be_bytes()];
+            let hello = [&versions[..], &self.fleet.0, &self.id.to_be_bytes()];
             send(&mut stream, &hello.concat()).await?;
             let mut verdict = stream.read_u8().await?;
             if verdict == SHOW_NEWS {
@@ -195,10 +204,18 @@ impl Identity {
             let mut stream =
                 Box::new(Stream::from(self.acceptor.accept(Socket::new(socket)?).await?));
             let versions = Versions::from_word(stream.read_u32().await?);
-            let mut network = Hash::ZERO;
-            stream.read_exact(&mut network.0).await?;
+            let (mut fleet, network) = (Hash::ZERO, self.network);
+            stream.read_exact(&mut fleet.0).await?;
             let id = stream.read_u32().await?;
-            Ok(Caller { key: proven_key(&stream)?, stream, versions, network, id, shown: None })
+            Ok(Caller {
+                key: proven_key(&stream)?,
+                stream,
+                versions,
+                fleet,
+                network,
+                id,
+                shown: None,
+            })
         })
         .await?
     }
@@ -206,7 +223,7 @@ impl Identity {
     /// The version to speak with a caller from our own network.
     pub fn check(&self, caller: &Caller) -> Result<u16, Rejection> {
         let version = self.agree(caller.versions)?;
-        if caller.network == self.network { Ok(version) } else { Err(Rejection::Network) }
+        if caller.fleet == self.fleet { Ok(version) } else { Err(Rejection::Network) }
     }
 
     fn agree(&self, theirs: Versions) -> Result<u16, Rejection> {
@@ -220,7 +237,7 @@ impl Caller {
         Welcome { stream: self.stream, version }
     }
 
-    /// Lets it prove that the roster has changed since `admitted`. Its network must have been checked.
+    /// Lets it prove that the roster has changed since `admitted`. Its fleet must have been checked.
     pub async fn ask_for_news(mut self, admitted: Admitted) -> io::Result<Self> {
         let (Admitted { roster_version, peers, .. }, mut bytes) = (admitted, Vec::new());
         let stream = &mut self.stream;

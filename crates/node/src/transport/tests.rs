@@ -49,7 +49,7 @@ fn settings(id: NodeId) -> Settings {
     let key = SecretKey::from_seed([id as u8; 32]);
     let known = watch::Sender::new(KnownPeers::none(NETWORK, id));
     let (contacts, dial, saved) = (Vec::new(), BTreeMap::new(), known.subscribe());
-    Settings { id, key, network: NETWORK, contacts, dial, known, saved }
+    Settings { id, key, network: NETWORK, fleet: Hash([9; 32]), contacts, dial, known, saved }
 }
 
 impl End {
@@ -181,7 +181,7 @@ async fn a_caller_with_another_key_number_or_network_is_refused() {
     let strangers = [
         settings(2),
         Settings { id: 0, ..settings(2) },
-        Settings { network: Hash::ZERO, ..settings(0) },
+        Settings { fleet: Hash::ZERO, ..settings(0) },
     ];
     for stranger in strangers {
         let mut stranger = End::start(stranger).await;

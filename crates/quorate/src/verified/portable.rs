@@ -47,7 +47,7 @@ impl Session {
     /// The cluster file's trust, and what earlier commands have learned of the roster.
     pub fn offline_trust(&self) -> Result<Trust> {
         let trust = self.cluster()?.trust();
-        let remembered = self.pins.roster(trust.network);
+        let remembered = self.pins.roster(self.cluster()?);
         Ok(remembered.and_then(|history| trust.extended(&history).ok()).unwrap_or(trust))
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::backup::{RESTORED, Stopper, UNPINNED, approve, connect, remove_carol};
 use crate::desk::{BINARY, Desk, ONE_NODE, treasury};
-use crate::restores::{lose_and_restore, with_a_vote_added};
+use crate::restores::{fleet_file, lose_and_restore, with_a_vote_added};
 use quorate_client::ClusterFile;
 use quorate_cluster::LocalCluster;
 use quorate_protocol::reply::Outcome;
@@ -180,4 +180,77 @@ fn a_proof_of_several_chains_tries_each_and_exits_as_refused_only_if_none_was_ta
     desk.exits(1, &prove("first.json absent.json"), "absent.json");
     assert_eq!(desk.json(&format!("{UNPINNED} committee show first"))["epoch"], 1);
     desk.exits(10, &prove("first.json padded.json last.json"), "last is at epoch 2");
+}
+
+#[test]
+fn no_fleet_takes_the_disk_of_another_that_shares_its_network() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate fleet backup --out backup");
+    desk.cluster().down().unwrap();
+    for dir in ["restored", "drill"] {
+        desk.ok(&format!("quorate cluster restore --from backup --dir {dir}"));
+        desk.ok(&format!("mv {dir}/nodes/0/data {dir}.data"));
+    }
+    desk.ok("mv net/nodes/0/data net.data");
+    for (dir, disk) in [("restored", "net"), ("restored", "drill"), ("net", "restored")] {
+        desk.ok(&format!("rm -rf {dir}/nodes/0/data && cp -a {disk}.data {dir}/nodes/0/data"));
+        let node = format!("timeout 60 quorate node --config {dir}/nodes/0/node.toml");
+        desk.exits(1, &node, "cannot use the data directory");
+    }
+}
+
+#[test]
+fn no_node_answers_a_client_of_another_fleet_that_shares_its_network() {
+    let desk = treasury(ONE_NODE);
+    let _stopper = Stopper(&desk, "restored");
+    desk.json("quorate fleet backup --out backup");
+    desk.ok(
+        "quorate cluster restore --from backup --dir restored && quorate cluster up --dir restored",
+    );
+    let load = |dir: &str| ClusterFile::load(desk.path(dir).join("cluster.toml")).unwrap();
+    for (own, other) in [("net", "restored"), ("restored", "net")] {
+        let mut file = load(own);
+        file.nodes[0].address = load(other).nodes[0].address.clone();
+        desk.write("astray.toml", file.to_toml());
+        let read = "QUORATE_HOME=elsewhere quorate fleet status --cluster astray.toml";
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !desk.exits(6, &format!("{read} --timeout 1s"), "").contains("another network") {
+            assert!(Instant::now() < deadline, "a client of {own} was never turned away");
+        }
+    }
+}
+
+#[test]
+fn a_restore_gives_no_node_a_key_of_the_old_fleet() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate fleet backup --out backup");
+    let old = ClusterFile::load(desk.path("net/cluster.toml")).unwrap().nodes[0].key;
+    desk.write("fleet.toml", format!("{}\nkeys = ['{old}']", fleet_file("")));
+    let restore = "quorate cluster restore --from backup --dir restored --fleet fleet.toml";
+    desk.exits(1, restore, "is a key of the old fleet");
+}
+
+#[test]
+fn a_restored_fleet_is_backed_up_and_grown_by_a_machine_that_saw_a_later_roster() {
+    let desk = treasury("--nodes 1 --replicas 1 --shards 2 --threads 1");
+    desk.json("quorate fleet backup --out backup");
+    desk.ok("quorate cluster grow --dir net --nodes 1 && quorate fleet trust --yes");
+    let _stopper = lose_and_restore(&desk);
+    desk.json(&format!("quorate fleet backup --out second {RESTORED}"));
+    desk.ok("cp -a net/fleet restored/ && quorate cluster grow --dir restored --nodes 1");
+    desk.ok(&format!("{HEALTHY} {RESTORED}"));
+    desk.json(&format!("quorate fleet backup --out second {RESTORED}"));
+}
+
+#[test]
+fn a_backup_keeps_to_a_rate_that_is_below_the_number_of_shards() {
+    let desk = Desk::with_cluster("--nodes 1 --shards 20", &[]);
+    desk.cluster().down().unwrap();
+    let token = "the-token-of-the-backups";
+    let credential = format!("[nightly]\ntokens = ['{token}']\nread = ['*']\n");
+    desk.write("net/credentials.toml", credential + "quota.requests_per_s = 4");
+    desk.ok("sed -i '1i credentials_file = \"../../credentials.toml\"' net/nodes/0/node.toml");
+    desk.ok(&format!("sed -i '1i token = \"{token}\"' net/cluster.toml"));
+    desk.ok("quorate cluster up --dir net");
+    desk.json("quorate fleet backup --out backup --cluster net/cluster.toml");
 }

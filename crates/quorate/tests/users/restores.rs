@@ -183,10 +183,22 @@ fn read_with(desk: &Desk, dir: &str, only: usize, token: &str, committee: &str) 
 
 #[track_caller]
 fn assert_access(desk: &Desk, dir: &str, node: usize, dropped: &str) {
+    assert_tokens(desk, dir, node, [OPS, ACME, dropped]);
+}
+
+/// The credentials keep their scopes, and no token that they had is let in.
+#[track_caller]
+fn assert_new_tokens(desk: &Desk, dir: &str) {
+    let [ops, acme] = ["ops", "acme"].map(|name| desk.read(&format!("{dir}/tokens/{name}")));
+    [OPS, ACME].into_iter().for_each(|old| assert_tokens(desk, dir, 0, [&ops, &acme, old]));
+}
+
+#[track_caller]
+fn assert_tokens(desk: &Desk, dir: &str, node: usize, [ops, acme, dropped]: [&str; 3]) {
     let read = |token: &str, committee| read_with(desk, dir, node, token, committee);
-    let stands_for_ops = format!("sha256:{}", quorate_crypto::Hash::of(OPS.as_bytes()));
-    let codes = [OPS, ACME, dropped, &stands_for_ops].map(|token| read(token, "fleet"));
-    assert_eq!((codes, read(ACME, "acme-1")), ([200, 403, 401, 401], 404), "node {node} of {dir}");
+    let stands_for_ops = format!("sha256:{}", quorate_crypto::Hash::of(ops.trim().as_bytes()));
+    let codes = [ops, acme, dropped, &stands_for_ops].map(|token| read(token, "fleet"));
+    assert_eq!((codes, read(acme, "acme-1")), ([200, 403, 401, 401], 404), "node {node} of {dir}");
 }
 
 /// Has the nodes in `dir` take two named credentials, and no other token.
@@ -199,7 +211,7 @@ fn use_named_credentials(desk: &Desk, dir: &str) {
     desk.ok(&format!("sed -i -e '/^token_file/d' -e '1i token = \"{OPS}\"' {dir}/cluster.toml"));
 }
 
-fn fleet_file(head: &str) -> String {
+pub fn fleet_file(head: &str) -> String {
     let mut pairs = std::iter::repeat_with(|| reserve_ports(2).unwrap());
     let port = pairs.find(|pair| pair[0] + 1 == pair[1]).unwrap()[0];
     format!("{head}\nthreads = 1\n[[machine]]\nhost = '127.0.0.1'\nzone = 'a'\nbase_port = {port}")
@@ -234,13 +246,15 @@ fn new_and_restored_machines_let_in_whom_the_fleet_does() {
     desk.write("new.toml", fleet_file(""));
     desk.ok("quorate cluster restore --from backup --dir moved --fleet new.toml");
     desk.ok(&format!("quorate cluster up --dir moved/{MACHINE}"));
-    assert_access(&desk, "moved", 0, &dropped);
+    assert_new_tokens(&desk, "moved");
+    assert_eq!(read_with(&desk, "moved", 0, &dropped, "fleet"), 401);
     let new_token = desk.read("moved/client.token");
     assert_eq!(read_with(&desk, "moved", 0, &new_token, "fleet"), 200);
     desk.ok(
         "quorate cluster restore --from backup --dir restored && quorate cluster up --dir restored",
     );
-    assert_access(&desk, "restored", 0, &dropped);
+    assert_new_tokens(&desk, "restored");
+    assert_eq!(read_with(&desk, "restored", 0, &dropped, "fleet"), 401);
 }
 
 #[test]
