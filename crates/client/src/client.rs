@@ -17,7 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 /// How long a request signed just now may take to reach the service.
-const SUBMIT_WINDOW_MS: Millis = 60_000;
+pub const SUBMIT_WINDOW_MS: Millis = 60_000;
 
 /// Fresh terms for an open or proposal that is sent at once, and expires after `life_ms`.
 ///

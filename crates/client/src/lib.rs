@@ -41,7 +41,7 @@ mod watch;
 
 pub use approvals::{Approvals, Owing, Turn};
 pub use bulk::{BulkReceiver, BulkSender, Submission};
-pub use client::{Client, terms};
+pub use client::{Client, SUBMIT_WINDOW_MS, terms};
 pub use cluster_file::{ClusterFile, ConfigError, NodeEntry, tls_trusting};
 pub use feed::{Bookmarks, Feed, FeedOptions};
 pub use inbox::InboxStream;

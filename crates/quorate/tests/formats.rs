@@ -17,8 +17,10 @@ use quorate_core::{Core, Now, Settings, Tuning};
 use quorate_crypto::{BulkVerifier, SecretKey};
 use quorate_node::config::{read_charter, read_json};
 use quorate_protocol::proof::{Certificate, Chain};
-use quorate_protocol::reply::{Outcome, ProposalView};
-use quorate_protocol::{Choice, Millis, Name, Reply, Request, Subject, Vote, admit};
+use quorate_protocol::reply::{GapCause, Outcome, ProposalView};
+use quorate_protocol::{
+    Answer, Choice, Millis, Name, Refusal, Reply, Request, Subject, Vote, admit,
+};
 use quorate_store::RealDisk;
 use serde_json::{Value, from_value};
 use std::io::{BufRead, BufReader};
@@ -88,17 +90,21 @@ impl Node {
         Now { monotonic_ms: self.elapsed_ms, wall_ms: STARTED_MS + self.elapsed_ms, micros: 0 }
     }
 
-    fn step(&mut self) -> Option<Reply> {
+    fn step(&mut self) -> Option<Answer> {
         self.elapsed_ms += 10;
         let mut output = self.core.step(self.now()).unwrap();
         assert!(output.frames.is_empty(), "the other nodes have left the roster");
         for job in output.jobs {
             self.core.handle_done(self.now(), job.run());
         }
-        output.responses.pop().map(|(_, response)| response.answer.unwrap())
+        output.responses.pop().map(|(_, response)| response.answer)
     }
 
     fn ask(&mut self, request: Request) -> Reply {
+        self.answer(request).unwrap()
+    }
+
+    fn answer(&mut self, request: Request) -> Answer {
         let request = admit(vec![request], &BulkVerifier::default()).next().unwrap().unwrap();
         self.core.handle_request(self.now(), 0, request);
         (0..1000).find_map(|_| self.step()).expect("every request is answered")
@@ -140,6 +146,25 @@ fn the_ledgers_hold_the_same_chains_and_fleet() {
     assert_eq!((fleet.roster_version, fleet.next_node, fleet.written_off), (2, 3, vec![1]));
     let shards: Vec<_> = fleet.shards.into_iter().map(|it| (it.lineage, it.replicas)).collect();
     assert_eq!(shards, [(0, vec![0]), (1, vec![0])]);
+}
+
+#[test]
+fn what_release_0_1_0_dropped_behind_an_open_decision_is_past_the_retention() {
+    let gaps = |desk: &Desk| {
+        let history = Request::History { committee: name("treasury"), after: None, limit: 1 };
+        let mut node = Node::start(desk);
+        let Reply::Items(page) = node.ask(history) else { panic!() };
+        (page.gaps.iter().filter(|gap| gap.cause == GapCause::Retention).count(), node)
+    };
+    assert_eq!(gaps(&copy_of_fixture()).0, 0);
+
+    let desk = Desk::new();
+    desk.ok(&format!("tar -xf '{FIXTURE}-dropped/files.tar.xz'"));
+    let (count, mut node) = gaps(&desk);
+    assert_eq!(count, 1);
+    let (committee, id) = (name("treasury"), desk.read("dropped").trim().parse().unwrap());
+    let answer = node.answer(Request::Certificate { committee, id });
+    assert_eq!(answer, Err(Refusal::PastRetention.into()));
 }
 
 #[test]

@@ -20,6 +20,10 @@ impl Replay {
         Ok(Self { state: quorate_shard::Replay::new(&host.shard_settings, group, bytes)? })
     }
 
+    pub fn of_empty_log(host: &Host, group: Group) -> Result<Self, Stop> {
+        Ok(Self { state: quorate_shard::Replay::new(&host.shard_settings, group, None)? })
+    }
+
     pub fn state(&self) -> &ShardState {
         self.state.reached().0
     }

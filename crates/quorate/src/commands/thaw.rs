@@ -39,7 +39,8 @@ impl Thaw {
             return Ok(());
         }
         let freeze = chain.links.iter().rev().take_while(|it| it.epoch().config().frozen).last();
-        let since_ms = freeze.map_or(0, |link| *bounds(link).start());
+        let frozen_ms = freeze.map_or(0, |link| *bounds(link).start());
+        let since_ms = listing::start_of_proposals(&chain.links, frozen_ms);
         let mut proposals = BTreeMap::new();
         let mut note = |views: Vec<ProposalView>| {
             proposals.extend(views.into_iter().map(|view| (view.id, view)));

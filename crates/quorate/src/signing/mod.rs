@@ -28,7 +28,7 @@ use serde_json::json;
 use std::path::{Path, PathBuf};
 
 pub const MINUTE_MS: Millis = 60_000;
-/// Time to read a review, touch a token and retry.
+/// Time to read a review. It is [cut down](Signable::shorten_window) as the request is signed.
 const ONLINE_WINDOW_MS: Millis = 10 * MINUTE_MS;
 /// Keeps the longest times acceptable when our clock is ahead of the service's.
 const CLOCK_MARGIN_MS: Millis = 5 * MINUTE_MS;
@@ -119,7 +119,11 @@ impl Session {
                 .context("pass --out FILE to collect signatures in a file")?;
         }
         terminal::note(shown);
-        self.sign(&mut items)?;
+        self.confirm_signing(&items)?;
+        for item in &mut items {
+            item.shorten_window();
+            self.sign_confirmed(item)?;
+        }
         Ok(Some(self.submit(&items).await))
     }
 
@@ -143,14 +147,18 @@ impl Session {
 
     /// Asks once, then signs each item with each of our keys that has a say in it.
     pub fn sign(&self, items: &mut [Signable]) -> Result<()> {
+        self.confirm_signing(items)?;
+        items.iter_mut().try_for_each(|item| self.sign_confirmed(item))
+    }
+
+    fn confirm_signing(&self, items: &[Signable]) -> Result<()> {
         let signers = self.signers()?;
         let names = signers.iter().map(|signer| {
             let key = signer.public_key();
             let own = items.iter().find(|item| item.epochs().any(|epoch| epoch.holds(&key)));
             describe::holder(&key, own.into_iter().flat_map(Signable::epochs))
         });
-        self.confirm(&format!("Sign as {}?", describe::list(names)))?;
-        items.iter_mut().try_for_each(|item| self.sign_confirmed(item))
+        self.confirm(&format!("Sign as {}?", describe::list(names)))
     }
 
     /// A proposal has no id until it is signed, so only then can its approval join the file.

@@ -152,6 +152,13 @@ impl ShardState {
         reveals: u64,
     ) -> Result<Answering, Refusal> {
         let (slot, generation_position) = (self.slot_of(committee)?, self.saved.recovery.position);
+        let sought = match &search {
+            Search::Archived { id, .. } => Some(id),
+            Search::Referenced(search) => search.own.as_ref(),
+            _ => None,
+        };
+        let unspent = sought.filter(|id| self.would_be_spent(id) && !self.spent.contains(id));
+        let recall = self.recall().knowing_unspent(unspent.copied());
         let refusal = match &search {
             Search::Archived { otherwise, .. }
             | Search::Referenced(Referenced { otherwise, .. }) => self.gate_of_failure(otherwise),
@@ -162,7 +169,7 @@ impl ShardState {
             slot,
             live: self.live_in(slot).clone(),
             clearance_position: self.committee(slot).live().clearance_position,
-            recall: self.recall(),
+            recall,
             search,
             reveals: reveals.max(refusal).max(generation_position),
             generation_position,
@@ -285,6 +292,13 @@ impl ShardState {
         }
         let search = Search::Archived { subject: Subject::Decision, id, otherwise };
         self.lookup(committee, search, self.reveals(Some(committee)))
+    }
+
+    /// Whether the spent ids would have this one, had its item been in this log.
+    pub(super) fn would_be_spent(&self, id: &Id) -> bool {
+        let (generation, saved) = (id.generation(), &self.saved);
+        (generation == saved.generation || saved.spent_generations.contains(&generation))
+            && self.spent.covers(id)
     }
 
     /// Whether an item that is not in memory has surely never existed.

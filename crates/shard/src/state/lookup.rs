@@ -79,6 +79,10 @@ pub trait ArchiveReader {
     fn entry(&self, index: LogIndex) -> Result<Bytes, Failure>;
     /// Whether the log still has its first entry.
     fn is_whole(&self) -> bool;
+    /// Whether it has all that release 0.1.0 archived. There, each node dropped history by itself.
+    fn has_all_inherited(&self) -> Result<bool, Failure> {
+        Ok(self.is_whole())
+    }
     /// What is missing, if no replica has the older history any more.
     fn lost(&self) -> Option<LostHistory> {
         None
@@ -258,7 +262,11 @@ impl Lookup {
         let may_hold = |it: &LostHistory| it.ids.is_none_or(|it| self.recall.may_be_among(it, id));
         let loss = archive.lost().filter(may_hold).map(|_| Refusal::Interrupted);
         // The retention comes first, since it also takes what was decided after the loss.
-        let ignorance = self.recall.ignorance(id, archive.is_whole() || loss.is_some());
+        let is_whole = loss.as_ref().map_or_else(|| self.recall.is_whole_in(archive), |_| Ok(true));
+        let ignorance = match is_whole {
+            Ok(is_whole) => self.recall.ignorance(id, is_whole),
+            Err(unreadable) => return unreadable,
+        };
         let ignorance = ignorance.or(loss).filter(|_| !is_sure);
         ignorance.map_or_else(|| otherwise.clone(), Failure::from)
     }

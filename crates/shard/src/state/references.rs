@@ -350,7 +350,7 @@ type Found = (Option<Arc<Epoch>>, Box<Decision>);
 pub(super) struct Referenced {
     key: Digest,
     /// The id of an open that may have been archived itself.
-    own: Option<Id>,
+    pub own: Option<Id>,
     /// What that open met, if memory knows that it was turned away.
     met: Option<Met>,
     /// The latest decision that has it, if that is in memory.

@@ -1,9 +1,11 @@
 //! What a node heard before it was cut off or paused says nothing about the present.
 
-use crate::locks::{begin_takeover, locked};
+use crate::items::Item;
+use crate::locks::{begin_takeover, drill, found_neighbour, locked};
 use crate::script::Script;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::reply::Outcome;
+use quorate_protocol::stream::Subscription;
 use quorate_protocol::*;
 use quorate_sim::Scenario;
 
@@ -120,4 +122,100 @@ fn a_lock_opens_while_the_fleet_committees_shard_is_down_and_most_nodes_have_res
     let takeover = begin_takeover(&mut script, replicas[0]);
     script.world.sleep(24_000);
     assert_eq!(script.outcome(replicas[0], &takeover), Ok(Outcome::Executed));
+}
+
+/// A shard whose short retention has dropped an item that could be submitted for a minute more.
+fn having_dropped_a_young_item() -> (Script, Item) {
+    let mut scenario = Scenario { retention_ms: Some(2000), ..Scenario::calm(3, 3, 1) };
+    scenario.tuning.checkpoint_ms = 1000;
+    let mut script = Script::new(scenario);
+    let dropped = script.open(0, 60_000);
+    assert_eq!(script.send(0, dropped.vote(Choice::Approve)), Ok(Outcome::Approved));
+    script.world.sleep(10_000);
+    assert_eq!(script.outcome(0, &dropped), Err(Refusal::PastRetention));
+    (script, dropped)
+}
+
+#[test]
+fn a_restart_under_a_short_retention_tells_what_was_dropped_from_what_never_ran() {
+    let (mut script, dropped) = having_dropped_a_young_item();
+    let (proposal, unsent) = (script.propose(0, |_| ()), script.sign_open(0, 20_000));
+    for _ in 0..2 {
+        script.restart(&[0, 1, 2]);
+        assert_eq!(script.send(0, unsent.request.clone()), Err(Refusal::Interrupted));
+        assert_eq!(script.send(0, dropped.request.clone()), Err(Refusal::PastRetention));
+    }
+    script.send(0, proposal.vote(Choice::Reject)).unwrap();
+    script.world.sleep(10_000);
+    assert_eq!(script.outcome(0, &proposal), Err(Refusal::PastRetention));
+}
+
+/// It is turned away by a decision that is dropped before the answer is read from it.
+#[test]
+#[should_panic(expected = "open bug B21: a fresh open is refused as past the retention")]
+fn an_open_is_answered_though_the_holder_of_its_reference_is_just_being_dropped() {
+    let scenario = Scenario { retention_ms: Some(20_000), sync_ms: 50, ..Scenario::calm(3, 3, 1) };
+    let tuning = quorate_core::Tuning { checkpoint_ms: 1000, ..scenario.tuning.clone() };
+    let mut script = Script::new(Scenario { tuning, ..scenario });
+    let sign = |script: &mut Script| {
+        script.sign_open_with(0, 60_000, Payload::default(), Some("17".parse().unwrap()))
+    };
+    let first = sign(&mut script);
+    script.insist(0, first.request.clone()).unwrap();
+    assert_eq!(script.send(0, first.vote(Choice::Approve)), Ok(Outcome::Approved));
+    script.world.sleep(18_000);
+    let opens = Vec::from_iter((0..800).map(|_| sign(&mut script)));
+    for (ticket, open) in (0..).zip(opens) {
+        script.world.submit_after(10 * ticket, 0, ticket, open.request);
+    }
+    script.world.sleep(10_000);
+    let answers = script.world.advance(0);
+    let is_past =
+        |(_, it): &(_, Answer)| matches!(it, Err(Failure::Refused(Refusal::PastRetention)));
+    assert!(
+        !answers.iter().any(is_past),
+        "open bug B21: a fresh open is refused as past the retention"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug J15: one rotation silences the inboxes of other committees")]
+fn an_inbox_is_told_of_a_decision_while_another_committees_rotation_waits_for_the_fleet() {
+    let (mut script, replicas, _) = apart_from_the_fleet_committee(None);
+    let (node, shard) = (replicas[0], script.name.shard(3));
+    let mut names = (0..).map(|at| format!("neighbour{at}").parse::<Name>().unwrap());
+    let name = names.find(|name| name.shard(3) == shard).unwrap();
+    let neighbour = found_neighbour(&mut script, &name.to_string(), None);
+    let (proposal, approval) = drill(&mut script, &neighbour, Choice::Approve);
+    script.insist(node, proposal).unwrap();
+    let notices = |after| Request::Notices(Subscription { shard, after, ..<_>::default() }.into());
+    let Ok(Reply::Notices(page)) = script.insist(node, notices(None)) else { panic!("no page") };
+
+    script.world.isolate(&replicas);
+    assert!(matches!(script.world.call(node, approval), Err(Failure::Unknown(_))));
+    script.open(node, 60_000);
+    let news = script.world.call(node, notices(Some(page.cursor)));
+    assert!(
+        matches!(news, Ok(Reply::Notices(it)) if it.news.iter().any(|it| it.committee == script.name)),
+        "open bug J15: one rotation silences the inboxes of other committees"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug G8: one restart expires a recent cursor")]
+fn a_cursor_that_is_two_events_old_outlasts_the_restart_of_one_node() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let (leader, committee) = (script.replicas(0)[0], script.name);
+    let events = |after| Request::Events { topic: Topic::Committee(committee), after, wait_ms: 0 };
+    let Ok(Reply::Events(page)) = script.insist(leader, events(None)) else { panic!("no page") };
+    script.approved(leader);
+    script.world.sleep(35_000);
+    script.insist(leader, events(Some(page.cursor))).unwrap();
+    script.restart(&[leader]);
+    script.world.sleep(15_000);
+    let answer = script.insist(leader, events(Some(page.cursor)));
+    assert!(
+        answer != Err(Refusal::CursorExpired),
+        "open bug G8: one restart expires a recent cursor"
+    );
 }

@@ -78,7 +78,16 @@ impl Script {
 
     /// A proposal that the member's approval alone executes. Its opens stay valid, as it keeps the key.
     pub fn propose(&mut self, node: NodeId, edit: impl FnOnce(&mut Config)) -> Item {
-        let (terms, epoch) = (self.terms_for(node, DAY_MS), self.epoch.clone());
+        self.propose_for(node, DAY_MS, edit)
+    }
+
+    pub fn propose_for(
+        &mut self,
+        node: NodeId,
+        life_ms: u64,
+        edit: impl FnOnce(&mut Config),
+    ) -> Item {
+        let (terms, epoch) = (self.terms_for(node, life_ms), self.epoch.clone());
         let (mut config, key) = (epoch.config().clone(), signer(&epoch));
         edit(&mut config);
         let next = Arc::new(epoch.successor(config).unwrap());

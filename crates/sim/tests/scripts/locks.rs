@@ -29,7 +29,7 @@ pub fn begin_takeover(script: &mut Script, node: NodeId) -> Item {
     takeover
 }
 
-fn found_neighbour(script: &mut Script, name: &str, safeguards: Option<Safeguards>) -> Epoch {
+pub fn found_neighbour(script: &mut Script, name: &str, safeguards: Option<Safeguards>) -> Epoch {
     let (key, member) = operator(7);
     let config = Config { safeguards, ..Config::new(vec![member], 1) };
     let epoch =
@@ -39,7 +39,7 @@ fn found_neighbour(script: &mut Script, name: &str, safeguards: Option<Safeguard
 }
 
 /// A neighbour's proposal to change nothing, and a vote on it.
-fn drill(script: &mut Script, live: &Epoch, choice: Choice) -> (Request, Request) {
+pub fn drill(script: &mut Script, live: &Epoch, choice: Choice) -> (Request, Request) {
     let (key, deadline_ms) = (operator(7).0, script.world.time_of_day() + 10 * MINUTE_MS);
     let nonce = Nonce(script.world.rng.random());
     let proposal = Proposal {

@@ -1,10 +1,12 @@
 //! Reads a committee's history in several stretches at once, since each page waits for a round.
 
+use crate::verified::timeline::bounds;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use quorate_client::Client;
 use quorate_crypto::Hash;
 use quorate_protocol::reply::Items;
-use quorate_protocol::{Failure, Id, MAX_PAGE, Millis, Name};
+use quorate_protocol::{Failure, Id, Link, MAX_PAGE, Millis, Name};
+use std::sync::Arc;
 
 const MOST_STRETCHES: usize = 6;
 /// A stretch is cut to about this length, going by its last page.
@@ -13,6 +15,19 @@ const PAGES_PER_STRETCH: u64 = 16;
 /// The place before every id with this `submit_by_ms`, by which the history is ordered.
 fn before(time: Millis) -> Id {
     Id::from_parts(Hash::ZERO, time << 16)
+}
+
+/// No proposal that was open at `time` or later opened before this.
+///
+/// It ends with the epoch that it names, or else at its deadline. But one that waits has no such end.
+pub fn start_of_proposals(links: &[Arc<Link>], time: Millis) -> Millis {
+    let live = links.iter().rposition(|link| *bounds(link).end() < time).unwrap_or(0);
+    let start_under = |link: &Arc<Link>| {
+        let config = link.epoch().config();
+        let longest_ms = if config.safeguards.is_some() { time } else { config.max_life_ms };
+        time.saturating_sub(longest_ms).max(*bounds(link).start())
+    };
+    links[live..].iter().map(start_under).fold(time, Millis::min)
 }
 
 /// Visits each item that may have opened at or after `since`, once, with the pages in any order.

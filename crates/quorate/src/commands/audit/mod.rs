@@ -25,7 +25,7 @@ use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::reply::{DecisionView, Gap, GapCause, Items, ProposalView};
-use quorate_protocol::stream::Ending;
+use quorate_protocol::stream::{Ending, FeedQuery, Selection};
 use quorate_protocol::{EpochNumber, Failure, Id, Millis, Name, Refusal};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -213,6 +213,8 @@ struct Contents {
     committee: Name,
     period: Range<Millis>,
     began_ms: Millis,
+    /// The history is listed from here, for the proposals that were open as the period began.
+    listed_from_ms: Millis,
     /// A decision under a later epoch opened after the export began.
     last_epoch: EpochNumber,
     allow_gaps: bool,
@@ -234,7 +236,7 @@ impl Contents {
             proposals.extend(page.proposals);
             self.check(&page.gaps).map(drop)
         };
-        listing::read(&self.client, self.committee, self.period.start, visit).await?;
+        listing::read(&self.client, self.committee, self.listed_from_ms, visit).await?;
         proposals.sort_by_key(|view| view.id.stamp());
         Ok((decisions, proposals))
     }
@@ -246,13 +248,22 @@ impl Contents {
     }
 }
 
+/// No decision that opens from now on is dated before this. Our own clock counts in case the shard's
+/// time is ahead, and is then set back.
+async fn present_time(client: &Client, committee: Name) -> Result<Millis> {
+    let selection = Selection { committee: Some(committee), ..Selection::default() };
+    let page = client.outcomes(FeedQuery { selection, from_now: true, ..<_>::default() }).await?;
+    Ok(page.bookmark.time_ms.min(now_ms()))
+}
+
 pub async fn run(session: &Session, command: Command) -> Result<()> {
     let Command::Export { committee, out, since, until, allow_gaps } = command;
-    let (period, began_ms) = (since.unwrap_or(0)..until.unwrap_or(Millis::MAX), now_ms());
+    let period = since.unwrap_or(0)..until.unwrap_or(Millis::MAX);
     if period.is_empty() {
         return Err(usage("--since must be before --until"));
     }
     let client = session.client()?;
+    let began_ms = present_time(client, committee).await?;
     let chain = session.whole_chain(committee, true).await?;
     let epochs = chain.links.len();
     let mut export =
@@ -269,6 +280,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         committee,
         period: period.clone(),
         began_ms,
+        listed_from_ms: listing::start_of_proposals(&chain.links, period.start),
         last_epoch: epochs as u64,
         allow_gaps,
     });

@@ -5,21 +5,25 @@
 use super::Image;
 use quorate_protocol::stored::{Unreadable, V3, append};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// The fields of `Saved` that version 3 lacks.
 #[derive(Serialize, Deserialize)]
 struct Added {
     has_v4_entry: bool,
+    spent_generations: BTreeSet<u16>,
 }
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {
-    append(&Added { has_v4_entry: image.saved.has_v4_entry }, to);
+    let (has_v4_entry, spent_generations) =
+        (image.saved.has_v4_entry, image.saved.spent_generations.clone());
+    append(&Added { has_v4_entry, spent_generations }, to);
     V3::encode(image, to);
 }
 
 pub(super) fn decode_image(bytes: &[u8]) -> Result<Image, Unreadable> {
-    let (Added { has_v4_entry }, rest) = postcard::take_from_bytes(bytes)?;
+    let (Added { has_v4_entry, spent_generations }, rest) = postcard::take_from_bytes(bytes)?;
     let mut image: Image = V3::decode(rest)?;
-    image.saved.has_v4_entry = has_v4_entry;
+    (image.saved.has_v4_entry, image.saved.spent_generations) = (has_v4_entry, spent_generations);
     Ok(image)
 }
