@@ -7,7 +7,7 @@
 //!
 //! When a shard is down, every node wants this at once. [`Refreshes`] therefore only asks a
 //! question, and the [`Reader`] at the end of the question's route reads for all of them. Any node
-//! can be that reader, and it keeps nothing.
+//! can be that reader, and it keeps nothing. One that cannot store what it has missed asks a neighbour.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -141,7 +141,9 @@ impl Reader {
         cx: &mut Context,
         questions: &Questions,
     ) -> Result<Vec<(ShardId, u64, Stamp)>, Error> {
-        let is_wanted = |shard| questions.is_open(Topic::Read(shard));
+        let is_wanted = |shard| {
+            questions.is_open(Topic::Read(shard)) || questions.is_open(Topic::Reader(shard))
+        };
         let mut finished = Vec::new();
         self.queued.retain(|&shard, _| is_wanted(shard));
         self.start_round(cx);

@@ -7,7 +7,7 @@ use rand::Rng;
 
 use crate::Error;
 use crate::context::Context;
-use crate::ledger::Stamp;
+use crate::ledger::{Ledgers, Stamp};
 use crate::message::{Body, Offer};
 use crate::relay::peers::Changes;
 
@@ -46,6 +46,11 @@ impl Fetches {
             // The first may have lost it, and this one may be in no roster to draw from.
             fetch.holder = holder.or(fetch.holder);
         }
+    }
+
+    /// Whether the shard lacks records, and may not fetch them until its last write is done.
+    pub fn waits_for_disk(&self, ledgers: &Ledgers, shard: ShardId) -> bool {
+        self.wanted.contains_key(&shard) && !ledgers.is_durable(ledgers.get(shard).written)
     }
 
     pub fn next_deadline(&self) -> Option<u64> {

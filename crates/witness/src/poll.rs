@@ -8,7 +8,8 @@
 //!
 //! Everyone means today's fleet. Three founders, of which two were wiped and one missed the growth,
 //! are all of the only roster that their disks know. So each answer names the newest roster that its
-//! maker knows and the later nodes that it recalls, and those must answer too.
+//! maker knows and the later nodes that it recalls, and those must answer too. A *blank* node has lost both its
+//! disk and what it recalls. A growth is on a majority of the old roster, so a majority must not be blank.
 //!
 //! It also means everyone at one moment. Otherwise A could be wiped, answer with nothing and catch up,
 //! then B, and then C, though no two disks were ever lost at once. So each answer names the start
@@ -58,6 +59,8 @@ pub(crate) struct Poll {
     /// In a roll call: the later nodes that any answer has named, and all who have answered.
     named: BTreeSet<NodeId>,
     heard: BTreeSet<NodeId>,
+    /// Those who have answered, and were not blank.
+    mindful: BTreeSet<NodeId>,
     /// Those of them who spoke of nothing that is unknown here, and the least that any held. Each try
     /// of a wave starts afresh, and in a large fleet no one try may hear every node.
     kept: BTreeMap<ShardId, (BTreeSet<NodeId>, Stamp)>,
@@ -88,8 +91,8 @@ impl Canvass {
 
 impl Poll {
     pub fn new(ask: Ask) -> Self {
-        let (canvasses, named, heard, kept) = Default::default();
-        Self { ask: Arc::new(ask), canvasses, named, heard, kept }
+        let (canvasses, named, heard, mindful, kept) = Default::default();
+        Self { ask: Arc::new(ask), canvasses, named, heard, mindful, kept }
     }
 
     /// Whether a sure majority has answered in every roster that witnesses the first `length` records
@@ -133,19 +136,18 @@ impl Poll {
         self.canvasses.values().map(|canvass| cx.waves.tally(canvass.wave))
     }
 
-    /// The nodes that still matter, have not answered, and are not written off.
+    /// The nodes that still matter, have not answered, and are not written off. Blank ones too, if they
+    /// are why the poll waits.
     pub fn unheard(&self, cx: &Context, shard: ShardId) -> BTreeSet<NodeId> {
         let oldest = cx.ledgers.get(shard).rosters_up_to(0)[0];
         let asked = self.canvasses.range(oldest..).flat_map(|(_, it)| it.standing(cx));
-        asked
-            .chain(cx.fleet.later_among(&self.named))
-            .filter(|it| !self.heard.contains(it))
-            .collect()
+        let heard = if self.would_know_of_a_growth(cx) { &self.heard } else { &self.mindful };
+        asked.chain(cx.fleet.later_among(&self.named)).filter(|it| !heard.contains(it)).collect()
     }
 
     /// Stops the retries, and forgets the answers. Every poll must end this way.
     pub fn release(&mut self, cx: &mut Context) {
-        (self.named, self.heard, self.kept) = Default::default();
+        (self.named, self.heard, self.mindful, self.kept) = Default::default();
         for canvass in std::mem::take(&mut self.canvasses).into_values() {
             cx.waves.release(canvass.wave);
         }
@@ -173,6 +175,7 @@ impl Poll {
             };
             self.named.extend(&tally.named);
             self.heard.extend(tally.starts.keys());
+            self.mindful.extend(tally.starts.keys().filter(|node| !tally.blank.contains(node)));
             let (kept, least) = self.kept.entry(shard).or_insert((BTreeSet::new(), found.least));
             *least = found.least.min(*least);
             if holds_best && tally.roster <= cx.fleet.newest().version() {
@@ -204,12 +207,20 @@ impl Poll {
         let has_all = rosters.iter().all(|roster| will_do(&self.canvasses[roster]))
             && cx.fleet.later_among(&self.named).all(|node| kept.contains(&node))
             && kept.contains(&cx.peers.me);
+        let has_all = has_all && self.would_know_of_a_growth(cx);
         let is_one_moment = self.canvasses.values().all(|it| !cx.waves.is_outdated(it.wave));
         if has_all && !is_one_moment {
             self.release(cx);
             self.ask(cx, &rosters);
         }
         has_all && is_one_moment
+    }
+
+    fn would_know_of_a_growth(&self, cx: &Context) -> bool {
+        let nodes = cx.fleet.newest().nodes();
+        let counts =
+            |id: &NodeId| self.mindful.contains(id) && !cx.fleet.written_off().contains(id);
+        2 * nodes.iter().filter(|node| counts(&node.id)).count() > nodes.len()
     }
 
     /// Asks those rosters that have not been asked, and says whether all are known here.

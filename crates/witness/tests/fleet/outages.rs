@@ -124,6 +124,25 @@ fn a_full_disk_delays_acknowledgements_until_there_is_room() {
     world.expect_within(1_000, "the rotation", |world| world.shards[0].reported == head);
 }
 
+/// One of the five reads for all the others, and cannot fetch what it has missed.
+#[test]
+fn a_full_disk_stops_no_other_nodes_reads() {
+    for full in 0..5 {
+        let mut world = World::founded(1, 5, 1);
+        let other = (full + 1) % 5;
+        world.elect(0, other);
+        world.hosts[full as usize].disk.set_capacity(0);
+        world.rotate_and_wait(0);
+        world.isolate([full]);
+        world.rotate_and_wait(0);
+        let head = world.rotate_and_wait(0);
+        world.run(5_000);
+        world.heal();
+        world.run(5_000);
+        assert_eq!(world.refresh(other, 0), Some(head), "node {full} is full");
+    }
+}
+
 /// The first rotation waits for a restarted witness, which must catch up to the second.
 #[test]
 fn a_witness_catches_up_to_records_queued_behind_an_open_gate() {
