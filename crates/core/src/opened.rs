@@ -3,7 +3,7 @@
 use crate::{Core, Done, Frame, Mending, Metrics, Now, Output, Settings, Stop, Ticket};
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::{NodeId, Verified};
-use quorate_store::{Disk, quarantine, unless_damaged};
+use quorate_store::{Disk, unless_damaged};
 use quorate_witness::{STORE_DIR as WITNESS_DIR, files};
 use std::sync::Arc;
 
@@ -17,27 +17,24 @@ pub enum Opened {
 
 #[allow(missing_docs, reason = "see the methods of `Core`")]
 impl Opened {
-    /// The disk may be old, damaged or empty. A store that has lost its catalog is set aside.
+    /// The disk may be old, damaged or empty.
     pub fn open(
         settings: Settings,
         disk: Arc<dyn Disk>,
         verifier: Arc<BulkVerifier>,
         now: Now,
     ) -> Result<Self, Stop> {
-        let (store, problem) =
-            match Core::open(settings.clone(), disk.clone(), verifier.clone(), now) {
-                Err(Stop::Damaged { store, problem }) => (store, problem),
-                opened => return opened.map(|core| Self::Core(core.into())),
-            };
+        let (store, problem) = match Core::open(settings.clone(), disk.clone(), verifier, now) {
+            Err(Stop::Damaged { store, problem }) => (store, problem),
+            opened => return opened.map(|core| Self::Core(core.into())),
+        };
         let segment_bytes = settings.tuning.witness_segment_bytes;
         if store == WITNESS_DIR
-            && let Some(store) = unless_damaged(files::open(disk.clone(), segment_bytes))?
+            && let Some(store) = unless_damaged(files::open(disk, segment_bytes))?
         {
             return Ok(Self::Mending(Mending::new(settings, store).into()));
         }
-        tracing::error!(store, problem, "setting the store aside, to refill it from peers");
-        quarantine(&*disk, store)?;
-        Self::open(settings, disk, verifier, now)
+        Err(Stop::PastRepair { problem })
     }
 
     pub fn core(&self) -> Option<&Core> {

@@ -14,6 +14,13 @@ pub enum Stop {
     /// A read met damage. The store repairs it, so callers within the replica wait and go on.
     #[error("the store `{store}` is damaged: {problem}")]
     Damaged { store: &'static str, problem: String },
+    /// A store does not open. With less, or empty, it would count as one that never held the rest.
+    #[error(
+        "{problem}. That is past repair, and the node will not start with less than it confirmed. \
+         Keep a copy of the data directory. Replace the disk once `quorate fleet can-stop --wipe` \
+         says that the other nodes can do without it"
+    )]
+    PastRepair { problem: String },
     /// A record passes its checksum and does not decode. A peer's copy would be no better.
     #[error(
         "`{store}` holds a record that is intact but that this release cannot read: {problem}. \

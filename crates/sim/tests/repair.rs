@@ -225,15 +225,33 @@ fn flipped_bits_in_the_open_segments_of_every_node_survive_a_restart() {
         aged.script.cut_power(&ALL);
         for (node, dir) in ALL.into_iter().flat_map(|node| [(node, "log"), (node, "witness")]) {
             let (path, size) = aged.files(node, dir, ".log").pop().unwrap();
-            // Two wrong bytes in one batch's changes are past correcting, and count as a lost disk.
-            let changes = frames_of_changes(&aged.contents(node, &path));
-            let share_a_frame = |bits: &[u64; 2]| {
-                changes.iter().any(|frame| bits.iter().all(|bit| frame.contains(&(bit / 8))))
-            };
-            let mut draws =
-                std::iter::repeat_with(|| [(); 2].map(|()| rng.random_range(0..size * 8)));
-            for bit in draws.find(|bits| !share_a_frame(bits)).unwrap() {
+            for bit in [(); 2].map(|()| rng.random_range(0..size * 8)) {
                 aged.disk(node).flip_bit(&path, bit).unwrap();
+            }
+        }
+        aged.script.start(&ALL);
+        aged.assert_heals();
+    }
+}
+
+/// Each node loses an early part of its open segments, and so of the changes that no peer has.
+#[test]
+fn a_lost_block_in_the_open_segments_of_every_node_costs_nothing_that_follows_it() {
+    for is_unreadable in [false, true] {
+        let scenario = Scenario::calm(5, 5, 1);
+        let mut aged = Aged { script: Script::new(scenario), approved: Vec::new() };
+        for _ in 0..80 {
+            aged.script.rotate(0);
+            aged.decide();
+        }
+        aged.script.cut_power(&ALL);
+        for (node, dir) in ALL.into_iter().flat_map(|node| [(node, "log"), (node, "witness")]) {
+            let (path, size) = aged.files(node, dir, ".log").pop().unwrap();
+            let at = 4096 * u64::from(node);
+            assert!(size > 2 * at);
+            aged.disk(node).lose_block(&path, at).unwrap();
+            if !is_unreadable {
+                aged.disk(node).open(&path).unwrap().write_at(at, &[0; 4096]).unwrap();
             }
         }
         aged.script.start(&ALL);

@@ -1,7 +1,8 @@
 //! Keeping what a node is about to give up, where only an operator will delete it.
 
+use crate::disk::read_what_is_left;
 use crate::files::{Dir, FileName};
-use crate::{Disk, Error, File};
+use crate::{Disk, File};
 use std::io::{self, ErrorKind};
 
 const COPY_BYTES: u64 = 1 << 20;
@@ -18,27 +19,19 @@ pub fn unused_name(disk: &dyn Disk, dir: &str) -> io::Result<String> {
     }
 }
 
-/// Moves the store in `dir` to `<dir>.aside-N`, so that the next [`Store::open`](crate::Store::open)
-/// starts empty. No earlier copy is touched. No job of the old store may still run.
-pub fn quarantine(disk: &dyn Disk, dir: &str) -> Result<(), Error> {
-    if !disk.list(dir)?.is_empty() {
-        disk.move_dir(dir, &unused_name(disk, dir)?)?;
-    }
-    Ok(())
-}
-
 /// Makes `to` a store like this one. The first `size` bytes of the tail segment are copied, and the
-/// other files are shared by hard links. Running it again after a failure is harmless.
+/// other files are shared by hard links, but for the twins, which go on changing. Running it again after a failure is harmless.
 pub fn keep(dir: &Dir, original: &dyn File, tail: FileName, size: u64, to: &str) -> io::Result<()> {
     let disk = &dir.disk;
     let copy = disk.create(&format!("{to}/{tail}"))?;
     for offset in (0..size).step_by(COPY_BYTES as usize) {
         let mut bytes = vec![0; COPY_BYTES.min(size - offset) as usize];
-        original.read_at(offset, &mut bytes)?;
+        read_what_is_left(original, offset, &mut bytes)?;
         copy.write_at(offset, &bytes)?;
     }
     copy.sync()?;
-    for name in disk.list(&dir.path)?.iter().filter_map(|name| FileName::parse(name)) {
+    let names = disk.list(&dir.path)?.into_iter().filter_map(|name| FileName::parse(&name));
+    for name in names.filter(|name| !matches!(name, FileName::Twin(_))) {
         match disk.link(&dir.path_of(name), &format!("{to}/{name}")) {
             // The other lane may have deleted a file that nothing needs.
             Err(error)

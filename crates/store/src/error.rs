@@ -8,7 +8,7 @@ use std::io;
 #[allow(missing_docs, reason = "each message says it")]
 pub enum Error {
     /// Stored data is missing or fails its checksum. After a read, the store sees to its repair, so try
-    /// again later. From [`Store::open`](crate::Store::open) it means that no catalog is left.
+    /// again later. From [`Store::open`](crate::Store::open) it means that the end of the log is past repair.
     #[error("{path} is damaged: {problem}")]
     Damaged { path: String, problem: String },
     /// Stored data passes its checksum and yet makes no sense. That is a bug or another release's

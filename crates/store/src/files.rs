@@ -7,8 +7,8 @@
 //!
 //! A frame's checksum is seeded with its file and offset, so good bytes in the wrong place fail too.
 
+use crate::disk::{is_unreadable, read_what_is_left};
 use crate::{Disk, Error, File, correct, unless_damaged};
-use rustix::io::Errno;
 use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -65,17 +65,23 @@ pub enum FileName {
     Draft(u64),
     Checkpoint(u64),
     Volume(u64),
+    /// The second copy of what the segment of this number holds beside its entries.
+    Twin(u64),
 }
 
 impl FileName {
     pub fn parse(text: &str) -> Option<Self> {
         let number = text.split_once('.')?.0.parse::<u64>().ok().filter(|n| *n < 1 << 60)?;
-        let kinds = [Self::Segment, Self::Draft, Self::Checkpoint, Self::Volume];
+        let kinds = [Self::Segment, Self::Draft, Self::Checkpoint, Self::Volume, Self::Twin];
         kinds.into_iter().map(|kind| kind(number)).find(|name| name.to_string() == text)
     }
 
     pub fn number(self) -> u64 {
-        let (Self::Segment(n) | Self::Draft(n) | Self::Checkpoint(n) | Self::Volume(n)) = self;
+        let (Self::Segment(n)
+        | Self::Draft(n)
+        | Self::Checkpoint(n)
+        | Self::Volume(n)
+        | Self::Twin(n)) = self;
         n
     }
 
@@ -95,6 +101,7 @@ impl fmt::Display for FileName {
             Self::Draft(_) => "draft",
             Self::Checkpoint(_) => "checkpoint",
             Self::Volume(_) => "archive",
+            Self::Twin(_) => "twin",
         };
         write!(f, "{:012}.{kind}", self.number())
     }
@@ -140,7 +147,11 @@ impl Dir {
         self.disk.create(&self.path_of(name))
     }
 
+    /// A segment's twin goes with it.
     pub fn remove(&self, name: FileName) -> io::Result<()> {
+        if let FileName::Segment(number) = name {
+            self.remove(FileName::Twin(number))?;
+        }
         self.disk.remove(&self.path_of(name))
     }
 
@@ -155,11 +166,14 @@ impl Dir {
         Ok(file)
     }
 
-    /// Like [`Dir::open`], and says whether the preamble first had to be written anew.
-    pub fn open_or_correct(&self, name: FileName) -> Result<(OpenFile, bool), Error> {
-        let file = self.open_unchecked(name)?;
-        let was_corrected = file.check_or_correct_preamble()?;
-        Ok((file, was_corrected))
+    /// Opens a file, or an empty one in its place if it is missing.
+    pub fn open_or_create(&self, name: FileName) -> Result<OpenFile, Error> {
+        if let Some(file) = unless_damaged(self.open_unchecked(name))? {
+            return Ok(file);
+        }
+        let file = self.create(name)?;
+        self.sync()?;
+        Ok(OpenFile { dir: self.clone(), name, file })
     }
 
     pub fn open_unchecked(&self, name: FileName) -> Result<OpenFile, Error> {
@@ -194,7 +208,7 @@ impl OpenFile {
         self.dir.unreadable(self.name, problem)
     }
 
-    fn check_preamble(&self) -> Result<(), Error> {
+    pub fn check_preamble(&self) -> Result<(), Error> {
         let bytes = self.read(0, PREAMBLE_BYTES)?;
         // The version has its own checksum, so a flipped bit is never taken for a newer format.
         if !bytes.starts_with(MAGIC) || checksum(&bytes[..8], (0, 0)) != u64_at(&bytes, 8) {
@@ -226,19 +240,30 @@ impl OpenFile {
     }
 
     pub fn read(&self, offset: u64, len: u64) -> Result<Vec<u8>, Error> {
+        self.read_by(offset, len, |bytes| self.file.read_at(offset, bytes))
+    }
+
+    /// Has zeros for the blocks that the drive cannot read, so that checksums tell what they cost.
+    pub fn read_what_is_left(&self, offset: u64, len: u64) -> Result<Vec<u8>, Error> {
+        self.read_by(offset, len, |bytes| read_what_is_left(&*self.file, offset, bytes))
+    }
+
+    fn read_by(
+        &self,
+        offset: u64,
+        len: u64,
+        fill: impl FnOnce(&mut [u8]) -> io::Result<()>,
+    ) -> Result<Vec<u8>, Error> {
         let too_short = || self.damaged(format_args!("it lacks {len} bytes at offset {offset}"));
         let end = offset.saturating_add(len);
         if end > i64::MAX as u64 || (len > TRUSTED_READ_BYTES && end > self.file.size()?) {
             return Err(too_short());
         }
         let mut bytes = vec![0; len as usize];
-        match self.file.read_at(offset, &mut bytes) {
+        match fill(&mut bytes) {
             Ok(()) => Ok(bytes),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(too_short()),
-            // This is how a drive reports a sector that it cannot read.
-            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
-                Err(self.damaged(error))
-            }
+            Err(error) if is_unreadable(&error) => Err(self.damaged(error)),
             Err(error) => Err(error.into()),
         }
     }

@@ -64,9 +64,10 @@ mod snapshot;
 mod store;
 
 pub use archive::{KEY_BYTES, Key, Part, Run, key};
-pub use aside::quarantine;
 pub use backfill::{Lack, Piece};
-pub use disk::{BulkReader, Disk, File, RealDisk, SimDisk, SimImage, Unsynced, write_bulk};
+pub use disk::{
+    BulkReader, Disk, File, RealDisk, SimDisk, SimImage, Unsynced, read_what_is_left, write_bulk,
+};
 pub use error::{Error, unless_damaged};
 pub use index::{Hit, Index, Name, Naming};
 pub use job::{Done, Job};

@@ -76,25 +76,6 @@ fn a_wiped_and_a_rolled_back_node_catch_up_and_then_carry_the_cluster() {
 }
 
 #[test]
-fn a_log_damaged_past_its_framing_is_kept_aside_and_refilled() {
-    let network = Network::up(3, 3);
-    let mut committees = network.found_committees();
-    network.work(&mut committees);
-    network.kill([0]);
-    let files = fs::read_dir(network.data_dir(0).join("log")).unwrap();
-    let oldest = files.map(|file| file.unwrap().path()).min().unwrap();
-    let mut bytes = fs::read(&oldest).unwrap();
-    bytes[512..1024].iter_mut().for_each(|byte| *byte ^= 0x55);
-    fs::write(oldest, bytes).unwrap();
-
-    network.heal();
-    assert!(network.data_dir(0).join("log.aside-1").is_dir(), "{}", network.log(0));
-    network.kill([1]);
-    network.work(&mut committees);
-    network.check(&committees);
-}
-
-#[test]
 fn any_of_fifteen_nodes_reads_a_committee_that_it_does_not_host() {
     let network = Network::up(15, 5);
     let mut committees = network.found_committees();

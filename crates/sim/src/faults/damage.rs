@@ -6,7 +6,7 @@ use bytes::Bytes;
 use quorate_consensus::{Entry, Payload};
 use quorate_core::LOG_DIR;
 use quorate_protocol::{NodeId, ShardId};
-use quorate_store::{Disk, GroupId, Options, SimDisk, Store, Want};
+use quorate_store::{Disk, GroupId, Options, SimDisk, Store, Want, read_what_is_left};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::BTreeSet;
@@ -14,12 +14,17 @@ use std::sync::Arc;
 use strum::VariantArray;
 
 const TRIES: usize = 6;
+const SECTOR_BYTES: u64 = 512;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, VariantArray)]
 pub(crate) enum Damage {
-    /// A sealed one, with the checksums of its entries.
+    /// A sealed one, and perhaps its twin, which has the checksums of its entries.
     LostSegment,
     SpoiltEntry,
+    /// Anywhere in the open segment.
+    ZeroedSector,
+    /// The same, and the drive says so.
+    UnreadableBlock,
 }
 
 pub(crate) fn copy_of(disk: &SimDisk) -> Arc<SimDisk> {
@@ -49,9 +54,10 @@ fn entries(disk: &SimDisk, dir: &str) -> BTreeSet<(GroupId, u64, Bytes)> {
 
 /// Removes a sealed segment of that store, if it has one.
 pub(super) fn lose_segment(rng: &mut impl Rng, disk: &SimDisk, dir: &str) -> Option<()> {
-    // Those of a copied history have longer numbers, and would sort last.
-    let segments = segments(disk, dir).into_iter().filter(|it| it.0.contains("/0"));
-    let (path, _) = Vec::from_iter(segments).into_iter().rev().skip(1).take(3).choose(rng)?;
+    let (path, _) = own_segments(disk, dir).into_iter().rev().skip(1).take(3).choose(rng)?;
+    if rng.random() {
+        disk.remove(&path.replace(".log", ".twin")).ok()?;
+    }
     disk.remove(&path).and_then(|()| disk.sync_dir(dir)).ok()
 }
 
@@ -69,11 +75,40 @@ fn segments(disk: &SimDisk, dir: &str) -> Vec<(String, u64)> {
     disk.files().into_iter().filter(|(path, _)| is_segment(path)).collect()
 }
 
+/// Those of a copied history have longer numbers, and would sort last.
+fn own_segments(disk: &SimDisk, dir: &str) -> Vec<(String, u64)> {
+    segments(disk, dir).into_iter().filter(|it| it.0.contains("/0")).collect()
+}
+
+fn contents(disk: &SimDisk, (path, size): &(String, u64)) -> Option<Vec<u8>> {
+    let (file, mut bytes) = (disk.open(path).ok()?, vec![0; *size as usize]);
+    read_what_is_left(&*file, 0, &mut bytes).ok().map(|()| bytes)
+}
+
+/// Returns the open segment's bytes, from before and after.
+fn spoil_sector(
+    rng: &mut impl Rng,
+    disk: &SimDisk,
+    dir: &str,
+    damage: Damage,
+) -> Option<[Vec<u8>; 2]> {
+    let tail @ (path, size) = &own_segments(disk, dir).pop().filter(|it| it.1 > 0)?;
+    let (before, at) = (contents(disk, tail)?, rng.random_range(0..*size));
+    let start = at - at % SECTOR_BYTES;
+    if damage == Damage::UnreadableBlock {
+        disk.lose_block(path, at).ok()?;
+    } else {
+        let (file, zeros) =
+            (disk.open(path).ok()?, vec![0; SECTOR_BYTES.min(size - start) as usize]);
+        file.write_at(start, &zeros).and_then(|()| file.sync()).ok()?;
+    }
+    Some([before, contents(disk, tail)?])
+}
+
 fn spoil_entry(rng: &mut impl Rng, disk: &SimDisk, dir: &str, entry: &[u8]) -> Option<()> {
-    let (path, at) = segments(disk, dir).into_iter().find_map(|(path, size)| {
-        let mut bytes = vec![0; size as usize];
-        disk.open(&path).and_then(|file| file.read_at(0, &mut bytes)).ok()?;
-        Some((path, bytes.windows(entry.len()).position(|it| it == entry)?))
+    let (path, at) = segments(disk, dir).into_iter().find_map(|segment| {
+        let at = contents(disk, &segment)?.windows(entry.len()).position(|it| it == entry)?;
+        Some((segment.0, at))
     })?;
     disk.flip_bit(&path, rng.random_range(8 * at..8 * (at + entry.len())) as u64).ok()
 }
@@ -124,13 +159,28 @@ impl Faults {
         let (copies, own) = (BTreeSet::from_iter(copies), entries(&disk, dir));
         let before = disk.snapshot();
         for _ in 0..TRIES {
-            let done = match damage {
-                Damage::LostSegment => lose_segment(&mut world.rng, &disk, dir),
+            let costs_only_copies =
+                || own.difference(&entries(&disk, dir)).all(|it| copies.contains(it));
+            let has_copies = match damage {
+                Damage::LostSegment => {
+                    lose_segment(&mut world.rng, &disk, dir).is_some() && costs_only_copies()
+                }
                 Damage::SpoiltEntry => (own.intersection(&copies).choose(&mut world.rng))
-                    .and_then(|(.., entry)| spoil_entry(&mut world.rng, &disk, dir, entry)),
+                    .and_then(|(.., entry)| spoil_entry(&mut world.rng, &disk, dir, entry))
+                    .is_some_and(|()| costs_only_copies()),
+                // By the bytes alone: a store that drops what follows the sector must not be excused.
+                Damage::ZeroedSector | Damage::UnreadableBlock => {
+                    spoil_sector(&mut world.rng, &disk, dir, damage).is_some_and(|both| {
+                        own.difference(&copies).all(|(.., entry)| {
+                            let count = |bytes: &Vec<u8>| {
+                                bytes.windows(entry.len()).filter(|it| it == entry).count()
+                            };
+                            count(&both[0]) == count(&both[1])
+                        })
+                    })
+                }
             };
-            if done.is_some() && own.difference(&entries(&disk, dir)).all(|it| copies.contains(it))
-            {
+            if has_copies {
                 tracing::debug!(now = world.now(), id, dir, ?damage, "damage");
                 return self.summary.note("damage", damage);
             }

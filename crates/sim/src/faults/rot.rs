@@ -13,18 +13,12 @@ const BATCH_MARK: &[u8] = b"QRTB";
 pub(super) struct Rot(Vec<(Vec<u8>, usize)>);
 
 impl Rot {
-    /// Returns the file and the offset, unless the draw was no good. A second flip in the changes of one
-    /// batch is past correcting, and loses the disk from there on, so it stays only if it `may_lose` it.
-    pub fn flip(
-        &mut self,
-        rng: &mut impl Rng,
-        disk: &SimDisk,
-        may_lose: impl FnOnce() -> bool,
-    ) -> Option<(String, usize)> {
+    /// Returns the file and the offset, unless the draw was no good.
+    pub fn flip(&mut self, rng: &mut impl Rng, disk: &SimDisk) -> Option<(String, usize)> {
         let (path, size) = disk.files().choose_weighted(rng, |(_, size)| *size).ok()?.clone();
         let mut bytes = vec![0; size as usize];
         disk.open(&path).and_then(|file| file.read_at(0, &mut bytes)).expect("a listed file");
-        // Damage to the last batch that survives a crash reads as a torn write, which loses the disk.
+        // The entries of the last batches may have no other copy yet.
         let mut batches = (0..bytes.len()).rev().filter(|at| bytes[*at..].starts_with(BATCH_MARK));
         let old_bytes = if path.ends_with(".log") { batches.nth(2)? } else { bytes.len() };
         let at = rng.random_range(0..old_bytes);
@@ -36,7 +30,7 @@ impl Rot {
         }
         let bit = 8 * at as u64 + rng.random_range(0..8);
         disk.flip_bit(&path, bit).expect("a listed file");
-        if path.ends_with(".log") && opens_shorter(disk, &path) && !may_lose() {
+        if !opens(disk, &path) {
             disk.flip_bit(&path, bit).expect("a listed file");
             return None;
         }
@@ -49,12 +43,11 @@ impl Rot {
     }
 }
 
-fn opens_shorter(disk: &SimDisk, segment: &str) -> bool {
-    let (dir, _) = segment.split_once('/').expect("it is in a store");
-    match Store::open(copy_of(disk), dir, Options::default()) {
-        Ok((_, recovered)) => recovered.set_aside.is_some(),
-        Err(_) => true,
-    }
+/// A store does not, once its open segment and that one's twin have lost the same record.
+fn opens(disk: &SimDisk, path: &str) -> bool {
+    let (dir, _) = path.split_once('/').expect("it is in a store");
+    let has_framing = path.ends_with(".log") || path.ends_with(".twin");
+    !has_framing || Store::open(copy_of(disk), dir, Options::default()).is_ok()
 }
 
 /// Whether some run of bytes begins at `start` in one file and ends at `end` in the other, as it

@@ -164,6 +164,12 @@ impl Cast {
                 pick(rng, &[Damage::LostSegment, Damage::LostSegment, Damage::SpoiltEntry]),
             ),
         ]);
+        let sectors = [Damage::ZeroedSector, Damage::UnreadableBlock];
+        for dir in [LOG_DIR, WITNESS_DIR] {
+            acts.extend(
+                (0..rng.random_range(0..3)).map(|_| Spoil(holder, dir, pick(rng, &sectors))),
+            );
+        }
         acts.extend((0..rng.random_range(0..8)).map(|_| Spoil(lender, dir, Damage::SpoiltEntry)));
         let delay = match rng.random_range(0..4) {
             0 => KeepDown(missing.to_vec()),

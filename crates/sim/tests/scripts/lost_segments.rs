@@ -1,4 +1,4 @@
-//! A lost segment takes its checksums with it, so its lender must be shown to have the same log.
+//! A segment that is lost with its twin takes its checksums along, so its lender must be shown to have the same log.
 
 use crate::script::Script;
 use quorate_protocol::NodeId;
@@ -17,6 +17,11 @@ fn remove(script: &mut Script, node: NodeId, paths: &[String]) {
     let disk = &script.world.machine(node).disk;
     paths.iter().for_each(|path| disk.remove(path).unwrap());
     disk.sync_dir("log").unwrap();
+}
+
+fn remove_with_twins(script: &mut Script, node: NodeId, paths: &[String]) {
+    let twins = paths.iter().map(|path| path.replace(".log", ".twin"));
+    remove(script, node, &Vec::from_iter(twins.chain(paths.to_vec())));
 }
 
 fn entries(script: &mut Script, node: NodeId) -> Vec<bytes::Bytes> {
@@ -53,8 +58,41 @@ fn an_old_leader_lends_the_end_of_its_term() {
     script.cut_power(&nodes[2..]);
     script.wipe_disks(&nodes[3..]);
     script.world.drop_frames();
-    remove(&mut script, holder, &lost);
+    remove_with_twins(&mut script, holder, &lost);
     script.start(&nodes);
+    script.world.sleep(20_000);
+    assert_eq!(script.world.metrics(holder).unwrap().health.damaged, 0);
+    for item in [early, late] {
+        assert_eq!(script.outcome(holder, &item), Ok(Outcome::Approved));
+    }
+}
+
+/// The holder loses segments in which a term both began and ended, so none of its entries names that
+/// term. Only the leader of that term has them, and it has nothing of the next.
+#[test]
+fn an_old_leader_lends_all_of_its_term_by_the_checksums_in_the_twins() {
+    let mut script = with_a_segment_for_each_batch();
+    let first = script.replicas(0)[0];
+    script.approved(first);
+    script.world.sleep(1000);
+    let kept =
+        Vec::from_iter(script.world.ids().map(|node| sealed_segments(&mut script, node).len()));
+    script.world.kill(first);
+    let asked = script.others(&[first])[0];
+    let early = script.approved(asked);
+    script.world.sleep(1000);
+    let second = script.world.core(asked).unwrap().replicas().next().unwrap().1.leader().unwrap();
+    let rest = script.others(&[first, second]);
+    let holder = rest[0];
+    let lost = sealed_segments(&mut script, holder).split_off(kept[holder as usize]);
+    script.world.kill(second);
+    let late = script.approved(holder);
+
+    script.cut_power(&rest);
+    script.wipe_disks(&rest[1..]);
+    script.world.drop_frames();
+    remove(&mut script, holder, &lost);
+    script.start(&script.others(&[]));
     script.world.sleep(20_000);
     assert_eq!(script.world.metrics(holder).unwrap().health.damaged, 0);
     for item in [early, late] {
@@ -92,7 +130,7 @@ fn a_deposed_leader_lends_nothing_in_place_of_a_lost_term() {
     script.world.drop_frames();
     script.world.cuts.clear();
     let written = entries(&mut script, holder);
-    remove(&mut script, holder, &lost);
+    remove_with_twins(&mut script, holder, &lost);
     script.start(&[holder, deposed]);
     script.world.sleep(5000);
     assert_ne!(script.world.metrics(holder).unwrap().health.damaged, 0, "it took other entries");

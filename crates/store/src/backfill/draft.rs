@@ -6,7 +6,7 @@ use crate::catalog::{CheckpointFile, Extent};
 use crate::files::{
     Dir, FRAME_HEADER_BYTES, FileName, PREAMBLE_BYTES, checksum, pieces, u32_at, u64_at,
 };
-use crate::log::{Location, encode_empty_head, encode_seal};
+use crate::log::{Location, encode_empty_head, encode_seal, write_twin_without_batches};
 use crate::{Error, File, GroupId};
 use bytes::Bytes;
 use std::ops::Range;
@@ -93,6 +93,9 @@ impl Draft {
         file.truncate(self.size)?;
         file.sync()?;
         dir.sync()?;
+        if let Some((offset, seal)) = self.seal() {
+            write_twin_without_batches(dir, self.name.number(), offset, seal)?;
+        }
         Ok(Some(match step {
             // Its last runs may repeat the group's own, which therefore go in another file.
             Step::Volume { volume, after } if volume.has_room() => {
@@ -117,12 +120,17 @@ impl Draft {
             });
             bytes.extend_from_slice(entry.map_or(&[], |it| it));
         }
-        if indexes.start + locations.len() as u64 == indexes.end {
-            let extent = Extent { first_index: indexes.start, locations: locations.clone().into() };
-            let start = self.size + bytes.len() as u64;
-            bytes.extend(encode_seal(number, start, &[(self.group, extent)].into()));
-        }
+        bytes.extend(self.seal().into_iter().flat_map(|(_, seal)| seal));
         bytes
+    }
+
+    /// The seal and its offset, if this is a segment that has all its entries.
+    fn seal(&self) -> Option<(u64, Vec<u8>)> {
+        let Kind::Segment { indexes, locations } = &self.kind else { return None };
+        let is_whole = indexes.start + locations.len() as u64 == indexes.end;
+        let start = locations.last().filter(|_| is_whole)?.end();
+        let extent = Extent { first_index: indexes.start, locations: locations.clone().into() };
+        Some((start, encode_seal(self.name.number(), start, &[(self.group, extent)].into())))
     }
 
     fn step(&self) -> Option<Step> {

@@ -9,6 +9,8 @@ pub use bulk::{BulkReader, write_bulk};
 pub use real::RealDisk;
 pub use sim::{SimDisk, SimImage, Unsynced};
 
+use real_file::BLOCK;
+use rustix::io::Errno;
 use std::{io, sync::Arc};
 
 /// A node's data directory. Paths are relative to it and look like `directory/name`.
@@ -29,8 +31,6 @@ pub trait Disk: Send + Sync {
     fn sync_dir(&self, dir: &str) -> io::Result<()>;
     /// Gives a file a second name, in a directory that exists.
     fn link(&self, from: &str, to: &str) -> io::Result<()>;
-    /// Durably moves the directory `from` to `to`, which must be missing or empty.
-    fn move_dir(&self, from: &str, to: &str) -> io::Result<()>;
     /// The space left. Cheap enough to ask many times a second.
     fn free_bytes(&self) -> io::Result<u64>;
 }
@@ -44,6 +44,7 @@ pub trait File: Send + Sync {
     /// Hints that these bytes will be read soon, so that the disk can fetch many places at once.
     fn prefetch(&self, _offset: u64, _len: u64) {}
     /// Writes all of `bytes`, growing the file as needed. A failure may leave a part written.
+    /// The rest of a block that could not be read becomes zeros.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Like [`File::write_at`], for bytes that end the file and will not be read soon. It may bypass
     /// the page cache, and may pad the file with zeros up to a block boundary.
@@ -56,4 +57,27 @@ pub trait File: Send + Sync {
     fn evict(&self) -> io::Result<()>;
     /// Makes earlier writes durable. After a failure they may be readable yet never reach the disk.
     fn sync(&self) -> io::Result<()>;
+}
+
+/// Whether this is how a drive reports a sector that it cannot read.
+pub fn is_unreadable(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
+}
+
+/// Like [`File::read_at`], with zeros for each block that the drive cannot read.
+pub fn read_what_is_left(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    match file.read_at(offset, buffer) {
+        Err(error) if is_unreadable(&error) => {}
+        result => return result,
+    }
+    let (first, rest) = buffer.split_at_mut(buffer.len().min(BLOCK - offset as usize % BLOCK));
+    let mut at = offset;
+    for block in [first].into_iter().chain(rest.chunks_mut(BLOCK)) {
+        match file.read_at(at, block) {
+            Err(error) if is_unreadable(&error) => block.fill(0),
+            result => result?,
+        }
+        at += block.len() as u64;
+    }
+    Ok(())
 }

@@ -74,11 +74,6 @@ impl Disk for RealDisk {
         fs::hard_link(self.root.join(from), self.root.join(to))
     }
 
-    fn move_dir(&self, from: &str, to: &str) -> io::Result<()> {
-        self.rename(from, to)?;
-        self.locked_root.sync_all()
-    }
-
     fn free_bytes(&self) -> io::Result<u64> {
         let space = rustix::fs::fstatvfs(&self.locked_root)?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))

@@ -3,7 +3,7 @@
 //! A file is two lists of sectors: what the page cache shows and what the medium holds. A sync copies
 //! the dirty ones across. Sectors are shared, so a copy of the whole disk costs little.
 
-use super::{Disk, File};
+use super::{BLOCK, Disk, File};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -58,6 +58,8 @@ struct Inode {
     cached: Contents,
     durable: Contents,
     dirty: BTreeSet<usize>,
+    /// The blocks that fail every read, until they are written to.
+    unreadable: BTreeSet<usize>,
     /// Alive while the file is open, which keeps it even without a name.
     handles: Weak<()>,
 }
@@ -267,6 +269,18 @@ impl SimDisk {
         Ok(())
     }
 
+    /// Loses the 4 KiB block around `offset`. Reads of it fail as a drive's do, until it is written to.
+    pub fn lose_block(&self, path: &str, offset: u64) -> io::Result<()> {
+        let image = &mut self.sim().image;
+        let (inode, block) = (image.inode_mut(image.lookup(path)?)?, offset as usize / BLOCK);
+        for contents in [&mut inode.cached, &mut inode.durable] {
+            let sectors = contents.sectors.iter_mut().skip(block * BLOCK / SECTOR);
+            sectors.take(BLOCK / SECTOR).for_each(|sector| *sector = Arc::new([0; SECTOR]));
+        }
+        inode.unreadable.insert(block);
+        Ok(())
+    }
+
     /// Flips a random bit of a random file and returns its path, unless every file is empty.
     pub fn flip_random_bit(&self) -> Option<String> {
         let files: Vec<_> = self.files().into_iter().filter(|(_, size)| *size > 0).collect();
@@ -353,26 +367,6 @@ impl Disk for SimDisk {
         Ok(())
     }
 
-    fn move_dir(&self, from: &str, to: &str) -> io::Result<()> {
-        let mut sim = self.sim();
-        sim.begin_write()?;
-        let image = &mut sim.image;
-        if image.names.keys().any(|path| name_in(path, to).is_some()) {
-            return Err(ErrorKind::DirectoryNotEmpty.into());
-        }
-        image.sync_names(from);
-        image.sync_names(to);
-        let moved = |(path, inode): (String, u64)| match name_in(&path, from) {
-            Some(name) => (format!("{to}/{name}"), inode),
-            None => (path, inode),
-        };
-        for names in [&mut image.names, &mut image.durable_names] {
-            *names = std::mem::take(names).into_iter().map(moved).collect();
-        }
-        image.forget_nameless_inodes();
-        Ok(())
-    }
-
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(self.sim().free_bytes())
     }
@@ -413,11 +407,14 @@ impl File for SimFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let sim = self.disk.sim();
-        let cached = &sim.image.inode(self.inode)?.cached;
+        let Inode { cached, unreadable, .. } = sim.image.inode(self.inode)?;
         if offset.saturating_add(buffer.len() as u64) > cached.size as u64 {
             return Err(ErrorKind::UnexpectedEof.into());
         }
         for (sector, start, part) in pieces(offset as usize, buffer.len()) {
+            if unreadable.contains(&(sector * SECTOR / BLOCK)) {
+                return Err(rustix::io::Errno::IO.into());
+            }
             let source = &cached.sectors[sector][start..][..part.len()];
             buffer[part].copy_from_slice(source);
         }
@@ -438,6 +435,7 @@ impl File for SimFile {
             let target = Arc::make_mut(&mut inode.cached.sectors[sector]);
             target[start..][..part.len()].copy_from_slice(&bytes[part]);
             inode.dirty.insert(sector);
+            inode.unreadable.remove(&(sector * SECTOR / BLOCK));
         }
         if fitting < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }

@@ -7,9 +7,11 @@
 //! `size` covers the entries. The changes hold each entry's place and checksum, so every byte is
 //! hashed once, and an entry can later be verified without the rest of its batch.
 
+use super::twin::Record;
 use crate::catalog::Change;
 use crate::files::{FileName, OpenFile, checksum, u32_at, u64_at};
 use crate::{Error, GroupId, MAX_ENTRY_BYTES, correct, unless_damaged};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 4] = b"QRTB";
@@ -98,13 +100,22 @@ impl Batch {
         self.bytes.get(start as usize..)?.get(..location.len as usize)
     }
 
-    pub fn close(&mut self, changes: &Changes) {
-        let header = header(self.segment, self.offset, self.entry_bytes() as u64);
+    /// Returns its record for the twin.
+    pub fn close(&mut self, changes: &Changes) -> Record {
+        let size = self.entry_bytes() as u64;
+        let header = header(self.segment, self.offset, size);
         self.bytes[..HEADER_BYTES].copy_from_slice(&header);
         let room = Vec::with_capacity(USUAL_CHANGE_BYTES * changes.len());
         let changes = postcard::to_extend(changes, room).expect("changes always encode");
         FileName::Segment(self.segment).put_frame(&mut self.bytes, self.offset, &changes);
+        let frame = Bytes::copy_from_slice(&self.bytes[HEADER_BYTES + size as usize..]);
+        record(self.segment, self.offset, size, frame)
     }
+}
+
+fn record(segment: u64, offset: u64, entry_bytes: u64, changes: Bytes) -> Record {
+    let header = Bytes::copy_from_slice(&header(segment, offset, entry_bytes));
+    Record::Batch { offset, header, entry_bytes, changes }
 }
 
 fn header(segment: u64, offset: u64, size: u64) -> [u8; HEADER_BYTES] {
@@ -129,6 +140,7 @@ pub struct Found {
     pub end: u64,
     /// The entries that fail their checksums.
     pub spoilt: Vec<Spoilt>,
+    pub record: Record,
 }
 
 /// An entry whose place and checksum are known, and whose bytes are wrong.
@@ -145,8 +157,10 @@ pub fn read(file: &OpenFile, offset: u64) -> Result<Found, Error> {
     let header = file.read(offset, HEADER_BYTES as u64)?;
     let size = parse_header(&header, file.name.number(), offset).ok_or_else(corrupt)?;
     let start = offset + HEADER_BYTES as u64;
-    let entries = Batch { segment: 0, offset: start, bytes: file.read(start, size)? };
-    let (changes, end): (Changes, _) = file.decode(entries.end())?;
+    let entries = Batch { segment: 0, offset: start, bytes: file.read_what_is_left(start, size)? };
+    let (payload, end) = file.frame(entries.end())?;
+    let (changes, mut frame): (Changes, _) = (file.parse(entries.end(), &payload)?, Vec::new());
+    file.name.put_frame(&mut frame, entries.end(), &payload);
     let mut spoilt = Vec::new();
     for &(group, ref change) in &changes {
         if let Change::Append { index, location } = *change
@@ -155,7 +169,12 @@ pub fn read(file: &OpenFile, offset: u64) -> Result<Found, Error> {
             spoilt.push(Spoilt { group, index, location });
         }
     }
-    Ok(Found { changes, end, spoilt })
+    Ok(Found {
+        changes,
+        end,
+        spoilt,
+        record: record(file.name.number(), offset, size, frame.into()),
+    })
 }
 
 /// Corrects one wrong byte in the header of the batch at `offset`, and one in its changes.
@@ -183,7 +202,8 @@ pub fn correct(file: &OpenFile, offset: u64) -> Result<Option<Found>, Error> {
 pub fn any_after(file: &OpenFile, offset: u64) -> Result<bool, Error> {
     let size = file.file.size()?;
     for start in (offset + 1..size).step_by(SEARCH_BYTES as usize) {
-        let bytes = file.read(start, (size - start).min(SEARCH_BYTES + HEADER_BYTES as u64))?;
+        let len = (size - start).min(SEARCH_BYTES + HEADER_BYTES as u64);
+        let bytes = file.read_what_is_left(start, len)?;
         let mut places = (start..).zip(bytes.windows(HEADER_BYTES));
         if places.any(|(at, header)| parse_header(header, file.name.number(), at).is_some()) {
             return Ok(true);

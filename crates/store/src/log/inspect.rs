@@ -2,20 +2,30 @@
 //!
 //! The batches and the seal each say where every entry lies and what its checksum is. So a seal is
 //! rebuilt from the batches, and an entry is overwritten only at a place that its batch vouches for.
+//! What the segment lacks beside entries is first put back from its twin, and the twin is mended last.
 
 use super::batch::{self, Spoilt};
-use super::recover::{head_or_rebuild, read_head};
+use super::recover::{SegmentHead, head_or_rebuild, read_head};
 use super::sealed::{Sealed, encode_seal};
+use super::twin::{Record, Records, Restored, Twin};
 use crate::catalog::Catalog;
-use crate::files::{FileName, OpenFile, PREAMBLE_BYTES, u64_at};
+use crate::files::{Dir, FileName, OpenFile, PREAMBLE_BYTES, u64_at};
 use crate::repair::{STEP_BYTES, Tally};
-use crate::{Error, unless_damaged};
+use crate::{Error, File, unless_damaged};
+use std::sync::Arc;
 
 /// How far the check of one segment has come. [`Error::Damaged`] means that it must be rewritten.
-#[derive(Default)]
-pub enum Walk {
-    #[default]
-    Starting,
+pub struct Walk {
+    name: FileName,
+    /// Its handle and where the durable batches end, if the segment has no seal yet.
+    tail: Option<(Arc<dyn File>, u64)>,
+    twin: Twin,
+    /// What the twin should hold of the part that has been checked.
+    records: Records,
+    stage: Stage,
+}
+
+enum Stage {
     Batches {
         offset: u64,
         catalog: Catalog,
@@ -30,21 +40,75 @@ pub enum Walk {
 }
 
 impl Walk {
+    /// The `tail` is read and corrected through the handle that appends to it.
+    pub fn start(
+        dir: &Dir,
+        name: FileName,
+        tail: Option<(Arc<dyn File>, u64)>,
+        tally: &mut Tally,
+    ) -> Result<Self, Error> {
+        let mut twin = Twin::read(dir, name.number())?;
+        if tail.is_none() && twin.has_batches() {
+            unless_full(dir, name, dir.open_or_create(name))?;
+        }
+        let file = open(dir, name, &tail)?;
+        // The cache may hold good bytes that the medium has lost.
+        file.file.evict()?;
+        // A later release's file is left alone.
+        unless_damaged(file.check_preamble())?;
+        restore(&mut twin, &file, 1, tally)?;
+        tally.corrected += u64::from(file.check_or_correct_preamble()?);
+        let first_frame = unless_damaged(file.frame(PREAMBLE_BYTES))?;
+        let (stage, head_end, seal) = match first_frame.filter(|(head, _)| head.is_empty()) {
+            Some((_, head_end)) => {
+                restore(&mut twin, &file, u64::MAX, tally)?;
+                let sealed = Sealed::open(file.clone())?;
+                let stage = Stage::Entries { left: entries_in(&sealed)?, spoilt: Vec::new() };
+                (stage, head_end, Some(read_seal(&file, sealed.start())?))
+            }
+            None => {
+                let (SegmentHead { catalog, end }, was_rebuilt) = head_or_rebuild(&file)?;
+                tally.corrected += u64::from(was_rebuilt);
+                (Stage::Batches { offset: end, catalog, spoilt: Vec::new() }, end, None)
+            }
+        };
+        let mut records = Records::of_head(name.number(), file.read(0, head_end)?);
+        seal.iter().for_each(|seal| records.push(seal));
+        Ok(Self { name, tail, twin, records, stage })
+    }
+
+    pub fn has_batches(&self) -> bool {
+        matches!(self.stage, Stage::Batches { .. })
+    }
+
     /// Checks a little more. At the end it returns the spoilt entries.
-    ///
-    /// `tail_end` is where the durable batches end, if the segment has no seal yet.
-    pub fn step(
+    pub fn step(&mut self, dir: &Dir, tally: &mut Tally) -> Result<Option<Vec<Spoilt>>, Error> {
+        let (file, tail_end) =
+            (&open(dir, self.name, &self.tail)?, self.tail.as_ref().map(|it| it.1));
+        let checked = self.check_more(file, tail_end, tally);
+        let Self { twin, records, .. } = self;
+        match checked {
+            Ok(Some(_)) => {
+                tally.corrected += u64::from(twin.mend(dir, records, tail_end.is_none())?);
+                tally.bytes += twin.size();
+            }
+            // The rewrite finds the good entries by the seal.
+            Err(Error::Damaged { .. }) => restore(twin, file, tail_end.unwrap_or(u64::MAX), tally)?,
+            _ => {}
+        }
+        checked
+    }
+
+    fn check_more(
         &mut self,
         file: &OpenFile,
         tail_end: Option<u64>,
         tally: &mut Tally,
     ) -> Result<Option<Vec<Spoilt>>, Error> {
-        if let Self::Starting = self {
-            *self = Self::start(file, tally)?;
-        }
-        match self {
-            Self::Starting => unreachable!("it has started"),
-            Self::Batches { offset, catalog, spoilt } => {
+        let Self { twin, records, stage, .. } = self;
+        match stage {
+            Stage::Batches { offset, catalog, spoilt } => {
+                restore(twin, file, tail_end.unwrap_or(u64::MAX).min(*offset + STEP_BYTES), tally)?;
                 while tally.bytes < STEP_BYTES {
                     if tail_end.is_some_and(|end| *offset >= end) {
                         return Ok(Some(std::mem::take(spoilt)));
@@ -54,18 +118,20 @@ impl Walk {
                             return Err(file.damaged("a batch is corrupt"));
                         }
                         check_seal(file, *offset, catalog, tally)?;
+                        records.push(&read_seal(file, *offset)?);
                         return Ok(Some(std::mem::take(spoilt)));
                     };
                     for (group, change) in &batch.changes {
                         catalog.apply(*group, change).map_err(|rule| file.unreadable(rule))?;
                     }
+                    records.push(&batch.record);
                     spoilt.extend(batch.spoilt);
                     tally.bytes += batch.end - *offset;
                     *offset = batch.end;
                 }
                 Ok(None)
             }
-            Self::Entries { left, spoilt } => {
+            Stage::Entries { left, spoilt } => {
                 while let Some(entry @ Spoilt { group, index, location }) = left.pop() {
                     if unless_damaged(location.read(file, group, index))?.is_none() {
                         spoilt.push(entry);
@@ -79,22 +145,44 @@ impl Walk {
             }
         }
     }
+}
 
-    fn start(file: &OpenFile, tally: &mut Tally) -> Result<Self, Error> {
-        if unless_damaged(file.frame(PREAMBLE_BYTES))?.is_some_and(|(head, _)| head.is_empty()) {
-            let (sealed, mut left) = (Sealed::open(file.clone())?, Vec::new());
-            for (group, indexes) in sealed.ranges().filter(|(_, indexes)| !indexes.is_empty()) {
-                let located =
-                    indexes.clone().zip(sealed.locations(group, indexes.start, u64::MAX)?);
-                left.extend(located.map(|(index, location)| Spoilt { group, index, location }));
-            }
-            left.sort_unstable_by_key(|it| std::cmp::Reverse(it.location.offset));
-            return Ok(Self::Entries { left, spoilt: Vec::new() });
-        }
-        let (head, was_rebuilt) = head_or_rebuild(file)?;
-        tally.corrected += u64::from(was_rebuilt);
-        Ok(Self::Batches { offset: head.end, catalog: head.catalog, spoilt: Vec::new() })
+/// By its name even if it is the tail, so that a file which has been deleted is noticed.
+fn open(dir: &Dir, name: FileName, tail: &Option<(Arc<dyn File>, u64)>) -> Result<OpenFile, Error> {
+    let named = dir.open_unchecked(name)?;
+    Ok(OpenFile { file: tail.as_ref().map_or(named.file, |(file, _)| file.clone()), ..named })
+}
+
+/// A twin that does not match its segment is of no use, and is written anew.
+fn restore(twin: &mut Twin, file: &OpenFile, until: u64, tally: &mut Tally) -> Result<(), Error> {
+    if let Restored::Records(count) = unless_full(&file.dir, file.name, twin.restore(file, until))?
+    {
+        tally.corrected += count;
     }
+    Ok(())
+}
+
+/// A segment that there is no room to restore is left to a rewrite, which waits for room.
+fn unless_full<T>(dir: &Dir, name: FileName, result: Result<T, Error>) -> Result<T, Error> {
+    match result {
+        Err(Error::Full) => Err(dir.damaged(name, "there is no room to restore it")),
+        result => result,
+    }
+}
+
+fn read_seal(file: &OpenFile, offset: u64) -> Result<Record, Error> {
+    Ok(Record::Seal { offset, bytes: file.read(offset, file.file.size()? - offset)?.into() })
+}
+
+/// The last in the file comes first.
+fn entries_in(sealed: &Sealed) -> Result<Vec<Spoilt>, Error> {
+    let mut all = Vec::new();
+    for (group, indexes) in sealed.ranges().filter(|(_, indexes)| !indexes.is_empty()) {
+        let located = indexes.clone().zip(sealed.locations(group, indexes.start, u64::MAX)?);
+        all.extend(located.map(|(index, location)| Spoilt { group, index, location }));
+    }
+    all.sort_unstable_by_key(|it| std::cmp::Reverse(it.location.offset));
+    Ok(all)
 }
 
 fn next_batch(

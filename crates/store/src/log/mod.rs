@@ -15,6 +15,7 @@ mod ranges;
 mod recover;
 mod rewrite;
 mod sealed;
+mod twin;
 mod write;
 
 pub use batch::{Location, Spoilt};
@@ -24,6 +25,7 @@ pub use inspect::Walk;
 pub use recover::{Tail, find_tail};
 pub use rewrite::Rewrite;
 pub use sealed::encode_seal;
+pub use twin::write_twin_without_batches;
 pub use write::{Write, encode_empty_head};
 
 use crate::catalog::{Catalog, Change, Extent, Group, Groups};
@@ -34,12 +36,13 @@ use bytes::Bytes;
 use sealed::SealedCache;
 use std::ops::Range;
 use std::sync::Arc;
+use twin::Records;
 use write::{Rollover, encode_head, reservation};
 
 /// A larger buffer is freed after its write, and so is any once the store is idle.
 const MAX_SPARE_BYTES: usize = 8 << 20;
-/// After this long without a write, an empty batch is added. Recovery takes a bad last batch for a
-/// torn one and drops it, so the last batch should hold nothing that could be lost that way.
+/// After this long without a write, an empty batch is added. Without the twin, recovery takes a bad last
+/// batch for a torn one and drops it, so the last batch should hold nothing that could be lost that way.
 const CAP_AFTER_MS: u64 = 300;
 
 pub struct Log {
@@ -50,6 +53,8 @@ pub struct Log {
     tail_appends: usize,
     sealed: SealedCache,
     staged: Batch,
+    /// Where the staged batch's record will lie in the twin.
+    twin_offset: u64,
     changes: Changes,
     bases: Vec<(u64, Bytes)>,
     /// The batch after the durable ones, from when it is closed until it is durable too.
@@ -68,9 +73,12 @@ pub struct Log {
 
 impl Log {
     pub fn new(dir: Dir, tail: Option<Tail>) -> Self {
-        let (segment, offset) = match &tail {
-            Some(tail) => (tail.file.name.number(), tail.last_batch.end),
-            None => (0, encode_head(0, &Groups::new()).len() as u64),
+        let (segment, offset, twin_offset) = match &tail {
+            Some(tail) => (tail.file.name.number(), tail.last_batch.end, tail.records.end()),
+            None => {
+                let head = encode_head(0, &Groups::new());
+                (0, head.len() as u64, Records::of_head(0, head).end())
+            }
         };
         let tail_appends = tail.as_ref().map_or(0, |tail| tail.appends);
         let is_capped = tail.as_ref().is_none_or(|tail| tail.is_capped);
@@ -83,6 +91,7 @@ impl Log {
             tail,
             tail_appends,
             staged: Batch::new(segment, offset, Vec::new()),
+            twin_offset,
             changes: Vec::new(),
             bases: Vec::new(),
             writing: None,
@@ -163,7 +172,9 @@ impl Log {
     }
 
     fn close_batch(&mut self, options: &Options) -> Write {
-        self.staged.close(&self.changes);
+        let record = self.staged.close(&self.changes);
+        let record = Records::at(self.staged.segment, self.twin_offset).and(&record);
+        self.twin_offset = record.end();
         (self.is_capped, self.must_write) = (self.changes.is_empty(), false);
         self.changes.clear();
         let (mut segment, mut offset) = (self.staged.segment, self.staged.end());
@@ -174,6 +185,7 @@ impl Log {
             let extents = self.catalog.seal(segment);
             let next_head = encode_head(segment + 1, &self.catalog.groups);
             (segment, offset, self.tail_appends) = (segment + 1, next_head.len() as u64, 0);
+            self.twin_offset = Records::of_head(segment, next_head.clone()).end();
             Rollover { extents, next_head }
         });
         let spare = Some(std::mem::take(&mut self.spare)).filter(|_| !self.is_capped);
@@ -184,6 +196,7 @@ impl Log {
             aside: self.aside.take(),
             reserve: reservation(self.staged.offset..self.staged.end(), options.segment_bytes),
             batch: std::mem::replace(&mut self.staged, next),
+            record,
             is_cached: options.is_cached,
             rollover,
         }

@@ -1,14 +1,15 @@
 //! Finds where the log ends, and tells a torn tail from damage.
 //!
-//! A batch is written only after the one before it was synced. So a crash can spoil the last batch
-//! alone, and a bad batch with a later one behind it is damage. After a mere crash, recovery only
-//! overwrites, shortens and removes files, so it works on a full disk.
+//! A batch is written only after the one before it was synced, and so is its record in the
+//! [twin](super::twin). So a crash can spoil the last batch alone, and a bad batch with a later one
+//! behind it, or with a record, is damage. After a mere crash, recovery needs no free space.
 //!
-//! A damaged entry keeps its place, to be fetched later. Damage to the changes themselves, if it
-//! cannot be corrected, ends the log there: the store is then an older copy of itself.
+//! A damaged entry keeps its place, to be fetched later, and the rest is restored from the twin. If
+//! that fails too, the store does not open: it would pass for one that had never held what follows.
 
 use super::batch;
 use super::sealed::Sealed;
+use super::twin::{Records, Restored, Twin, if_there_is_room};
 use super::write::encode_head;
 use crate::backfill::FIRST_COPIED_SEGMENT;
 use crate::catalog::{Catalog, Change, Groups, decode_groups};
@@ -26,8 +27,11 @@ pub struct Tail {
     pub last_batch: Range<u64>,
     /// Whether that batch changes nothing, so that every change has a later batch behind it.
     pub is_capped: bool,
-    /// Whether durable changes once followed it, which can no longer be read.
-    pub is_cut_short: bool,
+    /// What the twin should hold, and how much it was found to hold.
+    pub records: Records,
+    twin_size: u64,
+    /// Whether more was once durable than could be replayed: a batch, or the seal.
+    has_more: bool,
     pub corrected: u64,
     /// Segments that need a closer look.
     pub suspects: Vec<FileName>,
@@ -37,31 +41,63 @@ pub struct Tail {
 
 /// Replays the tail segment, or returns `None` if the store is new.
 pub fn find_tail(dir: &Dir, names: &BTreeSet<FileName>) -> Result<Option<Tail>, Error> {
-    let Some(&newest) = names.range(..FileName::Segment(FIRST_COPIED_SEGMENT)).next_back() else {
+    let own_number = |name: &FileName| match *name {
+        FileName::Segment(n) | FileName::Twin(n) if n < FIRST_COPIED_SEGMENT => Some(n),
+        _ => None,
+    };
+    let Some(newest) = names.iter().filter_map(own_number).max().map(FileName::Segment) else {
         return match names.iter().find(|name| **name != FileName::Draft(0)) {
             Some(orphan) => Err(dir.damaged(*orphan, "the log that it belongs to is missing")),
             None => Ok(None),
         };
     };
-    let (file, in_preamble) = dir.open_or_correct(newest)?;
-    let (head, in_head) = head_or_rebuild(&file)?;
-    let mut tail = replay(file, head)?;
-    tail.corrected += u64::from(in_preamble) + u64::from(in_head);
+    let file = dir.open_or_create(newest)?;
+    let (twin_size, restored) = restore(&file)?;
+    let in_preamble = file.check_or_correct_preamble()?;
+    // What destroyed the head may have taken every batch along. This comes before it is rebuilt.
+    let first_frame = unless_damaged(file.frame_or_correct(PREAMBLE_BYTES))?;
+    if first_frame.is_none() && !batch::any_after(&file, 0)? {
+        return Err(file.damaged("nothing is left of it, or of its twin"));
+    }
+    let (head, was_rebuilt) = head_or_rebuild(&file)?;
+    let in_head = was_rebuilt || first_frame.is_some_and(|it| it.was_corrected);
+    let mut tail = replay(file, head, twin_size)?;
+    tail.corrected += restored + u64::from(in_preamble) + u64::from(in_head);
     // A segment is sealed only once it has a successor.
-    tail.is_cut_short |= Sealed::open(tail.file.clone()).is_ok();
+    if unless_damaged(Sealed::open(tail.file.clone()))?.is_some() {
+        return Err(tail.file.damaged("the segment after it is missing, and so is its twin"));
+    }
+    if tail.has_more {
+        let offset = tail.last_batch.end;
+        let problem = format_args!("neither it nor its twin has the batch at offset {offset}");
+        return Err(tail.file.damaged(problem));
+    }
     let previous = newest.number().checked_sub(1).map(FileName::Segment);
-    let is_unused = tail.last_batch.is_empty() && !tail.is_cut_short;
+    let is_unused = tail.last_batch.is_empty();
     let Some(previous) = previous.filter(|name| is_unused && names.contains(name)) else {
         return Ok(Some(tail));
     };
     // With no batch in the newest segment, the seal before it may be torn or only in the page cache.
     // Step back; the next write will roll over again.
-    let sealed = unless_damaged(replay_named(dir, previous))?.map(Tail::into_next_groups);
+    let sealed = unless_damaged(replay_named(dir, previous))?;
+    let corrected = tail.corrected + sealed.as_ref().map_or(0, |it| it.corrected);
+    let sealed = sealed.map(Tail::into_next_groups);
     if sealed.as_ref() != Some(&tail.catalog.groups) {
         tail.suspects.push(previous);
-        return Ok(Some(tail));
+        return Ok(Some(Tail { corrected, ..tail }));
     }
-    Ok(Some(Tail { abandoned: Some(newest), ..replay_named(dir, previous)? }))
+    Ok(Some(Tail { abandoned: Some(newest), corrected, ..replay_named(dir, previous)? }))
+}
+
+/// Puts back all that the twin has. Returns its size, and how many records the segment lacked.
+fn restore(file: &OpenFile) -> Result<(u64, u64), Error> {
+    // A later release's file is left alone.
+    unless_damaged(file.check_preamble())?;
+    let mut twin = Twin::read(&file.dir, file.name.number())?;
+    match twin.restore(file, u64::MAX)? {
+        Restored::Records(count) => Ok((twin.size(), count)),
+        Restored::Mismatch => Err(file.damaged("either it or its twin belongs to another store")),
+    }
 }
 
 /// The catalog at the start of a segment, and the offset of the first batch.
@@ -102,18 +138,24 @@ pub fn head_or_rebuild(file: &OpenFile) -> Result<(SegmentHead, bool), Error> {
 }
 
 fn replay_named(dir: &Dir, segment: FileName) -> Result<Tail, Error> {
-    let file = dir.open(segment)?;
-    replay(file.clone(), read_head(&file)?)
+    let file = dir.open_unchecked(segment)?;
+    let (twin_size, restored) = restore(&file)?;
+    file.check_preamble()?;
+    let tail = replay(file.clone(), read_head(&file)?, twin_size)?;
+    Ok(Tail { corrected: tail.corrected + restored, ..tail })
 }
 
-fn replay(file: OpenFile, SegmentHead { catalog, end }: SegmentHead) -> Result<Tail, Error> {
+fn replay(file: OpenFile, head: SegmentHead, twin_size: u64) -> Result<Tail, Error> {
+    let SegmentHead { catalog, end } = head;
     let mut tail = Tail {
+        records: Records::of_head(file.name.number(), file.read(0, end)?),
+        twin_size,
+        has_more: false,
         file,
         catalog,
         appends: 0,
         last_batch: end..end,
         is_capped: true,
-        is_cut_short: false,
         corrected: 0,
         suspects: Vec::new(),
         abandoned: None,
@@ -121,17 +163,18 @@ fn replay(file: OpenFile, SegmentHead { catalog, end }: SegmentHead) -> Result<T
     loop {
         let offset = tail.last_batch.end;
         let batch = match unless_damaged(batch::read(&tail.file, offset))? {
-            Some(batch) if batch.spoilt.is_empty() => batch,
-            _ if !batch::any_after(&tail.file, offset)? => return Ok(tail),
+            Some(batch) if batch.spoilt.is_empty() || tail.twin_goes_on() => batch,
+            _ if !batch::any_after(&tail.file, offset)? && !tail.twin_goes_on() => return Ok(tail),
             Some(batch) => batch,
             None => {
                 let Some(batch) = batch::correct(&tail.file, offset)? else {
-                    return Ok(Tail { is_cut_short: true, ..tail });
+                    return Ok(Tail { has_more: true, ..tail });
                 };
                 tail.corrected += 1;
                 batch
             }
         };
+        tail.records.push(&batch.record);
         if !batch.spoilt.is_empty() {
             tail.suspects.push(tail.file.name);
         }
@@ -144,6 +187,16 @@ fn replay(file: OpenFile, SegmentHead { catalog, end }: SegmentHead) -> Result<T
 }
 
 impl Tail {
+    /// Whether the twin has a trace of anything after the last good batch.
+    fn twin_goes_on(&self) -> bool {
+        self.twin_size > self.records.end()
+    }
+
+    /// Whether it reaches the end of that batch's record.
+    fn is_in_twin(&self) -> bool {
+        self.twin_size >= self.records.end()
+    }
+
     /// What the next segment starts with.
     fn into_next_groups(mut self) -> Groups {
         self.catalog.seal(self.file.name.number());
@@ -154,14 +207,25 @@ impl Tail {
     pub fn settle(&self) -> Result<u64, Error> {
         let OpenFile { dir, file, .. } = &self.file;
         let Range { start, end } = self.last_batch;
-        let rest = self.file.read(end, file.size()? - end)?;
+        let rest = file.size()? - end;
+        // Only the twin can show that a block which cannot be read held no acknowledged batch.
+        let rest = match self.is_in_twin() {
+            true => self.file.read_what_is_left(end, rest)?,
+            false => self.file.read(end, rest)?,
+        };
         let torn = rest.iter().rposition(|byte| *byte != 0).map_or(0, |last| last as u64 + 1);
         // After a failed fsync, Linux keeps the pages readable but marks them clean, so syncing
         // again would not save them. Writing them again does.
-        file.write_at(start, &self.file.read(start, end - start)?)?;
+        if !self.is_in_twin() {
+            file.write_at(start, &self.file.read(start, end - start)?)?;
+        }
         file.truncate(end)?;
         file.sync()?;
+        if_there_is_room(self.records.write_as_last(dir))?;
         if let Some(successor) = self.abandoned {
+            // A twin by itself would stand for a segment that was lost.
+            dir.remove(FileName::Twin(successor.number()))?;
+            dir.sync()?;
             dir.remove(successor)?;
         }
         dir.sync()?;

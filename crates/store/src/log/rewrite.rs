@@ -12,7 +12,7 @@
 //! wanted by itself, and goes into the new file as it is if no supply has come.
 
 use super::sealed::{Sealed, encode_seal};
-use super::{Location, Spoilt, encode_empty_head};
+use super::{Location, Spoilt, encode_empty_head, write_twin_without_batches};
 use crate::catalog::{Extent, Extents};
 use crate::files::{Dir, FileName, OpenFile};
 use crate::repair::STEP_BYTES;
@@ -240,7 +240,11 @@ impl Rewrite {
         let (file, seal) = (dir.open(draft)?, encode_seal(self.segment, self.size, &extents));
         file.file.truncate(self.size)?;
         file.overwrite(self.size, &seal)?;
+        // The old twin must never be laid over the new file.
+        dir.remove(FileName::Twin(self.segment))?;
+        dir.sync()?;
         dir.disk.rename(&dir.path_of(draft), &dir.path_of(name))?;
-        Ok(dir.sync()?)
+        dir.sync()?;
+        write_twin_without_batches(dir, self.segment, self.size, seal)
     }
 }

@@ -1,5 +1,6 @@
 //! The disk work behind one batch.
 
+use super::twin::{Record, Records};
 use super::{Batch, sealed::encode_seal};
 use crate::catalog::{Extents, Groups, encode_groups};
 use crate::files::{Dir, FileName, preamble};
@@ -38,6 +39,8 @@ pub struct Write {
     /// Where to keep the store as it is before the batch.
     pub aside: Option<String>,
     pub batch: Batch,
+    /// What the twin gets of it.
+    pub record: Records,
     pub is_cached: bool,
     /// Space to set aside for later batches.
     pub reserve: Range<u64>,
@@ -73,6 +76,7 @@ impl Write {
             false => tail.append(offset, bytes)?,
         }
         tail.sync()?;
+        self.record.write(dir)?;
 
         let Some(rollover) = &self.rollover else { return Ok(tail) };
         // The successor comes first, so a sealed segment with none proves that one was lost.
@@ -82,6 +86,8 @@ impl Write {
         tail.append(end, &seal)?;
         tail.truncate(end + seal.len() as u64)?;
         tail.sync()?;
+        let seal = Record::Seal { offset: end, bytes: seal.into() };
+        Records::at(segment, self.record.end()).and(&seal).write(dir)?;
         Ok(next)
     }
 }
@@ -94,5 +100,6 @@ fn create_segment(dir: &Dir, segment: u64, head: &[u8]) -> io::Result<Arc<dyn Fi
     file.sync()?;
     dir.disk.rename(&dir.path_of(draft), &dir.path_of(name))?;
     dir.sync()?;
+    Records::of_head(segment, head.into()).write_as_last(dir)?;
     Ok(file)
 }

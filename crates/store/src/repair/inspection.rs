@@ -8,18 +8,19 @@ use std::sync::Arc;
 
 pub struct Inspection {
     pub name: FileName,
-    /// The tail is read and corrected through the handle that appends to it.
-    tail: Option<(Arc<dyn File>, u64)>,
     progress: Progress,
-    has_started: bool,
 }
 
 enum Progress {
-    Segment(Walk),
+    Segment {
+        tail: Option<(Arc<dyn File>, u64)>,
+        walk: Option<Box<Walk>>,
+    },
     /// Checkpoints and volumes are frames from end to end.
     Frames {
         offset: u64,
         end: u64,
+        has_started: bool,
     },
 }
 
@@ -39,19 +40,21 @@ pub enum Finding {
 impl Inspection {
     /// `tail` gives the file and the end of its durable batches, if the segment has no seal yet.
     pub fn of_segment(name: FileName, tail: Option<(Arc<dyn File>, u64)>) -> Self {
-        Self { name, tail, progress: Progress::Segment(Walk::default()), has_started: false }
+        Self { name, progress: Progress::Segment { tail, walk: None } }
     }
 
     pub fn of_frames(name: FileName, end: u64) -> Self {
-        let progress = Progress::Frames { offset: PREAMBLE_BYTES, end };
-        Self { name, tail: None, progress, has_started: false }
+        Self {
+            name,
+            progress: Progress::Frames { offset: PREAMBLE_BYTES, end, has_started: false },
+        }
     }
 
     /// Returns a finding once it has reached the end.
     pub fn step(&mut self, dir: &Dir, tally: &mut Tally) -> Result<Option<Finding>, Error> {
         let found = unless_damaged(self.check_more(dir, tally))?;
         Ok(found.unwrap_or(Some(match self.progress {
-            Progress::Segment(_) => Finding::Wreck,
+            Progress::Segment { .. } => Finding::Wreck,
             Progress::Frames { offset, .. } => Finding::Frame(offset),
         })))
     }
@@ -66,25 +69,27 @@ impl Inspection {
     }
 
     fn check_more(&mut self, dir: &Dir, tally: &mut Tally) -> Result<Option<Finding>, Error> {
-        let mut file = dir.open_unchecked(self.name)?;
-        if let Some((tail, _)) = &self.tail {
-            file.file = tail.clone();
-        }
-        if !std::mem::replace(&mut self.has_started, true) {
-            // The cache may hold good bytes that the medium has lost.
-            file.file.evict()?;
-            tally.corrected += u64::from(file.check_or_correct_preamble()?);
-        }
         match &mut self.progress {
-            Progress::Segment(walk) => {
-                let spoilt = walk.step(&file, self.tail.as_ref().map(|(_, end)| *end), tally)?;
-                Ok(spoilt.map(|spoilt| match walk {
+            Progress::Segment { tail, walk } => {
+                let walk = match walk {
+                    Some(walk) => walk,
+                    None => walk.insert(Walk::start(dir, self.name, tail.take(), tally)?.into()),
+                };
+                Ok(walk.step(dir, tally)?.map(|spoilt| match walk.has_batches() {
                     _ if spoilt.is_empty() => Finding::Nothing,
-                    Walk::Entries { .. } => Finding::Rewritten(spoilt),
-                    _ => Finding::Entries(spoilt),
+                    true => Finding::Entries(spoilt),
+                    false => Finding::Rewritten(spoilt),
                 }))
             }
-            Progress::Frames { offset, end } => check_frames(&file, offset, *end, tally),
+            Progress::Frames { offset, end, has_started } => {
+                let file = dir.open_unchecked(self.name)?;
+                if !std::mem::replace(has_started, true) {
+                    // The cache may hold good bytes that the medium has lost.
+                    file.file.evict()?;
+                    tally.corrected += u64::from(file.check_or_correct_preamble()?);
+                }
+                check_frames(&file, offset, *end, tally)
+            }
         }
     }
 }

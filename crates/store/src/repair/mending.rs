@@ -134,6 +134,10 @@ impl CheckpointRepair {
     }
 }
 
+fn want_of(entry: &Spoilt) -> Want {
+    Want::Entry { index: entry.index, checksum: entry.location.checksum }
+}
+
 impl Repair {
     /// How many damaged records it stands for.
     pub fn count(&self) -> usize {
@@ -159,9 +163,7 @@ impl Repair {
     pub fn wants(&self) -> Vec<(GroupId, Want)> {
         match self {
             Self::Entries(entries) => (entries.iter().filter(|(_, good)| good.is_none()))
-                .map(|(it, _)| {
-                    (it.group, Want::Entry { index: it.index, checksum: it.location.checksum })
-                })
+                .map(|(it, _)| (it.group, want_of(it)))
                 .collect(),
             Self::Segment { rewrite, .. } => (rewrite.parts.iter())
                 .flat_map(|(group, part)| part.wants().map(|it| (*group, it)))
@@ -179,18 +181,19 @@ impl Repair {
 
     /// Takes a supply, and says whether this repair had a use for it.
     pub fn supply(&mut self, group: GroupId, want: &Want, supply: &Supply) -> bool {
+        // A lost segment has thousands of these, so its wants are not listed for each.
+        if let (Self::Entries(entries), Supply::Entries(supplied)) = (&mut *self, supply) {
+            let is_it = |it: &Spoilt| it.group == group && want_of(it) == *want;
+            let waiting = entries.iter_mut().find(|(it, good)| good.is_none() && is_it(it));
+            let Some((Spoilt { index, location, .. }, good)) = waiting else { return false };
+            *good = supplied.first().cloned().filter(|entry| {
+                entry.len() == location.len as usize && location.holds(group, *index, entry)
+            });
+            return good.is_some();
+        }
         let is_it = |(id, it): &(GroupId, Want)| *id == group && it == want;
         let Some(position) = self.wants().iter().position(is_it) else { return false };
         match (self, want, supply.clone()) {
-            (Self::Entries(entries), _, Supply::Entries(supplied)) => {
-                let mut waiting = entries.iter_mut().filter(|(_, good)| good.is_none());
-                let (spoilt, good) = waiting.nth(position).expect("each has a want");
-                *good = supplied.into_iter().next().filter(|entry| {
-                    entry.len() == spoilt.location.len as usize
-                        && spoilt.location.holds(group, spoilt.index, entry)
-                });
-                good.is_some()
-            }
             (Self::Segment { rewrite, .. }, _, Supply::Entries(entries)) if !entries.is_empty() => {
                 rewrite.supply(group, want.entries().start, entries);
                 true
@@ -237,9 +240,10 @@ impl Repair {
                 let mut file = dir.open_unchecked(name)?;
                 file.file = tail.unwrap_or(file.file);
                 for (spoilt, good) in entries.iter() {
-                    good.as_ref()
-                        .map_or(Ok(()), |it| file.overwrite(spoilt.location.offset, it))?;
+                    good.iter()
+                        .try_for_each(|it| file.file.write_at(spoilt.location.offset, it))?;
                 }
+                file.file.sync()?;
                 let written = entries.extract_if(.., |(_, good)| good.is_some()).count();
                 Ok(Some(Repaired::InPlace(written as u64)))
             }

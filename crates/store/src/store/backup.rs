@@ -200,7 +200,7 @@ fn is_refusal(error: &Error) -> bool {
     matches!(error, Error::Io(why) if why.kind() == ErrorKind::ReadOnlyFilesystem)
 }
 
-/// A store writes only to correct or to set aside what is damaged.
+/// A store writes only to correct what is damaged.
 fn refusal<T>() -> io::Result<T> {
     Err(io::Error::new(ErrorKind::ReadOnlyFilesystem, "a file is damaged"))
 }
@@ -229,10 +229,6 @@ impl Disk for ReadOnlyDisk {
     }
 
     fn link(&self, _: &str, _: &str) -> io::Result<()> {
-        refusal()
-    }
-
-    fn move_dir(&self, _: &str, _: &str) -> io::Result<()> {
         refusal()
     }
 

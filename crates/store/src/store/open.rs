@@ -3,10 +3,10 @@
 use super::{Options, Repairs, Store};
 use crate::backfill::FIRST_COPIED_SEGMENT;
 use crate::catalog::{CheckpointFile, Group};
-use crate::files::{Dir, FileName, OpenFile};
+use crate::files::{Dir, FileName};
 use crate::garbage::Garbage;
 use crate::log::{Log, find_tail};
-use crate::{Disk, Error, GroupId, aside, checkpoint, unless_damaged};
+use crate::{Disk, Error, GroupId, checkpoint, unless_damaged};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -18,8 +18,6 @@ pub struct Recovered {
     pub groups: BTreeMap<GroupId, RecoveredGroup>,
     /// The groups whose newest checkpoint is damaged. Ask [`Store::recover`] once it is repaired.
     pub awaiting_repair: Vec<GroupId>,
-    /// Where the store was set aside, if the end of its log was past repair. It opened without that end.
-    pub set_aside: Option<String>,
     /// The size of a half-written last batch that was dropped.
     pub torn_bytes: u64,
 }
@@ -51,6 +49,7 @@ impl Store {
     ///
     /// It verifies the tail segment and each newest checkpoint, and that every other file exists.
     /// Damage elsewhere is found by the scrubber or by a read. After a mere crash it needs no free space.
+    /// It never opens with less than it has made durable: if it cannot, it is [`Error::Damaged`].
     pub fn open(
         disk: Arc<dyn Disk>,
         dir: &str,
@@ -73,12 +72,6 @@ impl Store {
             }
             dir.suspects().extend(needed.difference(&names).chain(&tail.suspects));
             repairs.repaired = tail.corrected;
-            if tail.is_cut_short {
-                let to = aside::unused_name(&*dir.disk, &dir.path)?;
-                let OpenFile { file, name, .. } = &tail.file;
-                aside::keep(&dir, &**file, *name, file.size()?, &to)?;
-                recovered.set_aside = Some(to);
-            }
             recovered.torn_bytes = tail.settle()?;
             tail.catalog.take_released();
             // A missing file's number must not be given to a new one.
@@ -86,7 +79,11 @@ impl Store {
             // The next rollover uses these two names again, perhaps before a deletion could run.
             let next = tail.file.name.number() + 1;
             needed.extend([FileName::Segment(next), FileName::Draft(next)]);
-            garbage.discard(names.difference(&needed).copied());
+            let is_needed = |name: &FileName| match *name {
+                FileName::Twin(number) => needed.contains(&FileName::Segment(number)),
+                name => needed.contains(&name),
+            };
+            garbage.discard(names.iter().copied().filter(|name| !is_needed(name)));
         }
         let store = Self {
             log: Log::new(dir.clone(), tail),

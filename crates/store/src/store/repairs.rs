@@ -228,7 +228,7 @@ impl Store {
             FileName::Volume(number) => {
                 Some(Inspection::of_frames(name, catalog.volume(number)?.2.size))
             }
-            FileName::Draft(_) => None,
+            FileName::Draft(_) | FileName::Twin(_) => None,
         }
     }
 

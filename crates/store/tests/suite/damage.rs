@@ -1,7 +1,8 @@
 //! What opening a store makes of damage: never a silent loss or a deletion.
 
-use crate::{DIR, entry, files_ending, fill, open, remove_durably, run_of, tiny, try_open};
-use quorate_store::{Disk, Error, SimDisk, Store, quarantine};
+use crate::repair::scrub;
+use crate::{entry, files_ending, fill, open, remove_durably, run_of, tiny, try_open};
+use quorate_store::{Disk, Error, SimDisk, Store, Unsynced, Want};
 use std::sync::Arc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -16,6 +17,10 @@ pub fn offset_of(disk: &SimDisk, path: &str, bytes: &[u8]) -> Option<u64> {
     contents(disk, path).windows(bytes.len()).position(|it| it == bytes).map(|at| at as u64)
 }
 
+pub fn remove_twins(disk: &SimDisk) {
+    files_ending(disk, ".twin").iter().for_each(|path| remove_durably(disk, path));
+}
+
 fn last_index_in(disk: &SimDisk, dir: &str, group: u64) -> u64 {
     Store::open(Arc::new(disk.clone()), dir, tiny()).unwrap().0.last_index(group)
 }
@@ -25,6 +30,8 @@ fn a_bad_last_batch_is_torn_but_a_bad_earlier_one_is_damage() {
     let disk = SimDisk::new(1);
     let mut store = open(&disk);
     fill(&mut store, 1, 4);
+    // As in a store of an earlier release.
+    remove_twins(&disk);
     let (image, tail) = (disk.snapshot(), &files_ending(&disk, ".log")[0]);
     let spoil = |index| {
         disk.restore(&image);
@@ -42,6 +49,22 @@ fn a_bad_last_batch_is_torn_but_a_bad_earlier_one_is_damage() {
 }
 
 #[test]
+fn a_batch_that_was_just_made_durable_is_not_taken_for_torn() {
+    for last in 1..=20 {
+        let disk = SimDisk::new(last);
+        fill(&mut open(&disk), 1, last);
+        disk.power_loss_with(Unsynced::Drop);
+        let holds = |path: &String| Some((path.clone(), offset_of(&disk, path, &entry(last))?));
+        let (path, at) = files_ending(&disk, ".log").iter().find_map(holds).unwrap();
+        disk.open(&path).unwrap().truncate(at - 16).unwrap();
+        let mut store = open(&disk);
+        store.flush().unwrap();
+        assert_eq!(store.last_index(1), last);
+        assert!(matches!(store.wants()[..], [(1, Want::Entry { index, .. })] if index == last));
+    }
+}
+
+#[test]
 fn the_last_entry_of_an_idle_store_is_not_taken_for_torn() {
     let disk = SimDisk::new(1);
     let mut store = open(&disk);
@@ -51,35 +74,98 @@ fn the_last_entry_of_an_idle_store_is_not_taken_for_torn() {
         store.flush().unwrap();
     }
     assert_eq!(store.durable(), 5, "one empty batch is enough");
+    remove_twins(&disk);
     let tail = &files_ending(&disk, ".log")[0];
     disk.flip_bit(tail, offset_of(&disk, tail, &entry(4)).unwrap() * 8).unwrap();
     assert_eq!(open(&disk).last_index(1), 4);
 }
 
-#[test]
-fn a_log_whose_changes_are_past_repair_opens_shorter_and_is_kept_aside() {
+/// A store of 14 entries, of which the tail has the last six, with the paths of the tail and its twin.
+fn with_a_tail() -> (SimDisk, String, String) {
     let disk = SimDisk::new(1);
     fill(&mut open(&disk), 1, 14);
-    let tail = &files_ending(&disk, ".log").pop().unwrap();
-    let at = offset_of(&disk, tail, &entry(11)).unwrap();
-    disk.open(tail).unwrap().write_at(at, &[0; 100]).unwrap();
-    let before = contents(&disk, tail);
+    let [tail, twin] = [".log", ".twin"].map(|kind| files_ending(&disk, kind).pop().unwrap());
+    (disk, tail, twin)
+}
 
-    let (store, recovered) = try_open(&disk).unwrap();
-    assert_eq!((store.last_index(1), store.entry(1, 1).unwrap().to_vec()), (10, entry(1)));
-    disk.power_loss();
-    let copy = recovered.set_aside.unwrap();
-    assert_eq!(contents(&disk, &tail.replace(DIR, &copy)), before);
-    assert_eq!(try_open(&disk).unwrap().1.set_aside, None);
+fn assert_refused(disk: &SimDisk) {
+    let all = || Vec::from_iter(disk.files().into_iter().map(|(path, _)| path));
+    let before = all();
+    // A second start must not find what the first has made of it any better.
+    for _ in 0..2 {
+        assert!(matches!(try_open(disk), Err(Error::Damaged { .. })));
+    }
+    assert_eq!(all(), before);
 }
 
 #[test]
-fn a_lost_tail_is_noticed_and_what_came_before_is_kept() {
-    let disk = SimDisk::new(1);
-    fill(&mut open(&disk), 1, 14);
-    remove_durably(&disk, &files_ending(&disk, ".log").pop().unwrap());
-    let (store, recovered) = try_open(&disk).unwrap();
-    assert!(store.last_index(1) == 8 && recovered.set_aside.is_some());
+fn a_log_whose_changes_are_past_repair_does_not_open() {
+    let (disk, tail, _) = with_a_tail();
+    let at = offset_of(&disk, &tail, &entry(11)).unwrap();
+    disk.open(&tail).unwrap().write_at(at, &[0; 100]).unwrap();
+    remove_twins(&disk);
+    let before = contents(&disk, &tail);
+    assert_refused(&disk);
+    assert_eq!(contents(&disk, &tail), before);
+}
+
+#[test]
+fn a_last_batch_that_is_lost_in_both_copies_is_not_taken_for_torn() {
+    let (disk, tail, twin) = with_a_tail();
+    let at = offset_of(&disk, &tail, &entry(14)).unwrap();
+    disk.open(&tail).unwrap().truncate(at - 16).unwrap();
+    let twin = disk.open(&twin).unwrap();
+    twin.write_at(twin.size().unwrap() - 100, &[0; 100]).unwrap();
+    assert_refused(&disk);
+}
+
+#[test]
+fn a_tail_that_is_lost_with_its_twin_is_not_taken_for_an_unused_one() {
+    let (disk, tail, twin) = with_a_tail();
+    remove_durably(&disk, &twin);
+    let (image, size) = (disk.snapshot(), contents(&disk, &tail).len());
+    let faults: [&dyn Fn(); 4] = [
+        &|| remove_durably(&disk, &tail),
+        &|| disk.open(&tail).unwrap().truncate(0).unwrap(),
+        &|| disk.open(&tail).unwrap().write_at(0, &vec![0; size]).unwrap(),
+        &|| disk.lose_block(&tail, 0).unwrap(),
+    ];
+    for fault in faults {
+        disk.restore(&image);
+        fault();
+        assert_refused(&disk);
+    }
+}
+
+#[test]
+fn a_tail_and_a_twin_of_different_stores_do_not_open_or_change_each_other() {
+    let ((disk, tail, twin), other) = (with_a_tail(), SimDisk::new(2));
+    fill(&mut open(&other), 2, 14);
+    let image = disk.snapshot();
+    for path in [&tail, &twin] {
+        disk.restore(&image);
+        disk.create(path).unwrap().write_at(0, &contents(&other, path)).unwrap();
+        let before = [&tail, &twin].map(|path| contents(&disk, path));
+        assert_refused(&disk);
+        assert_eq!([&tail, &twin].map(|path| contents(&disk, path)), before);
+    }
+}
+
+#[test]
+fn twins_that_are_missing_or_damaged_are_written_again() {
+    let (disk, ..) = with_a_tail();
+    let mut store = open(&disk);
+    let twins =
+        || Vec::from_iter(files_ending(&disk, ".twin").iter().map(|it| contents(&disk, it)));
+    let sound = twins();
+    remove_twins(&disk);
+    scrub(&mut store, 0).unwrap();
+    assert_eq!((twins(), store.health().repaired), (sound.clone(), 0));
+    files_ending(&disk, ".twin").iter().for_each(|path| disk.lose_block(path, 0).unwrap());
+    scrub(&mut store, 60_000).unwrap();
+    disk.power_loss_with(Unsynced::Drop);
+    assert!(twins().iter().zip(&sound).all(|(now, was)| now.starts_with(was)));
+    assert_eq!(store.health().repaired, 2);
 }
 
 #[test]
@@ -107,6 +193,7 @@ fn a_frame_that_is_intact_but_does_not_decode_changes_nothing() {
     let disk = SimDisk::new(1);
     fill(&mut open(&disk), 1, 1);
     let tail = &files_ending(&disk, ".log")[0];
+    remove_twins(&disk);
     // The last batch gets a kind of change that does not exist, under a checksum that fits.
     let at = offset_of(&disk, tail, &entry(1)).unwrap() + entry(1).len() as u64;
     let changes = [1, 1, 99];
@@ -128,8 +215,7 @@ fn a_tail_whose_last_bytes_point_at_a_frame_is_not_sealed() {
     store.flush().unwrap();
     // The first restart removes the padding after the batch.
     for _ in 0..2 {
-        let (store, recovered) = try_open(&disk).unwrap();
-        assert_eq!((store.state(1), recovered.set_aside), (&16u64.to_le_bytes()[..], None));
+        assert_eq!(open(&disk).state(1), 16u64.to_le_bytes());
     }
 }
 
@@ -142,23 +228,11 @@ fn a_missing_log_never_turns_checkpoints_into_garbage() {
     store.checkpoint(1, 3, 0, 1, entry(3), run_of([3]));
     store.flush().unwrap();
     files_ending(&disk, ".log").iter().for_each(|path| remove_durably(&disk, path));
+    remove_twins(&disk);
 
     let files = disk.files();
     assert!(matches!(try_open(&disk), Err(Error::Damaged { .. })));
     assert_eq!(disk.files(), files);
-}
-
-#[test]
-fn a_quarantine_never_overwrites_an_earlier_one() {
-    let disk = SimDisk::new(3);
-    for last in [30, 2] {
-        fill(&mut open(&disk), 1, last);
-        quarantine(&disk, DIR).unwrap();
-        quarantine(&disk, DIR).unwrap();
-        disk.power_loss();
-        assert_eq!(open(&disk).groups().count(), 0);
-    }
-    assert_eq!(["store.aside-1", "store.aside-2"].map(|dir| last_index_in(&disk, dir, 1)), [30, 2]);
 }
 
 #[test]

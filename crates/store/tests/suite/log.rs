@@ -1,9 +1,7 @@
 //! Entries, and the real file system.
 
 use crate::{DIR, entry, files_ending, fill, open, run_of, stamped, tiny};
-use quorate_store::{
-    Disk, Done, Error, Job, MAX_ENTRY_BYTES, RealDisk, SimDisk, Store, quarantine,
-};
+use quorate_store::{Disk, Done, Error, Job, MAX_ENTRY_BYTES, RealDisk, SimDisk, Store};
 use std::sync::Arc;
 
 const _: fn() = || {
@@ -90,7 +88,4 @@ fn a_real_directory_keeps_everything_and_admits_one_owner() {
     assert!(store.entry(1, 21).unwrap() == large);
     assert_eq!(store.get(1, &stamped(42)).unwrap(), Some(entry(42)));
     assert!(store.snapshot(2).checkpoint().unwrap().unwrap().bytes == large);
-
-    quarantine(&*disk, DIR).unwrap();
-    assert!(Store::open(disk, DIR, tiny()).unwrap().1.groups.is_empty());
 }

@@ -1,9 +1,9 @@
 //! Damage is never read as data, and is repaired from a peer or from the store itself.
 
-use crate::damage::offset_of;
+use crate::damage::{offset_of, remove_twins};
 use crate::model::{Player, View, view};
 use crate::{DIR, entry, files_ending, fill, open, remove_durably, stamped, tiny, try_open};
-use quorate_store::{Disk, Error, Options, Run, Scrub, SimDisk, Store, unless_damaged};
+use quorate_store::{Disk, Error, Options, Run, Scrub, SimDisk, SimImage, Store, unless_damaged};
 use std::sync::Arc;
 
 const GROUPS: std::ops::Range<u64> = 0..3;
@@ -67,8 +67,7 @@ fn used_disk(seed: u64) -> SimDisk {
 /// Reads are right or report damage; then the repair leaves nothing to find, even after a power loss.
 fn assert_heals(disk: &SimDisk, peer: &Store, what: &str) {
     let expected = views(peer).unwrap();
-    let (mut store, recovered) = try_open(disk).unwrap_or_else(|error| panic!("{what}: {error}"));
-    assert_eq!(recovered.set_aside, None, "{what}");
+    let (mut store, _) = try_open(disk).unwrap_or_else(|error| panic!("{what}: {error}"));
     let found = unless_damaged(views(&store)).unwrap_or_else(|error| panic!("{what}: {error}"));
     assert!(found.is_none_or(|found| found == expected), "{what} changed what is read");
     mend(&mut store, peer).unwrap();
@@ -102,38 +101,57 @@ fn a_flipped_bit_in_any_byte_is_repaired() {
 }
 
 #[test]
-fn a_lost_cut_or_zeroed_file_is_replaced() {
+fn a_lost_cut_zeroed_or_unreadable_file_is_replaced() {
     for seed in 0..12 {
+        println!("seed {seed}");
         let disk = used_disk(seed);
         let (image, peer) = (disk.snapshot(), open(&copy_of(&disk)));
-        let tail = files_ending(&disk, ".log").pop().unwrap();
-        for (path, size) in disk.files().into_iter().filter(|(path, _)| *path != tail) {
-            disk.restore(&image);
-            remove_durably(&disk, &path);
-            assert_heals(&disk, &peer, &format!("{seed}: losing {path}"));
-            for keep in (0..size).step_by(197) {
-                disk.restore(&image);
-                let zeros = vec![0; (size - keep).min(150) as usize];
-                disk.open(&path).unwrap().write_at(keep, &zeros).unwrap();
-                assert_heals(&disk, &peer, &format!("{seed}: zeroing {path} at {keep}"));
-                disk.restore(&image);
-                disk.open(&path).unwrap().truncate(keep).unwrap();
-                assert_heals(&disk, &peer, &format!("{seed}: cutting {path} at {keep}"));
-            }
+        for (path, size) in disk.files() {
+            assert_heals_after_each_fault(&disk, &image, &peer, (&path, size));
         }
     }
 }
 
-fn lose_all_but_the_tail(disk: &SimDisk) {
+fn assert_heals_after_each_fault(
+    disk: &SimDisk,
+    image: &SimImage,
+    peer: &Store,
+    (path, size): (&str, u64),
+) {
+    disk.restore(image);
+    remove_durably(disk, path);
+    assert_heals(disk, peer, &format!("losing {path}"));
+    for keep in (0..size).step_by(197) {
+        disk.restore(image);
+        let zeros = vec![0; (size - keep).min(150) as usize];
+        disk.open(path).unwrap().write_at(keep, &zeros).unwrap();
+        assert_heals(disk, peer, &format!("zeroing {path} at {keep}"));
+        disk.restore(image);
+        disk.open(path).unwrap().truncate(keep).unwrap();
+        assert_heals(disk, peer, &format!("cutting {path} at {keep}"));
+        disk.restore(image);
+        disk.lose_block(path, keep).unwrap();
+        assert_heals(disk, peer, &format!("losing the block of {path} at {keep}"));
+    }
+}
+
+fn lose_all_but_the_tail(disk: &SimDisk, keeps_twins: bool) {
     let tail = files_ending(disk, ".log").pop().unwrap();
-    disk.files().iter().filter(|it| it.0 != tail).for_each(|it| remove_durably(disk, &it.0));
+    let is_kept = |path: &str| path == tail || keeps_twins && path.ends_with(".twin");
+    disk.files().iter().filter(|it| !is_kept(&it.0)).for_each(|it| remove_durably(disk, &it.0));
 }
 
 #[test]
 fn a_crash_or_a_full_disk_at_any_write_only_delays_a_repair() {
+    for keeps_twins in [false, true] {
+        only_delay_a_repair(keeps_twins);
+    }
+}
+
+fn only_delay_a_repair(keeps_twins: bool) {
     let disk = disk_with_every_kind();
     let peer = open(&copy_of(&disk));
-    lose_all_but_the_tail(&disk);
+    lose_all_but_the_tail(&disk, keeps_twins);
     let image = disk.snapshot();
     for writes in 0.. {
         disk.restore(&image);
@@ -310,18 +328,59 @@ fn a_peer_that_has_trimmed_further_does_not_lend_its_shorter_archive() {
 
 #[test]
 fn a_lost_segment_does_not_wait_for_entries_that_a_trim_lets_go() {
-    let disk = SimDisk::new(1);
-    let mut store = open(&disk);
-    fill(&mut store, 1, 40);
-    store.checkpoint(1, 12, 0, 13, entry(12), Run::new());
-    store.flush().unwrap();
-    let mut peer = open(&copy_of(&disk));
-    peer.trim(1, 1).unwrap();
-    remove_durably(&disk, &files_ending(&disk, ".log")[1]);
-    let mut store = open(&disk);
-    assert!(!borrow(&mut store, &[&peer]).unwrap());
+    for has_twin in [false, true] {
+        let disk = SimDisk::new(1);
+        let mut store = open(&disk);
+        fill(&mut store, 1, 40);
+        store.checkpoint(1, 12, 0, 13, entry(12), Run::new());
+        store.flush().unwrap();
+        let mut peer = open(&copy_of(&disk));
+        peer.trim(1, 1).unwrap();
+        remove_durably(&disk, &files_ending(&disk, ".log")[1]);
+        if !has_twin {
+            remove_twins(&disk);
+        }
+        let mut store = open(&disk);
+        // With their checksums, the later entries are taken one by one.
+        assert_eq!(borrow(&mut store, &[&peer]).unwrap(), has_twin);
+        assert_ne!(store.health().damaged, 0);
 
-    store.trim(1, 1).unwrap();
-    while borrow(&mut store, &[&peer]).unwrap() {}
-    assert_sound(&disk, &peer, "a trim within the lost segment");
+        store.trim(1, 1).unwrap();
+        while borrow(&mut store, &[&peer]).unwrap() {}
+        assert_sound(&disk, &peer, "a trim within the lost segment");
+    }
+}
+
+#[test]
+fn a_sealed_segment_without_a_twin_is_replaced_all_the_same() {
+    for seed in 0..12 {
+        let disk = used_disk(seed);
+        let peer = open(&copy_of(&disk));
+        remove_twins(&disk);
+        let (image, mut sealed) = (disk.snapshot(), disk.files());
+        sealed.retain(|(path, _)| path.ends_with(".log"));
+        sealed.pop();
+        for (path, size) in sealed {
+            assert_heals_after_each_fault(&disk, &image, &peer, (&path, size));
+        }
+    }
+}
+
+/// Only a store that lacks an entry's place would have to take it from a peer.
+#[test]
+fn a_segment_that_has_lost_its_end_keeps_the_entries_before() {
+    let (written, copied) = (SimDisk::new(1), SimDisk::new(2));
+    let mut store = open(&written);
+    fill(&mut store, 1, 20);
+    store.checkpoint(1, 20, 0, 1, entry(20), Run::new());
+    store.flush().unwrap();
+    open(&copied).copy_group(&store, 1).unwrap();
+    for disk in [written, copied] {
+        let holds = |path: &String| Some((path.clone(), offset_of(&disk, path, &entry(4))?));
+        let (path, at) = files_ending(&disk, ".log").iter().find_map(holds).unwrap();
+        disk.open(&path).unwrap().truncate(at).unwrap();
+        let mut store = open(&disk);
+        scrub(&mut store, 0).unwrap();
+        assert_eq!(store.entry(1, 3).unwrap(), entry(3), "{path}");
+    }
 }

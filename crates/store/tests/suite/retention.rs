@@ -57,7 +57,7 @@ fn no_file_outlives_the_groups_that_needed_it() {
         (0..3).for_each(|group| player.store.drop_group(group));
         player.flush().unwrap();
         let files = files_ending(&player.disk, "");
-        assert_eq!(files.len(), 1, "seed {seed} left more than the tail: {files:?}");
+        assert_eq!(files.len(), 2, "seed {seed} left more than the tail and its twin: {files:?}");
     }
 }
 

@@ -16,15 +16,11 @@ use super::format::{Entry, Header, State, encode};
 use crate::{Error, STORE_DIR};
 
 /// Opens a witness's store. Each shard's ledger is the group of that number, and the detached
-/// orders are a later group. It is [`Error::Damaged`] only if no catalog can be read.
+/// orders are a later group. It is [`Error::Damaged`] only if the end of its log is past repair.
 pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64) -> Result<Store, Error> {
     // Recent records are read on the node's loop, to pass them on and to link new ones to them.
     let options = Options { segment_bytes, is_cached: true, ..Options::default() };
-    let (store, recovered) = Store::open(disk, STORE_DIR, options)?;
-    if let Some(copy) = &recovered.set_aside {
-        tracing::error!(copy, "the end of the witness's log is past repair; starting without it");
-    }
-    Ok(store)
+    Ok(Store::open(disk, STORE_DIR, options)?.0)
 }
 
 /// Names a prefix of a ledger to a lender.

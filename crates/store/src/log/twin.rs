@@ -1,0 +1,265 @@
+//! A second copy of the bytes of a segment that no peer has: all but its entries.
+//!
+//! ```text
+//! twin = ("QRTT" frame(record))...
+//! ```
+//!
+//! There is a record for the head, for each batch and for the seal. It is written only once its bytes
+//! are durable in the segment, and a batch counts as durable only once its record is. So a batch of
+//! which the twin has any trace is not torn, and one that a sound twin lacks was never acknowledged.
+//!
+//! The twin follows from the segment byte for byte, so either is mended in place from the other.
+
+use super::sealed::Sealed;
+use super::{batch, encode_empty_head};
+use crate::files::{
+    Dir, FRAME_HEADER_BYTES, FileName, OpenFile, PREAMBLE_BYTES, checksum, encode, u32_at, u64_at,
+};
+use crate::{Error, File, unless_damaged};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+const MAGIC: &[u8; 4] = b"QRTT";
+
+#[derive(Serialize, Deserialize)]
+pub enum Record {
+    /// The preamble and the first frame.
+    Head(Bytes),
+    /// The frame of `changes` follows the header and `entry_bytes` of entries.
+    Batch {
+        offset: u64,
+        header: Bytes,
+        entry_bytes: u64,
+        changes: Bytes,
+    },
+    Seal {
+        offset: u64,
+        bytes: Bytes,
+    },
+}
+
+impl Record {
+    /// Its bytes, with their offsets in the segment.
+    fn parts(&self) -> Vec<(u64, &[u8])> {
+        match self {
+            Self::Head(bytes) => vec![(0, bytes)],
+            Self::Batch { offset, header, entry_bytes, changes } => {
+                vec![(*offset, header), (offset + header.len() as u64 + entry_bytes, changes)]
+            }
+            Self::Seal { offset, bytes } => vec![(*offset, bytes)],
+        }
+    }
+
+    fn offset(&self) -> u64 {
+        match self {
+            Self::Head(_) => 0,
+            Self::Batch { offset, .. } | Self::Seal { offset, .. } => *offset,
+        }
+    }
+
+    /// Where the segment ends, if this is its seal.
+    fn segment_size(&self) -> Option<u64> {
+        let Self::Seal { offset, bytes } = self else { return None };
+        Some(offset + bytes.len() as u64)
+    }
+
+    fn is_in(&self, file: &OpenFile) -> Result<bool, Error> {
+        for (offset, bytes) in self.parts() {
+            if unless_damaged(file.read(offset, bytes.len() as u64))?.as_deref() != Some(bytes) {
+                return Ok(false);
+            }
+        }
+        Ok(self.segment_size().is_none() || self.segment_size() == Some(file.file.size()?))
+    }
+
+    /// Whether a file that lacks this record has another in its place, which passes its checksum.
+    fn is_rivalled_in(&self, file: &OpenFile) -> Result<bool, Error> {
+        Ok(match self {
+            Self::Head(head) => unless_damaged(file.frame(PREAMBLE_BYTES))?
+                .is_some_and(|(found, _)| found != head[HEAD_PAYLOAD..]),
+            Self::Batch { offset, .. } => unless_damaged(batch::read(file, *offset))?.is_some(),
+            // No checksum covers a seal's locations, so only its place tells.
+            Self::Seal { offset, .. } => {
+                unless_damaged(Sealed::open(file.clone()))?.is_some_and(|it| it.start() != *offset)
+            }
+        })
+    }
+}
+
+const HEAD_PAYLOAD: usize = (PREAMBLE_BYTES + FRAME_HEADER_BYTES) as usize;
+
+/// Consecutive records, as a twin should hold them.
+pub struct Records {
+    segment: u64,
+    start: u64,
+    bytes: Vec<u8>,
+}
+
+impl Records {
+    /// None yet. They will lie from `start` in the twin.
+    pub fn at(segment: u64, start: u64) -> Self {
+        Self { segment, start, bytes: Vec::new() }
+    }
+
+    pub fn of_head(segment: u64, head: Vec<u8>) -> Self {
+        Self::at(segment, 0).and(&Record::Head(head.into()))
+    }
+
+    pub fn and(mut self, record: &Record) -> Self {
+        self.push(record);
+        self
+    }
+
+    pub fn push(&mut self, record: &Record) {
+        self.bytes.extend(MAGIC);
+        FileName::Twin(self.segment).put_frame(&mut self.bytes, self.start, &encode(record));
+    }
+
+    pub fn end(&self) -> u64 {
+        self.start + self.bytes.len() as u64
+    }
+
+    /// Durably writes them, and leaves the rest of the twin as it is.
+    pub fn write(&self, dir: &Dir) -> io::Result<()> {
+        let file = self.open(dir)?;
+        file.write_at(self.start, &self.bytes)?;
+        file.sync()
+    }
+
+    /// The same, and ends the twin with them.
+    pub fn write_as_last(&self, dir: &Dir) -> io::Result<()> {
+        let file = self.open(dir)?;
+        if file.size()? > self.end() {
+            file.truncate(self.end())?;
+            file.sync()?;
+        }
+        self.write(dir)
+    }
+
+    /// Each write opens the twin by its name, so that none goes to a file that has been deleted.
+    fn open(&self, dir: &Dir) -> io::Result<Arc<dyn File>> {
+        let name = FileName::Twin(self.segment);
+        match dir.disk.open(&dir.path_of(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                let file = dir.create(name)?;
+                dir.sync().map(|()| file)
+            }
+            opened => opened,
+        }
+    }
+}
+
+/// Writes the twin of a segment that was rewritten or copied, once its `seal` is durable at `offset`.
+pub fn write_twin_without_batches(
+    dir: &Dir,
+    segment: u64,
+    offset: u64,
+    seal: Vec<u8>,
+) -> Result<(), Error> {
+    let head = Records::of_head(segment, encode_empty_head(segment));
+    if_there_is_room(head.and(&Record::Seal { offset, bytes: seal.into() }).write_as_last(dir))
+}
+
+/// For a write of records on which no acknowledgement waits. The scrubber will try again.
+pub fn if_there_is_room(written: io::Result<()>) -> Result<(), Error> {
+    match written.map_err(Error::from) {
+        Err(Error::Full) => Ok(()),
+        Err(Error::Io(error)) if error.kind() == ErrorKind::ReadOnlyFilesystem => Ok(()),
+        result => result,
+    }
+}
+
+/// A twin as it was found. One that is missing is empty.
+#[derive(Default)]
+pub struct Twin {
+    bytes: Vec<u8>,
+    /// The sound records that have not been compared with the segment yet.
+    records: VecDeque<Record>,
+}
+
+/// What [`Twin::restore`] did.
+pub enum Restored {
+    Records(u64),
+    /// Both files are sound, and they differ. So one of them belongs to another store.
+    Mismatch,
+}
+
+impl Twin {
+    pub fn read(dir: &Dir, segment: u64) -> Result<Self, Error> {
+        let opened = dir.unsuspecting().open_unchecked(FileName::Twin(segment));
+        let Some(file) = unless_damaged(opened)? else { return Ok(Self::default()) };
+        file.file.evict()?;
+        let bytes = file.read_what_is_left(0, file.file.size()?)?;
+        let (mut records, mut at) = (VecDeque::new(), 0);
+        while at < bytes.len() {
+            let Some(payload) = payload_at(&bytes, segment, at) else {
+                at += 1;
+                continue;
+            };
+            records.push_back(file.parse(at as u64, payload)?);
+            at += MAGIC.len() + FRAME_HEADER_BYTES as usize + payload.len();
+        }
+        Ok(Self { bytes, records })
+    }
+
+    pub fn size(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    /// Whether it tells how to make a missing segment again, with a checksum for each entry.
+    pub fn has_batches(&self) -> bool {
+        self.records.iter().any(|it| matches!(it, Record::Batch { .. }))
+    }
+
+    /// Puts back what the segment lacks of the records that begin before `until`.
+    pub fn restore(&mut self, file: &OpenFile, until: u64) -> Result<Restored, Error> {
+        let mut count = 0;
+        while let Some(record) = self.records.pop_front_if(|it| it.offset() < until) {
+            if record.is_in(file)? {
+                continue;
+            }
+            if record.is_rivalled_in(file)? {
+                self.records.clear();
+                return Ok(Restored::Mismatch);
+            }
+            for (offset, bytes) in record.parts() {
+                file.file.write_at(offset, bytes)?;
+            }
+            record.segment_size().map_or(Ok(()), |size| file.file.truncate(size))?;
+            count += 1;
+        }
+        if count > 0 {
+            file.file.sync()?;
+        }
+        Ok(Restored::Records(count))
+    }
+
+    /// Makes it begin with `wanted`, and end there too if the segment `is_sealed`. Says whether it was
+    /// damaged. To be short is no damage: a store that was upgraded or restored begins without twins.
+    pub fn mend(&self, dir: &Dir, wanted: &Records, is_sealed: bool) -> Result<bool, Error> {
+        let found = match is_sealed {
+            true => &self.bytes,
+            false => &self.bytes[..self.bytes.len().min(wanted.bytes.len())],
+        };
+        if found != wanted.bytes {
+            if_there_is_room(if is_sealed {
+                wanted.write_as_last(dir)
+            } else {
+                wanted.write(dir)
+            })?;
+        }
+        Ok(!wanted.bytes.starts_with(found))
+    }
+}
+
+/// The payload of the record at `at`, if a sound one begins there.
+fn payload_at(twin: &[u8], segment: u64, at: usize) -> Option<&[u8]> {
+    let frame = twin[at..].strip_prefix(MAGIC)?;
+    let (header, rest) = frame.split_at_checked(FRAME_HEADER_BYTES as usize)?;
+    let payload = rest.get(..u32_at(header, 0) as usize)?;
+    (checksum(payload, (segment, (at + MAGIC.len()) as u64)) == u64_at(header, 4))
+        .then_some(payload)
+}
