@@ -119,6 +119,11 @@ impl Followed {
     pub fn takes(&self, shard: ShardId) -> bool {
         shard % self.part.1 == self.part.0
     }
+
+    /// Those that it reads, in a network of so many.
+    pub fn shards(&self, count: u32) -> Vec<ShardId> {
+        self.selection().shards(count).filter(|it| self.takes(*it)).collect()
+    }
 }
 
 impl Record {

@@ -19,7 +19,7 @@ use std::sync::{Arc, Mutex};
 use std::{ffi::OsString, pin::pin, time::Duration};
 use tokio::process::{Child, Command};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// Between the tries to reach the cluster.
 const PAUSE: Duration = Duration::from_millis(500);
@@ -27,6 +27,8 @@ const PAUSE: Duration = Duration::from_millis(500);
 const GRACE: Duration = Duration::from_secs(5);
 /// How long it goes on with what it has read, once the feed has failed for good.
 const LAST_MINUTE: Duration = Duration::from_secs(60);
+/// How long after its state was made `--from-now` may still find a shard's place, and that be no gap.
+const NOW_LASTS: Duration = Duration::from_secs(5);
 const REPORT_EVERY: Duration = Duration::from_millis(100);
 /// The committees of one shard that are proved or read again together. A shard that is away has only its own.
 const TASKS_PER_SHARD: usize = 64;
@@ -82,7 +84,7 @@ enum Event {
     Reread(Name, Result<Box<Outcomes>>),
     Proofs(Name, Vec<Id>, Result<(Word, Vec<Result<Proven>>)>),
     Answer(Name, Id, Answer),
-    Reading(Option<u64>),
+    Reading(bool),
 }
 
 impl Executor {
@@ -144,16 +146,25 @@ impl Executor {
     async fn open_feed(&mut self, host: &impl Host) -> Result<(Feed, u32)> {
         let follows = self.origin.follows;
         let (client, once) = (host.client(), self.options.rules.once);
+        let selection = Selection { proofs: true, ..follows.selection() };
+        let from_now = self.origin.from_now || self.options.from_now;
+        if from_now && self.is_new {
+            self.start_from_now(host, &selection).await?;
+        }
         let count =
             persist(host, once, async || Ok(client.network().await?.shards.len() as u32)).await?;
         if let Some(committee) = follows.committee {
             persist(host, once, async || host.live(committee).await).await?;
         }
-        let selection = Selection { proofs: true, ..follows.selection() };
-        let shards = Vec::from_iter(selection.shards(count).filter(|it| follows.takes(*it)));
-        let from_now = self.origin.from_now || self.options.from_now;
-        if from_now {
-            self.start_from_now(host, &selection, &shards).await?;
+        let shards = follows.shards(count);
+        for shard in
+            shards.iter().filter(|it| from_now && !self.machine.bookmarks().contains_key(it))
+        {
+            let what = format!(
+                "shard {shard} gave no place when --from-now began, so what it approves before it gives one is skipped"
+            );
+            ensure!(self.options.rules.allow_gaps, Halt::Gap(what));
+            host.note(&format!("GAP: {what}"));
         }
         let after = self.machine.bookmarks().clone();
         let options = FeedOptions { selection, after, from_now, shards: Some(shards) };
@@ -162,44 +173,44 @@ impl Executor {
 
     /// "Now" is when the state was made. A shard that gives no place then has none later: what it
     /// approves from then on cannot be told from what it approved before.
-    async fn start_from_now(
-        &mut self,
-        host: &impl Host,
-        selection: &Selection,
-        shards: &[ShardId],
-    ) -> Result<()> {
-        if self.is_new {
-            let ask = async |shard: &ShardId| {
-                let query = FeedQuery {
-                    shard: *shard,
-                    selection: selection.clone(),
-                    from_now: true,
-                    ..FeedQuery::default()
-                };
-                let page = host.client().outcomes(query).await?;
-                let record = Record::Bookmark(page.shard, page.bookmark);
-                let changes = [(record.key(), Some(record.clone()))].into();
-                save(&self.store, changes).await.map(|orders| (record, orders))
-            };
-            for answer in join_all(shards.iter().map(ask)).await {
-                match answer {
-                    Ok((record, orders)) => {
-                        let orders = orders.into_iter().map(|it| Record::Order(0, it));
-                        orders.chain([record]).for_each(|it| self.machine.load(it));
-                    }
-                    Err(why) if is_unanswered(&why) => {}
-                    Err(why) => return Err(why),
-                }
+    async fn start_from_now(&mut self, host: &impl Host, selection: &Selection) -> Result<()> {
+        let (client, began) = (host.client(), Instant::now());
+        let Some(network) = answer_by(began + NOW_LASTS, client.network()).await? else {
+            return Ok(());
+        };
+        let ask = |shard| {
+            let selection = selection.clone();
+            let query = FeedQuery { shard, selection, from_now: true, ..FeedQuery::default() };
+            answer_by(began + NOW_LASTS, client.outcomes(query))
+        };
+        let shards = self.origin.follows.shards(network.shards.len() as u32);
+        let keep = async |shard| {
+            let Some(page) = ask(shard).await? else { return Ok(Vec::new()) };
+            if let late @ 1.. = began.elapsed().as_secs() {
+                host.note(&format!(
+                    "shard {shard} was slow, so --from-now begins {late} s late there"
+                ));
             }
-        }
-        for shard in shards.iter().filter(|it| !self.machine.bookmarks().contains_key(it)) {
-            let what = format!(
-                "shard {shard} gave no place when --from-now began, so what it approves before it gives one is skipped"
-            );
-            ensure!(self.options.rules.allow_gaps, Halt::Gap(what));
-            host.note(&format!("GAP: {what}"));
+            let record = Record::Bookmark(page.shard, page.bookmark);
+            let orders = save(&self.store, [(record.key(), Some(record.clone()))].into()).await?;
+            anyhow::Ok(orders.into_iter().map(|it| Record::Order(0, it)).chain([record]).collect())
+        };
+        for records in join_all(shards.into_iter().map(keep)).await {
+            records?.into_iter().for_each(|it| self.machine.load(it));
         }
         Ok(())
+    }
+}
+
+/// Nothing, if the cluster gives no answer by then.
+async fn answer_by<T>(
+    deadline: Instant,
+    request: impl Future<Output = Result<T, Failure>>,
+) -> Result<Option<T>> {
+    // A process that was stopped finds its answer and the deadline together.
+    match timeout_at(deadline, request).await.map(|it| it.map_err(Error::from)) {
+        Ok(Err(why)) if !is_unanswered(&why) => Err(why),
+        answer => Ok(answer.ok().and_then(Result::ok).filter(|_| Instant::now() <= deadline)),
     }
 }
 
@@ -362,9 +373,7 @@ impl<'a, H: Host> Shell<'a, H> {
                 }
                 self.machine.handle_answer(committee, id, answer);
             }
-            Event::Reading(probe) => {
-                probe.into_iter().for_each(|it| self.machine.handle_reading(it))
-            }
+            Event::Reading(is_reading) => self.machine.handle_reading(is_reading),
         }
         Ok(())
     }
@@ -428,13 +437,19 @@ impl<'a, H: Host> Shell<'a, H> {
                     for answer in self.program.give(lines) {
                         self.spawn(answer.map(move |(id, it)| Event::Answer(committee, id, it)));
                     }
+                    if self.program.has_ended() {
+                        self.machine.handle_reading(false);
+                    }
                 }
                 Effect::Kill(id) => self.program.kill(id),
-                Effect::Probe(probe) => {
-                    self.spawn(
-                        self.program.probe().map(move |it| Event::Reading(it.then_some(probe))),
-                    );
-                }
+                Effect::Probe => match self.program.probe() {
+                    Ok(is_reading) => self.spawn(is_reading.map(Event::Reading)),
+                    // The next payment then fails, and so has its pause.
+                    Err(why) => {
+                        self.host.note(&format!("{why:#}"));
+                        self.machine.handle_reading(true);
+                    }
+                },
                 Effect::Note(text) => self.host.note(&text),
             }
         }

@@ -2,7 +2,7 @@
 
 use super::ledger::Ledger;
 use super::places::Places;
-use super::{Census, Effect, Rules};
+use super::{Census, Effect, Probes, Rules};
 use crate::record::Obstacle;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::Outcomes;
@@ -20,6 +20,14 @@ impl Counter {
     }
 }
 
+/// Whether the program would take a line at once.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Intake {
+    Unknown,
+    Probed { since: Millis, is_noted: bool },
+    Ready,
+}
+
 pub struct Context {
     pub rules: Rules,
     pub now: Millis,
@@ -27,6 +35,7 @@ pub struct Context {
     pub effects: VecDeque<Effect>,
     pub ledger: Ledger,
     pub places: Places,
+    pub intake: Intake,
     pub census: Census,
     /// The lanes that wait for the next save.
     pub marking: Vec<Name>,
@@ -51,6 +60,7 @@ impl Context {
             effects: VecDeque::new(),
             ledger: Ledger::default(),
             places: Places::new(rules.places),
+            intake: if rules.probes == Probes::Never { Intake::Ready } else { Intake::Unknown },
             census: Census::default(),
             marking: Vec::new(),
             endings: Counter::default(),

@@ -1,7 +1,7 @@
 //! One committee's approvals, and the step at which the first of them is.
 
-use super::context::{Context, Counter};
-use super::{Answer, Effect, PATIENCE, Proofs, Proven, Rules, Trouble, Word};
+use super::context::{Context, Counter, Intake};
+use super::{Answer, Effect, PATIENCE, Probes, Proofs, Proven, Rules, Trouble, Word};
 use crate::record::{Approval, Backlog, Key, Obstacle, Record};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, Ending, Outcomes};
@@ -363,7 +363,8 @@ impl Lane {
         if self.judge != Some(word) {
             self.drop_stages(|stage| matches!(stage, Stage::Proven(..)));
         }
-        if matches!(self.step, Step::Asking) && self.queue.front().is_some_and(Entry::is_ready) {
+        let has_turn = matches!(self.step, Step::Asking) && cx.intake == Intake::Ready;
+        if has_turn && self.queue.front().is_some_and(Entry::is_ready) {
             self.start(cx);
         } else {
             self.go_on(cx);
@@ -386,7 +387,10 @@ impl Lane {
         cx.running += lines.len();
         let paying = Step::Paying { since: cx.now, owed: lines.len(), failure: None };
         self.enter(paying, Some(PATIENCE), cx);
-        cx.places.start(self.committee);
+        if cx.rules.probes == Probes::BeforeEachLine {
+            cx.intake = Intake::Unknown;
+            cx.places.free(self.committee);
+        }
         cx.effects.push_back(Effect::Start(self.committee, lines));
     }
 
@@ -436,9 +440,7 @@ impl Lane {
                 }
             }
             Step::Paying { .. } => {
-                if !cx.rules.must_probe {
-                    cx.places.free(self.committee);
-                }
+                cx.places.free(self.committee);
                 if self.obstacle().is_none() {
                     self.set_obstacle(Some(Obstacle::Slow), cx);
                 }

@@ -6,7 +6,8 @@
 //! 1. **Prove** it against the committee's chain. One that rests on a revoked key is held.
 //! 2. **Mark** it as started, on disk. That save also fetches new orders. So a skip either finds the
 //!    mark and says so, or is seen before the payment starts.
-//! 3. Wait for one of the [`places`], where a payment can start at once.
+//! 3. Wait for one of the [`places`], where a payment can start at once. A long-lived program must
+//!    have shown that it is reading.
 //! 4. **Ask** for the live epoch. This comes last, so that nothing waits between the answer and the
 //!    start. If the committee has rotated since step 1, it begins again.
 //! 5. **Start** it, and forget it once the program has said that it is done.
@@ -19,7 +20,7 @@ mod ledger;
 mod places;
 
 use crate::record::{Changes, Hold, Obstacle, Order, Record};
-use context::Context;
+use context::{Context, Intake};
 use lane::Lane;
 use quorate_client::Bookmarks;
 use quorate_crypto::Hash;
@@ -31,6 +32,8 @@ use std::collections::{BTreeSet, HashMap};
 pub const PATIENCE: Millis = 1000;
 /// A save that no payment waits for comes this often. It is also how soon an order is seen.
 const SAVE_EVERY: Millis = 100;
+/// The operator is told of a program that has kept a payment waiting for so long, and has no other.
+const IDLE_PROGRAM: Millis = 5 * PATIENCE;
 
 /// How a program takes its payments, and what the executor keeps ready for it.
 #[derive(Debug, Clone, Copy)]
@@ -39,8 +42,7 @@ pub struct Rules {
     pub places: usize,
     /// What the program is given of one committee, for one read of its live epoch.
     pub lines_at_once: usize,
-    /// A line could wait unread behind a slow payment, so that keeps its place until the program reads on.
-    pub must_probe: bool,
+    pub probes: Probes,
     /// How many of a committee's approvals share one save.
     pub marked_ahead: usize,
     /// How many share one proof. It is at least `marked_ahead`.
@@ -52,6 +54,14 @@ pub struct Rules {
     /// A lane that meets an obstacle does not try again.
     pub once: bool,
     pub allow_gaps: bool,
+}
+
+/// When a program must show that it is reading. Otherwise its line could wait in the pipe through a freeze.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Probes {
+    Never,
+    AtEachStart,
+    BeforeEachLine,
 }
 
 /// The machine's caller does these, and answers each as its comment says.
@@ -69,8 +79,8 @@ pub enum Effect {
     Start(Name, Vec<(Id, String)>),
     /// End whatever works on this payment. Its answer comes once nothing does.
     Kill(Id),
-    /// [`Machine::handle_reading`] with this number, once the program wants a line after those that it has.
-    Probe(u64),
+    /// [`Machine::handle_reading`], once the program wants a line after those that it has, or has ended.
+    Probe,
     /// Tell the operator.
     Note(String),
 }
@@ -123,7 +133,7 @@ pub struct Census {
     pub unpinned: usize,
     pub frozen: usize,
     pub failing: usize,
-    /// The longest that the program has owed an answer.
+    /// The longest that the program has owed an answer, or has not read while a payment waits.
     pub longest_wait: Millis,
 }
 
@@ -224,8 +234,9 @@ impl Machine {
         self.in_lane(committee, |lane, cx| lane.settle(id, answer, cx));
     }
 
-    pub fn handle_reading(&mut self, probe: u64) {
-        self.cx.places.free_probed(probe);
+    /// The answer to a probe. Also call it with false if an [`Effect::Start`] finds that the program has ended.
+    pub fn handle_reading(&mut self, is_reading: bool) {
+        self.cx.intake = if is_reading { Intake::Ready } else { Intake::Unknown };
     }
 
     /// No more pages come. Each lane goes on until it is empty, or has met an obstacle once more.
@@ -282,10 +293,14 @@ impl Machine {
     /// It visits every lane.
     pub fn census(&self) -> Census {
         let paying = self.lanes.values().filter_map(Lane::paying_since);
+        let probed = match self.cx.intake {
+            Intake::Probed { since, .. } if self.cx.places.is_wanted() => Some(since),
+            _ => None,
+        };
         Census {
             queued: self.lanes.values().map(Lane::length).sum(),
             held: self.cx.ledger.held(),
-            longest_wait: paying.min().map_or(0, |since| self.cx.now - since),
+            longest_wait: paying.chain(probed).min().map_or(0, |since| self.cx.now - since),
             ..self.cx.census
         }
     }
@@ -293,13 +308,12 @@ impl Machine {
     /// Shares out what the lanes have in common: the places, the disk and the window.
     fn arrange(&mut self) {
         while !self.cx.is_stopping
+            && self.cx.intake == Intake::Ready
             && let Some(committee) = self.cx.places.grant(self.cx.now)
         {
             self.in_lane(committee, Lane::take_turn);
         }
-        if self.cx.rules.must_probe && !self.cx.is_stopping {
-            self.cx.effects.extend(self.cx.places.probe().map(Effect::Probe));
-        }
+        self.probe();
         if self.saving.is_none() && (!self.cx.marking.is_empty() || self.cx.now >= self.next_save) {
             self.saving = Some(std::mem::take(&mut self.cx.marking));
             self.next_save = self.cx.now + SAVE_EVERY;
@@ -310,6 +324,27 @@ impl Machine {
             self.full_since.get_or_insert(self.cx.now);
         } else if kept <= window / 2 {
             self.full_since = None;
+        }
+    }
+
+    fn probe(&mut self) {
+        let cx = &mut self.cx;
+        match cx.intake {
+            // No payment has used that answer, and it would be stale for the next.
+            Intake::Ready if cx.rules.probes == Probes::BeforeEachLine && cx.places.is_unused() => {
+                cx.intake = Intake::Unknown;
+            }
+            Intake::Unknown if cx.places.is_wanted() && !cx.is_stopping => {
+                cx.intake = Intake::Probed { since: cx.now, is_noted: false };
+                cx.effects.push_back(Effect::Probe);
+            }
+            Intake::Probed { since, is_noted: false }
+                if cx.running == 0 && cx.now >= since + IDLE_PROGRAM =>
+            {
+                cx.intake = Intake::Probed { since, is_noted: true };
+                cx.note("the program is not reading its input, so payments wait".into());
+            }
+            _ => {}
         }
     }
 
@@ -355,7 +390,7 @@ impl Rules {
         Self {
             places: jobs,
             lines_at_once: 1,
-            must_probe: false,
+            probes: Probes::Never,
             marked_ahead: 1,
             proven_ahead: 64,
             window: 16_384,
@@ -367,13 +402,13 @@ impl Rules {
 
     /// For one that is started once, and is given a line only when it wants one.
     pub fn long_lived() -> Self {
-        Self { must_probe: true, marked_ahead: 16, ..Self::per_payment(1) }
+        Self { probes: Probes::BeforeEachLine, marked_ahead: 16, ..Self::per_payment(1) }
     }
 
     /// For one that is started once, and starts all its lines as they come.
     pub fn batches() -> Self {
         let lines = 1024;
-        let rules = Self::per_payment(256);
+        let rules = Self { probes: Probes::AtEachStart, ..Self::per_payment(256) };
         Self { lines_at_once: lines, marked_ahead: lines, proven_ahead: lines, ..rules }
     }
 }

@@ -36,8 +36,6 @@ pub struct Places {
     /// Whose turn it is for an ordinary place: the newest, the oldest, or one in trouble.
     turn: u8,
     last_ticket: u64,
-    /// The place whose payment has started last, with a number for that start, and whether it was probed.
-    last_start: Option<(Name, u64, bool)>,
 }
 
 #[derive(Clone, Copy)]
@@ -106,27 +104,17 @@ impl Places {
     }
 
     pub fn free(&mut self, committee: Name) {
-        self.last_start.take_if(|(own, ..)| *own == committee);
         if let Some(kind) = self.taken.remove(&committee) {
             self.counts[kind as usize] -= 1;
         }
     }
 
-    pub fn start(&mut self, committee: Name) {
-        self.last_ticket += 1;
-        self.last_start = Some((committee, self.last_ticket, false));
+    /// Whether a committee waits for a place.
+    pub fn is_wanted(&self) -> bool {
+        !self.sound.is_empty() || !self.troubled.is_empty()
     }
 
-    /// The number of the last start, once, if others wait for its place.
-    pub fn probe(&mut self) -> Option<u64> {
-        let is_wanted = !self.sound.is_empty() || !self.troubled.is_empty();
-        let (_, number, is_probed) = self.last_start.as_mut().filter(|_| is_wanted)?;
-        (!std::mem::replace(is_probed, true)).then_some(*number)
-    }
-
-    pub fn free_probed(&mut self, number: u64) {
-        if let Some((committee, ..)) = self.last_start.filter(|it| it.1 == number) {
-            self.free(committee);
-        }
+    pub fn is_unused(&self) -> bool {
+        self.taken.is_empty()
     }
 }

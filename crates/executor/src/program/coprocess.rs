@@ -4,6 +4,7 @@
 //! shift an approval to the next decision.
 
 use super::group::{Group, Guard};
+use crate::machine::PATIENCE;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorate_protocol::Id;
 use std::collections::HashMap;
@@ -15,12 +16,14 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{ChildStdin, ChildStdout, Command};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// The rest of a longer answer is dropped.
 const MAX_ANSWER_BYTES: u64 = 1024;
 const LINES_PER_WRITE: usize = 256;
-/// How soon, and at last how often, a probe looks whether the program has read all its input.
+/// A program that waits for input takes it sooner than any timer ends, so it is watched for this long.
+const WATCH: Duration = Duration::from_micros(300);
+/// How soon after that, and at last how often, a probe looks whether the program has read its input.
 const FIRST_LOOK: Duration = Duration::from_millis(1);
 const LAST_LOOK: Duration = Duration::from_millis(32);
 /// A program that owes nothing has so long to exit by itself once its input has ended.
@@ -36,6 +39,11 @@ pub struct Coprocess {
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Bystander(pub(super) String);
+
+/// Whenever the program came to read it, a freeze might have been reported since.
+#[derive(Debug, thiserror::Error)]
+#[error("the program asked for a line, and then left it unread for a second")]
+struct Unread;
 
 /// Each with its place among the lines that were sent.
 type Waiting = Arc<Mutex<HashMap<Id, (u64, oneshot::Sender<Result<String>>)>>>;
@@ -70,10 +78,12 @@ impl Coprocess {
     /// Starts the program, unless any of it is still running.
     pub fn start(&self) -> Result<()> {
         let mut running = lock(&self.running);
-        if running.as_ref().is_some_and(|it| !it.input.is_closed()) {
+        if running.take_if(|it| it.input.is_closed()).is_none() && running.is_some() {
             return Ok(());
         }
-        let group = Group::start((self.command)().stdout(Stdio::piped()), self.guard.clone())?;
+        let mut command = (self.command)();
+        command.stdin(Stdio::piped()).stdout(Stdio::piped());
+        let group = Group::start(command, self.guard.clone())?;
         let (input, unwritten) = mpsc::unbounded_channel();
         let (waiting, kill, mut task) =
             (Waiting::default(), Arc::new(Notify::new()), JoinSet::new());
@@ -91,18 +101,26 @@ impl Coprocess {
             if input.send(Input::Line(line)).is_ok() {
                 *sent += 1;
                 waiting.insert(id, (*sent, asker));
+            } else if *sent > 0 {
+                _ = asker.send(Err(Bystander("the program has stopped".into()).into()));
             }
         }
         async { answer.await.context("the program has stopped")? }
     }
 
-    /// Gives true once the program wants another line, and false if it is sent one first, or ends.
+    /// Gives true once the program wants another line, and false if it ends first. If it ends before
+    /// it was sent any, that is true too: another start would do no better, and the next line fails.
     pub(super) fn probe(&self) -> impl Future<Output = bool> + use<> {
-        let (asker, answer) = oneshot::channel();
-        if let Some(running) = &*lock(&self.running) {
+        let ((asker, answer), running) = (oneshot::channel(), lock(&self.running));
+        let is_unused = running.as_ref().is_none_or(|it| it.sent == 0);
+        if let Some(running) = &*running {
             let _ = running.input.send(Input::Probe(asker));
         }
-        async { answer.await.is_ok() }
+        async move { answer.await.is_ok() || is_unused }
+    }
+
+    pub(super) fn has_ended(&self) -> bool {
+        lock(&self.running).as_ref().is_none_or(|it| it.input.is_closed())
     }
 
     /// Ends the program if it still owes this answer. All that it owes fails once none of it runs.
@@ -139,15 +157,18 @@ async fn converse(
 ) {
     let pipes = group.leader.stdin.take().zip(group.leader.stdout.take());
     let (input, output) = pipes.expect("both are piped");
-    // If it stops reading, what it has printed still counts.
+    let mut probe = None;
     let write = async {
-        _ = write_all(input, &mut unwritten).await;
-        std::future::pending().await
+        match write_all(input, &mut unwritten, &mut probe).await {
+            Err(why) if why.is::<Unread>() => why,
+            // If it has closed its input, what it has printed still counts.
+            _ => std::future::pending().await,
+        }
     };
     let (why, is_own_fault) = tokio::select! {
         Err(why) = read_all(output, &waiting) => (format!("{why:#}"), true),
         () = kill.notified() => ("the program was ended".into(), false),
-        never = write => never,
+        why = write => (why.to_string(), true),
     };
     group.end().await;
     let mut waiting = lock(&waiting);
@@ -162,53 +183,58 @@ async fn converse(
     }
 }
 
+/// `probe` is the caller's, so that it fails only once the program can be started again.
 async fn write_all(
     mut input: ChildStdin,
     unwritten: &mut mpsc::UnboundedReceiver<Input>,
+    probe: &mut Option<oneshot::Sender<()>>,
 ) -> Result<()> {
-    let (mut messages, mut probe) = (Vec::new(), None::<oneshot::Sender<()>>);
-    loop {
-        tokio::select! {
-            biased;
-            count = unwritten.recv_many(&mut messages, LINES_PER_WRITE) => if count == 0 {
-                return Ok(());
-            },
-            read = until_it_reads_on(&mut input), if probe.is_some() => {
-                read?;
-                _ = probe.take().map(|asker| asker.send(()));
-            }
-        }
+    let (mut messages, mut is_awaited) = (Vec::new(), false);
+    while unwritten.recv_many(&mut messages, LINES_PER_WRITE).await > 0 {
         let mut text = String::new();
         for message in messages.drain(..) {
-            probe = match message {
-                Input::Probe(asker) => Some(asker),
-                Input::Line(line) => {
-                    text.extend([&line, "\n"]);
-                    None
-                }
-            };
+            match message {
+                Input::Probe(asker) => *probe = Some(asker),
+                Input::Line(line) => text.extend([&line, "\n"]),
+            }
         }
-        input.write_all(text.as_bytes()).await?;
+        let mut rest = text.as_bytes();
+        if !rest.is_empty() && std::mem::take(&mut is_awaited) {
+            let written = input.write(rest).await?;
+            let begun = until_fewer_wait(&input, written);
+            timeout(Duration::from_millis(PATIENCE), begun).await.map_err(|_| Unread)??;
+            rest = &rest[written..];
+        }
+        input.write_all(rest).await?;
+        if probe.is_some() {
+            until_it_reads_on(&mut input).await?;
+            is_awaited = true;
+            _ = probe.take().map(|asker| asker.send(()));
+        }
     }
+    Ok(())
 }
 
 /// An empty pipe shows only that the program has taken its last line, and it may be busy with that.
 /// So this adds a space, which JSON ignores. A program that takes that too is waiting for a line.
 async fn until_it_reads_on(input: &mut ChildStdin) -> Result<()> {
-    until_empty(input).await?;
+    until_fewer_wait(input, 1).await?;
     input.write_all(b" ").await?;
-    until_empty(input).await
+    until_fewer_wait(input, 1).await
 }
 
-async fn until_empty(input: &ChildStdin) -> Result<()> {
-    let mut pause = FIRST_LOOK;
-    loop {
-        sleep(pause).await;
-        if rustix::io::ioctl_fionread(input)? == 0 {
-            return Ok(());
+/// Returns once the pipe holds less than so many bytes.
+async fn until_fewer_wait(input: &ChildStdin, bytes: usize) -> Result<()> {
+    let (began, mut pause) = (Instant::now(), FIRST_LOOK);
+    while rustix::io::ioctl_fionread(input)? >= bytes as u64 {
+        if began.elapsed() < WATCH {
+            tokio::task::yield_now().await;
+        } else {
+            sleep(pause).await;
+            pause = LAST_LOOK.min(2 * pause);
         }
-        pause = LAST_LOOK.min(2 * pause);
     }
+    Ok(())
 }
 
 async fn read_all(output: ChildStdout, waiting: &Waiting) -> Result<Infallible> {

@@ -14,8 +14,10 @@ use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
 use group::Group;
 use quorate_protocol::Id;
-use std::{cell::RefCell, collections::HashMap, ffi::OsString};
-use tokio::{io::AsyncWriteExt, process::Command, sync::oneshot};
+use rustix::fs::{MemfdFlags, memfd_create};
+use std::os::unix::fs::FileExt;
+use std::{cell::RefCell, collections::HashMap, ffi::OsString, fs::File};
+use tokio::{process::Command, sync::oneshot};
 
 pub(crate) struct Program {
     words: Vec<OsString>,
@@ -36,18 +38,15 @@ impl Program {
 
     /// Gives it the lines, and returns a future of each one's answer.
     pub fn give(&self, lines: Vec<(Id, String)>) -> Vec<LocalBoxFuture<'_, (Id, Answer)>> {
-        // Only once: a second start could give it a line whose predecessor has died with the first.
-        let started = self.coprocess.iter().try_for_each(Coprocess::start);
         let give = |(id, line)| {
             let judge = move |result: Result<()>| match result {
                 Ok(()) => (id, Answer::Done),
                 Err(why) if why.is::<Bystander>() => (id, Answer::Cut),
                 Err(why) => (id, Answer::Failed(format!("decision {id}: {why:#}"))),
             };
-            match (&started, &self.coprocess) {
-                (Err(why), _) => std::future::ready(judge(Err(anyhow!("{why:#}")))).boxed_local(),
-                (Ok(()), None) => self.run(id, line).map(judge).boxed_local(),
-                (Ok(()), Some(coprocess)) => {
+            match &self.coprocess {
+                None => self.run(id, line).map(judge).boxed_local(),
+                Some(coprocess) => {
                     coprocess.ask(id, line).map(|it| is_done(&it?)).map(judge).boxed_local()
                 }
             }
@@ -58,20 +57,16 @@ impl Program {
     fn run(&self, id: Id, line: String) -> impl Future<Output = Result<()>> {
         let (keep, is_dropped) = oneshot::channel();
         self.running.borrow_mut().insert(id, keep);
-        let group = Group::start(&mut command(&self.words), Some(self.guard.clone()));
+        let group = whole_input(&line).and_then(|input| {
+            let mut command = command(&self.words);
+            command.stdin(input);
+            Group::start(command, Some(self.guard.clone()))
+        });
         let run = async move {
             let mut group = group?;
-            let mut input = group.leader.stdin.take().expect("it is piped");
-            // A program may act without reading, so only its status is judged.
-            let feed = async move {
-                _ = input.write_all(format!("{line}\n").as_bytes()).await;
-                drop(input);
-                std::future::pending().await
-            };
             let status = tokio::select! {
                 status = group.leader.wait() => status.map_err(anyhow::Error::from),
                 _ = is_dropped => Err(Bystander("the program was ended".into()).into()),
-                never = feed => never,
             };
             if status.as_ref().is_ok_and(|it| it.success()) {
                 group.let_go();
@@ -84,9 +79,15 @@ impl Program {
         run.inspect(move |_| drop(self.running.borrow_mut().remove(&id)))
     }
 
-    /// Gives true once a long-lived program wants a line after those that it has.
-    pub fn probe(&self) -> impl Future<Output = bool> + use<> {
-        self.coprocess.as_ref().expect("only a long-lived program is probed").probe()
+    /// Starts a long-lived program again if it has ended, and then [`Coprocess::probe`]s it.
+    pub fn probe(&self) -> Result<impl Future<Output = bool> + use<>> {
+        let coprocess = self.coprocess.as_ref().expect("only a long-lived program is probed");
+        coprocess.start().map(|()| coprocess.probe())
+    }
+
+    /// Whether a long-lived program needs a [`Self::probe`] to start it again.
+    pub fn has_ended(&self) -> bool {
+        self.coprocess.as_ref().is_some_and(Coprocess::has_ended)
     }
 
     /// Ends whatever works on this payment.
@@ -102,6 +103,13 @@ impl Program {
             coprocess.finish().await;
         }
     }
+}
+
+/// It is written before the program starts, which so has its whole line even if the executor is killed.
+fn whole_input(line: &str) -> Result<File> {
+    let input = File::from(memfd_create("approval", MemfdFlags::CLOEXEC)?);
+    input.write_all_at(format!("{line}\n").as_bytes(), 0)?;
+    Ok(input)
 }
 
 fn is_done(answer: &str) -> Result<()> {

@@ -38,6 +38,7 @@ impl World {
             self.kind != Kind::Sequential || life.running.is_empty(),
             "a line waits in the pipe"
         );
+        assert!(self.now >= life.reads_from, "the program is not reading");
         assert!(self.kind == Kind::Batches || ids.len() == 1, "a line waits behind another");
         if self.kind == Kind::PerPayment {
             let young =

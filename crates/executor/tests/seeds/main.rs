@@ -23,7 +23,7 @@ const MARKS: [&str; 14] = [
     "a crash cut a payment",
     "a gap stopped it",
     "a gap was passed",
-    "a probe freed a place",
+    "a probe was answered",
     "a release was paid",
     "a run with --once ended",
     "a skip ended a payment",

@@ -37,7 +37,7 @@ enum Event {
     Proofs(Name, Result<Proofs, Trouble>),
     /// Of the payment with this id and number.
     Answer(Id, u64, Answer),
-    Reading(u64),
+    Reading,
     ServePage(ShardId),
     Page(Box<Outcomes>),
 }
@@ -54,6 +54,9 @@ pub struct Life {
     idle: BTreeSet<ShardId>,
     behind: BTreeSet<ShardId>,
     words: BTreeMap<Name, Word>,
+    /// A long-lived program reads nothing until then.
+    pub reads_from: Millis,
+    is_probed: bool,
     last_order: u64,
     is_saving: bool,
 }
@@ -103,6 +106,7 @@ impl World {
         let (mut machine, shards) = (Machine::new(self.rules), self.service.shards.len() as u32);
         self.disk.values().for_each(|record| machine.load(record.clone()));
         machine.start(self.now, shards);
+        let reads_from = self.now + self.pause_of_program();
         self.life = Some(Life {
             machine,
             is_stopping: false,
@@ -112,10 +116,19 @@ impl World {
             idle: BTreeSet::new(),
             behind: (0..shards).collect(),
             words: BTreeMap::new(),
+            reads_from,
+            is_probed: false,
             last_order: self.last_order(),
             is_saving: false,
         });
         (0..shards).for_each(|shard| self.soon(Event::ServePage(shard)));
+    }
+
+    /// As it starts, or after an answer.
+    fn pause_of_program(&mut self) -> Millis {
+        let pauses =
+            self.is_stormy && self.kind != Kind::PerPayment && self.rng.random_ratio(1, 10);
+        if pauses { self.rng.random_range(1..3000) } else { 0 }
     }
 
     pub fn last_order(&self) -> u64 {
@@ -246,8 +259,10 @@ impl World {
                     }
                 }
             }
-            Effect::Probe(probe) if self.kind == Kind::Threaded => self.soon(Event::Reading(probe)),
-            Effect::Probe(_) => {}
+            Effect::Probe => {
+                assert!(!std::mem::replace(&mut self.life().is_probed, true), "two probes at once");
+                self.soon(Event::Reading);
+            }
             Effect::Note(text) => self.hear_note(&text),
         }
     }
@@ -351,13 +366,22 @@ impl World {
                 if self.life().running.get(&id) == Some(&serial) {
                     self.life().running.remove(&id);
                     self.note_answer(id, &answer);
+                    if self.kind == Kind::Sequential {
+                        self.life().reads_from = self.now + self.pause_of_program();
+                    }
                     let committee = self.service.approvals[&id].committee;
                     self.life().machine.handle_answer(committee, id, answer);
                 }
             }
-            Event::Reading(probe) => {
-                self.marks.insert("a probe freed a place");
-                self.life().machine.handle_reading(probe);
+            Event::Reading => {
+                let life = self.life.as_mut().unwrap();
+                let is_busy = self.kind == Kind::Sequential && !life.running.is_empty();
+                if is_busy || self.now < life.reads_from {
+                    return self.after(10, Event::Reading);
+                }
+                self.marks.insert("a probe was answered");
+                life.is_probed = false;
+                life.machine.handle_reading(true);
             }
             Event::ServePage(shard) if self.is_away(shard) => {
                 self.after(100, Event::ServePage(shard))

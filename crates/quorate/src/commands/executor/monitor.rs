@@ -48,7 +48,7 @@ impl Monitored for Monitor {
             (it.census.failing > 0, "a committee's next payment is failing"),
             (
                 it.census.longest_wait > SLOW_PROGRAM,
-                "the program has owed an answer for over a minute",
+                "the program has kept a payment waiting for over a minute",
             ),
         ];
         troubles.into_iter().find_map(|(is_so, trouble)| is_so.then_some(trouble))
@@ -67,7 +67,7 @@ impl Monitored for Monitor {
             ("unpinned_committees", "Committees whose approvals are left alone", unpinned as u64),
             (
                 "program_wait_seconds",
-                "The longest that the program has owed an answer",
+                "The longest that the program has kept a payment waiting",
                 longest_wait / 1000,
             ),
         ]

@@ -94,6 +94,71 @@ fn a_failed_program_leaves_no_child_to_pay_beside_the_next_try() {
 }
 
 #[test]
+fn a_script_that_dies_above_a_timeout_leaves_no_child_to_pay() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "twice", "alice bob");
+    desk.write("bank", BANK);
+    for mode in ["--once", "--once --long-lived"] {
+        desk.write("pids", "");
+        let body = "timeout 120 sh bank >/dev/null 2>&1 & until [ -s pids ]; do sleep 0.05; done; kill -KILL $$";
+        desk.exits(1, &desk.program(mode, body), "the program");
+        assert_eq!(desk.banks_running(), 0, "{mode}");
+    }
+}
+
+/// The line is longer than a pipe holds, so an executor that wrote it later could not have finished.
+#[test]
+fn a_program_has_its_whole_line_without_any_more_help_from_the_executor() {
+    let desk = treasury(ONE_NODE);
+    desk.flood(["large".into()], &["x".repeat(100_000)]);
+    desk.write("given", "");
+    desk.write("pay", "kill -STOP $PPID; timeout 20 cat > given; kill -CONT $PPID");
+    desk.ok(&format!("{EXECUTOR} --once --prefix large --trust-prefix -- sh pay"));
+    assert_eq!(desk.given().len(), 1);
+}
+
+#[test]
+fn a_long_lived_program_that_is_not_reading_is_given_no_line() {
+    let desk = treasury(ONE_NODE);
+    let wait = "until [ -e gate ]; do sleep 0.05; done";
+    let pay = format!(r#"{ID}; echo "$line" >> given; rm -f gate; echo $id"#);
+    // It starts slowly, or it pauses after an answer.
+    for (mode, first) in [("", None), ("--batches", None), ("", Some("first"))] {
+        desk.ok("rm -f state.json gate; : > given; : > notes");
+        desk.write("pay", format!("while {wait}; read -r line; do {pay}; done"));
+        let run = format!("{EXECUTOR} --from-now --long-lived {mode} -- sh pay 2> notes");
+        let _executor = Running::start(&desk, &run);
+        until("it follows", || desk.read("notes").contains("caught up"));
+        if let Some(first) = first {
+            desk.write("gate", "");
+            desk.approve("treasury", first, "alice bob");
+            until("it has paused", || desk.paid() == [first] && desk.waiting().is_empty());
+        }
+        let id = desk.approve("treasury", "stolen", "alice bob");
+        let is_slow = || desk.ok("quorate executor status --state state.json").contains("a second");
+        until("it waits", || desk.read("notes").contains("not reading") || is_slow());
+        desk.rotate("--freeze");
+        desk.write("gate", "");
+        let is_paid = || desk.paid().contains(&"stolen".into());
+        until("it is held", || is_paid() || desk.waiting() == [[&*id, "frozen"]]);
+        assert!(!is_paid(), "{mode} {first:?}");
+        desk.rotate("--unfreeze");
+        until("the thaw lets it go on", is_paid);
+    }
+}
+
+#[test]
+fn a_long_lived_program_that_asks_for_a_line_and_leaves_it_unread_is_ended() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "stale", "alice bob");
+    desk.write("pay", "dd bs=1 count=1 of=/dev/null; sleep 60; cat > given");
+    desk.exits(1, &format!("{EXECUTOR} --once --long-lived -- sh pay"), "left it unread");
+    assert!(!desk.path("given").exists());
+    // One that never gets as far as reading fails too.
+    desk.exits(1, &format!("{EXECUTOR} --once --long-lived -- true"), "has stopped");
+}
+
+#[test]
 fn a_long_lived_program_is_given_no_line_that_would_wait_through_a_freeze() {
     let desk = treasury(ONE_NODE);
     desk.json("quorate committee found other alice.pub --threshold 1");

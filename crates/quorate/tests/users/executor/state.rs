@@ -112,6 +112,21 @@ fn a_shard_that_was_away_when_from_now_began_is_a_gap() {
 }
 
 #[test]
+fn a_cluster_that_was_away_when_from_now_began_is_a_gap_for_the_same_run() {
+    let desk = treasury(ONE_NODE);
+    desk.ok("quorate cluster down --dir net; : > notes");
+    let run = format!("sh -c 'timeout 240 {EXECUTOR} --from-now -- true 2> notes; echo $? > code'");
+    let _executor = Running::start(&desk, &run);
+    until("it waits", || desk.read("notes").contains("waiting for the cluster"));
+    desk.ok(&format!("quorate cluster up --dir net {ONE_NODE}"));
+    until("it exits", || {
+        desk.run("test -s code").0 == 0 || desk.read("notes").contains("caught up")
+    });
+    assert!(desk.read("notes").contains("gave no place"), "{}", desk.read("notes"));
+    assert_eq!(desk.read("code"), "6\n");
+}
+
+#[test]
 fn an_approval_that_passes_the_retention_while_frozen_stops_a_running_executor() {
     let desk = treasury("--nodes 1 --shards 1 --retention 5s");
     desk.json("quorate committee found other alice.pub --threshold 1");
