@@ -14,6 +14,8 @@ const PING_AFTER_MS: u64 = 50;
 const LEAST_PATIENCE_MS: u64 = 150;
 /// A longer one was an outage, and says nothing about the next answer.
 const LONGEST_STALL_MS: u64 = 1000;
+/// After a gap of this length, a peer's frames may have lain somewhere for as long.
+pub(crate) const LONGEST_GAP_MS: u64 = 1000;
 /// A stall is forgotten by a millisecond in each of these.
 const FORGET_EVERY_MS: u64 = 50;
 
@@ -21,13 +23,13 @@ const FORGET_EVERY_MS: u64 = 50;
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Postmark {
     sent_at: u32,
-    /// The receiver's last `sent_at`, plus the time for which the sender has held it.
-    echo: Option<u32>,
+    /// The receiver's last `sent_at`, and the time for which the sender has held it.
+    echo: Option<(u32, u32)>,
 }
 
 impl Postmark {
     pub(crate) fn new(now: u64, to: Option<&Liveness>) -> Self {
-        let echo = to.map(|it| it.sent_at.wrapping_add((now - it.heard_at) as u32));
+        let echo = to.map(|it| (it.sent_at, (now - it.heard_at) as u32));
         Self { sent_at: now as u32, echo }
     }
 }
@@ -65,6 +67,8 @@ pub(crate) struct Liveness {
     /// When the frame before that came.
     pub heard_before: u64,
     sent_at: u32,
+    /// Its frames may be old, until one answers what this node has sent at this time or later.
+    doubted_at: Option<u64>,
     /// The last two. One alone may have been held up by a pause, or be an echo of another start.
     round_trips: [Option<u32>; 2],
     credit_ms: u64,
@@ -81,12 +85,28 @@ impl Liveness {
         if let Some(pinged_at) = self.pinged_at.take() {
             self.stall.note(now, now.saturating_sub(pinged_at));
         }
-        if let Some(echo) = postmark.echo {
+        if now > self.heard_at + LONGEST_GAP_MS {
+            self.doubt(now);
+        }
+        if let Some((sent_at, held_ms)) = postmark.echo {
+            let age_ms = u64::from((now as u32).wrapping_sub(sent_at));
+            self.doubted_at.take_if(|at| *at + age_ms <= now);
+            let echo = sent_at.wrapping_add(held_ms);
             // Both clocks are cut to milliseconds, so an echo can be a little in the future.
             let round_trip = ((now as u32).wrapping_sub(echo) as i32).max(0) as u32;
             self.round_trips = [Some(round_trip), self.round_trips[0]];
         }
         (self.heard_before, self.heard_at, self.sent_at) = (self.heard_at, now, postmark.sent_at);
+    }
+
+    /// Takes no frame as new that was sent before the peer had heard from this node at `since` or later.
+    pub fn doubt(&mut self, since: u64) {
+        self.doubted_at = self.doubted_at.max(Some(since));
+    }
+
+    /// Whether its last frame came within `span_ms`, and had not waited through a pause or a stall.
+    pub fn is_current(&self, now: u64, span_ms: u64) -> bool {
+        self.doubted_at.is_none() && now <= self.heard_at + span_ms
     }
 
     pub fn round_trip(&self) -> Option<u64> {

@@ -58,7 +58,7 @@ impl Slice {
         shard.applied >= self.last_index
             && gate.witnessed().length >= self.ledger_length
             && cx.has_read_since(read, self.span.began_at)
-            && Span::can_begin(cx, shard)
+            && shard.knows_the_time(cx)
     }
 
     fn served_ms(&self, cx: &Context<'_>, shard: &Replicated) -> Millis {

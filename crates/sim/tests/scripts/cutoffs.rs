@@ -1,6 +1,6 @@
 //! What a node heard before it was cut off or paused says nothing about the present.
 
-use crate::items::Item;
+use crate::items::{DAY_MS, Item};
 use crate::locks::{begin_takeover, drill, found_neighbour, locked};
 use crate::script::Script;
 use quorate_protocol::fleet::Order;
@@ -122,6 +122,75 @@ fn a_lock_opens_while_the_fleet_committees_shard_is_down_and_most_nodes_have_res
     let takeover = begin_takeover(&mut script, replicas[0]);
     script.world.sleep(24_000);
     assert_eq!(script.outcome(replicas[0], &takeover), Ok(Outcome::Executed));
+}
+
+/// A decision, a rotation and an open that has not been sent, each with a second to go. Gives the
+/// requests that are then too late.
+fn about_to_lapse(script: &mut Script, node: NodeId) -> [Request; 3] {
+    let rotation = script.propose_for(node, 1000, |config| config.frozen = true);
+    let (decision, unsent) = (script.open(node, 1000), script.sign_open(node, 1000));
+    [decision.vote(Choice::Approve), unsent.request, rotation.vote(Choice::Approve)]
+}
+
+fn assert_all_lapsed(script: &mut Script, node: NodeId, requests: [Request; 3], case: &str) {
+    script.world.sleep(3000);
+    for request in requests {
+        let answer = script.send(node, request);
+        let has_lapsed = matches!(
+            answer,
+            Err(Refusal::TooLate { .. }
+                | Refusal::DecisionEnded { .. }
+                | Refusal::ProposalEnded { outcome: Outcome::Expired })
+        );
+        assert!(has_lapsed, "{case}: {answer:?}");
+    }
+}
+
+fn submit_all(script: &mut Script, node: NodeId, requests: &[Request]) {
+    (0..).zip(requests).for_each(|(ticket, it)| script.world.submit(node, ticket, it.clone()));
+}
+
+/// The followers go on for a moment, so that their frames wait for the leader, which wakes first.
+#[test]
+fn nothing_passes_after_its_deadline_when_most_of_a_shard_wakes_from_a_pause() {
+    for stops_monotonic_clocks in [false, true] {
+        let mut script = Script::new(Scenario::calm(5, 5, 1));
+        let shard = script.replicas(0);
+        let requests = about_to_lapse(&mut script, shard[0]);
+        let wakes_at = script.world.now() + 12_000;
+        let pause = |script: &mut Script, node, until: u64| {
+            let span_ms = if stops_monotonic_clocks { until - script.world.now() } else { 0 };
+            let machine = script.world.machine(node);
+            machine.paused_until = until;
+            machine.monotonic_error_ms -= span_ms as i64;
+        };
+        // The followers answer one last heartbeat.
+        script.world.machine(shard[0]).slow_link_ms = 60;
+        script.world.sleep(300);
+        pause(&mut script, shard[0], wakes_at);
+        script.world.machine(shard[0]).slow_link_ms = 0;
+        script.world.sleep(200);
+        shard[1..4].iter().for_each(|node| pause(&mut script, *node, wakes_at + 100));
+        script.world.sleep(11_000);
+        submit_all(&mut script, shard[0], &requests);
+        assert_all_lapsed(&mut script, shard[0], requests, &format!("{stops_monotonic_clocks}"));
+    }
+}
+
+#[test]
+fn the_last_word_of_a_wrong_clock_that_has_stopped_expires_nothing() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let shard = script.replicas(0);
+    let item = script.open(shard[0], 3_600_000);
+    for node in [shard[1], shard[2]] {
+        script.skew(&[node], DAY_MS as i64);
+        script.world.sleep(2000);
+        script.cut_power(&[node]);
+        script.world.sleep(2000);
+    }
+    script.skew(&[shard[3]], DAY_MS as i64);
+    script.world.sleep(3000);
+    assert_eq!(script.send(shard[0], item.vote(Choice::Approve)), Ok(Outcome::Approved));
 }
 
 /// A shard whose short retention has dropped an item that could be submitted for a minute more.
