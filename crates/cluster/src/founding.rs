@@ -133,6 +133,14 @@ impl Founding {
         Ok(Self { charter, operator })
     }
 
+    /// Tells the founders whose files are in `cluster` that the network has yet to start.
+    pub fn introduce(&self, cluster: &Path, founders: &[Newcomer]) -> Result<()> {
+        let network = self.charter.network();
+        founders.iter().map(|founder| founder.node.id).try_for_each(|id| {
+            quorate_node::introduce_founder(&node_dir(cluster, id).join(NODE_CONFIG), network, id)
+        })
+    }
+
     /// Refuses a directory that already holds a network, or a part of one.
     pub fn write(&self, dir: &Path, clients: &ClusterFile) -> Result<()> {
         for name in [CHARTER, NODES, FLEET_KEYS, MACHINES] {
@@ -159,5 +167,6 @@ pub fn found_local(dir: &Path, options: &LocalOptions) -> Result<()> {
     founding.write(dir, &ClusterFile::new(&founding.charter))?;
     let threads = threads.and_then(NonZeroUsize::new);
     let template = Config { threads, ..Config::default() };
-    founders.iter().try_for_each(|founder| founder.write(dir, &template))
+    founders.iter().try_for_each(|founder| founder.write(dir, &template))?;
+    founding.introduce(dir, &founders)
 }

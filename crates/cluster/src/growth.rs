@@ -30,8 +30,8 @@ pub struct Contacts {
     pub nodes: Vec<Node>,
     pub next_id: NodeId,
     pub retention: Retention,
-    /// Its nodes include removed ones that a shard still needs. Absent if the charter says as much.
-    admitted: Option<NetworkView>,
+    /// Its nodes include removed ones that a shard still needs.
+    admitted: NetworkView,
     /// Removed nodes that may have to start again, for which they need their entries.
     lingering: Vec<Node>,
 }
@@ -61,7 +61,7 @@ impl Contacts {
             nodes: [network.nodes, prepared].concat(),
             next_id,
             retention: Retention(network.retention_ms),
-            admitted: (admitted.roster_version > 0).then_some(admitted),
+            admitted,
             lingering,
         })
     }
@@ -70,7 +70,7 @@ impl Contacts {
     pub fn introduce(&self, cluster: &Path, id: NodeId) -> Result<()> {
         let config = node_dir(cluster, id).join(NODE_CONFIG);
         let fleet = ClusterFile::load(cluster.join(CLUSTER_FILE))?.fleet_id();
-        self.admitted.iter().try_for_each(|it| quorate_node::introduce(&config, fleet, id, it))
+        quorate_node::introduce(&config, fleet, id, &self.admitted)
     }
 
     /// Tells the nodes and the clients of `dir` about `joining`, and lists them for the order.

@@ -37,6 +37,9 @@ pub fn found(path: &Path, out: &Path) -> Result<Charter> {
     founding.write(out, &cluster_file(&founding.charter))?;
     let access = Access::with_new_token(None, out)?;
     write_with_new_authority(&fleet, &machines, &founding.charter, &access, out)?;
+    for (host, founders) in &machines {
+        founding.introduce(&out.join(MACHINES).join(host), founders)?;
+    }
     Ok(founding.charter)
 }
 

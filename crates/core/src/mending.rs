@@ -33,7 +33,7 @@ pub struct Mending {
     lenders: BTreeSet<NodeId>,
     rng: SmallRng,
     outbox: Outbox,
-    rewinds: Rewinds,
+    pub(crate) rewinds: Rewinds,
     /// Each ledger that does not load, and the record at which it stops.
     obstacles: Vec<(ShardId, u64)>,
     tend_at: u64,
@@ -83,6 +83,8 @@ impl Mending {
     pub(crate) fn handle_frame(&mut self, from: NodeId, frame: Frame) {
         // It cannot read its roster, and every node that it recalls may have been replaced.
         self.lenders.insert(from);
+        // Records are good whichever start lends them, but nobody hears this one if it is outranked.
+        self.attempt(|it| it.rewinds.check(from, &frame.numbering).map(drop));
         for message in frame.messages {
             if let Message::Ledger(message) = message {
                 self.attempt(|it| it.repairs.handle(&mut it.store, from, *message, &mut it.outbox));

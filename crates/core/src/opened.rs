@@ -1,5 +1,6 @@
 //! Starting a node from whatever its disk holds.
 
+use crate::rewind::Rewinds;
 use crate::{Core, Done, Frame, Mending, Metrics, Now, Output, Settings, Stop, Ticket};
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::{NodeId, Verified};
@@ -19,6 +20,17 @@ pub enum Opened {
 impl Opened {
     /// The disk may be old, damaged or empty.
     pub fn open(
+        settings: Settings,
+        disk: Arc<dyn Disk>,
+        verifier: Arc<BulkVerifier>,
+        now: Now,
+    ) -> Result<Self, Stop> {
+        let mut opened = Self::load(settings, disk, verifier, now)?;
+        opened.rewinds().follow_clock(now);
+        Ok(opened)
+    }
+
+    fn load(
         settings: Settings,
         disk: Arc<dyn Disk>,
         verifier: Arc<BulkVerifier>,
@@ -48,6 +60,23 @@ impl Opened {
     pub fn with_core(&mut self, feed: impl FnOnce(&mut Core)) {
         if let Self::Core(core) = self {
             feed(core);
+        }
+    }
+
+    /// Numbers this start above `last`, whatever the clock says. Call it before the first step.
+    pub fn follow_start(&mut self, last: u64) {
+        self.rewinds().follow(last);
+    }
+
+    /// This start's number, or a higher one of this node that a peer has echoed. The next must follow it.
+    pub fn highest_start(&mut self) -> u64 {
+        self.rewinds().highest_start()
+    }
+
+    fn rewinds(&mut self) -> &mut Rewinds {
+        match self {
+            Self::Core(it) => it.rewinds(),
+            Self::Mending(it) => &mut it.rewinds,
         }
     }
 

@@ -38,7 +38,8 @@ pub enum Stop {
     #[error("every ledger loads again")]
     Mended,
     #[error(
-        "node {peer} has heard more from this process than it has said, so its memory was restored"
+        "node {peer} has heard more from this node than this process has said, so its memory was restored, \
+         or the node was started elsewhere"
     )]
     Rewound { peer: NodeId },
     #[error("stored data has format {0}, which a later release wrote")]

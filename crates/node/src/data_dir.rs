@@ -10,6 +10,8 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 const OWNER: &str = "owner";
+/// Lies in a directory from when it is claimed until its node has learnt the roster.
+pub const BLANK: &str = "blank";
 /// Recorded before anything else is written, so that an older release refuses the directory. It
 /// would take newer records for damage, and set them aside.
 const FORMAT: u32 = 4;
@@ -17,6 +19,15 @@ const FORMAT: u32 = 4;
 /// Whether no node has claimed the directory.
 pub fn is_unclaimed(dir: &Path) -> bool {
     !dir.join(OWNER).exists()
+}
+
+pub fn is_blank(dir: &Path) -> bool {
+    dir.join(BLANK).exists()
+}
+
+/// If this is lost, the list of peers says as much.
+pub fn unmark_blank(dir: &Path) {
+    _ = fs::remove_file(dir.join(BLANK));
 }
 
 /// Creates and locks the directory, and makes it private. Another node's state would make two replicas of one.
@@ -37,6 +48,9 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
                 is_ours,
                 "its file `{OWNER}` says {found:?}, and by node.toml, charter.json and any stand-ins.json this is {ours:?}"
             );
+        }
+        if found.is_none() {
+            private::write(&dir.join(BLANK), "")?;
         }
         if found.as_ref() != Some(&ours) {
             private::write(&path, &(ours + "\n"))?;

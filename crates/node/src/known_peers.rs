@@ -80,6 +80,15 @@ pub struct KnownPeers {
     /// It has lost one. So a shard that finds no history anywhere may still have had one.
     #[serde(default)]
     pub has_lost_data: bool,
+    /// It has lost this file and its data together, and has not caught up since.
+    #[serde(default)]
+    pub is_blank: bool,
+    /// The number of its highest start.
+    #[serde(default)]
+    pub last_start: u64,
+    /// A caller has proved that it joined by another history of the roster than this node's.
+    #[serde(default)]
+    pub has_a_rival: bool,
     /// Nodes that a caller has proved to have joined since [`Self::admitted`].
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub later: BTreeSet<NodeId>,
@@ -94,6 +103,9 @@ impl KnownPeers {
             admitted: Admitted::default(),
             has_started: false,
             has_lost_data: false,
+            is_blank: false,
+            last_start: 0,
+            has_a_rival: false,
             later: BTreeSet::new(),
         }
     }
@@ -101,7 +113,7 @@ impl KnownPeers {
     /// A file that is damaged, or another node's, is passed over: the core knows as much
     /// unless its disk was lost too.
     pub fn load(path: &Path, network: Hash, node: NodeId) -> Self {
-        let none = Self::none(network, node);
+        let none = Self { is_blank: true, ..Self::none(network, node) };
         match path.exists().then(|| read_checked::<Self>(path)) {
             // Release 0.2.0 also took a peer's word for a removal.
             Some(Ok(known)) if (known.network, known.node) == (network, node) => {
@@ -118,10 +130,12 @@ impl KnownPeers {
         none
     }
 
-    /// Must come before the node writes to its data directory, which `is_empty` or not.
-    pub fn note_start(&mut self, path: &Path, is_empty: bool) {
+    /// Must come before the node writes to its data directory, which `is_empty` or `is_blank` or neither.
+    pub fn note_start(&mut self, path: &Path, is_empty: bool, is_blank: bool) {
         let before = self.clone();
+        self.is_blank &= is_blank;
         self.has_lost_data |= std::mem::replace(&mut self.has_started, true) && is_empty;
+        self.has_lost_data |= self.is_blank;
         if *self != before {
             self.save_or_warn(path);
         }
@@ -176,19 +190,28 @@ pub fn introduce(config: &Path, fleet: Hash, node: NodeId, network: &NetworkView
     KnownPeers { admitted, ..KnownPeers::none(fleet, node) }.save(&default_path(config))
 }
 
-/// Writes each change to `path`, unless the charter says as much. Each then shows in the result.
+/// Lets a founder that has yet to start take part in the founding. Without this it would be blank.
+pub fn introduce_founder(config: &Path, network: Hash, node: NodeId) -> Result<()> {
+    KnownPeers::none(network, node).save(&default_path(config))
+}
+
+/// Writes each change to `path`, but for what the charter says. Each then shows in the result.
 pub fn keep_saved(
     path: PathBuf,
     mut known: watch::Receiver<KnownPeers>,
 ) -> watch::Receiver<KnownPeers> {
     let (publish, saved) = watch::channel(known.borrow().clone());
     tokio::spawn(async move {
+        let mut written = None;
         while known.changed().await.is_ok() {
             let (path, latest) = (path.clone(), known.borrow_and_update().clone());
-            if latest.admitted.roster_version > 0 || latest.removed || !latest.later.is_empty() {
-                let latest = latest.clone();
+            let mut copy = latest.clone();
+            if copy.admitted.roster_version == 0 {
+                copy.admitted = Admitted::default();
+            }
+            if written.replace(copy.clone()).as_ref() != Some(&copy) {
                 // It fails only when the runtime is shutting down.
-                let _ = tokio::task::spawn_blocking(move || latest.save_or_warn(&path)).await;
+                let _ = tokio::task::spawn_blocking(move || copy.save_or_warn(&path)).await;
             }
             publish.send_replace(latest);
         }

@@ -14,16 +14,18 @@ use super::socket::Socket;
 use super::version::{SPOKEN, Versions};
 use crate::known_peers::{Admitted, Peer, PeerList};
 use quorate_crypto::{Hash, PublicKey, SecretKey, Signature};
-use quorate_protocol::{NodeId, fleet::RosterNews};
+use quorate_protocol::NodeId;
+use quorate_protocol::fleet::{RosterHistory, RosterNews};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme};
-use std::{error::Error, io, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::{error::Error, io, sync::Arc, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -151,9 +153,9 @@ impl Identity {
     pub async fn dial<News: Future<Output = RosterNews>>(
         &self,
         peer: &Peer,
-        news_after: impl FnOnce(u64) -> News,
+        news_after: impl Fn(u64) -> News,
     ) -> io::Result<Box<Stream>> {
-        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&*peer.address)).await??;
+        let socket = connect(lookup_host(&*peer.address)).await?;
         timeout(HANDSHAKE_TIMEOUT, async {
             // rustls demands a name, and sends none for an address.
             let unnamed = ServerName::from(Ipv4Addr::UNSPECIFIED);
@@ -166,7 +168,7 @@ impl Identity {
             let hello = [&versions[..], &self.fleet.0, &self.id.to_be_bytes()];
             send(&mut stream, &hello.concat()).await?;
             let mut verdict = stream.read_u8().await?;
-            if verdict == SHOW_NEWS {
+            while verdict == SHOW_NEWS {
                 let news = news_after(stream.read_u64().await?).await;
                 let news = postcard::to_stdvec(&news).map_err(io::Error::other)?;
                 send(&mut stream, &[&(news.len() as u32).to_be_bytes(), &news[..]].concat())
@@ -239,8 +241,31 @@ impl Caller {
 
     /// Lets it prove that the roster has changed since `admitted`. Its fleet must have been checked.
     pub async fn ask_for_news(mut self, admitted: Admitted) -> io::Result<Self> {
-        let (Admitted { roster_version, peers, .. }, mut bytes) = (admitted, Vec::new());
-        let stream = &mut self.stream;
+        let shown = self.hear_news(admitted.roster_version, admitted.peers).await?;
+        self.shown = Some(shown.map(|(_, version, nodes)| (version, nodes)).unwrap_or_default());
+        Ok(self)
+    }
+
+    /// Lets it prove that it joined by orders which depart from `own`, with receipts from `peers`.
+    pub async fn shows_a_rival(
+        &mut self,
+        peers: PeerList,
+        own: impl Future<Output = Option<RosterHistory>>,
+    ) -> io::Result<bool> {
+        let Some((news, version, nodes)) = self.hear_news(0, peers).await? else {
+            return Ok(false);
+        };
+        let has_joined = nodes.get(self.id).is_some_and(|it| it.key == self.key);
+        Ok(has_joined && own.await.is_some_and(|own| news.departs_from(&own, version)))
+    }
+
+    /// The news after `roster_version`, if `peers` vouch for any, with its last version and new nodes.
+    async fn hear_news(
+        &mut self,
+        roster_version: u64,
+        peers: PeerList,
+    ) -> io::Result<Option<(RosterNews, u64, PeerList)>> {
+        let (stream, network, mut bytes) = (&mut self.stream, self.network, Vec::new());
         timeout(HANDSHAKE_TIMEOUT, async {
             send(stream, &[&[SHOW_NEWS][..], &roster_version.to_be_bytes()].concat()).await?;
             let length = stream.read_u32().await?.min(MAX_NEWS_BYTES);
@@ -249,12 +274,10 @@ impl Caller {
         .await??;
         let verify = move || {
             let news = postcard::from_bytes::<RosterNews>(&bytes).ok()?;
-            let (version, nodes) =
-                news.verify(self.network, roster_version, peers.keys().collect())?;
-            Some((version, PeerList::new(nodes)))
+            let (version, nodes) = news.verify(network, roster_version, peers.keys().collect())?;
+            Some((news, version, PeerList::new(nodes)))
         };
-        self.shown = Some(tokio::task::spawn_blocking(verify).await?.unwrap_or_default());
-        Ok(self)
+        Ok(tokio::task::spawn_blocking(verify).await?)
     }
 
     /// Tells the caller why, and ends as a failed handshake.
@@ -273,6 +296,21 @@ impl Welcome {
 
 pub(super) fn refused(why: impl Into<Box<dyn Error + Send + Sync>>) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, why)
+}
+
+/// The resolver has its own timeouts, and takes five seconds to pass over a name server that is down.
+async fn connect(
+    lookup: impl Future<Output = io::Result<impl Iterator<Item = SocketAddr>>>,
+) -> io::Result<TcpStream> {
+    let mut failure = io::Error::other("the name has no address");
+    for address in lookup.await? {
+        match timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await {
+            Ok(Ok(socket)) => return Ok(socket),
+            Ok(Err(error)) => failure = error,
+            Err(elapsed) => failure = elapsed.into(),
+        }
+    }
+    Err(failure)
 }
 
 async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
@@ -380,6 +418,16 @@ mod tests {
                 tokio::join!(caller.dial(&peer, async |_| unreachable!()), answer);
             assert!(dialled.is_err() && greeted.is_err());
         }
+    }
+
+    #[tokio::test]
+    async fn a_slow_lookup_takes_nothing_from_the_time_to_connect() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let lookup = async {
+            tokio::time::sleep(2 * CONNECT_TIMEOUT).await;
+            listener.local_addr().map(std::iter::once)
+        };
+        connect(lookup).await.unwrap();
     }
 
     /// What each end makes of a call from a node that speaks `calling` to one that speaks `called`.

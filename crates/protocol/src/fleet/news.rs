@@ -68,6 +68,12 @@ impl RosterNews {
         }
         (vouched > version).then(|| (vouched, nodes.into_values().collect()))
     }
+
+    /// Whether one of its orders, up to the one that made `version`, is not what `own` has in that place.
+    pub fn departs_from(&self, own: &RosterHistory, version: u64) -> bool {
+        let own = own.orders.iter().take(version as usize).skip(self.known.len());
+        own.zip(&self.orders).any(|(own, other)| own.order.digest() != other.digest())
+    }
 }
 
 #[cfg(test)]

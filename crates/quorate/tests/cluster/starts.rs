@@ -1,1 +1,137 @@
 //! Nodes that must not be believed: copies, earlier starts, and founders that begin again.
+
+use crate::harness::{BINARY, Network, run, until};
+use quorate_protocol::NodeId;
+use std::fs::{self, File};
+use std::process::{Child, Command};
+
+impl Network {
+    /// They lose their data and their lists of peers, and the contacts name no later node.
+    fn make_blank(&self, ids: &[NodeId]) {
+        self.wipe(ids);
+        let list = |id: &NodeId| self.data_dir(*id).with_file_name("node.peers.json");
+        ids.iter().for_each(|id| fs::remove_file(list(id)).unwrap());
+        fs::write(self.contacts(), "[]").unwrap();
+    }
+}
+
+#[test]
+fn founders_that_have_lost_all_they_knew_do_not_begin_again() {
+    let network = Network::up(3, 3);
+    let later = network.cluster.grow(4).unwrap();
+    let committees = network.found_committees();
+    network.make_blank(&[0, 1, 2]);
+    network.start_without(&[0, 1, 2], &later, &committees);
+    network.heal();
+    network.check_epochs(&committees);
+}
+
+/// Neither a restart nor another empty disk makes them any wiser.
+#[test]
+fn a_founder_that_missed_the_growth_does_not_recover_with_two_that_have_lost_all_they_knew() {
+    let network = Network::up(3, 3);
+    let mut committees = network.found_committees();
+    committees.iter_mut().for_each(|committee| committee.may_sign_anew = true);
+    network.kill([2]);
+    let later = network.cluster.grow(4).unwrap();
+    network.work(&mut committees);
+    later.iter().for_each(|id| network.cluster.pause(*id).unwrap());
+    network.make_blank(&[0, 1]);
+    for id in [0, 1] {
+        network.cluster.start(id).unwrap();
+        until("it runs", || network.metric(id, "quorate_replicas").is_some());
+    }
+    network.kill([0]);
+    network.wipe(&[1]);
+    network.start_without(&[0, 1, 2], &later, &committees);
+    network.heal();
+    network.check_epochs(&committees);
+}
+
+#[test]
+fn nodes_that_have_lost_all_they_knew_count_again_once_they_have_caught_up() {
+    let network = Network::up(3, 3);
+    let committees = network.found_committees();
+    for id in 0..3 {
+        network.make_blank(&[id]);
+        network.heal();
+        until("it is noted", || !network.data_dir(id).join("blank").exists());
+    }
+    network.kill(0..3);
+    network.heal();
+    network.check(&committees);
+}
+
+#[test]
+fn a_network_whose_nodes_are_all_blank_starts_only_on_an_operators_word() {
+    let network = Network::up(3, 3);
+    let committees = network.found_committees();
+    network.make_blank(&[0, 1, 2]);
+    network.start_without(&[0, 1, 2], &[], &committees);
+    until("they are named", || network.quorate("fleet status").contains("nodes 0-2"));
+    assert!(network.log(0).contains("data/blank"));
+    network.kill(0..3);
+    (0..3).for_each(|id| fs::remove_file(network.data_dir(id).join("blank")).unwrap());
+    network.heal();
+}
+
+#[test]
+fn founders_that_began_again_and_changed_their_roster_stop_once_a_later_node_calls() {
+    let network = Network::up(3, 3);
+    let later = network.cluster.grow(4).unwrap();
+    let committees = network.found_committees();
+    later.iter().for_each(|id| network.cluster.pause(*id).unwrap());
+    network.reinstall(&[0, 1, 2]);
+    fs::write(network.contacts(), "[]").unwrap();
+    (0..3).for_each(|id| network.cluster.start(id).unwrap());
+    network.quorate("fleet status --wait 90s --via 0");
+    network.quorate("fleet retention 30d --key fleet/operator.key --yes --via 0");
+    for id in 0..3 {
+        until("it has the order", || network.metric(id, "quorate_roster_version") == Some(1.0));
+    }
+    later.iter().for_each(|id| network.cluster.resume(*id).unwrap());
+    until("all have stopped", || (0..3).all(|id| network.cluster.pid(id).is_none()));
+    assert!(later.iter().all(|id| network.cluster.pid(*id).is_some()));
+
+    let has_split = || network.log(0).matches("the fleet has split").count();
+    assert_eq!(has_split(), 1);
+    drop(network.cluster.start(0));
+    until("it stops again", || has_split() == 2);
+    network.make_blank(&[0, 1, 2]);
+    network.heal();
+    network.check_epochs(&committees);
+}
+
+struct Copy(Child);
+
+impl Drop for Copy {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+#[test]
+fn of_two_copies_of_a_node_one_exits() {
+    let network = Network::up(3, 3);
+    let committees = network.found_committees();
+    let home = network.dir.path();
+    network.cluster.stop(1).unwrap();
+    fs::create_dir(home.join("copies")).unwrap();
+    run("cp", &["-R", "nodes/1", "copies/1"], home);
+    network.heal();
+    let (config, log) = (home.join("copies/1/node.toml"), home.join("copies/1/node.log"));
+    let listen = "peer_listen = '127.0.0.1:0'\nclient_listen = '127.0.0.1:0'\n";
+    fs::write(&config, listen.to_owned() + &fs::read_to_string(&config).unwrap()).unwrap();
+    let mut command = Command::new(BINARY);
+    command.args(["node", "--config"]).arg(config).stderr(File::create(&log).unwrap());
+    let copy = Copy(command.spawn().unwrap());
+    until("one has exited", || {
+        let logs = network.log(1) + &fs::read_to_string(&log).unwrap();
+        logs.contains("another process runs as node 1")
+    });
+    drop(copy);
+    network.kill([1]);
+    network.heal();
+    network.check(&committees);
+}

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 impl Network {
     /// Starts `founders` while `later` are paused. None may answer a read until those go on.
-    fn start_without(&self, founders: &[NodeId], later: &[NodeId], committees: &[Committee]) {
+    pub fn start_without(&self, founders: &[NodeId], later: &[NodeId], committees: &[Committee]) {
         later.iter().for_each(|id| self.cluster.pause(*id).unwrap());
         founders.iter().for_each(|id| self.cluster.start(*id).unwrap());
         let started = Instant::now();
@@ -27,13 +27,22 @@ impl Network {
         assert_eq!(answer, None);
     }
 
-    fn contacts(&self) -> std::path::PathBuf {
+    pub fn contacts(&self) -> std::path::PathBuf {
         self.dir.path().join("contacts.json")
     }
 
-    fn wipe(&self, ids: &[NodeId]) {
+    pub fn wipe(&self, ids: &[NodeId]) {
         self.kill(ids.iter().copied());
         ids.iter().for_each(|id| fs::remove_dir_all(self.data_dir(*id)).unwrap());
+    }
+
+    /// Puts the founders' directories back as they were before their first start.
+    pub fn reinstall(&self, ids: &[NodeId]) {
+        self.wipe(ids);
+        for &id in ids {
+            let config = self.cluster.node(id).unwrap().config;
+            quorate_node::introduce_founder(&config, self.cluster.charter().network(), id).unwrap();
+        }
     }
 }
 
@@ -85,26 +94,21 @@ fn a_wiped_founder_that_has_lost_its_list_of_peers_waits_for_the_nodes_that_othe
     let first_contacts = fs::read(network.contacts()).unwrap();
     let later = network.cluster.grow(4).unwrap();
     let committees = network.found_committees();
-    network.wipe(&[0, 1, 2]);
+    network.wipe(&[2]);
+    network.reinstall(&[0, 1]);
     fs::write(network.contacts(), first_contacts).unwrap();
-    for id in [0, 1] {
-        fs::remove_file(network.data_dir(id).with_file_name("node.peers.json")).unwrap();
-    }
     network.start_without(&[0, 1, 2], &later, &committees);
     network.heal();
     network.check_epochs(&committees);
 }
 
-/// Three founders of seven lose their data and their lists of peers.
+/// Three founders of seven go back to before their first start.
 fn reinstall_the_founders() -> (Network, Vec<NodeId>, Vec<Committee>, Vec<u8>) {
     let network = Network::up(3, 3);
     let first_contacts = fs::read(network.contacts()).unwrap();
     let later = network.cluster.grow(4).unwrap();
     let committees = network.found_committees();
-    network.wipe(&[0, 1, 2]);
-    for id in 0..3 {
-        fs::remove_file(network.data_dir(id).with_file_name("node.peers.json")).unwrap();
-    }
+    network.reinstall(&[0, 1, 2]);
     (network, later, committees, first_contacts)
 }
 
@@ -197,8 +201,7 @@ fn a_founder_that_has_known_the_later_roster_answers_nothing_beside_those_that_b
     until("it lists them", || fs::read_to_string(list(0)).unwrap().contains(r#""next_node":7"#));
     let true_list = fs::read(list(0)).unwrap();
     later.iter().for_each(|id| network.cluster.pause(*id).unwrap());
-    network.wipe(&[0, 1, 2]);
-    (0..3).for_each(|id| fs::remove_file(list(id)).unwrap());
+    network.reinstall(&[0, 1, 2]);
     fs::write(network.contacts(), first_contacts).unwrap();
     (0..3).for_each(|id| network.cluster.start(id).unwrap());
     (0..3).for_each(|id| {
