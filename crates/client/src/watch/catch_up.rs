@@ -4,6 +4,8 @@
 //! After a cursor has expired, whatever ended unseen either was open at that cursor, and so is in
 //! the memory, or opened later. The history is ordered by `submit_by_ms`, which is after an item's
 //! opening, so everything of the second kind lies past the memory's time.
+//!
+//! After a restore the chain may lack the epoch that was told. Then none of that committee's counts as told.
 
 use super::Missing;
 use super::memory::Memory;
@@ -18,7 +20,7 @@ use quorate_protocol::{
     Alarm, AlarmCause, Cursor, Epoch, EpochNumber, Failure, Id, MAX_PAGE, MAX_WAIT_MS, Millis,
     Name, Refusal, Reply, Request, Subject, Topic, Unknown,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Mutex;
@@ -36,18 +38,21 @@ pub(super) struct Finding {
     pub survey: Option<Survey>,
     /// If the page was made from the history: where the shard stood once all of it had been read.
     pub recovered_at: Option<Events>,
+    /// Committees whose chain lacks the epoch that was told.
+    pub rewound: Vec<Name>,
     pub missing: Vec<Missing>,
 }
 
 impl From<Events> for Finding {
     fn from(page: Events) -> Self {
-        Self { page, standing: None, survey: None, recovered_at: None, missing: Vec::new() }
+        let (rewound, missing) = Default::default();
+        Self { page, standing: None, survey: None, recovered_at: None, rewound, missing }
     }
 }
 
 /// How things stand, apart from the page's events.
 pub(super) struct Survey {
-    pub epochs: Vec<(Name, EpochNumber)>,
+    pub epochs: Vec<Arc<Epoch>>,
     pub open: Vec<Sighting>,
     pub gaps: Vec<Gap>,
 }
@@ -58,7 +63,7 @@ pub(super) struct Sighting {
     pub committee: Name,
     pub subject: Subject,
     pub epoch: EpochNumber,
-    epoch_hash: Hash,
+    pub epoch_hash: Hash,
     outcome: Outcome,
     opened_by_ms: Millis,
     /// What a proposal would bring.
@@ -147,6 +152,16 @@ struct Recovery {
     new: Cursor,
     /// Where to start for another generation than the old cursor's, whose time may be set back.
     floor_ms: Millis,
+    /// The shard is known to have lost something, at any time.
+    has_lost: bool,
+}
+
+/// What a recovery finds of one committee.
+#[derive(Default)]
+struct Part {
+    events: Vec<Event>,
+    rewound: Option<Name>,
+    missing: Vec<Missing>,
 }
 
 impl Reader {
@@ -162,7 +177,7 @@ impl Reader {
         if page.events.len() >= MAX_PAGE as usize {
             return Ok(page.into());
         }
-        let survey = Survey { epochs: numbers(&live), open: self.open(&live).await?, gaps };
+        let survey = Survey { open: self.open(&live).await?, epochs: live, gaps };
         Ok(Finding { survey: Some(survey), ..page.into() })
     }
 
@@ -178,6 +193,7 @@ impl Reader {
                 Err(Failure::Refused(
                     Refusal::Interrupted
                     | Refusal::PastRetention
+                    | Refusal::NoSuchCommittee
                     | Refusal::NoSuchItem
                     | Refusal::Unrecognized { .. },
                 )) => {}
@@ -199,7 +215,9 @@ impl Reader {
         let is_news = |gap: &Gap| {
             gap.from_ms.max(gap.until_ms) >= since_ms && !self.memory.gaps.contains(gap)
         };
-        let breaks = self.gaps(&live).await?.into_iter().filter(is_news);
+        let gaps = self.gaps(&live).await?;
+        let has_lost = gaps.iter().any(|gap| gap.cause == GapCause::Loss);
+        let breaks = gaps.into_iter().filter(is_news);
         let breaks = breaks.filter(|gap| gap.cause != GapCause::Retention);
         let floor_ms = breaks.map(|gap| gap.from_ms.min(gap.until_ms)).fold(since_ms, Millis::min);
         let mut open = BTreeMap::<_, Vec<_>>::new();
@@ -207,20 +225,26 @@ impl Reader {
             open.entry(item.committee).or_default().push(item);
         }
 
-        let recovery = Recovery { old, new, floor_ms };
+        let recovery = Recovery { old, new, floor_ms, has_lost };
         let each = live.iter().map(|live| {
             let open = open.remove(&live.committee()).unwrap_or_default();
             self.recover_one(&recovery, live, open).map(move |part| match part {
                 // Something has happened there, and the other committees must not wait for an upgrade.
                 Err(Failure::Refused(Refusal::Unrecognized { .. })) => {
-                    Ok((vec![about_epoch(new, live, Change::Unrecognized)], Vec::new()))
+                    let events = vec![about_epoch(new, live, Change::Unrecognized)];
+                    Ok(Part { events, ..Part::default() })
                 }
                 part => part,
             })
         });
         let parts: Vec<_> =
             stream::iter(Vec::from_iter(each)).buffered(FAN_OUT).try_collect().await?;
-        let (events, missing): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
+        let (mut events, (mut rewound, mut missing)) = (Vec::new(), self.vanished(&live));
+        for part in parts {
+            events.extend(part.events);
+            rewound.extend(part.rewound);
+            missing.extend(part.missing);
+        }
 
         // The retention may have moved on while we read.
         let gaps = self.gaps(&live).await?;
@@ -230,18 +254,22 @@ impl Reader {
         }
         let lost = gaps.iter().filter(|gap| is_news(gap) && gap.cause != GapCause::Restart);
         Ok(Finding {
-            page: Events {
-                events: events.concat(),
-                alarms: Vec::new(),
-                cursor: new,
-                time_ms,
-                scope,
-            },
+            page: Events { events, alarms: Vec::new(), cursor: new, time_ms, scope },
             standing: Some(Vec::new()),
-            missing: lost.copied().map(Missing::Period).chain(missing.concat()).collect(),
-            survey: Some(Survey { epochs: numbers(&live), open: Vec::new(), gaps }),
+            rewound,
+            missing: lost.copied().map(Missing::Period).chain(missing).collect(),
+            survey: Some(Survey { epochs: live, open: Vec::new(), gaps }),
             recovered_at: Some(end),
         })
+    }
+
+    /// The committees that the shard no longer has, and what was open in them.
+    fn vanished(&self, live: &[Arc<Epoch>]) -> (Vec<Name>, Vec<Missing>) {
+        let kept = BTreeSet::from_iter(live.iter().map(|epoch| epoch.committee()));
+        let committees = self.memory.epochs.keys().filter(|name| !kept.contains(name));
+        let items = self.memory.items.iter();
+        let items = items.filter(|(_, it)| !it.has_ended() && !kept.contains(&it.committee));
+        (committees.copied().collect(), items.map(|(id, item)| item.missing(*id)).collect())
     }
 
     async fn recover_one(
@@ -249,15 +277,23 @@ impl Reader {
         recovery: &Recovery,
         live: &Arc<Epoch>,
         open: Vec<Sighting>,
-    ) -> Result<(Vec<Event>, Vec<Missing>), Failure> {
+    ) -> Result<Part, Failure> {
         let committee = live.committee();
         let mut chain = Epochs::new(&self.client, live);
+        let mut told = self.memory.epochs.get(&committee).copied().unwrap_or(0);
+        let hash = self.memory.hashes.get(&committee).copied();
+        let is_rewound =
+            told > 0 && ((hash.is_none() && recovery.has_lost) || !chain.has(told, hash).await?);
+        if is_rewound {
+            told = 0;
+        }
         let mut found: BTreeMap<_, _> = open.into_iter().map(|item| (item.id, item)).collect();
-        found.extend(self.untold(recovery, committee).await?.into_iter().map(|it| (it.id, it)));
+        let untold = self.untold(recovery, committee, told).await?;
+        found.extend(untold.into_iter().map(|it| (it.id, it)));
         let missing = self.look_up_the_rest(&mut chain, &mut found).await?;
 
         let mut events = Vec::new();
-        for number in self.first_untold_epoch(live, found.values())..=live.number() {
+        for number in self.first_untold_epoch(live, told, found.values())..=live.number() {
             let epoch = chain.get(number).await?;
             if self.concerns(&epoch)
                 || (number > 1 && self.concerns(&*chain.get(number - 1).await?))
@@ -283,12 +319,16 @@ impl Reader {
             events.extend((!is_open).then(|| item.event(recovery.new, item.outcome, None)));
         }
         events.sort_by_key(|event| event.epoch);
-        Ok((events, missing))
+        Ok(Part { events, rewound: is_rewound.then_some(committee), missing })
     }
 
     /// The items of the history that may have opened or changed since the old cursor.
-    async fn untold(&self, recovery: &Recovery, committee: Name) -> Result<Vec<Sighting>, Failure> {
-        let told_epoch = self.memory.epochs.get(&committee).copied().unwrap_or(0);
+    async fn untold(
+        &self,
+        recovery: &Recovery,
+        committee: Name,
+        told_epoch: EpochNumber,
+    ) -> Result<Vec<Sighting>, Failure> {
         let is_untold = |item: &Sighting| {
             let is_coeval = recovery.old.is_some_and(|old| old.generation == item.id.generation());
             let since_ms = if is_coeval { self.memory.since_ms } else { recovery.floor_ms };
@@ -320,13 +360,17 @@ impl Reader {
                 continue;
             }
             let (subject, epoch) = (item.subject, item.epoch);
+            if !chain.has(epoch, item.epoch_hash).await? {
+                missing.push(item.missing(id));
+                continue;
+            }
             let sighting = match subject {
                 Subject::Decision => self.client.decision(committee, id).await.map(Sighting::from),
                 Subject::Proposal => self.client.proposal(committee, id).await.map(Sighting::from),
             };
             let sighting = match sighting {
                 Err(Failure::Refused(Refusal::PastRetention | Refusal::NoSuchItem)) => {
-                    missing.push(Missing::Item { committee, subject, id });
+                    missing.push(item.missing(id));
                     continue;
                 }
                 Err(Failure::Refused(Refusal::Interrupted)) => {
@@ -354,10 +398,11 @@ impl Reader {
     fn first_untold_epoch<'a>(
         &self,
         live: &Epoch,
+        told: EpochNumber,
         found: impl Iterator<Item = &'a Sighting>,
     ) -> EpochNumber {
         if self.memory.is_whole || self.memory.since_ms == 0 {
-            return self.memory.epochs.get(&live.committee()).map_or(1, |told| told + 1);
+            return told + 1;
         }
         // The watch has a time, but never saw which epoch was live then.
         let executed = found.filter(|item| item.outcome == Outcome::Executed);
@@ -434,20 +479,26 @@ fn about_epoch(cursor: Cursor, epoch: &Epoch, change: Change) -> Event {
     Event { cursor, committee, epoch: epoch.number(), epoch_hash, change, alarm: None }
 }
 
-fn numbers(live: &[Arc<Epoch>]) -> Vec<(Name, EpochNumber)> {
-    live.iter().map(|epoch| (epoch.committee(), epoch.number())).collect()
-}
-
 /// One committee's epochs, fetched a page at a time. Like events, they are the node's word.
 struct Epochs<'a> {
     client: &'a Client,
     committee: Name,
+    live: EpochNumber,
     known: BTreeMap<EpochNumber, Arc<Epoch>>,
 }
 
 impl<'a> Epochs<'a> {
     fn new(client: &'a Client, live: &Arc<Epoch>) -> Self {
-        Self { client, committee: live.committee(), known: [(live.number(), live.clone())].into() }
+        let known = [(live.number(), live.clone())].into();
+        Self { client, committee: live.committee(), live: live.number(), known }
+    }
+
+    /// Whether the chain has an epoch with that number, and with that hash if one is known.
+    async fn has(&mut self, number: EpochNumber, hash: Option<Hash>) -> Result<bool, Failure> {
+        Ok(match hash {
+            Some(hash) if number <= self.live => self.get(number).await?.hash() == hash,
+            _ => number <= self.live,
+        })
     }
 
     async fn get(&mut self, number: EpochNumber) -> Result<Arc<Epoch>, Failure> {

@@ -5,6 +5,7 @@
 
 use super::catch_up::{Finding, Sighting};
 use super::{Missing, Progress};
+use quorate_crypto::Hash;
 use quorate_protocol::reply::{Change, Event, Gap, LockView, Outcome};
 use quorate_protocol::{
     Alarm, AlarmCause, Cursor, Epoch, EpochNumber, Id, MAX_PAGE, Millis, Name, Subject, Weight,
@@ -20,6 +21,9 @@ pub(super) struct Memory {
     pub since_ms: Millis,
     /// For an inbox, of every committee in the shard: the key may come and go in any of them.
     pub epochs: BTreeMap<Name, EpochNumber>,
+    /// Of those epochs, since a restore can give a number to another. Release 0.3.0 saved none.
+    #[serde(default)]
+    pub hashes: BTreeMap<Name, Hash>,
     /// What is open, and what has ended so lately that it could be taken for new.
     pub items: BTreeMap<Id, Item>,
     /// Those of the history's gaps that are no news.
@@ -36,6 +40,9 @@ pub(super) struct Item {
     pub committee: Name,
     pub subject: Subject,
     pub epoch: EpochNumber,
+    /// Release 0.3.0 saved none.
+    #[serde(default)]
+    pub epoch_hash: Option<Hash>,
     /// Nothing for one that was found open, and has had no event yet.
     pub told: Option<Outcome>,
     /// Once it has ended, it is forgotten when `since_ms` passes this.
@@ -72,8 +79,9 @@ impl Alarms {
 }
 
 impl Item {
-    fn new(committee: Name, subject: Subject, epoch: EpochNumber) -> Self {
-        Self { committee, subject, epoch, told: None, keep_until_ms: 0, alarms: Alarms::default() }
+    fn new(committee: Name, subject: Subject, epoch: EpochNumber, hash: Hash) -> Self {
+        let (epoch_hash, alarms) = (Some(hash), Alarms::default());
+        Self { committee, subject, epoch, epoch_hash, told: None, keep_until_ms: 0, alarms }
     }
 
     /// What is known of the lock of a proposal that the shard has lost. `parent` is the epoch that it named.
@@ -92,6 +100,10 @@ impl Item {
         })
     }
 
+    pub fn missing(&self, id: Id) -> Missing {
+        Missing::Item { committee: self.committee, subject: self.subject, id }
+    }
+
     pub fn has_ended(&self) -> bool {
         self.told.is_some_and(|outcome| outcome != Outcome::Open)
     }
@@ -103,7 +115,11 @@ impl Memory {
     }
 
     pub fn take(&mut self, finding: Finding) -> Progress {
-        let Finding { page, standing, survey, recovered_at, missing } = finding;
+        let Finding { page, standing, survey, recovered_at, rewound, missing } = finding;
+        for committee in rewound {
+            self.epochs.remove(&committee);
+            self.hashes.remove(&committee);
+        }
         let mut standing = standing.unwrap_or_default();
         standing.retain(|alarm| self.is_news(alarm, page.time_ms, false));
         self.scope = Some(page.scope);
@@ -124,12 +140,11 @@ impl Memory {
             }
         }
         if let Some(survey) = survey {
-            for (committee, live) in survey.epochs {
-                let told = self.epochs.entry(committee).or_default();
-                *told = live.max(*told);
+            for live in survey.epochs {
+                self.add_epoch(live.committee(), live.number(), live.hash());
             }
-            for Sighting { id, committee, subject, epoch, .. } in survey.open {
-                self.items.entry(id).or_insert(Item::new(committee, subject, epoch));
+            for Sighting { id, committee, subject, epoch, epoch_hash, .. } in survey.open {
+                self.items.entry(id).or_insert(Item::new(committee, subject, epoch, epoch_hash));
             }
             (self.gaps, self.is_whole) = (survey.gaps, true);
         }
@@ -142,16 +157,25 @@ impl Memory {
         Progress { events, recovered, missing, restarted: false }
     }
 
+    /// Returns whether it is news.
+    fn add_epoch(&mut self, committee: Name, number: EpochNumber, hash: Hash) -> bool {
+        let told = self.epochs.entry(committee).or_default();
+        if number >= *told {
+            self.hashes.insert(committee, hash);
+        }
+        number > std::mem::replace(told, number.max(*told))
+    }
+
     /// `event` happened no later than `now_ms`.
     fn is_news(&mut self, event: &Event, now_ms: Millis, recovered: bool) -> bool {
         if event.change == Change::Unrecognized {
             return true;
         }
+        let Event { committee, epoch, epoch_hash, .. } = *event;
         let Change::Item { subject, id, outcome } = event.change else {
-            let told = self.epochs.entry(event.committee).or_default();
-            return event.epoch > std::mem::replace(told, event.epoch.max(*told));
+            return self.add_epoch(committee, epoch, epoch_hash);
         };
-        let item = self.items.entry(id).or_insert(Item::new(event.committee, subject, event.epoch));
+        let item = self.items.entry(id).or_insert(Item::new(committee, subject, epoch, epoch_hash));
         if let Some(alarm) = event.alarm {
             return !item.has_ended() && item.alarms.add(alarm);
         }
@@ -160,6 +184,9 @@ impl Memory {
             || (outcome == Outcome::Open && item.has_ended() && !recovered)
         {
             return false;
+        }
+        if outcome == Outcome::Open && item.has_ended() {
+            item.alarms = Alarms::default();
         }
         item.told = Some(outcome);
         // The history does not say when a proposal opened, only that it was before this.

@@ -105,7 +105,8 @@ impl Client {
     pub fn watch(&self, position: Position) -> Watch {
         let ((listing, polls, held), has_resumed) =
             (Default::default(), vec![false; position.0.len()]);
-        let watch = Watch { client: self.clone(), position, listing, polls, held, has_resumed };
+        let watch =
+            Watch { client: self.outlasting_limits(), position, listing, polls, held, has_resumed };
         (0..watch.position.0.len()).for_each(|place| watch.poll(place));
         watch
     }
@@ -120,7 +121,7 @@ impl Watch {
     /// Waits for events. Every outcome that the shard holds comes, whatever restarted meanwhile. Dropping the future
     /// loses none.
     ///
-    /// After `Unknown`, call it again. `PastRetention` and `Interrupted` say that some outcomes are
+    /// After `Unknown` or `LimitReached`, call it again. `PastRetention` and `Interrupted` say that some outcomes are
     /// gone for good; call it again to go on without them, or [`Watch::advance`] to learn which.
     pub async fn next(&mut self) -> Result<Vec<Event>, Failure> {
         loop {

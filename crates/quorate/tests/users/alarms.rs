@@ -1,6 +1,8 @@
 //! Nobody has to poll to learn of a takeover.
 
+use crate::backup::RESTORED;
 use crate::desk::{Desk, ONE_NODE, Running};
+use crate::restores::lose_and_restore;
 use quorate_protocol::checked;
 use serde_json::{Value, json};
 
@@ -298,6 +300,117 @@ fn a_pager_outlives_a_hangup() {
         "timeout 60 env --default-signal=HUP quorate watch vault --state s --count 1 -- sh -c '{program}'"
     ));
     assert!(desk.read("paged").contains(&id));
+}
+
+#[test]
+fn a_pager_and_its_program_outlive_an_output_that_fails() {
+    let desk = vault(ONE_NODE);
+    let id = propose_recovery(&desk, "vault");
+    let watch = "timeout 60 quorate watch vault --state s --count 1";
+    desk.ok(&format!("{watch} -- sh -c 'echo paging && cat > paged' >/dev/full 2>&1"));
+    assert!(desk.read("paged").contains(&id));
+}
+
+#[test]
+fn an_alarm_is_short_however_much_its_proposal_changes() {
+    let desk = vault(ONE_NODE);
+    let add = |nth| {
+        let key = quorate_crypto::SecretKey::generate(quorate_crypto::Algorithm::Ed25519);
+        format!("--add {nth:063}={}", key.public_key())
+    };
+    let adds = Vec::from_iter((0..100).map(add)).join(" ");
+    desk.id(&format!("quorate rotation propose vault {adds} -p notary"));
+    let alarm = paged(&desk, "vault", 1).remove(0).to_string();
+    assert!(alarm.len() < 3000 && alarm.contains("AND MORE"), "{alarm}");
+}
+
+#[test]
+fn an_alarm_that_the_program_refuses_keeps_no_other_waiting_and_is_owed_after_a_crash() {
+    let desk = vault(ONE_NODE);
+    paged(&desk, "vault", 0);
+    let refused = propose_recovery(&desk, "vault");
+    let takeover = propose_takeover(&desk, "vault");
+    approve(&desk, "vault", &takeover);
+    // It kills the watch once that has moved past both, and offers the first again.
+    let program = format!(
+        "cat > line; grep -q {refused} line || exec cat line >> taken
+         grep -q {takeover} pager* && kill -9 $PPID; false"
+    );
+    desk.run(&format!(
+        ": > taken; timeout 60 quorate watch vault --state 'pager vault' -- sh -c '{program}'"
+    ));
+    assert!(desk.read("taken").contains(&takeover));
+    assert_eq!(gist(&paged(&desk, "vault", 0)), [["recovery", "open"]]);
+    assert!(paged(&desk, "vault", 0).is_empty());
+}
+
+#[test]
+fn a_pager_keeps_to_a_rate_that_its_first_reads_would_pass() {
+    let desk = vault("--nodes 1 --shards 8");
+    desk.cluster().down().unwrap();
+    let credentials = "[all]\ntokens = ['the-token-of-the-members']\nread = ['*']\nwrite = ['*']
+        [pager]\ntokens = ['the-token-of-the-pager']\nread = ['*']\nquota.requests_per_s = 6";
+    desk.write("net/credentials.toml", credentials);
+    desk.ok("sed -i '1i credentials_file = \"../../credentials.toml\"' net/nodes/0/node.toml
+         sed '1i token = \"the-token-of-the-pager\"' net/cluster.toml > pager.toml
+         sed -i '1i token = \"the-token-of-the-members\"' net/cluster.toml
+         quorate cluster up --dir net");
+    propose_recovery(&desk, "vault");
+    assert_eq!(paged(&desk, "-p alice -c pager.toml", 1)[0]["alarm"]["cause"], "recovery");
+}
+
+const BACK_UP: &str = "quorate fleet backup --out backup";
+const MAJORITY: &str = "--approve -k alice.key -k bob.key -k erin.key";
+
+/// For a watch on a machine of its own.
+fn watch_apart(about: &str, options: &str) -> String {
+    let about = about.replace("-p alice", "-k alice.pub");
+    format!("QUORATE_HOME=pager timeout 60 quorate watch {about} --state 'state {about}' {options}")
+}
+
+#[test]
+fn a_watch_gets_past_proposals_whose_epoch_or_committee_a_restore_has_lost() {
+    let desk = vault("--nodes 1 --shards 1");
+    desk.json(BACK_UP);
+    desk.json(&format!("quorate rotation propose vault --freeze {MAJORITY}"));
+    let thaw = desk.id("quorate rotation propose vault --unfreeze");
+    found(&desk, "younger");
+    let recovery = propose_recovery(&desk, "younger");
+    for about in WATCHES {
+        desk.ok(&watch_apart(about, "-c net/cluster.toml --count 0"));
+    }
+    let _stopper = lose_and_restore(&desk);
+    let told = WATCHES.map(|about| desk.exits(6, &watch_apart(about, RESTORED), &thaw));
+    assert!(told[1].contains(&recovery), "{}", told[1]);
+    desk.ok(&format!("quorate committee forget vault -y {RESTORED}"));
+    desk.json(&format!("quorate rotation propose vault --remove carol {MAJORITY} {RESTORED}"));
+    for about in WATCHES {
+        desk.exits(0, &watch_apart(about, &format!("{RESTORED} --count 2")), "APPROVED rotation");
+    }
+}
+
+#[test]
+fn a_watch_tells_an_epoch_whose_number_it_has_told_of_another_and_pages_the_fork() {
+    let desk = crate::desk::treasury(ONE_NODE);
+    let remove = |who: &str, options: &str| {
+        let keys = "--approve -k alice.key -k bob.key -k carol.key";
+        desk.id(&format!("quorate rotation propose treasury --remove {who} {keys} {options}"))
+    };
+    let watch = |options: &str| watch_apart("treasury", options);
+    desk.ok(&watch("-c net/cluster.toml --count 0"));
+    desk.json(BACK_UP);
+    remove("carol", "");
+    desk.exits(0, &watch("-c net/cluster.toml --count 3"), "epoch 2 is live");
+    let _stopper = lose_and_restore(&desk);
+    let show = format!("QUORATE_HOME=pager quorate committee show treasury {RESTORED}");
+    desk.exits(7, &show, "a rewind or a fork");
+
+    desk.ok(&format!("quorate committee forget treasury -y {RESTORED}"));
+    let takeover = remove("alice", RESTORED);
+    let told = desk.exits(6, &watch(&format!("{RESTORED} -- sh -c 'cat >> paged'")), "GAP");
+    let executed = format!("{} is executed", &takeover[..12]);
+    assert!(told.contains("epoch 2 is live") && told.contains(&executed), "{told}");
+    assert!(desk.read("paged").contains(r#""unverified":"treasury""#), "{told}");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod news;
 mod pager;
+mod pinner;
 
 use crate::exit::{self, Stop, usage};
 use crate::files::{self, Version};
@@ -9,11 +10,19 @@ use crate::session::Session;
 use crate::{daemon, edits, terminal};
 use anyhow::Result;
 use news::News;
+use pager::Pager;
+use pinner::{Contradiction, Pinner};
 use quorate_client::{Position, Progress};
 use quorate_crypto::Hash;
-use quorate_protocol::{Failure, Name, checked};
+use quorate_protocol::reply::{Change, Event};
+use quorate_protocol::{Failure, Name, Refusal};
 use serde::{Deserialize, Serialize};
-use std::{ffi::OsString, path::PathBuf};
+use serde_json::Value;
+use std::{collections::BTreeSet, ffi::OsString, path::PathBuf, time::Duration};
+use tokio::time::{Instant, timeout_at};
+
+/// Events wait so long for their epochs to be pinned. After that it goes on beside them.
+const PATIENCE_FOR_PINS: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,7 +35,7 @@ pub struct Args {
     /// Stop once this many events have been printed; the last batch is printed whole
     #[arg(long, value_name = "N")]
     count: Option<usize>,
-    /// Reads each alarm and each gap as JSON. It is run again until it exits 0, and only then is the position saved
+    /// Reads each alarm and each gap as JSON. Each is kept in the state, and given again, until it exits 0
     #[arg(last = true, value_name = "PROGRAM", requires = "state")]
     program: Vec<OsString>,
 }
@@ -39,6 +48,12 @@ struct State {
     /// A committee's name, or a key.
     about: String,
     position: Position,
+    /// What lies before the position, and the program has yet to take.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    owed: Vec<Value>,
+    /// Committees of which an epoch was told that has yet to be pinned.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    unpinned: Vec<Name>,
 }
 
 pub async fn run(session: &Session, args: Args) -> Result<()> {
@@ -56,14 +71,28 @@ async fn follow(session: &Session, args: Args) -> Result<()> {
         None => session.public_key()?.to_string(),
     };
     let old_state = args.state.as_deref().filter(|path| path.exists());
-    let position = match (old_state, args.committee) {
+    let (position, mut owed, unpinned) = match (old_state, args.committee) {
         (Some(path), _) => match files::read_checked::<State>(path)? {
-            state if (state.network, &state.about) == (network, &about) => state.position,
+            it if (it.network, &it.about) == (network, &about) => {
+                (it.position, it.owed, it.unpinned)
+            }
             _ => return Err(usage(format!("{} belongs to another watch", path.display()))),
         },
-        (None, Some(committee)) => Position::committee(committee, None),
-        (None, None) => client.inbox(session.public_key()?).await?.position,
+        (None, Some(committee)) => (Position::committee(committee, None), vec![], vec![]),
+        (None, None) => (
+            client.outlasting_limits().inbox(session.public_key()?).await?.position,
+            vec![],
+            vec![],
+        ),
     };
+    if args.program.is_empty() {
+        for News { json, text, .. } in owed.drain(..).map(News::of_owed) {
+            session.print(&json, || text)?;
+        }
+    }
+    let (pager, pinner) = (Pager::new(args.program, owed), Pinner::new(session));
+    let mut teller = Teller { session, pager, pinner };
+    unpinned.into_iter().for_each(|committee| teller.pinner.add(committee));
     // Only here has nothing answered yet, so a wrong address is not retried for ever.
     let is_untried = old_state.is_none() && args.committee.is_some();
     let (mut watch, mut saved) = (client.watch(position), String::new());
@@ -72,13 +101,21 @@ async fn follow(session: &Session, args: Args) -> Result<()> {
         // Saved after printing and delivering, so a crash in between repeats events rather than losing them.
         if let Some(path) = &args.state {
             let (about, position) = (about.clone(), watch.position().clone());
-            let state = checked::seal(&State { version: Version, network, about, position });
-            if state != saved {
-                files::write_private(path, &state)?;
-                saved = state;
+            let (owed, unpinned) = (teller.pager.owed(), teller.pinner.due());
+            let state = State { version: Version, network, about, position, owed, unpinned };
+            let text = serde_json::to_string(&state)?;
+            if text != saved {
+                match files::write_checked(path, &state) {
+                    Ok(()) => saved = text,
+                    // An older state repeats alarms, which is better than to stop paging.
+                    Err(why) if teller.pager.has_program() && path.exists() => {
+                        terminal::note(format!("{why:#}"));
+                    }
+                    Err(why) => return Err(why),
+                }
             }
         }
-        if !is_gapless {
+        if !is_gapless && teller.pager.is_done() {
             let summary = "some outcomes cannot be recovered; run this again to go on without them";
             return Err(Stop::Partly { code: exit::UNKNOWN, summary: summary.into() }.into());
         }
@@ -86,16 +123,31 @@ async fn follow(session: &Session, args: Args) -> Result<()> {
             has_started = true;
             terminal::note(format!("watching {about}"));
         }
-        if has_started && args.count.is_some_and(|count| printed >= count) {
+        let has_enough = has_started && args.count.is_some_and(|count| printed >= count);
+        if has_enough && teller.pager.is_done() {
             return Ok(());
         }
-        match watch.advance().await {
+        let step = tokio::select! {
+            step = watch.advance(), if !has_enough && !teller.pager.is_full() => step,
+            tried = teller.pager.retry() => {
+                tried?;
+                continue;
+            }
+            found = teller.pinner.next() => {
+                teller.say_all(found.map(News::of_contradiction)).await?;
+                continue;
+            }
+        };
+        match step {
             Ok(progress) => {
-                tell(session, &args.program, &progress).await?;
+                teller.tell(&progress).await?;
                 printed += progress.events.len();
-                is_gapless = progress.missing.is_empty();
+                is_gapless &= progress.missing.is_empty();
             }
             Err(Failure::Unknown(why)) if has_started || !is_untried => {
+                terminal::note(format!("still trying: {why}"));
+            }
+            Err(Failure::Refused(why @ Refusal::LimitReached { .. })) => {
                 terminal::note(format!("still trying: {why}"));
             }
             Err(why) => return Err(why.into()),
@@ -103,24 +155,57 @@ async fn follow(session: &Session, args: Args) -> Result<()> {
     }
 }
 
-async fn tell(session: &Session, program: &[OsString], progress: &Progress) -> Result<()> {
-    if progress.restarted {
-        terminal::note(
-            "most of a shard has restarted; nothing is missing unless its disks were rolled back too",
-        );
+struct Teller<'a> {
+    session: &'a Session,
+    pager: Pager,
+    pinner: Pinner<'a>,
+}
+
+impl Teller<'_> {
+    async fn tell(&mut self, progress: &Progress) -> Result<()> {
+        if progress.restarted {
+            terminal::note(
+                "most of a shard has restarted; nothing is missing unless its disks were rolled back too",
+            );
+        }
+        if progress.recovered && !progress.events.is_empty() {
+            terminal::note("catching up from the history, since the events are no longer held");
+        }
+        let contradictions = self.pin(&progress.events).await;
+        for event in &progress.events {
+            let news = News::of_event(self.session.client()?, event, progress.recovered).await;
+            self.say_all([news]).await?;
+        }
+        self.say_all(progress.missing.iter().map(News::of_gap)).await?;
+        self.say_all(contradictions.into_iter().map(News::of_contradiction)).await
     }
-    if progress.recovered && !progress.events.is_empty() {
-        terminal::note("catching up from the history, since the events are no longer held");
+
+    /// Before the epochs among `events` are reported, unless that would hold the rest back for long.
+    async fn pin(&mut self, events: &[Event]) -> Vec<Contradiction> {
+        let epochs = events.iter().filter(|event| event.change == Change::EpochActivated);
+        // One that is still due has been waited for before.
+        let (slow, fresh): (BTreeSet<_>, BTreeSet<_>) =
+            epochs.map(|event| event.committee).partition(|name| self.pinner.is_due(name));
+        slow.union(&fresh).for_each(|committee| self.pinner.add(*committee));
+        let (mut found, deadline) = (Vec::new(), Instant::now() + PATIENCE_FOR_PINS);
+        while fresh.iter().any(|name| self.pinner.is_due(name))
+            && let Ok(ended) = timeout_at(deadline, self.pinner.next()).await
+        {
+            found.extend(ended);
+        }
+        found
     }
-    let tell = async |News { json, text, is_urgent }| {
-        session.print(&json, || text)?;
-        if is_urgent { pager::deliver(program, &json).await } else { Ok(()) }
-    };
-    for event in &progress.events {
-        tell(News::of_event(session.client()?, event, progress.recovered).await).await?;
+
+    async fn say_all(&mut self, news: impl IntoIterator<Item = News>) -> Result<()> {
+        for News { json, text, is_urgent } in news {
+            let printed = self.session.print(&json, || text);
+            // A pager outlives its terminal, and the disk of its log.
+            if !self.pager.has_program() {
+                printed?;
+            } else if is_urgent {
+                self.pager.deliver(json).await?;
+            }
+        }
+        Ok(())
     }
-    for missing in &progress.missing {
-        tell(News::of_gap(missing)).await?;
-    }
-    Ok(())
 }

@@ -1,5 +1,6 @@
 //! What a watch says, in words and as JSON. All of it is the server's word.
 
+use super::pinner::Contradiction;
 use crate::describe::{self, short};
 use anyhow::{Context, Result};
 use quorate_client::{Client, Missing};
@@ -7,9 +8,12 @@ use quorate_protocol::reply::{Change, Event, Outcome, ProposalView};
 use quorate_protocol::{Alarm, AlarmCause, Epoch, Id, Name, Subject};
 use serde_json::{Value, json};
 use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
 
 /// An alarm goes out without its proposal if that cannot be read in this time.
 const PATIENCE_FOR_DETAILS: Duration = Duration::from_secs(5);
+/// A proposal can change a thousand members, and a pager's service takes only so much.
+const LONGEST_CHANGES: usize = 500;
 
 pub struct News {
     pub json: Value,
@@ -35,6 +39,15 @@ impl News {
             }
         };
         Self::new(json!({"missing": missing}), text, true)
+    }
+
+    pub fn of_contradiction((committee, why): Contradiction) -> Self {
+        Self::new(json!({"unverified": committee}), format!("ALARM: {committee} {why}"), true)
+    }
+
+    /// What an earlier run's program did not take.
+    pub fn of_owed(json: Value) -> Self {
+        Self { text: json["text"].as_str().unwrap_or_default().into(), json, is_urgent: true }
     }
 
     pub async fn of_event(client: &Client, event: &Event, is_recovered: bool) -> Self {
@@ -86,7 +99,8 @@ async fn add_details(
     Alarm { cause, lock }: Alarm,
     json: &mut Value,
 ) -> String {
-    let (view, parent) = match read(client, committee, id).await {
+    let found = timeout(PATIENCE_FOR_DETAILS, read(client, committee, id)).await;
+    let (view, parent) = match found.context("no answer came in time").flatten() {
         Ok(found) => found,
         Err(why) => {
             let due = lock.approved_ms.filter(|_| cause != AlarmCause::Interrupted);
@@ -99,7 +113,10 @@ async fn add_details(
     };
     let body = &view.proposal.body;
     let proposer = describe::holder(&body.proposer, [&*parent]);
-    let changes = describe::change_summary(parent.config(), body.next.config());
+    let mut changes = describe::change_summary(parent.config(), body.next.config());
+    if let Some((end, _)) = changes.char_indices().nth(LONGEST_CHANGES) {
+        changes.replace_range(end.., "... AND MORE, which `quorate rotation show` lists");
+    }
     json["executes_ms"] = json!(view.executes_ms());
     json["proposal"] = json!({
         "proposer": proposer, "proposer_key": body.proposer, "changes": changes, "outcome": view.outcome,
@@ -109,7 +126,7 @@ async fn add_details(
 
 /// Not against the pins: an alarm must get through even if the chain looks wrong.
 async fn read(client: &Client, committee: Name, id: Id) -> Result<(ProposalView, Arc<Epoch>)> {
-    let client = client.with_deadline(PATIENCE_FOR_DETAILS);
+    let client = client.outlasting_limits();
     let view = client.proposal(committee, id).await?;
     let page = client.chain_page(committee, view.proposal.body.next.number() - 1, 1).await?;
     Ok((view, page.links.first().context("the chain lacks its epoch")?.epoch().clone()))

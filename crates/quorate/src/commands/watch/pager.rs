@@ -1,38 +1,136 @@
 //! Hands news to the program that tells a person.
+//!
+//! The program runs for one alarm at a time. One that it does not take is owed, and is tried again
+//! between later ones: a stranger can raise an alarm, so none may keep another waiting.
 
 use crate::{daemon, terminal};
 use anyhow::{Context, Result};
 use serde_json::Value;
+use std::io::{self, Read, Write};
 use std::{ffi::OsString, process::Stdio, time::Duration};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 use tokio::{io::AsyncWriteExt, process::Command};
 
 /// A program that hangs would silence every later alarm.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// They are all in the state file. With so many, it is the program that is out of order.
+const MOST_OWED: usize = 10_000;
 
-/// Returns once the program, if there is one, has taken it.
-pub async fn deliver(program: &[OsString], body: &Value) -> Result<()> {
-    let Some((name, arguments)) = program.split_first() else { return Ok(()) };
-    let line = format!("{body}\n");
-    for pause in daemon::pauses() {
-        let mut command = Command::new(name);
-        // Standard output is for the events alone.
-        command.args(arguments).stdin(Stdio::piped()).stdout(std::io::stderr()).kill_on_drop(true);
-        let mut child =
-            command.spawn().with_context(|| format!("cannot run {}", name.display()))?;
-        let (mut input, line) = (child.stdin.take().expect("it is piped"), line.as_bytes());
-        let run = async move {
-            // A program that does not read it is judged by its exit code.
-            let _ = input.write_all(line).await;
-            drop(input);
-            child.wait().await
-        };
-        let why = match tokio::time::timeout(PATIENCE, run).await {
-            Ok(Ok(status)) if status.success() => break,
-            Ok(status) => status?.to_string(),
-            Err(_) => "it did not end in time".into(),
-        };
-        terminal::note(format!("{} did not take an alarm ({why}); trying again", name.display()));
-        tokio::time::sleep(pause).await;
+pub struct Pager {
+    program: Vec<OsString>,
+    /// The oldest first.
+    owed: Vec<Owed>,
+    /// At most one. It gives its place in `owed`, and whether the program took it.
+    retry: JoinSet<(usize, Result<bool>)>,
+}
+
+struct Owed {
+    body: Value,
+    due: Instant,
+    pause: Duration,
+}
+
+impl Owed {
+    fn new(body: Value) -> Self {
+        Self { body, due: Instant::now() + daemon::FIRST_PAUSE, pause: daemon::FIRST_PAUSE }
     }
-    Ok(())
+}
+
+impl Pager {
+    /// With no program, it takes everything.
+    pub fn new(program: Vec<OsString>, owed: Vec<Value>) -> Self {
+        Self { program, owed: owed.into_iter().map(Owed::new).collect(), retry: JoinSet::new() }
+    }
+
+    pub fn has_program(&self) -> bool {
+        !self.program.is_empty()
+    }
+
+    pub fn owed(&self) -> Vec<Value> {
+        self.owed.iter().map(|it| it.body.clone()).collect()
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.owed.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.owed.len() >= MOST_OWED
+    }
+
+    /// Returns once the program has taken it, or it is owed.
+    pub async fn deliver(&mut self, body: Value) -> Result<()> {
+        self.end_retry().await?;
+        if !offer(&self.program, &body).await? {
+            self.owed.push(Owed::new(body));
+        }
+        Ok(())
+    }
+
+    /// Returns once something that is owed has been tried again. Dropping the future loses nothing.
+    pub async fn retry(&mut self) -> Result<()> {
+        if self.retry.is_empty() {
+            let next = self.owed.iter().enumerate().min_by_key(|(_, it)| it.due);
+            let Some((place, next)) = next else { return std::future::pending().await };
+            sleep_until(next.due).await;
+            let (program, body) = (self.program.clone(), next.body.clone());
+            self.retry.spawn(async move { (place, offer(&program, &body).await) });
+        }
+        self.end_retry().await
+    }
+
+    async fn end_retry(&mut self) -> Result<()> {
+        let Some(ended) = self.retry.join_next().await else { return Ok(()) };
+        let (place, is_taken) = ended?;
+        if is_taken? {
+            self.owed.remove(place);
+        } else {
+            let Owed { due, pause, .. } = &mut self.owed[place];
+            *pause = daemon::LONGEST_PAUSE.min(*pause * 2);
+            *due = Instant::now() + *pause;
+        }
+        Ok(())
+    }
+}
+
+/// Returns whether the program took it.
+async fn offer(program: &[OsString], body: &Value) -> Result<bool> {
+    let Some((name, arguments)) = program.split_first() else { return Ok(true) };
+    let (output, line) = (relay()?, format!("{body}\n"));
+    let mut child = Command::new(name)
+        .args(arguments)
+        .stdin(Stdio::piped())
+        .stdout(output.try_clone()?)
+        .stderr(output)
+        .kill_on_drop(true)
+        .spawn()
+        .with_context(|| format!("cannot run {}", name.display()))?;
+    let mut input = child.stdin.take().expect("it is piped");
+    let run = async move {
+        // A program that does not read it is judged by its exit code.
+        let _ = input.write_all(line.as_bytes()).await;
+        drop(input);
+        child.wait().await
+    };
+    let why = match tokio::time::timeout(PATIENCE, run).await {
+        Ok(Ok(status)) if status.success() => return Ok(true),
+        Ok(status) => status?.to_string(),
+        Err(_) => "it did not end in time".into(),
+    };
+    terminal::note(format!("{} did not take an alarm ({why}); trying again", name.display()));
+    Ok(false)
+}
+
+/// Leads to standard error, since standard output is for the events alone. A write to it succeeds
+/// even if the terminal has closed or the log's disk is full.
+fn relay() -> io::Result<io::PipeWriter> {
+    let (mut reader, writer) = io::pipe()?;
+    std::thread::Builder::new().spawn(move || {
+        let mut bytes = [0; 4096];
+        while let Ok(count @ 1..) = reader.read(&mut bytes) {
+            io::stderr().write_all(&bytes[..count]).ok();
+        }
+    })?;
+    Ok(writer)
 }

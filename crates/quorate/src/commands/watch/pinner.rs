@@ -1,0 +1,74 @@
+//! Verifies and pins the epochs that a watch is told, so that this machine refuses an older chain.
+
+use crate::exit::Stop;
+use crate::session::Session;
+use crate::{daemon, terminal};
+use futures_util::future::LocalBoxFuture;
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use quorate_protocol::{Failure, Name, Refusal};
+use std::collections::{BTreeMap, btree_map::Entry};
+
+/// A committee whose chain does not verify, and why.
+pub type Contradiction = (Name, String);
+
+pub struct Pinner<'a> {
+    session: &'a Session,
+    /// Those that are being read, and whether an epoch was told since that read began.
+    due: BTreeMap<Name, bool>,
+    reads: FuturesUnordered<LocalBoxFuture<'a, (Name, Option<String>)>>,
+}
+
+impl<'a> Pinner<'a> {
+    pub fn new(session: &'a Session) -> Self {
+        Self { session, due: BTreeMap::new(), reads: FuturesUnordered::new() }
+    }
+
+    pub fn due(&self) -> Vec<Name> {
+        self.due.keys().copied().collect()
+    }
+
+    pub fn is_due(&self, committee: &Name) -> bool {
+        self.due.contains_key(committee)
+    }
+
+    pub fn add(&mut self, committee: Name) {
+        match self.due.entry(committee) {
+            Entry::Occupied(mut again) => drop(again.insert(true)),
+            Entry::Vacant(new) => {
+                new.insert(false);
+                self.reads.push(
+                    pin(self.session, committee).map(move |it| (committee, it)).boxed_local(),
+                );
+            }
+        }
+    }
+
+    /// Returns once a read has ended. Dropping the future loses nothing.
+    pub async fn next(&mut self) -> Option<Contradiction> {
+        let Some((committee, why)) = self.reads.next().await else {
+            return std::future::pending().await;
+        };
+        if self.due.remove(&committee) == Some(true) {
+            self.add(committee);
+        }
+        why.map(|why| (committee, why))
+    }
+}
+
+/// Tries until the live epoch is pinned, or says why it does not verify.
+async fn pin(session: &Session, committee: Name) -> Option<String> {
+    for pause in daemon::pauses() {
+        let why = session.live(committee).await.err()?;
+        if let Some(Stop::Unverified(_)) = why.downcast_ref() {
+            return Some(format!("{why:#}"));
+        }
+        terminal::note(format!("cannot pin {committee}: {why:#}"));
+        if let Some(Failure::Refused(refusal)) = why.downcast_ref()
+            && !matches!(refusal, Refusal::LimitReached { .. })
+        {
+            break;
+        }
+        tokio::time::sleep(pause).await;
+    }
+    None
+}
