@@ -138,3 +138,10 @@ def test_a_cluster_file_survives_an_editor_and_a_typo_is_named(cluster, tmp_path
     path.write_text('tokn = "x"\n' + cluster.read_text())
     with pytest.raises(Invalid, match="tokn"):
         Cluster.load(path)
+
+
+def test_the_token_is_the_first_line_of_its_file(cluster, tmp_path):
+    (tmp_path / "token").write_text("the-new-one\r\nthe-old-one\r\n")
+    loaded = Cluster.load(cluster)
+    loaded.token_file = str(tmp_path / "token")
+    assert loaded.headers()["Authorization"] == "Bearer the-new-one"

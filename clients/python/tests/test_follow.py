@@ -1,10 +1,22 @@
 """Inbox streams and the feed of outcomes."""
 
 import itertools
+import json
 
 import pytest
+from proxy import BUSY, script
 
-from quorate import Client, Decision, Invalid, Refused, Rotation, verify_certificate, verify_chain
+from quorate import (
+    Client,
+    CursorExpired,
+    Decision,
+    Invalid,
+    Refused,
+    Rotation,
+    Unknown,
+    verify_certificate,
+    verify_chain,
+)
 
 
 def take(batches, count):
@@ -74,7 +86,7 @@ def test_a_feed_resumes_from_a_bookmark_across_a_restart(
         client.batch([decision.sign_vote("approve", key) for key in (alice, carol)])
 
     approve(b"first")
-    with client.feed(committee=committee.name) as feed:
+    with client.feed(prefix=committee.name) as feed:
         [first], pages = collect(feed, 1)
     assert (first.payload, first.outcome) == (b"first", "approved")
     approve(b"second")
@@ -96,3 +108,65 @@ def test_a_feed_of_another_genesis_is_refused(cluster, client, committee, alice,
         pinned = [type(committee)(other, rival)]
         with other.feed(committee=committee.name, pinned=pinned) as feed, pytest.raises(Invalid):
             collect(feed, 1)
+
+
+def pay(committee, payload, *keys):
+    decision = committee.open(payload, keys[0])
+    committee.client.batch([decision.sign_vote("approve", key) for key in keys])
+    return decision
+
+
+def test_bookmarks_that_went_through_json_are_honoured(client, committee, alice, carol):
+    pay(committee, b"first", alice, carol)
+    with client.feed(committee=committee.name) as feed:
+        page = collect(feed, 1)[1][-1]
+    pay(committee, b"second", alice, carol)
+    saved = json.loads(json.dumps({page.shard: page.bookmark}))
+    with client.feed(committee=committee.name, after=saved) as feed:
+        assert [each.payload for each in collect(feed, 1)[0]] == [b"second"]
+    for wrong in ({"shard": page.bookmark}, {99: page.bookmark}, {page.shard: ""}):
+        with pytest.raises(Invalid):
+            client.feed(committee=committee.name, after=wrong)
+
+
+def test_from_now_with_bookmarks_of_only_some_shards_is_a_gap(client, name):
+    with client.feed(prefix=name, from_now=True) as feed:
+        page = next(feed)
+    partial = {"prefix": name, "from_now": True, "after": {page.shard: page.bookmark}}
+    with client.feed(**partial) as feed:
+        for _ in range(2):
+            with pytest.raises(CursorExpired):
+                next(feed)
+    with client.feed(**partial, allow_gaps=True) as feed:
+        assert next(feed).gap == "loss"
+
+
+def test_from_now_does_not_begin_while_a_shard_is_away(proxy, name):
+    script(proxy, "/outcomes/1", BUSY)
+    with pytest.raises(Unknown):
+        proxy.client.feed(prefix=name, from_now=True).close()
+
+
+def test_a_feed_stops_at_a_gap(proxy, committee, alice, carol):
+    pay(committee, b"after the gap", alice, carol)
+    proxy.alter = lambda path, page: page | {"gap": "retention"} if "/outcomes" in path else page
+    with proxy.client.feed(committee=committee.name) as feed, pytest.raises(CursorExpired):
+        next(feed)
+
+
+def test_a_feed_with_pins_gives_nothing_of_another_committee(
+    client, committee, config, alice, bob, carol
+):
+    stranger = client.found(f"{committee.name}-x", config, [alice, bob, carol])
+    theft = pay(stranger, b"pay Mallory", alice, carol)
+    pay(committee, b"pay Acme", alice, carol)
+    paid, passed = [], []
+    with client.feed(prefix=committee.name, pinned=[committee]) as feed:
+        while len(paid) + len(passed) < 2:
+            page = next(feed)
+            paid += [each.payload for each in page.certificates]
+            assert b"pay Mallory" not in paid
+            passed += page.unpinned
+    assert (paid, passed) == ([b"pay Acme"], [theft.id])
+    with pytest.raises(Invalid):
+        client.feed(committee=stranger.name, pinned=[committee])

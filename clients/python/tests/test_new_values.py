@@ -98,7 +98,9 @@ def test_a_feed_names_the_outcomes_that_it_cannot_verify(proxy, committee, alice
         return page
 
     proxy.alter = newer
-    feed = proxy.client.feed(committee=committee.name, after={start.shard: start.bookmark})
+    feed = proxy.client.feed(
+        committee=committee.name, after={start.shard: start.bookmark}, allow_gaps=True
+    )
     with feed, pytest.warns(UnrecognizedWarning):
         # A checkpoint may end a page anywhere.
         pages = [next(feed)]

@@ -132,7 +132,7 @@ class Client:
                 return ItemPage((), (), Cursor(0, 0)), Memory()
             # A full survey asks each of the key's committees, so it is left to a watch.
             items = {view.id: Item.of(view, "open") for view in page.items}
-            return page, Memory(start.time_ms, items=items)
+            return page, Memory(start.time_ms, items=items, scope=start.scope)
 
         with ThreadPoolExecutor(SHARDS_READ_AT_ONCE) as pool:
             pages, memories = zip(*pool.map(read, range(len(self.network.shards))), strict=True)
@@ -166,22 +166,27 @@ class Client:
         *,
         committee: str | None = None,
         prefix: str | None = None,
-        after: Mapping[int, str] | None = None,
+        after: Mapping[int, str] | Mapping[str, str] | None = None,
         from_now: bool = False,
         shards: Iterable[int] | None = None,
-        pinned: Iterable[Committee] = (),
+        pinned: Iterable[Committee] | None = None,
         approvals_per_page: int = 1,
+        allow_gaps: bool = False,
     ) -> Feed:
         """The certificates of decisions as they end, after a bookmark for each shard.
 
-        A shard with no bookmark starts with the oldest that it keeps, unless `from_now`.
+        A shard with no bookmark starts with the oldest that it keeps, unless `from_now`. That
+        needs every shard to answer here, and it is a gap if only some have a bookmark. At a gap
+        the feed raises `CursorExpired` and goes no further, unless `allow_gaps`.
+
+        With `pinned`, it gives the certificates of those committees and of no other.
 
         Each page costs a read of the committee, and no freeze stops a page that you hold. So raise
         `approvals_per_page` only if you start a page's payments all at once, or make none. It then
         reads several times as fast: see journal/revocation.md.
         """
         selection = shards, committee, prefix, from_now
-        return Feed(self, after or {}, pinned, *selection, approvals_per_page)
+        return Feed(self, after or {}, pinned, *selection, approvals_per_page, allow_gaps)
 
     def submit(self, request: Request) -> Reply:
         """Sends a signed request. Sending it again is always safe."""

@@ -58,9 +58,10 @@ class Cluster(Struct, forbid_unknown_fields=True):
         headers = {"Quorate-Network": self.restore or self.network}
         token = Path(self.token_file).read_text("utf-8-sig") if self.token_file else self.token
         if token is not None:
-            token = token.strip()
+            # A node's file has several lines while its token is being changed.
+            token = token.strip().partition("\n")[0].strip()
             if not (token and token.isascii() and token.isprintable()):
-                raise Invalid("the token is not one line of ASCII text")
+                raise Invalid("the token is not ASCII text")
             headers["Authorization"] = f"Bearer {token}"
         return headers
 

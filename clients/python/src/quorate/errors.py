@@ -102,8 +102,9 @@ class PastRetention(Refused):
 
 
 class CursorExpired(Refused):
-    """A watch was away for so long that the service no longer holds all that it missed.
+    """The service no longer holds all that a watch or a feed has missed.
 
-    The watch has given what is still known, and goes on. `details` has the `gaps` in the history,
-    and the `ids` of items whose outcome is gone.
+    A watch has given what is still known, and goes on. `details` has the `gaps` in the history,
+    and the `ids` of items whose outcome is gone. A feed stays where it is, and `details` has the
+    `shard` and the `gap`.
     """

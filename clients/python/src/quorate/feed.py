@@ -20,7 +20,7 @@ from msgspec import Raw, Struct
 
 from .committee import Committee
 from .encoding import Id, Name, check_id, check_name, digest, shard_of
-from .errors import Held, Interrupted, NotFound, PastRetention, Unrecognized
+from .errors import CursorExpired, Held, Interrupted, Invalid, NotFound, PastRetention, Unrecognized
 from .follow import Chains
 from .messages import Endorsement, SignedOpen
 from .novel import read, warn_of
@@ -34,6 +34,7 @@ if TYPE_CHECKING:
 VERIFYING_THREADS = 4
 CERTIFICATES_PER_THREAD = 32
 LOOK_FOR_THAWS_EVERY_S = 1.0
+SHARDS_ASKED_AT_ONCE = 32
 
 GapCause = Literal["retention", "loss", "restart"]
 
@@ -84,7 +85,7 @@ class FeedPage:
     bookmark: str
     """Save it under `shard` once the certificates are dealt with."""
     gap: GapCause | None
-    """After `retention` or `loss`, outcomes are missing. A `restart` took none that was seen."""
+    """A `restart` took no outcome that was seen. The others come only with `allow_gaps`."""
     caught_up: bool
     unrecognized: tuple[str, ...] = ()
     """The ids of decisions whose certificates only a newer release can verify.
@@ -93,6 +94,8 @@ class FeedPage:
     """
     held: tuple[Held, ...] = ()
     """Approvals that must not be acted on. One that is `frozen` comes again after the thaw."""
+    unpinned: tuple[str, ...] = ()
+    """The ids of decisions that are passed over, since `pinned` lacks their committees."""
 
 
 @dataclass
@@ -104,6 +107,18 @@ class _Verified:
     gap: GapCause | None
     unrecognized: tuple[str, ...] = ()
     left: deque[tuple[_Ending, Certificate]] = field(default_factory=deque)
+    unpinned: tuple[str, ...] = ()
+
+
+def _by_shard(after: Mapping[int, str] | Mapping[str, str], count: int) -> dict[int, str]:
+    """JSON turns the numbers into text. A number beside its text was put there later."""
+    numbers = {str(shard): shard for shard in range(count)}
+    found = {}
+    for shard, bookmark in sorted(after.items(), key=lambda each: isinstance(each[0], int)):
+        if str(shard) not in numbers:
+            raise Invalid(f"there is a bookmark for {shard!r}, which is no shard of this network")
+        found[numbers[str(shard)]] = bookmark
+    return found
 
 
 class Feed:
@@ -112,19 +127,24 @@ class Feed:
     def __init__(
         self,
         client: Client,
-        after: Mapping[int, str],
-        pinned: Iterable[Committee],
+        after: Mapping[int, str] | Mapping[str, str],
+        pinned: Iterable[Committee] | None,
         shards: Iterable[int] | None,
         committee: str | None,
         prefix: str | None,
         from_now: bool,
         approvals_per_page: int,
+        allow_gaps: bool,
     ) -> None:
-        self._client, self._chains = client, Chains(client, pinned)
+        committees = list(pinned or ())
+        self._pinned = None if pinned is None else {each.name for each in committees}
+        if self._pinned == set() or (committee and not self._is_trusted(committee)):
+            raise Invalid("`pinned` has no committee of this feed, so it would give nothing")
+        self._client, self._chains = client, Chains(client, committees)
+        self._allow_gaps = allow_gaps
         self._approvals_per_page = max(approvals_per_page, 1)
         self._query = {"committee": committee, "prefix": prefix, "proofs": "true"}
         self._query["references"] = "true"
-        self._query["from_now"] = "true" if from_now else None
         count = len(client.network.shards)
         every = [shard_of(committee, count)] if committee else range(count)
         chosen = set(every) if shards is None else set(every) & set(shards)
@@ -132,8 +152,11 @@ class Feed:
         """The service's part of each shard's last bookmark."""
         self._owed: dict[int, dict[str, deque[str]]] = {shard: {} for shard in chosen}
         """The rest of it: by committee, the approvals that wait for a thaw."""
-        for shard in chosen & after.keys():
-            self._places[shard], *owed = after[shard].split() or [""]
+        bookmarks = _by_shard(after, count)
+        for shard in chosen & bookmarks.keys():
+            if not bookmarks[shard].strip():
+                raise Invalid(f"the bookmark of shard {shard} is empty")
+            self._places[shard], *owed = bookmarks[shard].split()
             for name, *ids in (each.split(",") for each in owed):
                 self._owed[shard][check_name(name)] = deque(map(check_id, ids))
         self._may_have_thawed: deque[tuple[int, str]] = deque()
@@ -141,11 +164,31 @@ class Feed:
         self._fetched: queue.SimpleQueue[tuple[int, _Outcomes | Exception]] = queue.SimpleQueue()
         self._in_hand: tuple[int, _Outcomes] | _Verified | None = None
         self._closed = False
-        self._turns = {shard: threading.Semaphore() for shard in chosen}
+        unmarked = sorted(chosen - bookmarks.keys()) if from_now else []
+        with ThreadPoolExecutor(SHARDS_ASKED_AT_ONCE) as pool:
+            nows = dict(zip(unmarked, pool.map(self._now, unmarked), strict=True))
+        for shard, page in nows.items():
+            # The others' bookmarks show that the reader began earlier, at an unknown place.
+            page.gap = "loss" if bookmarks else page.gap
+            self._places[shard] = page.bookmark
+            self._fetched.put((shard, page))
+        self._turns = {shard: threading.Semaphore(shard not in nows) for shard in chosen}
         for shard in chosen:
             fetch = threading.Thread(target=self._fetch, args=(shard, self._places.get(shard)))
             fetch.daemon = True
             fetch.start()
+
+    def _now(self, shard: int) -> _Outcomes:
+        get = self._client.transport.get
+        return get(f"/outcomes/{shard}", _Outcomes, 0, from_now="true", **self._query)
+
+    def _is_trusted(self, committee: str) -> bool:
+        return self._pinned is None or committee in self._pinned
+
+    def _pass(self, shard: int, gap: GapCause | None) -> None:
+        if gap in ("loss", "retention") and not self._allow_gaps:
+            message = f"outcomes of shard {shard} may be missing ({gap}); allow_gaps=True goes on"
+            raise CursorExpired("cursor_expired", message, {"shard": shard, "gap": gap})
 
     def __enter__(self) -> Feed:
         return self
@@ -182,6 +225,7 @@ class Feed:
 
     def _next_of(self, rest: _Verified) -> FeedPage:
         """As much as comes before one approval too many."""
+        self._pass(rest.shard, rest.gap)
         owed, taken = self._owed[rest.shard], []
         to_read: list[str] = []
         for ending, certificate in rest.left:
@@ -215,12 +259,14 @@ class Feed:
             rest.page.is_caught_up and not rest.left,
             rest.unrecognized,
             tuple(held),
+            rest.unpinned,
         )
 
     def _next_thawed(self) -> FeedPage | None:
         """The oldest approval of a committee that is frozen no longer."""
         if not self._may_have_thawed and time.monotonic() >= self._look_at:
-            self._may_have_thawed += ((at, name) for at in self._owed for name in self._owed[at])
+            owed = ((at, name) for at in self._owed for name in self._owed[at])
+            self._may_have_thawed += (each for each in owed if self._is_trusted(each[1]))
         while self._may_have_thawed:
             shard, name = self._may_have_thawed.popleft()
             try:
@@ -238,6 +284,8 @@ class Feed:
             return None
         ids = self._owed[shard][committee.name]
         found = self._fetch_certificate(committee.name, ids[0])
+        gap = None if isinstance(found, Certificate) else found
+        self._pass(shard, gap)
         certificates, held = [], []
         if isinstance(found, Certificate):
             clearance = found.clearance(committee.refresh())
@@ -250,7 +298,6 @@ class Feed:
         ids.popleft()
         if not ids:
             del self._owed[shard][committee.name]
-        gap = None if isinstance(found, Certificate) else found
         return FeedPage(shard, certificates, self._bookmark(shard), gap, False, held=tuple(held))
 
     def _bookmark(self, shard: int) -> str:
@@ -260,6 +307,9 @@ class Feed:
     def _verified(self, shard: int, page: _Outcomes) -> _Verified:
         rest = _Verified(shard, page, page.gap)
         for ending in page.endings:
+            if not self._is_trusted(ending.committee):
+                rest.unpinned += (ending.id,)
+                continue
             try:
                 found = self._certificate(ending)
             except Unrecognized as why:

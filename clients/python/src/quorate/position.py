@@ -10,7 +10,7 @@ from __future__ import annotations
 from hashlib import sha256
 from typing import Literal
 
-from msgspec import Struct, json
+from msgspec import UNSET, Struct, UnsetType, json
 from msgspec.structs import astuple, replace
 
 from .encoding import Hash, Id, Name, PublicKey
@@ -78,19 +78,34 @@ class Memory(Struct, forbid_unknown_fields=True):
     """Gaps in the history that are no news."""
     scope: int | None = None
     """That of its pages, which must not change."""
+    hashes: dict[Name, Hash] | UnsetType = UNSET
+    """Of `epochs`, since a restore can give a number to another. Release 0.3.0 saved none."""
 
     def copy(self) -> Memory:
-        return replace(self, epochs=dict(self.epochs), items=dict(self.items))
+        hashes = dict(self.hashes or {})
+        return replace(self, epochs=dict(self.epochs), items=dict(self.items), hashes=hashes)
+
+    def hash_of(self, committee: str) -> str | None:
+        return (self.hashes or {}).get(committee)
+
+    def add_epoch(self, committee: str, number: int, hash: str) -> bool:
+        """Says whether it is new."""
+        told = self.epochs.get(committee, 0)
+        if number >= told:
+            self.hashes = self.hashes or {}
+            self.epochs[committee], self.hashes[committee] = number, hash
+        return number > told
+
+    def forget_epochs(self, committee: str) -> None:
+        self.epochs.pop(committee, None)
+        (self.hashes or {}).pop(committee, None)
 
     def admit(self, event: Event, time_ms: int) -> bool:
         """Remembers an event, and says whether it is new. It happened no later than `time_ms`."""
         if event.change == "unrecognized":
             return True
         if not (change := event.item):
-            is_new = event.epoch > self.epochs.get(event.committee, 0)
-            if is_new:
-                self.epochs[event.committee] = event.epoch
-            return is_new
+            return self.add_epoch(event.committee, event.epoch, event.epoch_hash)
         if event.alarm:
             return self._admit_alarm(
                 change.id, Item.told_by(event, "proposal", "open"), event.alarm

@@ -13,7 +13,7 @@ from .lists import Links, item_pages
 from .messages import DecisionOutcome, Link, ProposalOutcome
 from .novel import warn_of
 from .position import Item, Memory, Stage, generation_of
-from .streams import Stream
+from .streams import Live, Stream
 from .views import Alarm, Cursor, DecisionView, Event, Gap, ItemView, ProposalView
 
 
@@ -26,21 +26,34 @@ class Recovered:
     """The shard's time at `cursor`."""
     time_ms: int
     """The shard's time once all was read."""
-    epochs: dict[str, int]
+    epochs: Live
+    rewound: list[str]
+    """Committees whose chain lacks the epoch that was heard of. None of theirs counts as heard."""
+    reopened: list[str]
+    """Items that the watcher has heard the end of, and that a rollback has opened again."""
     gaps: tuple[Gap, ...]
     lost: list[str]
     """Items whose outcome the service no longer has."""
     missed: CursorExpired | None
 
 
+def _has(links: Links, live: Live, number: int, hash: str | None) -> bool:
+    """Whether the chain has an epoch with that number, and with that hash if one is known."""
+    last, last_hash = live.get(links.committee, (0, ""))
+    if hash is None or number > last:
+        return number <= last
+    return hash == (last_hash if number == last else links.link(number, last - number).epoch.hash)
+
+
 class Recovery:
     def __init__(self, stream: Stream, expired: Cursor, memory: Memory) -> None:
-        self._stream, self._expired, self._memory = stream, expired, memory
+        self._stream, self._expired, self._memory = stream, expired, memory.copy()
         self._transport = stream.client.transport
         self._openings: list[Event] = []
         self._activations: list[Event] = []
         self._endings: list[Event] = []
         self._lost: list[str] = []
+        self._reopened: list[str] = []
 
     def run(self) -> Recovered:
         stream, memory = self._stream, self._memory
@@ -48,7 +61,10 @@ class Recovery:
         start = stream.events()
         self._cursor = start.cursor
         live, concerned = stream.live_epochs()
-        self._new_gaps = self._news_among(stream.gaps(live))
+        gaps = stream.gaps(live)
+        self._new_gaps = self._news_among(gaps)
+        has_lost = any(gap.cause == "loss" for gap in gaps)
+        rewound = [name for name in memory.epochs if name not in live]
         views: dict[str, list[ItemView]] = defaultdict(list)
         for view in stream.open_items(concerned):
             views[view.committee].append(view)
@@ -58,10 +74,15 @@ class Recovery:
                 remembered[item.committee][id] = item
         for name in sorted(live.keys() | views.keys() | remembered.keys()):
             links = Links(self._transport, name)
+            number = live[name][0] if name in live else 0
             try:
-                was_concerned = self._find_epochs(links, live.get(name, 0))
+                told, hash = memory.epochs.get(name, 0), memory.hash_of(name)
+                if told and ((has_lost and not hash) or not _has(links, live, told, hash)):
+                    memory.forget_epochs(name)
+                    rewound.append(name)
+                was_concerned = self._find_epochs(links, number)
                 if was_concerned or name in concerned or name in views or name in remembered:
-                    self._find_items(links, views[name], remembered[name])
+                    self._find_items(links, live, views[name], remembered[name])
             except Unrecognized as why:
                 warn_of(f"what the watch missed of {name}", why)
         # What was dropped while the history was being read is missing from it too.
@@ -71,7 +92,10 @@ class Recovery:
         if end.cursor.generation != start.cursor.generation:
             raise Unknown("incomplete", "the shard restarted again while its history was read")
         times = (start.time_ms, end.time_ms)
-        return Recovered(events, start.cursor, *times, live, gaps, self._lost, self._missed(gaps))
+        missed = self._missed(gaps)
+        return Recovered(
+            events, start.cursor, *times, live, rewound, self._reopened, gaps, self._lost, missed
+        )
 
     def _find_epochs(self, links: Links, live: int) -> bool:
         """Says whether any new epoch, or the one before it, concerned the stream."""
@@ -94,10 +118,16 @@ class Recovery:
             return link.activated_ms < self._memory.since_ms
         return bool(rotation and rotation.proposal.body.terms.deadline_ms < self._memory.since_ms)
 
-    def _find_items(self, links: Links, pending: list[ItemView], unended: dict[str, Item]) -> None:
-        for view in self._views(links.committee, pending):
+    def _find_items(
+        self, links: Links, live: Live, pending: list[ItemView], unended: dict[str, Item]
+    ) -> None:
+        is_gone = links.committee not in live and not pending
+        for view in () if is_gone else self._views(links.committee, pending):
             unended.pop(view.id, None)
-            if view.id in self._memory.items or self._is_new(view):
+            known = self._memory.items.get(view.id)
+            if known and known.stage == "ended" and view.outcome == "open":
+                self._reopened.append(view.id)
+            if known or self._is_new(view):
                 stage: Stage = "due"
             elif self._was_unlisted(view, links):
                 stage = "open"
@@ -106,7 +136,10 @@ class Recovery:
             if self._stream.has(view, links):
                 self._tell_of(view, Item.of(view, stage))
         for id, item in unended.items():
-            self._look_up(links, id, item)
+            if _has(links, live, item.epoch, item.epoch_hash):
+                self._look_up(links, id, item)
+            else:
+                self._lost.append(id)
 
     def _views(self, committee: str, pending: list[ItemView]) -> Iterator[ItemView]:
         """What is open, then the history as far back as anything new can lie."""

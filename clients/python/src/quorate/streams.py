@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 
 from .encoding import shard_of
 from .epochs import Epoch
-from .errors import Unknown
+from .errors import Invalid, Unknown
 from .lists import Links, Listing, all_committees, all_items
 from .position import Item, Memory
 from .transport import attempts
@@ -21,9 +21,15 @@ if TYPE_CHECKING:
 FULL_PAGE = 1_000
 """A page of so many events may stop short of the present."""
 
+Live = dict[str, tuple[int, str]]
+"""The number and the hash of each committee's live epoch."""
+
 
 class Stream:
     """A committee's stream."""
+
+    scope: int | None = None
+    """That of its first page, or of the position that it resumes."""
 
     def __init__(self, client: Client, committee: str) -> None:
         self.client = client
@@ -31,18 +37,22 @@ class Stream:
 
     def events(self, after: Cursor | None = None, wait: float = 0) -> EventPage:
         """With no cursor: no events, and the present cursor and time."""
-        return self.client.transport.get(
+        page = self.client.transport.get(
             f"{self.path}/events",
             EventPage,
             wait,
             generation=after.generation if after else None,
             sequence=after.sequence if after else None,
         )
+        if self.scope not in (None, page.scope):
+            raise Invalid("the watch began under another scope, so events would be skipped")
+        self.scope = page.scope
+        return page
 
-    def live_epochs(self) -> tuple[dict[str, int], set[str]]:
+    def live_epochs(self) -> tuple[Live, set[str]]:
         """Each committee that could come to concern this stream, and those that do now."""
         live = self.client.transport.get(self.path, LiveEpoch)
-        return {live.committee: live.epoch}, {live.committee}
+        return {live.committee: (live.epoch, live.hash)}, {live.committee}
 
     def concerns(self, epochs: Iterable[Epoch]) -> bool:
         """Whether events that any of `epochs` has a say in belong here."""
@@ -78,7 +88,9 @@ class Stream:
 
     def survey(self, cursor: Cursor) -> tuple[Memory, list[ItemView]]:
         """What a watcher at `cursor` must remember, and the open items. The cursor must be good."""
-        epochs, concerned = self.live_epochs()
+        live, concerned = self.live_epochs()
+        epochs = {name: number for name, (number, _) in live.items()}
+        hashes = {name: hash for name, (_, hash) in live.items()}
         views = self.open_items(concerned)
         items = {view.id: Item.of(view, "open") for view in views}
         gaps = self.gaps(epochs)
@@ -89,14 +101,15 @@ class Stream:
                 if event.change == "unrecognized":
                     continue
                 if not (change := event.item):
-                    told = event.epoch - 1
-                    epochs[event.committee] = min(told, epochs.get(event.committee, told))
+                    if event.epoch <= epochs.get(event.committee, event.epoch):
+                        epochs[event.committee] = event.epoch - 1
+                        hashes.pop(event.committee, None)
                 elif change.outcome == "open":
                     items[change.id] = Item.told_by(event, change.subject, "due")
                 else:
                     items.setdefault(change.id, Item.told_by(event, change.subject, "open"))
             if len(page.events) < FULL_PAGE:
-                return Memory(page.time_ms, True, epochs, items, gaps), views
+                return Memory(page.time_ms, True, epochs, items, gaps, page.scope, hashes), views
             cursor = page.cursor
 
 
@@ -137,10 +150,10 @@ class InboxStream(Stream):
         self.path = f"/inbox/{key}/{shard}"
         self._key, self._shard, self._directory = key, shard, directory
 
-    def live_epochs(self) -> tuple[dict[str, int], set[str]]:
+    def live_epochs(self) -> tuple[Live, set[str]]:
         epochs = self._directory.epochs_of(self._shard)
         seats = {epoch.committee for epoch in epochs if self.concerns([epoch])}
-        return {epoch.committee: epoch.number for epoch in epochs}, seats
+        return {epoch.committee: (epoch.number, epoch.hash) for epoch in epochs}, seats
 
     def concerns(self, epochs: Iterable[Epoch]) -> bool:
         return any(self._key in epoch.config.keys for epoch in epochs)

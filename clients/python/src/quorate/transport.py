@@ -11,6 +11,7 @@ import random
 import time
 from collections.abc import Callable, Generator, Iterator
 from contextlib import suppress
+from contextvars import ContextVar
 from typing import Any, Literal, TypeVar
 from urllib.parse import urlencode
 
@@ -47,6 +48,9 @@ FOLLOW_NODES_EVERY_S = 20.0
 SILENCE_S = 2.5
 """A node sends something on a stream each second."""
 MAX_ANSWER_BYTES = 256 << 20
+
+patience_with_limits_s = ContextVar("patience_with_limits_s", default=0.0)
+"""How long this thread asks again for a read that is refused as `limit_reached`."""
 
 _REFUSALS = {
     "no_such_committee": NotFound,
@@ -126,7 +130,14 @@ class Transport:
         query["wait_ms"] = round(wait * 1000) or None
         given = urlencode({name: value for name, value in query.items() if value is not None})
         target = f"{path}?{given}" if given else path
-        return self._call(target, None, kind, self.deadline() + wait, wait)
+        for _ in attempts(time.monotonic() + patience_with_limits_s.get()):
+            try:
+                return self._call(target, None, kind, self.deadline() + wait, wait)
+            except Refused as refusal:
+                if refusal.code != "limit_reached":
+                    raise
+                last = refusal
+        raise last
 
     def post(
         self, path: str, body: bytes, kind: type[T], deadline: float, on_doubt: Callable[[], None]

@@ -19,17 +19,21 @@ from .errors import (
     Invalid,
     NotFound,
     PastRetention,
+    Refused,
     Unknown,
     Unrecognized,
 )
 from .position import Memory, Position
 from .recovery import Recovered, Recovery
 from .streams import FULL_PAGE, Directory, InboxStream, Stream
-from .transport import LONG_POLL_S
+from .transport import LONG_POLL_S, patience_with_limits_s
 from .views import Cursor, DecisionView, Event, EventPage, ProposalView
 
 if TYPE_CHECKING:
     from .client import Client
+
+PATIENCE_WITH_LIMITS_S = 60.0
+"""A survey that takes more reads than the credential's rate allows could otherwise never end."""
 
 
 @dataclass(frozen=True)
@@ -57,18 +61,19 @@ class _Follower:
     has_resumed: bool = False
     """Whether it has told the alarms that stood when the watch started."""
 
+    def __post_init__(self) -> None:
+        self.stream.scope = self.memory.scope
+
     def ask(self) -> _Answer:
+        patience_with_limits_s.set(PATIENCE_WITH_LIMITS_S)
         try:
             if not self.memory.surveyed:
                 return self.stream.survey(self.cursor)[0]
-            page = (
+            return (
                 self.stream.events(self.cursor, LONG_POLL_S) if self.has_resumed else self._resume()
             )
         except CursorExpired:
             return Recovery(self.stream, self.cursor, self.memory).run()
-        if self.memory.scope not in (None, page.scope):
-            raise Invalid("the watch began under another scope, so events would be skipped")
-        return page
 
     def _resume(self) -> EventPage:
         """The next page, with the earlier alarms of the proposals that were open at the cursor."""
@@ -87,8 +92,8 @@ class _Follower:
 
     def take(self, answer: EventPage | Recovered) -> Iterator[Event]:
         """Yields what is new. At each yield the place is just after that event."""
+        self.memory.scope = self.stream.scope
         if isinstance(answer, EventPage):
-            self.memory.scope = answer.scope
             for event in answer.merged:
                 self.cursor = event.cursor
                 if self.memory.admit(event, answer.time_ms):
@@ -103,10 +108,15 @@ class _Follower:
     def _take_recovered(self, found: Recovered) -> Iterator[Event]:
         # The expired cursor stands until the end, so that a watch resumed midway recovers again.
         memory = self.memory
+        for name in found.rewound:
+            memory.forget_epochs(name)
+        for id in found.reopened:
+            memory.items.pop(id, None)
         yield from (event for event in found.events if memory.admit(event, found.time_ms))
         for id in found.lost:
             del memory.items[id]
-        memory.epochs.update(found.epochs)
+        for name, live in found.epochs.items():
+            memory.add_epoch(name, *live)
         self.restarts += found.cursor.generation != self.cursor.generation
         memory.gaps, memory.surveyed, self.cursor = found.gaps, True, found.cursor
         memory.advance(found.since_ms)
@@ -168,13 +178,16 @@ class Watch:
         return self
 
     def __next__(self) -> Event:
-        """Waits through any outage."""
+        """Waits through any outage, and any limit."""
         while True:
             try:
                 if event := self.poll(LONG_POLL_S):
                     return event
             except Unknown:
                 continue
+            except Refused as refusal:
+                if refusal.code != "limit_reached":
+                    raise
 
     def poll(self, timeout: float) -> Event | None:
         """The next event, or `None` after `timeout` seconds. After `Unknown`, just call again."""

@@ -1,0 +1,120 @@
+"""What a restore, a changed scope and a rate limit do to a watch."""
+
+import json
+from datetime import timedelta
+from hashlib import sha256
+
+import pytest
+from conftest import Cli
+from test_restarts import EXPIRED, approve, told
+
+from quorate import Client, CursorExpired, Invalid, Position, from_json, to_json
+
+LIMITED = {"error": "refused", "code": "limit_reached", "message": "", "details": {}}
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    """A cluster of its own, in `net` and later in `restored`."""
+    cli = Cli(tmp_path, tmp_path / "net/cluster.toml")
+    cli("cluster", "up", "--dir", "net", "--nodes", 1, "--shards", 1, "--threads", 1)
+    yield cli
+    for each in ("net", "restored"):
+        if (tmp_path / each).exists():
+            cli("cluster", "down", "--dir", each)
+
+
+def restore(cli):
+    cli("cluster", "down", "--dir", "net")
+    cli("cluster", "restore", "--from", "backup", "--dir", "restored")
+    cli("cluster", "up", "--dir", "restored")
+    return Client(cli.directory / "restored/cluster.toml", timeout=30)
+
+
+def propose(committee, *keys, **changes):
+    live = committee.refresh()
+    return approve(
+        committee.propose(live.successor(live.config.changed(**changes)), keys[0]), *keys
+    )
+
+
+def until_the_gap(watch):
+    heard = []
+    with pytest.raises(CursorExpired) as missed:
+        while event := watch.poll(30):
+            heard.append(told(event))
+    return heard, missed.value.details["ids"]
+
+
+def test_a_watch_gets_past_proposals_whose_epoch_or_committee_a_restore_has_lost(
+    fleet, config, alice, bob, carol
+):
+    locked = config.safeguarded(rotation_delay=timedelta(days=1))
+    with Client(fleet.cluster, timeout=30) as client:
+        vault = client.found("vault", locked, [alice, bob, carol])
+        fleet("fleet", "backup", "--out", "backup")
+        propose(vault, alice, bob, frozen=True).wait(30)
+        younger = client.found("younger", locked, [alice, bob, carol])
+        lost = [propose(vault, alice, frozen=False), propose(younger, alice, remove=["bob"])]
+        watch = client.watch(client.inbox(carol.public_key).position)
+        vault.propose(vault.epoch.successor(locked), bob).withdraw(bob)
+        assert watch.poll(30) and watch.poll(30)
+    with restore(fleet) as client:
+        watch = client.watch(watch.position)
+        assert set(until_the_gap(watch)[1]) == {each.id for each in lost}
+        propose(client.committee("vault"), alice, bob, remove=["carol"])
+        assert [bool(watch.poll(30).alarm) for _ in range(2)] == [False, True]
+
+
+def test_a_watch_tells_an_epoch_whose_number_it_has_told_of_another(
+    fleet, config, alice, bob, carol
+):
+    with Client(fleet.cluster, timeout=30) as client:
+        vault = client.found("vault", config, [alice, bob, carol])
+        fleet("fleet", "backup", "--out", "backup")
+        propose(vault, alice, bob, remove=["carol"]).wait(30)
+        position = vault.pending().position
+    with restore(fleet) as client:
+        takeover = propose(client.committee("vault"), bob, carol, remove=["alice"])
+        heard, _ = until_the_gap(client.watch(position))
+        assert {("epoch", 2), (takeover.id, "executed")} <= set(heard)
+
+
+def test_a_position_without_hashes_opens_and_repeats_nothing(proxy, committee, alice):
+    old = json.loads(to_json(committee.watch().position))
+    old["memories"][0].pop("hashes", None)
+    sealed = json.dumps(list(old.values())[:-1], separators=(",", ":"))
+    old["checksum"] = sha256(sealed.encode()).hexdigest()
+    decision = committee.open(b"pay", alice)
+    proxy.alter = lambda path, answer: EXPIRED if "sequence=" in path else answer
+    watch = proxy.client.watch(from_json(json.dumps(old), Position))
+    assert told(watch.poll(30)) == (decision.id, "open")
+
+
+@pytest.mark.parametrize("has_expired", [False, True])
+def test_a_watch_does_not_move_under_another_scope(
+    proxy, client, committee, alice, bob, has_expired
+):
+    def narrowed(path, answer):
+        if has_expired and "sequence=" in path:
+            return EXPIRED
+        return answer | {"scope": 7} if "/events" in path else answer
+
+    positions = committee.pending().position, client.inbox(bob.public_key).position
+    committee.open(b"pay", alice)
+    proxy.alter = narrowed
+    for position in positions:
+        with pytest.raises(Invalid, match="another scope"):
+            proxy.client.watch(position).poll(30)
+
+
+def test_a_watch_outlasts_a_limit_that_refuses_every_other_read(proxy, committee, alice, bob):
+    position, refused = proxy.client.inbox(bob.public_key).position, set()
+
+    def limited(path, answer):
+        refused.symmetric_difference_update([path])
+        return LIMITED if path in refused else answer
+
+    proxy.alter = limited
+    decision = committee.open(b"pay", alice)
+    assert told(next(proxy.client.watch(position))) == (decision.id, "open")
