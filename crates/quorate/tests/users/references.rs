@@ -70,13 +70,13 @@ fn no_text_names_another_reference_than_it_does_in_the_api() {
 }
 
 #[test]
-fn a_stream_gives_a_reference_only_to_a_reader_that_asks() {
+fn an_inbox_leaves_out_no_reference_and_a_feed_gives_its_proof_to_a_reader_that_asks() {
     let desk = treasury(ONE_NODE);
     let (referring, plain) = (desk.id(OPEN), desk.id("quorate decision open treasury plain"));
     let key = read(&desk, "/committees/treasury")["members"][1]["key"].clone();
     let inbox = format!("/inbox?keys={}", key.as_str().unwrap());
     let unasked = get(&desk, &inbox);
-    assert!(unasked.contains(&plain) && !unasked.contains(&referring), "{unasked}");
+    assert!(unasked.contains(&plain) && unasked.contains(&referring), "{unasked}");
     assert!(get(&desk, &format!("{inbox}&references=true")).contains(&referring));
 
     for id in [&referring, &plain] {

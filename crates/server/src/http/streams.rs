@@ -38,9 +38,9 @@ const MOST_SHARDS: usize = 128;
 pub(super) struct InboxParameters {
     /// With commas between them.
     keys: String,
-    /// The reader can verify an open that has a reference. Otherwise such a decision is left out.
-    #[serde(default)]
-    references: bool,
+    /// It has no effect: a decision that has a reference comes like any other.
+    #[serde(default, rename = "references")]
+    _references: bool,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -58,7 +58,7 @@ pub(super) struct FeedParameters {
     references: bool,
     /// The id of the last event that was dealt with. The header `Last-Event-ID` replaces it.
     after: Option<String>,
-    /// A shard with no bookmark starts after its newest outcome, and not with its oldest.
+    /// With no id, start after the newest outcomes, and not with the oldest.
     #[serde(default)]
     from_now: bool,
 }
@@ -143,10 +143,10 @@ pub(super) async fn inbox(
     headers: HeaderMap,
     RawQuery(query): RawQuery,
 ) -> Result<Response, Problem> {
-    let InboxParameters { keys, references } =
+    let InboxParameters { keys, .. } =
         parse_parameters([], &query.unwrap_or_default()).map_err(Problem::of)?;
     let keys = parse_list("keys", &keys, |key| Ok(key.parse()?))?;
-    Ok(match app.inboxes.follow(&grant, keys, Vec::new(), Form::Events { references }).await {
+    Ok(match app.inboxes.follow(&grant, keys, Vec::new(), Form::Events).await {
         Ok(batches) => respond(batches.map(|batch| {
             batch.map_or_else(|why| failure_event(&why.into(), None), |it| it.concat())
         })),
@@ -222,6 +222,14 @@ impl Feed {
         if !(1..=MOST_SHARDS).contains(&shards.len()) {
             let reason = format!(
                 "a stream follows from 1 to {MOST_SHARDS} shards; choose them with `shards`"
+            );
+            return Err(Refusal::invalid(reason).into());
+        }
+        let is_resumed = !self.bookmarks.is_empty();
+        let unmarked = shards.iter().find(|it| !self.bookmarks.contains_key(it));
+        if let Some(shard) = unmarked.filter(|_| from_now && is_resumed) {
+            let reason = format!(
+                "the id is of another stream: it has no place in shard {shard}, so with `from_now` outcomes would be skipped"
             );
             return Err(Refusal::invalid(reason).into());
         }

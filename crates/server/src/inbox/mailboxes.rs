@@ -151,9 +151,7 @@ impl Stream {
 
     fn end(&mut self, reason: &'static str, books: &mut Books) {
         self.ended = Some(reason);
-        self.change(books, |mailbox| {
-            *mailbox = Mailbox::new(Form::Protobuf { references: true }, &[])
-        });
+        self.change(books, |mailbox| *mailbox = Mailbox::new(Form::Protobuf, &[]));
     }
 }
 

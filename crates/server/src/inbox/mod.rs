@@ -21,7 +21,7 @@ use crate::meter::Connection;
 use crate::room::Room;
 use bytes::Bytes;
 use foldhash::HashMap;
-use futures_util::{Stream, StreamExt, TryStreamExt};
+use futures_util::{Stream, StreamExt};
 use quorate_crypto::PublicKey;
 use quorate_protocol::stream::MAX_INBOX_KEYS;
 use quorate_protocol::{Failure, Name, Refusal, Reply, Request, ShardId, Unknown};
@@ -89,10 +89,6 @@ impl Inboxes {
         let places = 1 + keys.len() / KEYS_PER_PLACE;
         let evicted = self.places.take_for(&grant.account, places).ok_or(Unknown::Busy)?;
         let batches = self.tenant(grant).open(keys, (shards, count), form);
-        let batches = batches.map_ok(|mut notices| {
-            notices.retain(|it| it != letter::LEFT_OUT);
-            notices
-        });
         Ok(batches.take_until(async move { (evicted.await, held).0 }))
     }
 
