@@ -14,4 +14,6 @@ say what that cost. An empty or missing open segment is made again from its [twi
 **Tests.** The simulated disk can now lose a block. `a_lost_cut_zeroed_or_unreadable_file_is_replaced` loses each block of each file in turn, and `a_tail_that_is_lost_with_its_twin_is_not_taken_for_an_unused_one` covers the refusal.
 The simulator's `a_lost_block_in_the_open_segments_of_every_node_costs_nothing_that_follows_it` damages both stores, and so does the process test `sectors::an_open_segment_that_is_empty_is_filled_again`.
 
+The tester's script for the empty segment empties it on all three nodes, which leaves its entries no copy at all. The shard now waits. A copy of the script that then gives the log up on each node finds all 20 older approvals.
+
 **Cost.** As for B11. If a lost entry was on no other node, as a leader's newest may be, that replica waits until an operator gives its log up. It cannot know that nobody acknowledged it.

@@ -41,8 +41,8 @@ It takes another fault to make such a hole, but [0.3.0 had one](parts.md).
 
 A hole among the very oldest outcomes that are kept, with no such outcome before it, still reads as the retention's gap.
 
-## Open: a segment that holds a whole term
+## A segment that holds a whole term
 
 A reviewer lost a segment in which a term both began and ended. No earlier entry of that term is left, so the holder cannot name the lost ones, and the old leader lends nothing
 although it has them all. The shard waits, and giving the log up would be one more lost disk. The simulator takes this for a skipped term, so seeds cannot find it.
-An `Elected` entry that names its predecessor's term would close both cases.
+An `Elected` entry that names its predecessor's term would close both cases. [Twins](bug-j16-segment-with-a-whole-term.md) later closed them, unless the twin is lost too.

@@ -11,6 +11,8 @@ const PARTS_OF_RESERVE: u64 = 8;
 const MOST_BYTES: u64 = 8 << 20;
 /// Another program may take the room at any time, so no more than this is taken on an old measurement.
 const UNMEASURED_BYTES: u64 = 64 << 10;
+/// Below the reserve, so much may stay on the disk after it has expired.
+const SHORTEST_SEGMENT_BYTES: u64 = 1 << 20;
 
 pub(crate) struct Headroom {
     /// What may still be taken before the next measurement.
@@ -56,7 +58,8 @@ impl Headroom {
     }
 }
 
-/// The open segment cannot be deleted, so it is sealed before it outgrows the space that is left.
+/// The open segment cannot be deleted, so it is sealed before it takes the disk down to its reserve.
 pub(crate) fn longest_segment(free_bytes: u64, reserve_bytes: u64) -> u64 {
-    free_bytes.max(reserve_bytes / PARTS_OF_RESERVE)
+    let least = SHORTEST_SEGMENT_BYTES.min(reserve_bytes / PARTS_OF_RESERVE);
+    free_bytes.saturating_sub(reserve_bytes).max(least)
 }

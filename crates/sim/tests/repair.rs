@@ -530,7 +530,8 @@ fn a_leader_whose_base_is_past_repair_still_refills_a_follower() {
     assert!(aged.script.world.metrics(wiped).unwrap().ready);
     // Only the scrubber reads it now.
     aged.script.world.sleep(30_000);
-    assert_eq!((aged.damaged()[leader as usize], aged.copies_aside()), (1, vec![]));
+    assert_eq!((aged.damaged()[leader as usize], aged.copies_aside()), (0, vec![leader]));
+    aged.assert_all_reads();
 }
 
 /// The restarted two wait for markers, which only a majority with the refilling one can commit.
@@ -703,4 +704,65 @@ fn the_last_holder_of_a_link_borrows_the_record_before_it() {
         assert_eq!(aged.script.read(holder).0, aged.script.epoch.number(), "seed {seed}");
         aged.assert_all_reads();
     }
+}
+
+#[test]
+fn a_peers_file_in_place_of_a_nodes_own_is_repaired() {
+    let kinds = [".log", ".twin", ".checkpoint", ".archive"].map(|ending| ("log", ending));
+    for (dir, ending) in kinds.into_iter().chain([("witness", ".log"), ("witness", ".twin")]) {
+        let mut aged = Aged::new(1);
+        aged.script.cut_power(&ALL);
+        let [own, foreign] = [0, 1].map(|node| aged.files(node, dir, ending).remove(0).0);
+        assert_ne!(own, foreign, "their numbers seed their checksums");
+        let bytes = aged.contents(1, &foreign);
+        aged.disk(0).open(&own).unwrap().write_at(0, &bytes).unwrap();
+        aged.script.start(&ALL);
+        aged.assert_heals();
+    }
+}
+
+/// A replica that was refilled under a retention keeps other checkpoints than its peers.
+#[test]
+fn a_damaged_base_that_no_peer_keeps_is_replaced_by_their_history() {
+    let mut scenario = Scenario { retention_ms: Some(16_000), ..Scenario::calm(5, 5, 1) };
+    (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (100, 200);
+    let mut aged = Aged { script: Script::new(scenario), approved: Vec::new() };
+    let keeps = |aged: &mut Aged, node, index| {
+        let kept = open_copy(&aged.disk(node), "log").checkpoint_up_to(0, index).unwrap();
+        kept.is_some_and(|it| it.index == index)
+    };
+    for round in 0.. {
+        assert!(round < 2000, "its peers always kept its base");
+        match round {
+            20 => aged.script.world.kill(4),
+            25 => {
+                aged.disk(4).wipe();
+                aged.script.start(&[4]);
+            }
+            _ => {}
+        }
+        aged.script.decide(0);
+        aged.script.world.sleep(130);
+        let base = (round > 100).then(|| open_copy(&aged.disk(4), "log").base(0)).flatten();
+        if base.is_some_and(|base| !(0..4).any(|node| keeps(&mut aged, node, base.index))) {
+            break;
+        }
+    }
+    aged.script.order(0, Order::SetRetention { from_version: 0, retention_ms: None }).unwrap();
+    aged.decide();
+    aged.script.world.kill(4);
+    let base = open_copy(&aged.disk(4), "log").base(0).unwrap().index;
+    assert!(!(0..4).any(|node| keeps(&mut aged, node, base)));
+    let state = open_copy(&aged.disk(4), "log").checkpoint_up_to(0, base).unwrap().unwrap().bytes;
+    for (path, _) in aged.files(4, "log", ".checkpoint") {
+        if aged.contents(4, &path)[28..].starts_with(&state) {
+            aged.smash(4, &path, 40);
+        }
+    }
+    aged.script.start(&[4]);
+    aged.wait_for_the_scrubber();
+    assert!(aged.script.world.metrics(4).unwrap().ready);
+    assert_eq!((aged.damaged(), aged.copies_aside()), ([0; 5], vec![4]));
+    aged.assert_all_reads();
+    aged.assert_disks_are_sound();
 }

@@ -208,8 +208,10 @@ impl History for Stored<'_> {
     }
 
     fn is_whole(&self) -> bool {
-        // As a leader it would keep every open with a reference waiting.
-        self.disk.has_history(self.group) && !self.disk.store.is_indexing(self.group.id())
+        // As a leader it would keep every open with a reference waiting. But a low disk has no room
+        // for an index until a leader lets history expire.
+        let awaits_index = self.disk.store.is_indexing(self.group.id()) && !self.disk.is_low;
+        self.disk.has_history(self.group) && !awaits_index
     }
 
     fn entries(&self, indexes: RangeInclusive<Index>, max_bytes: usize) -> io::Result<Vec<Entry>> {

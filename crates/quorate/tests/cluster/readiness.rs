@@ -108,7 +108,7 @@ fn damage_that_awaits_repair_shows_in_readyz_and_in_the_fleets_status() {
     let network = Network::up(1, 1);
     network.work(&mut network.found_committees());
     network.cluster.down().unwrap();
-    let segment = network.data_dir(0).join("log/000000000000.log");
+    let segment = crate::sectors::open_segment(&network, 0, "log");
     let mut bytes = fs::read(&segment).unwrap();
     let payload = bytes.windows(3).position(|it| it == b"pay").expect("the first decision");
     bytes[payload] ^= 1;

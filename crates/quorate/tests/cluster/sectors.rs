@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 const STORES: [&str; 2] = ["log", "witness"];
 
 /// The only segment of a young store.
-fn open_segment(network: &Network, node: NodeId, store: &str) -> PathBuf {
+pub fn open_segment(network: &Network, node: NodeId, store: &str) -> PathBuf {
     let files = fs::read_dir(network.data_dir(node).join(store)).unwrap();
     let mut paths = files.map(|file| file.unwrap().path());
     paths.find(|path| path.extension().is_some_and(|it| it == "log")).unwrap()

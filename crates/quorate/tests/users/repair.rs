@@ -18,7 +18,10 @@ struct Flip {
 impl Flip {
     /// Flips a bit where `text` first stands in the oldest segment of a node's store.
     fn new(desk: &Desk, node: u32, store: &str, text: &str) -> Self {
-        let path = desk.cluster().node(node).unwrap().data_dir.join(store).join("000000000000.log");
+        let files = fs::read_dir(desk.cluster().node(node).unwrap().data_dir.join(store)).unwrap();
+        let paths = files.map(|file| file.unwrap().path());
+        let path =
+            paths.filter(|path| path.extension().is_some_and(|it| it == "log")).min().unwrap();
         let bytes = fs::read(&path).unwrap();
         let offset = bytes.windows(text.len()).position(|it| it == text.as_bytes()).unwrap();
         let (offset, original) = (offset as u64, bytes[offset]);

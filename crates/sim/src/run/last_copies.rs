@@ -73,7 +73,7 @@ impl Run {
                 let newest = replicas.filter_map(|it| it.membership()).max_by_key(|it| it.version);
                 dir != LOG_DIR || newest.is_some_and(|it| it.contains(other))
             };
-            let proves_itself = |want: &Want| matches!(want, Want::Entry { .. });
+            let proves_itself = |want: &Want| want.needs_same_log_through().is_none();
             for (group, want) in wants.iter().filter(|it| proves_itself(&it.1) && may_lend(it.0)) {
                 let is_lent = own.supply(*group, want, lender.lend(*group, want).run());
                 assert!(!is_lent, "node {id} waits for {want:?}, which node {other} has");

@@ -5,6 +5,7 @@ use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::FeedQuery;
 use quorate_protocol::*;
 use quorate_sim::Scenario;
+use quorate_store::Disk;
 
 const MIB: u64 = 1 << 20;
 
@@ -126,4 +127,92 @@ fn a_follower_with_no_room_for_the_next_entry_says_that_its_disk_is_low() {
     script.add_history(shard[0], 1);
     script.world.sleep(1000);
     assert!(script.world.metrics(shard[2]).unwrap().disk_low);
+}
+
+impl Script {
+    /// Adds history until an open is refused.
+    fn fill_disks(&mut self, node: NodeId) {
+        while self.takes(node, 100_000) {
+            self.world.sleep(20);
+        }
+    }
+
+    fn takes(&mut self, node: NodeId, bytes: usize) -> bool {
+        let item = self.sign_open_of(node, 2000, Payload(vec![7; bytes].into()));
+        let is_taken = self.world.call(node, item.request.clone()).is_ok();
+        is_taken && self.send(node, item.vote(Choice::Approve)).is_ok()
+    }
+
+    fn set_room(&mut self, node: NodeId, bytes: u64) {
+        let capacity = self.used_bytes(node) + bytes;
+        self.world.machine(node).disk.set_capacity(capacity);
+    }
+}
+
+#[test]
+fn disks_with_less_room_than_their_reserve_free_themselves() {
+    let (mut script, nodes) = keeping(10_000);
+    nodes.into_iter().for_each(|node| script.set_room(node, 3 * MIB));
+    script.fill_disks(nodes[0]);
+    script.world.sleep(60_000);
+    assert!(script.takes(nodes[0], 10), "what has expired lies in the open segment");
+}
+
+#[test]
+fn full_disks_free_themselves_though_one_has_no_room_for_its_refill() {
+    let (mut script, [first, second, small]) = keeping(20_000);
+    script.add_history(first, 150);
+    script.world.sleep(1500);
+    [first, second].into_iter().for_each(|node| script.set_room(node, 3 * MIB / 2));
+    script.replace_disk(small);
+    script.set_room(small, 12 * MIB);
+    script.world.sleep(5000);
+    assert!(!script.takes(first, 10));
+    script.world.sleep(90_000);
+    assert!(script.takes(first, 10), "a leader without the history lets nothing expire");
+}
+
+#[test]
+fn full_disks_free_themselves_without_an_index() {
+    let mut scenario = Scenario { retention_ms: Some(20_000), ..Scenario::calm(3, 3, 1) };
+    (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (1000, 200);
+    (scenario.tuning.segment_bytes, scenario.tuning.disk_reserve_bytes) = (16 << 10, 2 * MIB);
+    let mut script = Script::new(scenario);
+    (0..300).for_each(|at| drop(script.ended(0, &at.to_string(), Choice::Approve)));
+    script.world.sleep(2000);
+    script.cut_power(&[0, 1, 2]);
+    for node in 0..3 {
+        let disk = script.world.machine(node).disk.clone();
+        let tables = disk.files().into_iter().filter(|(path, _)| path.contains(".index/"));
+        tables.for_each(|(path, _)| disk.remove(&path).unwrap());
+        script.set_room(node, 2 * MIB - (16 << 10));
+    }
+    script.start(&[0, 1, 2]);
+    script.world.sleep(2000);
+    assert!(!script.takes(0, 10));
+    script.world.sleep(120_000);
+    assert!(script.takes(0, 10), "no leader lets anything expire until it has an index");
+}
+
+#[test]
+#[should_panic(expected = "open bug G10: ")]
+fn a_witness_keeps_nothing_of_decisions_that_are_past_the_retention() {
+    let (mut script, nodes) = keeping(5000);
+    // On a new disk, which has only what it needs.
+    let witness_bytes = |script: &mut Script| {
+        script.world.sleep(90_000);
+        script.world.kill(nodes[2]);
+        script.world.machine(nodes[2]).disk.wipe();
+        script.start(&nodes[2..]);
+        script.world.sleep(5000);
+        let files = script.world.machine(nodes[2]).disk.files().into_iter();
+        files.filter(|it| it.0.starts_with("witness/")).map(|it| it.1).sum::<u64>()
+    };
+    let before = witness_bytes(&mut script);
+    for _ in 0..500 {
+        let item = script.open(nodes[0], 2000);
+        assert_eq!(script.send(nodes[0], item.vote(Choice::Withdraw)), Ok(Outcome::Withdrawn));
+    }
+    let grown = witness_bytes(&mut script).saturating_sub(before);
+    assert!(grown < 8 << 10, "open bug G10: the witness has {grown} bytes more");
 }

@@ -14,6 +14,7 @@ use crate::{Disk, Error, File, GroupId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+const DRAFT: &str = ".draft";
 const PAGE_BYTES: usize = 1024;
 const PAGE_HEADER_BYTES: usize = 10;
 const ENTRIES_PER_PAGE: usize = (PAGE_BYTES - PAGE_HEADER_BYTES) / ENTRY_BYTES;
@@ -60,6 +61,11 @@ impl Header {
 /// The group, `after` and `through` in the name of a finished table.
 pub fn parse_file_name(name: &str) -> Option<[u64; 3]> {
     name.split('-').map(|it| it.parse().ok()).collect::<Option<Vec<_>>>()?.try_into().ok()
+}
+
+/// The group whose table this is, finished or not. Nothing, if it has no such name.
+pub fn owner_of(name: &str) -> Option<GroupId> {
+    Some(parse_file_name(name.strip_suffix(DRAFT).unwrap_or(name))?[0])
 }
 
 pub fn bytes_for(entries: u64) -> u64 {
@@ -224,5 +230,5 @@ impl Writer {
 }
 
 pub fn draft_of(path: &str) -> String {
-    format!("{path}.draft")
+    format!("{path}{DRAFT}")
 }

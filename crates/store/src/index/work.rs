@@ -1,6 +1,6 @@
 //! The disk work of an index: loading it, reading the archive into it, and writing and merging tables.
 
-use super::table::{Header, Reader, Table, Writer, draft_of, parse_file_name};
+use super::table::{Header, Reader, Table, Writer, draft_of, owner_of, parse_file_name};
 use super::{Entry, Naming, digest, entry, hash, hash_in, rank, stamp_in};
 use crate::archive::{Stamps, Volume};
 use crate::{Disk, Error, GroupId, Snapshot, unless_damaged};
@@ -67,8 +67,13 @@ impl Work {
                     None => Vec::new(),
                 };
                 let is_garbage = |name: &&String| {
-                    let owner = name.split('-').next().and_then(|it| it.parse().ok());
-                    owner.is_some_and(|owner| owner == group || !groups.contains(&owner))
+                    // A date, too, can be three numbers.
+                    let is_table = || {
+                        parse_file_name(name).is_none()
+                            || Table::open(disk, format!("{dir}/{name}")).is_ok()
+                    };
+                    owner_of(name)
+                        .is_some_and(|it| it == group || !groups.contains(&it) && is_table())
                         && tables.iter().all(|it| it.header.file_name(group) != **name)
                 };
                 let garbage = Vec::from_iter(names.iter().filter(is_garbage));

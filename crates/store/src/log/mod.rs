@@ -72,12 +72,13 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn new(dir: Dir, tail: Option<Tail>) -> Self {
+    /// A new store begins with the segment `first`.
+    pub fn new(dir: Dir, tail: Option<Tail>, first: u64) -> Self {
         let (segment, offset, twin_offset) = match &tail {
             Some(tail) => (tail.file.name.number(), tail.last_batch.end, tail.records.end()),
             None => {
-                let head = encode_head(0, &Groups::new());
-                (0, head.len() as u64, Records::of_head(0, head).end())
+                let head = encode_head(first, &Groups::new());
+                (first, head.len() as u64, Records::of_head(first, head).end())
             }
         };
         let tail_appends = tail.as_ref().map_or(0, |tail| tail.appends);

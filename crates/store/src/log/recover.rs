@@ -46,7 +46,7 @@ pub fn find_tail(dir: &Dir, names: &BTreeSet<FileName>) -> Result<Option<Tail>, 
         _ => None,
     };
     let Some(newest) = names.iter().filter_map(own_number).max().map(FileName::Segment) else {
-        return match names.iter().find(|name| **name != FileName::Draft(0)) {
+        return match names.iter().find(|name| !matches!(name, FileName::Draft(_))) {
             Some(orphan) => Err(dir.damaged(*orphan, "the log that it belongs to is missing")),
             None => Ok(None),
         };

@@ -1,5 +1,6 @@
 //! The repair of one file: what it wants, what it does with a supply, and its disk work.
 
+use super::want::ENTRIES_PER_WANT;
 use super::{Lost, Supply, Want};
 use crate::archive::{Rebuild, Volume};
 use crate::catalog::CheckpointFile;
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use std::sync::Arc;
 
 pub enum Repair {
-    /// Entries to overwrite where they lie, each with its good bytes once they have come.
+    /// Entries to overwrite where they lie, by group and index, each with its good bytes once they have come.
     Entries(Vec<(Spoilt, Option<Bytes>)>),
     /// `after` is the batch that must be durable before the old file goes.
     Segment {
@@ -134,8 +135,37 @@ impl CheckpointRepair {
     }
 }
 
-fn want_of(entry: &Spoilt) -> Want {
-    Want::Entry { index: entry.index, checksum: entry.location.checksum }
+/// A few are wanted one by one, so that each can be found to have no good copy. A lost segment's are not.
+fn wants_of(entries: &[(Spoilt, Option<Bytes>)]) -> Vec<(GroupId, Want)> {
+    let waiting = Vec::from_iter(entries.iter().filter(|it| it.1.is_none()).map(|it| &it.0));
+    let are_many = waiting.len() as u64 > ENTRIES_PER_WANT;
+    let block = |it: &Spoilt| (it.group, it.index / ENTRIES_PER_WANT);
+    let are_together =
+        |a: &&Spoilt, b: &&Spoilt| are_many && block(a) == block(b) && a.index + 1 == b.index;
+    let want = |run: &[&Spoilt]| match *run {
+        [first, .., last] => Want::AnyOf { from: first.index, until: last.index + 1 },
+        _ => Want::Entry { index: run[0].index, checksum: run[0].location.checksum },
+    };
+    waiting.chunk_by(are_together).map(|run| (run[0].group, want(run))).collect()
+}
+
+/// Keeps those of the entries that have the checksum of one that is wanted, and says whether there were any.
+fn take_entries(
+    entries: &mut [(Spoilt, Option<Bytes>)],
+    (group, from): (GroupId, u64),
+    supplied: &[Bytes],
+) -> bool {
+    let mut is_of_use = false;
+    for (Spoilt { index, location, .. }, good) in
+        entries.iter_mut().filter(|(it, good)| it.group == group && good.is_none())
+    {
+        let entry = index.checked_sub(from).and_then(|at| supplied.get(at as usize));
+        *good = entry.cloned().filter(|entry| {
+            entry.len() == location.len as usize && location.holds(group, *index, entry)
+        });
+        is_of_use |= good.is_some();
+    }
+    is_of_use
 }
 
 impl Repair {
@@ -162,9 +192,7 @@ impl Repair {
 
     pub fn wants(&self) -> Vec<(GroupId, Want)> {
         match self {
-            Self::Entries(entries) => (entries.iter().filter(|(_, good)| good.is_none()))
-                .map(|(it, _)| (it.group, want_of(it)))
-                .collect(),
+            Self::Entries(entries) => wants_of(entries),
             Self::Segment { rewrite, .. } => (rewrite.parts.iter())
                 .flat_map(|(group, part)| part.wants().map(|it| (*group, it)))
                 .map(|(group, it)| (group, Want::Entries { from: it.start, until: it.end }))
@@ -181,19 +209,12 @@ impl Repair {
 
     /// Takes a supply, and says whether this repair had a use for it.
     pub fn supply(&mut self, group: GroupId, want: &Want, supply: &Supply) -> bool {
-        // A lost segment has thousands of these, so its wants are not listed for each.
-        if let (Self::Entries(entries), Supply::Entries(supplied)) = (&mut *self, supply) {
-            let is_it = |it: &Spoilt| it.group == group && want_of(it) == *want;
-            let waiting = entries.iter_mut().find(|(it, good)| good.is_none() && is_it(it));
-            let Some((Spoilt { index, location, .. }, good)) = waiting else { return false };
-            *good = supplied.first().cloned().filter(|entry| {
-                entry.len() == location.len as usize && location.holds(group, *index, entry)
-            });
-            return good.is_some();
-        }
         let is_it = |(id, it): &(GroupId, Want)| *id == group && it == want;
         let Some(position) = self.wants().iter().position(is_it) else { return false };
         match (self, want, supply.clone()) {
+            (Self::Entries(entries), _, Supply::Entries(supplied)) => {
+                take_entries(entries, (group, want.entries().start), &supplied)
+            }
             (Self::Segment { rewrite, .. }, _, Supply::Entries(entries)) if !entries.is_empty() => {
                 rewrite.supply(group, want.entries().start, entries);
                 true

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
+/// The most that a [`Want::AnyOf`] spans.
+pub(super) const ENTRIES_PER_WANT: u64 = 256;
 const PAGE_RECORDS: usize = 8192;
 const PAGE_BYTES: usize = 4 * STEP_BYTES as usize;
 
@@ -28,6 +30,8 @@ pub enum Want {
     Records(Lost),
     /// The next piece of the history before a base.
     History(Box<Lack>),
+    /// Any of these entries, whose checksums are still known. One that the lender lacks is lent as empty.
+    AnyOf { from: u64, until: u64 },
 }
 
 /// Describes archived records by more than enough to include them all.
@@ -85,7 +89,7 @@ impl Want {
     /// whose log is known to equal this one's up to the index returned.
     pub fn needs_same_log_through(&self) -> Option<u64> {
         match *self {
-            Self::Entry { .. } => None,
+            Self::Entry { .. } | Self::AnyOf { .. } => None,
             Self::History(ref lack) => Some(lack.base),
             Self::Entries { until, .. } => Some(until.saturating_sub(1)),
             Self::Checkpoint { index, .. } | Self::Records(Lost { through: index, .. }) => {
@@ -98,7 +102,7 @@ impl Want {
     pub fn entries(&self) -> Range<u64> {
         match *self {
             Self::Entry { index, .. } => index..index.saturating_add(1),
-            Self::Entries { from, until } => from..until,
+            Self::Entries { from, until } | Self::AnyOf { from, until } => from..until,
             Self::Checkpoint { .. } | Self::Records(_) | Self::History(_) => 0..0,
         }
     }
@@ -145,6 +149,7 @@ pub(crate) enum Source {
     AtHand(Supply),
     History(Loanable),
     Entries { wanted: Range<u64>, checksum: Option<u32> },
+    AnyOf(Range<u64>),
     Checkpoint { file: CheckpointFile, chunk: u64 },
     Archive { lost: Lost, as_of: u64 },
 }
@@ -157,6 +162,7 @@ impl Loan {
             Source::AtHand(supply) => Ok(supply),
             Source::History(piece) => piece.read(&snapshot),
             Source::Entries { wanted, checksum } => lend_entries(&snapshot, wanted, checksum),
+            Source::AnyOf(wanted) => Ok(lend_any(&snapshot, wanted)),
             Source::Checkpoint { file, chunk } => lend_chunk(&snapshot.dir, file, chunk),
             Source::Archive { lost, as_of } => lend_records(&snapshot, lost, as_of),
         };
@@ -176,6 +182,19 @@ fn lend_entries(
     let entries = snapshot.read_among(wanted, STEP_BYTES as usize)?;
     let is_it = sum.is_none_or(|sum| checksum(&entries[0], place) as u32 == sum);
     Ok(if is_it { Supply::Entries(entries) } else { Supply::Absent })
+}
+
+fn lend_any(snapshot: &Snapshot, wanted: Range<u64>) -> Supply {
+    let (mut entries, mut bytes) = (Vec::new(), 0);
+    for index in wanted.take(ENTRIES_PER_WANT as usize) {
+        let entry = snapshot.entry(index).unwrap_or_default();
+        bytes += entry.len() as u64;
+        entries.push(entry);
+        if bytes >= STEP_BYTES {
+            break;
+        }
+    }
+    Supply::Entries(entries)
 }
 
 fn lend_chunk(dir: &Dir, file: CheckpointFile, chunk: u64) -> Result<Supply, Error> {

@@ -16,6 +16,7 @@ impl Store {
                 Source::Entries { wanted: want.entries(), checksum: Some(checksum) }
             }
             Want::Entries { .. } => Source::Entries { wanted: want.entries(), checksum: None },
+            Want::AnyOf { .. } => Source::AnyOf(want.entries()),
             Want::Checkpoint { index, chunk } => {
                 let mut kept = group.base.iter().chain(&group.checkpoints);
                 let file = kept.find(|file| file.index == index);

@@ -11,6 +11,11 @@ use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+/// A new store's first segment has one of these many numbers.
+const FIRST_SEGMENTS: u64 = FIRST_COPIED_SEGMENT / 16;
+/// Each opening skips up to this many numbers for other files, so that copies of one store part ways too.
+const SKIPPED_FILES: u64 = 1 << 30;
+
 /// What [`Store::open`] found. All of it is durable.
 #[derive(Debug, Default)]
 pub struct Recovered {
@@ -85,19 +90,22 @@ impl Store {
             };
             garbage.discard(names.iter().copied().filter(|name| !is_needed(name)));
         }
+        let used = names.iter().map(|name| match *name {
+            FileName::Checkpoint(number) | FileName::Volume(number) => number,
+            segment => {
+                segment.number().checked_sub(FIRST_COPIED_SEGMENT).unwrap_or(segment.number())
+            }
+        });
+        let next_file = used.max().map_or(0, |last| last + 1) + options.opening % SKIPPED_FILES;
         let store = Self {
-            log: Log::new(dir.clone(), tail),
+            log: Log::new(dir.clone(), tail, options.opening % FIRST_SEGMENTS),
             dir,
             options,
             write_lane_busy: false,
             background: None,
             queued: VecDeque::new(),
             garbage,
-            next_file: names
-                .iter()
-                .map(|name| name.number() % FIRST_COPIED_SEGMENT + 1)
-                .max()
-                .unwrap_or(0),
+            next_file,
             failed: false,
             repairs,
             compactions: Default::default(),

@@ -277,7 +277,8 @@ impl Store {
         let (catalog, number) = (&self.log.catalog, name.number());
         Ok(match (finding, name) {
             (Finding::Nothing, _) => None,
-            (Finding::Entries(spoilt), _) => {
+            (Finding::Entries(mut spoilt), _) => {
+                spoilt.sort_by_key(|it| (it.group, it.index));
                 let is_current = |it: &Spoilt| self.log.may_keep_at(number, it);
                 Some(Repair::Entries(
                     spoilt.into_iter().filter(is_current).map(|it| (it, None)).collect(),

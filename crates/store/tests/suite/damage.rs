@@ -1,8 +1,11 @@
 //! What opening a store makes of damage: never a silent loss or a deletion.
 
-use crate::repair::scrub;
-use crate::{entry, files_ending, fill, open, remove_durably, run_of, tiny, try_open};
-use quorate_store::{Disk, Error, SimDisk, Store, Unsynced, Want};
+use crate::model::view;
+use crate::repair::{mend, scrub};
+use crate::{
+    DIR, entry, files_ending, fill, open, remove_durably, run_of, stamped, tiny, try_open,
+};
+use quorate_store::{Disk, Error, Options, SimDisk, Store, Unsynced, Want, unless_damaged};
 use std::sync::Arc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -149,6 +152,50 @@ fn a_tail_and_a_twin_of_different_stores_do_not_open_or_change_each_other() {
         assert_refused(&disk);
         assert_eq!([&tail, &twin].map(|path| contents(&disk, path)), before);
     }
+}
+
+/// Two stores that were filled alike, each with a group of its own.
+fn two_stores(openings: [u64; 2]) -> [SimDisk; 2] {
+    [1, 2].map(|group| {
+        let (disk, opening) = (SimDisk::new(group), openings[group as usize - 1]);
+        let options = Options { opening, ..tiny() };
+        let mut store = Store::open(Arc::new(disk.clone()), DIR, options).unwrap().0;
+        fill(&mut store, group, 14);
+        store.checkpoint(group, 14, 0, 1, entry(group), run_of([group]));
+        store.flush().unwrap();
+        disk
+    })
+}
+
+/// Gives each file of one store the bytes of the other's like one. Returns those that were believed.
+fn foreign_files_that_pass([disk, other]: [SimDisk; 2]) -> Vec<String> {
+    let (image, peer) = (disk.snapshot(), SimDisk::new(3));
+    peer.restore(&image);
+    let peer = open(&peer);
+    let passes = |path: &String, foreign: &String| {
+        disk.restore(&image);
+        disk.create(path).unwrap().write_at(0, &contents(&other, foreign)).unwrap();
+        // A twin that is too long may stand for batches that the tail has lost.
+        let Some((mut store, _)) = unless_damaged(try_open(&disk)).unwrap() else { return false };
+        let is_believed = matches!(store.get(1, &stamped(1)), Ok(None));
+        mend(&mut store, &peer).unwrap();
+        is_believed || view(&store, 1).ok() != view(&peer, 1).ok()
+    };
+    let pairs = files_ending(&disk, "").into_iter().zip(files_ending(&other, ""));
+    pairs.filter(|(path, foreign)| passes(path, foreign)).map(|(path, _)| path).collect()
+}
+
+#[test]
+fn a_file_of_another_store_is_damage() {
+    assert_eq!(foreign_files_that_pass(two_stores([1 << 20, 1 << 21])), [""; 0]);
+}
+
+/// Earlier releases numbered the files of every store from zero, and those files keep their numbers.
+#[test]
+#[should_panic(expected = "open bug B23: ")]
+fn a_file_of_another_store_is_damage_even_if_an_earlier_release_wrote_both() {
+    let passed = foreign_files_that_pass(two_stores([0, 0]));
+    assert!(passed.is_empty(), "open bug B23: {passed:?} passed for the store's own");
 }
 
 #[test]

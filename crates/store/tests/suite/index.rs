@@ -214,3 +214,15 @@ fn it_shrinks_with_the_archive_and_goes_with_its_group() {
     node.settle().unwrap();
     assert_eq!(node.tables(), []);
 }
+
+#[test]
+fn files_that_it_did_not_make_are_left_alone() {
+    let mut node = Node::new(1);
+    node.live(10, |stamp| stamp).unwrap();
+    let foreign = ["2027-01-07", "2027-01-07.txt", "2027-10-11", "7", "7-notes"];
+    let foreign = foreign.map(|name| format!("{DIR}.index/{name}"));
+    foreign.iter().for_each(|path| drop(node.disk.create(path).unwrap()));
+    let mut node = Node::on(node.disk, None);
+    node.live(20, |stamp| stamp).unwrap();
+    foreign.iter().for_each(|path| assert!(node.disk.open(path).is_ok(), "{path} was deleted"));
+}

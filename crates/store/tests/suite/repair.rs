@@ -384,3 +384,24 @@ fn a_segment_that_has_lost_its_end_keeps_the_entries_before() {
         assert_eq!(store.entry(1, 3).unwrap(), entry(3), "{path}");
     }
 }
+
+#[test]
+fn a_lost_segment_is_wanted_in_bulk_and_an_entry_with_no_copy_holds_up_no_other() {
+    let (disk, options) =
+        (SimDisk::new(1), Options { segment_entries: 2000, ..Options::default() });
+    let mut store = Store::open(Arc::new(disk.clone()), DIR, options).unwrap().0;
+    (1..=2000).for_each(|index| store.append(1, index, &entry(index)));
+    store.flush().unwrap();
+    fill(&mut store, 1, 2001);
+    let (peer, first) = (copy_of(&disk), &files_ending(&disk, ".log")[0]);
+    for index in [1, 256, 700] {
+        peer.flip_bit(first, offset_of(&peer, first, &entry(index)).unwrap() * 8).unwrap();
+    }
+    remove_durably(&disk, first);
+    let (mut store, peer) = (open(&disk), open(&peer));
+    store.flush().unwrap();
+    assert_eq!(store.wants().len(), 8);
+    while borrow(&mut store, &[&peer]).unwrap() {}
+    let lacking = (1..=2001).filter(|index| store.entry(1, *index).is_err());
+    assert_eq!(Vec::from_iter(lacking), [1, 256, 700]);
+}
