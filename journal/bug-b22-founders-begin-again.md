@@ -21,7 +21,7 @@ The caller must be in that history, since histories are public and a stranger co
 ## Tests
 
 In `crates/quorate/tests/cluster/starts.rs`: `founders_that_have_lost_all_they_knew_do_not_begin_again`, `a_founder_that_missed_the_growth_does_not_recover_with_two_that_have_lost_all_they_knew`,
-`founders_that_began_again_and_changed_their_roster_stop_once_a_later_node_calls`, and two for the ways back. The tests of `sweeps.rs` that deleted the founders' lists now put the founding's lists back, which gives the schedules that they had.
+`founders_that_began_again_and_changed_their_roster_stop_once_a_later_node_calls`, which all failed on the program from before, and two for the ways back. The tests of `sweeps.rs` that deleted the founders' lists now put the founding's lists back, which gives the schedules that they had.
 The simulator and the model have no blank nodes and no handshake, so only processes test this. The scripts of B1 and B2 hold.
 
 ## Cost

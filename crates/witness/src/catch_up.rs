@@ -9,6 +9,8 @@
 //! This module finds that leader. The question goes along the overlay to the shard's planned leader,
 //! or the live node nearest to it, and from there to all the replicas.
 
+pub(crate) mod introduction;
+
 use std::collections::BTreeSet;
 
 use quorate_protocol::{NodeId, ShardId};

@@ -114,13 +114,13 @@ fn a_shard_is_not_rebuilt_by_witnesses_that_hold_the_end_of_its_move() {
     cut_off_at_the_end_of_a_move(true);
 }
 
-/// Two replicas of three are replaced behind the backs of four nodes. Three others are wiped, and join
-/// those in a majority. Five disks of thirteen are lost, and none is the shard's. With two shards, the
+/// Two replicas of three are replaced behind the backs of four nodes. Four others are wiped, and join
+/// those in a majority. Six disks of fourteen are lost, and none is the shard's. With two shards, the
 /// fleet committee's is on that side, so only the rebuild lacks a ceiling. With one, the write-off does too.
 #[test]
 fn a_rebuild_is_not_admitted_on_the_word_of_wiped_witnesses() {
     for shards in [1, 2] {
-        let mut scenario = Scenario::calm(13, 3, shards);
+        let mut scenario = Scenario::calm(14, 3, shards);
         scenario.tuning.heal_after_ms = 1500;
         let mut script = Script::new(scenario);
         let mut stale = Vec::new();
@@ -138,7 +138,7 @@ fn a_rebuild_is_not_admitted_on_the_word_of_wiped_witnesses() {
         }
         script.world.sleep(3000);
         let present = script.replicas(old[0]);
-        let wiped = script.others(&[&old[..], &stale, &present].concat())[..3].to_vec();
+        let wiped = script.others(&[&old[..], &stale, &present].concat())[..4].to_vec();
         script.wipe_disks(&wiped);
         script.world.drop_frames();
         script.world.cuts.clear();

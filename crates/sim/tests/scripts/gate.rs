@@ -6,7 +6,7 @@ use quorate_sim::{Lane, Scenario};
 /// Each holder of epoch 2 gets an empty disk once the last is ready, and then the power fails.
 #[test]
 fn a_node_is_ready_only_once_its_witness_has_synced_what_it_copied() {
-    let mut script = Script::new(Scenario::calm(9, 5, 1));
+    let mut script = Script::new(Scenario::calm(8, 5, 1));
     let (shard, all) = (script.replicas(0), script.others(&[]));
     script.world.isolate(&shard);
     script.rotate(shard[0]);

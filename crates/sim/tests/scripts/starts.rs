@@ -75,9 +75,8 @@ fn a_start_with_a_slow_clock_and_no_list_of_peers_still_comes_to_outrank_the_las
     });
 }
 
-/// The news of a start travels with its shards' quorums, which need not be a majority of the fleet.
+/// Its shard's quorum is no majority of the fleet.
 #[test]
-#[should_panic(expected = "open bug B16: ")]
 fn an_earlier_start_is_no_witness_for_nodes_that_were_cut_off_before_the_later_one() {
     let mut script = Script::new(Scenario::calm(5, 3, 1));
     let shard = script.replicas(0);
@@ -86,6 +85,12 @@ fn an_earlier_start_is_no_witness_for_nodes_that_were_cut_off_before_the_later_o
     script.world.isolate(&stale);
     script.restart(&[node]);
     script.world.sleep(5000);
-    let shown = script.wake_beside(&stale, node, &earlier);
-    assert_ne!(shown, Some(1), "open bug B16: two starts of one node count as witnesses");
+    let (_, consent) = script.prepare_rotation(shard[0]);
+    let answer = script.world.call(shard[0], consent.clone());
+    assert!(matches!(answer, Err(Failure::Unknown(_))), "{answer:?}");
+
+    script.world.cuts.clear();
+    script.execute(shard[0], consent);
+    script.world.sleep(5000);
+    assert_eq!(script.wake_beside(&stale, node, &earlier), None);
 }

@@ -146,13 +146,13 @@ fn a_full_disk_stops_no_other_nodes_reads() {
 /// The first rotation waits for a restarted witness, which must catch up to the second.
 #[test]
 fn a_witness_catches_up_to_records_queued_behind_an_open_gate() {
-    let mut world = World::founded(1, 5, 1);
+    let mut world = World::founded(1, 6, 1);
     world.elect(0, 0);
-    (2..5).for_each(|node| world.stop(node));
+    (3..6).for_each(|node| world.stop(node));
     world.rotate(0);
     world.run(10);
     world.rotate(0);
-    world.start(2);
+    world.start(3);
     world.expect_within(2_000, "both rotations", World::is_settled);
 }
 

@@ -544,6 +544,9 @@ fn a_witness_does_not_catch_up_during_a_sweep() {
     world.run(10);
     world.publish(0);
     world.restart_wiped(1);
+    // It meets enough of the fleet, and the sweep has neither a sure majority nor everyone.
+    world.restart(2);
+    world.isolate([4]);
     world.run(5_000);
     assert!(!world.witness(1).is_sure(0));
 }
