@@ -193,7 +193,7 @@ impl Plot {
             Wait(_) | AwaitRecovery | AwaitForgeries | TakeBackup | AwaitReplacement(_) => {}
             ChangeRoster(..) | AwaitWaking | AwaitRoster | CutOffAsTheMoveEnds { .. } => {}
             CutBothWays => world.cuts.extend(world.cuts.clone().into_iter().map(|(a, b)| (b, a))),
-            Forget(nodes) => nodes.iter().for_each(|id| world.forget_admitted(*id)),
+            Forget(nodes) => nodes.iter().for_each(|id| faults.forget(world, *id)),
             Destroy(nodes) => faults.lose(world, nodes, &Fate::Destroyed),
             Spoil(id, dir, damage) if self.is_alone => faults.damage(world, *id, dir, *damage),
             SmashArchives(nodes) if self.is_alone => {
