@@ -37,8 +37,7 @@ pub struct Config {
     /// Where to listen for clients, with the same default.
     pub client_listen: Option<String>,
     /// Ignored, with a warning. In release 0.1.0 each node had its own; now the network has one.
-    #[serde(default, with = "crate::duration")]
-    pub retention: Option<Duration>,
+    pub retention: Option<String>,
     /// How many cores the node may keep busy. By default, its part of the machine.
     pub threads: Option<NonZeroUsize>,
     /// All that the node may use. By default, what the machine or its cgroup allows.
@@ -220,11 +219,11 @@ mod tests {
 
     #[test]
     fn a_file_from_a_windows_editor_loads() {
-        let text = format!("\u{feff}{LEAST}  retention = '2h' \n[dial]\n7 = 'proxy:1'\n");
+        let text = format!("\u{feff}{LEAST}  retention = '2months 52m' \n[dial]\n7 = 'proxy:1'\n");
         let (dir, config) = load(&text.replace('\n', "\r\n"));
         let config = config.unwrap();
         assert_eq!((&config.key, &config.charter), (&dir.join("n.key"), &"/etc/c.json".into()));
-        assert_eq!(config.retention, Some(Duration::from_secs(7200)));
+        assert_eq!(config.retention.as_deref(), Some("2months 52m"), "as release 0.1.0 wrote it");
         assert_eq!(config.dial[&7], "proxy:1");
         assert_eq!(toml::from_str(&toml::to_string(&config).unwrap()), Ok(config));
     }
