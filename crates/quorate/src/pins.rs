@@ -13,7 +13,8 @@ use quorate_crypto::Hash;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::{Epoch, Name};
 use serde::{Deserialize, Serialize};
-use std::{fs::File, path::PathBuf, sync::Arc};
+use std::fs::{DirBuilder, File};
+use std::{os::unix::fs::DirBuilderExt, path::PathBuf, sync::Arc};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -85,16 +86,34 @@ impl Pins {
     }
 
     pub fn pin_verified(&self, epoch: &Arc<Epoch>) -> Result<()> {
-        let is_chosen = self.is_chosen(epoch.network(), epoch.committee())?;
-        self.save(epoch, Some(epoch.clone()), is_chosen)
+        self.save(epoch, Some(epoch.clone()), false)
     }
 
-    /// The user has founded it. `verified` is the newest of its epochs that is known here.
-    pub fn pin_founded(&self, verified: &Arc<Epoch>) -> Result<()> {
-        self.save(verified, Some(verified.clone()), true)
+    /// The user has founded it.
+    pub fn pin_founded(&self, genesis: &Arc<Epoch>) -> Result<()> {
+        self.save(genesis, Some(genesis.clone()), true)
     }
 
+    /// Pins share a few locks, since a pin's own file is replaced at each write.
+    fn lock(&self, committee: Name) -> Result<File> {
+        const LOCKS: u32 = 64;
+        let folder = self.folder.join("locks");
+        DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+        let lock = File::create(folder.join(committee.shard(LOCKS).to_string()))?;
+        lock.lock()?;
+        Ok(lock)
+    }
+
+    /// Another command may have pinned a later epoch, or a choice, since the caller looked. Those stay.
     fn save(&self, epoch: &Epoch, verified: Option<Arc<Epoch>>, is_chosen: bool) -> Result<()> {
+        let _lock = self.lock(epoch.committee()).context("cannot lock the pin")?;
+        // A founder's draft vouches for nothing, and another may replace it.
+        let is_kept = |it: &Pin| it.verified.is_some() || it.genesis == epoch.genesis();
+        let old = self.get(epoch.network(), epoch.committee())?.filter(is_kept);
+        self.check(epoch, old.as_ref())?;
+        let is_chosen = is_chosen || old.as_ref().is_some_and(|it| !it.is_first_sight);
+        let known = verified.into_iter().chain(old.and_then(|it| it.verified));
+        let verified = known.max_by_key(|it| it.number());
         let is_first_sight = !is_chosen && self.demanded.is_none();
         let [path, inherited] = self.paths(epoch.network(), epoch.committee());
         let (genesis, is_chosen_anew) = (epoch.genesis(), !is_first_sight && inherited.exists());
@@ -129,5 +148,25 @@ impl Pins {
         anyhow::ensure!(!found.is_empty(), "cannot forget {committee}: it is not pinned");
         let removed = found.iter().rev().try_for_each(std::fs::remove_file);
         removed.with_context(|| format!("cannot forget {committee}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quorate_protocol::proof::Chain;
+
+    #[test]
+    fn a_slow_reader_undoes_neither_a_later_epoch_nor_a_choice() {
+        let chain = include_str!("../tests/fixtures/v1/chain.json");
+        let links = serde_json::from_str::<Chain>(chain).unwrap().links;
+        let (early, late) = (links[1].epoch(), links[2].epoch());
+        let home = tempfile::tempdir().unwrap();
+        let pins = |demanded| Pins { folder: home.path().join("pins"), demanded };
+        pins(Some(late.genesis())).pin_verified(late).unwrap();
+        pins(None).pin_verified(early).unwrap();
+        pins(None).pin_genesis(early, false).unwrap();
+        let pin = pins(None).get(late.network(), late.committee()).unwrap().unwrap();
+        assert_eq!((pin.verified.as_ref(), pin.is_first_sight), (Some(late), false));
     }
 }

@@ -5,15 +5,16 @@ use super::{Act, Bundle, Signable};
 use crate::describe::holder;
 use crate::exit::{self, KeyVote, Stop, Votes, failure};
 use crate::session::{IN_FLIGHT, Session};
-use crate::terminal;
+use crate::{files, terminal};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use quorate_crypto::Hash;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Epoch, Failure, Refusal, Reply, Request};
+use quorate_protocol::{Failure, Refusal, Reply, Request};
 use serde_json::json;
+use std::path::PathBuf;
 
 impl Session {
     /// One result for each item, in order.
@@ -43,12 +44,12 @@ impl Session {
         }
         .context(committee)?;
         let afterwards = match &item.act {
-            Act::Found => self.pin_founded(item),
+            Act::Found => self.pins.pin_founded(&item.epoch),
             Act::Order { order: Order::ChangeRoster { put, .. }, .. } => self.trust_nodes(put),
             Act::Order { order: Order::SetLimits { from_version, .. }, .. } => {
                 self.await_limits(from_version + 1).await
             }
-            _ if done::outcome(&reply) == Some(Outcome::Executed) => self.pin_holds(item).await,
+            _ if done::outcome(&reply) == Some(Outcome::Executed) => self.pin_executed(item).await,
             _ => Ok(()),
         };
         let mut done = Done { item: item.clone(), reply, votes, setback: afterwards.err() };
@@ -117,10 +118,13 @@ impl Session {
             Ok(why) => failure(why),
             Err(other) => other,
         });
-        if !result
-            .as_ref()
-            .is_err_and(|why| matches!(why.downcast_ref(), Some(Failure::Unknown(_))))
-        {
+        let (note, place) = (self.note_of(item), path.to_string_lossy());
+        if !result.as_ref().is_err_and(is_unknown) {
+            if let Some(note) =
+                note.filter(|it| std::fs::read_to_string(it).is_ok_and(|it| it == place))
+            {
+                std::fs::remove_file(note).ok();
+            }
             // One that the user was told to submit stays, so that submitting twice is safe.
             if !sent_before {
                 std::fs::remove_file(&path).ok();
@@ -128,6 +132,7 @@ impl Session {
             return result;
         }
         let what = item.item().map_or("it".into(), |(_, id)| id.to_string());
+        let kept = kept.and_then(|()| note.map_or(Ok(()), |it| files::write(&it, &*place)));
         result.context(match kept {
             Ok(()) => format!(
                 "{what} may have gone through; to retry safely, run `quorate submit {}`",
@@ -139,21 +144,29 @@ impl Session {
         })
     }
 
-    /// `verify` and `sign` judge by the pin, so it follows at once a rotation that changes what is held.
-    async fn pin_holds(&self, item: &Signable) -> Result<()> {
-        let holds = |epoch: &Epoch| (epoch.config().frozen, epoch.config().revoked.len());
-        if item.next().is_some_and(|next| holds(next) != holds(&item.epoch)) {
-            let live = self.live(item.epoch.committee()).await;
-            live.context("this machine's pin is behind; run `quorate committee show`")?;
-        }
-        Ok(())
+    /// `verify` and `sign` judge by the pin, and so does this machine of a restored fleet.
+    async fn pin_executed(&self, item: &Signable) -> Result<()> {
+        let live = self.live(item.epoch.committee()).await;
+        live.map(drop).context("this machine's pin is behind; run `quorate committee show`")
     }
 
-    fn pin_founded(&self, item: &Signable) -> Result<()> {
-        let pin = self.pins.get(item.epoch.network(), item.epoch.committee())?;
-        let pin = pin.filter(|pin| pin.verified.is_some());
-        self.pins.check(&item.epoch, pin.as_ref())?;
-        self.pins.pin_founded(&pin.and_then(|pin| pin.verified).unwrap_or(item.epoch.clone()))
+    /// Where it is noted that an open of this payload had no answer. One with a reference is safe to repeat.
+    fn note_of(&self, item: &Signable) -> Option<PathBuf> {
+        let Act::Open { payload, reference: None, .. } = &item.act else { return None };
+        let name = Hash::of(&[&item.epoch.genesis().0[..], &payload.0].concat());
+        Some(self.home.join(format!("unsettled/{name:.32}.open")))
+    }
+
+    /// To sign it again would make a second decision, and both could be paid.
+    pub fn refuse_if_unsettled(&self, item: &Signable) -> Result<()> {
+        let Some(note) = self.note_of(item).filter(|it| it.exists()) else { return Ok(()) };
+        Err(Stop::Undecided(format!(
+            "an earlier open of this payload may have gone through; run `quorate submit {}` to find out, \
+             or delete {} to open another all the same",
+            std::fs::read_to_string(&note)?,
+            note.display()
+        ))
+        .into())
     }
 
     /// Prints each result, and fails if any did.
@@ -170,4 +183,8 @@ impl Session {
         self.print(&all, || results.iter().map(text).collect())?;
         exit::conclude(results.iter().map(|it| it.as_ref().map_or_else(exit::code, Done::code)))
     }
+}
+
+fn is_unknown(why: &anyhow::Error) -> bool {
+    matches!(why.downcast_ref(), Some(Failure::Unknown(_)))
 }
