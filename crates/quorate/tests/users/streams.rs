@@ -136,7 +136,7 @@ fn an_inbox_begins_with_what_waits_and_follows_its_key_into_other_committees() {
 }
 
 #[test]
-fn a_node_that_loses_touch_with_one_shard_ends_its_inboxes_once() {
+fn a_node_that_loses_touch_with_one_shard_ends_its_inboxes_and_later_ones_after_a_while() {
     let desk = Desk::with_cluster("--nodes 3 --replicas 1 --shards 6", &["carol"]);
     let (node, carol) = (desk.cluster().node(0).unwrap().http, desk.read("carol.pub"));
     let follow =
@@ -146,7 +146,9 @@ fn a_node_that_loses_touch_with_one_shard_ends_its_inboxes_once() {
     desk.ok(&format!("kill -9 {}", desk.cluster().node(2).unwrap().pid.unwrap()));
     assert!(lines.any(|line| line.contains("lost touch with a shard")));
 
-    assert_eq!(follow().filter(|line| line == ":").take(8).count(), 8);
+    let mut lines = follow().take(240);
+    assert_eq!(lines.by_ref().filter(|line| line == ":").take(8).count(), 8);
+    assert!(lines.any(|line| line.contains("lost touch with a shard")), "it is kept here for good");
 }
 
 #[test]

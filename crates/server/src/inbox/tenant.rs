@@ -18,7 +18,7 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::{Answer, Failure, Reply, Request, ShardId, Unknown};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::{collections::BTreeSet, task::Waker, time::Duration};
+use std::{collections::BTreeMap, task::Waker, time::Duration};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -40,6 +40,8 @@ const WAKES_AT_ONCE: usize = 32;
 const TICK: Duration = Duration::from_millis(50);
 /// How long a list lets a waiting request run on, and other lists gather.
 const GATHER: Duration = Duration::from_millis(20);
+/// After a shard's streams have been ended for its silence. Each that comes back lists its keys' items anew.
+const SPARED_FOR: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 /// Rough prices, in nanoseconds of the loops that do the work, the leader's included.
@@ -73,8 +75,8 @@ struct State {
     /// Those whose subscribers have yet to be started.
     new_shards: Vec<ShardId>,
     /// Shards that are out of reach. Another node may still reach one, so its streams are ended.
-    /// That is done once, since it may as well be down for all.
-    lost: BTreeSet<ShardId>,
+    /// It may as well be down for all, so that is not done again before this time.
+    lost: BTreeMap<ShardId, Instant>,
     is_running: bool,
     round_ends: Option<Instant>,
     /// What the account was last told that the mailboxes hold.
@@ -271,7 +273,10 @@ impl Tenant {
             for (shard, subscriber) in (0..).zip(&*subscribers) {
                 if subscriber.is_in_touch() {
                     lost.remove(&shard);
-                } else if subscriber.is_hopeless(now) && lost.insert(shard) {
+                } else if subscriber.is_hopeless(now)
+                    && lost.get(&shard).is_none_or(|at| *at <= now)
+                {
+                    lost.insert(shard, now + SPARED_FOR);
                     mailboxes.end_all(Some(shard), "the node has lost touch with a shard");
                 }
             }

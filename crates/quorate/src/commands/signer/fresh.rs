@@ -21,15 +21,11 @@ impl FreshEpochs {
         let (asked, last) =
             (Instant::now(), self.0.borrow_mut().entry(committee).or_default().clone());
         let mut last = last.lock().await;
+        if let Some((_, live)) = last.as_ref().filter(|(read, _)| *read > asked) {
+            return Ok(live.clone());
+        }
         let began = Instant::now();
-        let live = match &*last {
-            Some((read, live)) if *read > asked => return Ok(live.clone()),
-            // That saves reading the pin.
-            Some((_, known)) if session.client()?.committee(committee).await?.epoch == *known => {
-                known.clone()
-            }
-            _ => Box::pin(session.live(committee)).await?.epoch,
-        };
+        let live = Box::pin(session.live(committee)).await?.epoch;
         *last = Some((began, live.clone()));
         Ok(live)
     }

@@ -6,7 +6,7 @@
 //!
 //! A policy that knows members by name would finish what a thief began with a key that has since
 //! been replaced. So an approval is held back while [`Hindsight`] has any doubt about the decision,
-//! as of an epoch that is read after the policy has answered.
+//! as of an epoch that is read after the key has signed.
 
 mod direct;
 mod fresh;
@@ -34,13 +34,13 @@ use quorate_keys::Signer;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::stream::{Invitation, Notice};
-use quorate_protocol::{Choice, Epoch, EpochNumber, Failure, Id, Millis, Name, Refusal, ShardId};
+use quorate_protocol::{Choice, Epoch, EpochNumber, Failure, Id, Name, Refusal, ShardId, Topic};
 use serde_json::json;
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::{cell::RefCell, net::SocketAddr, rc::Rc, sync::Arc};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Duration, Instant, sleep};
+use tokio::time::sleep;
 
 /// Decisions in hand, which are mostly those waiting to be tried again. Past this, the inbox waits.
 const MAX_IN_HAND: usize = 100_000;
@@ -50,8 +50,6 @@ const MOST_DIRECT: usize = 4096;
 const DIRECT_PER_COMMITTEE: usize = 256;
 /// A decision that must wait for its committee's turn keeps no larger payload, but reads it again.
 const KEPT_PAYLOAD_BYTES: usize = 2048;
-/// An approval that took longer to sign, as behind a slow key, reads the live epoch again before it is sent.
-const FRESH_FOR: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -84,6 +82,10 @@ struct Found {
     invitation: Option<Arc<Invitation>>,
 }
 
+/// A committee, and its epoch under which approvals were held back. The decisions themselves are not kept,
+/// since a thief may have left any number of them.
+type Hold = (Name, EpochNumber);
+
 enum Verdict {
     /// It has ended, or has this key's vote.
     Needless,
@@ -93,7 +95,6 @@ enum Verdict {
     HeldBack {
         doubts: Vec<String>,
         live: EpochNumber,
-        deadline_ms: Millis,
     },
 }
 
@@ -179,16 +180,32 @@ impl Daemon<'_> {
         };
         terminal::note(format!("following the inbox of {}", self.signer.public_key()));
         let (sender, mut found) = mpsc::channel(1024);
-        let mut follower = Box::pin(self.follow(shards, sender));
-        let mut in_hand = HashSet::new();
-        let mut work = FuturesUnordered::<LocalBoxFuture<Id>>::new();
+        let (told, mut rotated) = mpsc::unbounded_channel();
+        let mut follower = Box::pin(self.follow(shards, sender.clone(), told));
+        let (mut in_hand, mut holding) = (HashSet::new(), HashSet::new());
+        let mut work = FuturesUnordered::<LocalBoxFuture<(Id, Option<Hold>)>>::new();
+        let mut chores = FuturesUnordered::<LocalBoxFuture<Option<Hold>>>::new();
         loop {
             tokio::select! {
                 ended = &mut follower => return ended.context("the signer cannot read its inbox, and stops"),
-                Some(id) = work.next() => drop(in_hand.remove(&id)),
+                Some((id, hold)) = work.next() => {
+                    in_hand.remove(&id);
+                    if let Some(hold) = hold.filter(|it| holding.insert(*it)) {
+                        chores.push(self.await_rotation(hold).map(move |()| Some(hold)).boxed_local());
+                    }
+                }
+                Some(done) = chores.next() => {
+                    if let Some(hold @ (committee, _)) = done {
+                        holding.remove(&hold);
+                        chores.push(self.find_again(committee, &sender).map(|()| None).boxed_local());
+                    }
+                }
+                Some(committee) = rotated.recv() => {
+                    chores.push(self.pin(committee).map(|()| None).boxed_local());
+                }
                 Some(decision @ Found { id, .. }) = found.recv(), if in_hand.len() < MAX_IN_HAND => {
                     if in_hand.insert(id) {
-                        work.push(self.settle(decision).map(move |()| id).boxed_local());
+                        work.push(self.settle(decision).map(move |hold| (id, hold)).boxed_local());
                     }
                 }
             }
@@ -197,7 +214,12 @@ impl Daemon<'_> {
     }
 
     /// Returns only if this signer is turned away, as for a wrong token. Running on would look like work.
-    async fn follow(&self, shards: u32, found: mpsc::Sender<Found>) -> Result<()> {
+    async fn follow(
+        &self,
+        shards: u32,
+        found: mpsc::Sender<Found>,
+        rotated: mpsc::UnboundedSender<Name>,
+    ) -> Result<()> {
         let followed = self.args.committees.iter().map(|name| name.shard(shards)).collect();
         let inbox = self.session.client()?.follow_inbox(&[self.signer.public_key()]);
         let (mut inbox, monitor) = (inbox.on_shards(followed), &self.monitor);
@@ -222,7 +244,13 @@ impl Daemon<'_> {
                         found.send(Found { committee, id, invitation }).await?;
                     }
                     Notice::Epoch(epoch) => {
-                        _ = self.live.borrow_mut().insert(epoch.committee(), epoch.number())
+                        let (committee, number) = (epoch.committee(), epoch.number());
+                        self.live.borrow_mut().insert(committee, number);
+                        let pin = self.session.pins.get(epoch.network(), committee).ok().flatten();
+                        let pinned = pin.and_then(|it| it.verified).map_or(1, |it| it.number());
+                        if self.covers(committee) && number > pinned {
+                            rotated.send(committee)?;
+                        }
                     }
                     Notice::CaughtUp {} => monitor.is_caught_up.store(true, Relaxed),
                     Notice::Unrecognized { committee: Some(committee) } => {
@@ -239,7 +267,7 @@ impl Daemon<'_> {
     }
 
     /// Tries until the decision is judged or has ended. A broken policy is never taken for a vote.
-    async fn settle(&self, mut decision: Found) {
+    async fn settle(&self, mut decision: Found) -> Option<Hold> {
         let (mut pauses, places) = (pauses(), self.places_of(decision.committee));
         let must_wait = places.available_permits() == 0;
         decision
@@ -250,11 +278,9 @@ impl Daemon<'_> {
             let verdict = self.judge_and_log(&decision).await;
             drop(place);
             match verdict {
-                Ok(Verdict::HeldBack { live, deadline_ms, .. }) => {
-                    Box::pin(self.await_rotation(decision.committee, live, deadline_ms)).await;
-                }
+                Ok(Verdict::HeldBack { live, .. }) => return Some((decision.committee, live)),
                 Err(why) if !is_final(&why) => {}
-                _ => return,
+                _ => return None,
             }
             // Only a read shows whether it has ended meanwhile.
             decision.invitation = None;
@@ -270,14 +296,34 @@ impl Daemon<'_> {
         places.entry(committee).or_insert_with(|| Semaphore::new(count).into()).clone()
     }
 
-    /// Returns once `live` is no longer live, or at `deadline_ms`.
-    async fn await_rotation(&self, committee: Name, live: EpochNumber, deadline_ms: Millis) {
-        for pause in pauses().take_while(|_| now_ms() < deadline_ms) {
+    /// Returns once that epoch is no longer live.
+    async fn await_rotation(&self, (committee, live): Hold) {
+        for pause in pauses() {
             sleep(pause).await;
             if self.read_live(committee).await.is_ok_and(|epoch| epoch.number() != live) {
                 return;
             }
         }
+    }
+
+    /// Hands on the committee's open decisions that lack this key's vote.
+    async fn find_again(&self, committee: Name, found: &mpsc::Sender<Found>) {
+        let list = async || Ok(self.session.client()?.pending(Topic::Committee(committee)).await?);
+        let (key, open) = (self.signer.public_key(), persist(list).await);
+        for view in open.iter().flat_map(|it| &it.decisions) {
+            if view.votes.iter().all(|cast| cast.key != key) {
+                _ = found.send(Found { committee, id: view.id, invitation: None }).await;
+            }
+        }
+    }
+
+    /// This machine has been told of a later epoch, and must not follow a restored fleet back before it.
+    async fn pin(&self, committee: Name) {
+        let read = async || {
+            let _active = self.active.acquire().await?;
+            self.read_live(committee).await
+        };
+        persist(read).await;
     }
 
     async fn judge_and_log(&self, found @ &Found { committee, id, .. }: &Found) -> Result<Verdict> {
@@ -376,18 +422,16 @@ impl Daemon<'_> {
         if choice == Choice::Approve { self.read_live(committee).await.map(Some) } else { Ok(None) }
     }
 
-    /// `None` if `live`, which has just been read, is found to have been replaced meanwhile.
-    ///
-    /// No read holds a job. If one did, it would lengthen the queue, and then every approval would need one.
+    /// `None` if `live` has been replaced by the time that the key has signed.
     async fn sign<T: Send + 'static>(
         &self,
         live: Option<Arc<Epoch>>,
         sign: impl FnOnce(&dyn Signer) -> Result<T> + Send + 'static,
     ) -> Result<Option<T>> {
-        let (began, key, job) = (Instant::now(), self.signer.clone(), self.jobs.acquire().await?);
+        let (key, job) = (self.signer.clone(), self.jobs.acquire().await?);
         let signed = tokio::task::spawn_blocking(move || sign(&*key)).await??;
         drop(job);
-        match live.filter(|_| began.elapsed() > FRESH_FOR) {
+        match live {
             Some(live) if self.read_live(live.committee()).await? != live => Ok(None),
             _ => Ok(Some(signed)),
         }
@@ -404,13 +448,29 @@ impl Daemon<'_> {
         }
         // Others may have approved it while the policy ran.
         let certificate = self.session.decision(open.committee, open.id()).await?;
-        let (number, deadline_ms) = (live.number(), open.terms.deadline_ms);
+        let number = live.number();
         let hindsight = Hindsight::of(&certificate, live);
         let doubts = hindsight.doubts(captured, &open.opener);
         let is_waived = self.args.trust_policy && !hindsight.is_incident(&open.opener);
         let held_back = !doubts.is_empty() && !is_waived;
-        Ok(held_back.then_some(Verdict::HeldBack { doubts, live: number, deadline_ms }))
+        Ok(held_back.then_some(Verdict::HeldBack { doubts, live: number }))
     }
+}
+
+/// Tries for as long as there is no answer, or a limit is in the way.
+async fn persist<T>(attempt: impl AsyncFn() -> Result<T>) -> Option<T> {
+    for pause in pauses() {
+        match attempt().await {
+            Err(why)
+                if exit::code(&why) == exit::UNKNOWN
+                    || refusal(&why).is_some() && !is_final(&why) =>
+            {
+                sleep(pause).await
+            }
+            result => return result.map_err(|why| terminal::note(format!("{why:#}"))).ok(),
+        }
+    }
+    None
 }
 
 fn refusal(error: &anyhow::Error) -> Option<&Refusal> {
