@@ -193,8 +193,19 @@ impl Session {
         Ok((view, parent))
     }
 
-    /// Looks among what is pending first, and then through the history.
+    /// As many digits as are shown fit a second item only by design, so the search ends at the first.
     pub async fn resolve(&self, committee: Name, subject: Subject, id: &IdPrefix) -> Result<Id> {
+        self.resolve_among(committee, subject, id, id.0.len() < SHOWN_DIGITS).await
+    }
+
+    /// Looks among what is pending first, and then through the history: `all` of it, or up to a match.
+    pub async fn resolve_among(
+        &self,
+        committee: Name,
+        subject: Subject,
+        id: &IdPrefix,
+        all: bool,
+    ) -> Result<Id> {
         if let Ok(id) = id.0.parse() {
             return Ok(id);
         }
@@ -211,7 +222,7 @@ impl Session {
             }
         };
         let mut missing = None;
-        if found.is_empty() {
+        if all || found.is_empty() {
             let _progress = terminal::progress("searching the history", None);
             let mut after = None;
             loop {
@@ -223,11 +234,13 @@ impl Session {
                     GapCause::Restart => None,
                 }));
                 after = page.next;
-                if after.is_none() || (id.0.len() >= SHOWN_DIGITS && !found.is_empty()) {
+                if after.is_none() || !(all || found.is_empty()) {
                     break;
                 }
             }
         }
+        found.sort_unstable();
+        found.dedup();
         match found.as_slice() {
             [id] => Ok(*id),
             // A prefix does not say when its item opened, so it may lie in any gap.

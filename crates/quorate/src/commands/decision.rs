@@ -116,7 +116,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         Command::Withdraw(ballot) => vote(session, ballot, Choice::Withdraw).await,
         Command::Wait(wait) => {
             let (committee, id) =
-                (wait.target.committee, wait.target.resolve(session, Subject::Decision).await?);
+                (wait.target.committee, wait.resolve(session, Subject::Decision).await?);
             wait.bound(session.client()?.wait_decision(committee, id)).await?;
             let certificate = session.decision(committee, id).await?;
             // Read last, so that it shows every freeze and revocation that was reported by now.
@@ -208,6 +208,7 @@ async fn open(session: &Session, args: Open) -> Result<()> {
     }
     let terms = args.offline.terms(&view, args.life, USUAL_LIFE_MS)?;
     let item = Signable::new(view.epoch, Act::Open { terms, payload, reference: args.reference });
+    session.refuse_if_unsettled(&item)?;
     print_done(session, session.start(item, "", args.approve, &args.offline).await?)
 }
 

@@ -63,6 +63,11 @@ pub struct Wait {
 }
 
 impl Wait {
+    /// Its exit code is acted on with nobody looking, so the digits must fit no other item.
+    async fn resolve(&self, session: &Session, subject: Subject) -> Result<Id> {
+        session.resolve_among(self.target.committee, subject, &self.target.id, true).await
+    }
+
     async fn bound<T>(
         &self,
         wait: impl Future<Output = Result<T, quorate_protocol::Failure>>,

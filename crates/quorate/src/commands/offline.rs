@@ -2,12 +2,13 @@
 
 use super::thaw::Thaw;
 use crate::describe::{count, holder, list};
+use crate::exit::{failure, usage};
 use crate::pins::Pin;
 use crate::session::Session;
-use crate::signing::{Act, Bundle, Signable, review};
+use crate::signing::{Act, Bundle, Done, Signable, review};
 use crate::{terminal, verified};
-use anyhow::Result;
-use quorate_protocol::Failure;
+use anyhow::{Result, ensure};
+use quorate_protocol::{Failure, Unknown};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -102,6 +103,12 @@ pub async fn submit(session: &Session, args: Submit) -> Result<()> {
     for path in &args.files {
         for item in Bundle::read(path)? {
             let alike = places.entry(item.epoch.hash()).or_default();
+            ensure!(
+                !alike.iter().any(|at| is_rival_open(&items[*at], &item)),
+                usage(
+                    "two keys have signed copies of one open, and each copy is a decision of its own; submit one, and discard the other"
+                )
+            );
             if !alike.iter().any(|at| items[*at].merge(&item)) {
                 alike.push(items.len());
                 items.push(item);
@@ -117,23 +124,41 @@ pub async fn submit(session: &Session, args: Submit) -> Result<()> {
         args.thaw.check(session, item).await?;
     }
     match items.as_slice() {
-        [item] => session.submit_one(item).await.map_err(|why| qualify(why, item))?.print(session),
+        [item] => qualify(session.submit_one(item).await, item)?.print(session),
         _ => {
             // A vote must find its proposal there.
             let (proposals, rest): (Vec<_>, Vec<_>) = items.into_iter().partition(|it| it.approve);
             let mut results = session.submit(&proposals).await;
             results.extend(session.submit(&rest).await);
-            session.print_results(results)
+            let items = proposals.iter().chain(&rest);
+            session.print_results(
+                results.into_iter().zip(items).map(|(it, item)| qualify(it, item)).collect(),
+            )
         }
     }
 }
 
+/// Its signer is part of an open's id.
+fn is_rival_open(one: &Signable, other: &Signable) -> bool {
+    matches!(&one.act, Act::Open { reference: None, .. })
+        && one.act == other.act
+        && one.item().zip(other.item()).is_some_and(|(one, other)| one != other)
+}
+
 /// Anyone who holds the file can send it, and we know only of the copies sent from here.
-fn qualify(error: anyhow::Error, item: &Signable) -> anyhow::Error {
-    match error.downcast_ref() {
+fn qualify(result: Result<Done>, item: &Signable) -> Result<Done> {
+    const ELSEWHERE: &str =
+        "refused for now; a copy that anyone else submits may still take effect";
+    result.map_err(|error| match error.downcast_ref() {
         Some(Failure::Refused(why)) if item.requests().iter().any(|it| why.can_clear(it)) => {
-            error.context("refused for now; a copy that anyone else submits may still take effect")
+            match item.item() {
+                // Whoever believed a refusal would sign it anew, and both could run.
+                Some(_) => {
+                    failure(Unknown::Unsettled { reason: why.to_string() }).context(ELSEWHERE)
+                }
+                None => error.context(ELSEWHERE),
+            }
         }
         _ => error,
-    }
+    })
 }

@@ -129,7 +129,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         }
         Command::Wait(wait) => {
             let (committee, id) =
-                (wait.target.committee, wait.target.resolve(session, Subject::Proposal).await?);
+                (wait.target.committee, wait.resolve(session, Subject::Proposal).await?);
             wait.bound(session.client()?.wait_proposal(committee, id)).await?;
             let (view, _) = session.proposal(committee, id).await?;
             let next = &view.proposal.body.next;

@@ -23,7 +23,7 @@ use quorate_protocol::{Clearance, Epoch, EpochNumber, Id, Link, Millis, Name};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::{json, value::RawValue};
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -34,7 +34,7 @@ pub struct Args {
     #[arg(required = true)]
     files: Vec<PathBuf>,
     /// Exit with code 8 unless every certificate is an approval, and 11 if the newest epoch known here
-    /// holds one; needs --genesis or a pin
+    /// holds one; needs --genesis, or a committee that was founded or chosen on this machine
     #[arg(long)]
     approved: bool,
     /// Also show who could sign at this time, such as 2027-01-01T09:30:00Z, or on this day in UTC
@@ -52,6 +52,13 @@ struct Shape {
     clearance: Option<Clearance>,
 }
 
+/// The proofs that a file holds outside any export.
+#[derive(Default)]
+struct Loose {
+    chains: usize,
+    certificates: usize,
+}
+
 /// What has been verified about one committee.
 #[derive(Serialize)]
 struct Findings {
@@ -59,6 +66,9 @@ struct Findings {
     genesis: Hash,
     /// Whether the genesis was known beforehand.
     pinned: bool,
+    /// Whether somebody gave it, and it is not just what a server showed first.
+    #[serde(skip)]
+    is_chosen: bool,
     epochs: usize,
     /// Certificates, by outcome.
     decisions: BTreeMap<String, usize>,
@@ -89,7 +99,8 @@ struct Verifier<'a> {
     trust: Trust,
     signatures: BulkVerifier,
     committees: BTreeMap<Name, Findings>,
-    seen: HashSet<Id>,
+    /// Each decision's committee, and the most that a certificate says of it.
+    seen: HashMap<Id, (Name, Outcome)>,
     latest: Option<Certificate>,
     not_approved: Option<Outcome>,
     holds: Holds,
@@ -102,7 +113,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         trust: session.offline_trust()?,
         signatures: BulkVerifier::default(),
         committees: BTreeMap::new(),
-        seen: HashSet::new(),
+        seen: HashMap::new(),
         latest: None,
         not_approved: None,
         holds: Holds::default(),
@@ -119,11 +130,15 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         return Err(usage("--approved needs a certificate, and these files hold none"));
     }
     // Anyone can found a committee and approve what they like in it.
-    if let Some(stranger) = committees.values().find(|it| args.approved && !it.pinned) {
+    if let Some(stranger) = committees.values().find(|it| args.approved && !it.is_chosen) {
         return Err(usage(format!(
-            "--approved needs --genesis, or a pin of {}",
+            "--approved needs --genesis, since nobody has given this machine the genesis of {}",
             stranger.committee
         )));
+    }
+    for (committee, outcome) in seen.values() {
+        let findings = committees.get_mut(committee).expect("a certificate follows its chain");
+        *findings.decisions.entry(outcome.to_string()).or_default() += 1;
     }
     for findings in committees.values_mut() {
         let links = &findings.chain.links;
@@ -168,12 +183,12 @@ impl Verifier<'_> {
         let progress = terminal::progress("verifying", None);
         let values = serde_json::Deserializer::from_reader(files::open_text(path)?)
             .into_iter::<Box<RawValue>>();
-        let (mut read, mut export_began) = (0, None);
+        let (mut read, mut export_began, mut loose) = (0, None, Loose::default());
         for value in values {
             let value =
                 value.map_err(|why| unverified(format!("it is not JSON in UTF-8: {why}")))?;
-            let entry = self.take(value.get()).with_context(|| format!("entry {}", read + 1))?;
-            match entry {
+            let entry = self.take(value.get(), export_began.is_none().then_some(&mut loose));
+            match entry.with_context(|| format!("entry {}", read + 1))? {
                 Some(Entry::Export { committee, since_ms, until_ms, .. })
                     if export_began.is_none() =>
                 {
@@ -201,14 +216,22 @@ impl Verifier<'_> {
         }
         match export_began {
             Some(_) => Err(unverified("the export is cut short")),
+            None if loose.chains > 0 && loose.certificates > 1 => Err(unverified(
+                "it looks like an export that has lost both its ends; if it is none, give its chain in a file of its own",
+            )),
             None if read == 0 => Err(unverified("it holds no proof")),
             None => Ok(()),
         }
     }
 
     /// Verifies a proof, or returns what is not one.
-    fn take(&mut self, json: &str) -> Result<Option<Entry>> {
-        match parse::<Shape>(json)? {
+    fn take(&mut self, json: &str, loose: Option<&mut Loose>) -> Result<Option<Entry>> {
+        let shape = parse::<Shape>(json)?;
+        if let Some(loose) = loose {
+            loose.chains += usize::from(shape.links.is_some());
+            loose.certificates += usize::from(shape.open.is_some());
+        }
+        match shape {
             Shape { links: Some(_), roster, .. } => {
                 let chain =
                     roster.map_or_else(|| parse(json), |_| unpack(&mut self.trust, json))?;
@@ -231,8 +254,9 @@ impl Verifier<'_> {
         let last = chain.verify(&self.trust, None).map_err(proof_error)?;
         let (committee, genesis) = (last.committee(), last.genesis());
         let pin = self.session.pins.get(last.network(), committee)?;
-        let pinned =
-            self.session.pins.check(&last, pin.as_ref())? || genesis == self.trust.fleet_genesis;
+        let is_given = self.session.pins.demanded.is_some() || genesis == self.trust.fleet_genesis;
+        let pinned = self.session.pins.check(&last, pin.as_ref())? || is_given;
+        let is_chosen = is_given || self.session.pins.is_chosen(last.network(), committee)?;
         // An old file may end before the pin, but must not disagree with it.
         let agrees = |chain: &Chain, known: &Arc<Epoch>| match epoch_in(chain, known.number()) {
             Some(epoch) if epoch != known => Err(contradiction(epoch, known)),
@@ -257,6 +281,7 @@ impl Verifier<'_> {
                 committee,
                 genesis,
                 pinned,
+                is_chosen,
                 epochs,
                 decisions,
                 last_signed_ms,
@@ -288,8 +313,15 @@ impl Verifier<'_> {
         if outcome != Outcome::Approved {
             self.not_approved = Some(outcome);
         }
-        if self.seen.insert(open.id()) {
-            *findings.decisions.entry(outcome.to_string()).or_default() += 1;
+        let (_, known) = self.seen.entry(open.id()).or_insert((open.committee, outcome));
+        let is_news = firmness(outcome) >= firmness(*known);
+        if firmness(outcome) == firmness(*known) && outcome != *known {
+            return Err(unverified(format!(
+                "decision {} is both {known} and {outcome}",
+                open.id()
+            )));
+        } else if is_news {
+            *known = outcome;
         }
         let first = findings.first_opened_ms.entry(number).or_insert(certificate.opened_ms);
         *first = certificate.opened_ms.min(*first);
@@ -297,8 +329,19 @@ impl Verifier<'_> {
             let last = findings.last_signed_ms.entry(key).or_default();
             *last = certificate.opened_ms.max(*last);
         }
-        self.latest = Some(certificate);
+        if is_news {
+            self.latest = Some(certificate);
+        }
         Ok(())
+    }
+}
+
+/// A decision that is open or interrupted in one certificate may have any outcome in another.
+fn firmness(outcome: Outcome) -> u8 {
+    match outcome {
+        Outcome::Open => 0,
+        Outcome::Interrupted => 1,
+        _ => 2,
     }
 }
 

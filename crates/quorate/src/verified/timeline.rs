@@ -81,18 +81,30 @@ impl Signers {
         seen_live: impl Fn(EpochNumber) -> Option<Millis>,
     ) -> Result<Self> {
         let losses = || gaps.iter().filter(|gap| gap.cause == GapCause::Loss);
-        // A backup lacks the epochs that followed it. Only a later one of those shows that none is missing.
-        let hides_epochs = |gap: &&Gap| {
+        let has_later_epoch = |gap: &Gap| {
             let later = when.until_ms + 1..=gap.until_ms;
-            let is_known =
-                links.iter().any(|it| it.activated_ms().is_some_and(|at| later.contains(&at)));
-            overlaps(gap, &(when.from_ms..=when.until_ms)) && !is_known
+            links.iter().any(|it| it.activated_ms().is_some_and(|at| later.contains(&at)))
         };
+        // A backup lacks the epochs that followed it. Only a later one of those shows that none is missing.
+        let hides_epochs =
+            |gap: &&Gap| overlaps(gap, &(when.from_ms..=when.until_ms)) && !has_later_epoch(gap);
         if let Some(gap) = losses().find(hides_epochs) {
             let (committee, gap) = (links[0].epoch().committee(), describe::gap(gap));
             let summary =
                 format!("a restore may have lost the epoch that {committee} had then: {gap}");
             return Err(Stop::Undecided(summary).into());
+        }
+        // No epoch is activated during an outage. So the shard's time was set back over this one, which
+        // may have been live already when the shard came to the time in question again.
+        let was_set_back = |gap: &Gap| {
+            gap.cause == GapCause::Restart && gap.from_ms <= when.until_ms && has_later_epoch(gap)
+        };
+        // A restore leaves such a gap too, with the epochs that were proved to it.
+        let is_restored = losses().any(|gap| overlaps(gap, &(when.until_ms..=when.until_ms)));
+        if !is_restored && gaps.iter().any(was_set_back) {
+            let summary =
+                "the shard's time was set back, so it may have had two epochs at that time";
+            return Err(Stop::Undecided(summary.into()).into());
         }
         let place = live_at(links, when.until_ms, seen_live)?;
         let live = links[place].epoch();
@@ -177,7 +189,14 @@ fn live_at(
         let seen = seen_live(link.epoch().number()).filter(|_| link.activated_ms().is_none());
         *bounds(link).end() <= at || seen.is_some_and(|seen| seen <= at)
     };
-    let first = links[..=last].iter().rposition(was_activated).unwrap_or(0);
+    let known = links[..=last].iter().rposition(was_activated);
+    if known.is_none() && last == 0 {
+        let summary = format!(
+            "{committee} may have been founded later, since that time is not recorded here"
+        );
+        return Err(Stop::Undecided(summary).into());
+    }
+    let first = known.unwrap_or(0);
     if first < last {
         let (first, last) = (first + 1, last + 1);
         let summary = format!(
@@ -199,5 +218,22 @@ fn the_last_undated_epoch_is_live_from_when_it_was_seen_to_be() {
     let upgraded_ms = bounds(&links[2]).start() + MAX_SUBMIT_WINDOW_MS;
     assert_eq!(live_at(&links, upgraded_ms, |_| Some(upgraded_ms)).unwrap(), 2);
     assert!(live_at(&links, upgraded_ms - 1, |_| Some(upgraded_ms)).is_err());
-    assert_eq!(live_at(&links[..1], 0, |_| None).unwrap(), 0);
+    assert_eq!(live_at(&links[..1], 5, |_| Some(5)).unwrap(), 0);
+    assert!(live_at(&links[..1], 4, |_| Some(5)).is_err(), "it may not have been founded yet");
+}
+
+#[test]
+fn a_time_that_the_shard_has_had_twice_names_no_epoch() {
+    let chain = include_str!("../../tests/fixtures/v1/chain.json");
+    let links = serde_json::from_str::<quorate_protocol::proof::Chain>(chain).unwrap().links;
+    let dated = [(0, 100), (1, 900)].map(|(at, ms)| links[at].clone().dated(Some(ms)));
+    let place = |from_ms, until_ms, at| {
+        let (gap, when) = (
+            Gap { from_ms, until_ms, cause: GapCause::Restart },
+            When { from_ms: at, until_ms: at },
+        );
+        Signers::of(&dated, &[gap], when, |_| None).ok().map(|it| it.place)
+    };
+    assert_eq!([150, 500, 950].map(|at| place(200, 1000, at)), [Some(0), None, Some(1)]);
+    assert_eq!(place(200, 800, 500), Some(0), "that was an outage");
 }

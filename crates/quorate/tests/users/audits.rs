@@ -131,6 +131,7 @@ fn an_epoch_with_no_recorded_time_is_named_only_where_nothing_else_can_have_been
         ["submit_by_ms", "deadline_ms"].map(|it| terms[it].as_i64().unwrap());
     let at = |ms| format!("quorate verify chain.json -c cluster.toml --at {}", time(ms));
     let epoch_at = |ms| desk.json(&at(ms))["committees"][0]["at"]["number"].take();
-    assert_eq!([epoch_at(submit_by_ms - 90_000_000), epoch_at(deadline_ms)], [json!(1), json!(3)]);
+    assert_eq!(epoch_at(deadline_ms), json!(3));
     desk.exits(6, &at(submit_by_ms), "one of epochs 1 to 3");
+    desk.exits(6, &at(submit_by_ms - 90_000_000), "may have been founded later");
 }

@@ -66,7 +66,7 @@ fn an_open_whose_approval_fails_is_not_reported_as_without_effect() {
 }
 
 #[test]
-fn a_refusal_that_can_clear_is_unknown_while_an_earlier_run_has_no_answer() {
+fn a_refusal_that_can_clear_is_unknown_for_a_file_that_others_may_have_sent() {
     let desk = treasury(ONE_NODE);
     for file in ["lost.json", "fresh.json"] {
         desk.json(&format!("quorate decision open treasury pay --out {file}"));
@@ -83,8 +83,9 @@ fn a_refusal_that_can_clear_is_unknown_while_an_earlier_run_has_no_answer() {
     desk.cluster().resume(0).unwrap();
     assert_eq!(result(&desk, 6, "quorate submit lost.json")["code"], "unsettled");
     for _ in 0..2 {
-        assert_eq!(result(&desk, 3, "quorate submit fresh.json")["code"], "frozen");
+        assert_eq!(result(&desk, 6, "quorate submit fresh.json")["code"], "unsettled");
     }
+    assert_eq!(result(&desk, 3, "quorate decision open treasury other")["code"], "frozen");
     rotate("--unfreeze");
     desk.json("quorate submit lost.json");
 }

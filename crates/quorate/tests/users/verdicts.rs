@@ -1,0 +1,162 @@
+//! Exit codes that scripts act on: 0 only for what is so, and 3 only for what can never take effect.
+
+use crate::desk::{Desk, ONE_NODE, Running, treasury};
+use quorate_protocol::{Open, Payload};
+
+fn approve(desk: &Desk, words: &str) -> String {
+    let id = desk.id(&format!("quorate decision open treasury {words} --approve"));
+    desk.json(&format!("quorate decision approve treasury {id} -p bob"));
+    id
+}
+
+/// Stops the cluster, and copies its first node's data.
+fn copy_disk(desk: &Desk, from: &str, to: &str) {
+    desk.ok(&format!("quorate cluster down --dir net && rm -rf {to} && cp -R {from} {to}"));
+    desk.ok("quorate cluster up --dir net");
+}
+
+#[test]
+fn digits_that_fit_an_ended_decision_and_an_open_one_name_neither() {
+    let desk = treasury(ONE_NODE);
+    let rejected = desk.id("quorate decision open treasury large");
+    desk.json(&format!("quorate decision reject treasury {rejected} -k bob.key -k carol.key"));
+    let certificate = desk.json(&format!("quorate decision certificate treasury {rejected}"));
+    let sample: Open = serde_json::from_value(certificate["open"]["body"].clone()).unwrap();
+    let paying = |sum: u32| Open { payload: Payload(sum.to_string().into()), ..sample.clone() };
+    let twin = (0..).map(paying).find(|it| it.id().to_string()[..4] == rejected[..4]).unwrap();
+    let alice = quorate_keys::read_secret_key(desk.path("alice.key"), || unreachable!()).unwrap();
+    let file = quorate_client::ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
+    let open = async {
+        let client = quorate_client::Client::new(&file, Default::default()).unwrap();
+        client.open(twin.sign(&alice)).await.unwrap();
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(open);
+
+    for command in ["wait --at-most 1s", "show"] {
+        let line = format!("quorate decision {command} treasury {}", &rejected[..4]);
+        desk.exits(2, &line, "give more digits");
+    }
+    desk.exits(8, &format!("quorate decision wait treasury {}", &rejected[..12]), "rejected");
+}
+
+#[test]
+fn an_approval_verifies_only_under_a_genesis_that_somebody_gave() {
+    let desk = treasury(ONE_NODE);
+    let id = approve(&desk, "pay");
+    desk.ok("quorate committee history treasury --out chain");
+    desk.ok(&format!("quorate decision certificate treasury {id} --out proof"));
+    let genesis = desk.json("quorate committee show treasury")["genesis"].take();
+    let elsewhere =
+        |command: &str| format!("QUORATE_HOME=other quorate {command} -c net/cluster.toml");
+    desk.ok(&elsewhere("committee show treasury"));
+    desk.exits(2, &elsewhere("verify --approved chain proof"), "needs --genesis");
+    desk.ok(&elsewhere(&format!("committee show treasury --genesis {genesis}")));
+    desk.ok(&elsewhere("verify --approved chain proof"));
+}
+
+#[test]
+fn an_export_that_has_lost_both_its_ends_does_not_verify() {
+    let desk = treasury(ONE_NODE);
+    (0..4).for_each(|_| drop(approve(&desk, "pay")));
+    desk.ok("quorate audit export treasury --out whole && quorate verify whole");
+    desk.exits(7, "sed -n 2,5p whole > cut && quorate verify cut", "lost both its ends");
+}
+
+#[test]
+fn a_chain_without_times_does_not_say_who_could_sign_before_its_founding() {
+    let desk = treasury(ONE_NODE);
+    desk.ok("quorate committee history treasury --out chain");
+    desk.exits(6, "quorate verify chain --at 2001-01-01T00:00:00Z", "may have been founded later");
+}
+
+#[test]
+fn certificates_of_one_decision_count_by_its_outcome_and_must_agree_on_that() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.id("quorate decision open treasury pay --approve");
+    let save = |file| desk.ok(&format!("quorate decision certificate treasury {id} --out {file}"));
+    save("open");
+    copy_disk(&desk, "net/nodes/0/data", "before");
+    desk.json(&format!("quorate decision approve treasury {id} -p bob"));
+    save("approved");
+    copy_disk(&desk, "before", "net/nodes/0/data");
+    desk.json(&format!("quorate decision reject treasury {id} -k bob.key -k carol.key"));
+    save("rejected");
+
+    desk.ok("quorate committee history treasury --out chain");
+    for files in ["open approved", "approved open"] {
+        let found = desk.json(&format!("quorate verify chain {files}"));
+        assert_eq!(found["committees"][0]["decisions"], serde_json::json!({"approved": 1}));
+        assert_eq!(found["decision"]["outcome"], "approved");
+    }
+    desk.exits(7, "quorate verify chain approved rejected", "both approved and rejected");
+}
+
+#[test]
+fn an_open_that_had_no_answer_is_not_signed_again_until_it_has_one() {
+    let desk = treasury(ONE_NODE);
+    let open = "quorate decision open treasury rent -y";
+    desk.ok(&format!("{open} --out rent && quorate sign rent -y"));
+    desk.cluster().pause(0).unwrap();
+    let said = desk.exits(6, "quorate submit rent --timeout 300ms", "may have gone through");
+    desk.cluster().resume(0).unwrap();
+
+    let retry = said.split('`').find(|it| it.starts_with("quorate submit")).unwrap();
+    desk.exits(6, open, retry);
+    desk.ok(retry);
+    let count =
+        || desk.json("quorate decision list treasury")["decisions"].as_array().unwrap().len();
+    assert_eq!(count(), 1);
+    desk.ok(open);
+    assert_eq!(count(), 2);
+}
+
+#[test]
+fn copies_of_one_open_that_two_keys_have_signed_are_not_submitted() {
+    let desk = treasury(ONE_NODE);
+    desk.ok("quorate decision open treasury pay --out a && cp a b");
+    desk.ok("quorate sign a -y -p alice && quorate sign b -y -p bob");
+    for files in ["a b", "b a"] {
+        desk.exits(2, &format!("quorate submit {files}"), "a decision of its own");
+    }
+}
+
+#[test]
+fn a_machine_that_was_told_of_an_epoch_refuses_a_fleet_that_has_gone_back_before_it() {
+    let desk = treasury(ONE_NODE);
+    copy_disk(&desk, "net/nodes/0/data", "before");
+    let on = |home: &str, command: &str| {
+        format!("env QUORATE_HOME={home} quorate {command} -c net/cluster.toml")
+    };
+    let signer = on("signer", "signer -k bob.key --json") + " -- echo abstain";
+    let signer = Running::start(&desk, &signer);
+    let propose = "rotation propose treasury --remove carol --approve -k alice.key -k bob.key";
+    desk.json(&on("voter", propose));
+    desk.ok("timeout 60 sh -c 'until grep -qs \"number.: *2\" signer/pins/*/treasury.pin; do sleep 0.05; done'");
+    drop(signer);
+
+    copy_disk(&desk, "before", "net/nodes/0/data");
+    for home in ["voter", "signer"] {
+        desk.exits(7, &on(home, "committee show treasury"), "a rewind or a fork");
+    }
+}
+
+#[test]
+fn a_signer_keeps_no_approval_in_hand_that_it_holds_back() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.id("quorate decision open treasury pay");
+    let rotate = |change| {
+        desk.json(&format!(
+            "quorate rotation propose treasury {change} --approve -k alice.key -k bob.key"
+        ))
+    };
+    rotate("--freeze");
+    let port = quorate_cluster::reserve_ports(1).unwrap()[0];
+    let signer = format!("quorate signer -p bob --json --listen 127.0.0.1:{port} -- echo approve");
+    let mut signer = Running::start(&desk, &signer);
+    assert_eq!(signer.next()["action"], "abstain");
+    let is_empty = format!("curl -s 127.0.0.1:{port}/metrics | grep -q \"in_hand 0\"");
+    desk.ok(&format!("timeout 60 sh -c 'until {is_empty}; do sleep 0.05; done'"));
+    rotate("--unfreeze");
+    let vote = signer.next();
+    assert_eq!((&vote["action"], &vote["id"]), (&"approve".into(), &id.into()));
+}
