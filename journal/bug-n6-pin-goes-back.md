@@ -11,4 +11,4 @@ payment in 5 tries of 6.
 
 **Test.** `pins::tests::a_slow_reader_undoes_neither_a_later_epoch_nor_a_choice`.
 
-**Cost.** Up to 64 empty files in `pins/locks`, and one more read for each write.
+**Cost.** Up to 64 empty folders in `pins/locks`, and one more read for each write.

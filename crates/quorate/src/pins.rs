@@ -97,9 +97,9 @@ impl Pins {
     /// Pins share a few locks, since a pin's own file is replaced at each write.
     fn lock(&self, committee: Name) -> Result<File> {
         const LOCKS: u32 = 64;
-        let folder = self.folder.join("locks");
+        let folder = self.folder.join(format!("locks/{}", committee.shard(LOCKS)));
         DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-        let lock = File::create(folder.join(committee.shard(LOCKS).to_string()))?;
+        let lock = File::open(folder)?;
         lock.lock()?;
         Ok(lock)
     }

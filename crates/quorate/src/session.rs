@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use quorate_client::{Client, ClusterFile};
 use quorate_crypto::{BulkVerifier, Hash, PublicKey};
 use quorate_keys::{Problem, Signer};
-use quorate_protocol::{Epoch, Name, NodeId};
+use quorate_protocol::{Epoch, Millis, Name, NodeId};
 use serde::Serialize;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -61,6 +61,7 @@ pub struct Session {
     /// The newest version of the roster that is among the pins, or was asked for.
     roster_kept: AtomicU64,
     signers: OnceLock<Vec<Arc<dyn Signer>>>,
+    max_life_ms: tokio::sync::OnceCell<Millis>,
 }
 
 impl Session {
@@ -84,6 +85,7 @@ impl Session {
             verifier: OnceLock::new(),
             roster_kept: AtomicU64::new(0),
             signers: OnceLock::new(),
+            max_life_ms: Default::default(),
         })
     }
 
@@ -108,6 +110,12 @@ impl Session {
             self.roster_kept.store(client.known_history().map_or(0, |it| it.version()), Relaxed);
             Ok(client)
         })
+    }
+
+    /// The network's limit, read once.
+    pub async fn max_life_ms(&self) -> Result<Millis> {
+        let read = async || Ok(self.client()?.network().await?.limits.max_life_ms);
+        self.max_life_ms.get_or_try_init(read).await.copied()
     }
 
     /// Fails if any list was short of something that only a newer release can read.

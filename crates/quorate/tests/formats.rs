@@ -230,7 +230,13 @@ fn exports_signed_files_and_pins_are_still_read() {
         desk.exits(0, &format!("quorate verify --cluster cluster.toml {files}"), saying)
     };
     verify("audit.jsonl", "verified treasury: 3 epochs");
-    verify("chain.json certificate.json --approved", "is approved: 2 of 2");
+    // Its pin does not say who chose the genesis.
+    let approved = "quorate verify --cluster cluster.toml chain.json certificate.json --approved";
+    desk.exits(2, approved, "needs --genesis");
+    let found = desk.json("quorate verify --cluster cluster.toml chain.json");
+    assert_eq!(found["committees"][0]["pinned"], true);
+    let genesis = &found["committees"][0]["genesis"];
+    desk.exits(0, &format!("{approved} --genesis {genesis}"), "is approved: 2 of 2");
     verify("vault.json", "verified vault");
     desk.exits(0, "quorate sign vote.json --review", "APPROVE a decision of treasury");
 

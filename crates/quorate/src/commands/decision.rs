@@ -206,7 +206,7 @@ async fn open(session: &Session, args: Open) -> Result<()> {
     if view.epoch.config().frozen && args.reference.is_none() {
         return Err(failure(Refusal::Frozen { epoch: view.epoch.number() }).context(args.committee));
     }
-    let terms = args.offline.terms(&view, args.life, USUAL_LIFE_MS)?;
+    let terms = args.offline.terms(session, &view, args.life, USUAL_LIFE_MS).await?;
     let item = Signable::new(view.epoch, Act::Open { terms, payload, reference: args.reference });
     session.refuse_if_unsettled(&item)?;
     print_done(session, session.start(item, "", args.approve, &args.offline).await?)

@@ -126,8 +126,9 @@ pub async fn submit(session: &Session, args: Submit) -> Result<()> {
     match items.as_slice() {
         [item] => qualify(session.submit_one(item).await, item)?.print(session),
         _ => {
-            // A vote must find its proposal there.
-            let (proposals, rest): (Vec<_>, Vec<_>) = items.into_iter().partition(|it| it.approve);
+            // A vote must find its proposal there, and may make another stale.
+            let is_proposal = |it: &Signable| matches!(it.act, Act::Propose { .. });
+            let (proposals, rest): (Vec<_>, Vec<_>) = items.into_iter().partition(is_proposal);
             let mut results = session.submit(&proposals).await;
             results.extend(session.submit(&rest).await);
             let items = proposals.iter().chain(&rest);

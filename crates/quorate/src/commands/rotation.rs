@@ -175,7 +175,7 @@ async fn propose(session: &Session, args: &Propose) -> Result<()> {
     }
     let next = Arc::new(view.epoch.successor(config).map_err(usage)?);
     let warnings = lingering_votes(session, &view.epoch, &next).await?;
-    let terms = args.offline.terms(&view, args.life, USUAL_LIFE_MS)?;
+    let terms = args.offline.terms(session, &view, args.life, USUAL_LIFE_MS).await?;
     let item = Signable::new(view.epoch, Act::Propose { terms, next });
     args.thaw.check(session, &item).await?;
     print_done(session, session.start(item, &warnings, args.approve, &args.offline).await?)

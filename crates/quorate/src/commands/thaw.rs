@@ -9,7 +9,7 @@ use crate::signing::{Act, Signable};
 use crate::verified::timeline::bounds;
 use anyhow::Result;
 use quorate_protocol::Choice;
-use quorate_protocol::reply::{Outcome, ProposalView};
+use quorate_protocol::reply::{Cast, Outcome, ProposalView};
 use std::collections::BTreeMap;
 
 #[derive(clap::Args, Default)]
@@ -55,8 +55,12 @@ impl Thaw {
 
         let unfinished = |view: &ProposalView| {
             let body = &view.proposal.body;
+            // A stolen key may have the weight to end its own revocation.
+            let has_opposed =
+                |it: &Cast| it.choice != Choice::Approve && body.next.has_revoked(&it.key);
             let is_dismissed = next.has_revoked(&body.proposer)
-                || matches!(view.outcome, Outcome::Rejected | Outcome::Vetoed | Outcome::Withdrawn);
+                || matches!(view.outcome, Outcome::Rejected | Outcome::Vetoed | Outcome::Withdrawn)
+                    && !view.votes.iter().any(has_opposed);
             let keys = body.next.config().revoked.iter().filter(|key| !next.has_revoked(key));
             let keys = Vec::from_iter(keys.map(|key| holder(key, [&*item.epoch])));
             let advice = match view.outcome {

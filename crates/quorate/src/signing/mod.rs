@@ -41,9 +41,10 @@ pub struct Offline {
 }
 
 impl Offline {
-    /// Terms that live for `life_ms`, or by default for `usual_ms` if the epoch allows that long.
-    pub fn terms(
+    /// Terms that live for `life_ms`, or by default for `usual_ms` if the epoch and the network allow that long.
+    pub async fn terms(
         &self,
+        session: &Session,
         view: &CommitteeView,
         life_ms: Option<Millis>,
         usual_ms: Millis,
@@ -55,6 +56,7 @@ impl Offline {
                 describe::life(longest)
             )));
         }
+        let longest = longest.min(session.max_life_ms().await?);
         let safe = longest - CLOCK_MARGIN_MS.min(longest / 10);
         let life_ms = life_ms.unwrap_or(usual_ms.min(safe));
         let window = match self.out {

@@ -182,3 +182,61 @@ fn a_scoped_credential_never_passes_for_one_that_saw_everything() {
     desk.exits(0, &format!("{revoke} --within-scope"), "NOT searched");
     desk.exits(0, "quorate key signed carol.pub", "NOT searched");
 }
+
+#[test]
+fn a_signer_who_comes_after_the_key_is_out_still_rejects_what_it_opened() {
+    let desk = Desk::with_cluster(ONE_NODE, &["alice", "bob", "carol", "dana", "thief"]);
+    desk.json(&format!("quorate committee found vault alice.pub bob.pub carol.pub dana.pub thief.pub --threshold 2 {ALL} -k dana.key -k thief.key"));
+    let id = desk.id("quorate decision open vault theft --approve -p thief");
+    let outcome = || desk.json(&format!("quorate decision show vault {id}"))["outcome"].take();
+    desk.json(&format!("quorate key revoke thief.pub --reject-opened {ALL}"));
+    assert!(revoked(&desk, "vault", "thief") && outcome() == "open");
+    desk.json("quorate key revoke thief.pub --reject-opened -p dana");
+    assert_eq!(outcome(), "rejected");
+}
+
+#[test]
+fn a_waiting_thaw_is_named_where_the_key_has_already_left() {
+    let desk = Desk::with_cluster(ONE_NODE, &["alice", "bob", "carol"]);
+    desk.json(&format!(
+        "quorate committee found vault alice.pub bob.pub carol.pub --threshold 2 {ALL}"
+    ));
+    let rotate = |change: &str| {
+        desk.id(&format!(
+            "quorate rotation propose vault {change} --approve -k alice.key -k bob.key"
+        ))
+    };
+    rotate("--remove carol --rotation-delay 1h");
+    rotate("--freeze");
+    let named = format!("proposal {} would make the revocation stale", &rotate("--unfreeze")[..12]);
+    desk.exits(10, "quorate key revoke carol.pub --freeze --out revoke.json", &named);
+    desk.exits(10, "quorate key revoke carol.pub --freeze -k alice.key -k bob.key -y", &named);
+}
+
+const THAW: &str = "quorate rotation propose vault --unfreeze --approve -k alice.key -k bob.key -y";
+
+#[test]
+fn a_thaw_is_refused_after_a_file_that_could_only_freeze() {
+    let desk = desk();
+    desk.ok("quorate key revoke carol.pub --freeze --out revoke.json");
+    desk.ok("quorate sign revoke.json -p alice -y && quorate sign revoke.json -p bob -y");
+    desk.ok("quorate submit revoke.json");
+    desk.exits(2, THAW, "would revoke carol. It is stale");
+}
+
+#[test]
+fn a_thaw_is_refused_after_the_key_has_vetoed_its_own_revocation() {
+    let desk = Desk::with_cluster(ONE_NODE, &["alice", "bob", "carol"]);
+    desk.json(&format!("quorate committee found vault alice.pub bob.pub carol.pub --threshold 2 --rotation-delay 1h --veto-threshold 1 {ALL}"));
+    desk.json("quorate key revoke carol.pub --freeze -k alice.key -k bob.key");
+    desk.json("quorate rotation veto vault --all -p carol");
+    desk.exits(2, THAW, "would revoke carol. It is vetoed");
+}
+
+#[test]
+fn a_key_is_revoked_under_a_lowered_limit_on_lives() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate fleet limits max_life_ms=3600000 -k net/fleet/operator.key");
+    desk.json("quorate key revoke carol.pub --freeze -k alice.key -k bob.key");
+    assert!(revoked(&desk, "treasury", "carol"));
+}

@@ -13,7 +13,7 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Outcome, ProposalView};
 use quorate_protocol::{Choice, Epoch, Id, Name, ShardId, Succession};
 use serde_json::{Value, json};
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 pub struct Admission {
     parent: Arc<Epoch>,
@@ -42,8 +42,17 @@ pub struct Admissions {
 }
 
 impl Planner<'_> {
-    pub async fn admissions(&self) -> Result<Admissions> {
-        let listed = self.session.client()?.proposals(Some(self.old), false).await?;
+    /// `seatless` are the committees where the key is to be marked though it has left. Their proposals do not name it.
+    pub async fn admissions(&self, seatless: &[Name]) -> Result<Admissions> {
+        let client = self.session.client()?;
+        let (mut listed, mut unexamined) =
+            (client.proposals(Some(self.old), false).await?, Vec::new());
+        let list = async |name: &Name| client.proposals_of(*name, false).await.context(*name);
+        for more in each("listing proposals", seatless, list).await {
+            listed.proposals.extend(more.map_err(|why| unexamined.push(why)).unwrap_or_default());
+        }
+        let mut seen = HashSet::new();
+        listed.proposals.retain(|view| seen.insert(view.id));
         let is_the_keys =
             |view: &ProposalView| self.goal.revoke && view.proposal.body.proposer == self.old;
         let retires = |view: &ProposalView| self.is_done(&view.proposal.body.next);
@@ -77,7 +86,7 @@ impl Planner<'_> {
         };
         let suspects =
             Vec::from_iter(listed.proposals.iter().filter(|it| !retires(it) || is_the_keys(it)));
-        let mut all = Admissions { unreachable: listed.unreachable, ..Admissions::default() };
+        let mut all = Admissions { found: Vec::new(), unexamined, unreachable: listed.unreachable };
         for examined in each("checking proposals", suspects, examine).await {
             match examined {
                 Ok(admission) => all.found.extend(admission),
@@ -220,6 +229,7 @@ impl Admission {
             Harm::Outruns if next.holds(old) => {
                 "would KEEP the key, and make its removal stale".into()
             }
+            Harm::Outruns if !self.parent.holds(old) => "would make the revocation stale".into(),
             Harm::Outruns => "would drop the key UNMARKED, and make its revocation stale".into(),
         };
         let remedy = match remedy(old, &self.view, &self.parent) {

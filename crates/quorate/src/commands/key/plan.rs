@@ -47,6 +47,8 @@ pub struct Plan {
     pub skipped: String,
     /// That epoch only freezes, and the key is to be removed from it.
     pub removal_follows: bool,
+    /// For a file, which cannot propose that removal. The freeze makes this one stale, and a thaw then finds it.
+    pub intent: Option<Signable>,
     /// Why the key cannot be retired here.
     pub obstacle: Option<anyhow::Error>,
     pub rejections: Vec<Signable>,
@@ -63,12 +65,13 @@ impl Planner<'_> {
             votes: Vec::new(),
             skipped: "it no longer holds the old key".into(),
             removal_follows: false,
+            intent: None,
             obstacle: None,
             rejections: Vec::new(),
             lingering: Vec::new(),
             warnings: String::new(),
         };
-        if self.is_done(live) {
+        if self.is_done(live) && !self.goal.reject_opened {
             return Ok(plan);
         }
         let pending = self.session.client()?.pending(Topic::Committee(committee)).await?;
@@ -82,8 +85,16 @@ impl Planner<'_> {
         if self.goal.reject_opened {
             plan.rejections = self.rejections(&plan).await?;
         }
+        if self.is_done(live) {
+            return Ok(plan);
+        }
         if let Some(next) = self.choose_next(&mut plan) {
-            self.add_votes(&mut plan, &view, Arc::new(next), &pending.proposals)?;
+            self.add_votes(&mut plan, &view, Arc::new(next), &pending.proposals).await?;
+        }
+        if plan.removal_follows && self.keys.is_none() {
+            let terms = self.offline.terms(self.session, &view, self.life, USUAL_LIFE_MS).await?;
+            let next = self.retired(live, true)?.into();
+            plan.intent = Some(Signable::new(live.clone(), Act::Propose { terms, next }));
         }
         Ok(plan)
     }
@@ -141,7 +152,7 @@ impl Planner<'_> {
         next.ok()
     }
 
-    fn add_votes(
+    async fn add_votes(
         &self,
         plan: &mut Plan,
         view: &CommitteeView,
@@ -185,7 +196,7 @@ impl Planner<'_> {
         plan.votes = candidates.filter(unvoted).map(approve).collect();
         let mut voters = keys.iter().filter(|key| live.weight_of(key) > 0);
         if firm.is_empty() && voters.any(|key| *key != self.old || by_old_key.is_none()) {
-            let terms = self.offline.terms(view, self.life, USUAL_LIFE_MS)?;
+            let terms = self.offline.terms(self.session, view, self.life, USUAL_LIFE_MS).await?;
             let propose = Signable::new(live.clone(), Act::Propose { terms, next });
             plan.votes.push(Signable { approve: true, ..propose });
         } else if firm.is_empty() && by_old_key.is_some() {
@@ -218,6 +229,21 @@ impl Planner<'_> {
         let all = client.committees(None).await?;
         all_reached(&all.unreachable)?;
         self.former_seats_among(&all.epochs).await
+    }
+
+    /// Where the key is out already, and what it opened may still lack our rejections.
+    pub async fn left_to_reject(&self) -> Result<Vec<Name>> {
+        let seats =
+            self.keys.as_ref().map_or(vec![None], |keys| keys.iter().copied().map(Some).collect());
+        let mut names = Vec::new();
+        for key in seats.into_iter().filter(|_| self.goal.reject_opened) {
+            let listed = self.session.client()?.committees(key).await?;
+            all_reached(&listed.unreachable)?;
+            names.extend(
+                listed.epochs.iter().filter(|it| self.is_done(it)).map(|it| it.committee()),
+            );
+        }
+        Ok(names)
     }
 
     async fn former_seats_among(&self, lives: &[Arc<Epoch>]) -> Result<Vec<Name>> {

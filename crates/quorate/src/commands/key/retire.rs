@@ -97,7 +97,7 @@ async fn run(
     let keys = offline.out.is_none().then(|| session.signing_keys()).transpose()?;
     let planner = Planner { session, old, goal, keys, life: *life, offline };
     // In this order, a proposal that executes meanwhile is found as one or the other.
-    let admissions = planner.admissions().await?;
+    let mut admissions = planner.admissions(&[]).await?;
     let holders = session.client()?.committees(Some(old)).await?;
     // No failure of these may keep the key from being retired where it sits.
     let mut unexamined = Vec::new();
@@ -105,6 +105,12 @@ async fn run(
     let is_scoped = is_scoped.map_err(|why| unexamined.push(why)).unwrap_or_default();
     let former = planner.former_seats(!holders.epochs.is_empty()).await;
     let former = former.map_err(|why| unexamined.push(why));
+    let revoked = planner.left_to_reject().await.map_err(|why| unexamined.push(why));
+    let seatless = [&former.unwrap_or_default(), &revoked.unwrap_or_default(), also_in].concat();
+    // Otherwise they are looked for once everything is signed.
+    if offline.out.is_some() && !seatless.is_empty() {
+        admissions = planner.admissions(&seatless).await?;
+    }
     let all_seen = || match is_scoped && goal.revoke && !within_scope {
         true => {
             let summary =
@@ -117,14 +123,15 @@ async fn run(
         BTreeSet::from_iter(holders.unreachable.into_iter().chain(admissions.unreachable));
     let (opposed, unopposed): (Vec<_>, Vec<_>) =
         admissions.found.into_iter().partition(Admission::has_votes);
-    let seatless = [&former.unwrap_or_default(), also_in].concat();
     let names = holders.epochs.iter().map(|epoch| epoch.committee());
     let names = Vec::from_iter(BTreeSet::from_iter(names.chain(seatless.iter().copied())));
     let plans = each("checking committees", &names, |name| planner.plan(*name)).await;
     let signing = review(&planner, &plans.iter().flatten().collect::<Vec<_>>(), &opposed);
     if let Some(path) = &offline.out {
-        let items =
-            plans.iter().flatten().flat_map(|plan| plan.votes.iter().chain(&plan.rejections));
+        let items = plans
+            .iter()
+            .flatten()
+            .flat_map(|plan| plan.intent.iter().chain(&plan.votes).chain(&plan.rejections));
         let items = opposed.iter().flat_map(Admission::signables).chain(items.cloned());
         match items.collect::<Vec<_>>().as_slice() {
             [] => session.print(&json!({"items": 0}), || "there is nothing to sign".into())?,
@@ -213,7 +220,8 @@ struct Left {
 
 impl Left {
     async fn find(planner: &Planner<'_>, planned: &[Name], seatless: &[Name]) -> Result<Self> {
-        let (client, mut admissions) = (planner.session.client()?, planner.admissions().await?);
+        let (client, mut admissions) =
+            (planner.session.client()?, planner.admissions(seatless).await?);
         let holders = client.committees(Some(planner.old)).await?;
         admissions.unreachable.extend(holders.unreachable);
         // One that cannot be read has a failed plan to show for it.
