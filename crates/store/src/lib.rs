@@ -1,4 +1,4 @@
-//! The durable state of a node: many logs that share one fsync, their checkpoints, and an archive.
+//! The durable state of a node: many logs that share their syncs, their checkpoints, and an archive.
 //!
 //! A [`Store`] holds *groups*. Each has a log of opaque entries numbered from 1, a small state,
 //! checkpoints, and an archive of keyed records. The store belongs to one thread and starts none.

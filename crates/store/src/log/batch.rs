@@ -1,4 +1,4 @@
-//! A batch: the unit that one fsync makes durable, and that recovery keeps or drops whole.
+//! A batch: the unit that one write makes durable, and that recovery keeps or drops whole.
 //!
 //! ```text
 //! batch = "QRTB" size:u64 checksum:u32 entries frame(changes)

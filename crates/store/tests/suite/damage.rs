@@ -134,9 +134,14 @@ fn a_tail_that_is_lost_with_its_twin_is_not_taken_for_an_unused_one() {
         &|| disk.lose_block(&tail, 0).unwrap(),
     ];
     for fault in faults {
-        disk.restore(&image);
-        fault();
-        assert_refused(&disk);
+        for has_older_twins in [true, false] {
+            disk.restore(&image);
+            if !has_older_twins {
+                remove_twins(&disk);
+            }
+            fault();
+            assert_refused(&disk);
+        }
     }
 }
 
