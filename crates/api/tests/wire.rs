@@ -603,3 +603,12 @@ fn codes_are_the_names_of_the_cases_and_only_unknowns_invite_a_retry() {
         assert_eq!(exit_code(&failure) == 6, unknown || is_forgotten);
     }
 }
+
+#[test]
+fn both_bookmarks_of_a_page_name_their_feed() {
+    let feed = Some(stream::FeedName::new(Hash::ZERO, 3, None));
+    let bookmark = Bookmark { number: 12, feed, ..Bookmark::default() };
+    let page = Outcomes { shard: 3, gap: None, endings: Vec::new(), bookmark, newest: 12 };
+    let pb::Outcomes { bookmark: first, named_bookmark: second, .. } = page.to_wire();
+    assert_eq!((first.parse(), second), (Ok(bookmark), Some(bookmark.to_string())));
+}

@@ -198,7 +198,7 @@ impl Wire<pb::Outcomes> for Outcomes {
             shard,
             gap: gap.to_wire(),
             endings: endings.to_wire(),
-            bookmark: bookmark.unnamed().to_wire(),
+            bookmark: bookmark.to_wire(),
             newest,
             named_bookmark: Some(bookmark.to_wire()),
         }
