@@ -3,11 +3,11 @@
 use crate::items::{DAY_MS, Item};
 use crate::locks::{begin_takeover, drill, found_neighbour, locked};
 use crate::script::Script;
-use quorate_protocol::fleet::Order;
+use quorate_protocol::fleet::{Order, SignedOrder};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::stream::Subscription;
 use quorate_protocol::*;
-use quorate_sim::Scenario;
+use quorate_sim::{Scenario, operator};
 
 /// Nine nodes, and a committee on a shard that shares none with the fleet committee's. Also that
 /// shard's replicas, and a node that is none of them.
@@ -191,6 +191,48 @@ fn the_last_word_of_a_wrong_clock_that_has_stopped_expires_nothing() {
     script.skew(&[shard[3]], DAY_MS as i64);
     script.world.sleep(3000);
     assert_eq!(script.send(shard[0], item.vote(Choice::Approve)), Ok(Outcome::Approved));
+}
+
+/// Writes off the last node, which is killed, and gives the order a second.
+fn brief_write_off(script: &mut Script) -> Request {
+    let gone = script.world.ids().end - 1;
+    script.cut_power(&[gone]);
+    script.world.sleep(5000);
+    let mut signed = SignedOrder {
+        order: Order::WriteOff { nodes: vec![gone] },
+        epoch_hash: script.world.charter.fleet_genesis().hash(),
+        deadline_ms: script.world.time_of_day() + 1000,
+        approvals: Vec::new(),
+    };
+    signed.approvals.push(Endorsement::new(operator(0).0, &signed.message()));
+    Request::Order(signed.into())
+}
+
+#[test]
+fn no_node_takes_an_expired_order_by_the_clocks_of_those_that_it_once_heard() {
+    let mut script = Script::new(Scenario::calm(40, 5, 20));
+    for node in script.world.ids() {
+        for shard in 0..20 {
+            script.insist(node, Request::Progress { shard }).unwrap();
+        }
+    }
+    let order = brief_write_off(&mut script);
+    script.world.sleep(20_000);
+    for node in 0..39 {
+        let answer = script.insist(node, order.clone());
+        assert!(matches!(answer, Err(Refusal::TooLate { .. })), "node {node}: {answer:?}");
+    }
+}
+
+#[test]
+fn no_expired_order_is_taken_as_most_nodes_wake_from_a_pause() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let order = brief_write_off(&mut script);
+    let wakes_at = script.world.now() + 12_000;
+    (1..4).for_each(|node| script.world.machine(node).paused_until = wakes_at);
+    script.world.sleep(11_950);
+    let answer = script.insist(0, order);
+    assert!(matches!(answer, Err(Refusal::TooLate { .. })), "{answer:?}");
 }
 
 /// A shard whose short retention has dropped an item that could be submitted for a minute more.
