@@ -10,6 +10,7 @@ use quorate_api::pb::{
 };
 use quorate_protocol::NodeId;
 use rustls::{ClientConfig, pki_types::ServerName};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{convert::Infallible, error::Error, sync::Arc, time::Duration};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
@@ -96,19 +97,20 @@ impl Dialer {
         connect(address, self.file.read_tls()?.map(connector)).await
     }
 
-    /// Runs one stream until it breaks.
+    /// Runs one stream until it breaks. `is_arriving` is set at each piece of a batch, and cleared at its end.
     pub(super) async fn run(
         self,
         (node, serial): (NodeId, u64),
         address: String,
         batches: UnboundedReceiver<RequestBatch>,
         news: UnboundedSender<News>,
+        is_arriving: Arc<AtomicBool>,
     ) {
         // The dispatcher aborts this task before it stops listening.
         let tell = |what| drop(news.send(News { node, serial, what }));
         let mut extent = Extent::Unread;
         let deliver = |batch| tell(Ok(batch));
-        let Err(error) = self.exchange(&address, batches, &mut extent, deliver).await;
+        let Err(error) = self.exchange(&address, batches, &mut extent, is_arriving, deliver).await;
         let status = error.downcast_ref::<Status>();
         let cause = match status.filter(|status| status.source().is_none()) {
             Some(status) => status.message().into(),
@@ -122,10 +124,17 @@ impl Dialer {
         address: &str,
         mut batches: UnboundedReceiver<RequestBatch>,
         extent: &mut Extent,
+        is_arriving: Arc<AtomicBool>,
         deliver: impl Fn(ResponseBatch),
     ) -> Result<Infallible, BoxError> {
         let metadata = metadata(&self.file)?;
-        let channel = self.connect(address).await?;
+        let flag = is_arriving.clone();
+        let note = move |frame| {
+            flag.store(true, Relaxed);
+            frame
+        };
+        let channel = (self.connect(address).await?)
+            .map_response(move |response| response.map(|body| body.map_frame(note)));
         let mut client = QuorateClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
         let requests = stream::poll_fn(move |cx| batches.poll_recv(cx));
         let call = tonic::Request::from_parts(metadata, Extensions::new(), requests);
@@ -138,6 +147,7 @@ impl Dialer {
         let mut responses = answer?.into_inner();
         loop {
             deliver(responses.message().await?.ok_or("it ended the stream")?);
+            is_arriving.store(false, Relaxed);
         }
     }
 }

@@ -6,9 +6,10 @@ use super::dialer::{Dialer, News};
 use super::vigil::{Condition, Owed, Vigil};
 use bytes::Bytes;
 use quorate_api::pb::{RequestBatch, TaggedRequest};
-use quorate_protocol::NodeId;
+use quorate_protocol::{NodeId, Request};
 use slab::Slab;
-use std::mem;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{mem, sync::Arc};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::{task::AbortHandle, time::Instant};
 
@@ -20,6 +21,8 @@ pub(super) struct Link {
     pub serial: u64,
     batches: UnboundedSender<RequestBatch>,
     task: AbortHandle,
+    /// A piece of an unfinished batch has come since the last tick.
+    is_arriving: Arc<AtomicBool>,
     /// By tag. A job that left early keeps its tag taken until the node answers it.
     jobs: Slab<Option<Job>>,
     /// No job's deadline is before this.
@@ -40,11 +43,14 @@ impl Link {
         news: &UnboundedSender<News>,
     ) -> Self {
         let (batches, outgoing) = unbounded_channel();
-        let task = dialer.clone().run((node, serial), address.into(), outgoing, news.clone());
+        let (is_arriving, news) = (Arc::<AtomicBool>::default(), news.clone());
+        let task =
+            dialer.clone().run((node, serial), address.into(), outgoing, news, is_arriving.clone());
         let link = Self {
             serial,
             batches,
             task: tokio::spawn(task).abort_handle(),
+            is_arriving,
             jobs: Slab::new(),
             first_deadline: None,
             prompt_jobs: 0,
@@ -114,9 +120,13 @@ impl Link {
         Some(job)
     }
 
+    /// A page of the feed is waited for while long answers are arriving. To ask again would only put a
+    /// copy behind them.
     pub fn take_expired(&mut self, now: Instant) -> Vec<Job> {
         let due = self.first_deadline.is_some_and(|first| first <= now);
-        if due { self.take_if(|job| job.deadline <= now) } else { Vec::new() }
+        let is_downloading = self.vigil.is_downloading();
+        let is_spared = |job: &Job| is_downloading && matches!(job.request, Request::Outcomes(_));
+        if due { self.take_if(|job| job.deadline <= now && !is_spared(job)) } else { Vec::new() }
     }
 
     pub fn take_if(&mut self, leaves: impl Fn(&Job) -> bool) -> Vec<Job> {
@@ -135,6 +145,9 @@ impl Link {
 
     /// `patience` is in ticks.
     pub fn tick(&mut self, patience: u32) -> Condition {
+        if self.is_arriving.swap(false, Relaxed) {
+            self.vigil.note_piece();
+        }
         let owed = Owed { any: !self.jobs.is_empty(), prompt: self.prompt_jobs > 0 };
         let stalls = || self.jobs.iter().filter_map(|(_, job)| Some(job.as_ref()?.stalls)).min();
         let condition = self.vigil.tick(patience, owed, stalls);

@@ -8,6 +8,8 @@ use super::TICK;
 const IDLE_TICKS: u32 = (30_000 / TICK.as_millis()) as u32;
 /// Patience is multiplied by this until there is a round trip to go by, and before a stream is closed.
 const BENEFIT_OF_DOUBT: u32 = 3;
+/// Ticks for which a long answer counts as arriving after its last piece. A full link loses packets.
+const PIECE_TICKS: u32 = (2000 / TICK.as_millis()) as u32;
 const MOST_DOUBLINGS: u32 = 4;
 /// How much of a quicker round trip is believed. A slower one is believed at once.
 const SMOOTHING: f32 = 0.125;
@@ -41,6 +43,8 @@ pub(super) struct Vigil {
     /// Ticks, with prompt jobs out, since the node got an answer from any shard.
     fruitless: u32,
     idle: u32,
+    /// Ticks until a long answer no longer counts as arriving.
+    downloading: u32,
     /// Ticks since a sign of life was asked for.
     probed: Option<u32>,
     /// The tag of the one prompt job that is being timed, and its age.
@@ -100,6 +104,18 @@ impl Vigil {
         self.silent = 0;
     }
 
+    /// Part of a batch has come.
+    pub fn note_piece(&mut self) {
+        if self.is_downloading() {
+            self.to_node.add(self.silent);
+        }
+        (self.silent, self.fruitless, self.downloading) = (0, 0, PIECE_TICKS);
+    }
+
+    pub fn is_downloading(&self) -> bool {
+        self.downloading > 0
+    }
+
     pub fn note_progress(&mut self) {
         self.fruitless = 0;
     }
@@ -124,6 +140,7 @@ impl Vigil {
         self.silent = count(self.silent, owed.any || self.to_node.0.is_none());
         self.fruitless = count(self.fruitless, owed.prompt);
         self.idle = count(self.idle, !owed.any);
+        self.downloading = self.downloading.saturating_sub(1);
         let ages = self.probed.iter_mut().chain(self.timed.iter_mut().map(|(_, age)| age));
         ages.for_each(|age| *age = age.saturating_add(1));
 
