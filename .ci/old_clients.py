@@ -41,14 +41,15 @@ def ask(binary: str, line: str) -> Any:
 
 
 @contextmanager
-def running(line: str) -> Iterator[IO[str]]:
-    """Gives both of its outputs."""
+def running(line: str, code: int | None = None) -> Iterator[IO[str]]:
+    """Gives both of its outputs. It must go on running, or else exit with `code`."""
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
     with subprocess.Popen([OLD, *line.split()], **pipes, **options(OLD)) as process:
         try:
             assert process.stdout
             yield process.stdout
-            assert process.poll() is None, f"{line} has ended"
+            ended = process.poll() if code is None else process.wait(60)
+            assert ended == code, f"{line}: exit {ended}"
         finally:
             process.kill()
 
@@ -135,14 +136,16 @@ def nothing_held_is_paid(client: quorate.Client, name: str, freeze: str) -> None
     executor = f"executor --committee {name} --state {name}"
     with (
         client.feed(committee=name, from_now=True, pinned=[committee]) as following,
-        running(f"{executor}-running.json --from-now -- tee -a {name}-paid") as said,
+        running(f"{executor}-running.json --from-now -- tee -a {name}-paid", 6) as said,
     ):
         next(following)
         await_line(said, "caught up")
         revoke = f"rotation propose {name} --revoke carol.pub {freeze} --approve"
         assert ask(NEW, f"{revoke} -k alice.key -k bob.key")["outcome"] == "executed"
         assert ask(NEW, f"decision approve {name} {late} -k alice.key")["outcome"] == "approved"
-        await_line(said, "newer release")
+        # Its pages may lag. With a proof, it would go on to the live epoch, which it cannot read.
+        stop = next(line for line in said if "GAP" in line or "newer release" in line)
+        assert "GAP" in stop, stop
         page = next(page for page in following if page.certificates or page.gap)
         assert page.gap and not page.certificates, page
 

@@ -5,9 +5,10 @@ use crate::client::of_kind;
 use futures_util::future::{BoxFuture, join_all, try_join_all};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use quorate_protocol::proof::Certificate;
+use quorate_protocol::reply::Outcome;
 use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes, Proof, Selection};
 use quorate_protocol::{Failure, Refusal, Reply, Request, ShardId};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 const WAIT_MS: u32 = 20_000;
 /// A reader with so many outcomes to go is served by a follower.
@@ -15,6 +16,9 @@ const FAR_BEHIND: u64 = 16_384;
 /// A page costs a node 10 ms, mostly to sign its receipts, so one at a time cannot keep up with a
 /// very busy shard. A reader who is a little behind asks for up to so many more at once.
 const PAGES_AHEAD: usize = 3;
+/// A page may lack more proofs than a rate allows at once. Each then waits so long, and so often.
+const LIMIT_PAUSE: Duration = Duration::from_secs(1);
+const LIMIT_PAUSES: usize = 30;
 
 /// A bookmark for each shard that has given one. Save it only once the pages before it are dealt with.
 pub type Bookmarks = BTreeMap<ShardId, Bookmark>;
@@ -73,10 +77,11 @@ impl Client {
         let response = self.start(Request::Outcomes(query.into()));
         async move {
             let mut page = of_kind!(response.await.answer?, Reply::Outcomes(page) => *page)?;
+            // A page that may lag has no clearances, and so does not say why a proof is missing.
             let is_fenced = |it: &&mut Ending| {
                 wants_proofs
                     && it.proof.is_none()
-                    && it.tally.clearance.is_some()
+                    && it.tally.outcome == Outcome::Approved
                     && !it.tally.may_act()
             };
             try_join_all(page.endings.iter_mut().filter(is_fenced).map(|it| client.add_proof(it)))
@@ -86,12 +91,23 @@ impl Client {
     }
 
     async fn add_proof(&self, ending: &mut Ending) -> Result<(), Failure> {
-        match self.certificate(ending.committee, ending.id).await {
+        let mut pauses = 0..LIMIT_PAUSES;
+        let certificate = loop {
+            match self.certificate(ending.committee, ending.id).await {
+                Err(Failure::Refused(Refusal::LimitReached { .. })) if pauses.next().is_some() => {
+                    tokio::time::sleep(LIMIT_PAUSE).await;
+                }
+                answer => break answer,
+            }
+        };
+        match certificate {
             Ok(Certificate { open, approvals, rejections, withdrawal, receipt, .. }) => {
                 ending.proof = Some(Proof { open, approvals, rejections, withdrawal, receipt });
                 Ok(())
             }
-            Err(Failure::Refused(Refusal::PastRetention | Refusal::Interrupted)) => Ok(()),
+            Err(Failure::Refused(
+                Refusal::PastRetention | Refusal::Interrupted | Refusal::NoSuchItem,
+            )) => Ok(()),
             Err(failure) => Err(failure),
         }
     }
@@ -186,7 +202,7 @@ mod tests {
     use super::*;
     use quorate_crypto::Hash;
     use quorate_protocol::Id;
-    use quorate_protocol::reply::{GapCause, Outcome, Tally};
+    use quorate_protocol::reply::{GapCause, Tally};
 
     /// Outcomes `after + 1` to `last`, of 1,000.
     fn page(after: u64, last: u64) -> Outcomes {

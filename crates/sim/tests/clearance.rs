@@ -225,6 +225,29 @@ fn a_vote_after_the_revocation_still_counts_and_its_reply_says_that_the_approval
 }
 
 #[test]
+fn a_page_that_may_lag_keeps_back_the_same_proofs() {
+    for checkpoint_ms in [1000, 10_000_000] {
+        let mut story = Story::new(3, checkpoint_ms);
+        let start = story.page(feed(None, true, false)).bookmark;
+        story.decide(1, 2);
+        story.decide(1, THIEF);
+        story.rotate(0, revoke_thief);
+        for is_frozen in [false, true] {
+            story.rotate(0, |it| it.frozen = is_frozen);
+            story.script.world.sleep(5000);
+            let (mut after, mut given) = (start, Vec::new());
+            while given.len() < 2 {
+                let page = story.page(feed(Some(after), true, true));
+                given
+                    .extend(page.endings.iter().map(|it| (it.proof.is_some(), it.tally.clearance)));
+                after = page.bookmark;
+            }
+            assert_eq!(given, [(!is_frozen, None), (false, None)]);
+        }
+    }
+}
+
+#[test]
 fn no_proposal_takes_a_revocation_back() {
     let mut story = Story::new(3, 10_000_000);
     story.rotate(0, revoke_thief);

@@ -302,13 +302,15 @@ impl Page {
         };
         let (mut collected, mut bytes) = (Vec::new(), 0);
         for each in chosen {
-            let (mut tally, mut found) = (each.tally(self.gives_clearances), None);
-            if self.gives_clearances && each.needs_signers() {
+            let (mut tally, mut found) = (each.tally(true), None);
+            if (self.gives_clearances || self.proofs) && each.needs_signers() {
                 let captured = cache.epoch(each.epoch(), each.decision.epoch, archive)?;
                 each.decision.check_seats(&captured).map_err(|why| archive.unreadable(why))?;
                 tally = each.decision.tally(&captured, &each.live);
             }
+            // An epoch that may be stale clears nothing, but is enough to keep a proof back.
             let is_fenced = tally.clearance.is_some_and(|it| it.is_fenced(&each.live));
+            tally.clearance.take_if(|_| !self.gives_clearances);
             if self.proofs
                 && !is_fenced
                 && !(self.omits_references && each.decision.claim.is_some())
