@@ -18,7 +18,7 @@ A program that never reads is noted after 5 s, and fails the health check after 
 a program that needs two seconds to start would never pay.
 
 **Tests.** `a_long_lived_program_that_is_not_reading_is_given_no_line` and `a_long_lived_program_that_asks_for_a_line_and_leaves_it_unread_is_ended`
-failed on the old binary. The seeds' programs now pause as they start and after answers, and `check_start` refuses a line then.
+show it: on the old binary the first failed, and the second hung until it was ended. The seeds' programs now pause as they start and after answers, and `check_start` refuses a line then.
 
 **Cost.** A probe for each line without `--batches`. The pipe is watched for 0.3 ms before any timer is used. The rate was not measured again.
 

@@ -26,7 +26,7 @@ pub use shell::{Executor, Host, Options, Progress};
 #[derive(Debug, thiserror::Error)]
 pub enum Halt {
     /// Approvals may be missing, and the operator has not accepted that.
-    #[error("GAP: {0}; to go on, pass --allow-gaps")]
+    #[error("GAP: {0}; to pass it, run once with --once --allow-gaps")]
     Gap(String),
     /// What was asked does not fit the state.
     #[error("{0}")]

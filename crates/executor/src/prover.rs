@@ -3,6 +3,7 @@
 use crate::machine::{Proven, Word};
 use crate::past::{Deed, Past};
 use crate::pool::Pool;
+use crate::record::Obstacle;
 use crate::shell::is_unanswered;
 use crate::{Halt, Host};
 use anyhow::{Result, ensure};
@@ -23,13 +24,13 @@ const MOST_THREADS: usize = 8;
 /// Past this, the chains are all forgotten and read again as they are needed.
 const MOST_EPOCHS: usize = 32_768;
 /// The certificates of one committee that are fetched together.
-const FETCHES_AT_ONCE: usize = 64;
+pub const FETCHES_AT_ONCE: usize = 64;
 /// The executor's clock may be so far behind the service's.
 const CLOCK_MARGIN: Millis = 600_000;
 
 /// Nobody gave the committee's genesis.
 #[derive(Debug, thiserror::Error)]
-#[error("it is not pinned")]
+#[error("it is {}", Obstacle::Unpinned)]
 pub struct Unpinned;
 
 pub struct Prover<'a, H> {

@@ -18,6 +18,8 @@ pub enum Record {
     Backlog(Name, Backlog),
     Waiting(Approval),
     Held(Approval, Hold),
+    /// It has acted for this committee. So if that has no pin, the pin was lost, and it is no stranger.
+    Served(Name),
     /// Only an operator's command writes one. It is kept for good, since a restore can bring its approval again.
     Order(u64, Order),
 }
@@ -29,6 +31,7 @@ pub enum Key {
     Backlog(Name),
     Waiting(u64),
     Held(Id),
+    Served(Name),
     Order(u64),
 }
 
@@ -134,6 +137,7 @@ impl Record {
             Self::Backlog(committee, _) => Key::Backlog(*committee),
             Self::Waiting(approval) => Key::Waiting(approval.number),
             Self::Held(approval, _) => Key::Held(approval.id),
+            Self::Served(committee) => Key::Served(*committee),
             Self::Order(number, _) => Key::Order(*number),
         }
     }
@@ -148,6 +152,7 @@ impl fmt::Display for Key {
             Self::Backlog(committee) => write!(f, "backlog {committee}"),
             Self::Waiting(number) => write!(f, "waiting {number:016x}"),
             Self::Held(id) => write!(f, "held {id}"),
+            Self::Served(committee) => write!(f, "served {committee}"),
             Self::Order(number) => write!(f, "order {number:016x}"),
         }
     }

@@ -3,15 +3,16 @@
 use crate::Halt;
 use crate::machine::{Answer, Census, Effect, Machine, Proven, Rules, Trouble, Word};
 use crate::program::{Guard, Program};
-use crate::prover::{Prover, Unpinned};
-use crate::record::{Changes, Followed, Order, Origin, Record};
+use crate::prover::{FETCHES_AT_ONCE, Prover, Unpinned};
+use crate::record::{Approval, Changes, Followed, Order, Origin, Record};
 use crate::store::{Location, Store};
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use futures_util::future::{LocalBoxFuture, join_all};
-use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, stream, stream::FuturesUnordered};
 use quorate_client::{Client, Feed, FeedOptions};
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::proof::{Certificate, ProofError};
+use quorate_protocol::reply::Outcome;
 use quorate_protocol::stream::{FeedQuery, Outcomes, Selection};
 use quorate_protocol::{Epoch, EpochNumber, Failure, Id, Millis, Name, Refusal, ShardId};
 use std::collections::BTreeMap;
@@ -73,6 +74,8 @@ pub struct Executor {
     options: Options,
     origin: Origin,
     is_new: bool,
+    /// With a leave to pass gaps: the approvals that are held, which the service may have lost.
+    doubted: Vec<Approval>,
     machine: Machine,
     store: Arc<Mutex<Store>>,
     guard: (Guard, Child),
@@ -94,14 +97,19 @@ impl Executor {
         let Options { follows, from_now, .. } = options;
         let mut store = state.open_locked(Some(Origin { follows, from_now, upgraded_ms: None }))?;
         let (mut machine, mut origin) = (Machine::new(options.rules), None);
+        let mut doubted = Vec::new();
         store.read(|record| match record {
+            Record::Held(approval, _) if options.rules.allow_gaps => {
+                doubted.push(approval);
+                machine.load(record);
+            }
             Record::Origin(stored) => origin = Some(stored),
             record => machine.load(record),
         })?;
         let other = "the state was made for another network, --committee, --prefix or --part; give each its own --state";
         let origin = origin.filter(|it| it.follows == follows).ok_or(Halt::Usage(other.into()))?;
         let (store, guard) = (Arc::new(store.into()), Guard::start(guard, lock)?);
-        Ok(Self { options, origin, is_new, machine, store, guard })
+        Ok(Self { options, origin, is_new, doubted, machine, store, guard })
     }
 
     /// Returns what is left, unless it was `stopped`. By then none of its programs runs.
@@ -166,9 +174,26 @@ impl Executor {
             ensure!(self.options.rules.allow_gaps, Halt::Gap(what));
             host.note(&format!("GAP: {what}"));
         }
+        self.drop_lost_holds(client).await?;
         let after = self.machine.bookmarks().clone();
         let options = FeedOptions { selection, after, from_now, shards: Some(shards) };
         Ok((persist(host, once, async || Ok(client.feed(options.clone()).await?)).await?, count))
+    }
+
+    async fn drop_lost_holds(&mut self, client: &Client) -> Result<()> {
+        let fetch = async |it: Approval| (it, client.certificate(it.committee, it.id).await);
+        let mut all = stream::iter(self.doubted.drain(..)).map(fetch).buffered(FETCHES_AT_ONCE);
+        while let Some((Approval { committee, id, .. }, certificate)) = all.next().await {
+            let is_lost = match certificate.map_err(Error::from) {
+                Ok(certificate) => certificate.outcome != Outcome::Approved,
+                Err(why) if is_unanswered(&why) => return Err(why),
+                Err(why) => is_gone(&why),
+            };
+            if is_lost {
+                self.machine.handle_lost_hold(committee, id);
+            }
+        }
+        Ok(())
     }
 
     /// "Now" is when the state was made. A shard that gives no place then has none later: what it
@@ -379,11 +404,9 @@ impl<'a, H: Host> Shell<'a, H> {
     }
 
     fn trouble(&mut self, committee: Name, why: Error) -> Trouble {
-        if why.is::<Unpinned>() {
-            return Trouble::Unpinned;
-        }
         let kind = if is_unanswered(&why) { Trouble::Unanswered } else { Trouble::Failed };
-        let trouble = kind(format!("{why:#}"));
+        let trouble =
+            if why.is::<Unpinned>() { Trouble::Unpinned } else { kind(format!("{why:#}")) };
         self.failures.insert(committee, why);
         trouble
     }
@@ -487,8 +510,12 @@ async fn persist<T>(
     }
 }
 
+/// A limit that is reached says as little, and passes by itself.
 pub fn is_unanswered(why: &Error) -> bool {
-    matches!(why.downcast_ref(), Some(Failure::Unknown(_)))
+    matches!(
+        why.downcast_ref(),
+        Some(Failure::Unknown(_) | Failure::Refused(Refusal::LimitReached { .. }))
+    )
 }
 
 fn is_gone(why: &Error) -> bool {

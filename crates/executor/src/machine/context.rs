@@ -5,9 +5,9 @@ use super::places::Places;
 use super::{Census, Effect, Probes, Rules};
 use crate::record::Obstacle;
 use quorate_protocol::reply::{GapCause, Outcome};
-use quorate_protocol::stream::Outcomes;
-use quorate_protocol::{Millis, Name, ShardId};
-use std::collections::{BTreeSet, VecDeque};
+use quorate_protocol::stream::{Bookmark, Outcomes};
+use quorate_protocol::{Id, Millis, Name, ShardId};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
 /// Counts its own clones, so that no path can forget to count one down.
@@ -46,6 +46,8 @@ pub struct Context {
     pub timers: BTreeSet<(Millis, Name)>,
     /// Shards that were late with a live epoch. Their committees get no place until one has come.
     pub silent: BTreeSet<ShardId>,
+    /// Where each shard's feed ended when this run first read it.
+    first_ends: BTreeMap<ShardId, Bookmark>,
     pub gap: Option<String>,
     pub is_closing: bool,
     pub is_stopping: bool,
@@ -69,6 +71,7 @@ impl Context {
             parked: 0,
             timers: BTreeSet::new(),
             silent: BTreeSet::new(),
+            first_ends: BTreeMap::new(),
             gap: None,
             is_closing: false,
             is_stopping: false,
@@ -82,6 +85,21 @@ impl Context {
     pub fn pop_due(&mut self) -> Option<Name> {
         self.next_due().filter(|due| *due <= self.now)?;
         self.timers.pop_first().map(|(_, committee)| committee)
+    }
+
+    /// An operator's leave is for what was missing when the run began. A newer gap ends it.
+    pub fn check_leave(&mut self, page: &Outcomes) {
+        let end = Bookmark { number: page.newest, ..page.bookmark };
+        let first_end = *self.first_ends.entry(page.shard).or_insert(end);
+        let skipped =
+            page.endings.first().map_or(page.bookmark.number, |it| it.number.saturating_sub(1));
+        let skipped = page.gap.filter(|it| *it != GapCause::Restart).map(|_| skipped);
+        let approvals = page.endings.iter().filter(|it| it.tally.outcome == Outcome::Approved);
+        let unproven = approvals.filter(|it| it.proof.is_none()).map(|it| it.number);
+        let is_new = |last| last > first_end.number || end.generation != first_end.generation;
+        if unproven.chain(skipped).any(is_new) {
+            self.rules.allow_gaps = false;
+        }
     }
 
     /// Drops the other outcomes. Returns false at a gap that may not be passed.
@@ -103,7 +121,11 @@ impl Context {
         self.pass_gap(format!("shard {shard} {what}"))
     }
 
-    pub fn pass_gap(&mut self, what: String) -> bool {
+    pub fn pass_gone(&mut self, committee: Name, id: Id) -> bool {
+        self.pass_gap(format!("{committee} no longer holds the approval {id}"))
+    }
+
+    fn pass_gap(&mut self, what: String) -> bool {
         if self.rules.allow_gaps {
             self.note(format!("GAP: {what}"));
         } else {

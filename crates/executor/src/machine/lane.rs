@@ -287,6 +287,9 @@ impl Lane {
             }
             Err(trouble) => return self.fail(trouble, cx),
         };
+        if !cx.ledger.has_served(committee) {
+            cx.ledger.put(Record::Served(committee));
+        }
         for (number, proof) in numbers.into_iter().zip(proofs) {
             let Ok(at) = self.queue.binary_search_by_key(&number, |it| it.number) else { continue };
             let id = self.queue[at].id;
@@ -304,9 +307,7 @@ impl Lane {
                     self.drop_stages(|stage| matches!(stage, Stage::Proving(_)));
                     break;
                 }
-                Err(Trouble::Gone)
-                    if cx.pass_gap(format!("{committee} no longer holds the approval {id}")) =>
-                {
+                Err(Trouble::Gone) if cx.pass_gone(committee, id) => {
                     self.remove(at, cx);
                 }
                 Err(trouble) => return self.fail(trouble, cx),
@@ -451,6 +452,9 @@ impl Lane {
 
     fn fail(&mut self, trouble: Trouble, cx: &mut Context) {
         let why = match trouble {
+            Trouble::Unpinned if cx.ledger.has_served(self.committee) => {
+                format!("its pin is lost, so it is {}", Obstacle::Unpinned)
+            }
             Trouble::Unpinned => return self.meet(Obstacle::Unpinned, cx),
             // The feed's reader says when the cluster is away. Even `once` tries again, since the
             // lane may be waiting for that reader.

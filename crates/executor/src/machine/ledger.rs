@@ -3,8 +3,8 @@
 use crate::record::{Approval, Changes, Hold, Key, Order, Record, Ruling};
 use quorate_client::Bookmarks;
 use quorate_protocol::stream::Bookmark;
-use quorate_protocol::{EpochNumber, Id, ShardId};
-use std::collections::HashMap;
+use quorate_protocol::{EpochNumber, Id, Name, ShardId};
+use std::collections::{HashMap, HashSet};
 
 #[derive(Default)]
 pub struct Ledger {
@@ -13,6 +13,7 @@ pub struct Ledger {
     /// Each with its [`Hold::since`], and whether it may have started.
     holds: HashMap<Id, (EpochNumber, bool)>,
     rulings: HashMap<Id, Ruling>,
+    served: HashSet<Name>,
     last_number: u64,
 }
 
@@ -23,6 +24,7 @@ impl Ledger {
             Record::Held(approval, hold) => {
                 self.holds.insert(approval.id, (hold.since, approval.may_have_started));
             }
+            Record::Served(committee) => drop(self.served.insert(*committee)),
             _ => {}
         }
         if let Record::Waiting(approval) | Record::Held(approval, _) = record {
@@ -60,6 +62,15 @@ impl Ledger {
         self.holds.len()
     }
 
+    pub fn drop_hold(&mut self, id: Id) {
+        self.holds.remove(&id);
+        self.delete(Key::Held(id));
+    }
+
+    pub fn has_served(&self, committee: Name) -> bool {
+        self.served.contains(&committee)
+    }
+
     pub fn skips(&self, id: Id) -> bool {
         self.rulings.get(&id) == Some(&Ruling::Skipped)
     }
@@ -76,8 +87,7 @@ impl Ledger {
         if *standing < Ruling::ReleasedIn(since) {
             return None;
         }
-        self.holds.remove(&id);
-        self.delete(Key::Held(id));
+        self.drop_hold(id);
         let number = self.next_number();
         (!self.skips(id)).then_some(Approval { number, committee, id, may_have_started })
     }

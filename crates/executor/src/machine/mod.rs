@@ -53,6 +53,7 @@ pub struct Rules {
     pub long_queue: usize,
     /// A lane that meets an obstacle does not try again.
     pub once: bool,
+    /// It passes what was already missing when it began.
     pub allow_gaps: bool,
 }
 
@@ -164,7 +165,14 @@ impl Machine {
             }
             Record::Waiting(approval) => lane(&mut self.lanes, approval.committee).load(approval),
             Record::Order(_, order) => self.stored_orders.push(order),
-            Record::Origin(_) | Record::Bookmark(..) | Record::Held(..) => {}
+            Record::Origin(_) | Record::Bookmark(..) | Record::Held(..) | Record::Served(_) => {}
+        }
+    }
+
+    /// Before the start: the service has lost an approval that is held, so no release could pay it.
+    pub fn handle_lost_hold(&mut self, committee: Name, id: Id) {
+        if self.cx.pass_gone(committee, id) {
+            self.cx.ledger.drop_hold(id);
         }
     }
 
@@ -194,13 +202,16 @@ impl Machine {
 
     /// `is_chosen` says whether somebody gave the executor a committee's genesis.
     pub fn handle_page(&mut self, mut page: Outcomes, is_chosen: impl Fn(Name) -> bool) {
+        self.cx.check_leave(&page);
         if self.cx.is_closing || !self.cx.keep_approvals(&mut page, true) {
             return self.close();
         }
         let mut committees = BTreeSet::new();
         for ending in page.endings {
             let (committee, place) = (ending.committee, page.bookmark.after(&ending));
-            let is_stranger = !self.lanes.contains_key(&committee) && !is_chosen(committee);
+            let is_known =
+                self.lanes.contains_key(&committee) || self.cx.ledger.has_served(committee);
+            let is_stranger = !is_known && !is_chosen(committee);
             lane(&mut self.lanes, committee).admit(ending, place, is_stranger, &mut self.cx);
             committees.insert(committee);
         }

@@ -5,7 +5,7 @@ use crate::record::{Origin, Record};
 use anyhow::{Context, Result, ensure};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, fchown};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -57,8 +57,7 @@ impl Location {
 
     pub fn try_lock(&self) -> Result<Option<File>> {
         let path = self.real.with_added_extension("lock");
-        // Reading is enough for a lock, so it does not matter that root may have made the file.
-        let lock = File::open(&path).or_else(|_| self.create_beside(&path));
+        let lock = self.open_lock(&path);
         let lock = lock.with_context(|| format!("cannot write beside {}", self.given.display()))?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => Ok(None),
@@ -66,9 +65,21 @@ impl Location {
         }
     }
 
-    fn create_beside(&self, path: &Path) -> io::Result<File> {
-        let file = File::create(path)?;
-        self.share_owner(&file).map(|()| file)
+    /// Whoever can read it can take it, so it is no more open than the state.
+    fn open_lock(&self, path: &Path) -> io::Result<File> {
+        let new = File::options().write(true).create_new(true).mode(0o600).open(path);
+        if !new.as_ref().is_err_and(|why| why.kind() == ErrorKind::AlreadyExists) {
+            return new.and_then(|file| self.share_owner(&file).map(|()| file));
+        }
+        // Reading is enough for a lock, so it does not matter that root may have made the file.
+        let file = File::open(path)?;
+        if let (Ok(own), Ok(state)) = (file.metadata(), fs::metadata(&self.real))
+            && own.uid() == state.uid()
+        {
+            // Earlier releases left it open to all. Only its owner and root can mend that.
+            _ = file.set_permissions(fs::Permissions::from_mode(own.mode() & state.mode()));
+        }
+        Ok(file)
     }
 
     /// Gives a new file the state's owner and mode, if there is a state.

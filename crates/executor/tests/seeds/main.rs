@@ -98,6 +98,28 @@ fn a_committee_pays_no_more_beside_20_000_holds_and_500_hung_committees() {
     }
 }
 
+#[test]
+fn a_leave_to_pass_gaps_does_not_cover_one_that_opens_during_the_run() {
+    for lose in [Service::drop_oldest, Service::lose_newest] {
+        let mut service = Service { shards: vec![Default::default()], ..Service::default() };
+        let committee = service.found(Temper::Sound);
+        let mut machine = Machine::new(Rules { allow_gaps: true, ..Rules::per_payment(1) });
+        machine.start(0, 1);
+        let mut meets_gap = |service: &Service| {
+            let page = service.page(0, None, machine.bookmarks().get(&0).copied(), 10);
+            assert!(page.gap.is_some());
+            machine.handle_page(page, |_| true);
+            machine.gap().is_some()
+        };
+        (0..3).for_each(|_| service.approve(committee, 0));
+        service.drop_oldest(0, 2);
+        assert!(!meets_gap(&service));
+        (0..3).for_each(|_| service.approve(committee, 0));
+        lose(&mut service, 0, 2);
+        assert!(meets_gap(&service));
+    }
+}
+
 /// Chance seldom draws this: a committee's own page is read before a rollback, and comes after it.
 #[test]
 fn a_page_from_before_a_rollback_does_not_pass_for_what_came_after() {

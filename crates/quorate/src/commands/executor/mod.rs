@@ -51,10 +51,10 @@ pub struct Args {
     /// Exit once it has done all that it can
     #[arg(long)]
     once: bool,
-    /// Go on although approvals are lost or past the retention
-    // It is off because what is missing is then never paid. Pass it for one run, once you have
-    // compared your own record with the gap (journal/executor-machine.md).
-    #[arg(long)]
+    /// With --once, pass the approvals that are lost or past the retention by now
+    // It is off because what is missing is then never paid. It needs --once, so that no supervisor
+    // gives it again at the next gap (journal/executor-machine.md).
+    #[arg(long, requires = "once")]
     allow_gaps: bool,
     /// Put the whole certificate in each line
     #[arg(long)]
@@ -128,7 +128,11 @@ async fn execute(session: &Session, args: Args) -> Result<()> {
         terminal::note(format!("health and metrics are at http://{address}"));
     }
     let stopped = daemon::until_stopped(std::future::pending());
-    let Some(left) = executor.run(&host, stopped).await? else { return Ok(()) };
+    let Some(left) = executor.run(&host, stopped).await? else {
+        let summary = "it was stopped before it had done all that it could; run it again".into();
+        ensure!(!once, Stop::Partly { code: exit::PARTLY_DONE, summary });
+        return Ok(());
+    };
     if left.unpinned > 0 {
         let committees = count(left.unpinned, "committee");
         terminal::note(format!("left alone: {committees} {}", Obstacle::Unpinned));

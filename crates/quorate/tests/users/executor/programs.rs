@@ -81,6 +81,16 @@ fn a_second_executor_is_refused_under_any_name_and_a_stop_lets_a_payment_finish(
 }
 
 #[test]
+fn a_single_run_that_is_stopped_does_not_say_that_it_is_done() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "first", "alice bob");
+    desk.approve("treasury", "second", "alice bob");
+    desk.write("pay", "kill $PPID; sleep 60");
+    desk.exits(10, &format!("{EXECUTOR} --once -- sh pay"), "run it again");
+    assert_eq!(desk.execute(0, "", ""), ["first", "second"]);
+}
+
+#[test]
 fn a_failed_program_leaves_no_child_to_pay_beside_the_next_try() {
     let desk = treasury(ONE_NODE);
     desk.approve("treasury", "twice", "alice bob");
@@ -151,7 +161,7 @@ fn a_long_lived_program_that_is_not_reading_is_given_no_line() {
 fn a_long_lived_program_that_asks_for_a_line_and_leaves_it_unread_is_ended() {
     let desk = treasury(ONE_NODE);
     desk.approve("treasury", "stale", "alice bob");
-    desk.write("pay", "dd bs=1 count=1 of=/dev/null; sleep 60; cat > given");
+    desk.write("pay", "dd bs=1 count=1 of=/dev/null; sleep 60; head -n 1 > given");
     desk.exits(1, &format!("{EXECUTOR} --once --long-lived -- sh pay"), "left it unread");
     assert!(!desk.path("given").exists());
     // One that never gets as far as reading fails too.

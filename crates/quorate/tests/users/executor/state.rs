@@ -1,7 +1,9 @@
 //! The executor's state and pins: how they begin, whose they are, and what earlier releases left.
 
 use super::{EXECUTOR, HELD, NOTHING, until};
+use crate::backup::RESTORED;
 use crate::desk::{BINARY, Desk, ONE_NODE, Running, treasury};
+use crate::restores::lose_and_restore;
 use quorate_protocol::checked;
 use serde_json::{Value, json};
 use std::os::unix::fs::MetadataExt;
@@ -149,6 +151,74 @@ fn an_approval_that_passes_the_retention_while_frozen_stops_a_running_executor()
         desk.read("notes").contains(&format!("GAP: treasury no longer holds the approval {id}"))
     );
     assert_eq!(desk.execute(0, "--allow-gaps", &id), NOTHING);
+}
+
+#[test]
+fn a_leave_to_pass_gaps_is_for_one_run_and_names_a_held_approval_that_is_gone() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.id("quorate decision open treasury stolen --approve -k carol.key");
+    desk.json("quorate key revoke carol.pub -k alice.key -k bob.key");
+    desk.json("quorate fleet backup --out backup");
+    desk.json(&format!("quorate decision approve treasury {id} -p bob"));
+    assert_eq!(desk.execute(HELD, "--allow-gaps", "HELD"), NOTHING);
+    assert_eq!(desk.execute(HELD, "--allow-gaps", "are held"), NOTHING);
+    desk.exits(2, &format!("timeout 60 {EXECUTOR} --allow-gaps -- true"), "--once");
+    let _stopper = lose_and_restore(&desk);
+    assert_eq!(desk.execute(0, &format!("{RESTORED} --allow-gaps"), &id), NOTHING);
+    assert!(desk.waiting().is_empty());
+}
+
+#[test]
+fn an_executor_that_has_lost_a_pin_says_so_and_is_unhealthy() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "first", "alice bob");
+    assert_eq!(desk.execute(0, "", ""), ["first"]);
+    desk.approve("treasury", "second", "alice bob");
+    desk.ok("mv home/pins pins; : > notes");
+    assert_eq!(desk.execute(1, "", "treasury: it is not pinned"), NOTHING);
+    let run = format!("{EXECUTOR} --listen 127.0.0.1:0 -- sh pay 2> notes");
+    let _executor = Running::start(&desk, &run);
+    until("it says so", || desk.read("notes").contains("its pin is lost"));
+    let notes = desk.read("notes");
+    let address = notes.lines().find_map(|it| it.strip_prefix("health and metrics are at "));
+    until("it is unhealthy", || super::read(address.unwrap(), "/healthz").contains("is failing"));
+    desk.ok("mv -T pins home/pins");
+    until("it is paid", || desk.paid() == ["second"]);
+}
+
+#[test]
+fn an_executor_outlives_a_rate_limit() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "first", "alice bob");
+    desk.approve("treasury", "second", "alice bob");
+    let credential = "[all]\ntokens = ['all-0123456789abcdef']\nread = ['*']\nwrite = ['*']\n";
+    desk.write("who.toml", format!("{credential}quota.requests_per_s = 2"));
+    let node = desk.cluster().node(0).unwrap();
+    let (config, who, pid) = (node.config.display(), desk.path("who.toml"), node.pid.unwrap());
+    desk.ok(&format!(
+        "sed -i \"1i credentials_file = '{}'\" '{config}' && kill -HUP {pid}
+         sed -i \"1i token = 'all-0123456789abcdef'\" net/cluster.toml; : > given; : > notes",
+        who.display(),
+    ));
+    until("it reloads", || super::read(&node.http, "/v1/network").contains(" 401 "));
+    desk.write("pay", super::PAY);
+    let _rival =
+        Running::start(&desk, "sh -c 'while :; do quorate committee list; done > rival 2>&1'");
+    let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
+    until("it meets the limit", || desk.read("notes").contains("requests_per_s"));
+    desk.write("who.toml", credential);
+    desk.ok(&format!("kill -HUP {pid}"));
+    until("it pays", || desk.paid().len() == 2 || desk.read("notes").contains("error: "));
+    assert_eq!(desk.paid(), ["first", "second"], "{}", desk.read("notes"));
+}
+
+#[test]
+fn no_other_user_can_take_the_lock() {
+    let desk = treasury(ONE_NODE);
+    let run = format!("umask 022; {EXECUTOR} --once -- true 2> notes; stat -c %a state.json.lock");
+    assert_eq!(desk.ok(&run), "600\n");
+    desk.ok("chmod 644 state.json.lock");
+    assert_eq!(desk.ok(&run), "600\n");
 }
 
 #[test]
