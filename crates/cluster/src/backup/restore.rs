@@ -150,7 +150,8 @@ fn copy_files(
 }
 
 fn open_log(data: PathBuf) -> Result<Store> {
-    Ok(Store::open(Arc::new(RealDisk::open(data)?), LOG_DIR, Options::default())?.0)
+    let options = Options { opening: rand::random(), ..Options::default() };
+    Ok(Store::open(Arc::new(RealDisk::open(data)?), LOG_DIR, options)?.0)
 }
 
 fn later_links(manifest: &Manifest, shards: &[BackedUp], paths: &[PathBuf]) -> Result<Later> {
