@@ -10,7 +10,8 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 const OWNER: &str = "owner";
-/// Lies in a directory from when it is claimed until its node has learnt the roster.
+const WITNESS_STORE: &str = "witness";
+/// Lies in a directory from when it lacks ledgers until its node has learnt the roster.
 pub const BLANK: &str = "blank";
 /// Recorded before anything else is written, so that an older release refuses the directory. It
 /// would take newer records for damage, and set them aside.
@@ -19,6 +20,12 @@ const FORMAT: u32 = 4;
 /// Whether no node has claimed the directory.
 pub fn is_unclaimed(dir: &Path) -> bool {
     !dir.join(OWNER).exists()
+}
+
+/// Whether it is unclaimed, or its witness's store has no file. The log may rightly have none.
+pub fn lacks_ledgers(dir: &Path) -> bool {
+    is_unclaimed(dir)
+        || !fs::read_dir(dir.join(WITNESS_STORE)).is_ok_and(|mut it| it.next().is_some())
 }
 
 pub fn is_blank(dir: &Path) -> bool {
@@ -49,7 +56,7 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
                 "its file `{OWNER}` says {found:?}, and by node.toml, charter.json and any stand-ins.json this is {ours:?}"
             );
         }
-        if found.is_none() {
+        if lacks_ledgers(dir) {
             private::write(&dir.join(BLANK), "")?;
         }
         if found.as_ref() != Some(&ours) {

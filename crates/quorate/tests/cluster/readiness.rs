@@ -4,6 +4,7 @@ use crate::harness::{Network, until};
 use quorate_crypto::SecretKey;
 use quorate_protocol::{Config, Epoch, Link, Member, NodeId, Open, Payload, Refusal, Terms};
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 impl Network {
@@ -122,6 +123,19 @@ fn damage_that_awaits_repair_shows_in_readyz_and_in_the_fleets_status() {
 
 #[test]
 fn a_fleet_whose_every_disk_was_wiped_runs_no_old_request_again() {
+    runs_no_old_request_again(|data| fs::remove_dir_all(data).unwrap());
+}
+
+#[test]
+fn a_fleet_that_has_lost_its_stores_and_kept_its_directories_runs_no_old_request_again() {
+    runs_no_old_request_again(|data| {
+        for store in ["log", "witness"] {
+            fs::remove_dir_all(data.join(store)).unwrap();
+        }
+    });
+}
+
+fn runs_no_old_request_again(lose: fn(PathBuf)) {
     let network = Network::up(3, 3);
     let key = SecretKey::from_seed([7; 32]);
     let config = Config::new(vec![Member::voter("a".parse().unwrap(), key.public_key())], 1);
@@ -143,7 +157,7 @@ fn a_fleet_whose_every_disk_was_wiped_runs_no_old_request_again() {
         (founding, open)
     });
     network.kill(0..3);
-    (0..3).for_each(|id| fs::remove_dir_all(network.data_dir(id)).unwrap());
+    (0..3).for_each(|id| lose(network.data_dir(id)));
     network.heal();
     network.with_client(async |client| {
         client.found(founding).await.unwrap();
