@@ -48,6 +48,8 @@ pub struct Health {
     pub bad_certificate: Vec<NodeId>,
     /// Removed nodes that still count in the roster which witnesses some shard.
     pub still_witnessing: Vec<NodeId>,
+    /// The silent nodes of each such roster that has no majority. Its shards' rotations wait for them.
+    pub missing_witnesses: Vec<NodeId>,
     /// Nodes that are about to stop.
     pub stopping: Vec<NodeId>,
     /// Nodes whose tokens or credentials differ from those that most have.
@@ -181,6 +183,9 @@ impl Health {
         let older_rosters: Vec<BTreeSet<_>> =
             older_rosters.iter().map(|it| it.nodes.iter().copied().collect()).collect();
         let removed = BTreeSet::from_iter(older_rosters.iter().flat_map(|it| it - &nodes.roster));
+        let silent = older_rosters.iter().map(|it| (it.len(), it - &nodes.up));
+        let short = silent.filter(|(size, silent)| 2 * silent.len() >= *size);
+        let missing_witnesses = BTreeSet::from_iter(short.flat_map(|(_, silent)| silent));
         let witnesses = all_reports.iter().filter(|it| it.witness_sure && !it.stopping);
         let mut health = Self {
             serving: shards.iter().all(|shard| shard.state == ShardState::Serving),
@@ -205,6 +210,7 @@ impl Health {
             not_in_roster: reporting(|it| it.not_in_roster),
             bad_certificate: reporting(|it| it.bad_certificate),
             still_witnessing: removed.difference(&nodes.gone).copied().collect(),
+            missing_witnesses: missing_witnesses.difference(&nodes.gone).copied().collect(),
             stopping: reporting(|it| it.stopping),
             other_access: with_other_access(&reports),
             mute: awaited.intersection(&nodes.up).copied().collect(),
@@ -224,6 +230,7 @@ impl Health {
             &health.disk_low,
             &health.not_in_roster,
             &health.bad_certificate,
+            &health.missing_witnesses,
             &health.stopping,
             &health.other_access,
         ];

@@ -225,3 +225,13 @@ fn the_last_node_that_clients_accept_may_not_stop() {
     assert_eq!(health.obstacles_to_stopping(&[0], false), [Obstacle::NoCertificate]);
     assert_eq!(health.obstacles_to_stopping(&[1], false), []);
 }
+
+#[test]
+fn the_nodes_that_an_older_roster_lacks_for_its_majority_are_named() {
+    assert!(health_after(add_older_roster).missing_witnesses.is_empty());
+    let health = health_after(|it| {
+        add_older_roster(it);
+        it.reports.truncate(5);
+    });
+    assert_eq!((health.healthy, health.missing_witnesses), (false, vec![5, 6, 7]));
+}

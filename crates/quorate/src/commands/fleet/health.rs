@@ -112,7 +112,12 @@ fn describe(health: &Health) -> String {
     for ((_, trouble), shards) in troubles {
         text += &format!("  {}: {trouble}\n", numbered("shard", &shards));
     }
-    if !health.healthy && !health.still_witnessing.is_empty() {
+    if !health.missing_witnesses.is_empty() {
+        let nodes = numbered("node", &health.missing_witnesses);
+        text += &format!(
+            "  an older roster has no majority, so rotations WAIT in the shards that it witnesses; start {nodes}\n"
+        );
+    } else if !health.healthy && !health.still_witnessing.is_empty() {
         let nodes = numbered("node", &health.still_witnessing);
         text += &format!("  removed, and still witnessing a shard: {nodes}; keep them running\n");
     }

@@ -134,7 +134,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         Command::Add { files, how } => {
             let lists: Vec<Vec<Node>> =
                 files.iter().map(|path| files::read_json(path)).collect::<Result<_>>()?;
-            let (network, put) = (client.network().await?, lists.concat());
+            let (network, put) = (current_network(session).await?, lists.concat());
             if let Some(node) = put.iter().find(|node| node.id < network.next_node) {
                 let (id, next) = (node.id, network.next_node);
                 return Err(usage(format!("the number {id} is taken; new nodes start at {next}")));
@@ -142,11 +142,11 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             change_roster(session, &network, put, Vec::new(), &how).await
         }
         Command::Remove { nodes, how } => {
-            let network = client.network().await?;
+            let network = current_network(session).await?;
             change_roster(session, &network, Vec::new(), in_roster(&network, nodes)?, &how).await
         }
         Command::Rekey { node, new, how } => {
-            let network = client.network().await?;
+            let network = current_network(session).await?;
             let node = Node { key: new, ..find(&network, node)?.clone() };
             change_roster(session, &network, vec![node], Vec::new(), &how).await
         }
@@ -191,6 +191,16 @@ fn nodes(session: &Session, FleetView { network, reports, .. }: &FleetView) -> R
     let mut json = serde_json::to_value(network)?;
     json["versions"] = serde_json::to_value(&versions)?;
     session.print(&json, || terminal::listing(headings, network.nodes.iter().map(row), ""))
+}
+
+/// A node's map may lag behind the last order, so it will do only if there is no status. A fleet of one
+/// gives none while that node holds the wrong key.
+async fn current_network(session: &Session) -> Result<NetworkView> {
+    let client = session.client()?;
+    match client.fleet().await {
+        Ok(fleet) => Ok(fleet.network),
+        Err(_) => Ok(client.network().await?),
+    }
 }
 
 fn find(network: &NetworkView, id: NodeId) -> Result<&Node> {
