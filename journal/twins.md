@@ -22,7 +22,7 @@ T is the moment at which the disks were copied. A is a shard's leader, and B to 
 | Old requests run on an empty fleet | Every disk and every `node.peers.json` is lost | The first start | A founding must work |
 | A write-off is untrue | E is cut off from everybody, and is written off | E has burnt | The order is the only way on |
 | A written-off majority goes on answering | A, B and C are cut off together, written off and rebuilt elsewhere. The committee rotates, and A is asked | They are cut off, and nobody has given an order | A shard with its majority serves reads and votes without the fleet |
-| A retired fleet committee writes off nodes | It rotates. The power fails, and every node that has the new epoch has an old disk, or is down and named in that very order | It never rotated, and those nodes have burnt | The order is the only way on |
+| A retired fleet committee writes off nodes | It rotates. Every node that has the new epoch is put back [with its `node.peers.json`](bug-b17-retired-fleet-key.md), or is down and named in that very order | It never rotated, and those nodes have burnt | The order is the only way on |
 | A fleet goes back to before it grew | T, five nodes grow to 15. Each of the five missed that, is written off, or is put back whole, `node.peers.json` included. They hear none of the ten | The power fails at T | A fleet of five must restart |
 | A node trusts removed nodes | It loses its data and `node.peers.json`, and only they reach it | It is a founder at its first start, and they are the others | A founding must work |
 | A machine restored with its memory forgets a vote | A and B commit x with C. C goes back to before, and only D and E reach it | C was paused, x never reached it, and A and B died | A minority that is down must stop nothing |

@@ -7,6 +7,7 @@
 use crate::config::read_checked;
 use crate::private;
 use anyhow::Result;
+use quorate_core::FleetEpoch;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::Node;
 use quorate_protocol::reply::NetworkView;
@@ -89,6 +90,9 @@ pub struct KnownPeers {
     /// A caller has proved that it joined by another history of the roster than this node's.
     #[serde(default)]
     pub has_a_rival: bool,
+    /// The fleet committee's newest epoch that its witness has held.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fleet_epoch: Option<FleetEpoch>,
     /// Nodes that a caller has proved to have joined since [`Self::admitted`].
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub later: BTreeSet<NodeId>,
@@ -106,6 +110,7 @@ impl KnownPeers {
             is_blank: false,
             last_start: 0,
             has_a_rival: false,
+            fleet_epoch: None,
             later: BTreeSet::new(),
         }
     }

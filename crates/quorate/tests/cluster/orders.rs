@@ -1,8 +1,61 @@
 //! Orders to the fleet, and the status that advises them.
 
-use crate::harness::{BINARY, Network, run};
-use quorate_cluster::LocalCluster;
+use crate::harness::{BINARY, Network, fleet_file, run, until};
+use quorate_cluster::{Health, LocalCluster};
+use quorate_protocol::fleet::{Order, SignedOrder};
+use quorate_protocol::{Endorsement, MAX_EXACT_NUMBER};
 use std::fs;
+use std::time::Duration;
+
+/// Three nodes of five hold the rotation. One loses its disk, and the order names the others.
+#[test]
+fn a_retired_fleet_key_writes_off_nobody_after_a_disk_is_replaced() {
+    let network = Network::up(5, 5);
+    network.kill([3, 4]);
+    network.quorate("key generate ann.key");
+    network.quorate("rotation propose fleet --remove operator --add ann.pub --approve --key fleet/operator.key --key ann.key --yes");
+    assert!(network.quorate("committee show fleet").contains("epoch 2"));
+    network.kill(0..3);
+    fs::remove_dir_all(network.data_dir(2)).unwrap();
+    (2..5).for_each(|id| network.cluster.start(id).unwrap());
+    let fleet = || network.with_client(async |client| client.via(3).fleet().await.unwrap());
+    until("the three report", || fleet().reports.len() == 3);
+
+    let mut order = SignedOrder {
+        order: Order::WriteOff { nodes: vec![0, 1] },
+        epoch_hash: network.cluster.charter().fleet_genesis().hash(),
+        deadline_ms: MAX_EXACT_NUMBER,
+        approvals: Vec::new(),
+    };
+    let retired = &network.cluster.fleet_keys().unwrap()[0];
+    order.approvals.push(Endorsement::new(retired, &order.message()));
+    let answer = network.with_client(async |client| {
+        client.via(3).with_deadline(Duration::from_secs(4)).order(order).await
+    });
+    assert!(answer.is_err(), "{answer:?}");
+    network.heal();
+    assert!(fleet().network.written_off.is_empty());
+}
+
+#[test]
+fn a_fleet_is_not_healthy_while_a_node_has_an_expired_certificate() {
+    let dir = tempfile::tempdir().unwrap();
+    let root = dir.path().to_owned();
+    fs::write(root.join("fleet.toml"), fleet_file("replicas = 3\nshards = 1", 3)).unwrap();
+    run(BINARY, &["cluster", "found", "fleet.toml", "--out", "net"], &root);
+    let machine = root.join("net/machines/127.0.0.1");
+    let key = rcgen::KeyPair::generate().unwrap();
+    let mut wanted = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
+    wanted.not_after = rcgen::date_time_ymd(2021, 1, 1);
+    fs::write(machine.join("old.pem"), wanted.self_signed(&key).unwrap().pem()).unwrap();
+    fs::write(machine.join("old.key"), key.serialize_pem()).unwrap();
+    run("sed", &["-i", r"s/server\./old./", "nodes/2/node.toml"], &machine);
+    let network = Network::of(LocalCluster::open(BINARY.as_ref(), &machine).unwrap(), dir);
+    network.heal();
+    let health = || Health::of(&network.with_client(async |it| it.via(0).fleet().await.unwrap()));
+    until("the status names it", || health().bad_certificate == [2]);
+    assert!(!health().healthy);
+}
 
 #[test]
 fn a_cluster_grows_after_one_of_its_nodes_was_voted_out() {
