@@ -18,6 +18,8 @@ The advice was to put the founding's mark in `data/`. I put it in the list of pe
 **A refused caller may prove a rival roster.** It shows every order since the founding, with receipts from keys that the node lets in. If those admit the caller and depart from the node's own, the node notes that in its list of peers and exits, at every start.
 The caller must be in that history, since histories are public and a stranger could otherwise replay one.
 
+**A failed save of the list is tried again** each second. A tester saw by reading that a full disk left it stale until the next change. `a_save_that_failed_is_tried_again` is new with the fix, and I did not run it without.
+
 ## Tests
 
 In `crates/quorate/tests/cluster/starts.rs`: `founders_that_have_lost_all_they_knew_do_not_begin_again`, `a_founder_that_missed_the_growth_does_not_recover_with_two_that_have_lost_all_they_knew`,

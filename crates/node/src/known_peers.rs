@@ -15,8 +15,11 @@ use quorate_protocol::{NodeId, checked};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use tokio::sync::watch;
 use tracing::warn;
+
+const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Peer {
@@ -146,10 +149,10 @@ impl KnownPeers {
         }
     }
 
-    fn save_or_warn(&self, path: &Path) {
-        if let Err(error) = self.save(path) {
-            warn!("{error:#}; set `peers_file`, or a lost disk may let removed nodes back in");
-        }
+    /// Says whether it was saved.
+    fn save_or_warn(&self, path: &Path) -> bool {
+        let advice = "set `peers_file`, or a lost disk may let removed nodes back in";
+        self.save(path).inspect_err(|error| warn!("{error:#}; {advice}")).is_ok()
     }
 
     fn save(&self, path: &Path) -> Result<()> {
@@ -208,20 +211,44 @@ pub fn keep_saved(
     let (publish, saved) = watch::channel(known.borrow().clone());
     tokio::spawn(async move {
         let mut written = None;
-        while known.changed().await.is_ok() {
+        let mut has_failed = false;
+        loop {
+            tokio::select! {
+                changed = known.changed() => if changed.is_err() { return },
+                () = tokio::time::sleep(SAVE_AGAIN_AFTER), if has_failed => {}
+            }
             let (path, latest) = (path.clone(), known.borrow_and_update().clone());
             let mut copy = latest.clone();
             if copy.admitted.roster_version == 0 {
                 copy.admitted = Admitted::default();
             }
-            if written.replace(copy.clone()).as_ref() != Some(&copy) {
-                // It fails only when the runtime is shutting down.
-                let _ = tokio::task::spawn_blocking(move || copy.save_or_warn(&path)).await;
+            let is_new = written.replace(copy.clone()).as_ref() != Some(&copy);
+            if is_new || has_failed {
+                let save = move || {
+                    if is_new { copy.save_or_warn(&path) } else { copy.save(&path).is_ok() }
+                };
+                has_failed = !tokio::task::spawn_blocking(save).await.unwrap_or(false);
             }
             publish.send_replace(latest);
         }
     });
     saved
+}
+
+#[tokio::test]
+async fn a_save_that_failed_is_tried_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("missing/node.peers.json");
+    let known = watch::Sender::new(KnownPeers::none(Hash::ZERO, 3));
+    let mut saved = keep_saved(path.clone(), known.subscribe());
+    known.send_modify(|it| it.last_start = 7);
+    saved.changed().await.unwrap();
+    std::fs::create_dir(dir.path().join("missing")).unwrap();
+    while !path.exists() {
+        let tried = tokio::time::timeout(60 * SAVE_AGAIN_AFTER, saved.changed());
+        tried.await.expect("it is tried again").unwrap();
+    }
+    assert_eq!(KnownPeers::load(&path, Hash::ZERO, 3).last_start, 7);
 }
 
 #[test]
