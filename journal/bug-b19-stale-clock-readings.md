@@ -14,11 +14,11 @@
 sent since. That is needed because frames queue during a pause, and so arrive looking new. The echo now carries the bare time of sending, since a sum with the time held can lie in the future of a monotonic clock that was stopped.
 A leader seals and adopts nothing unless a quorum of such readings is under 150 ms old. A write is answered by the clocks of its own barrier. The node's loop reads the clock after it has taken its inputs.
 
-A detached order is judged, as the poll that it starts ends, by the median of this node's clock and of the current readings. In a large fleet those are the node's neighbours, and no majority of all.
-The times of the whole survey would be better against many wrong clocks, but a status is cached, and would have to be made anew after each pause. That was not built.
+A detached order is judged by the median of the times in the survey that it starts. A status is cached, so a node that wakes makes a new one before it answers.
+A first fix took the median of the current readings. In a large fleet those are only the node's neighbours, so a few wrong clocks could have moved it.
 
 **Tests.** In the simulator's `cutoffs` scripts, `nothing_passes_after_its_deadline_when_most_of_a_shard_wakes_from_a_pause`, `the_last_word_of_a_wrong_clock_that_has_stopped_expires_nothing` and
-`no_node_takes_an_expired_order_by_the_clocks_of_those_that_it_once_heard` failed before. `no_expired_order_is_taken_as_most_nodes_wake_from_a_pause` passed before, and only guards.
+`no_node_takes_an_expired_order_by_the_clocks_of_those_that_it_once_heard` failed before. `no_expired_order_is_taken_as_most_nodes_wake_from_a_pause` passed before, and guards the cached status.
 The order of the loop's two lines has no test. A script for a stall of every link passed on the old code, and was dropped.
 
 **Cost.** After a pause, a leader waits for one more heartbeat and round trip. Each frame has a byte or two more.
