@@ -117,6 +117,8 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         Command::Wait(wait) => {
             let (committee, id) =
                 (wait.target.committee, wait.resolve(session, Subject::Decision).await?);
+            // A fleet that has gone back before the pin is not worth waiting for.
+            session.live(committee).await?;
             wait.bound(session.client()?.wait_decision(committee, id)).await?;
             let certificate = session.decision(committee, id).await?;
             // Read last, so that it shows every freeze and revocation that was reported by now.

@@ -154,7 +154,7 @@ impl Session {
     fn note_of(&self, item: &Signable) -> Option<PathBuf> {
         let Act::Open { payload, reference: None, .. } = &item.act else { return None };
         let name = Hash::of(&[&item.epoch.genesis().0[..], &payload.0].concat());
-        Some(self.home.join(format!("unsettled/{name:.32}.open")))
+        Some(self.home.join(format!("unsettled-opens/{name:.32}")))
     }
 
     /// To sign it again would make a second decision, and both could be paid.
