@@ -35,13 +35,14 @@ impl Feeds {
                 require!(moment.may_have_new_generation(0), O, "most of the shard ran throughout");
             }
             FeedStep::Gap(cause) => {
-                let is_excused = match (cause, first.take()) {
-                    (_, Some(_)) => moment.retention.is_some() || self.has_lacked_some,
-                    (Cause::Retention, None) => moment.retention.is_some(),
+                let has_cause = match cause {
+                    Cause::Retention => moment.retention.is_some(),
                     _ => moment.upset_since(Upset::Loss, 0),
                 };
+                let may_lack =
+                    first.take().is_none() || moment.retention.is_some() || self.has_lacked_some;
                 (*reading, self.has_lacked_some) = (Reading::default(), true);
-                require!(is_excused, O, "the gap has no cause");
+                require!(has_cause && may_lack, O, "the gap has no cause");
             }
             FeedStep::Ending { number, item, outcome } => {
                 let last = std::mem::replace(&mut reading.last, number);

@@ -3,7 +3,7 @@
 mod references;
 
 use crate::client::Client;
-use crate::executor::Executor;
+use crate::executor::{Executor, SignedAt};
 use crate::inbox::Inbox;
 use crate::keys::secret;
 use crate::orders::Orders;
@@ -44,6 +44,7 @@ pub(crate) struct Load {
     pub is_calm: bool,
     /// One for each shard, or none.
     pub executors: Vec<Executor>,
+    signed_at: SignedAt,
     /// The same.
     inboxes: Vec<Inbox>,
     /// Every epoch that was founded or proposed.
@@ -81,6 +82,7 @@ impl Load {
             outcomes: BTreeMap::new(),
             is_calm: false,
             executors: Vec::new(),
+            signed_at: SignedAt::new(),
             inboxes: Vec::new(),
             epochs: BTreeMap::new(),
             old_epochs: BTreeSet::new(),
@@ -148,14 +150,20 @@ impl Load {
             let executor = self.executors.get(committee.shard(world.scenario.shards) as usize);
             if let Some(executor) = executor.filter(|_| subject == Subject::Decision) {
                 let is_signed_both_ways = self.signed_both_ways.contains(id);
-                executor.check_has(id, *outcome, is_signed_both_ways, &self.client);
+                executor.check_has(
+                    id,
+                    *outcome,
+                    is_signed_both_ways,
+                    &self.signed_at,
+                    &self.client,
+                );
             }
         }
     }
 
     fn collect(&mut self, world: &mut World, page: Outcomes) {
         let executor = &mut self.executors[page.shard as usize];
-        executor.collect(&page, &self.client);
+        executor.collect(&page, world.now(), &self.signed_at, &self.client);
         self.client.summary.add("runs", "collected", page.endings.len() as u64);
         page.gap.iter().for_each(|cause| self.client.summary.note("feed_gaps", cause));
         if !self.is_calm {
@@ -333,6 +341,7 @@ impl Load {
         let open = Open { committee, genesis: epoch.genesis(), opener, terms, payload, reference };
         let id = open.id();
         self.items.insert(id, (committee, Subject::Decision));
+        self.signed_at.entry(id).or_insert(world.now());
         if let Some(inbox) = self.inboxes.get_mut(committee.shard(world.scenario.shards) as usize) {
             inbox.note_signed(id, committee);
         }

@@ -45,7 +45,7 @@ impl Orders {
             for _ in 0..world.rng.random_range(1..=2) {
                 let order = if put.is_empty() {
                     let retention_ms = pick(&mut world.rng, RETENTIONS_MS);
-                    client.has_retention |= retention_ms.is_some();
+                    client.retention_ms = client.retention_ms.into_iter().chain(retention_ms).min();
                     Order::SetRetention { from_version, retention_ms }
                 } else {
                     let count = world.rng.random_range(0..=put.len());

@@ -41,6 +41,14 @@ fn a_gap_needs_its_cause_and_only_a_loss_gives_numbers_out_again() {
 }
 
 #[test]
+fn a_gap_in_a_second_reading_needs_its_own_cause_too() {
+    let reread = |cause| [approval(1, 10), Rewound, Gap(cause)];
+    reading(Story::new().retain(1), &reread(Cause::Loss)).breaks(Promise::O);
+    let after_a_loss = [Gap(Cause::Loss), approval(1, 10), Rewound, Gap(Cause::Retention)];
+    reading(Story::new().upset(Upset::Loss), &after_a_loss).breaks(Promise::O);
+}
+
+#[test]
 fn an_approval_that_never_comes_is_a_violation() {
     let first = epoch(1, &[1], 1, 1);
     let mut story = Story::founded(&first);
