@@ -69,7 +69,7 @@ class Client:
 
     @cached_property
     def network(self) -> Network:
-        """Read once, since its limits and its number of shards never change."""
+        """As it was first read. Its number of shards never changes, but its limits can."""
         return self.transport.get("/network", Network)
 
     def sign_genesis(self, name: str, config: Config, founders: Iterable[Signer]) -> Genesis:
