@@ -1,0 +1,21 @@
+# X4: Judges that excused too much
+
+**Found by** a reviewer of 0.3.0, a model that did not write the code, by reading.
+
+**How it showed.** No test failed, which was the fault. Under any retention the simulator's reader of the feed could miss any outcome, so it would have passed [B6](bug-b6-feed-after-repair.md).
+
+**Cause.** An excuse was a flag for the whole run, where the promise gives it only to what a loss or the retention can have taken.
+
+| Judge | It excused | Now |
+|---|---|---|
+| `sim/src/executor.rs` | Every skipped outcome and missing proof under a retention, and every outcome after one gap | Only a decision that was signed before the loss, or a whole retention before that page |
+| `check/src/feed.rs` | Any gap in a second reading, under a retention or after any shard's gap | The gap's own cause must have befallen that shard too |
+| `check/src/committee/references.rs`, `sim/src/faults/bounds.rs` | See [X3](bug-x3-weakened-tests.md) | Narrowed there. A reference is free only after a loss or a retention since its own decision was sent, as promise U says |
+| `sim/src/stalls.rs` | A stall, if the nodes that it needs are damaged, low on disk, or at either end of a cut | **Unchanged** |
+
+**Tests.** `a_gap_in_a_second_reading_needs_its_own_cause_too`, among the checker's doctored histories. It was not run on the old judge. The simulator's scripts and its 300 seeds pass under the stricter judges.
+
+**Still lenient.**
+
+- The judge of stalls. A damaged node may wait by the promises, but a low disk or one broken link should stop no shard, and only scripts hold the system to that. It was not tightened, since K3 is such a stall, and open.
+- The checker takes a gap of the retention under any retention, since its history does not say how old the missing outcomes were. The bench looks for no missed approval once any shard has had a gap.
