@@ -11,3 +11,5 @@
 **Tests.** `test_from_now_with_bookmarks_of_only_some_shards_is_a_gap` and `test_from_now_does_not_begin_while_a_shard_is_away`.
 
 **Cost.** A reader that stops before it has saved each shard's first page meets a gap in its next run.
+
+Rust's `Client::feed` had the same two holes, and now gives the gap `Loss` for each. `users/bookmarks.rs` shows the first; the second has no test. The executor judges a late start itself.

@@ -5,10 +5,13 @@ use crate::client::of_kind;
 use futures_util::future::{BoxFuture, join_all, try_join_all};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use quorate_protocol::proof::Certificate;
-use quorate_protocol::reply::Outcome;
+use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes, Proof, Selection};
 use quorate_protocol::{Failure, Refusal, Reply, Request, ShardId};
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 const WAIT_MS: u32 = 20_000;
 /// A reader with so many outcomes to go is served by a follower.
@@ -30,7 +33,9 @@ pub struct FeedOptions {
     pub selection: Selection,
     /// Where to resume, for each shard.
     pub after: Bookmarks,
-    /// A shard with no bookmark starts after its newest outcome, and not with its oldest.
+    /// A shard with no bookmark starts after its newest outcome, and not with its oldest. That is a
+    /// later "now" if other shards have bookmarks, or its first request fails, so its first page then
+    /// has the gap `Loss`.
     pub from_now: bool,
     /// Only these, so that several consumers can share the work.
     pub shards: Option<Vec<ShardId>>,
@@ -52,6 +57,8 @@ pub struct Feed {
     shards: Vec<ShardId>,
     /// The most that each shard has told of since its last gap. A later page may lag.
     newest: BTreeMap<ShardId, u64>,
+    /// Those that will start from a later "now" than the reader did, unless that is allowed.
+    late: Option<BTreeSet<ShardId>>,
     asked: FuturesUnordered<BoxFuture<'static, Answered>>,
 }
 
@@ -119,8 +126,10 @@ impl Client {
         let shards = Vec::from_iter(
             all.filter(|shard| shards.as_ref().is_none_or(|only| only.contains(shard))),
         );
+        let is_late = |it: &ShardId| from_now && !after.is_empty() && !after.contains_key(it);
         let feed = Feed {
             client: self.clone(),
+            late: Some(shards.iter().copied().filter(is_late).collect()),
             shards,
             newest: BTreeMap::new(),
             asked: FuturesUnordered::new(),
@@ -140,6 +149,11 @@ impl Feed {
         &self.shards
     }
 
+    /// For a reader that has accepted a late start of [`FeedOptions::from_now`], and wants no gap for it.
+    pub fn allowing_late_starts(self) -> Self {
+        Self { late: None, ..self }
+    }
+
     /// Also asks for the pages that follow each of the numbers `ahead`.
     fn ask(&self, client: &Client, query: FeedQuery, ahead: Vec<u64>) {
         let start = |query| client.start_page(query);
@@ -157,7 +171,17 @@ impl Feed {
         let Some(Answered { mut query, page, ahead }) = self.asked.next().await else {
             return std::future::pending().await;
         };
+        if let Some(late) = &mut self.late
+            && page.is_err()
+            && query.from_now
+            && query.after.is_none()
+        {
+            late.insert(query.shard);
+        }
         let mut page = page.inspect_err(|_| self.ask(&self.client, query.clone(), Vec::new()))?;
+        if self.late.as_mut().is_some_and(|late| late.remove(&query.shard)) {
+            page.gap = Some(GapCause::Loss);
+        }
         let span = query.after.map_or(0, |it| page.bookmark.number.saturating_sub(it.number));
         for (after, later) in ahead {
             later.into_iter().for_each(|later| join(&mut page, after, later));
@@ -202,7 +226,7 @@ mod tests {
     use super::*;
     use quorate_crypto::Hash;
     use quorate_protocol::Id;
-    use quorate_protocol::reply::{GapCause, Tally};
+    use quorate_protocol::reply::Tally;
 
     /// Outcomes `after + 1` to `last`, of 1,000.
     fn page(after: u64, last: u64) -> Outcomes {

@@ -177,7 +177,8 @@ impl Executor {
         self.drop_lost_holds(client).await?;
         let after = self.machine.bookmarks().clone();
         let options = FeedOptions { selection, after, from_now, shards: Some(shards) };
-        Ok((persist(host, once, async || Ok(client.feed(options.clone()).await?)).await?, count))
+        let feed = persist(host, once, async || Ok(client.feed(options.clone()).await?)).await?;
+        Ok((feed.allowing_late_starts(), count))
     }
 
     async fn drop_lost_holds(&mut self, client: &Client) -> Result<()> {

@@ -3,7 +3,7 @@
 //! A bookmark passes over every outcome before it, so a wrong one skips payments in silence. Its
 //! text therefore names the feed that it is a place in, and ends with a checksum.
 
-use super::Ending;
+use super::{Ending, Selection};
 use crate::prefixes::fingerprint;
 use crate::{Generation, Id, Millis, Name, Prefixes, Refusal, ShardId};
 use quorate_crypto::Hash;
@@ -30,12 +30,13 @@ pub struct Bookmark {
     pub feed: Option<FeedName>,
 }
 
-/// One shard's feed, as one credential sees it.
+/// A selection of one shard's feed, as one credential sees it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct FeedName {
     network: u32,
     shard: ShardId,
-    /// Of the part that the credential may read, or 0 if it may read all that was asked for.
+    /// Of the part that the credential may read, or 0 if it may read all that was asked for. A
+    /// committee or a prefix is [mixed in](Self::selecting).
     scope: u32,
 }
 
@@ -46,17 +47,30 @@ impl FeedName {
         Self { network: fingerprint(network), shard, scope }
     }
 
-    /// Refuses a bookmark that is a place in another feed.
-    pub fn check(self, bookmark: Bookmark) -> Result<(), Refusal> {
-        let Some(theirs) = bookmark.feed.filter(|it| *it != self) else { return Ok(()) };
+    /// The name of the part of this feed that `selection` wants.
+    pub fn selecting(self, selection: &Selection) -> Self {
+        if selection.committee.is_none() && selection.prefix.is_none() {
+            return self;
+        }
+        let text = |name: Option<Name>| name.map_or(String::new(), |it| it.to_string());
+        let all =
+            format!("{:x},{},{}", self.scope, text(selection.committee), text(selection.prefix));
+        Self { scope: fingerprint(Hash::of(all.as_bytes())), ..self }
+    }
+
+    /// Refuses a bookmark that is a place neither in `selection` nor in this whole feed, whose reader has
+    /// passed over nothing. Release 0.3.0 gave every selection the name of the whole.
+    pub fn check(self, selection: &Selection, bookmark: Bookmark) -> Result<(), Refusal> {
+        let is_other = |it: &Self| ![self, self.selecting(selection)].contains(it);
+        let Some(theirs) = bookmark.feed.filter(is_other) else { return Ok(()) };
         Err(Refusal::invalid(if theirs.network != self.network {
             format!("the bookmark is of another network, whose id starts {:08x}", theirs.network)
         } else if theirs.shard != self.shard {
             format!("the bookmark is of shard {}, and this is shard {}", theirs.shard, self.shard)
         } else {
             format!(
-                "the bookmark was given under another scope, so outcomes would be skipped; \
-                 put the credential's scope back, or accept that and resume after {}",
+                "the bookmark was given under another scope, committee or prefix, so outcomes would be \
+                 skipped; put that back, or accept that and resume after {}",
                 bookmark.unnamed()
             )
         }))
@@ -236,14 +250,29 @@ mod tests {
 
     #[test]
     fn a_bookmark_of_another_feed_is_refused_by_name() {
-        assert_eq!(feed("ours", 3, None).check(bookmark()), Ok(()));
+        let all = &Selection::default();
+        assert_eq!(feed("ours", 3, None).check(all, bookmark()), Ok(()));
         for (other, saying) in [
             (feed("theirs", 3, None), "of another network"),
             (feed("ours", 4, None), "of shard 3, and this is shard 4"),
             (feed("ours", 3, Some("acme-")), "resume after 900.2.7.1800000000000"),
         ] {
-            assert!(other.check(bookmark()).unwrap_err().to_string().contains(saying));
-            assert_eq!(other.check(bookmark().unnamed()), Ok(()));
+            assert!(other.check(all, bookmark()).unwrap_err().to_string().contains(saying));
+            assert_eq!(other.check(all, bookmark().unnamed()), Ok(()));
+        }
+    }
+
+    #[test]
+    fn a_bookmark_suits_its_own_selection_and_that_of_the_whole_feed_suits_any() {
+        let (whole, [a, b]) = (feed("ours", 3, None), ["a", "b"].map(|it| it.parse().ok()));
+        let selections = [(None, None), (a, None), (b, None), (None, a), (None, b)]
+            .map(|(committee, prefix)| Selection { committee, prefix, ..Selection::default() });
+        for given in &selections {
+            let bookmark = Bookmark { feed: Some(whole.selecting(given)), ..bookmark() };
+            for asked in &selections {
+                let suits = given == asked || *given == Selection::default();
+                assert_eq!(whole.check(asked, bookmark).is_ok(), suits, "{given:?}, {asked:?}");
+            }
         }
     }
 }

@@ -167,7 +167,8 @@ impl ShardState {
     fn name_feed(&self, query: &FeedQuery, scope: &Prefixes) -> Result<FeedName, Refusal> {
         let cut_to = query.selection.cut_to(scope)?;
         let name = FeedName::new(self.fleet_genesis.network(), self.shard, cut_to.as_ref());
-        query.after.map_or(Ok(()), |bookmark| name.check(bookmark)).map(|()| name)
+        query.after.map_or(Ok(()), |bookmark| name.check(&query.selection, bookmark))?;
+        Ok(name.selecting(&query.selection))
     }
 
     /// Whether every outcome that waited for no more than this `length` of the ledger has its number.
