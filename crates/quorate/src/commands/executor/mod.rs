@@ -54,7 +54,7 @@ pub struct Args {
     /// With --once, pass the approvals that are lost or past the retention by now
     // It is off because what is missing is then never paid. It needs --once, so that no supervisor
     // gives it again at the next gap (journal/executor-machine.md).
-    #[arg(long, requires = "once")]
+    #[arg(long, requires = "once", conflicts_with = "listen")]
     allow_gaps: bool,
     /// Put the whole certificate in each line
     #[arg(long)]

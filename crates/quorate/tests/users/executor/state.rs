@@ -162,7 +162,9 @@ fn a_leave_to_pass_gaps_is_for_one_run_and_names_a_held_approval_that_is_gone() 
     desk.json(&format!("quorate decision approve treasury {id} -p bob"));
     assert_eq!(desk.execute(HELD, "--allow-gaps", "HELD"), NOTHING);
     assert_eq!(desk.execute(HELD, "--allow-gaps", "are held"), NOTHING);
-    desk.exits(2, &format!("timeout 60 {EXECUTOR} --allow-gaps -- true"), "--once");
+    for (options, saying) in [("", "--once"), ("--listen 127.0.0.1:0", "--listen")] {
+        desk.exits(2, &format!("timeout 60 {EXECUTOR} --allow-gaps {options} -- true"), saying);
+    }
     let _stopper = lose_and_restore(&desk);
     assert_eq!(desk.execute(0, &format!("{RESTORED} --allow-gaps"), &id), NOTHING);
     assert!(desk.waiting().is_empty());

@@ -1,0 +1,67 @@
+//! Tunnels and slow links, with no node.
+
+use super::*;
+use quorate_crypto::{Hash, SecretKey};
+use quorate_protocol::fleet::Node;
+use quorate_protocol::reply::NetworkView;
+use quorate_protocol::stream::FeedQuery;
+use std::net::TcpListener;
+
+fn file(address: &str) -> ClusterFile {
+    let (hash, key) = (Hash::ZERO, SecretKey::from_seed([1; 32]).public_key());
+    let node = format!("{{ id = 0, key = '{key}', address = '{address}' }}");
+    let text =
+        format!("version = 1\nnetwork = '{hash}'\nfleet_genesis = '{hash}'\nnodes = [{node}]");
+    toml::from_str(&text).unwrap()
+}
+
+#[test]
+fn a_tunnel_is_tried_again_after_the_rosters_address_has_failed() {
+    let (file, now) = (file("tunnel:1"), Instant::now());
+    let node = Node {
+        id: 0,
+        key: file.nodes[0].key,
+        peer_address: String::new(),
+        client_address: "walled:1".into(),
+        zone: String::new(),
+    };
+    let view = NetworkView {
+        network: file.network,
+        limits: Default::default(),
+        retention_ms: None,
+        replicas: 1,
+        roster_version: 1,
+        next_node: 1,
+        nodes: vec![node],
+        written_off: Vec::new(),
+        shards: Vec::new(),
+    };
+    let mut routes = Routes::new(&file, None, 1);
+    for expected in ["tunnel:1", "walled:1", "tunnel:1", "walled:1"] {
+        routes.adopt(&view);
+        assert_eq!(routes.address(0), expected);
+        routes.mark_down(0, now);
+        routes.turn_address(0);
+    }
+}
+
+#[tokio::test]
+async fn a_page_that_is_arriving_is_waited_for_until_it_stops() {
+    const PATIENCE: u32 = 10;
+    let mute = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, now) = (mute.local_addr().unwrap().to_string(), Instant::now());
+    let dialer = Dialer::new(&file(&address)).unwrap();
+    let mut link = Link::open(&dialer, (0, 0), &address, &unbounded_channel().0);
+    link.vigil.note_heard();
+    let page = Request::Outcomes(FeedQuery::default().into());
+    link.push(Job::new(page, None, Sink::Nobody, now, Duration::ZERO), Default::default());
+    for tick in 0..1000 {
+        if tick % 5 == 0 {
+            link.vigil.note_piece();
+        }
+        assert_eq!(link.tick(PATIENCE), Condition::Fine);
+        assert!(link.take_expired(now).is_empty());
+    }
+    assert_eq!((0..200).map(|_| link.tick(PATIENCE)).last(), Some(Condition::Gone));
+    assert_eq!(link.take_expired(now).len(), 1);
+}
