@@ -17,7 +17,7 @@ would then leave every node remembering more than any holds, and with one node d
 ledger. With the hash, no ballot is needed, and only a rotation of that committee writes the file.
 
 **Tests.** `a_retired_fleet_committee_cannot_write_off_the_last_holders_of_its_successor`, in the simulator, for a wiped and for a rolled-back disk.
-It failed before. `a_retired_fleet_key_writes_off_nobody_after_a_disk_is_replaced` covers the file, on real processes. Both scripts pass.
+It failed before. `a_retired_fleet_key_writes_off_nobody_after_a_disk_is_replaced` covers the file, on real processes, and fails with `mutants/node-forgets-the-fleet-epoch.patch`. Both scripts pass.
 
 **Cost.** One more sync on each node when the fleet committee rotates. If most disks go back to before its last rotation and a node is dead too, no write-off can be given.
 

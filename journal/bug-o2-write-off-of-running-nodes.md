@@ -21,3 +21,4 @@ in the simulator. Both failed before. The second is a case that no script had: t
 **Cost.** A write-off of a node that fell silent without closing its connections waits up to 1.5 s. A status takes a second wave while removed nodes are needed.
 
 **Left.** A node that is cut from every peer looks dead to the service, and so does one that only mends a ledger. The command refuses either if it can reach it.
+A removed node still tells others when its log is stuck (`tell_if_stuck`). The survey now hears that from the node itself: the planted bug for that path survived, and was deleted. The path could go too.

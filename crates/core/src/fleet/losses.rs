@@ -76,7 +76,7 @@ impl Losses {
             };
             let is_stuck = |node: NodeId| log(node).is_some_and(|it| it.is_stuck);
             let survivors = || placement.nodes().filter(|node| !gone.contains(node));
-            // A removed node is in no survey, so its silence is harmless only if it could not be elected.
+            // The silence of a removed node is harmless only if it could not be elected.
             let has_spoken = |node| {
                 statuses.contains_key(&node)
                     || is_stuck(node)

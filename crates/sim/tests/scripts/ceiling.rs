@@ -160,7 +160,7 @@ fn a_rebuild_is_not_admitted_on_the_word_of_wiped_witnesses() {
 }
 
 /// Two replicas of three are removed, and the shard goes joint out of the fleet's hearing. Then the third
-/// dies, with a newcomer. The fleet's record names only nodes that no survey asks.
+/// dies, with a newcomer. The fleet's record names no living node of the roster.
 #[test]
 fn a_shard_is_known_as_lost_though_its_record_names_no_node_of_the_roster() {
     let mut script = Script::new(Scenario::calm(11, 3, 1));

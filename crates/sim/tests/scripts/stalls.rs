@@ -134,7 +134,7 @@ fn a_replica_that_has_much_left_to_apply_is_not_ready() {
     assert!(wait < 2000, "{wait} ms");
 }
 
-/// No survey asks a removed node, so the status would show a shard with no leader.
+/// Clients avoid a removed node, and a survey may miss it.
 #[test]
 fn a_removed_leader_that_nobody_can_replace_hands_over() {
     let mut script = Script::new(Scenario::calm(6, 5, 1));
