@@ -12,6 +12,8 @@ from .record import Backup, Command, Upset, now
 from .rollbacks import Bait
 from .stage import Stage
 
+_PROVE = ("committee", "prove")
+
 
 async def _command(stage: Stage, purpose: str, *arguments: object) -> None:
     """Runs it as an operator with no pins, so that only the fleet can refuse it."""
@@ -81,26 +83,27 @@ async def restore_a_backup(stage: Stage) -> None:
                 newest = {name: _last_epoch(file) for name, file in chains.items()}
                 stage.recorder.add(Backup(start, end, now(), newest))
                 await cluster.refresh()
+                await _prove(stage, *later)
                 await stage.reads(stage.nodes)
                 await asyncio.gather(*(bait.end_otherwise() for bait in baits))
                 await stage.whole()
     await stage.progress()
     await stage.expect("the executor ends", programs.execute(stage, "behind.json"))
-    await _prove(stage, left, *later)
+    await _command(stage, "prove a chain that the restored fleet has left", *_PROVE, left)
     await _command(stage, "replace a backup that holds more", "fleet", "backup", "--out", folder)
     await _verify(stage, folder)
     await _command(stage, "back up", "fleet", "backup", "--out", cluster.beside("backup.restored"))
 
 
-async def _prove(stage: Stage, left: Path, in_time: Path, too_late: Path) -> None:
-    prove, show = ("committee", "prove"), ("committee", "show")
-    await _command(stage, "prove a chain that the restored fleet has left", *prove, left)
-    await _command(stage, "prove a later chain", *prove, in_time)
+async def _prove(stage: Stage, in_time: Path, too_late: Path) -> None:
+    """Until proving is closed, the restored fleet takes nothing new."""
+    show = ("committee", "show")
+    await _command(stage, "prove a later chain", *_PROVE, in_time)
     await _command(stage, "show a proved committee", *show, in_time.stem)
     key = stage.cluster.file.parent / "old/fleet/operator.key"
     closing = stage.cluster.fleet("close-proving", "--key", key, "--yes")
     await stage.expect("proving is closed", closing)
-    await _command(stage, "prove a chain once proving is closed", *prove, too_late)
+    await _command(stage, "prove a chain once proving is closed", *_PROVE, too_late)
     await _command(stage, "show a committee that was not proved", *show, too_late.stem)
 
 

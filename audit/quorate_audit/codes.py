@@ -36,6 +36,7 @@ CODES = {
     "too_late": _CONFLICT,
     "wrong_parent": _CONFLICT_FOR_NOW,
     "frozen": _CONFLICT_FOR_NOW,
+    "on_hold": _CONFLICT_FOR_NOW,
     "wrong_generation": _CONFLICT_FOR_NOW,
     "interrupted": Code(410, "OUT_OF_RANGE"),
     "cursor_expired": Code(410, "OUT_OF_RANGE"),

@@ -53,6 +53,7 @@ fn classify(failure: &Failure) -> (&'static str, Class) {
             AlreadyVoted { .. } => ("already_voted", CONFLICT),
             AlreadyApproved => ("already_approved", CONFLICT),
             Frozen { .. } => ("frozen", CONFLICT),
+            OnHold { .. } => ("on_hold", CONFLICT),
             TooLate { .. } => ("too_late", CONFLICT),
             OrderRefused { .. } => ("order_refused", CONFLICT),
             Unrecognized { .. } => ("unrecognized", CONFLICT),

@@ -143,7 +143,9 @@ impl Decision {
             }
             (
                 Ask::Submit(_),
-                Answer::Refused(Refusal::NotAnOpener { .. } | Refusal::Frozen { .. }),
+                Answer::Refused(
+                    Refusal::NotAnOpener { .. } | Refusal::Frozen { .. } | Refusal::OnHold,
+                ),
             ) => self.item.refuse(false, moment.sent),
             (_, &Answer::Refused(refusal)) => self.item.handle_refusal(ask, refusal, moment),
             _ => Err(breach!(Protocol, "the answer does not fit the request")),

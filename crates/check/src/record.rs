@@ -389,6 +389,8 @@ pub enum Refusal {
     Frozen {
         epoch: u64,
     },
+    /// A loss may have taken the decision that has its reference.
+    OnHold,
     TooLate,
     TooFarAhead,
     /// The number is what the network allows.

@@ -196,6 +196,7 @@ pub fn refusal(refusal: &Refusal, limits: &Limits) -> Answer {
         Refusal::DecisionEnded { tally: last } => To::DecisionEnded(tally(&last)),
         Refusal::ProposalEnded { outcome: last } => To::ProposalEnded(outcome(last)),
         Refusal::Frozen { epoch } => To::Frozen { epoch },
+        Refusal::OnHold { .. } => To::OnHold,
         Refusal::TooLate { .. } => To::TooLate,
         Refusal::TooFarAhead { .. } => To::TooFarAhead,
         Refusal::LimitReached { ref name, .. } => match limit(name, limits) {

@@ -83,6 +83,9 @@ pub enum Refusal {
     Forbidden { reason: String },
     #[error("the reference is taken by decision {id}, which has another payload")]
     ReferenceTaken { id: Box<Id> },
+    /// A restore or a loss may have taken what would forbid it, and nobody who knows has spoken yet.
+    #[error("{reason}")]
+    OnHold { reason: String },
     /// Made by a client, for a refusal or the reply to a read that only a newer release knows.
     #[error("{reason}")]
     #[schemars(skip)]
@@ -118,6 +121,7 @@ impl Refusal {
                 | Self::WrongGeneration { .. }
                 | Self::NotAnOpener { .. }
                 | Self::Frozen { .. }
+                | Self::OnHold { .. }
                 | Self::TooFarAhead { .. }
                 | Self::LimitReached { .. }
                 | Self::OrderRefused { .. }

@@ -290,6 +290,7 @@ oneofs! {
         Unauthenticated { reason }
         AlreadyApproved {}
         Forbidden { reason }
+        OnHold { reason }
         ReferenceTaken { id },
         not Unrecognized
     }

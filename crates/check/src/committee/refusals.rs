@@ -4,7 +4,7 @@ use super::Committee;
 use crate::generations::Claim;
 use crate::item::Item;
 use crate::moment::Moment;
-use crate::record::{Ask, Epoch, Fact, ItemId, Limit, Refusal};
+use crate::record::{Ask, Epoch, Fact, ItemId, Limit, Refusal, Upset};
 use crate::violation::{Checked, breach, require};
 
 /// What a lane has sent to all its committees.
@@ -78,6 +78,10 @@ impl Committee {
                 self.check_reachable(epoch)?;
                 require!(self.may_be(epoch, |it| it.frozen), P2, "epoch {epoch} is not frozen");
                 self.chain.show_live(epoch, moment.sent, moment.at)
+            }
+            (_, Refusal::OnHold) => {
+                require!(moment.upset_since(Upset::Loss, 0), Justification, "nothing was lost");
+                Ok(())
             }
             (Ask::Submit(_), Refusal::Stale { live } | Refusal::WrongParent { live }) => {
                 self.check_reachable(live)

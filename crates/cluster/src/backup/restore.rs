@@ -278,6 +278,7 @@ fn report(manifest: &Manifest, later: &Later) -> String {
         text += &format!("  the credential {name} has a new token, in {TOKENS}/{name}\n");
     }
     text + "Decisions and proposals that had not ended by then read `interrupted`.\n\
-        WARNING: any other committee that rotated since is back at its old epoch, removed keys included, \
-        until someone runs `quorate committee prove` with its chain."
+        Any other committee that rotated since is back at its old epoch, removed keys included. So the \
+        fleet takes nothing new yet. Give each later chain to `quorate committee prove`, make sure that \
+        the old fleet is off for good, and then have the fleet committee run `quorate fleet close-proving`."
 }

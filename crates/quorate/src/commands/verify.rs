@@ -7,7 +7,7 @@ use super::audit::{Coverage, Entry};
 use super::holds::Holds;
 use super::{decision, not_held, succeeded};
 use crate::describe::{self, count, fields};
-use crate::exit::{unverified, usage};
+use crate::exit::{Stop, unverified, usage};
 use crate::files::{self, parse_json};
 use crate::hindsight::Hindsight;
 use crate::session::Session;
@@ -15,7 +15,7 @@ use crate::terminal;
 use crate::verified::portable::{learn_roster, unpack};
 use crate::verified::timeline::{self, Signers, When};
 use crate::verified::{contradiction, epoch_in, proof_error};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use quorate_crypto::{BulkVerifier, Hash, PublicKey};
 use quorate_protocol::proof::{Certificate, Chain, Trust};
 use quorate_protocol::reply::Outcome;
@@ -23,7 +23,7 @@ use quorate_protocol::{Clearance, Epoch, EpochNumber, Id, Link, Millis, Name};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::{json, value::RawValue};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -97,6 +97,8 @@ struct Findings {
 struct Verifier<'a> {
     session: &'a Session,
     trust: Trust,
+    /// Keys on whose receipt nothing is to be paid.
+    departed: BTreeSet<PublicKey>,
     signatures: BulkVerifier,
     committees: BTreeMap<Name, Findings>,
     /// Each decision's committee, and the most that a certificate says of it.
@@ -111,6 +113,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     let mut verifier = Verifier {
         session,
         trust: session.offline_trust()?,
+        departed: if args.approved { session.departed_keys()? } else { BTreeSet::new() },
         signatures: BulkVerifier::default(),
         committees: BTreeMap::new(),
         seen: HashMap::new(),
@@ -310,6 +313,13 @@ impl Verifier<'_> {
         let captured = epoch_in(&findings.chain, number).ok_or_else(no_chain)?;
         let outcome =
             certificate.verify(&self.trust, captured, &self.signatures).map_err(proof_error)?;
+        if self.departed.contains(&certificate.receipt.key) {
+            bail!(Stop::Undecided(format!(
+                "the receipt is by {}, which has left the fleet and may be in anyone's hands; \
+                 `quorate decision certificate` fetches a new one",
+                certificate.receipt.key
+            )));
+        }
         if outcome != Outcome::Approved {
             self.not_approved = Some(outcome);
         }

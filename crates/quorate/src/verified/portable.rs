@@ -6,12 +6,14 @@ use crate::exit::unverified;
 use crate::files::parse_json;
 use crate::session::Session;
 use anyhow::Result;
+use quorate_crypto::PublicKey;
 use quorate_protocol::Clearance;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, Receipt, Trust};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// A chain or a certificate, as it is saved.
 #[derive(Serialize)]
@@ -49,6 +51,18 @@ impl Session {
         let trust = self.cluster()?.trust();
         let remembered = self.pins.roster(self.cluster()?);
         Ok(remembered.and_then(|history| trust.extended(&history).ok()).unwrap_or(trust))
+    }
+
+    /// The keys that this machine knows to have left the fleet. They may be in anyone's hands.
+    pub fn departed_keys(&self) -> Result<BTreeSet<PublicKey>> {
+        let file = self.cluster()?;
+        let mut departed = BTreeSet::from_iter(file.retired_keys.iter().copied());
+        if let Some(history) = self.pins.roster(file) {
+            let present = BTreeSet::from_iter(history.nodes().iter().map(|node| node.key));
+            let ever = BTreeSet::from_iter(history.entries().map(|node| node.key));
+            departed.extend(&ever - &present);
+        }
+        Ok(departed)
     }
 }
 

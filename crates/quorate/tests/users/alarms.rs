@@ -380,6 +380,7 @@ fn a_watch_gets_past_proposals_whose_epoch_or_committee_a_restore_has_lost() {
         desk.ok(&watch_apart(about, "-c net/cluster.toml --count 0"));
     }
     let _stopper = lose_and_restore(&desk);
+    crate::backup::close_proving(&desk, "restored");
     let told = WATCHES.map(|about| desk.exits(6, &watch_apart(about, RESTORED), &thaw));
     assert!(told[1].contains(&recovery), "{}", told[1]);
     desk.ok(&format!("quorate committee forget vault -y {RESTORED}"));
@@ -402,6 +403,7 @@ fn a_watch_tells_an_epoch_whose_number_it_has_told_of_another_and_pages_the_fork
     remove("carol", "");
     desk.exits(0, &watch("-c net/cluster.toml --count 3"), "epoch 2 is live");
     let _stopper = lose_and_restore(&desk);
+    crate::backup::close_proving(&desk, "restored");
     let show = format!("QUORATE_HOME=pager quorate committee show treasury {RESTORED}");
     desk.exits(7, &show, "a rewind or a fork");
 

@@ -116,6 +116,7 @@ fn after_a_restore_no_key_that_could_sign_is_left_out() {
     check(later_ms, Some(json!([2, [["carol", "restore"]]])));
     desk.exits(0, &format!("quorate verify chain.json --at {}", time(later_ms)), "A restore would");
 
+    crate::backup::close_proving(&desk, "restored");
     desk.json(&format!("{UNPINNED} {rotate} --drill"));
     check(later_ms, Some(json!([3, []])));
 }

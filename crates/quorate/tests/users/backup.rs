@@ -92,6 +92,13 @@ pub fn remove_carol(desk: &Desk, committee: &str) {
     desk.ok(&format!("quorate committee history {committee} --out {committee}.json"));
 }
 
+/// Lets the fleet that was restored into `dir` take new requests.
+pub fn close_proving(desk: &Desk, dir: &str) {
+    desk.json(&format!(
+        "QUORATE_HOME=elsewhere quorate fleet close-proving -k net/fleet/operator.key -c {dir}/cluster.toml --timeout 60s"
+    ));
+}
+
 pub fn approve(desk: &Desk, options: &str) -> String {
     desk.id(&format!(
         "quorate decision open treasury pay --approve -k alice.key -k bob.key {options}"
@@ -115,6 +122,7 @@ fn a_restore_is_a_loss_to_an_executor_whether_it_was_behind_the_backup_or_ahead(
         "quorate cluster down --dir net && quorate cluster restore --from backup --dir restored",
     );
     desk.ok("quorate cluster up --dir restored");
+    close_proving(&desk, "restored");
 
     let paid = approve(&desk, RESTORED);
     for state in ["behind", "ahead", "new"] {
@@ -180,13 +188,10 @@ fn a_backup_under_load_outlives_every_node() {
     desk.ok(&format!("quorate verify treasury.json paid.json {RESTORED}"));
     desk.exits(3, &format!("quorate audit export treasury --out all.json {RESTORED}"), "lost");
 
-    let stolen = desk.id(&format!("{UNPINNED} decision open vault theft -k carol.key"));
+    let theft = format!("{UNPINNED} decision open vault theft -k carol.key -y");
+    desk.exits(3, &theft, "takes nothing new");
     desk.follow(PAGE, "Proving a later epoch");
-    assert_eq!(
-        desk.json(&format!("{UNPINNED} decision show vault {stolen}"))["outcome"],
-        "interrupted"
-    );
-    desk.exits(3, &format!("{UNPINNED} decision open vault theft -k carol.key -y"), "");
+    assert!(!desk.exits(3, &theft, "").contains("takes nothing new"));
 
     approve(&desk, RESTORED);
     desk.ok("mv keys restored/fleet && quorate cluster grow --dir restored --nodes 1");
@@ -251,6 +256,7 @@ fn a_restore_behind_tls_takes_no_rival_chain_and_can_be_restored_in_turn() {
         Runtime::new().unwrap().block_on(async { connect(&desk, "restored").prove(chain).await });
     assert!(refusal.unwrap_err().to_string().contains("not signed by a trusted node"));
 
+    close_proving(&desk, "restored");
     desk.json(&format!(
         "{UNPINNED} rotation propose treasury --remove bob --approve -k alice.key -k carol.key"
     ));

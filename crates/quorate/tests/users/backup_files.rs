@@ -1,6 +1,6 @@
 //! A backup's directory: success means that it restores, and nothing in it is lost to a later backup.
 
-use crate::backup::{RESTORED, Stopper, approve, connect};
+use crate::backup::{RESTORED, Stopper, approve, close_proving, connect};
 use crate::desk::{Desk, ONE_NODE, treasury};
 use quorate_protocol::stream::{FeedQuery, Selection};
 use quorate_protocol::{Choice, Open, Payload, Reply, Request, Subject, Vote};
@@ -212,6 +212,7 @@ fn an_entry_that_is_damaged_on_every_node_stops_no_backup_and_is_kept_by_an_earl
     let partial = Stopper(&desk, "partial");
     desk.exits(0, "quorate cluster restore --from other --dir partial", "lacks entry");
     desk.ok("quorate cluster up --dir partial");
+    close_proving(&desk, "partial");
     approve(&desk, "--cluster partial/cluster.toml");
     drop(partial);
     assert_eq!(desk.json(BACK_UP)["missing"], Value::Array(Vec::new()));

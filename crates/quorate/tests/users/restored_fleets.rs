@@ -1,6 +1,6 @@
 //! What a restored fleet holds, and who is taken for one of its own.
 
-use crate::backup::{RESTORED, Stopper, UNPINNED, approve, connect, remove_carol};
+use crate::backup::{RESTORED, Stopper, UNPINNED, approve, close_proving, connect, remove_carol};
 use crate::desk::{BINARY, Desk, ONE_NODE, treasury};
 use crate::restores::{fleet_file, lose_and_restore, with_a_vote_added};
 use quorate_client::ClusterFile;
@@ -253,4 +253,65 @@ fn a_backup_keeps_to_a_rate_that_is_below_the_number_of_shards() {
     desk.ok(&format!("sed -i '1i token = \"{token}\"' net/cluster.toml"));
     desk.ok("quorate cluster up --dir net");
     desk.json("quorate fleet backup --out backup --cluster net/cluster.toml");
+}
+
+#[test]
+fn a_restored_fleet_takes_nothing_new_until_its_committee_closes_proving() {
+    let desk = treasury(ONE_NODE);
+    let paid = approve(&desk, "");
+    desk.json("quorate fleet backup --out backup");
+    let found = "committee found vault alice.pub bob.pub carol.pub --threshold 2 -k alice.key -k bob.key -k carol.key";
+    desk.json(&format!("quorate {found}"));
+    ["treasury", "vault"].into_iter().for_each(|name| remove_carol(&desk, name));
+    let _stopper = lose_and_restore(&desk);
+
+    let open = |key| format!("decision open treasury pay -k {key}.key");
+    let propose = "rotation propose treasury --drill -k alice.key";
+    let assert_held = |requests: &[&str]| {
+        for request in requests {
+            desk.exits(3, &format!("{UNPINNED} {request} --yes --json"), "on_hold");
+        }
+    };
+    assert_held(&[&open("carol"), propose, found]);
+    desk.ok(&format!("{UNPINNED} decision certificate treasury {paid}"));
+    desk.ok(&format!("{UNPINNED} committee prove treasury.json vault.json"));
+    desk.ok("quorate cluster down --dir restored && quorate cluster up --dir restored");
+    assert_held(&[&open("alice"), propose]);
+
+    close_proving(&desk, "restored");
+    desk.json(&format!("{UNPINNED} {}", open("alice")));
+    assert_eq!(desk.json(&format!("{UNPINNED} committee show vault"))["epoch"], 2);
+}
+
+#[test]
+fn a_fleet_committee_that_was_frozen_in_the_backup_thaws_and_closes_proving() {
+    let desk = treasury(ONE_NODE);
+    let rotate = |change| format!("rotation propose fleet {change} --approve {OPERATOR}");
+    desk.ok(&format!("quorate {} && quorate fleet backup --out backup", rotate("--freeze")));
+    let _stopper = lose_and_restore(&desk);
+    desk.ok(&format!("{UNPINNED} {}", rotate("--unfreeze")));
+    close_proving(&desk, "restored");
+    approve(&desk, RESTORED);
+}
+
+#[test]
+fn a_node_with_very_many_shards_reports_them_all_and_is_backed_up() {
+    let desk = Desk::with_cluster("--nodes 1 --shards 900 --timeout 120s", &[]);
+    desk.ok(&format!("{HEALTHY} --cluster net/cluster.toml"));
+    desk.json("quorate fleet backup --out backup --cluster net/cluster.toml");
+}
+
+#[test]
+#[should_panic(expected = "open bug N8: ")]
+fn a_new_node_of_a_restored_fleet_may_take_the_address_of_a_lost_one() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate fleet backup --out backup");
+    let _stopper = lose_and_restore(&desk);
+    desk.ok("quorate cluster prepare --dir restored --nodes 1");
+    let address = |nodes: &Value| nodes[0]["peer_address"].as_str().unwrap().to_owned();
+    let lost = address(&manifest(&desk, "backup")["network"]["nodes"]);
+    let own = address(&serde_json::from_str(&desk.read("restored/joining.json")).unwrap());
+    desk.write("joining.json", desk.read("restored/joining.json").replace(&own, &lost));
+    let (_, said) = desk.run(&format!("{UNPINNED} fleet add joining.json {OPERATOR} --timeout 5s"));
+    assert!(!said.contains("another node has its"), "open bug N8: {said}");
 }

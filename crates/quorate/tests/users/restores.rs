@@ -6,8 +6,11 @@ use quorate_client::ClusterFile;
 use quorate_cluster::reserve_ports;
 use quorate_crypto::SecretKey;
 use quorate_protocol::proof::{Chain, TimeReceipt};
-use quorate_protocol::{Choice, Endorsement, Id, Link, Proposal, Signed, Subject, Vote, Wait};
-use std::sync::Arc;
+use quorate_protocol::{
+    Choice, Endorsement, Id, Link, Proposal, Signed, Subject, Vote, Wait, checked,
+};
+use serde_json::Value;
+use std::{fs, sync::Arc};
 use tokio::runtime::Runtime;
 
 const BACK_UP: &str = "quorate fleet backup --out backup";
@@ -18,6 +21,24 @@ pub fn lose_and_restore(desk: &Desk) -> Stopper<'_> {
     desk.ok(
         "quorate cluster down --dir net && quorate cluster restore --from backup --dir restored",
     );
+    let stopper = Stopper(desk, "restored");
+    desk.ok("quorate cluster up --dir restored");
+    stopper
+}
+
+/// The same as release 0.3.0 did it. Such a fleet has no id, and takes new requests beside proofs.
+fn lose_and_restore_without_an_id(desk: &Desk) -> Stopper<'_> {
+    desk.ok(
+        "quorate cluster down --dir net && quorate cluster restore --from backup --dir restored",
+    );
+    let mut stand_ins: Value = checked::open(&desk.read("restored/stand-ins.json")).unwrap().value;
+    stand_ins.as_object_mut().unwrap().remove("restore").unwrap();
+    desk.write("restored/stand-ins.json", stand_ins.to_string());
+    desk.ok("sed -i /^restore/d restored/cluster.toml && rm restored/nodes/*/data/owner");
+    let path = desk.path("restored/nodes/0/node.peers.json");
+    let mut peers: Value = checked::open(&fs::read_to_string(&path).unwrap()).unwrap().value;
+    peers["network"] = stand_ins["earlier"]["network"].take();
+    fs::write(path, checked::seal(&peers)).unwrap();
     let stopper = Stopper(desk, "restored");
     desk.ok("quorate cluster up --dir restored");
     stopper
@@ -87,7 +108,7 @@ fn a_rival_chain_is_refused_however_far_the_restored_committee_has_gone() {
     let desk = treasury(ONE_NODE);
     desk.json(BACK_UP);
     remove_carol(&desk, "treasury");
-    let _stopper = lose_and_restore(&desk);
+    let _stopper = lose_and_restore_without_an_id(&desk);
     for change in ["--threshold 1", "--threshold 2"] {
         desk.json(&format!(
             "{UNPINNED} rotation propose treasury {change} --approve -k alice.key -k bob.key"
@@ -133,7 +154,7 @@ fn the_key_of_a_lost_node_gets_no_takeover_past_a_lock_or_a_veto() {
     ["old", "waiting"].iter().for_each(|name| drop(desk.json(&found("quorate", name))));
     let waiting = desk.id(&propose("quorate", "waiting"));
     desk.json(BACK_UP);
-    let _stopper = lose_and_restore(&desk);
+    let _stopper = lose_and_restore_without_an_id(&desk);
     desk.json(&found(UNPINNED, "new"));
     let vetoed = |name| {
         let id = desk.id(&propose(UNPINNED, name));

@@ -88,6 +88,27 @@ fn proofs_from_either_side_of_a_rekey_verify_against_the_files_of_both() {
 }
 
 #[test]
+fn nothing_is_paid_on_the_receipt_of_a_key_that_has_left() {
+    let desk = network("--nodes 1 --shards 2");
+    let genesis = desk.json("quorate committee show treasury")["genesis"].take();
+    let pay = |options: &str, name: &str| {
+        format!(
+            "quorate verify {options} --approved --genesis {genesis} {name}.chain {name}.certificate"
+        )
+    };
+    save_proofs(&desk, "before");
+    desk.ok(&pay("", "before"));
+    rekey(&desk, 0);
+    save_proofs(&desk, "after");
+    // One machine knows from its cluster file, and the other from the roster that it remembers.
+    for (home, file) in [("auditor", "net/cluster.toml"), ("home", "founding.toml")] {
+        let pay = |name| format!("QUORATE_HOME={home} {}", pay(&format!("-c {file}"), name));
+        desk.exits(6, &pay("before"), "has left the fleet");
+        desk.ok(&pay("after"));
+    }
+}
+
+#[test]
 fn the_founding_file_outlasts_every_founder_and_the_first_fleet_committee() {
     let desk = network("--nodes 1 --shards 2");
     let first = save_proofs(&desk, "first");

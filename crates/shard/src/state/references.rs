@@ -167,6 +167,20 @@ impl ShardState {
         })
     }
 
+    /// For a leader, of an open whose reference seems free.
+    ///
+    /// A salvage drops decisions, and their references with them. Only the committee can know which
+    /// it had approved, so any rotation since is taken for its word that it has reconciled.
+    pub(super) fn check_not_lost(&self, open: &Open, slot: Slot) -> Result<(), Refusal> {
+        let activated_at = Some(self.committee(slot).live().ledger_position);
+        if open.reference.is_none() || activated_at > self.saved.salvaged_at {
+            return Ok(());
+        }
+        let reason = "its shard has lost decisions, and one may have had this reference; check what was \
+            paid, and then rotate the committee, as `quorate rotation propose --drill` does";
+        Err(Refusal::OnHold { reason: reason.into() })
+    }
+
     pub(crate) fn key_of(&self, open: &Open) -> Option<(Slot, Digest)> {
         let (reference, slot) = (open.reference.as_ref()?, self.slot_of(open.committee).ok()?);
         Some((slot, key_of(slot, reference.as_bytes())))

@@ -4,7 +4,7 @@ use crate::items::Item;
 use crate::refills::with_history;
 use crate::script::Script;
 use quorate_core::{BackedUp, Cut, Extent, LOG_DIR};
-use quorate_protocol::{NodeId, Reply, Request, reply::Outcome};
+use quorate_protocol::{NodeId, Reply, Request, reply::GapCause, reply::Outcome};
 use quorate_sim::{Backup, Scenario};
 use quorate_store::{Options, SimDisk, Store};
 use std::sync::Arc;
@@ -183,4 +183,20 @@ fn a_restored_fleet_may_lose_any_disk_before_it_first_starts() {
         script.world.machine(lost).disk.wipe();
         assert_certified(&mut script, &approved);
     }
+}
+
+/// To the nodes, a restore by a slow clock is one that was made long before they start.
+#[test]
+fn the_gap_of_a_restore_lasts_until_its_fleet_starts_by_the_nodes_own_clocks() {
+    let (mut script, _) = spread(1);
+    let backup = Backup::take(&mut script.world, 0).unwrap();
+    restore(&mut script, backup);
+    script.world.sleep(8000);
+    let started_ms = script.world.time_of_day();
+    script.start(&Vec::from_iter(script.world.ids()));
+    let gaps = script.gaps(0);
+    assert!(
+        gaps.iter().any(|it| it.cause == GapCause::Loss && it.until_ms >= started_ms),
+        "{gaps:?}"
+    );
 }

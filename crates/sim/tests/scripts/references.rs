@@ -279,6 +279,25 @@ fn after_a_known_loss_an_unknown_reference_is_not_denied() {
     assert_eq!(script.given(0, &again), Ok((kept.id, Outcome::Approved)));
 }
 
+#[test]
+fn a_reference_that_a_loss_may_have_taken_opens_nothing_until_its_committee_has_rotated() {
+    let mut script = archiving(Scenario::calm(7, 3, 1));
+    script.ended(0, "17", Choice::Approve);
+    let replicas = script.replicas(0);
+    script.wipe_disks(&replicas);
+    script.start(&replicas);
+    for _and_from_a_checkpoint in 0..2 {
+        let again = script.refer(0, "17", "pay");
+        let given = script.given(0, &again);
+        assert!(matches!(given, Err(Refusal::OnHold { .. })), "{given:?}");
+        script.approved(0);
+        script.world.sleep(ARCHIVED_MS);
+        script.restart(&replicas);
+    }
+    script.rotate(0);
+    script.ended(0, "18", Choice::Approve);
+}
+
 /// The index is outside the catalog, so a restore or a rollback of the log may leave it behind.
 #[test]
 fn an_index_of_a_history_that_was_rolled_back_hides_no_reference() {

@@ -50,12 +50,11 @@ pub async fn run(session: &Session, prune: bool) -> Result<()> {
 
     let mut new = old.clone();
     new.add_nodes(&serving);
+    // A number that the roster has never had is that of a node which is prepared to join.
+    let is_prepared = |id| history.entries().all(|it| it.id < id);
+    new.nodes.retain(|it| is_prepared(it.id) || serving.iter().any(|node| node.id == it.id));
     new.retire(trust.nodes.iter().copied());
     if prune {
-        // A number that the roster has never had is that of a node which is prepared to join.
-        let is_prepared = |id| history.entries().all(|it| it.id < id);
-        new.nodes.retain(|it| is_prepared(it.id) || serving.iter().any(|node| node.id == it.id));
-        new.retire(trust.nodes.iter().copied());
         new.distrusted_keys.append(&mut new.retired_keys);
     }
 

@@ -55,6 +55,11 @@ impl Continuity {
         self.found.is_some()
     }
 
+    /// Whether no adoption has followed the last restore yet.
+    pub fn follows_restore(&self) -> bool {
+        self.found.is_some_and(|it| it.is_restored)
+    }
+
     /// The end of the hole that follows `number`, if one does.
     pub(super) fn hole_after(&self, number: OutcomeNumber) -> Option<OutcomeNumber> {
         let hole = self.holes.iter().find(|(after, last)| (*after..*last).contains(&number));

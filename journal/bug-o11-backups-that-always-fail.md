@@ -1,0 +1,12 @@
+# O11: two fleets of which no backup could be made
+
+**Found by** testers, models that did not write the code, on 0.3.0.
+
+**After a restore.** The operator's machine remembered a roster from after the backup, by the network's id. The longer history won every merge, so each backup said that the roster had changed.
+The roster is now remembered for each restore, by [its id](bug-o6-restored-fleet-identity.md). Committees' pins stay shared, since they expose a lost epoch.
+Test: `a_restored_fleet_is_backed_up_and_grown_by_a_machine_that_saw_a_later_roster`. A fleet that an earlier release restored has no id: delete `_roster.json` among the pins there.
+
+**Past 853 shards on a node.** A node's status was cut to 64 KiB in silence, so the other shards seemed to have no leader. The bound is now 384 KiB, which holds all 4,096.
+Test: `a_node_with_very_many_shards_reports_them_all_and_is_backed_up`, with 900. We did not run 4,096.
+
+**Cost.** None below 853 shards on a node.
