@@ -4,7 +4,7 @@ use crate::client::Client;
 use quorate_observer::Upset;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes, Selection};
-use quorate_protocol::{Id, Request, ShardId};
+use quorate_protocol::{Id, Name, Request, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// When the load signed each of its decisions.
@@ -55,7 +55,14 @@ impl Executor {
 
     /// # Panics
     /// If the page repeats or reorders outcomes, or claims a gap that has no cause.
-    pub fn collect(&mut self, page: &Outcomes, now: u64, signed_at: &SignedAt, client: &Client) {
+    pub fn collect(
+        &mut self,
+        page: &Outcomes,
+        now: u64,
+        signed_at: &SignedAt,
+        may_have_revoked: impl Fn(Name) -> bool,
+        client: &Client,
+    ) {
         let aged_until = client.retention_ms.and_then(|kept| now.checked_sub(kept));
         let may_be_lost = client.upsets.has_befallen(self.shard, Upset::Loss);
         let has_cause = match page.gap {
@@ -80,13 +87,15 @@ impl Executor {
             self.since_loss.clear();
             last = 0;
         }
-        for Ending { number, id, tally, proof, .. } in &page.endings {
+        for Ending { number, committee, id, tally, proof, .. } in &page.endings {
             let follows = *number > last && *number <= page.bookmark.number;
             assert!(follows, "the feed gives outcome {number} after {last}: {page:?}");
             last = *number;
             assert!(self.since_loss.insert(*id), "the feed gives {id} twice");
             self.collected.insert(*id, tally.outcome);
-            let may_be_fenced = tally.clearance.is_some() && !tally.may_act();
+            // A page that may lag gives no clearance, and still keeps a held approval's proof back.
+            let may_be_held = tally.outcome == Outcome::Approved && !tally.may_act();
+            let may_be_fenced = may_be_held && may_have_revoked(*committee);
             let may_be_dropped = was_signed_by(id, aged_until, signed_at);
             let is_excused = !self.wants_proofs || may_be_fenced || may_be_lost || may_be_dropped;
             assert!(proof.is_some() || is_excused, "the feed gives {id} without its proof");

@@ -163,7 +163,10 @@ impl Load {
 
     fn collect(&mut self, world: &mut World, page: Outcomes) {
         let executor = &mut self.executors[page.shard as usize];
-        executor.collect(&page, world.now(), &self.signed_at, &self.client);
+        let may_have_revoked = |name| {
+            self.epochs.values().any(|it| it.committee() == name && !it.config().revoked.is_empty())
+        };
+        executor.collect(&page, world.now(), &self.signed_at, may_have_revoked, &self.client);
         self.client.summary.add("runs", "collected", page.endings.len() as u64);
         page.gap.iter().for_each(|cause| self.client.summary.note("feed_gaps", cause));
         if !self.is_calm {
