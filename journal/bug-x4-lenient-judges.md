@@ -15,6 +15,9 @@
 
 **Tests.** `a_gap_in_a_second_reading_needs_its_own_cause_too`, among the checker's doctored histories. It was not run on the old judge. The simulator's scripts and its 300 seeds pass under the stricter judges.
 
+**What went wrong.** Beside a change that keeps a held approval's proof off pages that may lag, three of those seeds failed on a missing proof. The feed was right, and the judge knew
+of such proofs only on pages with clearances. It now excuses any approval that is not shown as clear, but only in a committee where a revocation was proposed.
+
 **Still lenient.**
 
 - The judge of stalls. A damaged node may wait by the promises, but a low disk or one broken link should stop no shard, and only scripts hold the system to that. It was not tightened, since K3 is such a stall, and open.
