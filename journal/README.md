@@ -122,3 +122,143 @@ The [docs](../docs) describe the product as it is.
 - [fuzzing](fuzzing.md): What the fuzzers found.
 - [test-suite](test-suite.md): How the suite stays quick and steady on two cores.
 - [advisories](advisories.md): The dependencies of 0.1.0, checked against known advisories.
+
+## Bugs
+
+One file for each. The README's [known issues](../README.md#known-issues) are those that are still open. The letters only group them: B is the service, O the operator's tools,
+T clients, H one user against another, J what stays jammed, G the surroundings, V the console and X the tests. C, K, N and later letters were found after 0.3.0.
+
+- [B1: Founders that missed the growth forked a chain](bug-b1-founders-fork.md)
+- [B2: Wiped founders forgot committees](bug-b2-founders-forget.md)
+- [B3: A shard that had just moved was rebuilt while it ran](bug-b3-rebuilt-while-it-runs.md)
+- [B4: A record with a good copy was given up](bug-b4-record-called-gone.md)
+- [B5: Wiped witnesses admitted a rebuild, and the status showed an unsynced epoch](bug-b5-unsure-witnesses.md)
+- [B6: The feed skipped outcomes after an archive was repaired](bug-b6-feed-after-repair.md)
+- [B7: A backup through a deposed leader lacked what was acknowledged](bug-b7-backup-by-a-deposed-leader.md)
+- [B8: A forged vote cost the true one](bug-b8-vote-behind-a-forgery.md)
+- [B9: A failure blanked the id of a stream](bug-b9-failure-blanks-the-id.md)
+- [B10: `--at` gave the wrong signers](bug-b10-who-could-sign.md)
+- [B11: one bad sector dropped everything after it](bug-b11-one-bad-sector.md)
+- [B12: one unreadable block emptied the store](bug-b12-unreadable-block-empties-the-store.md)
+- [B13: good entries behind a lost seal](bug-b13-entries-behind-a-lost-seal.md)
+- [B14: a shard that was cut off went on deleting](bug-b14-cut-off-shard-deletes.md)
+- [B15: a lock ran out where no veto could arrive](bug-b15-lock-runs-while-cut-off.md)
+- [B16: an earlier start spoke after a later one, and the chain forked](bug-b16-earlier-start.md)
+- [B17: a retired fleet key wrote off nodes](bug-b17-retired-fleet-key.md)
+- [B18: An inbox stream stayed open, and never showed the epoch that removed its key](bug-b18-silent-inbox.md)
+- [B19: a peer's last clock reading counted for ever](bug-b19-stale-clock-readings.md)
+- [B20: a generation repeated after the documented minute off](bug-b20-generation-repeats.md)
+- [B21: a fresh request was refused as `past_retention`](bug-b21-fresh-request-past-retention.md)
+- [B22: founders that began again served old epochs](bug-b22-founders-begin-again.md)
+- [B23: another node's file passed for the node's own](bug-b23-another-nodes-file.md)
+- [B24: a move ended though its new voters had lost the history](bug-b24-move-ends-without-history.md)
+- [C1: a long-lived program read a thief's line long after the freeze](bug-c1-line-waits-in-the-pipe.md)
+- [C2: `key revoke` missed a waiting thaw where the key had already left](bug-c2-revoke-misses-a-waiting-thaw.md)
+- [C3: `--from-now` skipped in silence while the cluster was away](bug-c3-from-now-with-the-cluster-away.md)
+- [C4: a pager whose terminal had closed died at its next event](bug-c4-closed-terminal.md)
+- [C5: Python's watch passed an alarm under a narrowed scope](bug-c5-python-watch-scope.md)
+- [C6: Under a lowered `max_life_ms`, the default life was refused](bug-c6-lowered-max-life.md)
+- [C7: a dead script left its `timeout` child paying](bug-c7-timeout-child-outlives-its-script.md)
+- [C8: one oversized alarm silenced a pager](bug-c8-one-alarm-blocks-the-pager.md)
+- [C9: A thaw passed an unfinished revocation](bug-c9-thaw-over-an-unfinished-revocation.md)
+- [G1: Honest gRPC clients lost their connections](bug-g1-honest-connections-closed.md)
+- [G2: A feed of 128 shards could not be resumed](bug-g2-id-outgrows-headers.md)
+- [G3: A request that came in pieces was refused](bug-g3-request-in-pieces.md)
+- [G4: An indented certificate, huge pages, and a purge](bug-g4-pem-pages-and-purge.md)
+- [G5: The bench called a full pool a violation](bug-g5-bench-and-the-pool.md)
+- [G6: The changelog said that clients of 0.2.0 go on working](bug-g6-changelog-on-0-2-0.md)
+- [G7: An option of the allocator was set too late](bug-g7-allocator-options.md)
+- [G8: foreign files in the index's folder](bug-g8-foreign-files-in-the-index.md)
+- [G8: one restart expires a recent cursor](bug-g8-restart-expires-a-cursor.md)
+- [G9: any user could take the executor's lock](bug-g9-executor-lock-is-open-to-all.md)
+- [G9: Python refused a token file of two lines](bug-g9-python-token-file.md)
+- [G10: the witness's store is never trimmed](bug-g10-witness-store-grows.md)
+- [H1: Calls with no token filled a node's memory](bug-h1-calls-without-a-token.md)
+- [H2: One message took a gigabyte](bug-h2-decoded-before-any-bound.md)
+- [H3: Unread refusals passed the memory budget](bug-h3-unread-refusals.md)
+- [H4: Forged votes kept out a member's removal](bug-h4-forged-votes-keep-out-a-removal.md)
+- [H5: Resent references starved a shard](bug-h5-resent-references.md)
+- [H6: One tenant's lists hid another's alarms](bug-h6-lists-hide-alarms.md)
+- [H7: Empty batches slowed other tenants](bug-h7-empty-batches.md)
+- [H8: Valid proposals made an entry too large for the log, and nodes exited](bug-h8-large-entries.md)
+- [H9: Guardians were not counted, so parked proposals passed the memory budget](bug-h9-uncounted-guardians.md)
+- [H10: A withdrawn token's stream went on, and its held requests still ran](bug-h10-withdrawn-token.md)
+- [H11: A member could keep out its own removal, by waits or by old proposals](bug-h11-removal-kept-out.md)
+- [H12: Proofs that repeated a signature stalled other tenants](bug-h12-padded-proofs.md)
+- [H13: Three limits counted the wrong thing](bug-h13-quotas-that-miscount.md)
+- [J1: A frozen fleet committee could not bring the fleet back](bug-j1-frozen-fleet-committee.md)
+- [J2: One broken link kept a fleet down after a power cut](bug-j2-one-broken-link.md)
+- [J3: A full disk kept a fleet down, and the status blamed a majority](bug-j3-full-disk-after-a-power-cut.md)
+- [J4: A shard stalled behind a stand-in or a one-way cut](bug-j4-stand-ins-and-one-way-cuts.md)
+- [J5: Two entries with no good copy stopped the feed and backups](bug-j5-two-dead-entries.md)
+- [J6: Every backup failed while a shard named a removed node](bug-j6-backup-with-a-removed-node.md)
+- [J7: A founder never joined again once its peers were replaced](bug-j7-founder-that-knows-nobody.md)
+- [J8: an order left a roster with no live majority](bug-j8-roster-without-a-majority.md)
+- [J9: seven nodes that lost three could never rebuild](bug-j9-seven-lose-three.md)
+- [J10: a shard that healed beside a spare learner lost its leader](bug-j10-spare-learner.md)
+- [J11: one full disk stopped every list](bug-j11-one-full-disk.md)
+- [J12: full disks that never freed themselves](bug-j12-full-disks-never-free.md)
+- [J13: damage that a node never got over](bug-j13-unreadable-block-and-damaged-base.md)
+- [J14: a dead name server, or one broken link, kept nodes unready](bug-j14-slow-lookup.md)
+- [J15: a rotation that waits for the fleet silences its shard's inboxes](bug-j15-rotation-silences-inboxes.md)
+- [J16: a lost segment that held a whole term](bug-j16-segment-with-a-whole-term.md)
+- [K2: a fleet that lost its stores began again at generation 0](bug-k2-lost-stores.md)
+- [K3: after a power cut, one broken link inside a shard stops it](bug-k3-broken-link-in-a-shard.md)
+- [An executor that lost its pins paid nothing, and was healthy](bug-lead-executor-loses-its-pins.md)
+- [N1: an executor of 0.3.0 stops at a revocation, and its advice drops a payment](bug-n1-old-executor-stops-at-a-revocation.md)
+- [N3: a page that may lag gave a thief's proof](bug-n3-lagging-pages-give-a-thiefs-proof.md)
+- [N4: One request to `/backup` took 270 MiB](bug-n4-backup-request-memory.md)
+- [N5: backups failed under a rate below the number of shards](bug-n5-backup-under-a-rate.md)
+- [N6: A slow reader put the pin back](bug-n6-pin-goes-back.md)
+- [N7: No node started on a `node.toml` that 0.1.0 had written](bug-n7-old-retention-line.md)
+- [O1: a backup made during growth restored without a shard](bug-o1-backup-during-growth.md)
+- [O2: a write-off took nodes that were running](bug-o2-write-off-of-running-nodes.md)
+- [O3: a restore left its last steps to the running fleet](bug-o3-restore-leaves-work-to-the-fleet.md)
+- [O4: growth put most of a shard on one machine](bug-o4-majority-on-one-machine.md)
+- [O5: `fleet trust` dropped the fleet's own nodes](bug-o5-trust-drops-own-nodes.md)
+- [O6: a restored fleet had no identity of its own](bug-o6-restored-fleet-identity.md)
+- [O7: an incomplete backup was called whole](bug-o7-incomplete-backup.md)
+- [O10: what release 0.1.0 had dropped was denied](bug-o10-dropped-by-0-1-0.md)
+- [O12: the status misled](bug-o12-misleading-status.md)
+- [O13: growth spoilt a cluster's directory](bug-o13-growth-spoils-the-directory.md)
+- [O14: `committee prove` exited as refused after taking effect](bug-o14-prove-exit-code.md)
+- [O15: `can-stop` let the majority of an older roster go](bug-o15-can-stop-and-older-rosters.md)
+- [S7: a watch's state was written with no sync of its directory](bug-s7-watch-state-sync.md)
+- [T1: What a stolen key had signed was still paid](bug-t1-a-revoked-key-is-paid.md)
+- [T2: A signer approved under a stale epoch](bug-t2-signer-on-a-paused-node.md)
+- [T3: `key revoke` passed over the key's own takeover](bug-t3-revoke-misses-the-takeover.md)
+- [T4: A restart cancelled a waiting revocation, and nobody was told](bug-t4-restart-cancels-a-revocation.md)
+- [T5: An executor paid for a committee whose genesis nobody gave it](bug-t5-executor-pays-a-squatter.md)
+- [T6: A skipped approval was paid](bug-t6-skipped-and-then-paid.md)
+- [T7: Two copies of one payment ran at once](bug-t7-two-copies-of-a-payment.md)
+- [T8: `--from-now` skipped a shard that was away](bug-t8-from-now-with-a-shard-away.md)
+- [T8 in Python: `from_now` skipped in silence](bug-t8-python-from-now.md)
+- [T9: One reference was approved twice](bug-t9-one-reference-two-ways.md)
+- [T10: An alarm was never delivered](bug-t10-alarms-never-delivered.md)
+- [T11: `6m` was six minutes](bug-t11-six-m.md)
+- [T12: Hung or held payments held up other committees](bug-t12-one-committee-holds-up-others.md)
+- [T13: A skip by root, or a power cut, stopped an executor](bug-t13-root-skip-and-empty-pin.md)
+- [T14: A signer with a backlog approved after a freeze](bug-t14-signer-approves-after-a-freeze.md)
+- [T15: A machine that had been told of an epoch took the older chain](bug-t15-told-but-not-pinned.md)
+- [T15: a watch told of an epoch, and its machine later took the older chain](bug-t15-watch-pins.md)
+- [T16: a watch that ran across a restore failed for ever, or missed a takeover](bug-t16-watch-across-a-restore.md)
+- [T17: one `limit_reached` ended the executor](bug-t17-executor-ends-at-a-rate-limit.md)
+- [T17: one `limit_reached` ended a watch](bug-t17-watch-under-a-rate.md)
+- [T18: `key revoke --reject-opened` rejected nothing once the key was out](bug-t18-reject-opened-after-the-removal.md)
+- [T19: `--allow-gaps` passed every later gap](bug-t19-a-leave-covers-later-gaps.md)
+- [T20: three kinds of wrong bookmark skipped approvals](bug-t20-wrong-bookmarks.md)
+- [T21: A short id named another decision](bug-t21-short-ids.md)
+- [T22: `verify` exited 0 on five falsehoods](bug-t22-verify-exits-0.md)
+- [T23: an export said "complete", and was not](bug-t23-incomplete-exports.md)
+- [T24: `executor --once` exited with 0 when it was stopped](bug-t24-stopped-executor-exits-0.md)
+- [T24: `submit` said refused of what ran, and an open was made twice](bug-t24-submit-and-open-again.md)
+- [T25: Python's feed trusted strangers, and an inbox left decisions out](bug-t25-unpinned-and-left-out.md)
+- [T26: A signer stopped signing, and said nothing](bug-t26-signer-falls-silent.md)
+- [T27: the Rust client on a slow link, and behind a tunnel](bug-t27-slow-links-and-tunnels.md)
+- [V1: A key's page left out the most urgent decisions](bug-v1-a-keys-page.md)
+- [V2: Back hid a new alarm](bug-v2-back-hides-an-alarm.md)
+- [V3: Dead ends in the console](bug-v3-dead-ends.md)
+- [X1: a founder that was called took the true ledger, and forgot the call](bug-x1-called-founder.md)
+- [X2: A check took the feed's first page for all of it](bug-x2-one-page-for-the-whole.md)
+- [X3: Six fault tests were weakened after they failed](bug-x3-weakened-tests.md)
+- [X4: Judges that excused too much](bug-x4-lenient-judges.md)

@@ -19,8 +19,8 @@ fn a_backup_through_the_follower_of_a_deposed_leader_lacks_nothing() {
     let proxies = Proxies::start(&runtime, &cluster).unwrap();
     cluster.down().unwrap();
     cluster.ids().into_iter().for_each(|id| cluster.set_dial(id, proxies.dial_table(id)).unwrap());
-    desk.ok("quorate cluster up --dir net && quorate fleet status --healthy --wait 60s");
-    let status = desk.json("quorate fleet status");
+    desk.ok("quorate cluster up --dir net");
+    let status = desk.json("quorate fleet status --healthy --wait 60s");
     let leader = status["shards"][0]["leader"].as_u64().unwrap() as NodeId;
     let side = vec![leader, (leader + 1) % 5];
     let mut file = ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
