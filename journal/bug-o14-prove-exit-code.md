@@ -12,3 +12,5 @@
 
 **The other half.** `fleet backup` of 0.2.0 fails against later nodes with "unknown field", though the changelog said that clients of 0.2.0 go on working.
 That command made backups which could lack what was acknowledged, so the changelog is corrected and no code is added.
+
+**Rerun.** The tester's case no longer gets that far: it rotates on the restored fleet, which is now refused until proving is closed.

@@ -11,3 +11,5 @@
 **Test.** The simulator's `the_gap_of_a_restore_lasts_until_its_fleet_starts_by_the_nodes_own_clocks`.
 
 **Cost.** The gap also covers the time between the restore and the first start. If the nodes' own clocks are slow too, it still ends early.
+
+**Rerun.** The testers' cases pass. We did not run the simulator's new test without the fix.

@@ -18,3 +18,5 @@ and the transport's `a_caller_with_another_key_number_or_network_is_refused`.
 
 **Wrong guess.** We first changed only what the hello carries. But a node verified a caller's roster against the id in that hello, so on a restored fleet no lagging node would have accepted a newcomer.
 A warning about an unused field showed it, and no test did.
+
+**Rerun.** Three of the testers' cases pass. The one that forks a chain stops at the drill's rotation, which is refused.

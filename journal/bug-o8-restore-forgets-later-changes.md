@@ -23,3 +23,5 @@ with a time lock waits out that lock before it can use references again.
 
 **What is left.** Whoever gives that word can be wrong: after it, an unproved revocation and a lost reference are forgotten. We considered holding references after a restore until each committee
 rotates too. That would stop every locked committee's payments for its whole delay, after the fleet committee has already spoken, so we did not.
+
+**Rerun.** The testers' cases pass. We did not run the simulator's new test without the fix.
