@@ -13,12 +13,14 @@
 | `check/src/committee/references.rs`, `sim/src/faults/bounds.rs` | See [X3](bug-x3-weakened-tests.md) | Narrowed there. A reference is free only after a loss or a retention since its own decision was sent, as promise U says |
 | `sim/src/stalls.rs` | A stall, if the nodes that it needs are damaged, low on disk, or at either end of a cut | **Unchanged** |
 
-**Tests.** `a_gap_in_a_second_reading_needs_its_own_cause_too`, among the checker's doctored histories. It was not run on the old judge. The simulator's scripts and its 300 seeds pass under the stricter judges.
+**Tests.** `a_gap_in_a_second_reading_needs_its_own_cause_too`, among the checker's doctored histories. It was not run on the old judge. Seeds 0 to 2,499 passed under the stricter judges at `2233055`.
 
 **What went wrong.** Beside a change that keeps a held approval's proof off pages that may lag, three of those seeds failed on a missing proof. The feed was right, and the judge knew
 of such proofs only on pages with clearances. It now excuses any approval that is not shown as clear, but only in a committee where a revocation was proposed.
 
 **Still lenient.**
 
-- The judge of stalls. A damaged node may wait by the promises, but a low disk or one broken link should stop no shard, and only scripts hold the system to that. It was not tightened, since K3 is such a stall, and open.
+- The judge of stalls. A damaged node may wait by the promises, but a low disk or one broken link should stop no shard, and only scripts hold the system to that. The excuse for cuts stays, since K3 is such a stall.
+  Without the excuse for a low disk, 599 of 600 seeds passed at `8b32232`. In seed 488 one replica of three had 13 KB left, and another restarted. A disk that takes no write is as good as down, so that
+  wait looks due, but it was not traced further. The judge would have to tell a full disk from a low one.
 - The checker takes a gap of the retention under any retention, since its history does not say how old the missing outcomes were. The bench looks for no missed approval once any shard has had a gap.
