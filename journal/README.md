@@ -161,6 +161,8 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [C7: a dead script left its `timeout` child paying](bug-c7-timeout-child-outlives-its-script.md)
 - [C8: one oversized alarm silenced a pager](bug-c8-one-alarm-blocks-the-pager.md)
 - [C9: A thaw passed an unfinished revocation](bug-c9-thaw-over-an-unfinished-revocation.md)
+- [A client never went back to a node that it had found down](bug-client-forgets-a-node-that-was-down.md)
+- [Twenty-five places where the documents disagreed](bug-docs-disagreements.md)
 - [G1: Honest gRPC clients lost their connections](bug-g1-honest-connections-closed.md)
 - [G2: A feed of 128 shards could not be resumed](bug-g2-id-outgrows-headers.md)
 - [G3: A request that came in pieces was refused](bug-g3-request-in-pieces.md)
@@ -170,6 +172,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [G7: An option of the allocator was set too late](bug-g7-allocator-options.md)
 - [G8: foreign files in the index's folder](bug-g8-foreign-files-in-the-index.md)
 - [G8: one restart expires a recent cursor](bug-g8-restart-expires-a-cursor.md)
+- [G9: A node that is cut off takes twice as long to answer as promised (open)](bug-g9-cut-off-node-answers-late.md)
 - [G9: any user could take the executor's lock](bug-g9-executor-lock-is-open-to-all.md)
 - [G9: Python refused a token file of two lines](bug-g9-python-token-file.md)
 - [G10: the witness's store is never trimmed](bug-g10-witness-store-grows.md)
@@ -206,11 +209,13 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [K3: after a power cut, one broken link inside a shard stops it](bug-k3-broken-link-in-a-shard.md)
 - [An executor that lost its pins paid nothing, and was healthy](bug-lead-executor-loses-its-pins.md)
 - [N1: an executor of 0.3.0 stops at a revocation, and its advice drops a payment](bug-n1-old-executor-stops-at-a-revocation.md)
+- [N2: A pager of 0.3.0 missed a takeover after a revocation](bug-n2-old-pager-is-blind.md)
 - [N3: a page that may lag gave a thief's proof](bug-n3-lagging-pages-give-a-thiefs-proof.md)
 - [N4: One request to `/backup` took 270 MiB](bug-n4-backup-request-memory.md)
 - [N5: backups failed under a rate below the number of shards](bug-n5-backup-under-a-rate.md)
 - [N6: A slow reader put the pin back](bug-n6-pin-goes-back.md)
 - [N7: No node started on a `node.toml` that 0.1.0 had written](bug-n7-old-retention-line.md)
+- [N8: a restored fleet refuses a new node at a lost node's address](bug-n8-lost-address-is-refused.md)
 - [O1: a backup made during growth restored without a shard](bug-o1-backup-during-growth.md)
 - [O2: a write-off took nodes that were running](bug-o2-write-off-of-running-nodes.md)
 - [O3: a restore left its last steps to the running fleet](bug-o3-restore-leaves-work-to-the-fleet.md)
@@ -218,11 +223,15 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [O5: `fleet trust` dropped the fleet's own nodes](bug-o5-trust-drops-own-nodes.md)
 - [O6: a restored fleet had no identity of its own](bug-o6-restored-fleet-identity.md)
 - [O7: an incomplete backup was called whole](bug-o7-incomplete-backup.md)
+- [O8: a restore or a rebuild went on as if nothing had been lost](bug-o8-restore-forgets-later-changes.md)
+- [O9: the key of a node that had left signed receipts](bug-o9-departed-keys-sign-receipts.md)
 - [O10: what release 0.1.0 had dropped was denied](bug-o10-dropped-by-0-1-0.md)
+- [O11: two fleets of which no backup could be made](bug-o11-backups-that-always-fail.md)
 - [O12: the status misled](bug-o12-misleading-status.md)
 - [O13: growth spoilt a cluster's directory](bug-o13-growth-spoils-the-directory.md)
 - [O14: `committee prove` exited as refused after taking effect](bug-o14-prove-exit-code.md)
 - [O15: `can-stop` let the majority of an older roster go](bug-o15-can-stop-and-older-rosters.md)
+- [O16: a slow clock at the restore hid the loss](bug-o16-slow-clock-at-restore.md)
 - [S7: a watch's state was written with no sync of its directory](bug-s7-watch-state-sync.md)
 - [T1: What a stolen key had signed was still paid](bug-t1-a-revoked-key-is-paid.md)
 - [T2: A signer approved under a stale epoch](bug-t2-signer-on-a-paused-node.md)
@@ -255,6 +264,8 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [T25: Python's feed trusted strangers, and an inbox left decisions out](bug-t25-unpinned-and-left-out.md)
 - [T26: A signer stopped signing, and said nothing](bug-t26-signer-falls-silent.md)
 - [T27: the Rust client on a slow link, and behind a tunnel](bug-t27-slow-links-and-tunnels.md)
+- [U1: A machine whose clock was a minute slow could not open, freeze or revoke](bug-u1-slow-clock-cannot-freeze.md)
+- [U2: An executor with many holds could never pass a gap under a rate](bug-u2-gap-never-passed-under-a-rate.md)
 - [V1: A key's page left out the most urgent decisions](bug-v1-a-keys-page.md)
 - [V2: Back hid a new alarm](bug-v2-back-hides-an-alarm.md)
 - [V3: Dead ends in the console](bug-v3-dead-ends.md)
@@ -262,3 +273,4 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [X2: A check took the feed's first page for all of it](bug-x2-one-page-for-the-whole.md)
 - [X3: Six fault tests were weakened after they failed](bug-x3-weakened-tests.md)
 - [X4: Judges that excused too much](bug-x4-lenient-judges.md)
+- [X7: A browser test hung for good](bug-x7-browser-test-hangs.md)

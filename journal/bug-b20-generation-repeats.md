@@ -17,4 +17,4 @@ requests after every power cut and covers no longer window. So the exception sta
 
 **Test.** `what_the_command_line_signs_can_be_submitted_for_a_minute_at_most`, on processes. The tester's script passes: generations still repeat, and nothing runs again.
 
-**Cost.** A token must be touched within a minute. A signer whose clock is over a minute slow gets `too_late`. A request in doubt can be retried into effect for one minute, not ten.
+**Cost.** A token must be touched within a minute. A signer whose clock was over a minute slow got `too_late`, until [U1](bug-u1-slow-clock-cannot-freeze.md). A request in doubt can be retried into effect for one minute, not ten.

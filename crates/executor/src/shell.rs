@@ -182,6 +182,7 @@ impl Executor {
     }
 
     async fn drop_lost_holds(&mut self, client: &Client) -> Result<()> {
+        let client = client.outlasting_limits();
         let fetch = async |it: Approval| (it, client.certificate(it.committee, it.id).await);
         let mut all = stream::iter(self.doubted.drain(..)).map(fetch).buffered(FETCHES_AT_ONCE);
         while let Some((Approval { committee, id, .. }, certificate)) = all.next().await {

@@ -22,13 +22,14 @@ use anyhow::{Context, Result};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::reply::{Cast, CommitteeView};
-use quorate_protocol::{Choice, MAX_SUBMIT_WINDOW_MS, Millis, Refusal, Reply, Terms};
+use quorate_protocol::stream::{FeedQuery, Selection};
+use quorate_protocol::{Choice, MAX_SUBMIT_WINDOW_MS, Millis, Name, Refusal, Reply, Terms};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 
 pub const MINUTE_MS: Millis = 60_000;
-/// Time to read a review. It is [cut down](Signable::shorten_window) as the request is signed.
+/// Time to read a review. It is [cut down](Session::shorten_window) as the request is signed.
 const ONLINE_WINDOW_MS: Millis = 10 * MINUTE_MS;
 /// Keeps the longest times acceptable when our clock is ahead of the service's.
 const CLOCK_MARGIN_MS: Millis = 5 * MINUTE_MS;
@@ -123,7 +124,7 @@ impl Session {
         terminal::note(shown);
         self.confirm_signing(&items)?;
         for item in &mut items {
-            item.shorten_window();
+            self.shorten_window(item).await?;
             self.sign_confirmed(item)?;
         }
         Ok(Some(self.submit(&items).await))
@@ -138,6 +139,24 @@ impl Session {
     ) -> Result<Option<Done>> {
         let results = self.carry_out(vec![item], warnings, offline).await?;
         results.and_then(|mut results| results.pop()).transpose()
+    }
+
+    /// For an open or proposal that is now signed and sent at once. It gets no longer than the libraries
+    /// give one, since a fleet that starts on old disks within that time might run it again.
+    /// A slow clock here must not use that time up, or this machine could not even freeze.
+    pub async fn shorten_window(&self, item: &mut Signable) -> Result<()> {
+        if let Act::Open { terms, .. } | Act::Propose { terms, .. } = &mut item.act {
+            let now_ms = self.shard_time(item.epoch.committee()).await?.max(now_ms());
+            terms.submit_by_ms = terms.submit_by_ms.min(now_ms + quorate_client::SUBMIT_WINDOW_MS);
+        }
+        Ok(())
+    }
+
+    /// Nothing that opens in the committee from now on is dated before this.
+    pub async fn shard_time(&self, committee: Name) -> Result<Millis> {
+        let selection = Selection { committee: Some(committee), ..Selection::default() };
+        let query = FeedQuery { selection, from_now: true, ..FeedQuery::default() };
+        Ok(self.client()?.outcomes(query).await.context(committee)?.bookmark.time_ms)
     }
 
     pub fn write_unsigned(&self, path: &Path, items: &[Signable]) -> Result<()> {

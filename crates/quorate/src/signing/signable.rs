@@ -4,12 +4,10 @@
 //! was shown, so a signature over a false epoch or payload is of no use for the true one.
 
 use super::foreseen;
-use crate::clock::now_ms;
 use crate::describe;
 use crate::exit::{unverified, usage};
 use crate::hindsight::Hindsight;
 use anyhow::Result;
-use quorate_client::SUBMIT_WINDOW_MS;
 use quorate_crypto::PublicKey;
 use quorate_keys::Signer;
 use quorate_protocol::fleet::{Order, SignedOrder};
@@ -201,14 +199,6 @@ impl Signable {
 
     pub fn signed_by(&self) -> Vec<PublicKey> {
         self.signatures.iter().map(|by| by.key).collect()
-    }
-
-    /// For an open or proposal that is now signed and sent at once. It gets no longer than the libraries
-    /// give one, since a fleet that starts on old disks within that time might run it again.
-    pub fn shorten_window(&mut self) {
-        if let Act::Open { terms, .. } | Act::Propose { terms, .. } = &mut self.act {
-            terms.submit_by_ms = terms.submit_by_ms.min(now_ms() + SUBMIT_WINDOW_MS);
-        }
     }
 
     pub fn sign(&mut self, signer: &dyn Signer) -> Result<()> {

@@ -49,16 +49,17 @@ export const follow = (link) => moveBy(() => link.click());
 
 /** @param {() => Promise<unknown>} act Something that changes the address. */
 export async function moveBy(act) {
-  const changed = page.evaluate(
-    () =>
-      new Promise((resolve) => {
-        addEventListener("hashchange", () => {
-          resolve(null);
-        });
-      }),
-  );
+  // The page must be listening before the act, which may be a single key.
+  const listening = await page.evaluateHandle(() => ({
+    changed: new Promise((resolve, reject) => {
+      addEventListener("hashchange", () => {
+        resolve(null);
+      });
+      setTimeout(reject, 60_000, new Error("the address did not change"));
+    }),
+  }));
   await act();
-  await changed;
+  await listening.evaluate(({ changed }) => changed);
   await settled();
 }
 

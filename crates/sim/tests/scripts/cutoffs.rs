@@ -330,3 +330,17 @@ fn a_cursor_that_is_two_events_old_outlasts_the_restart_of_one_node() {
         "open bug G8: one restart expires a recent cursor"
     );
 }
+
+/// The clock is the simulator's, so this asserts no speed.
+#[test]
+#[should_panic(expected = "open bug G9: a node that is cut off answers late")]
+fn a_node_that_is_cut_off_says_so_within_about_two_seconds() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let (node, committee) = (script.replicas(0)[4], script.name);
+    script.world.isolate(&[node]);
+    let asked = script.world.now();
+    let answer = script.world.call(node, Request::Committee { committee });
+    assert!(matches!(answer, Err(Failure::Unknown(_))), "{answer:?}");
+    let took = script.world.now() - asked;
+    assert!(took <= 3000, "open bug G9: a node that is cut off answers late, after {took}");
+}

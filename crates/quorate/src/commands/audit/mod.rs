@@ -25,7 +25,7 @@ use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::reply::{DecisionView, Gap, GapCause, Items, ProposalView};
-use quorate_protocol::stream::{Ending, FeedQuery, Selection};
+use quorate_protocol::stream::Ending;
 use quorate_protocol::{EpochNumber, Failure, Id, Millis, Name, Refusal};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -248,14 +248,6 @@ impl Contents {
     }
 }
 
-/// No decision that opens from now on is dated before this. Our own clock counts in case the shard's
-/// time is ahead, and is then set back.
-async fn present_time(client: &Client, committee: Name) -> Result<Millis> {
-    let selection = Selection { committee: Some(committee), ..Selection::default() };
-    let page = client.outcomes(FeedQuery { selection, from_now: true, ..<_>::default() }).await?;
-    Ok(page.bookmark.time_ms.min(now_ms()))
-}
-
 pub async fn run(session: &Session, command: Command) -> Result<()> {
     let Command::Export { committee, out, since, until, allow_gaps } = command;
     let period = since.unwrap_or(0)..until.unwrap_or(Millis::MAX);
@@ -263,7 +255,8 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         return Err(usage("--since must be before --until"));
     }
     let client = session.client()?;
-    let began_ms = present_time(client, committee).await?;
+    // Our own clock counts in case the shard's time is ahead, and is then set back.
+    let began_ms = session.shard_time(committee).await?.min(now_ms());
     let chain = session.whole_chain(committee, true).await?;
     let epochs = chain.links.len();
     let mut export =

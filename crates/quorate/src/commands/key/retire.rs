@@ -344,7 +344,7 @@ async fn sign_and_submit(planner: &Planner<'_>, mut item: Signable) -> Result<Do
     }
     let voters = session.signers()?.iter().filter(|it| item.may_sign(&it.public_key()).is_ok());
     if let Some(proposer) = voters.min_by_key(|signer| signer.public_key() == planner.old) {
-        item.shorten_window();
+        session.shorten_window(&mut item).await?;
         item.sign(proposer.as_ref())?;
     }
     Ok(session.approve_own(session.submit_one(&item).await?).await)
