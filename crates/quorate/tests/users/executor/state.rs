@@ -3,6 +3,7 @@
 use super::{EXECUTOR, HELD, NOTHING, until};
 use crate::backup::RESTORED;
 use crate::desk::{BINARY, Desk, ONE_NODE, Running, treasury};
+use crate::open_bug::may_fail_with;
 use crate::restores::lose_and_restore;
 use quorate_protocol::checked;
 use serde_json::{Value, json};
@@ -188,7 +189,8 @@ fn an_executor_that_has_lost_a_pin_says_so_and_is_unhealthy() {
     until("it is paid", || desk.paid() == ["second"]);
 }
 
-const CREDENTIAL: &str = "[all]\ntokens = ['all-0123456789abcdef']\nread = ['*']\nwrite = ['*']\n";
+const CREDENTIAL: &str =
+    "[all]\ntokens = ['all-0123456789abcdef']\nread = ['*']\nwrite = ['*']\nmetrics = true\n";
 
 /// Of the one node, whose process it returns.
 fn limit_rate(desk: &Desk, requests_per_s: u32) -> impl std::fmt::Display + use<> {
@@ -214,6 +216,25 @@ fn a_leave_to_pass_gaps_outlasts_a_rate_that_its_holds_pass() {
     assert_eq!(desk.execute(HELD, "", "are held"), NOTHING);
     limit_rate(&desk, 20);
     assert_eq!(desk.execute(HELD, "--allow-gaps", "are held"), NOTHING);
+}
+
+#[test]
+fn an_executor_with_a_backlog_does_not_spend_its_rate_on_refusals() {
+    const APPROVALS: usize = 120;
+    const REASON: &str = "open bug U3: it asks again and again for proofs that it drops";
+    let desk = treasury(ONE_NODE);
+    (0..APPROVALS).for_each(|nth| _ = desk.approve("treasury", &format!("n{nth}"), "alice bob"));
+    limit_rate(&desk, 20);
+    desk.write("pay", super::PAY);
+    desk.write("given", "");
+    let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
+    let metrics = format!(
+        "curl -s -u :all-0123456789abcdef {}/metrics | sed -n 's/^quorate_credential_over_quota_total.*all.* //p'",
+        desk.cluster().node(0).unwrap().http
+    );
+    let is_wasteful = || desk.ok(&metrics).trim().parse::<usize>().unwrap() > 3 * APPROVALS;
+    until("it has paid all, or is stuck", || desk.paid().len() == APPROVALS || is_wasteful());
+    may_fail_with(REASON, || assert!(desk.paid().len() == APPROVALS, "{REASON}"));
 }
 
 #[test]
