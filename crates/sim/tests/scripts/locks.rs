@@ -170,3 +170,28 @@ fn a_lock_stands_still_through_outages_too_close_together_for_an_answer() {
     script.world.sleep(17_000);
     assert_eq!(script.send(replicas[0], takeover.vote(Choice::Veto)), Ok(Outcome::Vetoed));
 }
+
+/// Node 0 reads from the witnesses for the whole fleet. It answers the leader, and hears nobody else.
+#[test]
+#[should_panic(expected = "open bug Q2: ")]
+fn a_lock_opens_though_one_node_reaches_only_its_leader() {
+    let (mut script, replicas) = locked(Scenario::calm(7, 3, 1), 3000);
+    if replicas[0] == 0 {
+        script.world.hand_over(0);
+        script.world.sleep(500);
+    }
+    let leader = script.winner();
+    assert_ne!(leader, 0);
+    for other in script.others(&[0, leader]) {
+        script.world.cuts.extend([(0, other), (other, 0)]);
+    }
+    script.world.sleep(3000);
+    let takeover = begin_takeover(&mut script, leader);
+    script.world.sleep(10_000);
+    let outcome = script.outcome(leader, &takeover).unwrap();
+    assert_eq!(script.winner(), leader);
+    script.world.cuts.clear();
+    script.world.sleep(10_000);
+    assert_eq!(script.outcome(leader, &takeover), Ok(Outcome::Executed));
+    assert_eq!(outcome, Outcome::Executed, "open bug Q2: one half-connected node stops the lock");
+}
