@@ -18,7 +18,7 @@ They were among 100,100 seeds from 400000. Each was replayed with every replica'
 | 458168 | Product | Old round trips to quiet peers hid a slow link for a second | `stalls::a_slow_link_is_noticed…` |
 | 486660 | Product | A request waited at the old leader after its node had heard from the new one | `stalls::a_request_follows_the_new_leader…` |
 | 419433, 452146 | Product | A second handover, to a stand-in for the dead preferred leader | `waits::a_shard_stays_with_its_new_leader…` |
-| 498575 | Product | Only removed nodes knew that a shard was lost, and they told no node of the roster | `ceiling::a_shard_is_known_as_lost…` |
+| 498575 | Product | Only removed nodes knew that a shard was lost, and they told no node of the roster | `ceiling::a_shard_comes_back_though…` |
 | 406646* | Both | For 2.5 s, two replicas gave up every poll for that of a third, which was too slow to win. The seed then failed as the next two did | `cuts::a_deaf_replica_that_stands_first…` |
 | 473609*, 492247* | Judge | It counted the client's own rest after `unsettled` as a wait. Each copy after that answer is now timed afresh | |
 | 401820*, 405423*, 407271*, 433424*, 443518*, 481514*, 483758*, 484430* | Simulator | Its links ignored the nodes that a machine remembers. In each, a sweep waited for just those nodes | |

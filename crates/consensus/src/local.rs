@@ -133,9 +133,23 @@ impl Local {
     }
 
     /// The newer of the log's membership and the host's. The host's is committed, so it wins a tie.
+    ///
+    /// The end of a move that must go back does not count, unless the host knows of it. A leader may
+    /// have logged it after the new voters died.
     pub fn membership(&self) -> Option<&Membership> {
-        let both = [self.log.membership(), self.known_membership.as_ref()];
-        both.into_iter().flatten().max_by_key(|membership| membership.version)
+        let known = self.known_membership.as_ref();
+        let newest =
+            [self.log.membership(), known].into_iter().flatten().max_by_key(|it| it.version)?;
+        let is_undone = |joint: &&Membership| {
+            joint.must_go_back(&self.written_off)
+                && (joint.version + 1, &joint.voters) == (newest.version, &newest.voters)
+                && known.is_none_or(|it| it.version <= joint.version)
+        };
+        [known, self.log.previous_membership()]
+            .into_iter()
+            .flatten()
+            .find(is_undone)
+            .or(Some(newest))
     }
 
     pub fn send(&mut self, to: NodeId, body: Body) {

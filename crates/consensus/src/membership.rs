@@ -58,6 +58,17 @@ impl Membership {
         Self { version: self.version + 1, learners, ..Self::founding(self.voters.clone()) }
     }
 
+    /// Whether write-offs have cost a move its new majority, and have left it the old one.
+    pub(crate) fn must_go_back(&self, written_off: &BTreeSet<NodeId>) -> bool {
+        let stands = |set: &BTreeSet<NodeId>| 2 * (set & written_off).len() < set.len();
+        self.is_joint() && stands(&self.outgoing) && !stands(&self.voters)
+    }
+
+    /// The voters before the move. Its version passes that of the move's end, which a log may hold.
+    pub(crate) fn undone(&self) -> Self {
+        Self { version: self.version + 2, ..Self::founding(self.outgoing.clone()) }
+    }
+
     /// Whether a quorum needs two majorities.
     pub fn is_joint(&self) -> bool {
         !self.outgoing.is_empty()
@@ -97,10 +108,12 @@ impl Membership {
 
     /// Whose votes a unanimous election needs. A write-off is a lost disk, so once write-offs reach
     /// half of a voter set, the rest may lack a committed entry and the election waits for ever.
+    /// The exception is a move that [must go back](Self::must_go_back).
     pub(crate) fn electors(&self, written_off: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
         let is_minority = |set: &BTreeSet<NodeId>| 2 * (set & written_off).len() < set.len();
         let are_few = self.widened().voter_sets().all(is_minority);
-        self.members().filter(|node| !(are_few && written_off.contains(node))).collect()
+        let does_without = are_few || self.must_go_back(written_off);
+        self.members().filter(|node| !(does_without && written_off.contains(node))).collect()
     }
 
     fn voter_sets(&self) -> impl Iterator<Item = &BTreeSet<NodeId>> {

@@ -411,7 +411,7 @@ pub struct NodeReport {
     pub version: String,
     /// It has less free space than its reserve.
     pub disk_low: bool,
-    /// Whether its copy of every shard's ledger has caught up since it started.
+    /// Whether its copy of every shard's ledger has caught up since it started, and can be written.
     pub witness_sure: bool,
     /// Shards placed on this node that it does not yet hold as a sure replica with its whole history.
     pub lacks: Vec<ShardId>,

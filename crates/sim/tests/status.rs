@@ -10,7 +10,7 @@ use script::Script;
 
 /// The shard enters a move that the fleet never witnesses, and then loses most of its new voters.
 /// By the fleet's record it has lost only one of three.
-fn lose_a_shard_in_mid_move(remove_a_survivor: bool) {
+fn lose_the_new_voters_unheard(remove_a_survivor: bool) {
     let mut scenario = Scenario::calm(9, 3, 1);
     scenario.tuning.heal_after_ms = 2000;
     let mut script = Script::new(scenario);
@@ -36,15 +36,47 @@ fn lose_a_shard_in_mid_move(remove_a_survivor: bool) {
     script.order(leader, Order::WriteOff { nodes: gone.clone() }).unwrap();
     script.world.sleep(3000);
 
+    assert!(!script.fleet(leader).network.shards[0].lost);
+    script.decide(leader);
+}
+
+#[test]
+fn a_healing_that_loses_its_new_voters_is_no_loss() {
+    [false, true].into_iter().for_each(lose_the_new_voters_unheard);
+}
+
+/// A move loses most of its old voters, and the newcomers' disks. By the fleet's record the new voters stand.
+fn lose_a_shard_in_mid_move(remove_a_survivor: bool) {
+    let mut script = Script::new(Scenario::calm(11, 3, 1));
+    let old = script.replicas(0);
+    let (asked, gone) = (script.others(&old)[0], old[1..].to_vec());
+    let remove = if remove_a_survivor { old.clone() } else { gone.clone() };
+    script.order(asked, Order::ChangeRoster { from_version: 0, put: Vec::new(), remove }).unwrap();
+    let mut both = loop {
+        assert!(script.world.now() < 60_000, "the shard never moved");
+        let Ok(Reply::Network(map)) = script.insist(old[0], Request::Network) else { panic!() };
+        if map.shards[0].replicas.len() > old.len() {
+            break map.shards[0].replicas.clone();
+        }
+        script.world.sleep(1);
+    };
+    script.cut_power(&both);
+    both.retain(|id| !gone.contains(id));
+    both.iter().filter(|id| **id != old[0]).for_each(|id| script.world.machine(*id).disk.wipe());
+    script.start(&both);
+    script.world.sleep(3000);
+    script.order(asked, Order::WriteOff { nodes: gone }).unwrap();
+    script.world.sleep(3000);
+
     let lost_by_status_and_map = |script: &mut Script| {
-        let status = script.fleet(leader).network.shards.remove(0);
-        let Ok(Reply::Network(map)) = script.insist(leader, Request::Network) else { panic!() };
+        let status = script.fleet(asked).network.shards.remove(0);
+        let Ok(Reply::Network(map)) = script.insist(asked, Request::Network) else { panic!() };
         (status.lost, map.shards[0].lost)
     };
     assert_eq!(lost_by_status_and_map(&mut script), (true, true));
 
-    let replicas = script.others(&[&gone[..], &[silent]].concat())[..3].to_vec();
-    script.order(leader, Order::Rebuild { shard: 0, lineage: 1, replicas }).unwrap();
+    let replicas = script.others(&old)[..3].to_vec();
+    script.order(asked, Order::Rebuild { shard: 0, lineage: 1, replicas }).unwrap();
     script.world.sleep(3000);
     assert_eq!(lost_by_status_and_map(&mut script), (false, false));
 }

@@ -1,7 +1,8 @@
 //! Which shards only a rebuild can bring back. Every status and every rebuild is judged by this.
 //!
 //! A shard is lost if most of the voters under its [`Ceiling`] are written off. The outgoing voters of
-//! a move do not count: the shard may have left them before the fleet heard of that.
+//! a move do not count: the shard may have left them before the fleet heard of that. But a move that
+//! has lost only its new voters goes back to the old.
 //!
 //! The fleet's record may also hide a loss, since a shard can be stuck halfway through a move. Then its
 //! survivors' word is taken: all have spoken, none leads, and the best log among them is stuck.
@@ -78,12 +79,12 @@ impl Losses {
             let survivors = || placement.nodes().filter(|node| !gone.contains(node));
             // The silence of a removed node is harmless only if it could not be elected.
             let has_spoken = |node| {
-                statuses.contains_key(&node)
+                statuses.get(&node).is_some_and(|it| !it.closed.contains(&shard))
                     || is_stuck(node)
                     || roster.node(node).is_none()
                         && are_most(&|it| gone.contains(it) || is_stuck(*it))
             };
-            are_most(&|node| gone.contains(node))
+            are_most(&|node| gone.contains(node)) && !placement.can_go_back(|it| gone.contains(it))
                 || survivors().all(has_spoken)
                     && !led.contains(&shard)
                     && survivors().filter_map(log).max().is_some_and(|best| best.is_stuck)

@@ -162,9 +162,9 @@ fn a_rebuild_is_not_admitted_on_the_word_of_wiped_witnesses() {
 /// Two replicas of three are removed, and the shard goes joint out of the fleet's hearing. Then the third
 /// dies, with a newcomer. The fleet's record names no living node of the roster.
 #[test]
-fn a_shard_is_known_as_lost_though_its_record_names_no_node_of_the_roster() {
+fn a_shard_comes_back_though_its_record_names_no_node_of_the_roster() {
     let mut script = Script::new(Scenario::calm(11, 3, 1));
-    let old = script.replicas(0);
+    let (old, approved) = (script.replicas(0), script.approved(0));
     let others = script.others(&old);
     let removal =
         Order::ChangeRoster { from_version: 0, put: Vec::new(), remove: old[..2].to_vec() };
@@ -182,8 +182,9 @@ fn a_shard_is_known_as_lost_though_its_record_names_no_node_of_the_roster() {
     let asked = script.others(&[&old[..], &voters].concat())[0];
     script.order(asked, Order::WriteOff { nodes: gone }).unwrap();
     script.world.sleep(5000);
-    let shard = script.fleet(asked).network.shards.remove(0);
-    assert!(shard.lost && shard.replicas.len() == old.len(), "{shard:?}");
+    assert!(!script.fleet(asked).network.shards[0].lost);
+    assert_eq!(script.certify(asked, &approved), Ok(Outcome::Approved));
+    script.rotate(asked);
 }
 
 /// Every witness has the fleet committee's link in memory, and none on disk. Three disks of nine are lost.

@@ -199,9 +199,9 @@ fn after_a_power_cut_every_shard_waits_for_a_missing_node_until_it_is_written_of
 }
 
 #[test]
-fn a_shard_is_known_as_lost_though_only_a_removed_node_holds_the_move_that_lost_it() {
+fn a_shard_comes_back_though_only_a_removed_node_holds_the_move_that_stopped_it() {
     let mut script = Script::new(Scenario::calm(9, 3, 1));
-    let old = script.replicas(0);
+    let (old, approved) = (script.replicas(0), script.approved(0));
     let others = script.others(&old);
     let (removed, ahead, behind) = (old[0], old[1], old[2]);
     let removal = Order::ChangeRoster { from_version: 0, put: Vec::new(), remove: vec![removed] };
@@ -224,7 +224,9 @@ fn a_shard_is_known_as_lost_though_only_a_removed_node_holds_the_move_that_lost_
     script.world.cuts.clear();
     script.order(behind, Order::WriteOff { nodes: gone }).unwrap();
     script.world.sleep(5000);
-    assert!(script.fleet(behind).network.shards[0].lost);
+    assert!(!script.fleet(behind).network.shards[0].lost);
+    assert_eq!(script.certify(behind, &approved), Ok(quorate_protocol::reply::Outcome::Approved));
+    script.rotate(behind);
 }
 
 #[test]

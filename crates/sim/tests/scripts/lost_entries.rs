@@ -187,3 +187,30 @@ fn a_node_whose_reads_keep_failing_says_that_it_is_damaged() {
     }
     assert_eq!(awaiting_repair(&mut script), [0]);
 }
+
+/// Its repair never ends. The other two replicas have every entry of the second decision.
+#[test]
+#[should_panic(expected = "open bug K1: a stalled repair keeps a certificate busy")]
+fn a_leader_that_loses_the_segment_of_an_entry_with_no_good_copy_serves_the_rest() {
+    let mut script = archiving();
+    let [lost, kept] = archived(&mut script);
+    ALL.into_iter().for_each(|node| spoil_approval(&mut script, node, &lost));
+    let leader = script.replicas(0)[0];
+    // The copied history is a closed segment, which has no twin.
+    script.replace_disk(leader);
+    scrub(&mut script);
+    assert_eq!(script.certify(leader, &kept), Ok(Outcome::Approved));
+
+    script.world.kill(leader);
+    let disk = script.world.machine(leader).disk.clone();
+    let copied = disk.files().into_iter().filter(|(path, _)| path.starts_with("log/1"));
+    copied.for_each(|(path, _)| disk.remove(&path).unwrap());
+    script.world.start(leader);
+    scrub(&mut script);
+    let request = Request::Certificate { committee: script.name, id: kept.id };
+    let is_served = (0..20).any(|_| {
+        script.world.sleep(1000);
+        script.world.call(leader, request.clone()).is_ok()
+    });
+    assert!(is_served, "open bug K1: a stalled repair keeps a certificate busy");
+}

@@ -1,7 +1,9 @@
 //! A segment that is lost with its twin takes its checksums along, so its lender must be shown to have the same log.
 
+use crate::moves::{Step, await_step};
 use crate::script::Script;
 use quorate_protocol::NodeId;
+use quorate_protocol::fleet::Order;
 use quorate_protocol::reply::Outcome;
 use quorate_sim::Scenario;
 use quorate_store::{Disk, Options, SimDisk, Store};
@@ -137,4 +139,28 @@ fn a_deposed_leader_lends_nothing_in_place_of_a_lost_term() {
     script.start(&nodes);
     script.world.sleep(20_000);
     assert!(entries(&mut script, holder).starts_with(&written));
+}
+
+/// The newcomers are empty and stuck. The only log that could be better cannot be opened.
+#[test]
+fn a_shard_is_not_called_lost_while_a_survivor_is_closed_for_repair() {
+    let mut scenario = Scenario::calm(11, 3, 1);
+    scenario.tuning.segment_bytes = 1;
+    let mut script = Script::new(scenario);
+    let old = script.replicas(0);
+    let (asked, dead) = (script.others(&old)[0], old[1..].to_vec());
+    let removal = Order::ChangeRoster { from_version: 0, put: Vec::new(), remove: dead.clone() };
+    script.order(old[0], removal).unwrap();
+    let mut new = await_step(&mut script, &old, Step::Recorded);
+    new.retain(|id| *id != old[0]);
+    script.cut_power(&old);
+    script.wipe_disks(&new);
+    let sealed = sealed_segments(&mut script, old[0]);
+    remove_with_twins(&mut script, old[0], &sealed[sealed.len() - 4..]);
+    script.start(&[&new[..], &old[..1]].concat());
+    script.world.sleep(3000);
+    script.order(asked, Order::WriteOff { nodes: dead }).unwrap();
+    script.world.sleep(3000);
+    assert_eq!(script.world.metrics(old[0]).unwrap().shards, 0);
+    assert!(!script.fleet(asked).network.shards[0].lost);
 }

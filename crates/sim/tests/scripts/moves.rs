@@ -197,3 +197,90 @@ fn a_voter_that_the_fleet_has_yet_to_record_is_kept() {
     script.world.sleep(30_000);
     assert_eq!(script.world.metrics(stand_in).unwrap().shards, 1);
 }
+
+/// How far a move has come on its leader when two of the three new voters die.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Step {
+    Entered,
+    Recorded,
+    /// They die unnoticed, so the leader still logs the end of the move.
+    Left,
+}
+
+/// Returns the new voters.
+pub fn await_step(script: &mut Script, old: &[NodeId], step: Step) -> Vec<NodeId> {
+    let joint = |script: &Script| {
+        let mut rafts = old.iter().flat_map(|id| script.world.core(*id).unwrap().replicas());
+        rafts.find_map(|(_, it)| it.membership().filter(|it| it.is_joint()).cloned())
+    };
+    let is_recorded = |script: &mut Script| {
+        let network = script.world.call(old[0], Request::Network);
+        matches!(network, Ok(Reply::Network(it)) if it.shards[0].replicas.len() > 3)
+    };
+    while joint(script).is_none() || step != Step::Entered && !is_recorded(script) {
+        assert!(script.world.now() < 60_000, "the shard never moved");
+        script.world.sleep(1);
+    }
+    Vec::from_iter(joint(script).unwrap().voters)
+}
+
+fn lose_the_newcomers(step: Step, leavers: usize, cuts_power: bool, seed: u64) {
+    let mut script = Script::seeded(Scenario::calm(11, 3, 1), seed);
+    let (old, approved) = (script.replicas(0), script.approved(0));
+    let remove = old[3 - leavers..].to_vec();
+    script.order(old[0], Order::ChangeRoster { from_version: 0, put: Vec::new(), remove }).unwrap();
+    let new = await_step(&mut script, &old, step);
+    let dead = Vec::from_iter(new.into_iter().filter(|id| !old.contains(id)).take(2));
+    if step == Step::Left {
+        script.world.isolate(&dead);
+        script.world.sleep(1000);
+    }
+    script.cut_power(&dead);
+    script.world.cuts.clear();
+    if cuts_power {
+        script.restart(&script.others(&dead));
+    }
+    script.world.sleep(3000);
+
+    let asked = script.others(&[&old[..], &dead].concat())[0];
+    script.order(asked, Order::WriteOff { nodes: dead.clone() }).unwrap();
+    let case = format!("{step:?}, {leavers} leavers, power cut: {cuts_power}, seed {seed}");
+    for _ in 0..20 {
+        assert!(!script.fleet(asked).network.shards[0].lost, "it is called lost: {case}");
+        script.world.sleep(250);
+    }
+    assert_eq!(script.certify(asked, &approved), Ok(Outcome::Approved), "{case}");
+    let is_out = |id: &NodeId| dead.contains(id) || old[3 - leavers..].contains(id);
+    script.await_that("it moved", |it| !it.replicas(asked).iter().any(is_out));
+    assert_eq!(script.certify(asked, &approved), Ok(Outcome::Approved), "{case}");
+    script.rotate(asked);
+}
+
+#[test]
+fn a_shard_goes_back_to_its_old_voters_when_the_new_are_written_off() {
+    for step in [Step::Entered, Step::Recorded, Step::Left] {
+        for (seed, leavers) in (0..4).zip([2, 3].into_iter().cycle()) {
+            lose_the_newcomers(step, leavers, false, seed);
+            lose_the_newcomers(step, leavers, true, seed);
+        }
+    }
+}
+
+/// The joint step was committed, so the three new voters have all that was confirmed.
+#[test]
+#[should_panic(expected = "open bug K5b: a shard is called lost beside its intact new voters")]
+fn a_shard_goes_on_with_its_new_voters_when_the_old_are_written_off() {
+    let mut script = Script::new(Scenario::calm(11, 3, 1));
+    let (old, approved) = (script.replicas(0), script.approved(0));
+    let dead = old[1..].to_vec();
+    let removal = Order::ChangeRoster { from_version: 0, put: Vec::new(), remove: dead.clone() };
+    script.order(old[0], removal).unwrap();
+    await_step(&mut script, &old, Step::Recorded);
+    script.cut_power(&script.others(&[]));
+    script.start(&script.others(&dead));
+    script.order(old[0], Order::WriteOff { nodes: dead }).unwrap();
+    script.world.sleep(5000);
+    let is_lost = script.fleet(old[0]).network.shards[0].lost;
+    assert!(!is_lost, "open bug K5b: a shard is called lost beside its intact new voters");
+    assert_eq!(script.certify(old[0], &approved), Ok(Outcome::Approved));
+}

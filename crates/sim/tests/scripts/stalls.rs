@@ -233,3 +233,16 @@ fn requests_that_wait_for_a_leader_are_not_sent_over_and_over() {
     }
     assert!(answers.iter().all(|(_, answer)| answer.is_ok()), "{answers:?}");
 }
+
+/// The status judges health, and whether another node may stop, by these fields.
+#[test]
+fn a_node_whose_witness_cannot_sync_is_not_ready() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    script.world.machine(2).slow_lanes_ms.insert(Lane::Witness, 30_000);
+    script.rotate(0);
+    script.world.sleep(10_000);
+    assert_eq!(script.world.metrics(2).unwrap().unready, Some("disk_stalled"));
+    assert!(script.fleet(0).reports.iter().any(|it| it.node == 2 && !it.witness_sure));
+    script.world.machine(2).slow_lanes_ms.clear();
+    script.await_standing(2, None);
+}
