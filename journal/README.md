@@ -233,6 +233,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [O15: `can-stop` let the majority of an older roster go](bug-o15-can-stop-and-older-rosters.md)
 - [O16: a slow clock at the restore hid the loss](bug-o16-slow-clock-at-restore.md)
 - [Q1: A bare majority with one restarted node witnesses nothing](bug-q1-bare-majority-waits.md)
+- [Q2: one half-connected node stops every time lock and every list](bug-q2-half-connected-reader.md)
 - [S7: a watch's state was written with no sync of its directory](bug-s7-watch-state-sync.md)
 - [T1: What a stolen key had signed was still paid](bug-t1-a-revoked-key-is-paid.md)
 - [T2: A signer approved under a stale epoch](bug-t2-signer-on-a-paused-node.md)
@@ -268,6 +269,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [U1: A machine whose clock was a minute slow could not open, freeze or revoke](bug-u1-slow-clock-cannot-freeze.md)
 - [U2: An executor with many holds could never pass a gap under a rate](bug-u2-gap-never-passed-under-a-rate.md)
 - [U3: Under a low rate, an executor with a backlog hardly pays (open)](bug-u3-executor-starves-under-a-rate.md)
+- [U4: Two new reads failed under narrow credentials](bug-u4-new-reads-under-narrow-credentials.md)
 - [V1: A key's page left out the most urgent decisions](bug-v1-a-keys-page.md)
 - [V2: Back hid a new alarm](bug-v2-back-hides-an-alarm.md)
 - [V3: Dead ends in the console](bug-v3-dead-ends.md)

@@ -102,14 +102,21 @@ impl Session {
     }
 
     pub fn client(&self) -> Result<&Client> {
+        once(&self.client, || self.connect())
+    }
+
+    /// Has every read of this command wait out its credential's rate. Call it before the first.
+    pub fn outlast_limits(&self) -> Result<()> {
+        once(&self.client, || Ok(self.connect()?.outlasting_limits())).map(drop)
+    }
+
+    fn connect(&self) -> Result<Client> {
         let Options { timeout: deadline, via, .. } = self.options;
         let options = quorate_client::Options { deadline, via, ..Default::default() };
-        once(&self.client, || {
-            let file = self.cluster()?;
-            let client = Client::remembering(file, self.pins.roster(file), options)?;
-            self.roster_kept.store(client.known_history().map_or(0, |it| it.version()), Relaxed);
-            Ok(client)
-        })
+        let file = self.cluster()?;
+        let client = Client::remembering(file, self.pins.roster(file), options)?;
+        self.roster_kept.store(client.known_history().map_or(0, |it| it.version()), Relaxed);
+        Ok(client)
     }
 
     /// The network's limit, read once.

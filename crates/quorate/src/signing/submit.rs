@@ -146,8 +146,20 @@ impl Session {
 
     /// `verify` and `sign` judge by the pin, and so does this machine of a restored fleet.
     async fn pin_executed(&self, item: &Signable) -> Result<()> {
-        let live = self.live(item.epoch.committee()).await;
-        live.map(drop).context("this machine's pin is behind; run `quorate committee show`")
+        match self.live(item.epoch.committee()).await {
+            // A credential that may only write carries files, and can verify nothing.
+            Err(why)
+                if matches!(
+                    why.downcast_ref(),
+                    Some(Failure::Refused(Refusal::Forbidden { .. }))
+                ) =>
+            {
+                Ok(())
+            }
+            live => {
+                live.map(drop).context("this machine's pin is behind; run `quorate committee show`")
+            }
+        }
     }
 
     /// Where it is noted that an open of this payload had no answer. One with a reference is safe to repeat.

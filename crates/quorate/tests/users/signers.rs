@@ -85,7 +85,9 @@ fn a_refusal_that_can_clear_is_unknown_for_a_file_that_others_may_have_sent() {
     for _ in 0..2 {
         assert_eq!(result(&desk, 6, "quorate submit fresh.json")["code"], "unsettled");
     }
-    assert_eq!(result(&desk, 3, "quorate decision open treasury other")["code"], "frozen");
+    // With a reference it is the service that refuses, and no other copy exists.
+    let online = "quorate decision open treasury other --reference r";
+    assert_eq!(result(&desk, 3, online)["code"], "frozen");
     rotate("--unfreeze");
     desk.json("quorate submit lost.json");
 }

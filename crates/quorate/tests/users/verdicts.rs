@@ -170,3 +170,20 @@ fn a_machine_whose_clock_is_minutes_slow_can_still_freeze() {
     desk.json(&format!("{slow} key revoke carol.pub --freeze -k alice.key -k bob.key"));
     assert_eq!(desk.json("quorate committee show treasury")["frozen"], true);
 }
+
+#[test]
+fn a_credential_that_may_only_write_submits_the_last_vote_of_a_rotation() {
+    let desk = treasury(ONE_NODE);
+    let proposal = desk.id("quorate rotation propose treasury --drill --approve");
+    desk.ok(&format!("quorate rotation approve treasury {proposal} --out vote"));
+    desk.ok("quorate sign vote -p bob -y");
+    desk.write("who.toml", "[courier]\ntokens = ['courier-0123456789abcdef']\nwrite = ['*']");
+    let (config, who) = (desk.cluster().node(0).unwrap().config, desk.path("who.toml"));
+    let (config, who, pid) = (config.display(), who.display(), desk.cluster().pid(0).unwrap());
+    desk.ok(&format!(
+        "sed -i \"1i credentials_file = '{who}'\" '{config}' && kill -HUP {pid}
+         sed \"1i token = 'courier-0123456789abcdef'\" net/cluster.toml > net/courier.toml
+         timeout 60 sh -c 'while quorate committee list; do sleep 0.05; done'"
+    ));
+    desk.exits(0, "quorate submit vote -c net/courier.toml", "executed");
+}
