@@ -499,3 +499,27 @@ This one has no IFMA. Each run has a fresh seed.
 | 5,936, 6,168 | 1.04 | 13, 12 | 23, 21 | 24, 21 | 23, 26 | 456, 349 |
 | 5,723, 5,824 | 1.02 | 14, 12 | 25, 22 | 26, 22 | 23, 17 | 405, 356 |
 | 5,440, 5,504 | 1.01 | 12, 14 | 22, 159 | 22, 142 | 23, 186 | 416, 354 |
+
+## Half the peak, with the second sync
+
+0.3.0 (`e52db98`) and `34812d4`, a late build of 0.4.0, in the order in which they ran. Both are default release builds. There was no warm-up run, and these six are all the runs.
+The machine was fresh and ran nothing else, though its host had other tenants: 32 virtual AMD EPYC cores with no IFMA, and one virtual disk with ext4.
+
+```sh
+quorate bench workloads/peak.toml --nodes 5 --scale 0.5 --duration 22 --json
+```
+
+| Build | Decisions/s | Server cores | Decisions/s per server core | Open p50 / p99 | Vote | Outcome | Read | Rotation | Worst second's p99, writes | Generator's lag, p99 |
+|---|---:|---:|---:|---|---|---|---|---|---:|---:|
+| 0.3.0 | 24,991 | 5.90 | 4,234 | 10.4 / 20.1 | 9.8 / 21.0 | 9.7 / 21.0 | 10.5 / 20.4 | 11.1 / 44.5 | 42.0 | 2.1 |
+| `34812d4` | 24,990 | 6.23 | 4,012 | 11.3 / 22.0 | 10.7 / 21.5 | 10.6 / 21.0 | 11.6 / 22.3 | 14.5 / 33.8 | 27.0 | 1.6 |
+| 0.3.0 | 24,983 | 5.13 | 4,867 | 9.0 / 15.2 | 8.6 / 14.7 | 8.5 / 14.6 | 9.2 / 15.6 | 9.6 / 14.3 | 20.5 | 1.4 |
+| `34812d4` | 24,988 | 5.73 | 4,358 | 10.6 / 17.9 | 10.0 / 17.5 | 9.8 / 17.3 | 10.8 / 18.4 | 12.1 / 16.3 | 22.5 | 1.4 |
+| 0.3.0 | 24,979 | 5.10 | 4,902 | 9.0 / 14.7 | 8.6 / 14.1 | 8.5 / 14.1 | 9.2 / 15.0 | 10.1 / 15.6 | 15.7 | 1.4 |
+| `34812d4` | 24,977 | 5.85 | 4,273 | 10.9 / 18.3 | 10.4 / 17.8 | 10.3 / 17.7 | 11.1 / 18.9 | 13.0 / 19.7 | 25.6 | 1.4 |
+
+No run had a violation, an unanswered request, a refused open or an election.
+
+- The median run of `34812d4` did 12% fewer decisions per core, which is inside 0.3.0's range. That range is wide because of the first run, in which the cores waited 2.0 s for the host, against 0.1 to 0.7 s in the others.
+- The generators differ. That of 0.3.0 took two lanes and 2.7 to 3.0 cores. The new one took three lanes and 3.2 to 3.5 cores, and checks clearances.
+- Not measured: the second sync alone, the time of one sync on this disk, the full peak, several machines, and the fixes after `34812d4`.
