@@ -22,4 +22,8 @@
 
 **Test.** `a_damaged_base_that_no_peer_keeps_is_replaced_by_their_history`, which fails without the fix. `a_leader_whose_base_is_past_repair_still_refills_a_follower` used to end by demanding that the damage stay. It now demands the repair.
 
+**That test was wrong at first.** It waited for a refilled node to have a base that no peer kept. After other changes it failed on every run: the node was merely late to trim, and its next trim rightly
+dropped the damaged base, with nothing to repair or set aside. Waiting for a base that would stay never ended, since the refilled node kept the same checkpoints as its peers. The test now trims the node's store ahead of theirs
+and lifts the retention. It keeps every assertion, and adds that the older history comes back. I did not find out which change moved the timing.
+
 **Cost.** A copy in `log.aside-N`, and the disk counts as lost until the history is back. If the base is also the newest checkpoint, the node waits for the next one, or for an operator if the replica cannot start.

@@ -2,9 +2,10 @@
 
 use crate::private;
 use anyhow::{Context, Result, ensure};
+use quorate_core::LOG_DIR;
 use quorate_crypto::Hash;
 use quorate_protocol::NodeId;
-use quorate_store::RealDisk;
+use quorate_store::{RealDisk, remove_twins};
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
@@ -16,6 +17,7 @@ pub const BLANK: &str = "blank";
 /// Recorded before anything else is written, so that an older release refuses the directory. It
 /// would take newer records for damage, and set them aside.
 const FORMAT: u32 = 4;
+const FIRST_FORMAT_WITH_TWINS: u32 = 4;
 
 /// Whether no node has claimed the directory.
 pub fn is_unclaimed(dir: &Path) -> bool {
@@ -55,6 +57,10 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
                 is_ours,
                 "its file `{OWNER}` says {found:?}, and by node.toml, charter.json and any stand-ins.json this is {ours:?}"
             );
+            // An upgrade that was taken back may have left its twins behind.
+            if (1..FIRST_FORMAT_WITH_TWINS).any(|format| *found == owner(format)) {
+                [LOG_DIR, WITNESS_STORE].iter().try_for_each(|it| remove_twins(&disk, it))?;
+            }
         }
         if lacks_ledgers(dir) {
             private::write(&dir.join(BLANK), "")?;
@@ -83,6 +89,24 @@ mod tests {
         assert!(refusal(1, 8).contains("node 7"));
         assert!(refusal(2, 7).contains("network 0101"));
         assert!(open(1, 7).is_ok());
+    }
+
+    #[test]
+    fn only_a_directory_of_an_older_format_loses_its_twins() {
+        for (found, keeps_them) in [(3, false), (FORMAT, true)] {
+            let dir = tempfile::tempdir().unwrap();
+            let owner = format!("quorate/{found} node 7 of network {}\n", Hash::ZERO);
+            fs::write(dir.path().join(OWNER), owner).unwrap();
+            let file = |store, kind| dir.path().join(store).join(format!("000000000000.{kind}"));
+            for store in ["log", "witness"] {
+                fs::create_dir(dir.path().join(store)).unwrap();
+                ["log", "twin"].iter().for_each(|kind| fs::write(file(store, *kind), "").unwrap());
+            }
+            open(dir.path(), Hash::ZERO, 7).unwrap();
+            for store in ["log", "witness"] {
+                assert_eq!(["log", "twin"].map(|it| file(store, it).exists()), [true, keeps_them]);
+            }
+        }
     }
 
     #[test]

@@ -347,6 +347,38 @@ fn an_entry_with_no_good_copy_costs_only_its_own_certificate() {
     assert_eq!(aged.damaged(), [1; 5]);
 }
 
+/// So many in one segment are asked for in bulk.
+#[test]
+fn hundreds_of_entries_with_no_good_copy_cost_only_their_own_certificates() {
+    let mut scenario = Scenario::calm(5, 5, 1);
+    (scenario.tuning.segment_bytes, scenario.tuning.checkpoint_bytes) = (16 << 20, 4 << 10);
+    scenario.tuning.consensus.tail_bytes = 0;
+    let mut aged = Aged { script: Script::new(scenario), approved: Vec::new() };
+    let (mut lost, mut signatures) = (Vec::new(), Vec::new());
+    for _ in 0..150 {
+        let (open, vote) = aged.script.decision(0);
+        let (Request::Open(signed), Request::Vote(cast)) = (&open, &vote) else { panic!() };
+        lost.push(signed.body.id());
+        signatures.extend([signed.signature, cast.signature]);
+        [open, vote].into_iter().for_each(|request| drop(aged.script.insist(0, request).unwrap()));
+    }
+    aged.decide();
+    aged.script.world.sleep(200_000);
+    for node in ALL {
+        assert_eq!(aged.files(node, "log", ".log").len(), 1);
+        signatures.iter().for_each(|it| aged.spoil(node, "log", &it.0));
+    }
+    aged.restart_all();
+    aged.wait_for_the_scrubber();
+
+    assert_eq!(ALL.map(|node| aged.script.world.metrics(node).unwrap().unready), [None; 5]);
+    assert_eq!((aged.damaged(), aged.copies_aside()), ([300; 5], vec![]));
+    for id in lost {
+        assert_eq!(aged.script.insist(0, aged.certificate(id)), Err(Refusal::Interrupted));
+    }
+    aged.assert_all_reads();
+}
+
 /// Returns the decision whose vote is then spoilt on each of `holders`, which alone have heard of it.
 fn spoil_a_vote_on(aged: &mut Aged, holders: &[NodeId], settle_ms: u64) -> Id {
     let (open, vote) = aged.script.decision(holders[0]);
@@ -721,7 +753,7 @@ fn a_peers_file_in_place_of_a_nodes_own_is_repaired() {
     }
 }
 
-/// A replica that was refilled under a retention keeps other checkpoints than its peers.
+/// Each replica trims by itself, and once the retention is lifted it keeps no other old checkpoint.
 #[test]
 fn a_damaged_base_that_no_peer_keeps_is_replaced_by_their_history() {
     let mut scenario = Scenario { retention_ms: Some(16_000), ..Scenario::calm(5, 5, 1) };
@@ -731,25 +763,22 @@ fn a_damaged_base_that_no_peer_keeps_is_replaced_by_their_history() {
         let kept = open_copy(&aged.disk(node), "log").checkpoint_up_to(0, index).unwrap();
         kept.is_some_and(|it| it.index == index)
     };
-    for round in 0.. {
-        assert!(round < 2000, "its peers always kept its base");
-        match round {
-            20 => aged.script.world.kill(4),
-            25 => {
-                aged.disk(4).wipe();
-                aged.script.start(&[4]);
-            }
-            _ => {}
-        }
+    for _ in 0..150 {
         aged.script.decide(0);
         aged.script.world.sleep(130);
-        let base = (round > 100).then(|| open_copy(&aged.disk(4), "log").base(0)).flatten();
-        if base.is_some_and(|base| !(0..4).any(|node| keeps(&mut aged, node, base.index))) {
-            break;
-        }
     }
+    // A base that is behind theirs would go with the next trim, damaged or not.
+    aged.script.cut_power(&[4]);
+    let mut store = Store::open(Arc::new(aged.disk(4)), "log", Options::default()).unwrap().0;
+    store.trim(0, u64::MAX).unwrap();
+    store.flush().unwrap();
+    drop(store);
     aged.script.order(0, Order::SetRetention { from_version: 0, retention_ms: None }).unwrap();
-    aged.decide();
+    aged.script.start(&[4]);
+    for _ in 0..10 {
+        aged.decide();
+        aged.script.world.sleep(500);
+    }
     aged.script.world.kill(4);
     let base = open_copy(&aged.disk(4), "log").base(0).unwrap().index;
     assert!(!(0..4).any(|node| keeps(&mut aged, node, base)));
@@ -763,6 +792,7 @@ fn a_damaged_base_that_no_peer_keeps_is_replaced_by_their_history() {
     aged.wait_for_the_scrubber();
     assert!(aged.script.world.metrics(4).unwrap().ready);
     assert_eq!((aged.damaged(), aged.copies_aside()), ([0; 5], vec![4]));
+    assert!(open_copy(&aged.disk(4), "log").base(0).is_some_and(|it| it.index < base));
     aged.assert_all_reads();
     aged.assert_disks_are_sound();
 }

@@ -18,6 +18,12 @@ pub enum Error {
     /// A later release wrote this file. It is not damaged and must be left alone.
     #[error("{path} has disk format {found}, but this release reads only up to format {supported}")]
     NewerFormat { path: String, found: u32, supported: u32 },
+    /// Another store's file has been put among this one's, and nothing tells which log is its own.
+    #[error(
+        "{first} and {second} belong to different stores. Nothing was changed. Move the files that \
+         came from elsewhere out of that directory: a store's own segments have numbers close together"
+    )]
+    TwoLogs { first: String, second: String },
     /// A job ran out of space. Nothing is lost, and its work will be handed out again.
     #[error("the disk is full")]
     Full,

@@ -71,6 +71,7 @@ pub use disk::{
 pub use error::{Error, unless_damaged};
 pub use index::{Hit, Index, Name, Naming};
 pub use job::{Done, Job};
+pub use log::remove_twins;
 pub use repair::{Health, Loan, Lost, Scrub, Supply, Want};
 pub use snapshot::Snapshot;
 pub use store::{

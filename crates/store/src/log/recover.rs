@@ -18,6 +18,9 @@ use crate::{Error, unless_damaged};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+/// Stores draw their first numbers from far more than this, so their segments lie further apart.
+const NEARBY_SEGMENTS: u64 = 1 << 16;
+
 /// The log as it was found.
 pub struct Tail {
     pub file: OpenFile,
@@ -45,7 +48,9 @@ pub fn find_tail(dir: &Dir, names: &BTreeSet<FileName>) -> Result<Option<Tail>, 
         FileName::Segment(n) | FileName::Twin(n) if n < FIRST_COPIED_SEGMENT => Some(n),
         _ => None,
     };
-    let Some(newest) = names.iter().filter_map(own_number).max().map(FileName::Segment) else {
+    let numbers = BTreeSet::from_iter(names.iter().filter_map(own_number));
+    check_for_one_log(dir, names, &numbers)?;
+    let Some(newest) = numbers.last().copied().map(FileName::Segment) else {
         return match names.iter().find(|name| !matches!(name, FileName::Draft(_))) {
             Some(orphan) => Err(dir.damaged(*orphan, "the log that it belongs to is missing")),
             None => Ok(None),
@@ -87,6 +92,27 @@ pub fn find_tail(dir: &Dir, names: &BTreeSet<FileName>) -> Result<Option<Tail>, 
         return Ok(Some(Tail { corrected, ..tail }));
     }
     Ok(Some(Tail { abandoned: Some(newest), corrected, ..replay_named(dir, previous)? }))
+}
+
+/// A store may keep a segment long after those that followed it, but only a sealed one. An open one
+/// is the end of another log, which would be deleted as garbage. This writes nothing.
+fn check_for_one_log(
+    dir: &Dir,
+    names: &BTreeSet<FileName>,
+    numbers: &BTreeSet<u64>,
+) -> Result<(), Error> {
+    let path = |number| match FileName::Segment(number) {
+        segment if names.contains(&segment) => dir.path_of(segment),
+        _ => dir.path_of(FileName::Twin(number)),
+    };
+    let neighbours = numbers.iter().zip(numbers.iter().skip(1));
+    for (&last, &next) in neighbours.filter(|(last, next)| *next - *last > NEARBY_SEGMENTS) {
+        let sealed = dir.open_unchecked(FileName::Segment(last)).and_then(Sealed::open);
+        if unless_damaged(sealed)?.is_none() && !Twin::read(dir, last)?.has_seal() {
+            return Err(Error::TwoLogs { first: path(last), second: path(next) });
+        }
+    }
+    Ok(())
 }
 
 /// Puts back all that the twin has. Returns its size, and how many records the segment lacked.

@@ -15,7 +15,7 @@ use super::{batch, encode_empty_head};
 use crate::files::{
     Dir, FRAME_HEADER_BYTES, FileName, OpenFile, PREAMBLE_BYTES, checksum, encode, u32_at, u64_at,
 };
-use crate::{Error, File, unless_damaged};
+use crate::{Disk, Error, File, unless_damaged};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -163,6 +163,16 @@ pub fn write_twin_without_batches(
     if_there_is_room(head.and(&Record::Seal { offset, bytes: seal.into() }).write_as_last(dir))
 }
 
+/// Durably removes the twins of the store in `dir`, before it is opened. Call it if a release that has
+/// no twins was the last to run there: any that it left alone tell of batches that the log never had.
+pub fn remove_twins(disk: &dyn Disk, dir: &str) -> io::Result<()> {
+    let names = disk.list(dir)?;
+    for name in names.iter().filter(|it| matches!(FileName::parse(it), Some(FileName::Twin(_)))) {
+        disk.remove(&format!("{dir}/{name}"))?;
+    }
+    if names.is_empty() { Ok(()) } else { disk.sync_dir(dir) }
+}
+
 /// For a write of records on which no acknowledgement waits. The scrubber will try again.
 pub fn if_there_is_room(written: io::Result<()>) -> Result<(), Error> {
     match written.map_err(Error::from) {
@@ -212,6 +222,10 @@ impl Twin {
     /// Whether it tells how to make a missing segment again, with a checksum for each entry.
     pub fn has_batches(&self) -> bool {
         self.records.iter().any(|it| matches!(it, Record::Batch { .. }))
+    }
+
+    pub fn has_seal(&self) -> bool {
+        self.records.iter().any(|it| matches!(it, Record::Seal { .. }))
     }
 
     /// Puts back what the segment lacks of the records that begin before `until`.

@@ -195,12 +195,45 @@ fn a_file_of_another_store_is_damage() {
     assert_eq!(foreign_files_that_pass(two_stores([1 << 20, 1 << 21])), [""; 0]);
 }
 
+#[test]
+fn a_file_of_another_store_under_its_own_name_never_displaces_the_log() {
+    for openings in [[1 << 20, 1 << 21], [1 << 21, 1 << 20]] {
+        let [disk, other] = two_stores(openings);
+        let all = || Vec::from_iter(files_ending(&disk, "").iter().map(|it| contents(&disk, it)));
+        let (image, sound) = (disk.snapshot(), view(&open(&disk), 1).unwrap());
+        for path in files_ending(&other, "") {
+            disk.restore(&image);
+            disk.create(&path).unwrap().write_at(0, &contents(&other, &path)).unwrap();
+            let before = all();
+            if let Ok((store, _)) = try_open(&disk) {
+                assert!(view(&store, 1).is_ok_and(|it| it == sound), "{path} displaced the log");
+                continue;
+            }
+            assert!(all() == before, "{path} was refused, but something has changed");
+            remove_durably(&disk, &path);
+            assert!(view(&open(&disk), 1).unwrap() == sound);
+        }
+    }
+}
+
 /// Earlier releases numbered the files of every store from zero, and those files keep their numbers.
 #[test]
 #[should_panic(expected = "open bug B23: ")]
 fn a_file_of_another_store_is_damage_even_if_an_earlier_release_wrote_both() {
     let passed = foreign_files_that_pass(two_stores([0, 0]));
     assert!(passed.is_empty(), "open bug B23: {passed:?} passed for the store's own");
+}
+
+/// Their segments have numbers close together, so a later one passes for the end of the log.
+#[test]
+#[should_panic(expected = "open bug B23: ")]
+fn a_segment_of_another_store_never_displaces_the_log_even_if_an_earlier_release_began_both() {
+    let [disk, other] = two_stores([0, 0]);
+    fill(&mut open(&other), 3, 60);
+    let path = files_ending(&other, ".log").pop().unwrap();
+    disk.create(&path).unwrap().write_at(0, &contents(&other, &path)).unwrap();
+    let is_kept = try_open(&disk).map_or(true, |(store, _)| store.last_index(1) == 14);
+    assert!(is_kept, "open bug B23: {path} displaced the log");
 }
 
 #[test]
