@@ -80,6 +80,10 @@ fn own_segments(disk: &SimDisk, dir: &str) -> Vec<(String, u64)> {
     segments(disk, dir).into_iter().filter(|it| it.0.contains("/0")).collect()
 }
 
+pub(super) fn open_segment(disk: &SimDisk, dir: &str) -> Option<String> {
+    own_segments(disk, dir).pop().map(|(path, _)| path)
+}
+
 fn contents(disk: &SimDisk, (path, size): &(String, u64)) -> Option<Vec<u8>> {
     let (file, mut bytes) = (disk.open(path).ok()?, vec![0; *size as usize]);
     read_what_is_left(&*file, 0, &mut bytes).ok().map(|()| bytes)
