@@ -7,7 +7,8 @@
 //!
 //! When a shard is down, every node wants this at once. [`Refreshes`] therefore only asks a
 //! question, and the [`Reader`] at the end of the question's route reads for all of them. Any node
-//! can be that reader, and it keeps nothing. One that cannot store what it has missed asks a neighbour.
+//! can be that reader, and it keeps nothing. One that cannot store what it has missed, or whose reads
+//! do not end, also asks a neighbour.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +20,7 @@ use crate::gate::{Gate, Passage};
 use crate::ledger::Stamp;
 use crate::message::{Ask, Topic};
 use crate::poll::Poll;
+use crate::relay::peers::Peers;
 use crate::relay::questions::Questions;
 use crate::{Error, Event, Token};
 
@@ -122,6 +124,8 @@ pub(crate) struct Reader {
     rounds: Vec<Round>,
     write_backs: BTreeMap<ShardId, (u64, Gate)>,
     next_round: u64,
+    /// For each shard, when it was first asked for since this node last finished a read of it.
+    unread_since: BTreeMap<ShardId, u64>,
 }
 
 struct Round {
@@ -131,8 +135,14 @@ struct Round {
 }
 
 impl Reader {
-    pub fn enqueue(&mut self, shard: ShardId, serial: u64) {
+    pub fn enqueue(&mut self, now: u64, shard: ShardId, serial: u64) {
         self.queued.insert(shard, serial);
+        self.unread_since.entry(shard).or_insert(now);
+    }
+
+    /// Whether a read is overdue. This node may hear no majority, though its neighbours do.
+    pub fn is_stalled(&self, now: u64, peers: &Peers, shard: ShardId) -> bool {
+        self.unread_since.get(&shard).is_some_and(|since| now >= since + peers.backoff(0))
     }
 
     /// Returns the reads that have finished: shard, question serial and witnessed prefix.
@@ -176,6 +186,9 @@ impl Reader {
                 None if is_wanted(shard) => drop(self.write_backs.insert(shard, (serial, gate))),
                 None => gate.close(cx),
             }
+        }
+        for (shard, ..) in &finished {
+            self.unread_since.remove(shard);
         }
         Ok(finished)
     }

@@ -173,9 +173,8 @@ fn a_lock_stands_still_through_outages_too_close_together_for_an_answer() {
 
 /// Node 0 reads from the witnesses for the whole fleet. It answers the leader, and hears nobody else.
 #[test]
-#[should_panic(expected = "open bug Q2: ")]
-fn a_lock_opens_though_one_node_reaches_only_its_leader() {
-    let (mut script, replicas) = locked(Scenario::calm(7, 3, 1), 3000);
+fn a_lock_opens_on_time_though_one_node_reaches_only_its_leader() {
+    let (mut script, replicas) = locked(Scenario::calm(7, 3, 1), 20_000);
     if replicas[0] == 0 {
         script.world.hand_over(0);
         script.world.sleep(500);
@@ -186,12 +185,20 @@ fn a_lock_opens_though_one_node_reaches_only_its_leader() {
         script.world.cuts.extend([(0, other), (other, 0)]);
     }
     script.world.sleep(3000);
-    let takeover = begin_takeover(&mut script, leader);
-    script.world.sleep(10_000);
-    let outcome = script.outcome(leader, &takeover).unwrap();
+    assert_opens_on_time(&mut script, leader, 20_000, |script| script.world.sleep(100));
     assert_eq!(script.winner(), leader);
-    script.world.cuts.clear();
-    script.world.sleep(10_000);
-    assert_eq!(script.outcome(leader, &takeover), Ok(Outcome::Executed));
-    assert_eq!(outcome, Outcome::Executed, "open bug Q2: one half-connected node stops the lock");
+}
+
+/// They reach everyone, so a veto would arrive.
+#[test]
+fn a_lock_opens_on_time_though_its_leader_reaches_only_its_followers() {
+    for nodes in [7, 15] {
+        let (mut script, replicas) = locked(Scenario::calm(nodes, 3, 1), 20_000);
+        let leader = replicas[0];
+        for other in script.others(&replicas) {
+            script.world.cuts.extend([(leader, other), (other, leader)]);
+        }
+        script.world.sleep(3000);
+        assert_opens_on_time(&mut script, leader, 20_000, |script| script.world.sleep(100));
+    }
 }

@@ -3,7 +3,7 @@
 use quorate_protocol::NodeId;
 use quorate_witness::{Effect, Event};
 
-use crate::world::World;
+use crate::world::{Link, World};
 
 #[test]
 fn five_nodes_found_twenty_shards_in_a_few_round_trips() {
@@ -140,6 +140,24 @@ fn a_full_disk_stops_no_other_nodes_reads() {
         world.heal();
         world.run(5_000);
         assert_eq!(world.refresh(other, 0), Some(head), "node {full} is full");
+    }
+}
+
+/// Node 0 reads for all the others, and answers pings.
+#[test]
+fn a_reader_that_hears_no_majority_stops_no_reads() {
+    for nodes in [7, 15, 64] {
+        for asker in [1, nodes / 2, nodes - 1] {
+            let mut world = World::founded(1, nodes, 1);
+            let head = world.rotate_and_wait(0);
+            world.set_links(move |a, b| {
+                if a.min(b) > 0 || [0, asker].contains(&a.max(b)) { Link::Open } else { Link::Cut }
+            });
+            world.run(5_000);
+            for _ in 0..5 {
+                assert_eq!(world.refresh(asker, 0), Some(head), "node {asker} of {nodes}");
+            }
+        }
     }
 }
 
