@@ -5,9 +5,10 @@ use crate::desk::{Desk, ONE_NODE, treasury};
 use quorate_client::ClusterFile;
 use quorate_cluster::reserve_ports;
 use quorate_crypto::SecretKey;
+use quorate_protocol::fleet::SignedOrder;
 use quorate_protocol::proof::{Chain, TimeReceipt};
 use quorate_protocol::{
-    Choice, Endorsement, Id, Link, Proposal, Signed, Subject, Vote, Wait, checked,
+    Choice, Endorsement, Failure, Id, Link, Proposal, Signed, Subject, Vote, Wait, checked,
 };
 use serde_json::Value;
 use std::{fs, sync::Arc};
@@ -318,4 +319,27 @@ fn an_executor_pays_nothing_that_it_held_for_a_freeze_which_a_restore_has_lost()
     desk.json(&format!("{UNPINNED} committee prove treasury.json"));
     desk.exits(11, &executor(RESTORED), "frozen in epoch 2");
     assert!(!desk.path("paid").exists());
+}
+
+/// Whoever may read the drill can carry the order over, with no key.
+#[test]
+#[should_panic(expected = "open bug R5: the live fleet takes a drill's order")]
+fn an_order_that_was_given_to_a_drill_changes_nothing_on_the_live_fleet() {
+    let desk = treasury(ONE_NODE);
+    let _stopper = Stopper(&desk, "restored");
+    desk.ok(BACK_UP);
+    desk.ok("quorate cluster restore --from backup --dir restored");
+    desk.ok("quorate cluster up --dir restored");
+    desk.ok(&format!(
+        "{UNPINNED} fleet retention 1h -k net/fleet/operator.key --yes --timeout 60s"
+    ));
+    Runtime::new().unwrap().block_on(async {
+        let (history, _) = connect(&desk, "restored").roster().await.unwrap();
+        let live = connect(&desk, "net");
+        match live.order(SignedOrder::clone(&history.orders[0])).await {
+            Ok(_) => panic!("open bug R5: the live fleet takes a drill's order"),
+            Err(failure) => assert!(matches!(failure, Failure::Refused(_)), "{failure}"),
+        }
+        assert_eq!(live.network().await.unwrap().retention_ms, None);
+    });
 }
