@@ -162,6 +162,9 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [C8: one oversized alarm silenced a pager](bug-c8-one-alarm-blocks-the-pager.md)
 - [C9: A thaw passed an unfinished revocation](bug-c9-thaw-over-an-unfinished-revocation.md)
 - [A client never went back to a node that it had found down](bug-client-forgets-a-node-that-was-down.md)
+- [DK2: over 256 dead entries kept every node unready](bug-dk2-hundreds-of-dead-entries.md)
+- [DK3: another store's segment made a node delete its log](bug-dk3-foreign-segment-deletes-the-log.md)
+- [DK4: stale twins stopped a second upgrade](bug-dk4-stale-twins.md)
 - [Twenty-five places where the documents disagreed](bug-docs-disagreements.md)
 - [G1: Honest gRPC clients lost their connections](bug-g1-honest-connections-closed.md)
 - [G2: A feed of 128 shards could not be resumed](bug-g2-id-outgrows-headers.md)
@@ -205,8 +208,11 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [J14: a dead name server, or one broken link, kept nodes unready](bug-j14-slow-lookup.md)
 - [J15: a rotation that waits for the fleet silences its shard's inboxes](bug-j15-rotation-silences-inboxes.md)
 - [J16: a lost segment that held a whole term](bug-j16-segment-with-a-whole-term.md)
+- [K1: a repair that stalls keeps certificates and the feed busy](bug-k1-stalled-repair.md)
 - [K2: a fleet that lost its stores began again at generation 0](bug-k2-lost-stores.md)
 - [K3: after a power cut, one broken link inside a shard stops it](bug-k3-broken-link-in-a-shard.md)
+- [K4: a node whose witness could not sync was ready and healthy](bug-k4-hung-witness.md)
+- [K5: a shard was called lost beside its intact old replicas](bug-k5-new-voters-die-mid-move.md)
 - [An executor that lost its pins paid nothing, and was healthy](bug-lead-executor-loses-its-pins.md)
 - [N1: an executor of 0.3.0 stops at a revocation, and its advice drops a payment](bug-n1-old-executor-stops-at-a-revocation.md)
 - [N2: A pager of 0.3.0 missed a takeover after a revocation](bug-n2-old-pager-is-blind.md)
@@ -234,6 +240,11 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [O16: a slow clock at the restore hid the loss](bug-o16-slow-clock-at-restore.md)
 - [Q1: A bare majority with one restarted node witnesses nothing](bug-q1-bare-majority-waits.md)
 - [Q2: one half-connected node stops every time lock and every list](bug-q2-half-connected-reader.md)
+- [Q3: A founder that restarted while it waited branded the network as having lost data](bug-q3-restart-before-founding.md)
+- [Q4: Deleting `data/blank` did nothing on a node that had not met its peers](bug-q4-blank-comes-back.md)
+- [R1: On a restored fleet, `verify --approved` takes the receipt of a key that has left (open)](bug-r1-restored-nodes-key-signs-receipts.md)
+- [R2: A restore's gap ends at its first start, though the old fleet may run on (open)](bug-r2-gap-ends-before-the-old-fleet.md)
+- [R4: A frozen fleet committee kept a restored fleet read-only for its whole lock](bug-r4-frozen-fleet-committee-holds-a-restore.md)
 - [S7: a watch's state was written with no sync of its directory](bug-s7-watch-state-sync.md)
 - [T1: What a stolen key had signed was still paid](bug-t1-a-revoked-key-is-paid.md)
 - [T2: A signer approved under a stale epoch](bug-t2-signer-on-a-paused-node.md)

@@ -12,6 +12,8 @@ use std::path::Path;
 
 const OWNER: &str = "owner";
 const WITNESS_STORE: &str = "witness";
+/// Lies in the witness's store, which has no file of its own until its node has met the others.
+const OPENED: &str = "opened";
 /// Lies in a directory from when it lacks ledgers until its node has learnt the roster.
 pub const BLANK: &str = "blank";
 /// Recorded before anything else is written, so that an older release refuses the directory. It
@@ -64,6 +66,8 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
         }
         if lacks_ledgers(dir) {
             private::write(&dir.join(BLANK), "")?;
+            fs::create_dir_all(dir.join(WITNESS_STORE))?;
+            private::write(&dir.join(WITNESS_STORE).join(OPENED), "")?;
         }
         if found.as_ref() != Some(&ours) {
             private::write(&path, &(ours + "\n"))?;
@@ -107,6 +111,19 @@ mod tests {
                 assert_eq!(["log", "twin"].map(|it| file(store, it).exists()), [true, keeps_them]);
             }
         }
+    }
+
+    #[test]
+    fn a_node_that_has_only_waited_has_lost_nothing_and_is_not_marked_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let start = || drop(open(dir.path(), Hash::ZERO, 7).unwrap());
+        start();
+        assert!(is_blank(dir.path()) && !lacks_ledgers(dir.path()));
+        unmark_blank(dir.path());
+        start();
+        assert!(!is_blank(dir.path()));
+        fs::remove_dir_all(dir.path().join(WITNESS_STORE)).unwrap();
+        assert!(lacks_ledgers(dir.path()));
     }
 
     #[test]

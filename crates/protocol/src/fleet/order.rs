@@ -110,9 +110,8 @@ impl SignedOrder {
         if self.epoch_hash != fleet.hash() {
             return Err(Refusal::WrongEpoch { epoch: fleet.number() });
         }
-        // A thaw needs a shard that serves, and these two may be the only way to get one back.
-        let is_recovery = matches!(self.order, Order::WriteOff { .. } | Order::Rebuild { .. });
-        if fleet.config().frozen && !is_recovery {
+        // A thaw needs a shard that serves, and may wait out a lock. These orders are how a fleet comes back.
+        if fleet.config().frozen && !self.order.is_detached() {
             return Err(Refusal::Frozen { epoch: fleet.number() });
         }
         if now > self.deadline_ms {

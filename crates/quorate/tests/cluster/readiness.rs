@@ -1,8 +1,9 @@
 //! A node says that it is ready only when the fleet can afford to lose another.
 
-use crate::harness::{Network, until};
+use crate::harness::{BINARY, Network, until};
+use quorate_cluster::{LocalCluster, LocalOptions};
 use quorate_crypto::SecretKey;
-use quorate_protocol::{Config, Epoch, Link, Member, NodeId, Open, Payload, Refusal, Terms};
+use quorate_protocol::{Config, Epoch, Link, Member, Name, NodeId, Open, Payload, Refusal, Terms};
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -133,6 +134,20 @@ fn a_fleet_that_has_lost_its_stores_and_kept_its_directories_runs_no_old_request
             fs::remove_dir_all(data.join(store)).unwrap();
         }
     });
+}
+
+#[test]
+fn a_founder_that_restarts_while_it_waits_for_the_others_has_lost_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let options = LocalOptions { nodes: 3, replicas: 3, shards: Some(1), ..Default::default() };
+    let cluster = LocalCluster::found(BINARY.as_ref(), dir.path(), &options).unwrap();
+    let network = Network::of(cluster, dir);
+    network.cluster.start(0).unwrap();
+    network.get(0, "/healthz");
+    network.cluster.stop(0).unwrap();
+    network.heal();
+    let fleet = network.with_client(async |client| client.committee(Name::fleet()).await);
+    assert_eq!(fleet.unwrap().generation, 0);
 }
 
 fn runs_no_old_request_again(lose: fn(PathBuf)) {

@@ -315,3 +315,55 @@ fn a_new_node_of_a_restored_fleet_may_take_the_address_of_a_lost_one() {
     let (_, said) = desk.run(&format!("{UNPINNED} fleet add joining.json {OPERATOR} --timeout 5s"));
     assert!(!said.contains("another node has its"), "open bug N8: {said}");
 }
+
+#[test]
+#[should_panic(expected = "open bug R1: ")]
+fn nothing_is_paid_on_the_receipt_of_a_restored_nodes_key_that_has_left() {
+    let desk = treasury(ONE_NODE);
+    let (id, genesis) =
+        (approve(&desk, ""), desk.json("quorate committee show treasury")["genesis"].take());
+    desk.json("quorate fleet backup --out backup");
+    let _stopper = lose_and_restore(&desk);
+    close_proving(&desk, "restored");
+    let payer = "QUORATE_HOME=payer QUORATE_CLUSTER=handed-out.toml quorate";
+    desk.ok(&format!(
+        "cp restored/cluster.toml handed-out.toml && {payer} committee history treasury --out chain &&
+         {payer} decision certificate treasury {id} --out proof &&
+         quorate key generate new.key && {UNPINNED} fleet rekey 0 new.pub {OPERATOR} &&
+         quorate cluster down --dir restored && cp new.key restored/nodes/0/node.key &&
+         quorate cluster up --dir restored && {payer} committee show treasury"
+    ));
+    let (code, said) =
+        desk.run(&format!("{payer} verify --approved --genesis {genesis} chain proof"));
+    assert!(code != 0, "open bug R1: the receipt of a replaced key passes: {said}");
+}
+
+#[test]
+#[should_panic(expected = "open bug R2: ")]
+fn no_export_is_complete_for_the_time_in_which_the_old_fleet_ran_beside_the_restored_one() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate fleet backup --out backup");
+    let _stopper = Stopper(&desk, "restored");
+    desk.ok(
+        "quorate cluster restore --from backup --dir restored && quorate cluster up --dir restored",
+    );
+    // The gap ends at the first start, and the period begins in a later second.
+    desk.ok(&format!("{UNPINNED} fleet status --healthy --wait 120s && sleep 3"));
+    let since = desk.ok("date -u +%FT%TZ");
+    approve(&desk, "");
+    desk.ok("quorate cluster down --dir net");
+    close_proving(&desk, "restored");
+    let export = format!("{UNPINNED} audit export treasury --out export --since {}", since.trim());
+    let (code, said) = desk.run(&export);
+    assert!(code != 0, "open bug R2: it lacks an approval of the old fleet: {said}");
+}
+
+#[test]
+fn a_frozen_fleet_committee_closes_proving() {
+    let desk = treasury(ONE_NODE);
+    desk.ok(&format!("quorate rotation propose fleet --freeze --approve {OPERATOR}"));
+    desk.json("quorate fleet backup --out backup");
+    let _stopper = lose_and_restore(&desk);
+    close_proving(&desk, "restored");
+    approve(&desk, RESTORED);
+}
