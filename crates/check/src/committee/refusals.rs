@@ -81,6 +81,9 @@ impl Committee {
             }
             (_, Refusal::OnHold) => {
                 require!(moment.upset_since(Upset::Loss, 0), Justification, "nothing was lost");
+                let has_reference = self.decisions.get(&item).is_some_and(|it| it.claim.is_some());
+                let may_be_restored = moment.upset_since(Upset::FleetLoss, 0);
+                require!(has_reference || may_be_restored, Justification, "it has no reference");
                 Ok(())
             }
             (Ask::Submit(_), Refusal::Stale { live } | Refusal::WrongParent { live }) => {

@@ -118,3 +118,17 @@ fn only_a_loss_or_the_retention_excuses_a_second_decision() {
     open(holding(Outcome::Approved).retain(60).wait(30), 4, 5, fresh()).breaks(Promise::U);
     open(holding(Outcome::Approved).retain(60).wait(90), 4, 5, fresh()).passes();
 }
+
+#[test]
+fn only_a_reference_after_a_loss_or_a_restored_fleet_is_on_hold() {
+    let held = || Answer::Refused(Refusal::OnHold);
+    let after = |upset| Story::founded(&first()).upset(upset).clone();
+    let plain = |mut story: Story| {
+        story.add(Fact::Opening { item: 2, terms: terms(1) });
+        story.ask("", Ask::Submit(2), held()).clone()
+    };
+    open(&mut after(Upset::Restart), 2, 5, held()).breaks_as(Promise::Justification, "lost");
+    open(&mut after(Upset::Loss), 2, 5, held()).passes();
+    plain(after(Upset::Loss)).breaks_as(Promise::Justification, "no reference");
+    plain(after(Upset::FleetLoss)).passes();
+}
