@@ -1,7 +1,7 @@
 //! Starting a node from whatever its disk holds.
 
 use crate::rewind::Rewinds;
-use crate::{Core, Done, Frame, Mending, Metrics, Now, Output, Settings, Stop, Ticket};
+use crate::{Core, Done, Frame, Mending, Metrics, Now, Output, Settings, Stop, Ticket, Tuning};
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::{NodeId, Verified};
 use quorate_store::{Disk, unless_damaged};
@@ -40,9 +40,10 @@ impl Opened {
             Err(Stop::Damaged { store, problem }) => (store, problem),
             opened => return opened.map(|core| Self::Core(core.into())),
         };
-        let segment_bytes = settings.tuning.witness_segment_bytes;
+        let Tuning { witness_segment_bytes, disk_reserve_bytes, .. } = settings.tuning;
         if store == WITNESS_DIR
-            && let Some(store) = unless_damaged(files::open(disk, segment_bytes))?
+            && let Some(store) =
+                unless_damaged(files::open_as(disk, witness_segment_bytes, disk_reserve_bytes, 0))?
         {
             return Ok(Self::Mending(Mending::new(settings, store).into()));
         }

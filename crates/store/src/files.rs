@@ -112,12 +112,23 @@ impl fmt::Display for FileName {
 pub struct Dir {
     pub disk: Arc<dyn Disk>,
     pub path: Arc<str>,
+    /// See [`Options::reserve_bytes`](crate::Options::reserve_bytes).
+    pub reserve_bytes: u64,
     suspects: Arc<Mutex<BTreeSet<FileName>>>,
 }
 
 impl Dir {
     pub fn new(disk: Arc<dyn Disk>, path: Arc<str>) -> Self {
-        Self { disk, path, suspects: Arc::default() }
+        Self { disk, path, reserve_bytes: 0, suspects: Arc::default() }
+    }
+
+    pub fn with_reserve(self, reserve_bytes: u64) -> Self {
+        Self { reserve_bytes, ..self }
+    }
+
+    /// Whether so much may go to what can wait. Below twice its reserve a node already refuses some work.
+    pub fn can_spare(&self, bytes: u64) -> io::Result<bool> {
+        Ok(self.disk.free_bytes()?.saturating_sub(self.reserve_bytes.saturating_mul(2)) >= bytes)
     }
 
     /// The files in which a read through this handle or a clone of it has met damage.
@@ -127,7 +138,7 @@ impl Dir {
 
     /// A handle for those who expect damage, and deal with it themselves.
     pub fn unsuspecting(&self) -> Self {
-        Self::new(self.disk.clone(), self.path.clone())
+        Self { suspects: Arc::default(), ..self.clone() }
     }
 
     pub fn path_of(&self, name: FileName) -> String {

@@ -5,7 +5,7 @@ use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::FeedQuery;
 use quorate_protocol::*;
 use quorate_sim::Scenario;
-use quorate_store::Disk;
+use quorate_store::{Disk, SimDisk};
 
 const MIB: u64 = 1 << 20;
 
@@ -215,4 +215,37 @@ fn a_witness_keeps_nothing_of_decisions_that_are_past_the_retention() {
     }
     let grown = witness_bytes(&mut script).saturating_sub(before);
     assert!(grown < 8 << 10, "open bug G10: the witness has {grown} bytes more");
+}
+
+/// As after an upgrade from a release that had none, or a restore.
+#[test]
+fn missing_twins_wait_until_there_is_room_for_them() {
+    const RESERVE: u64 = 16 << 10;
+    let mut scenario = Scenario::calm(3, 3, 1);
+    (scenario.tuning.segment_bytes, scenario.tuning.disk_reserve_bytes) = (32 << 10, RESERVE);
+    let mut script = Script::new(scenario);
+    (0..400).for_each(|_| _ = script.approved(0));
+    let disks = [0, 1, 2].map(|node| script.world.machine(node).disk.clone());
+    let files = |disk: &SimDisk, kind: &str| {
+        Vec::from_iter(disk.files().into_iter().filter(|(path, _)| path.ends_with(kind)))
+    };
+    (0..3).for_each(|node| script.world.kill(node));
+    for disk in &disks {
+        let twins = files(disk, ".twin");
+        assert!(twins.iter().map(|(_, size)| size).sum::<u64>() > 4 * RESERVE);
+        twins.iter().for_each(|(path, _)| disk.remove(path).unwrap());
+        disk.set_capacity(disk.used_bytes() + 4 * RESERVE);
+    }
+    (0..3).for_each(|node| script.world.start(node));
+    script.world.sleep(40_000);
+    for disk in &disks {
+        assert!(disk.free_bytes().unwrap() >= RESERVE, "twins took the reserve");
+    }
+    script.approved(0);
+
+    disks.iter().for_each(|disk| disk.set_capacity(u64::MAX));
+    script.world.sleep(40_000);
+    for disk in &disks {
+        assert_eq!(files(disk, ".twin").len(), files(disk, ".log").len());
+    }
 }

@@ -247,7 +247,7 @@ impl Tail {
         }
         file.truncate(end)?;
         file.sync()?;
-        if_there_is_room(self.records.write_as_last(dir))?;
+        if_there_is_room(self.records.settle(dir))?;
         if let Some(successor) = self.abandoned {
             // A twin by itself would stand for a segment that was lost.
             dir.remove(FileName::Twin(successor.number()))?;

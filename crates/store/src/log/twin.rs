@@ -23,6 +23,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 const MAGIC: &[u8; 4] = b"QRTT";
+const SECTOR_BYTES: usize = 512;
 
 #[derive(Serialize, Deserialize)]
 pub enum Record {
@@ -96,12 +97,14 @@ pub struct Records {
     segment: u64,
     start: u64,
     bytes: Vec<u8>,
+    /// Where the last one begins in `bytes`.
+    last: usize,
 }
 
 impl Records {
     /// None yet. They will lie from `start` in the twin.
     pub fn at(segment: u64, start: u64) -> Self {
-        Self { segment, start, bytes: Vec::new() }
+        Self { segment, start, bytes: Vec::new(), last: 0 }
     }
 
     pub fn of_head(segment: u64, head: Vec<u8>) -> Self {
@@ -114,6 +117,7 @@ impl Records {
     }
 
     pub fn push(&mut self, record: &Record) {
+        self.last = self.bytes.len();
         self.bytes.extend(MAGIC);
         FileName::Twin(self.segment).put_frame(&mut self.bytes, self.start, &encode(record));
     }
@@ -139,6 +143,21 @@ impl Records {
         self.write(dir)
     }
 
+    /// The same, for the open segment. If there is no room to spare it writes only the last, which is
+    /// enough to show that no batch is torn. What is missing before it is a hole, and takes no room.
+    pub fn settle(&self, dir: &Dir) -> io::Result<()> {
+        if self.can_be_spared(dir)? {
+            return self.write_as_last(dir);
+        }
+        let start = self.start + self.last as u64;
+        Self { bytes: self.bytes[self.last..].to_vec(), ..Self::at(self.segment, start) }
+            .write_as_last(dir)
+    }
+
+    fn can_be_spared(&self, dir: &Dir) -> io::Result<bool> {
+        dir.can_spare(self.bytes.len() as u64)
+    }
+
     /// Each write opens the twin by its name, so that none goes to a file that has been deleted.
     fn open(&self, dir: &Dir) -> io::Result<Arc<dyn File>> {
         let name = FileName::Twin(self.segment);
@@ -160,7 +179,8 @@ pub fn write_twin_without_batches(
     seal: Vec<u8>,
 ) -> Result<(), Error> {
     let head = Records::of_head(segment, encode_empty_head(segment));
-    if_there_is_room(head.and(&Record::Seal { offset, bytes: seal.into() }).write_as_last(dir))
+    let records = head.and(&Record::Seal { offset, bytes: seal.into() });
+    if records.can_be_spared(dir)? { if_there_is_room(records.write_as_last(dir)) } else { Ok(()) }
 }
 
 /// Durably removes the twins of the store in `dir`, before it is opened. Call it if a release that has
@@ -253,12 +273,19 @@ impl Twin {
 
     /// Makes it begin with `wanted`, and end there too if the segment `is_sealed`. Says whether it was
     /// damaged. To be short is no damage: a store that was upgraded or restored begins without twins.
+    /// One that is short or has holes is left as it is, until the disk can spare the room.
     pub fn mend(&self, dir: &Dir, wanted: &Records, is_sealed: bool) -> Result<bool, Error> {
         let found = match is_sealed {
             true => &self.bytes,
             false => &self.bytes[..self.bytes.len().min(wanted.bytes.len())],
         };
         if found != wanted.bytes {
+            // Settling leaves a hole where the head would be, or after what once fitted.
+            let has_holes = found.first() == Some(&0)
+                || found.chunks(SECTOR_BYTES).any(|it| it == [0; SECTOR_BYTES]);
+            if (has_holes || found.len() < wanted.bytes.len()) && !wanted.can_be_spared(dir)? {
+                return Ok(false);
+            }
             if_there_is_room(if is_sealed {
                 wanted.write_as_last(dir)
             } else {

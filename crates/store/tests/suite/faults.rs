@@ -1,8 +1,11 @@
 //! Crashes, failed writes and full disks.
 
+use crate::damage::remove_twins;
 use crate::model::{Player, view};
-use crate::{entry, fill, open, run_of, stamped, try_open};
-use quorate_store::{Error, SimDisk, Store, Unsynced};
+use crate::repair::scrub;
+use crate::{DIR, entry, files_ending, fill, open, run_of, stamped, tiny, try_open};
+use quorate_store::{Disk, Error, Options, SimDisk, Store, Unsynced};
+use std::sync::Arc;
 
 const STEPS: usize = 200;
 
@@ -217,4 +220,28 @@ fn a_full_disk_refuses_clearly_restarts_and_resumes() {
     disk.power_loss_with(Unsynced::Drop);
     let store = open(&disk);
     assert_eq!((store.last_index(1), store.checkpoint_index(1)), (4, Some(3)));
+}
+
+#[test]
+fn a_tail_with_no_room_for_its_twin_gets_only_the_last_record() {
+    let disk = SimDisk::new(1);
+    fill(&mut open(&disk), 1, 6);
+    let path = &files_ending(&disk, ".twin")[0];
+    let twin = || {
+        let file = disk.open(path).unwrap();
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_at(0, &mut bytes).map(|_| bytes).unwrap()
+    };
+    let whole = twin();
+    let last = whole.windows(4).rposition(|it| it == b"QRTT").unwrap();
+    remove_twins(&disk);
+    disk.set_capacity(disk.used_bytes() + 10_000);
+    let options = Options { reserve_bytes: 5000, ..tiny() };
+    let start = || Store::open(Arc::new(disk.clone()), DIR, options.clone()).unwrap().0;
+    for _ in 0..2 {
+        scrub(&mut start(), 0).unwrap();
+        assert_eq!(twin(), [&vec![0; last], &whole[last..]].concat());
+    }
+    disk.set_capacity(u64::MAX);
+    assert_eq!((start().last_index(1), twin()), (6, whole));
 }

@@ -18,17 +18,19 @@ use crate::{Error, STORE_DIR};
 /// Opens a witness's store. Each shard's ledger is the group of that number, and the detached
 /// orders are a later group. It is [`Error::Damaged`] only if the end of its log is past repair.
 pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64) -> Result<Store, Error> {
-    open_as(disk, segment_bytes, 0)
+    open_as(disk, segment_bytes, 0, 0)
 }
 
-/// The same for a witness that may begin the store. See [`Options::opening`].
-pub(crate) fn open_as(
+/// The same for a running node, which may begin the store. See [`Options`].
+pub fn open_as(
     disk: Arc<dyn Disk>,
     segment_bytes: u64,
+    reserve_bytes: u64,
     opening: u64,
 ) -> Result<Store, Error> {
     // Recent records are read on the node's loop, to pass them on and to link new ones to them.
-    let options = Options { segment_bytes, opening, is_cached: true, ..Options::default() };
+    let options =
+        Options { segment_bytes, reserve_bytes, opening, is_cached: true, ..Options::default() };
     Ok(Store::open(disk, STORE_DIR, options)?.0)
 }
 

@@ -146,6 +146,7 @@ impl World {
     pub fn start(&mut self, node: NodeId) {
         let setup = Setup {
             segment_bytes: quorate_witness::SEGMENT_BYTES,
+            reserve_bytes: 0,
             id: node,
             start: self.rng.random(),
             seed: self.rng.random(),
