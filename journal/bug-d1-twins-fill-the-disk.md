@@ -6,7 +6,7 @@
 
 **Cause.** 0.3.0 has no twins. The scrubber and recovery wrote the missing ones until the disk refused, since the store knew nothing of the reserve. Then no batch fitted, not even a trim.
 
-## The fix
+## A partial fix
 
 Both stores are told the reserve. A twin on which no acknowledgement waits is written only if twice the reserve stays free, since below that a node begins to refuse work.
 That goes for the scrubber, and for the twin of a rewritten or copied segment.
@@ -25,5 +25,10 @@ On a disk with little room, old segments stay without a twin, as they were in 0.
 Twins may still take a disk down to twice its reserve. A hole that the scrubber fills counts as one repair.
 
 ## What is left
+
+**The bug is still open: the tester's script fails with this change** (one run). Each disk had 3.8 MiB free and a reserve of 1 MiB. After 20 s the twins had taken 1.4 MiB, and
+2.4 MiB was free, as intended. After 220 s nothing was free, and no shard served. What took the rest was not measured. The log grew by only 0.4 MiB, so checkpoints
+and the archive are the suspects. My wrong guess was that twice the reserve is all that a node needs. The likely cure is to give the twins of sealed segments back when a write finds the disk full.
+No test shows this remainder yet.
 
 A file system without holes gives the open segment's twin its full size at once, a few megabytes.
