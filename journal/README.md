@@ -162,6 +162,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [C8: one oversized alarm silenced a pager](bug-c8-one-alarm-blocks-the-pager.md)
 - [C9: A thaw passed an unfinished revocation](bug-c9-thaw-over-an-unfinished-revocation.md)
 - [A client never went back to a node that it had found down](bug-client-forgets-a-node-that-was-down.md)
+- [D1: an upgrade filled the disk with twins](bug-d1-twins-fill-the-disk.md)
 - [DK2: over 256 dead entries kept every node unready](bug-dk2-hundreds-of-dead-entries.md)
 - [DK3: another store's segment made a node delete its log](bug-dk3-foreign-segment-deletes-the-log.md)
 - [DK4: stale twins stopped a second upgrade](bug-dk4-stale-twins.md)
@@ -239,12 +240,14 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [O15: `can-stop` let the majority of an older roster go](bug-o15-can-stop-and-older-rosters.md)
 - [O16: a slow clock at the restore hid the loss](bug-o16-slow-clock-at-restore.md)
 - [Q1: A bare majority with one restarted node witnesses nothing](bug-q1-bare-majority-waits.md)
-- [Q2: one half-connected node stops every time lock and every list](bug-q2-half-connected-reader.md)
+- [Q2: one half-connected node stopped every time lock and every list](bug-q2-half-connected-reader.md)
 - [Q3: A founder that restarted while it waited branded the network as having lost data](bug-q3-restart-before-founding.md)
 - [Q4: Deleting `data/blank` did nothing on a node that had not met its peers](bug-q4-blank-comes-back.md)
 - [R1: On a restored fleet, `verify --approved` takes the receipt of a key that has left (open)](bug-r1-restored-nodes-key-signs-receipts.md)
 - [R2: A restore's gap ends at its first start, though the old fleet may run on (open)](bug-r2-gap-ends-before-the-old-fleet.md)
+- [R3: After a lost history, a reference is approved twice, with no hold (open)](bug-r3-lost-history-frees-references.md)
 - [R4: A frozen fleet committee kept a restored fleet read-only for its whole lock](bug-r4-frozen-fleet-committee-holds-a-restore.md)
+- [R5: An order given to a drill runs on the live fleet (open)](bug-r5-a-drills-order-runs-on-the-live-fleet.md)
 - [S7: a watch's state was written with no sync of its directory](bug-s7-watch-state-sync.md)
 - [T1: What a stolen key had signed was still paid](bug-t1-a-revoked-key-is-paid.md)
 - [T2: A signer approved under a stale epoch](bug-t2-signer-on-a-paused-node.md)
