@@ -29,6 +29,6 @@ Twins may still take a disk down to twice its reserve. A hole that the scrubber 
 **The bug is still open: the tester's script fails with this change** (one run). Each disk had 3.8 MiB free and a reserve of 1 MiB. After 20 s the twins had taken 1.4 MiB, and
 2.4 MiB was free, as intended. After 220 s nothing was free, and no shard served. What took the rest was not measured. The log grew by only 0.4 MiB, so checkpoints
 and the archive are the suspects. My wrong guess was that twice the reserve is all that a node needs. The likely cure is to give the twins of sealed segments back when a write finds the disk full.
-No test shows this remainder yet.
+`full_disks::twins_give_back_the_room_that_a_node_needs` in the simulator is expected to fail: the disk fills after the twins are written, and they keep their room.
 
 A file system without holes gives the open segment's twin its full size at once, a few megabytes.

@@ -217,27 +217,50 @@ fn a_witness_keeps_nothing_of_decisions_that_are_past_the_retention() {
     assert!(grown < 8 << 10, "open bug G10: the witness has {grown} bytes more");
 }
 
-/// As after an upgrade from a release that had none, or a restore.
-#[test]
-fn missing_twins_wait_until_there_is_room_for_them() {
-    const RESERVE: u64 = 16 << 10;
+const RESERVE: u64 = 16 << 10;
+
+fn files(disk: &SimDisk, kind: &str) -> Vec<(String, u64)> {
+    Vec::from_iter(disk.files().into_iter().filter(|(path, _)| path.ends_with(kind)))
+}
+
+/// As after an upgrade from a release that had none, or a restore. It has run for a while since.
+fn started_without_twins(room: u64) -> (Script, [SimDisk; 3]) {
     let mut scenario = Scenario::calm(3, 3, 1);
     (scenario.tuning.segment_bytes, scenario.tuning.disk_reserve_bytes) = (32 << 10, RESERVE);
     let mut script = Script::new(scenario);
     (0..400).for_each(|_| _ = script.approved(0));
     let disks = [0, 1, 2].map(|node| script.world.machine(node).disk.clone());
-    let files = |disk: &SimDisk, kind: &str| {
-        Vec::from_iter(disk.files().into_iter().filter(|(path, _)| path.ends_with(kind)))
-    };
     (0..3).for_each(|node| script.world.kill(node));
     for disk in &disks {
         let twins = files(disk, ".twin");
         assert!(twins.iter().map(|(_, size)| size).sum::<u64>() > 4 * RESERVE);
         twins.iter().for_each(|(path, _)| disk.remove(path).unwrap());
-        disk.set_capacity(disk.used_bytes() + 4 * RESERVE);
+        disk.set_capacity(disk.used_bytes() + room);
     }
     (0..3).for_each(|node| script.world.start(node));
     script.world.sleep(40_000);
+    (script, disks)
+}
+
+#[test]
+#[should_panic(expected = "open bug D1: ")]
+fn twins_give_back_the_room_that_a_node_needs() {
+    let (mut script, disks) = started_without_twins(6 * RESERVE);
+    let open = script.sign_open(0, 600_000).request;
+    for disk in &disks {
+        // Without its twins it would still have twice the reserve.
+        let twins: u64 = files(disk, ".twin").iter().map(|(_, size)| size).sum();
+        assert!(twins > 2 * RESERVE);
+        disk.set_capacity(disk.used_bytes());
+    }
+    script.world.sleep(40_000);
+    let answer = script.world.call(0, open);
+    assert!(answer.is_ok(), "open bug D1: twins keep a disk full: {answer:?}");
+}
+
+#[test]
+fn missing_twins_wait_until_there_is_room_for_them() {
+    let (mut script, disks) = started_without_twins(4 * RESERVE);
     for disk in &disks {
         assert!(disk.free_bytes().unwrap() >= RESERVE, "twins took the reserve");
     }
