@@ -214,6 +214,8 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [K3: after a power cut, one broken link inside a shard stops it](bug-k3-broken-link-in-a-shard.md)
 - [K4: a node whose witness could not sync was ready and healthy](bug-k4-hung-witness.md)
 - [K5: a shard was called lost beside its intact old replicas](bug-k5-new-voters-die-mid-move.md)
+- [L1: The mark of an opened store hid a loss of data](bug-l1-the-mark-hides-a-loss.md)
+- [L2: A move can end unseen, and its shard is then lost with no warning (open)](bug-l2-lost-while-shown-mid-move.md)
 - [An executor that lost its pins paid nothing, and was healthy](bug-lead-executor-loses-its-pins.md)
 - [N1: an executor of 0.3.0 stops at a revocation, and its advice drops a payment](bug-n1-old-executor-stops-at-a-revocation.md)
 - [N2: A pager of 0.3.0 missed a takeover after a revocation](bug-n2-old-pager-is-blind.md)

@@ -7,7 +7,7 @@ export` exited 3.
 
 **Cause.** The fix for K2 takes a witness's store with no file for lost data. But that store has none until the first sweep reaches it, so for as long as the node waits.
 
-**Fix.** The first start leaves an empty file, `witness/opened`. It goes with the store, if that is lost.
+**Fix.** The first start leaves an empty file, `witness/opened`. It goes once the store has a file of its own; see [L1](bug-l1-the-mark-hides-a-loss.md).
 
 **Test.** `readiness::a_founder_that_restarts_while_it_waits_for_the_others_has_lost_nothing`, and a test in `node/data_dir.rs`.
 

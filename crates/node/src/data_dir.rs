@@ -12,7 +12,7 @@ use std::path::Path;
 
 const OWNER: &str = "owner";
 const WITNESS_STORE: &str = "witness";
-/// Lies in the witness's store, which has no file of its own until its node has met the others.
+/// Lies in the witness's store while that has no file of its own, which is until its node has met the others.
 const OPENED: &str = "opened";
 /// Lies in a directory from when it lacks ledgers until its node has learnt the roster.
 pub const BLANK: &str = "blank";
@@ -39,6 +39,18 @@ pub fn is_blank(dir: &Path) -> bool {
 /// If this is lost, the list of peers says as much.
 pub fn unmark_blank(dir: &Path) {
     _ = fs::remove_file(dir.join(BLANK));
+    _ = mark_opened(dir);
+}
+
+/// Call this only once the list of peers has any loss of data, since it hides that from the next start.
+pub fn mark_opened(dir: &Path) -> Result<()> {
+    let store = dir.join(WITNESS_STORE);
+    fs::create_dir_all(&store)?;
+    if fs::read_dir(&store)?.flatten().any(|file| file.file_name() != OPENED) {
+        _ = fs::remove_file(store.join(OPENED));
+        return Ok(());
+    }
+    private::write(&store.join(OPENED), "")
 }
 
 /// Creates and locks the directory, and makes it private. Another node's state would make two replicas of one.
@@ -66,8 +78,6 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
         }
         if lacks_ledgers(dir) {
             private::write(&dir.join(BLANK), "")?;
-            fs::create_dir_all(dir.join(WITNESS_STORE))?;
-            private::write(&dir.join(WITNESS_STORE).join(OPENED), "")?;
         }
         if found.as_ref() != Some(&ours) {
             private::write(&path, &(ours + "\n"))?;
@@ -118,12 +128,17 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let start = || drop(open(dir.path(), Hash::ZERO, 7).unwrap());
         start();
+        assert!(lacks_ledgers(dir.path()), "a start that fails early hides no loss");
+        mark_opened(dir.path()).unwrap();
         assert!(is_blank(dir.path()) && !lacks_ledgers(dir.path()));
         unmark_blank(dir.path());
         start();
         assert!(!is_blank(dir.path()));
-        fs::remove_dir_all(dir.path().join(WITNESS_STORE)).unwrap();
-        assert!(lacks_ledgers(dir.path()));
+        let segment = dir.path().join(WITNESS_STORE).join("000000000000.log");
+        fs::write(&segment, "").unwrap();
+        unmark_blank(dir.path());
+        fs::remove_file(segment).unwrap();
+        assert!(lacks_ledgers(dir.path()), "the mark outlived the store's own files");
     }
 
     #[test]
