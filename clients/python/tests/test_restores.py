@@ -28,7 +28,9 @@ def restore(cli):
     cli("cluster", "down", "--dir", "net")
     cli("cluster", "restore", "--from", "backup", "--dir", "restored")
     cli("cluster", "up", "--dir", "restored")
-    return Client(cli.directory / "restored/cluster.toml", timeout=30)
+    restored = Cli(cli.directory, cli.directory / "restored/cluster.toml")
+    restored("fleet", "close-proving", "-k", "net/fleet/operator.key", "--yes", "--timeout", "60s")
+    return Client(restored.cluster, timeout=30)
 
 
 def propose(committee, *keys, **changes):
