@@ -92,7 +92,7 @@ impl Story {
         let order = |order| {
             let epoch_hash = charter.fleet_genesis().hash();
             let mut signed =
-                SignedOrder { order, epoch_hash, deadline_ms: NOW + 9000, approvals: Vec::new() };
+                SignedOrder::unsigned(order, epoch_hash, NOW + 9000);
             signed.approvals.push(Endorsement::new(author, &signed.message()));
             Request::Order(Arc::new(signed))
         };

@@ -26,6 +26,9 @@ pub struct StandIns {
     /// Nodes that had been removed. They have no stand-ins, so a shard that still names one must not wait for it.
     #[serde(default)]
     pub gone: BTreeSet<NodeId>,
+    /// The restore itself has closed proving, in place of the fleet committee.
+    #[serde(default)]
+    pub has_closed_proving: bool,
 }
 
 /// A restored node, in the place of one that the roster lists.

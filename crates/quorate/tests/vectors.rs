@@ -206,7 +206,7 @@ fn messages() {
     ]
     .map(|order| {
         let (epoch_hash, deadline_ms) = (trust().fleet_genesis, TERMS.deadline_ms);
-        let order = SignedOrder { order, epoch_hash, deadline_ms, approvals: Vec::new() };
+        let order = SignedOrder::unsigned(order, epoch_hash, deadline_ms);
         signed("alice", &order.message(), json!({"order": order}))
     });
     let shards = [("treasury", 20), ("fleet", 20), ("c0", 600), ("a.b_c-d@e", 4096), ("c0", 1)].map(
@@ -505,7 +505,7 @@ fn references() {
 
 fn order(order: Order, fleet: &Epoch, approvers: &[&str]) -> Arc<SignedOrder> {
     let (epoch_hash, deadline_ms) = (fleet.hash(), TERMS.deadline_ms);
-    let unsigned = SignedOrder { order, epoch_hash, deadline_ms, approvals: Vec::new() };
+    let unsigned = SignedOrder::unsigned(order, epoch_hash, deadline_ms);
     Arc::new(SignedOrder { approvals: endorse(approvers, &unsigned.message()), ..unsigned })
 }
 

@@ -25,7 +25,7 @@ pub(crate) struct FleetCommittee {
 
 fn signed_by(epoch: &Epoch, order: Order) -> Request {
     let (epoch_hash, deadline_ms) = (epoch.hash(), MAX_EXACT_NUMBER);
-    let mut signed = SignedOrder { order, epoch_hash, deadline_ms, approvals: Vec::new() };
+    let mut signed = SignedOrder::unsigned(order, epoch_hash, deadline_ms);
     signed.approvals.push(Endorsement::new(secret(&epoch.members()[0].key), &signed.message()));
     Request::Order(Arc::new(signed))
 }

@@ -237,7 +237,8 @@ fn stand_in(
     let gone = (0..network.next_node).filter(|id| network.nodes.iter().all(|it| it.id != *id));
     let gone = gone.collect();
     let (restore, earlier) = (Some(restore), Some(earlier));
-    let mut stand_ins = StandIns { restore, nodes: BTreeMap::new(), earlier, gone };
+    let mut stand_ins =
+        StandIns { restore, nodes: BTreeMap::new(), earlier, gone, has_closed_proving: false };
     let known = roster.entries().chain(&network.nodes).map(|node| &node.key);
     let known = BTreeSet::from_iter(known.chain(&trust.nodes).chain(&trust.distrusted));
     for (Newcomer { node, .. }, old) in newcomers.into_iter().zip(&network.nodes) {

@@ -98,6 +98,11 @@ pub struct SignedOrder {
 }
 
 impl SignedOrder {
+    /// An order for a fleet that was never restored, with no approval yet.
+    pub fn unsigned(order: Order, epoch_hash: Hash, deadline_ms: Millis) -> Self {
+        Self { order, epoch_hash, deadline_ms, approvals: Vec::new() }
+    }
+
     /// What each approving member signs.
     pub fn message(&self) -> Vec<u8> {
         let body =

@@ -21,12 +21,11 @@ fn a_retired_fleet_key_writes_off_nobody_after_a_disk_is_replaced() {
     let fleet = || network.with_client(async |client| client.via(3).fleet().await.unwrap());
     until("the three report", || fleet().reports.len() == 3);
 
-    let mut order = SignedOrder {
-        order: Order::WriteOff { nodes: vec![0, 1] },
-        epoch_hash: network.cluster.charter().fleet_genesis().hash(),
-        deadline_ms: MAX_EXACT_NUMBER,
-        approvals: Vec::new(),
-    };
+    let mut order = SignedOrder::unsigned(
+        Order::WriteOff { nodes: vec![0, 1] },
+        network.cluster.charter().fleet_genesis().hash(),
+        MAX_EXACT_NUMBER,
+    );
     let retired = &network.cluster.fleet_keys().unwrap()[0];
     order.approvals.push(Endorsement::new(retired, &order.message()));
     let answer = network.with_client(async |client| {

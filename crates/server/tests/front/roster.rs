@@ -30,7 +30,7 @@ fn history(joining: &[u8], by: u8) -> RosterHistory {
         let order =
             Order::ChangeRoster { from_version, put: vec![node(*seed)], remove: Vec::new() };
         let epoch_hash = charter().fleet_genesis().hash();
-        let mut signed = SignedOrder { order, epoch_hash, deadline_ms: 1, approvals: Vec::new() };
+        let mut signed = SignedOrder::unsigned(order, epoch_hash, 1);
         signed.approvals.push(Endorsement::new(&key(1), &signed.message()));
         Arc::new(signed)
     };

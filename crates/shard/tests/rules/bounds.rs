@@ -193,12 +193,11 @@ fn no_number_that_javascript_would_round_is_accepted() {
     shard.name = "payroll".parse().unwrap();
     assert!(is_refused(shard.run(shard.founding(living(1 << 53))).unwrap_err()));
 
-    let order = fleet::SignedOrder {
-        order: fleet::Order::WriteOff { nodes: vec![0] },
-        epoch_hash: shard.charter.fleet_genesis().hash(),
-        deadline_ms: 1 << 53,
-        approvals: Vec::new(),
-    };
+    let order = fleet::SignedOrder::unsigned(
+        fleet::Order::WriteOff { nodes: vec![0] },
+        shard.charter.fleet_genesis().hash(),
+        1 << 53,
+    );
     assert!(is_refused(shard.run(Request::Order(order.into())).unwrap_err()));
     shard.charter.limits.max_life_ms = 1 << 53;
     assert!(shard.charter.check().is_ok() && shard.charter.check_new().is_err());

@@ -66,12 +66,11 @@ fn two_rebuild_orders_for_one_lineage_leave_a_shard_that_serves() {
         orders.rotate_left(seed as usize % 2);
         for (node, replicas) in orders {
             let (shard, replicas) = (script.name.shard(3), replicas.to_vec());
-            let mut signed = SignedOrder {
-                order: Order::Rebuild { shard, lineage: 1, replicas },
-                epoch_hash: script.world.charter.fleet_genesis().hash(),
-                deadline_ms: MAX_EXACT_NUMBER,
-                approvals: Vec::new(),
-            };
+            let mut signed = SignedOrder::unsigned(
+                Order::Rebuild { shard, lineage: 1, replicas },
+                script.world.charter.fleet_genesis().hash(),
+                MAX_EXACT_NUMBER,
+            );
             signed.approvals.push(Endorsement::new(operator(0).0, &signed.message()));
             script.world.submit(node, 0, Request::Order(Arc::new(signed)));
         }

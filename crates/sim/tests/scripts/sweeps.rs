@@ -266,8 +266,7 @@ fn after_a_power_cut_only_the_present_fleet_committee_can_write_off_a_node() {
 
     let order = Order::WriteOff { nodes: vec![4] };
     assert!(script.order(0, order.clone()).is_err(), "the retired committee gave an order");
-    let mut signed =
-        SignedOrder { order, epoch_hash: next.hash(), deadline_ms: at, approvals: Vec::new() };
+    let mut signed = SignedOrder::unsigned(order, next.hash(), at);
     signed.approvals.push(Endorsement::new(operator(2).0, &signed.message()));
     script.insist(0, Request::Order(Arc::new(signed))).unwrap();
     script.decide(0);

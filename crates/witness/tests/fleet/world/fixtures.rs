@@ -48,7 +48,7 @@ pub fn link(committee: Name, parent: Option<&Epoch>, member: u64) -> Record {
 }
 
 pub fn signed(order: Order) -> SignedOrder {
-    SignedOrder { order, epoch_hash: Hash::ZERO, deadline_ms: 0, approvals: Vec::new() }
+    SignedOrder::unsigned(order, Hash::ZERO, 0)
 }
 
 fn config(member: u64) -> Config {
