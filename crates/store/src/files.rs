@@ -126,9 +126,11 @@ impl Dir {
         Self { reserve_bytes, ..self }
     }
 
-    /// Whether so much may go to what can wait. Below twice its reserve a node already refuses some work.
+    /// Whether so much may go to what can wait. Below twice its reserve a node already refuses some
+    /// work, so this keeps clear of that by half a reserve.
     pub fn can_spare(&self, bytes: u64) -> io::Result<bool> {
-        Ok(self.disk.free_bytes()?.saturating_sub(self.reserve_bytes.saturating_mul(2)) >= bytes)
+        let kept = self.reserve_bytes.saturating_mul(5) / 2;
+        Ok(self.disk.free_bytes()? >= kept.saturating_add(bytes))
     }
 
     /// The files in which a read through this handle or a clone of it has met damage.

@@ -25,7 +25,7 @@ pub use inspect::Walk;
 pub use recover::{Tail, find_tail};
 pub use rewrite::Rewrite;
 pub use sealed::encode_seal;
-pub use twin::{remove_twins, write_twin_without_batches};
+pub use twin::{give_back_twins, remove_twins, write_twin_without_batches};
 pub use write::{Write, encode_empty_head};
 
 use crate::catalog::{Catalog, Change, Extent, Group, Groups};

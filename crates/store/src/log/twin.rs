@@ -12,13 +12,14 @@
 
 use super::sealed::Sealed;
 use super::{batch, encode_empty_head};
+use crate::backfill::FIRST_COPIED_SEGMENT;
 use crate::files::{
     Dir, FRAME_HEADER_BYTES, FileName, OpenFile, PREAMBLE_BYTES, checksum, encode, u32_at, u64_at,
 };
 use crate::{Disk, Error, File, unless_damaged};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
@@ -154,6 +155,11 @@ impl Records {
             .write_as_last(dir)
     }
 
+    /// Writes them only if the disk can spare the room. No acknowledgement may wait for them.
+    pub fn write_if_spared(&self, dir: &Dir) -> io::Result<()> {
+        if self.can_be_spared(dir)? { if_there_is_room(self.write_as_last(dir)) } else { Ok(()) }
+    }
+
     fn can_be_spared(&self, dir: &Dir) -> io::Result<bool> {
         dir.can_spare(self.bytes.len() as u64)
     }
@@ -179,8 +185,22 @@ pub fn write_twin_without_batches(
     seal: Vec<u8>,
 ) -> Result<(), Error> {
     let head = Records::of_head(segment, encode_empty_head(segment));
-    let records = head.and(&Record::Seal { offset, bytes: seal.into() });
-    if records.can_be_spared(dir)? { if_there_is_room(records.write_as_last(dir)) } else { Ok(()) }
+    Ok(head.and(&Record::Seal { offset, bytes: seal.into() }).write_if_spared(dir)?)
+}
+
+/// Removes twins of sealed segments until the disk has room to spare. Those of `suspects` stay, to mend them.
+pub fn give_back_twins(dir: &Dir, tail: u64, suspects: &BTreeSet<FileName>) -> io::Result<()> {
+    let names = dir.disk.list(&dir.path)?.into_iter().filter_map(|name| FileName::parse(&name));
+    for name in BTreeSet::from_iter(names) {
+        if let FileName::Twin(number) = name
+            && !(tail..FIRST_COPIED_SEGMENT).contains(&number)
+            && !suspects.contains(&FileName::Segment(number))
+            && !dir.can_spare(0)?
+        {
+            dir.remove(name)?;
+        }
+    }
+    Ok(())
 }
 
 /// Durably removes the twins of the store in `dir`, before it is opened. Call it if a release that has
@@ -194,10 +214,12 @@ pub fn remove_twins(disk: &dyn Disk, dir: &str) -> io::Result<()> {
 }
 
 /// For a write of records on which no acknowledgement waits. The scrubber will try again.
-pub fn if_there_is_room(written: io::Result<()>) -> Result<(), Error> {
-    match written.map_err(Error::from) {
-        Err(Error::Full) => Ok(()),
-        Err(Error::Io(error)) if error.kind() == ErrorKind::ReadOnlyFilesystem => Ok(()),
+pub fn if_there_is_room(written: io::Result<()>) -> io::Result<()> {
+    use ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+    match written {
+        Err(why) if matches!(why.kind(), StorageFull | QuotaExceeded | ReadOnlyFilesystem) => {
+            Ok(())
+        }
         result => result,
     }
 }

@@ -109,6 +109,7 @@ impl Store {
             failed: false,
             repairs,
             compactions: Default::default(),
+            twins: Default::default(),
             indexes: Default::default(),
             backfills: BTreeMap::new(),
             whole_from: BTreeMap::new(),

@@ -62,6 +62,7 @@ impl Store {
     /// Tells the time on a monotonic clock. Call it about ten times a second, and then ask for jobs.
     pub fn tick(&mut self, now_ms: u64) {
         self.log.tick(now_ms);
+        self.tick_twins(now_ms);
         self.repairs.now_ms = Some(now_ms);
         if self.repairs.scrubber.is_between_passes(now_ms) {
             let groups = self.log.catalog.groups.values().flat_map(|group| group.files());
@@ -156,6 +157,14 @@ impl Store {
         self.is_under_repair(name)
             || self.dir.suspects().contains(&name)
             || self.repairs.urgent.as_ref().is_some_and(|it| it.name == name)
+    }
+
+    /// Every file that [`Store::is_suspect`], while the background lane is free.
+    pub(super) fn suspects(&self) -> BTreeSet<FileName> {
+        let Repairs { open, wrecked_tail, urgent, .. } = &self.repairs;
+        let mut all = self.dir.suspects().clone();
+        all.extend(open.keys().chain(wrecked_tail).chain(urgent.as_ref().map(|it| &it.name)));
+        all
     }
 
     fn is_under_repair(&self, name: FileName) -> bool {
