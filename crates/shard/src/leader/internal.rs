@@ -73,6 +73,10 @@ impl InternalCommands {
         if cx.has_closed_proving && state.takes_proofs() {
             commands.push(Command::CloseProving);
         }
+        let lost = cx.lost_histories.get(&shard.group.id()).map(|it| it.through);
+        if let Some(through) = lost.filter(|it| *it > state.lost_through()) {
+            commands.push(Command::HistoryLost { through });
+        }
         // The limits are those of the ledger's roster. So they never go back, and its version tells of them.
         let limits = cx.roster.limits(&cx.settings.charter);
         if limits != *state.limits()

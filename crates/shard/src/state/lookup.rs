@@ -100,6 +100,8 @@ pub struct LostHistory {
     pub until_ms: Millis,
     /// Its ids, unless the checkpoint that follows it cannot be read.
     pub ids: Option<Archived>,
+    /// The archive lacks what the checkpoints up to this entry put there. Zero if only the log is lost.
+    pub through: LogIndex,
 }
 
 /// A decision or a proposal, as the archive records it.

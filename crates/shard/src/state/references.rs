@@ -25,7 +25,7 @@ use quorate_crypto::Hash;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::{
     Answer, Epoch, Failure, Id, MAX_REFERENCE_BYTES, Name, Open, Reference, Refusal, Request,
-    Subject,
+    Subject, Unknown,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -167,18 +167,11 @@ impl ShardState {
         })
     }
 
-    /// For a leader, of an open whose reference seems free.
-    ///
-    /// A salvage drops decisions, and their references with them. Only the committee can know which
-    /// it had approved, so any rotation since is taken for its word that it has reconciled.
-    pub(super) fn check_not_lost(&self, open: &Open, slot: Slot) -> Result<(), Refusal> {
-        let activated_at = Some(self.committee(slot).live().ledger_position);
-        if open.reference.is_none() || activated_at > self.saved.salvaged_at {
-            return Ok(());
-        }
-        let reason = "its shard has lost decisions, and one may have had this reference; check what was \
-            paid, and then rotate the committee, as `quorate rotation propose --drill` does";
-        Err(Refusal::OnHold { reason: reason.into() })
+    /// Whether the log knows that it has lost decisions that it would still keep.
+    pub(super) fn has_lost_some(&self) -> bool {
+        let kept_from_ms = self.recall().retention_gap(true).map_or(0, |gap| gap.until_ms);
+        let mut gaps = self.saved.recovery.gaps.iter();
+        gaps.any(|it| it.cause == GapCause::Loss && it.until_ms >= kept_from_ms)
     }
 
     pub(crate) fn key_of(&self, open: &Open) -> Option<(Slot, Digest)> {
@@ -291,10 +284,7 @@ impl ShardState {
         let key = key_of(slot, reference.as_bytes());
         let (latest, reveals) = self.latest_in_memory(&key).unzip();
         let resident = latest.map(|it| (self.epoch(slot, it.epoch).cloned(), Box::new(it)));
-        let kept_from_ms = self.recall().retention_gap(true).map_or(0, |gap| gap.until_ms);
-        let mut gaps = self.saved.recovery.gaps.iter();
-        let has_lost_some =
-            gaps.any(|it| it.cause == GapCause::Loss && it.until_ms >= kept_from_ms);
+        let has_lost_some = self.has_lost_some();
         let through = self.references.left_at;
         let met = own.and_then(|id| self.saved.duplicates.get(&id)).map(|(_, met)| *met);
         let ended = match own.is_some() && resident.is_some() {
@@ -309,7 +299,8 @@ impl ShardState {
 
     /// What any thread needs to screen references for this state.
     pub fn screening(&self) -> Screening {
-        Screening { through: self.references.left_at, edition: self.references.edition }
+        let References { left_at: through, edition, .. } = self.references;
+        Screening { through, edition, lost_through: self.lost_through() }
     }
 }
 
@@ -318,11 +309,16 @@ impl ShardState {
 pub struct Screening {
     through: LogIndex,
     edition: u16,
+    lost_through: LogIndex,
 }
 
 impl Screening {
     /// Asks only the index, which is quick. [`Screened::No`] means that the archive must be read.
     pub fn glance(&self, key: &Digest, archive: &impl ArchiveReader) -> Result<Screened, Failure> {
+        // What is left of an archive frees nothing until the log has noted the loss, and holds references.
+        if archive.lost().is_some_and(|it| it.through > self.lost_through) {
+            return Err(Unknown::Busy.into());
+        }
         let may_be_taken = archive.may_be_referenced(key, self.through)?;
         Ok(if may_be_taken { Screened::No } else { Screened::Free(self.edition) })
     }

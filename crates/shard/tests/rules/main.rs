@@ -7,6 +7,7 @@ mod feed;
 mod model;
 mod proofs;
 mod public_bugs;
+mod reconciling;
 mod restores;
 mod roster;
 mod shard;

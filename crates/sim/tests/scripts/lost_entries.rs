@@ -215,9 +215,7 @@ fn a_leader_that_loses_the_segment_of_an_entry_with_no_good_copy_serves_the_rest
     assert!(is_served, "open bug K1: a stalled repair keeps a certificate busy");
 }
 
-/// A read by reference knows of the loss, and an open does not ask.
 #[test]
-#[should_panic(expected = "open bug R3: a reference of a lost history is approved twice")]
 fn a_reference_that_was_approved_in_a_lost_history_is_not_approved_again() {
     let mut script = archiving();
     let lost = script.ended(0, "17", Choice::Approve);
@@ -237,14 +235,5 @@ fn a_reference_that_was_approved_in_a_lost_history_is_not_approved_again() {
     }
     ALL.into_iter().for_each(|node| _ = script.await_standing(node, None));
     assert_eq!(script.latest(0, "17"), Err(Refusal::Interrupted));
-
-    let again = script.refer(0, "17", "pay");
-    match script.given(0, &again) {
-        Err(Refusal::OnHold { .. }) => {}
-        given => {
-            assert_eq!(given, Ok((again.id, Outcome::Open)));
-            assert_eq!(script.send(0, again.vote(Choice::Approve)), Ok(Outcome::Approved));
-            panic!("open bug R3: a reference of a lost history is approved twice");
-        }
-    }
+    script.assert_held_until_it_rotates("17", &ALL);
 }

@@ -42,6 +42,24 @@ impl Script {
         Ok(view.id)
     }
 
+    /// Restarts neither lift the hold nor bring it back.
+    pub fn assert_held_until_it_rotates(&mut self, reference: &str, replicas: &[NodeId]) {
+        for _and_from_a_checkpoint in 0..2 {
+            let again = self.refer(0, reference, "pay");
+            let given = self.given(0, &again);
+            assert!(matches!(given, Err(Refusal::OnHold { .. })), "{given:?}");
+            self.approved(0);
+            self.world.sleep(ARCHIVED_MS);
+            self.restart(replicas);
+        }
+        self.rotate(0);
+        for round in 0..2 {
+            self.ended(0, &format!("{reference}-{round}"), Choice::Approve);
+            self.world.sleep(ARCHIVED_MS);
+            self.restart(replicas);
+        }
+    }
+
     fn assert_taken(&mut self, node: NodeId, reference: &str, by: &Item, outcome: Outcome) {
         let (same, other) =
             (self.refer(node, reference, "pay"), self.refer(node, reference, "steal"));
@@ -286,16 +304,24 @@ fn a_reference_that_a_loss_may_have_taken_opens_nothing_until_its_committee_has_
     let replicas = script.replicas(0);
     script.wipe_disks(&replicas);
     script.start(&replicas);
-    for _and_from_a_checkpoint in 0..2 {
-        let again = script.refer(0, "17", "pay");
-        let given = script.given(0, &again);
-        assert!(matches!(given, Err(Refusal::OnHold { .. })), "{given:?}");
-        script.approved(0);
+    script.assert_held_until_it_rotates("17", &replicas);
+}
+
+#[test]
+fn a_history_that_goes_with_disks_replaced_too_quickly_holds_references_each_time() {
+    let mut script = archiving(Scenario::calm(3, 3, 1));
+    for reference in ["17", "19"] {
+        script.ended(0, reference, Choice::Approve);
+        script.add_history(0, 50);
         script.world.sleep(ARCHIVED_MS);
-        script.restart(&replicas);
+        script.world.lost_pieces = 1.0;
+        script.leave_the_history_on_a_dead_node();
+        script.replace_disk(0);
+        script.world.lost_pieces = 0.0;
+        (0..3).for_each(|node| _ = script.await_standing(node, None));
+        assert_eq!(script.latest(0, reference), Err(Refusal::Interrupted));
+        script.assert_held_until_it_rotates(reference, &[0, 1, 2]);
     }
-    script.rotate(0);
-    script.ended(0, "18", Choice::Approve);
 }
 
 /// The index is outside the catalog, so a restore or a rollback of the log may leave it behind.

@@ -31,6 +31,11 @@ impl Store {
         self.group(group).is_none_or(|group| group.missing_runs_through.is_none())
     }
 
+    /// The archive has every run after this index.
+    pub fn missing_runs_through(&self, group: GroupId) -> u64 {
+        self.group(group).and_then(|group| group.missing_runs_through).unwrap_or(0)
+    }
+
     /// About how many entries the group has yet to copy: at least one, unless it is whole.
     pub fn missing_entries(&self, id: GroupId) -> u64 {
         let Some(group) = self.group(id).filter(|_| !self.is_whole(id)) else { return 0 };

@@ -60,6 +60,10 @@ impl Continuity {
         self.found.is_some_and(|it| it.is_restored)
     }
 
+    pub fn has_salvaged(&self) -> bool {
+        !self.holes.is_empty()
+    }
+
     /// The end of the hole that follows `number`, if one does.
     pub(super) fn hole_after(&self, number: OutcomeNumber) -> Option<OutcomeNumber> {
         let hole = self.holes.iter().find(|(after, last)| (*after..*last).contains(&number));

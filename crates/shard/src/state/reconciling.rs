@@ -1,0 +1,71 @@
+//! The hold on references after a loss.
+//!
+//! A salvage drops decisions, and so does a history that no replica has any more. Their references go with
+//! them. Only a committee can know which it had approved, so its free references open nothing until it
+//! rotates. That is taken for its word that it has reconciled.
+
+use super::{LogIndex, Serial, ShardState, Slot};
+use quorate_protocol::{Open, Refusal};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// Version 4 stores it as it is.
+#[derive(Default, Clone, Serialize, Deserialize)]
+pub(super) struct Reconciling {
+    /// The committees whose references are held.
+    held: BTreeSet<Slot>,
+    /// An earlier proposal was made before the loss, and says nothing of it.
+    first_proposal: Serial,
+    /// The log has noted the loss of what the checkpoints up to this entry archived.
+    pub lost_through: LogIndex,
+}
+
+impl ShardState {
+    /// For a leader, of an open whose reference seems free.
+    pub(super) fn check_not_lost(&self, open: &Open, slot: Slot) -> Result<(), Refusal> {
+        if open.reference.is_none() || !self.saved.reconciling.held.contains(&slot) {
+            return Ok(());
+        }
+        let reason = "its shard has lost decisions, and one may have had this reference; check what was \
+            paid, and then rotate the committee, as `quorate rotation propose --drill` does";
+        Err(Refusal::OnHold { reason: reason.into() })
+    }
+
+    /// Holds the references of each committee whose live epoch is in the ledger up to `position`.
+    pub(super) fn hold_references(&mut self, position: u64) {
+        let is_older = |slot: &Slot| self.committee(*slot).live().ledger_position <= position;
+        let older = Vec::from_iter(self.slots.values().copied().filter(is_older));
+        self.saved.reconciling.held.extend(older);
+        self.saved.reconciling.first_proposal = self.saved.next_proposal;
+    }
+
+    /// The committee has rotated by this proposal.
+    pub(super) fn release_references(&mut self, slot: Slot, proposal: Serial) {
+        let Reconciling { held, first_proposal, .. } = &mut self.saved.reconciling;
+        if proposal >= *first_proposal {
+            held.remove(&slot);
+        }
+    }
+
+    /// Earlier releases held nothing after a salvage, and did not store where it was. It began this
+    /// generation or an earlier one.
+    pub(super) fn hold_for_earlier_salvages(&mut self) {
+        if self.saved.recovery.continuity.has_salvaged() && self.has_lost_some() {
+            self.hold_references(self.saved.recovery.position);
+        }
+    }
+
+    /// See [`Command::HistoryLost`](super::Command::HistoryLost).
+    pub(crate) fn lost_through(&self) -> LogIndex {
+        self.saved.reconciling.lost_through
+    }
+
+    pub(super) fn apply_history_lost(&mut self, through: LogIndex) {
+        if through > self.lost_through() {
+            self.saved.reconciling.lost_through = through;
+            if self.saved.first_reference_at.is_some_and(|first| first <= through) {
+                self.hold_references(u64::MAX);
+            }
+        }
+    }
+}

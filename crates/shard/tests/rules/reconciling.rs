@@ -1,0 +1,109 @@
+//! After a loss, a free reference opens nothing until its committee has rotated.
+
+use crate::shard::{Shard, config, key};
+use quorate_protocol::ledger::Ballot;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::*;
+use quorate_shard::state::{Adoption, Command, FORMAT, Salvage, Salvaged};
+
+fn generation(shard: &mut Shard) -> Generation {
+    let reply = shard.run(Request::Committee { committee: shard.name });
+    let Ok(Reply::Committee(view)) = reply else { panic!("{reply:?}") };
+    view.generation
+}
+
+/// Opens a decision with this reference, unless it is held.
+fn is_held(shard: &mut Shard, reference: &str) -> bool {
+    let mut open = Open { reference: reference.parse().ok(), ..shard.opening('a').body };
+    open.terms.generation = generation(shard);
+    match shard.submit_open(&open.sign(key('a'))) {
+        Ok(_) => false,
+        Err(Refusal::OnHold { .. }) => true,
+        Err(other) => panic!("{other}"),
+    }
+}
+
+fn salvage(shard: &mut Shard) {
+    let epochs = vec![shard.live()];
+    let ledger = shard.state.ledger();
+    let (witnessed, placement) = (ledger.head(), ledger.placement().clone());
+    let salvage = Salvage {
+        witnessed,
+        rest: Salvaged { tail: Vec::new(), epochs },
+        generation: 0,
+        generations: Vec::new(),
+        placement: placement.clone(),
+        roster_version: 0,
+        roster: None,
+    };
+    shard.command(Command::Adopt(Box::new(Adoption {
+        ballot: Ballot::default(),
+        placement,
+        found: witnessed.length,
+        had_intact_quorum: false,
+        had_wiped_replica: true,
+        salvage: Some(salvage),
+    })));
+}
+
+fn rotate(shard: &mut Shard) {
+    let live = shard.live();
+    let (Request::Propose(signed), mut item) = shard.proposing(&live, 'a', config("a", 1)) else {
+        unreachable!()
+    };
+    let mut proposal = signed.body;
+    proposal.terms.generation = generation(shard);
+    item.id = proposal.id();
+    shard.run(Request::Propose(proposal.sign(key('a')).into())).unwrap();
+    assert_eq!(shard.approve(&item, "a"), Outcome::Executed);
+}
+
+#[test]
+fn a_salvage_under_format_3_holds_references_from_the_upgrade_on() {
+    let mut shard = Shard::of_format(3, Limits::default(), config("a", 1));
+    assert!(!is_held(&mut shard, "17"));
+    salvage(&mut shard);
+    assert!(!is_held(&mut shard, "18"), "an old log keeps its meaning");
+    shard.restart();
+    shard.format = FORMAT;
+    assert!(is_held(&mut shard, "17"));
+    shard.restart();
+    assert!(is_held(&mut shard, "17"));
+    rotate(&mut shard);
+    assert!(!is_held(&mut shard, "19"));
+}
+
+#[test]
+fn an_upgrade_holds_nothing_after_a_mere_restart_or_once_the_committee_has_rotated() {
+    let rotated: fn(&mut Shard) = |shard| {
+        salvage(shard);
+        rotate(shard);
+    };
+    for past in [Shard::lose_power, rotated] {
+        let mut shard = Shard::of_format(3, Limits::default(), config("a", 1));
+        past(&mut shard);
+        shard.format = FORMAT;
+        assert!(!is_held(&mut shard, "17"));
+    }
+}
+
+#[test]
+fn a_rotation_that_was_proposed_before_a_history_was_lost_lifts_no_hold() {
+    let mut shard = Shard::new("a", 1);
+    assert!(!is_held(&mut shard, "17"));
+    let earlier = shard.propose('a', config("a", 1)).unwrap();
+    shard.command(Command::HistoryLost { through: shard.state.progress().index });
+    assert_eq!(shard.approve(&earlier, "a"), Outcome::Executed);
+    assert!(is_held(&mut shard, "18"));
+    rotate(&mut shard);
+    assert!(!is_held(&mut shard, "18"));
+}
+
+#[test]
+fn a_history_that_is_lost_up_to_before_the_first_reference_holds_nothing() {
+    let mut shard = Shard::new("a", 1);
+    let through = shard.state.progress().index;
+    assert!(!is_held(&mut shard, "17"));
+    shard.command(Command::HistoryLost { through });
+    assert!(!is_held(&mut shard, "18"));
+}
