@@ -70,7 +70,9 @@ impl InternalCommands {
             let lease_ms = LEASE_MS_PER_SHARD * u64::from(cx.settings.charter.shards);
             commands.push(Command::Mark { lease_ms });
         }
-        if cx.has_closed_proving && state.takes_proofs() {
+        let begins_hold = cx.is_restored && state.lacks_hold();
+        commands.extend(begins_hold.then_some(Command::Hold));
+        if cx.has_closed_proving && (begins_hold || state.awaits_closing()) {
             commands.push(Command::CloseProving);
         }
         let lost = cx.lost_histories.get(&shard.group.id()).map(|it| it.through);

@@ -170,8 +170,7 @@ impl ShardState {
     /// Whether the log knows that it has lost decisions that it would still keep.
     pub(super) fn has_lost_some(&self) -> bool {
         let kept_from_ms = self.recall().retention_gap(true).map_or(0, |gap| gap.until_ms);
-        let mut gaps = self.saved.recovery.gaps.iter();
-        gaps.any(|it| it.cause == GapCause::Loss && it.until_ms >= kept_from_ms)
+        self.gaps().any(|it| it.cause == GapCause::Loss && it.until_ms >= kept_from_ms)
     }
 
     pub(crate) fn key_of(&self, open: &Open) -> Option<(Slot, Digest)> {

@@ -198,12 +198,11 @@ fn brief_write_off(script: &mut Script) -> Request {
     let gone = script.world.ids().end - 1;
     script.cut_power(&[gone]);
     script.world.sleep(5000);
-    let mut signed = SignedOrder {
-        order: Order::WriteOff { nodes: vec![gone] },
-        epoch_hash: script.world.charter.fleet_genesis().hash(),
-        deadline_ms: script.world.time_of_day() + 1000,
-        approvals: Vec::new(),
-    };
+    let mut signed = SignedOrder::unsigned(
+        Order::WriteOff { nodes: vec![gone] },
+        script.world.charter.fleet_genesis().hash(),
+        script.world.time_of_day() + 1000,
+    );
     signed.approvals.push(Endorsement::new(operator(0).0, &signed.message()));
     Request::Order(signed.into())
 }

@@ -1,10 +1,11 @@
 //! A shard as this release stores it: what version 4 added, and then the layout of version 3.
 //!
-//! An entry has the layout of version 3, but its epochs may list revoked keys, and it has one more command.
+//! An entry has the layout of version 3, but its epochs may list revoked keys, and it has more commands.
 
 use super::Image;
 use crate::state::reconciling::Reconciling;
-use quorate_protocol::stored::{Unreadable, V3, append};
+use quorate_protocol::reply::Gap;
+use quorate_protocol::stored::{Unreadable, V2, V3, append};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -14,21 +15,23 @@ struct Added {
     has_v4_entry: bool,
     spent_generations: BTreeSet<u16>,
     reconciling: Reconciling,
+    #[serde(with = "V2")]
+    holds: Vec<Gap>,
 }
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {
     let (has_v4_entry, spent_generations) =
         (image.saved.has_v4_entry, image.saved.spent_generations.clone());
-    let reconciling = image.saved.reconciling.clone();
-    append(&Added { has_v4_entry, spent_generations, reconciling }, to);
+    let (reconciling, holds) = (image.saved.reconciling.clone(), image.saved.holds.clone());
+    append(&Added { has_v4_entry, spent_generations, reconciling, holds }, to);
     V3::encode(image, to);
 }
 
 pub(super) fn decode_image(bytes: &[u8]) -> Result<Image, Unreadable> {
-    let (Added { has_v4_entry, spent_generations, reconciling }, rest) =
+    let (Added { has_v4_entry, spent_generations, reconciling, holds }, rest) =
         postcard::take_from_bytes(bytes)?;
     let mut image: Image = V3::decode(rest)?;
     (image.saved.has_v4_entry, image.saved.spent_generations) = (has_v4_entry, spent_generations);
-    image.saved.reconciling = reconciling;
+    (image.saved.reconciling, image.saved.holds) = (reconciling, holds);
     Ok(image)
 }
