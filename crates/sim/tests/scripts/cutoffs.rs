@@ -332,14 +332,20 @@ fn a_cursor_that_is_two_events_old_outlasts_the_restart_of_one_node() {
 
 /// The clock is the simulator's, so this asserts no speed.
 #[test]
-#[should_panic(expected = "open bug G9: a node that is cut off answers late")]
 fn a_node_that_is_cut_off_says_so_within_about_two_seconds() {
-    let mut script = Script::new(Scenario::calm(5, 5, 1));
-    let (node, committee) = (script.replicas(0)[4], script.name);
-    script.world.isolate(&[node]);
-    let asked = script.world.now();
-    let answer = script.world.call(node, Request::Committee { committee });
-    assert!(matches!(answer, Err(Failure::Unknown(_))), "{answer:?}");
-    let took = script.world.now() - asked;
-    assert!(took <= 3000, "open bug G9: a node that is cut off answers late, after {took}");
+    let reads: [fn(Name) -> Request; 3] = [
+        |committee| Request::Committee { committee },
+        |committee| Request::Chain { committee, from: 1, limit: 1, times: false },
+        |_| Request::Committees { key: None, after: None, limit: 1 },
+    ];
+    for read in reads {
+        let mut script = Script::new(Scenario::calm(5, 5, 1));
+        let (node, request) = (script.replicas(0)[4], read(script.name));
+        script.world.isolate(&[node]);
+        let asked = script.world.now();
+        let answer = script.world.call(node, request.clone());
+        let took = script.world.now() - asked;
+        assert!(matches!(answer, Err(Failure::Unknown(_))), "{answer:?}");
+        assert!(took <= 2200, "{request:?} took {took} ms");
+    }
 }
