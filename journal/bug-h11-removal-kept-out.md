@@ -18,6 +18,17 @@ has no proposal may make one, for as many members as would fit in 1 MiB, and at 
 **Cost.** A credential can hold its quota in bodies and once more in the rest. A small committee can hold up to 1 MiB of proposals on a low disk, where it held eight of
 them.
 
-**Still open, for large committees.** With 100 members 26 hostile seats can take the places, and with 350 or more, eight.
-`shares::a_minority_of_a_large_committee_keeps_out_no_removal_on_low_disks` is expected to fail. A place for every seat would let one committee of 1,000 put 400 MB on
-disks that are nearly full, and a proposal cannot show its support before it is logged. A cure needs proposals that come with their votes, or that can be evicted.
+## Large committees on low disks
+
+With 100 members, 26 hostile seats could still take those places, and with 350 or more, eight. A low disk alone now limits each member to one proposal, and leaves the number of members unlimited.
+What bounds the bytes is the shard's overdraft of twice its pool, which is at most 128 MiB as charged, with every vote cast. `shares::a_minority_of_a_large_committee_keeps_out_no_removal_on_low_disks` failed before.
+
+**Cost.** One large committee can put that much on disks that are under their reserve. Many small ones could already.
+
+## Open: an overdrawn pool
+
+Once a shard's proposals hold twice their pool, the places are limited to 1 MiB as before, whatever the disks. Other committees can bring that about, and so can a minority alone from about 500 members on.
+`shares::a_minority_of_a_large_committee_keeps_out_no_removal_from_an_overdrawn_pool` is expected to fail.
+
+A place for every seat would let each committee of 1,000 hold 400 MB of memory, and a proposal cannot show its support before it is logged. Freeing the place of a rejected proposal only starts a race, which the hostile seats can rejoin
+after each checkpoint. A cure needs proposals that come with their votes. None of these was built.

@@ -168,20 +168,34 @@ fn no_minority_of_twenty_five_keeps_out_its_removal_on_low_disks() {
     shard.rotate(config(honest, 7));
 }
 
-#[test]
-#[should_panic(expected = "open bug H11")]
-fn a_minority_of_a_large_committee_keeps_out_no_removal_on_low_disks() {
+/// A third of the seats make two proposals each. Returns how many were taken, and whether a removal then is.
+fn litter_and_remove(size: usize, room: Room) -> (usize, bool) {
     let mut shard = Shard::new("a", 1);
-    let (keys, first) = found_large(&mut shard, 100);
-    on_low_disks(&mut shard);
+    let (keys, first) = found_large(&mut shard, size);
+    shard.state.set_room(room);
     let next = Arc::new(first.successor(first.config().clone()).unwrap());
-    let mut propose = |by: &SecretKey| {
+    let mut is_taken = |by: &SecretKey| {
         let (next, proposer) = (next.clone(), by.public_key());
         let proposal = Proposal { next, proposer, terms: shard.terms() }.sign(by);
-        shard.run_unchecked(&Request::Propose(proposal.into())).unwrap()
+        shard.run_unchecked(&Request::Propose(proposal.into())).unwrap().is_ok()
     };
-    keys[1..33].iter().for_each(|hostile| drop(propose(hostile)));
-    assert!(propose(&keys[0]).is_ok(), "open bug H11: a third of the seats keep out a removal");
+    let hostile = &keys[1..=size / 3];
+    (hostile.iter().chain(hostile).filter(|by| is_taken(by)).count(), is_taken(&keys[0]))
+}
+
+#[test]
+fn a_minority_of_a_large_committee_keeps_out_no_removal_on_low_disks() {
+    let low = Room { disk_tight: Some(2), disk_low: Some(2), ..Room::default() };
+    for size in [100, 1000] {
+        assert_eq!(litter_and_remove(size, low), (size / 3, true));
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug H11")]
+fn a_minority_of_a_large_committee_keeps_out_no_removal_from_an_overdrawn_pool() {
+    let (_, is_taken) = litter_and_remove(100, Room { share_bytes: 512 << 10, ..Room::default() });
+    assert!(is_taken, "open bug H11: a third of the seats keep out a removal");
 }
 
 /// Two thirds of its members decide.
