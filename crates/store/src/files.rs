@@ -58,7 +58,9 @@ fn preamble_of(format: u32) -> Vec<u8> {
     bytes
 }
 
+/// The name of one of a store's files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs, reason = "each kind is named for what it holds")]
 pub enum FileName {
     Segment(u64),
     /// A segment that is still being created.
@@ -70,13 +72,14 @@ pub enum FileName {
 }
 
 impl FileName {
+    /// Nothing, if no store has a file of this name.
     pub fn parse(text: &str) -> Option<Self> {
         let number = text.split_once('.')?.0.parse::<u64>().ok().filter(|n| *n < 1 << 60)?;
         let kinds = [Self::Segment, Self::Draft, Self::Checkpoint, Self::Volume, Self::Twin];
         kinds.into_iter().map(|kind| kind(number)).find(|name| name.to_string() == text)
     }
 
-    pub fn number(self) -> u64 {
+    pub(crate) fn number(self) -> u64 {
         let (Self::Segment(n)
         | Self::Draft(n)
         | Self::Checkpoint(n)
@@ -86,7 +89,7 @@ impl FileName {
     }
 
     /// Adds a frame to `buffer`, which will be written to this file at offset `start`.
-    pub fn put_frame(self, buffer: &mut Vec<u8>, start: u64, payload: &[u8]) {
+    pub(crate) fn put_frame(self, buffer: &mut Vec<u8>, start: u64, payload: &[u8]) {
         let sum = checksum(payload, (self.number(), start + buffer.len() as u64));
         buffer.extend(u32::try_from(payload.len()).expect("a frame is under 4 GiB").to_le_bytes());
         buffer.extend(sum.to_le_bytes());

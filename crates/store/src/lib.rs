@@ -69,6 +69,7 @@ pub use disk::{
     BulkReader, Disk, File, RealDisk, SimDisk, SimImage, Unsynced, read_what_is_left, write_bulk,
 };
 pub use error::{Error, unless_damaged};
+pub use files::FileName;
 pub use index::{Hit, Index, Name, Naming};
 pub use job::{Done, Job};
 pub use log::remove_twins;
