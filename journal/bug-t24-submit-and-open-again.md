@@ -16,5 +16,5 @@ payload, and `decision open` exits 6 until `submit` has settled it. Copies of on
 
 **Cost.** A script sees 6 where it saw 3.
 
-**Left.** A command that is killed while it waits leaves no note, and another machine has none. Only a reference makes an open safe to repeat everywhere. An order's file
+**Left.** A command that was killed left no note, which is [P1](bug-p1-a-killed-open-is-made-twice.md). Another machine has none. Only a reference makes an open safe to repeat everywhere. An order's file
 still gives 3 with the warning, since to sign an order twice pays nothing twice.

@@ -4,6 +4,7 @@
 use crate::exit::{PARTLY_DONE, Stop, unverified, usage};
 use crate::pins::Pins;
 use crate::profiles::{Profile, Profiles};
+use crate::signing::Unsettled;
 use crate::{edits, terminal};
 use anyhow::{Context, Result, ensure};
 use quorate_client::{Client, ClusterFile};
@@ -13,7 +14,7 @@ use quorate_protocol::{Epoch, Millis, Name, NodeId};
 use serde::Serialize;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 use std::{env, io};
 
@@ -55,6 +56,8 @@ pub struct Session {
     pub pins: Pins,
     /// Set by a command that will meet the keys of its chains again.
     pub verifier: OnceLock<Arc<BulkVerifier>>,
+    /// Opens that have taken effect, of which the command has yet to tell.
+    pub unreported: Mutex<Vec<Unsettled>>,
     profile: Profile,
     cluster: OnceLock<ClusterFile>,
     client: OnceLock<Client>,
@@ -83,6 +86,7 @@ impl Session {
             cluster: OnceLock::new(),
             client: OnceLock::new(),
             verifier: OnceLock::new(),
+            unreported: Mutex::default(),
             roster_kept: AtomicU64::new(0),
             signers: OnceLock::new(),
             max_life_ms: Default::default(),

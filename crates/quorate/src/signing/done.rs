@@ -106,6 +106,10 @@ impl Done {
     /// Prints the result, and fails if any part of it did, or if an open found what can never be paid.
     pub fn print(&self, session: &Session) -> Result<()> {
         session.print(&self.json(), || self.text())?;
+        // An unknown invites the same command again.
+        if self.code() != exit::UNKNOWN {
+            session.forget_reported();
+        }
         let summary = match self.code() {
             0 => return not_held(self.clearance().filter(|it| *it == Clearance::Revoked)),
             _ if self.outcome() == Some(Outcome::Interrupted) => "its outcome is `interrupted`",

@@ -8,10 +8,12 @@ mod in_force;
 mod review;
 mod signable;
 mod submit;
+mod unsettled;
 
 pub use done::Done;
 pub use review::review;
 pub use signable::{Act, Signable};
+pub use unsettled::Unsettled;
 
 use crate::clock::now_ms;
 use crate::exit::{failure, usage};

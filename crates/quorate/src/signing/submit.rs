@@ -1,20 +1,18 @@
 //! Sending what was signed, so that a refusal is reported only for what can never take effect.
 
 use super::done::{self, Done};
-use super::{Act, Bundle, Signable};
+use super::{Act, Signable};
 use crate::describe::holder;
 use crate::exit::{self, KeyVote, Stop, Votes, failure};
 use crate::session::{IN_FLIGHT, Session};
-use crate::{files, terminal};
+use crate::terminal;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
-use quorate_crypto::Hash;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Failure, Refusal, Reply, Request};
 use serde_json::json;
-use std::path::PathBuf;
 
 impl Session {
     /// One result for each item, in order.
@@ -105,43 +103,31 @@ impl Session {
         }
     }
 
-    /// Running the command again would sign a new request and might act twice, so what is sent is
-    /// kept until it has an answer. The file also tells a later run that a copy may be on its way.
     async fn send_and_keep(&self, item: &Signable, request: &Request) -> Result<Reply> {
-        let digest = Hash::of(&item.message(item.signatures[0].key));
-        let name = item.item().map_or(digest, |(_, id)| Hash::of(&id.0));
-        let path = self.home.join(format!("unsettled/{name:.16}.json"));
-        let sent_before = path.exists();
-        let kept = Bundle::keep(&path, item);
+        let unsettled = self.unsettled(item);
+        let saved = unsettled.save(item);
         let result = self.send(request).await.map_err(|why| match why.downcast::<Failure>() {
-            Ok(why) if sent_before => failure(why.with_copy_in_flight(request)),
+            Ok(why) if unsettled.was_sent_before => failure(why.with_copy_in_flight(request)),
             Ok(why) => failure(why),
             Err(other) => other,
         });
-        let (note, place) = (self.note_of(item), path.to_string_lossy());
-        if !result.as_ref().is_err_and(is_unknown) {
-            if let Some(note) =
-                note.filter(|it| std::fs::read_to_string(it).is_ok_and(|it| it == place))
-            {
-                std::fs::remove_file(note).ok();
+        match &result {
+            Ok(_) => self.settle(unsettled),
+            Err(why) if !is_unknown(why) => unsettled.forget(),
+            Err(_) => {
+                let what = item.item().map_or("it".into(), |(_, id)| id.to_string());
+                return result.context(match saved {
+                    Ok(()) => format!(
+                        "{what} may have gone through; to retry safely, run `quorate submit {}`",
+                        unsettled.path.display()
+                    ),
+                    Err(why) => format!(
+                        "{what} may have gone through, and was not saved for a retry ({why:#})"
+                    ),
+                });
             }
-            // One that the user was told to submit stays, so that submitting twice is safe.
-            if !sent_before {
-                std::fs::remove_file(&path).ok();
-            }
-            return result;
         }
-        let what = item.item().map_or("it".into(), |(_, id)| id.to_string());
-        let kept = kept.and_then(|()| note.map_or(Ok(()), |it| files::write(&it, &*place)));
-        result.context(match kept {
-            Ok(()) => format!(
-                "{what} may have gone through; to retry safely, run `quorate submit {}`",
-                path.display()
-            ),
-            Err(why) => {
-                format!("{what} may have gone through, and was not saved for a retry ({why:#})")
-            }
-        })
+        result
     }
 
     /// `verify` and `sign` judge by the pin, and so does this machine of a restored fleet.
@@ -162,25 +148,6 @@ impl Session {
         }
     }
 
-    /// Where it is noted that an open of this payload had no answer. One with a reference is safe to repeat.
-    fn note_of(&self, item: &Signable) -> Option<PathBuf> {
-        let Act::Open { payload, reference: None, .. } = &item.act else { return None };
-        let name = Hash::of(&[&item.epoch.genesis().0[..], &payload.0].concat());
-        Some(self.home.join(format!("unsettled-opens/{name:.32}")))
-    }
-
-    /// To sign it again would make a second decision, and both could be paid.
-    pub fn refuse_if_unsettled(&self, item: &Signable) -> Result<()> {
-        let Some(note) = self.note_of(item).filter(|it| it.exists()) else { return Ok(()) };
-        Err(Stop::Undecided(format!(
-            "an earlier open of this payload may have gone through; run `quorate submit {}` to find out, \
-             or delete {} to open another all the same",
-            std::fs::read_to_string(&note)?,
-            note.display()
-        ))
-        .into())
-    }
-
     /// Prints each result, and fails if any did.
     pub fn print_results(&self, results: Vec<Result<Done>>) -> Result<()> {
         let json = |result: &Result<Done>| match result {
@@ -193,6 +160,7 @@ impl Session {
         };
         let all = json!({"results": results.iter().map(json).collect::<Vec<_>>()});
         self.print(&all, || results.iter().map(text).collect())?;
+        self.forget_reported();
         exit::conclude(results.iter().map(|it| it.as_ref().map_or_else(exit::code, Done::code)))
     }
 }

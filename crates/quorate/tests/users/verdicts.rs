@@ -110,6 +110,44 @@ fn an_open_that_had_no_answer_is_not_signed_again_until_it_has_one() {
     assert_eq!(count(), 2);
 }
 
+/// Signing it again is refused, and the command that the refusal names leaves one decision.
+fn settle_a_killed_open(desk: &Desk) {
+    let open = "quorate decision open treasury rent -y";
+    let said = desk.exits(6, open, "may have gone through");
+    desk.ok(said.split('`').find(|it| it.starts_with("quorate submit")).unwrap());
+    let listed = desk.json("quorate decision list treasury");
+    assert_eq!(listed["decisions"].as_array().unwrap().len(), 1);
+    desk.ok(open);
+}
+
+#[test]
+fn an_open_that_is_killed_while_it_waits_is_not_signed_again() {
+    let desk = treasury(ONE_NODE);
+    desk.ok("quorate decision open treasury rent --out rent && quorate sign rent -y");
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let file = quorate_client::ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
+    let (node, address) = (&file.nodes[0].address, silent.local_addr().unwrap().to_string());
+    desk.write("net/silent.toml", desk.read("net/cluster.toml").replace(node, &address));
+    let submit = Running::start(&desk, "quorate submit rent --timeout 5min -c net/silent.toml");
+    silent.set_nonblocking(true).unwrap();
+    let accept = |_| {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        silent.accept().ok()
+    };
+    let _connection = (0..2400).find_map(accept).expect("it sends the open");
+    drop(submit);
+    settle_a_killed_open(&desk);
+}
+
+#[test]
+fn an_open_that_is_killed_between_its_answer_and_its_report_is_not_signed_again() {
+    let desk = treasury(ONE_NODE);
+    desk.write("key.sh", "[ $1 = sign ] || exec cat bob.pub; kill -TERM $PPID");
+    let keys = "-k alice.key -k 'command:sh key.sh'";
+    desk.exits(-1, &format!("exec quorate decision open treasury rent --approve -y {keys}"), "");
+    settle_a_killed_open(&desk);
+}
+
 #[test]
 fn copies_of_one_open_that_two_keys_have_signed_are_not_submitted() {
     let desk = treasury(ONE_NODE);

@@ -1,0 +1,91 @@
+//! Requests whose result this machine's user has yet to be told.
+//!
+//! Running a command again would sign a new request and might act twice. So a request is saved before
+//! it is sent, since the command may be killed at any moment from then on.
+
+use super::{Act, Bundle, Signable};
+use crate::exit::Stop;
+use crate::files;
+use crate::session::Session;
+use anyhow::Result;
+use quorate_crypto::Hash;
+use std::fs::{self, File};
+use std::path::PathBuf;
+
+const NOTES: &str = "unsettled-opens";
+
+/// Where a request is saved.
+pub struct Unsettled {
+    pub path: PathBuf,
+    /// Only for an open that is unsafe to repeat. It is named for the payload, and holds `path`.
+    note: Option<PathBuf>,
+    /// An earlier run has left it, so a copy may be on its way.
+    pub was_sent_before: bool,
+}
+
+impl Unsettled {
+    pub fn save(&self, item: &Signable) -> Result<()> {
+        Bundle::keep(&self.path, item)?;
+        let Some(note) = &self.note else { return Ok(()) };
+        files::write(note, &*self.path.to_string_lossy())?;
+        // Either folder may be new, and the last may be one that this user cannot list.
+        for folder in self.path.parent().into_iter().chain(note.ancestors().skip(1).take(2)) {
+            File::open(folder.join(".")).map_or(Ok(()), |folder| folder.sync_all())?;
+        }
+        Ok(())
+    }
+
+    pub fn forget(self) {
+        // One that the user was told to submit stays, so that submitting twice is safe.
+        let path = (!self.was_sent_before).then_some(self.path);
+        self.note.into_iter().chain(path).for_each(|it| _ = fs::remove_file(it));
+    }
+}
+
+/// What the names of its notes start with. An open with a reference is safe to repeat, and has none.
+fn payload_name(item: &Signable) -> Option<String> {
+    let Act::Open { payload, reference: None, .. } = &item.act else { return None };
+    Some(format!("{:.32}", Hash::of(&[&item.epoch.genesis().0[..], &payload.0].concat())))
+}
+
+impl Session {
+    pub(super) fn unsettled(&self, item: &Signable) -> Unsettled {
+        let digest = Hash::of(&item.message(item.signatures[0].key));
+        let name = item.item().map_or(digest, |(_, id)| Hash::of(&id.0));
+        let path = self.home.join(format!("unsettled/{name:.16}.json"));
+        let note = payload_name(item).map(|it| self.home.join(format!("{NOTES}/{it}-{name:.16}")));
+        Unsettled { was_sent_before: path.exists(), path, note }
+    }
+
+    /// For a request that has taken effect. An open stays noted until [`Self::forget_reported`].
+    pub(super) fn settle(&self, request: Unsettled) {
+        match request.note {
+            Some(_) => self.unreported.lock().expect("no holder panics").push(request),
+            None => request.forget(),
+        }
+    }
+
+    /// The command has printed what became of its requests.
+    pub fn forget_reported(&self) {
+        self.unreported.lock().expect("no holder panics").drain(..).for_each(Unsettled::forget);
+    }
+
+    /// To sign it again would make a second decision, and both could be paid.
+    pub fn refuse_if_unsettled(&self, item: &Signable) -> Result<()> {
+        let Some(name) = payload_name(item) else { return Ok(()) };
+        let notes = fs::read_dir(self.home.join(NOTES)).into_iter().flatten().flatten();
+        let mut notes = notes.filter(|it| it.file_name().to_string_lossy().starts_with(&name));
+        // One that has gone since it was listed has been reported.
+        let Some((path, note)) =
+            notes.find_map(|it| Some((fs::read_to_string(it.path()).ok()?, it.path())))
+        else {
+            return Ok(());
+        };
+        Err(Stop::Undecided(format!(
+            "an earlier open of this payload may have gone through; run `quorate submit {path}` to find out, \
+             or delete {} to open another all the same",
+            note.display()
+        ))
+        .into())
+    }
+}
