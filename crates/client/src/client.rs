@@ -2,6 +2,7 @@
 
 use crate::clock::now_ms;
 use crate::dispatch::{self, Dialer, Job, Sink};
+use crate::limits::Lines;
 use crate::lists::Omissions;
 use crate::roster::Knowledge;
 use crate::{ClusterFile, ConfigError, Options};
@@ -18,10 +19,6 @@ use tokio::time::Instant;
 
 /// How long a request signed just now may take to reach the service.
 pub const SUBMIT_WINDOW_MS: Millis = 60_000;
-/// How long a read that meets a limit is asked again, and the pauses in between.
-const PATIENCE_WITH_LIMITS: Duration = Duration::from_secs(60);
-const FIRST_PAUSE: Duration = Duration::from_millis(100);
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// Fresh terms for an open or proposal that is sent at once, and expires after `life_ms`.
 ///
@@ -49,7 +46,8 @@ pub struct Client {
     follower: Option<usize>,
     resends: bool,
     probes: bool,
-    outlasts_limits: bool,
+    pub(crate) outlasts_limits: bool,
+    pub(crate) lines: Arc<Lines>,
     pub(crate) verifier: Option<Arc<BulkVerifier>>,
 }
 
@@ -111,6 +109,7 @@ impl Client {
             resends: false,
             probes: false,
             outlasts_limits: false,
+            lines: Arc::default(),
             verifier: None,
         })
     }
@@ -150,10 +149,16 @@ impl Client {
         Self { resends: true, ..self.clone() }
     }
 
-    /// A client that asks again, for up to a minute, when a read is refused as `LimitReached`.
-    /// Work that takes more reads than a credential's rate allows could otherwise never end.
+    /// A client that sends a request again when it is refused for its credential's rate, and a read
+    /// for any `LimitReached`. It gives up once none has got through for a minute.
+    /// Work that takes more requests than a credential's rate allows could otherwise never end.
     pub fn outlasting_limits(&self) -> Self {
         Self { outlasts_limits: true, ..self.clone() }
+    }
+
+    /// A client that reports every `LimitReached` at once, as a new one does.
+    pub fn stopping_at_limits(&self) -> Self {
+        Self { outlasts_limits: false, ..self.clone() }
     }
 
     /// What the cluster file says. [`Client::trust_for`] also follows the roster.
@@ -190,20 +195,7 @@ impl Client {
 
     /// If the client gave up, `served_by` is the last node that it tried.
     pub async fn call(&self, request: Request) -> Response {
-        if !self.outlasts_limits || request.is_write() {
-            return self.start(request).await;
-        }
-        let (give_up_at, mut pause) = (Instant::now() + PATIENCE_WITH_LIMITS, FIRST_PAUSE);
-        loop {
-            let response = self.start(request.clone()).await;
-            let is_limited =
-                matches!(response.answer, Err(Failure::Refused(Refusal::LimitReached { .. })));
-            if !is_limited || Instant::now() >= give_up_at {
-                return response;
-            }
-            tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
-            pause = LONGEST_PAUSE.min(2 * pause);
-        }
+        self.start_call(request).await
     }
 
     /// Sends it now, and not when the future is first polled.

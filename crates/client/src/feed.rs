@@ -8,10 +8,7 @@ use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes, Proof, Selection};
 use quorate_protocol::{Failure, Refusal, Reply, Request, ShardId};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 const WAIT_MS: u32 = 20_000;
 /// A reader with so many outcomes to go is served by a follower.
@@ -19,9 +16,6 @@ const FAR_BEHIND: u64 = 16_384;
 /// A page costs a node 10 ms, mostly to sign its receipts, so one at a time cannot keep up with a
 /// very busy shard. A reader who is a little behind asks for up to so many more at once.
 const PAGES_AHEAD: usize = 3;
-/// A page may lack more proofs than a rate allows at once. Each then waits so long, and so often.
-const LIMIT_PAUSE: Duration = Duration::from_secs(1);
-const LIMIT_PAUSES: usize = 30;
 
 /// A bookmark for each shard that has given one. Save it only once the pages before it are dealt with.
 pub type Bookmarks = BTreeMap<ShardId, Bookmark>;
@@ -81,7 +75,7 @@ impl Client {
         query: FeedQuery,
     ) -> impl Future<Output = Result<Outcomes, Failure>> + use<> {
         let (client, wants_proofs) = (self.clone(), query.selection.proofs);
-        let response = self.start(Request::Outcomes(query.into()));
+        let response = self.start_call(Request::Outcomes(query.into()));
         async move {
             let mut page = of_kind!(response.await.answer?, Reply::Outcomes(page) => *page)?;
             // A page that may lag has no clearances, and so does not say why a proof is missing.
@@ -98,16 +92,7 @@ impl Client {
     }
 
     async fn add_proof(&self, ending: &mut Ending) -> Result<(), Failure> {
-        let mut pauses = 0..LIMIT_PAUSES;
-        let certificate = loop {
-            match self.certificate(ending.committee, ending.id).await {
-                Err(Failure::Refused(Refusal::LimitReached { .. })) if pauses.next().is_some() => {
-                    tokio::time::sleep(LIMIT_PAUSE).await;
-                }
-                answer => break answer,
-            }
-        };
-        match certificate {
+        match self.outlasting_limits().certificate(ending.committee, ending.id).await {
             Ok(Certificate { open, approvals, rejections, withdrawal, receipt, .. }) => {
                 ending.proof = Some(Proof { open, approvals, rejections, withdrawal, receipt });
                 Ok(())

@@ -33,6 +33,7 @@ mod cluster_file;
 mod dispatch;
 mod feed;
 mod inbox;
+mod limits;
 mod lists;
 mod options;
 mod roster;

@@ -39,6 +39,7 @@ const EVENTS_AT_ONCE: usize = 256;
 /// What the executor needs of the program around it: above all, chains that descend from a pin.
 #[expect(async_fn_in_trait, reason = "its futures stay on one thread")]
 pub trait Host {
+    /// It must [outlast limits](Client::outlasting_limits), or a backlog spends the rate on proofs that it drops.
     fn client(&self) -> &Client;
     fn verifier(&self) -> Arc<BulkVerifier>;
     /// Whether somebody gave it this committee's genesis. Anyone may be able to found one.
@@ -177,12 +178,13 @@ impl Executor {
         self.drop_lost_holds(client).await?;
         let after = self.machine.bookmarks().clone();
         let options = FeedOptions { selection, after, from_now, shards: Some(shards) };
-        let feed = persist(host, once, async || Ok(client.feed(options.clone()).await?)).await?;
+        // A daemon's reader waits out a limit itself, and says so.
+        let reader = if once { client.clone() } else { client.stopping_at_limits() };
+        let feed = persist(host, once, async || Ok(reader.feed(options.clone()).await?)).await?;
         Ok((feed.allowing_late_starts(), count))
     }
 
     async fn drop_lost_holds(&mut self, client: &Client) -> Result<()> {
-        let client = client.outlasting_limits();
         let fetch = async |it: Approval| (it, client.certificate(it.committee, it.id).await);
         let mut all = stream::iter(self.doubted.drain(..)).map(fetch).buffered(FETCHES_AT_ONCE);
         while let Some((Approval { committee, id, .. }, certificate)) = all.next().await {

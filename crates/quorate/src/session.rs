@@ -105,13 +105,9 @@ impl Session {
         once(&self.cluster, || Ok(ClusterFile::load(self.cluster_path()?)?))
     }
 
+    /// It waits out its credential's rate, which must never keep a freeze or a removal from its end.
     pub fn client(&self) -> Result<&Client> {
         once(&self.client, || self.connect())
-    }
-
-    /// Has every read of this command wait out its credential's rate. Call it before the first.
-    pub fn outlast_limits(&self) -> Result<()> {
-        once(&self.client, || Ok(self.connect()?.outlasting_limits())).map(drop)
     }
 
     fn connect(&self) -> Result<Client> {
@@ -120,7 +116,7 @@ impl Session {
         let file = self.cluster()?;
         let client = Client::remembering(file, self.pins.roster(file), options)?;
         self.roster_kept.store(client.known_history().map_or(0, |it| it.version()), Relaxed);
-        Ok(client)
+        Ok(client.outlasting_limits())
     }
 
     /// The network's limit, read once.

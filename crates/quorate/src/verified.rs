@@ -209,7 +209,7 @@ impl Session {
         if let Ok(id) = id.0.parse() {
             return Ok(id);
         }
-        let client = self.client()?.outlasting_limits();
+        let client = self.client()?;
         let mut found = match subject {
             Subject::Decision => id.among(
                 &client.pending(Topic::Committee(committee)).await.context(committee)?,

@@ -65,7 +65,6 @@ pub struct Wait {
 impl Wait {
     /// Its exit code is acted on with nobody looking, so the digits must fit no other item.
     async fn resolve(&self, session: &Session, subject: Subject) -> Result<Id> {
-        session.outlast_limits()?;
         session.resolve_among(self.target.committee, subject, &self.target.id, true).await
     }
 

@@ -1,6 +1,7 @@
 //! What the executor pays, what it holds, and what it leaves alone.
 
 mod programs;
+mod rates;
 mod state;
 
 use crate::desk::{Desk, ONE_NODE, Running, treasury};

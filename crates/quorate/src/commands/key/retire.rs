@@ -13,6 +13,7 @@ use crate::session::Session;
 use crate::signing::{Act, Done, Offline, Signable};
 use crate::{edits, terminal};
 use anyhow::{Result, ensure};
+use futures_util::{StreamExt, future, stream};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Millis, Name};
@@ -297,10 +298,14 @@ fn review(planner: &Planner<'_>, plans: &[&Plan], opposed: &[Admission]) -> usiz
 }
 
 async fn carry_out(planner: &Planner<'_>, plan: Plan) -> Report {
-    let mut rejections = Vec::new();
-    for item in &plan.rejections {
-        rejections.push(sign_and_submit(planner, item.clone()).await);
-    }
+    // Together, since under a rate a thief's thousand decisions would hold up the freeze for minutes.
+    let reject = |item: &Signable| sign_and_submit(planner, item.clone());
+    let rejections = stream::iter(&plan.rejections).then(reject).collect();
+    let (rejections, rotation) = future::join(rejections, rotate(planner, &plan)).await;
+    Report { plan, rotation, rejections }
+}
+
+async fn rotate(planner: &Planner<'_>, plan: &Plan) -> Option<Result<Done>> {
     let mut rotation = vote(planner, &plan.votes).await;
     // The removal names the frozen epoch, so nobody could propose it before.
     if let Some(Ok(freeze)) = rotation.take_if(|it| plan.removal_follows && is_executed(it)) {
@@ -314,7 +319,7 @@ async fn carry_out(planner: &Planner<'_>, plan: Plan) -> Report {
             failed => Done { setback: failed.and_then(Result::err), ..freeze },
         }));
     }
-    Report { plan, rotation, rejections }
+    rotation
 }
 
 fn is_executed(result: &Result<Done>) -> bool {

@@ -8,7 +8,7 @@ use crate::exit::unverified;
 use anyhow::{Result, ensure};
 use quorate_crypto::Claim;
 use quorate_protocol::stream::Invitation;
-use quorate_protocol::{Epoch, Failure, Refusal, Signed, Subject, Vote};
+use quorate_protocol::{Epoch, Signed};
 use std::sync::Arc;
 
 impl Daemon<'_> {
@@ -27,31 +27,19 @@ impl Daemon<'_> {
         }
         let (committee, id) = (invitation.open.body.committee, invitation.id);
         let captured = self.epochs.get(committee, invitation.epoch).await?;
-        let epoch_hash = captured.hash();
         // This task has only one thread, so the costly parts run on others.
-        let (policy, verifier, asked) =
-            (self.policy.clone(), self.verifier.clone(), invitation.clone());
+        let (policy, verifier, asked, epoch) =
+            (self.policy.clone(), self.verifier.clone(), invitation.clone(), captured.clone());
         let judgment = tokio::spawn(async move {
-            verify(&asked, &captured, &verifier)?;
-            policy.ask(id, &decision::invitation_json(&asked, &captured)).await
+            verify(&asked, &epoch, &verifier)?;
+            policy.ask(id, &decision::invitation_json(&asked, &epoch)).await
         });
         let Some(choice) = judgment.await?? else { return Ok(Some(Verdict::Abstained)) };
         let live = self.live_for(committee, choice).await?;
-        if live.as_ref().is_some_and(|live| live.hash() != epoch_hash) {
+        if live.as_ref().is_some_and(|live| *live != captured) {
             return Ok(None);
         }
-        let (subject, voter) = (Subject::Decision, self.signer.public_key());
-        let message = Vote::message_for(subject, &epoch_hash, &id, choice);
-        let Some(signature) = self.sign(live, move |key| Ok(key.sign(&message)?)).await? else {
-            return Ok(None);
-        };
-        let vote = Vote { committee, subject, id, epoch_hash, choice, voter, signature };
-        Ok(Some(match self.session.client()?.vote(vote).await {
-            Err(Failure::Refused(Refusal::DecisionEnded { .. } | Refusal::AlreadyVoted { .. })) => {
-                Verdict::Needless
-            }
-            sent => sent.map(|_| Verdict::Voted(choice))?,
-        }))
+        self.cast(&captured, id, choice, live).await
     }
 }
 

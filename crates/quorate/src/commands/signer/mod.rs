@@ -8,6 +8,7 @@
 //! been replaced. So an approval is held back while [`Hindsight`] has any doubt about the decision,
 //! as of an epoch that is read after the key has signed.
 
+mod cast;
 mod direct;
 mod fresh;
 mod monitor;
@@ -20,7 +21,6 @@ use crate::describe::{self, short};
 use crate::exit::{self, usage};
 use crate::hindsight::Hindsight;
 use crate::session::{IN_FLIGHT, Session};
-use crate::signing::{Act, Signable};
 use crate::verified::epochs::Epochs;
 use crate::{edits, terminal};
 use anyhow::{Context, Result};
@@ -39,7 +39,7 @@ use serde_json::json;
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::{cell::RefCell, net::SocketAddr, rc::Rc, sync::Arc};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::time::sleep;
 
 /// Decisions in hand, which are mostly those waiting to be tried again. Past this, the inbox waits.
@@ -107,6 +107,8 @@ struct Daemon<'a> {
     /// Of those, the ones with the policy or the key.
     jobs: Semaphore,
     direct: Semaphore,
+    /// Approvals that a rate has refused go again one at a time.
+    single_file: Mutex<()>,
     /// Each committee's places in the queues for those, so that committees take turns.
     places: RefCell<HashMap<Name, Rc<Semaphore>>>,
     policy: Arc<Policy>,
@@ -130,6 +132,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         active,
         jobs,
         direct: Semaphore::new(MOST_DIRECT),
+        single_file: Mutex::default(),
         places: RefCell::default(),
         epochs: Epochs::new(session),
         fresh: FreshEpochs::default(),
@@ -171,9 +174,9 @@ impl Daemon<'_> {
         let client = self.session.client()?;
         let shards = loop {
             match client.network().await {
-                Err(Failure::Unknown(why)) => {
-                    terminal::note(format!("waiting for the cluster: {why}"))
-                }
+                Err(
+                    why @ (Failure::Unknown(_) | Failure::Refused(Refusal::LimitReached { .. })),
+                ) => terminal::note(format!("waiting for the cluster: {why}")),
                 network => break network?.shards.len() as ShardId,
             }
             sleep(FIRST_PAUSE).await;
@@ -225,7 +228,9 @@ impl Daemon<'_> {
         let (mut inbox, monitor) = (inbox.on_shards(followed), &self.monitor);
         loop {
             let notices = match inbox.next().await {
-                Err(Failure::Unknown(why)) => {
+                Err(
+                    why @ (Failure::Unknown(_) | Failure::Refused(Refusal::LimitReached { .. })),
+                ) => {
                     terminal::note(format!("waiting for the cluster: {why}"));
                     continue;
                 }
@@ -398,19 +403,7 @@ impl Daemon<'_> {
         {
             return Ok(Some(held_back));
         }
-        let mut item = Signable::new(
-            certificate.epoch,
-            Act::VoteOnDecision { choice, open: certificate.open },
-        );
-        let Some(item) = self.sign(live, move |key| item.sign(key).map(|()| item)).await? else {
-            return Ok(None);
-        };
-        Ok(Some(match self.session.submit_one(&item).await {
-            Err(why) if matches!(refusal(&why), Some(Refusal::DecisionEnded { .. })) => {
-                Verdict::Needless
-            }
-            sent => sent.map(|_| Verdict::Voted(choice))?,
-        }))
+        self.cast(&certificate.epoch, id, choice, live).await
     }
 
     async fn read_live(&self, committee: Name) -> Result<Arc<Epoch>> {
@@ -420,21 +413,6 @@ impl Daemon<'_> {
     /// Only an approval depends on the live epoch.
     async fn live_for(&self, committee: Name, choice: Choice) -> Result<Option<Arc<Epoch>>> {
         if choice == Choice::Approve { self.read_live(committee).await.map(Some) } else { Ok(None) }
-    }
-
-    /// `None` if `live` has been replaced by the time that the key has signed.
-    async fn sign<T: Send + 'static>(
-        &self,
-        live: Option<Arc<Epoch>>,
-        sign: impl FnOnce(&dyn Signer) -> Result<T> + Send + 'static,
-    ) -> Result<Option<T>> {
-        let (key, job) = (self.signer.clone(), self.jobs.acquire().await?);
-        let signed = tokio::task::spawn_blocking(move || sign(&*key)).await??;
-        drop(job);
-        match live {
-            Some(live) if self.read_live(live.committee()).await? != live => Ok(None),
-            _ => Ok(Some(signed)),
-        }
     }
 
     async fn hold_back(

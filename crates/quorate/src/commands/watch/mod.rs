@@ -79,11 +79,7 @@ async fn follow(session: &Session, args: Args) -> Result<()> {
             _ => return Err(usage(format!("{} belongs to another watch", path.display()))),
         },
         (None, Some(committee)) => (Position::committee(committee, None), vec![], vec![]),
-        (None, None) => (
-            client.outlasting_limits().inbox(session.public_key()?).await?.position,
-            vec![],
-            vec![],
-        ),
+        (None, None) => (client.inbox(session.public_key()?).await?.position, vec![], vec![]),
     };
     if args.program.is_empty() {
         for News { json, text, .. } in owed.drain(..).map(News::of_owed) {

@@ -126,7 +126,6 @@ async fn add_details(
 
 /// Not against the pins: an alarm must get through even if the chain looks wrong.
 async fn read(client: &Client, committee: Name, id: Id) -> Result<(ProposalView, Arc<Epoch>)> {
-    let client = client.outlasting_limits();
     let view = client.proposal(committee, id).await?;
     let page = client.chain_page(committee, view.proposal.body.next.number() - 1, 1).await?;
     Ok((view, page.links.first().context("the chain lacks its epoch")?.epoch().clone()))

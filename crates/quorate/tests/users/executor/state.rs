@@ -3,7 +3,6 @@
 use super::{EXECUTOR, HELD, NOTHING, until};
 use crate::backup::RESTORED;
 use crate::desk::{BINARY, Desk, ONE_NODE, Running, treasury};
-use crate::open_bug::may_fail_with;
 use crate::restores::lose_and_restore;
 use quorate_protocol::checked;
 use serde_json::{Value, json};
@@ -187,72 +186,6 @@ fn an_executor_that_has_lost_a_pin_says_so_and_is_unhealthy() {
     until("it is unhealthy", || super::read(address.unwrap(), "/healthz").contains("is failing"));
     desk.ok("mv -T pins home/pins");
     until("it is paid", || desk.paid() == ["second"]);
-}
-
-const CREDENTIAL: &str =
-    "[all]\ntokens = ['all-0123456789abcdef']\nread = ['*']\nwrite = ['*']\nmetrics = true\n";
-
-/// Of the one node, whose process it returns.
-fn limit_rate(desk: &Desk, requests_per_s: u32) -> impl std::fmt::Display + use<> {
-    desk.write("who.toml", format!("{CREDENTIAL}quota.requests_per_s = {requests_per_s}"));
-    let node = desk.cluster().node(0).unwrap();
-    let (config, who, pid) = (node.config.display(), desk.path("who.toml"), node.pid.unwrap());
-    desk.ok(&format!(
-        "sed -i \"1i credentials_file = '{}'\" '{config}' && kill -HUP {pid}
-         sed -i \"1i token = 'all-0123456789abcdef'\" net/cluster.toml",
-        who.display(),
-    ));
-    until("it reloads", || super::read(&node.http, "/v1/network").contains(" 401 "));
-    pid
-}
-
-#[test]
-fn a_leave_to_pass_gaps_outlasts_a_rate_that_its_holds_pass() {
-    let desk = treasury(ONE_NODE);
-    (0..40).for_each(|_| {
-        drop(desk.id("quorate decision open treasury stolen --approve -k carol.key -k bob.key"))
-    });
-    desk.json("quorate key revoke carol.pub -k alice.key -k bob.key");
-    assert_eq!(desk.execute(HELD, "", "are held"), NOTHING);
-    limit_rate(&desk, 20);
-    assert_eq!(desk.execute(HELD, "--allow-gaps", "are held"), NOTHING);
-}
-
-#[test]
-fn an_executor_with_a_backlog_does_not_spend_its_rate_on_refusals() {
-    const APPROVALS: usize = 120;
-    const REASON: &str = "open bug U3: it asks again and again for proofs that it drops";
-    let desk = treasury(ONE_NODE);
-    (0..APPROVALS).for_each(|nth| _ = desk.approve("treasury", &format!("n{nth}"), "alice bob"));
-    limit_rate(&desk, 20);
-    desk.write("pay", super::PAY);
-    desk.write("given", "");
-    let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
-    let metrics = format!(
-        "curl -s -u :all-0123456789abcdef {}/metrics | sed -n 's/^quorate_credential_over_quota_total.*all.* //p'",
-        desk.cluster().node(0).unwrap().http
-    );
-    let is_wasteful = || desk.ok(&metrics).trim().parse::<usize>().unwrap() > 3 * APPROVALS;
-    until("it has paid all, or is stuck", || desk.paid().len() == APPROVALS || is_wasteful());
-    may_fail_with(REASON, || assert!(desk.paid().len() == APPROVALS, "{REASON}"));
-}
-
-#[test]
-fn an_executor_outlives_a_rate_limit() {
-    let desk = treasury(ONE_NODE);
-    desk.approve("treasury", "first", "alice bob");
-    desk.approve("treasury", "second", "alice bob");
-    let pid = limit_rate(&desk, 2);
-    desk.ok(": > given; : > notes");
-    desk.write("pay", super::PAY);
-    let _rival =
-        Running::start(&desk, "sh -c 'while :; do quorate committee list; done > rival 2>&1'");
-    let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
-    until("it meets the limit", || desk.read("notes").contains("requests_per_s"));
-    desk.write("who.toml", CREDENTIAL);
-    desk.ok(&format!("kill -HUP {pid}"));
-    until("it pays", || desk.paid().len() == 2 || desk.read("notes").contains("error: "));
-    assert_eq!(desk.paid(), ["first", "second"], "{}", desk.read("notes"));
 }
 
 #[test]

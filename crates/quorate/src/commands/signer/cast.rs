@@ -1,0 +1,57 @@
+//! Signs a vote and sends it. Nothing waits between an approval and the last look at its committee.
+
+use super::{Daemon, Verdict};
+use crate::daemon::FIRST_PAUSE;
+use anyhow::Result;
+use quorate_protocol::{Choice, Epoch, Failure, Id, Refusal, Subject, Vote};
+use std::sync::Arc;
+use tokio::time::sleep;
+
+/// After so many refusals by a limit, the failure is logged and the decision is judged anew.
+const MOST_REFUSALS: usize = 16;
+
+impl Daemon<'_> {
+    /// `None` if `live`, which an approval rests on, has been replaced by the time that it could be sent.
+    pub(super) async fn cast(
+        &self,
+        captured: &Epoch,
+        id: Id,
+        choice: Choice,
+        live: Option<Arc<Epoch>>,
+    ) -> Result<Option<Verdict>> {
+        let (committee, epoch_hash) = (captured.committee(), captured.hash());
+        let (subject, voter) = (Subject::Decision, self.signer.public_key());
+        let message = Vote::message_for(subject, &epoch_hash, &id, choice);
+        let (key, job) = (self.signer.clone(), self.jobs.acquire().await?);
+        let signature = tokio::task::spawn_blocking(move || key.sign(&message)).await??;
+        drop(job);
+        let vote = Vote { committee, subject, id, epoch_hash, choice, voter, signature };
+
+        let client = self.session.client()?;
+        let client = if live.is_some() { &client.stopping_at_limits() } else { client };
+        let (mut refusals, mut turn) = (0, None);
+        loop {
+            if let Some(live) = &live
+                && self.read_live(committee).await? != *live
+            {
+                return Ok(None);
+            }
+            match client.vote(vote.clone()).await {
+                Ok(_) => return Ok(Some(Verdict::Voted(choice))),
+                Err(Failure::Refused(
+                    Refusal::DecisionEnded { .. } | Refusal::AlreadyVoted { .. },
+                )) => return Ok(Some(Verdict::Needless)),
+                Err(Failure::Refused(Refusal::LimitReached { .. }))
+                    if live.is_some() && refusals < MOST_REFUSALS =>
+                {
+                    refusals += 1;
+                    match turn {
+                        None => turn = Some(self.single_file.lock().await),
+                        Some(_) => sleep(FIRST_PAUSE).await,
+                    }
+                }
+                Err(why) => return Err(why.into()),
+            }
+        }
+    }
+}

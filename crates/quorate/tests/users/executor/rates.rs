@@ -1,0 +1,129 @@
+//! A credential's rate slows a command or a daemon, and stops none.
+
+use super::{EXECUTOR, HELD, NOTHING, until};
+use crate::desk::{Desk, ONE_NODE, Running, treasury};
+use serde_json::{Value, json};
+
+const CREDENTIAL: &str =
+    "[all]\ntokens = ['all-0123456789abcdef']\nread = ['*']\nwrite = ['*']\nmetrics = true\n";
+
+/// Of the one node, whose process it returns.
+fn limit_rate(desk: &Desk, requests_per_s: u32) -> impl std::fmt::Display + use<> {
+    desk.write("who.toml", format!("{CREDENTIAL}quota.requests_per_s = {requests_per_s}"));
+    let node = desk.cluster().node(0).unwrap();
+    let (config, who, pid) = (node.config.display(), desk.path("who.toml"), node.pid.unwrap());
+    desk.ok(&format!(
+        "sed -i \"1i credentials_file = '{}'\" '{config}' && kill -HUP {pid}
+         sed -i \"1i token = 'all-0123456789abcdef'\" net/cluster.toml",
+        who.display(),
+    ));
+    until("it reloads", || super::read(&node.http, "/v1/network").contains(" 401 "));
+    pid
+}
+
+fn refusals(desk: &Desk) -> usize {
+    let metrics = format!(
+        "curl -s -u :all-0123456789abcdef {}/metrics | sed -n 's/^quorate_credential_over_quota_total.*all.* //p'",
+        desk.cluster().node(0).unwrap().http
+    );
+    desk.ok(&metrics).trim().parse().unwrap()
+}
+
+#[test]
+fn a_revocation_in_many_committees_outlasts_a_rate() {
+    let desk = treasury(ONE_NODE);
+    for nth in 0..5 {
+        let keys = "-k alice.key -k bob.key -k carol.key";
+        desk.json(&format!(
+            "quorate committee found c{nth} alice.pub bob.pub carol.pub --threshold 2 {keys}"
+        ));
+        desk.json(&format!("quorate decision open c{nth} stolen -k carol.key"));
+    }
+    limit_rate(&desk, 10);
+    let revoke = "quorate key revoke carol.pub --freeze --reject-opened -k alice.key -k bob.key";
+    let results = desk.json(revoke)["results"].take();
+    let outcomes = |it: &Value| json!([it["outcome"], it["rejections"][0]["outcome"]]);
+    let mut expected = vec![json!(["executed", "rejected"]); 5];
+    expected.push(json!(["executed", null]));
+    assert_eq!(Vec::from_iter(results.as_array().unwrap().iter().map(outcomes)), expected);
+}
+
+#[test]
+fn a_freeze_outlasts_a_rate() {
+    let desk = treasury(ONE_NODE);
+    limit_rate(&desk, 2);
+    desk.rotate("--drill");
+    desk.rotate("--freeze");
+    assert_eq!(desk.json("quorate committee show treasury")["frozen"], true);
+}
+
+#[test]
+fn a_signer_with_a_backlog_gives_up_no_decision_for_its_rate() {
+    const DECISIONS: usize = 60;
+    let each = "-- echo approve";
+    let long_lived = r#"--long-lived -- sh -c 'while read -r it; do it=${it#*\"id\":\"}; echo ${it%%\"*} approve; done'"#;
+    for policy in [each, long_lived] {
+        let desk = treasury(ONE_NODE);
+        for nth in 0..DECISIONS {
+            desk.json(&format!("quorate decision open treasury n{nth}"));
+        }
+        limit_rate(&desk, 20);
+        let mut signer = Running::start(&desk, &format!("quorate signer -p bob --json {policy}"));
+        (0..DECISIONS).for_each(|_| assert_eq!(signer.next()["action"], "approve", "{policy}"));
+    }
+}
+
+#[test]
+fn one_run_of_an_executor_pays_many_committees_under_a_rate() {
+    let desk = treasury("--nodes 1 --shards 16");
+    desk.flood((0..20).map(|it| format!("c{it}")), &super::numbers(2));
+    limit_rate(&desk, 10);
+    for mode in ["", "--long-lived"] {
+        desk.ok("rm -f state.json*");
+        assert_eq!(desk.execute(0, &format!("--prefix c --trust-prefix {mode}"), "").len(), 40);
+    }
+}
+
+#[test]
+fn a_leave_to_pass_gaps_outlasts_a_rate_that_its_holds_pass() {
+    let desk = treasury(ONE_NODE);
+    (0..40).for_each(|_| {
+        drop(desk.id("quorate decision open treasury stolen --approve -k carol.key -k bob.key"))
+    });
+    desk.json("quorate key revoke carol.pub -k alice.key -k bob.key");
+    assert_eq!(desk.execute(HELD, "", "are held"), NOTHING);
+    limit_rate(&desk, 20);
+    assert_eq!(desk.execute(HELD, "--allow-gaps", "are held"), NOTHING);
+}
+
+#[test]
+fn an_executor_with_a_backlog_does_not_spend_its_rate_on_refusals() {
+    const APPROVALS: usize = 120;
+    let desk = treasury(ONE_NODE);
+    (0..APPROVALS).for_each(|nth| _ = desk.approve("treasury", &format!("n{nth}"), "alice bob"));
+    limit_rate(&desk, 20);
+    desk.write("pay", super::PAY);
+    desk.write("given", "");
+    let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
+    let is_wasteful = || refusals(&desk) > 3 * APPROVALS;
+    until("it has paid all, or is stuck", || desk.paid().len() == APPROVALS || is_wasteful());
+    assert_eq!(desk.paid().len(), APPROVALS, "it asks again and again for proofs that it drops");
+}
+
+#[test]
+fn an_executor_outlives_a_rate_limit() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "first", "alice bob");
+    desk.approve("treasury", "second", "alice bob");
+    let pid = limit_rate(&desk, 2);
+    desk.ok(": > given; : > notes");
+    desk.write("pay", super::PAY);
+    let _rival =
+        Running::start(&desk, "sh -c 'while :; do quorate committee list; done > rival 2>&1'");
+    let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
+    until("it meets the limit", || desk.read("notes").contains("requests_per_s"));
+    desk.write("who.toml", CREDENTIAL);
+    desk.ok(&format!("kill -HUP {pid}"));
+    until("it pays", || desk.paid().len() == 2 || desk.read("notes").contains("error: "));
+    assert_eq!(desk.paid(), ["first", "second"], "{}", desk.read("notes"));
+}
