@@ -16,7 +16,7 @@ pub use signable::{Act, Signable};
 pub use unsettled::Unsettled;
 
 use crate::clock::now_ms;
-use crate::exit::{failure, usage};
+use crate::exit::{failure, unverified, usage};
 use crate::files::{self, Draft, Version};
 use crate::session::Session;
 use crate::{describe, terminal};
@@ -84,6 +84,12 @@ impl Bundle {
         let Self { items, .. } = files::read_checked(path)?;
         anyhow::ensure!(!items.is_empty(), "{} holds nothing to sign", path.display());
         items.iter().try_for_each(Signable::check).with_context(|| path.display().to_string())?;
+        // The review shows this of a proposal alone.
+        let hides_a_vote = |it: &Signable| it.approve && !matches!(it.act, Act::Propose { .. });
+        anyhow::ensure!(
+            !items.iter().any(hides_a_vote),
+            unverified(format!("{} was altered to ask for an approval too", path.display()))
+        );
         Ok(items)
     }
 

@@ -2,6 +2,7 @@
 
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
 use quorate_protocol::{Open, Payload};
+use serde_json::Value;
 
 fn approve(desk: &Desk, words: &str) -> String {
     let id = desk.id(&format!("quorate decision open treasury {words} --approve"));
@@ -224,4 +225,14 @@ fn a_credential_that_may_only_write_submits_the_last_vote_of_a_rotation() {
          timeout 60 sh -c 'while quorate committee list; do sleep 0.05; done'"
     ));
     desk.exits(0, "quorate submit vote -c net/courier.toml", "executed");
+}
+
+#[test]
+fn a_file_cannot_ask_for_an_approval_that_its_review_does_not_show() {
+    let desk = treasury(ONE_NODE);
+    desk.ok("quorate decision open treasury pay --out open");
+    let mut file: Value = desk.read("open").parse().unwrap();
+    file["items"][0]["approve"] = true.into();
+    desk.write("open", file.to_string());
+    desk.exits(7, "quorate sign open -y", "was altered");
 }
