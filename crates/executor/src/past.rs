@@ -52,7 +52,7 @@ impl Past {
         let revokes = |parent: &Epoch, child: &Epoch, _, key: &PublicKey| {
             child.has_revoked(key) && !parent.has_revoked(key)
         };
-        let hold = last_step(self.steps(certificate), certificate, "revoked", revokes);
+        let hold = self.last_step(self.steps(certificate), certificate, "revoked", revokes);
         Some(hold.expect("the captured epoch has revoked none of its own keys"))
     }
 
@@ -69,7 +69,7 @@ impl Past {
         let steps = self.steps(certificate).skip_while(is_calm);
         let steps =
             steps.filter(|it| is_inherited || !is_calm(it) && it[0].config().revoked.is_empty());
-        last_step(steps, certificate, "retired in an incident", removes)
+        self.last_step(steps, certificate, "retired in an incident", removes)
     }
 
     /// Each epoch since the one that the certificate captured, with its parent.
@@ -77,24 +77,29 @@ impl Past {
         let captured = certificate.epoch.number();
         self.0.windows(2).take_while(move |step| step[0].number() > captured)
     }
-}
 
-/// The newest of `steps` that `strikes` one of the certificate's keys.
-fn last_step<'a>(
-    mut steps: impl Iterator<Item = &'a [Arc<Epoch>]>,
-    certificate: &Certificate,
-    fate: &str,
-    strikes: impl Fn(&Epoch, &Epoch, Deed, &PublicKey) -> bool,
-) -> Option<Hold> {
-    steps.find_map(|step| {
-        let mut deeds = Deed::all_in(certificate);
-        let (deed, key) = deeds.find(|(deed, key)| strikes(&step[1], &step[0], *deed, key))?;
-        let deed = if deed == Deed::Opened { "opened" } else { "approved" };
-        let (since, name) = (step[0].number(), certificate.epoch.name_of(&key));
-        let whose = name.map_or(String::new(), |name| format!("{name}'s "));
-        Some(Hold {
-            since,
-            why: format!("{deed} by a key that epoch {since} {fate}: {whose}{key}"),
+    /// The newest of `steps` that `strikes` one of the certificate's keys.
+    fn last_step<'a>(
+        &self,
+        mut steps: impl Iterator<Item = &'a [Arc<Epoch>]>,
+        certificate: &Certificate,
+        fate: &str,
+        strikes: impl Fn(&Epoch, &Epoch, Deed, &PublicKey) -> bool,
+    ) -> Option<Hold> {
+        steps.find_map(|step| {
+            let mut deeds = Deed::all_in(certificate);
+            let (deed, key) = deeds.find(|(deed, key)| strikes(&step[1], &step[0], *deed, key))?;
+            let deed = if deed == Deed::Opened { "opened" } else { "approved" };
+            let (since, name) = (step[0].number(), certificate.epoch.name_of(&key));
+            let whose = name.map_or(String::new(), |name| format!("{name}'s "));
+            Some(Hold {
+                since,
+                revoked: Deed::all_in(certificate)
+                    .map(|it| it.1)
+                    .filter(|it| self.live().has_revoked(it))
+                    .collect(),
+                why: format!("{deed} by a key that epoch {since} {fate}: {whose}{key}"),
+            })
         })
-    })
+    }
 }

@@ -1,10 +1,10 @@
 //! What an executor stores: small records, each under a key of its own.
 
-use quorate_crypto::Hash;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::stream::{Bookmark, Selection};
 use quorate_protocol::{EpochNumber, Id, Millis, Name, ShardId};
 use serde::{Deserialize, Serialize};
-use std::fmt;
+use std::{collections::HashMap, fmt};
 
 /// What to write, or with `None` to delete, in one transaction. The last change of a key counts.
 pub type Changes = Vec<(Key, Option<Record>)>;
@@ -94,18 +94,51 @@ pub struct Hold {
     /// The last epoch that revoked one of its keys. Only a release that knew of it counts.
     pub since: EpochNumber,
     pub why: String,
+    /// Those of its keys that are revoked.
+    #[serde(default)]
+    pub revoked: Vec<PublicKey>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Order {
     pub committee: Name,
     pub id: Id,
     pub ruling: Ruling,
     pub at_ms: Millis,
+    /// The revoked keys that a release knew of, since a restore gives out its epoch's number again.
+    /// Release 0.3.0 did not record them.
+    #[serde(default)]
+    pub excused: Option<Vec<PublicKey>>,
 }
 
-/// Of two for one approval, the greater stands.
+/// The orders for each approval.
+#[derive(Default)]
+pub struct Rulings(HashMap<Id, Vec<Order>>);
+
+impl Rulings {
+    pub fn add(&mut self, order: Order) {
+        self.0.entry(order.id).or_default().push(order);
+    }
+
+    fn any(&self, id: Id, test: impl Fn(&Order) -> bool) -> bool {
+        self.0.get(&id).is_some_and(|all| all.iter().any(test))
+    }
+
+    pub fn skips(&self, id: Id) -> bool {
+        self.any(id, |it| it.ruling == Ruling::Skipped)
+    }
+
+    /// Whether a release knew of all that it is held for.
+    pub fn excuses(&self, id: Id, hold: &Hold) -> bool {
+        let covers = |known: &Vec<PublicKey>| hold.revoked.iter().all(|key| known.contains(key));
+        self.any(id, |it| {
+            matches!(it.ruling, Ruling::ReleasedIn(epoch) if epoch >= hold.since)
+                && it.excused.as_ref().is_none_or(covers)
+        })
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Ruling {

@@ -89,11 +89,6 @@ impl Pins {
         self.save(epoch, Some(epoch.clone()), false)
     }
 
-    /// The user has founded it.
-    pub fn pin_founded(&self, genesis: &Arc<Epoch>) -> Result<()> {
-        self.save(genesis, Some(genesis.clone()), true)
-    }
-
     /// Pins share a few locks, since a pin's own file is replaced at each write.
     fn lock(&self, committee: Name) -> Result<File> {
         const LOCKS: u32 = 64;

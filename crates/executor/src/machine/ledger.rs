@@ -1,18 +1,18 @@
 //! The machine's memory of bookmarks, holds and orders, and the changes that it has yet to save.
 
-use crate::record::{Approval, Changes, Hold, Key, Order, Record, Ruling};
+use crate::record::{Approval, Changes, Hold, Key, Order, Record, Rulings};
 use quorate_client::Bookmarks;
 use quorate_protocol::stream::Bookmark;
-use quorate_protocol::{EpochNumber, Id, Name, ShardId};
+use quorate_protocol::{Id, Name, ShardId};
 use std::collections::{HashMap, HashSet};
 
 #[derive(Default)]
 pub struct Ledger {
     changes: Changes,
     bookmarks: Bookmarks,
-    /// Each with its [`Hold::since`], and whether it may have started.
-    holds: HashMap<Id, (EpochNumber, bool)>,
-    rulings: HashMap<Id, Ruling>,
+    /// Each with whether it may have started.
+    holds: HashMap<Id, (Hold, bool)>,
+    rulings: Rulings,
     served: HashSet<Name>,
     last_number: u64,
 }
@@ -22,7 +22,7 @@ impl Ledger {
         match record {
             Record::Bookmark(shard, bookmark) => drop(self.bookmarks.insert(*shard, *bookmark)),
             Record::Held(approval, hold) => {
-                self.holds.insert(approval.id, (hold.since, approval.may_have_started));
+                self.holds.insert(approval.id, (hold.clone(), approval.may_have_started));
             }
             Record::Served(committee) => drop(self.served.insert(*committee)),
             _ => {}
@@ -72,19 +72,19 @@ impl Ledger {
     }
 
     pub fn skips(&self, id: Id) -> bool {
-        self.rulings.get(&id) == Some(&Ruling::Skipped)
+        self.rulings.skips(id)
     }
 
     pub fn excuses(&self, id: Id, hold: &Hold) -> bool {
-        matches!(self.rulings.get(&id), Some(Ruling::ReleasedIn(epoch)) if *epoch >= hold.since)
+        self.rulings.excuses(id, hold)
     }
 
     /// Returns the approval if the order has released it from its hold.
-    pub fn obey(&mut self, Order { committee, id, ruling, .. }: Order) -> Option<Approval> {
-        let standing = self.rulings.entry(id).or_insert(ruling);
-        *standing = ruling.max(*standing);
-        let (since, may_have_started) = *self.holds.get(&id)?;
-        if *standing < Ruling::ReleasedIn(since) {
+    pub fn obey(&mut self, order: Order) -> Option<Approval> {
+        let Order { committee, id, .. } = order;
+        self.rulings.add(order);
+        let &(ref hold, may_have_started) = self.holds.get(&id)?;
+        if !self.skips(id) && !self.excuses(id, hold) {
             return None;
         }
         self.drop_hold(id);

@@ -363,7 +363,7 @@ impl Machine {
         let committees = BTreeSet::from_iter(orders.iter().map(|it| it.committee));
         for order in orders {
             if let Some(released) = self.cx.ledger.obey(order) {
-                lane(&mut self.lanes, order.committee).take_back(released, &mut self.cx);
+                lane(&mut self.lanes, released.committee).take_back(released, &mut self.cx);
             }
         }
         committees.into_iter().for_each(|it| self.in_lane(it, Lane::obey));

@@ -106,7 +106,8 @@ impl Store {
             let last = "SELECT max(key) FROM records WHERE key BETWEEN 'order' AND 'order~'";
             let last: Option<String> = transaction.query_one(last, [], |row| row.get(0))?;
             let last = last.map_or(Ok(0), |it| u64::from_str_radix(&it["order ".len()..], 16))?;
-            let records = (last + 1..).zip(orders).map(|(number, it)| Record::Order(number, *it));
+            let records =
+                (last + 1..).zip(orders).map(|(number, it)| Record::Order(number, it.clone()));
             write(&transaction, records.map(|it| (it.key(), Some(it))).collect())?;
             let found = find(&transaction, orders)?;
             transaction.commit()?;

@@ -1,16 +1,16 @@
 //! A state as the executor will have it, once it has read the orders.
 
 use super::Location;
-use crate::record::{Approval, Backlog, Followed, Hold, Record, Ruling};
+use crate::record::{Approval, Backlog, Followed, Hold, Record, Rulings};
 use anyhow::Result;
 use quorate_protocol::{Id, Name};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Overview {
     pub follows: Option<Followed>,
     pub committees: BTreeMap<Name, Remainder>,
-    rulings: HashMap<Id, Ruling>,
+    rulings: Rulings,
 }
 
 /// What is left to do for one committee, each part in its order.
@@ -33,23 +33,19 @@ impl Overview {
             Record::Held(it, hold) => {
                 committees.entry(it.committee).or_default().held.push((it, hold))
             }
-            Record::Order(_, order) => {
-                let standing = rulings.entry(order.id).or_insert(order.ruling);
-                *standing = order.ruling.max(*standing);
-            }
+            Record::Order(_, order) => rulings.add(order),
         })?;
         for Remainder { held, waiting, .. } in committees.values_mut() {
             held.sort_by_key(|(it, _)| it.number);
-            let ruled = held.extract_if(.., |(it, hold)| {
-                rulings.get(&it.id) >= Some(&Ruling::ReleasedIn(hold.since))
-            });
+            let ruled = held
+                .extract_if(.., |(it, hold)| rulings.skips(it.id) || rulings.excuses(it.id, hold));
             waiting.extend(ruled.map(|(it, _)| it));
-            waiting.retain(|it| rulings.get(&it.id) != Some(&Ruling::Skipped));
+            waiting.retain(|it| !rulings.skips(it.id));
         }
         Ok(overview)
     }
 
     pub fn skips(&self, id: Id) -> bool {
-        self.rulings.get(&id) == Some(&Ruling::Skipped)
+        self.rulings.skips(id)
     }
 }

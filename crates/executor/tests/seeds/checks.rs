@@ -99,7 +99,7 @@ impl World {
     /// As `executor skip` and `release` do: one transaction stores the order and finds its approval.
     pub fn order(&mut self, id: Id, ruling: Ruling) {
         let (committee, number) = (self.service.approvals[&id].committee, self.last_order() + 1);
-        let order = Order { committee, id, ruling, at_ms: self.now };
+        let order = Order { committee, id, ruling, at_ms: self.now, excused: None };
         self.disk.insert(Key::Order(number), Record::Order(number, order));
         let standing = self.account.rulings.entry(id).or_insert(ruling);
         *standing = ruling.max(*standing);

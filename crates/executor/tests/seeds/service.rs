@@ -203,7 +203,11 @@ impl Service {
             let Approval { committee, key, is_gone, .. } = &self.approvals[id];
             let revoked =
                 self.committees[committee].revoked.get(key).filter(|it| it.0 <= word.number);
-            let hold = revoked.map(|(since, _)| Hold { since: *since, why: String::new() });
+            let hold = revoked.map(|(since, _)| Hold {
+                since: *since,
+                why: String::new(),
+                revoked: Vec::new(),
+            });
             (*has_proof || !is_gone)
                 .then_some(Proven { line: String::new(), hold })
                 .ok_or(Trouble::Gone)

@@ -325,7 +325,7 @@ impl World {
                 let last = self.last_order();
                 let first = std::mem::replace(&mut self.life().last_order, last) + 1;
                 let orders = self.disk.range(Key::Order(first)..).map(|(_, record)| match record {
-                    Record::Order(_, order) => *order,
+                    Record::Order(_, order) => order.clone(),
                     _ => unreachable!("orders come last"),
                 });
                 self.soon(Event::Saved(orders.collect()));

@@ -73,7 +73,9 @@ pub async fn sign(session: &Session, args: Sign) -> Result<()> {
     session.add_approvals(&mut items, &unsigned)?;
     Bundle::write(&args.file, &items)?;
     for epoch in unpinned.into_values() {
-        let is_founder = items.iter().any(|it| it.act == Act::Found && it.epoch == epoch);
+        let is_ours = |it: &&Signable| it.signed_by().iter().any(|key| keys.contains(key));
+        let is_founder =
+            items.iter().filter(is_ours).any(|it| it.act == Act::Found && it.epoch == epoch);
         session.pins.pin_genesis(&epoch, is_founder)?;
         if !session.in_cluster_file(&epoch)? {
             terminal::note(verified::first_use(&epoch));

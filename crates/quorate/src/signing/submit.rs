@@ -42,7 +42,8 @@ impl Session {
         }
         .context(committee)?;
         let afterwards = match &item.act {
-            Act::Found => self.pins.pin_founded(&item.epoch),
+            // To pass a genesis on is not to choose it: anyone can add theirs to a file.
+            Act::Found => self.pins.pin_verified(&item.epoch),
             Act::Order { order: Order::ChangeRoster { put, .. }, .. } => self.trust_nodes(put),
             Act::Order { order: Order::SetLimits { from_version, .. }, .. } => {
                 self.await_limits(from_version + 1).await

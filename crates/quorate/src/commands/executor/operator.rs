@@ -9,10 +9,12 @@ use crate::session::Session;
 use crate::verified::IdPrefix;
 use crate::{edits, terminal};
 use anyhow::{Result, ensure};
+use quorate_crypto::PublicKey;
 use quorate_executor::record::{Approval, Obstacle, Order, Record, Ruling};
 use quorate_executor::store::{Location, Overview};
 use quorate_protocol::{Id, Name, Subject};
 use serde_json::json;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -130,7 +132,14 @@ impl Choice {
     }
 
     /// Returns once the order is stored, and a skipped payment no longer runs.
-    fn order(&self, session: &Session, state: &Location, ids: &[Id], ruling: Ruling) -> Result<()> {
+    fn order(
+        &self,
+        session: &Session,
+        state: &Location,
+        ids: &[Id],
+        ruling: Ruling,
+        excused: Option<Vec<PublicKey>>,
+    ) -> Result<()> {
         let (committee, approvals) = (self.committee, count(ids.len(), "approval"));
         let (verb, done) = match ruling {
             Ruling::Skipped => ("Skip for good", "skipped"),
@@ -138,7 +147,13 @@ impl Choice {
         };
         session.confirm(&format!("{verb} {approvals} of {committee}?"))?;
         let (mut store, at_ms, began) = (state.open()?, now_ms(), Instant::now());
-        let orders = Vec::from_iter(ids.iter().map(|&id| Order { committee, id, ruling, at_ms }));
+        let orders = Vec::from_iter(ids.iter().map(|&id| Order {
+            committee,
+            id,
+            ruling,
+            at_ms,
+            excused: excused.clone(),
+        }));
         let found = store.order(&orders)?;
         let has_started = |found: &[Approval]| found.iter().any(|it| it.may_have_started);
         if found.len() < ids.len() {
@@ -169,18 +184,26 @@ async fn release(session: &Session, choice: Choice) -> Result<()> {
     let overview = Overview::of(&state)?;
     let ids = choice.ids(session, &overview).await?;
     let live = session.live(choice.committee).await?.epoch;
+    let mut excused = BTreeSet::new();
     for id in &ids {
         ensure!(!overview.skips(*id), usage(format!("{id} has been skipped, and that is final")));
         let certificate = session.decision(choice.committee, *id).await?;
         terminal::note(decision::show(&certificate, &Hindsight::of(&certificate, live.clone())));
+        excused.extend(certificate.epoch.keys().filter(|key| live.has_revoked(key)));
     }
-    choice.order(session, &state, &ids, Ruling::ReleasedIn(live.number()))
+    choice.order(
+        session,
+        &state,
+        &ids,
+        Ruling::ReleasedIn(live.number()),
+        Some(Vec::from_iter(excused)),
+    )
 }
 
 async fn skip(session: &Session, choice: Choice) -> Result<()> {
     let state = Location::of(&choice.which.state)?;
     let ids = choice.ids(session, &Overview::of(&state)?).await?;
-    choice.order(session, &state, &ids, Ruling::Skipped)
+    choice.order(session, &state, &ids, Ruling::Skipped, None)
 }
 
 fn rescope(session: &Session, path: &Path) -> Result<()> {

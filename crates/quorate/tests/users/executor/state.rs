@@ -238,3 +238,49 @@ fn an_order_of_root_leaves_the_state_to_the_user_of_the_service() {
     until("it goes on", || desk.paid() == ["later"]);
     assert_eq!(desk.ok(&format!("find state.json* ! -uid {user}")), "");
 }
+
+#[test]
+fn a_genesis_that_is_only_passed_on_is_no_choice() {
+    let desk = treasury(ONE_NODE);
+    let stranger = "QUORATE_HOME=other QUORATE_CLUSTER=net/cluster.toml quorate";
+    let found = |name| format!("committee found {name} dana.pub --threshold 1 --out {name}");
+    for (name, drafter) in [("signed", stranger), ("submitted", stranger), ("drafted", "quorate")] {
+        desk.ok(&format!("{drafter} {} && {stranger} sign {name} -y -k dana.key", found(name)));
+    }
+    desk.ok("quorate decision open treasury ours --out ours");
+    let [mut ours, theirs] = ["ours", "signed"].map(|it| desk.read(it).parse::<Value>().unwrap());
+    ours["items"].as_array_mut().unwrap().push(theirs["items"][0].clone());
+    desk.write("ours", ours.to_string());
+    desk.ok(&format!("quorate sign ours -y && {stranger} submit signed"));
+    desk.ok("quorate submit submitted drafted");
+    for name in ["signed", "submitted", "drafted"] {
+        desk.json(&format!("{stranger} decision open {name} {name} --approve -k dana.key"));
+    }
+    assert_eq!(desk.execute(0, "", "left alone: 2 committees"), ["drafted"]);
+}
+
+#[test]
+fn a_release_excuses_no_other_key_once_a_restore_has_given_out_its_epoch_again() {
+    let desk = treasury(ONE_NODE);
+    let genesis = desk.json("quorate committee show treasury")["genesis"].take();
+    desk.rotate("--opener dana.pub -k dana.key");
+    let id = desk.approve("treasury", "stolen", "dana carol alice");
+    desk.json("quorate fleet backup --out backup");
+    desk.rotate("--freeze");
+    desk.rotate("--remove dana");
+    assert_eq!(desk.execute(HELD, "", "frozen"), NOTHING);
+    desk.order(&format!("release treasury {id}"));
+
+    let _stopper = lose_and_restore(&desk);
+    crate::backup::close_proving(&desk, "restored");
+    desk.ok("quorate committee forget treasury");
+    desk.ok(&format!("quorate committee show treasury --genesis {genesis} {RESTORED}"));
+    for key in ["dana", "carol"] {
+        desk.json(&format!("quorate key revoke {key}.pub -k alice.key -k bob.key {RESTORED}"));
+    }
+    let options = format!("{RESTORED} --allow-gaps");
+    assert_eq!(desk.execute(HELD, &options, "are held"), NOTHING);
+    assert_eq!(desk.waiting(), [[&*id, "held"]]);
+    desk.order(&format!("release treasury --all-held {RESTORED}"));
+    assert_eq!(desk.execute(0, &options, ""), ["stolen"]);
+}
