@@ -161,6 +161,36 @@ fn a_thaw_is_refused_after_a_rival_has_made_a_revocation_stale_unless_it_was_the
 }
 
 #[test]
+fn a_thaw_is_refused_if_a_revocations_freeze_was_approved_from_the_inbox() {
+    let desk = treasury(ONE_NODE);
+    rotate(&desk, "--rotation-delay 1h");
+    let freeze = desk.json("quorate key revoke carol.pub --freeze")["results"][0]["id"].take();
+    desk.exits(0, &format!("quorate rotation approve treasury {freeze} -p bob --yes"), "executed");
+    desk.exits(2, THAW, "would revoke carol. It is stale");
+}
+
+#[test]
+fn a_thaw_is_refused_if_a_revocation_could_not_drop_its_key() {
+    for (code, before) in [(10, "--threshold 3"), (2, "--threshold 3 --freeze")] {
+        let desk = treasury(ONE_NODE);
+        rotate(&desk, &format!("{before} -k carol.key"));
+        let revoke = format!("quorate key revoke carol.pub --freeze {HONEST} -k carol.key --yes");
+        desk.exits(code, &revoke, "the key stays");
+        desk.exits(2, THAW, "would revoke carol");
+    }
+}
+
+#[test]
+fn a_revocation_stops_a_thaw_that_the_stolen_key_could_finish() {
+    let desk = treasury(ONE_NODE);
+    rotate(&desk, "--freeze");
+    let thaw = desk.id("quorate rotation propose treasury --unfreeze --approve");
+    // Bob's rejection is not enough, and he lacks a second vote for the removal.
+    desk.exits(10, "quorate key revoke carol.pub -p bob --yes", "would THAW");
+    desk.exits(0, "quorate key revoke carol.pub --yes", &format!("{thaw:.12} is withdrawn"));
+}
+
+#[test]
 fn http_gives_the_clearance_in_reads_pages_and_streams() {
     let desk = treasury(ONE_NODE);
     let id = approved(&desk, "treasury", "stolen", "-k alice.key -k carol.key");

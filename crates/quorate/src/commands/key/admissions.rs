@@ -31,6 +31,8 @@ enum Harm {
     IsTheKeys,
     /// It waits, and will make our change stale. It may be wanted, so its veto is left to people.
     Outruns,
+    /// It ends a freeze before the revocation, and the stolen key's vote is all that it lacks.
+    Thaws,
 }
 
 #[derive(Default)]
@@ -77,6 +79,8 @@ impl Planner<'_> {
                 Harm::IsTheKeys
             } else if outruns_removal(&view) {
                 Harm::Outruns
+            } else if self.goal.revoke && is_thaw_for(&self.old, &view, &parent) {
+                Harm::Thaws
             } else {
                 return Ok(None);
             };
@@ -163,21 +167,30 @@ fn can_cast(choice: Choice, key: &PublicKey, view: &ProposalView, parent: &Epoch
     }
 }
 
-/// The vote by which keys other than `old` can still end it.
-fn remedy(old: &PublicKey, view: &ProposalView, parent: &Epoch) -> Option<Choice> {
+fn is_thaw_for(old: &PublicKey, view: &ProposalView, parent: &Epoch) -> bool {
+    let thaws = parent.config().frozen && !view.proposal.body.next.config().frozen;
+    thaws && !view.is_waiting() && passes_with(old, view, parent)
+}
+
+/// Whether the thief needs no further vote but his own.
+fn passes_with(old: &PublicKey, view: &ProposalView, parent: &Epoch) -> bool {
     let succession = Succession::of(parent, &view.proposal.body);
     let approvers = view.votes.iter().filter(|it| it.choice == Choice::Approve).map(|it| &it.key);
     // The keys that a thief would add are his too.
     let body = &view.proposal.body;
     let added = body.next.keys().filter(|key| body.proposer == *old && !parent.holds(key));
-    let passes_regardless = succession.tally(approvers.chain([old]).chain(added)).passes();
+    succession.tally(approvers.chain([old]).chain(added)).passes()
+}
+
+/// The vote by which keys other than `old` can still end it.
+fn remedy(old: &PublicKey, view: &ProposalView, parent: &Epoch) -> Option<Choice> {
     let others_weight = parent.config().total_weight() - parent.weight_of(old);
     if view.lock.is_some_and(|lock| others_weight >= lock.veto_needed) {
         Some(Choice::Veto)
-    } else if !passes_regardless {
+    } else if !passes_with(old, view, parent) {
         Some(Choice::Reject)
     } else {
-        (!view.is_waiting() && body.proposer != *old).then_some(Choice::Withdraw)
+        (!view.is_waiting() && view.proposal.body.proposer != *old).then_some(Choice::Withdraw)
     }
 }
 
@@ -226,6 +239,7 @@ impl Admission {
                 let change = describe::change_summary(self.parent.config(), next.config());
                 format!("is THE KEY'S OWN, and can execute ({change})")
             }
+            Harm::Thaws => "would THAW the committee on the key's own vote".into(),
             Harm::Outruns if next.holds(old) => {
                 "would KEEP the key, and make its removal stale".into()
             }

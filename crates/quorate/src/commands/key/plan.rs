@@ -47,7 +47,8 @@ pub struct Plan {
     pub skipped: String,
     /// That epoch only freezes, and the key is to be removed from it.
     pub removal_follows: bool,
-    /// For a file, which cannot propose that removal. The freeze makes this one stale, and a thaw then finds it.
+    /// A removal that nobody is asked to approve, where the committee is frozen and the key stays for now.
+    /// Nobody may be there to propose the real one. A thaw finds this one, open or stale, and is refused.
     pub intent: Option<Signable>,
     /// Why the key cannot be retired here.
     pub obstacle: Option<anyhow::Error>,
@@ -91,12 +92,36 @@ impl Planner<'_> {
         if let Some(next) = self.choose_next(&mut plan) {
             self.add_votes(&mut plan, &view, Arc::new(next), &pending.proposals).await?;
         }
-        if plan.removal_follows && self.keys.is_none() {
+        if let Some(next) = self.intended(&plan, &pending.proposals) {
             let terms = self.offline.terms(self.session, &view, self.life, USUAL_LIFE_MS).await?;
-            let next = self.retired(live, true)?.into();
-            plan.intent = Some(Signable::new(live.clone(), Act::Propose { terms, next }));
+            let act = Act::Propose { terms, next: next.into() };
+            plan.intent = Some(Signable::new(live.clone(), act));
         }
         Ok(plan)
+    }
+
+    /// The epoch of [`Plan::intent`], if one is needed. Its thresholds go down only as far as they must.
+    fn intended(&self, plan: &Plan, pending: &[ProposalView]) -> Option<Epoch> {
+        let (live, is_voter) = (&*plan.live, |key: &PublicKey| plan.live.weight_of(key) > 0);
+        let is_frozen = self.goal.freeze || live.config().frozen;
+        let stays = plan.removal_follows || plan.obstacle.is_some();
+        let names_it = |view: &ProposalView| {
+            view.proposal.body.proposer != self.old && self.is_done(&view.proposal.body.next)
+        };
+        let may_propose = self.keys.as_ref().is_none_or(|keys| keys.iter().any(is_voter));
+        if !(self.goal.revoke && is_frozen && stays && may_propose) || pending.iter().any(names_it)
+        {
+            return None;
+        }
+        let remove = Vec::from_iter(live.name_of(&self.old));
+        let mut config =
+            Edits { freeze: true, remove, ..Edits::default() }.apply(live.config()).ok()?;
+        config.revoke(self.old);
+        let left = config.total_weight();
+        config.threshold = config.threshold.min(left);
+        config.rotation_threshold = config.rotation_threshold.min(left);
+        config.safeguards.iter_mut().for_each(|it| it.veto_threshold = it.veto_threshold.min(left));
+        live.successor(config).ok()
     }
 
     /// Whether nothing is left to do in a committee that has reached `epoch`.
@@ -299,6 +324,10 @@ impl Plan {
     /// What signing would do, on one line.
     pub fn summary(&self) -> String {
         let mut steps = Vec::new();
+        if let Some(next) = self.intent.as_ref().and_then(Signable::next) {
+            let change = describe::change_summary(self.live.config(), next.config());
+            steps.push(format!("to bar a thaw, propose without approving: {change}"));
+        }
         if let Some(last) = self.votes.last()
             && let Some(next) = last.next()
         {

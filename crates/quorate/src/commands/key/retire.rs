@@ -13,7 +13,8 @@ use crate::session::Session;
 use crate::signing::{Act, Done, Offline, Signable};
 use crate::{edits, terminal};
 use anyhow::{Result, ensure};
-use futures_util::{StreamExt, future, stream};
+use futures_util::future::{self, OptionFuture};
+use futures_util::{StreamExt, stream};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Millis, Name};
@@ -278,7 +279,8 @@ fn review(planner: &Planner<'_>, plans: &[&Plan], opposed: &[Admission]) -> usiz
             plan.summary(),
         ]
     };
-    let is_idle = |plan: &Plan| plan.votes.is_empty() && plan.rejections.is_empty();
+    let is_idle =
+        |plan: &Plan| plan.intent.is_none() && plan.votes.is_empty() && plan.rejections.is_empty();
     let rows = plans.iter().filter(|plan| !is_idle(plan)).map(row);
     let rows: Vec<_> = rows.chain(opposed.iter().map(Admission::row)).collect();
     let warnings: String = plans.iter().map(|plan| &*plan.warnings).collect();
@@ -306,6 +308,10 @@ async fn carry_out(planner: &Planner<'_>, plan: Plan) -> Report {
 }
 
 async fn rotate(planner: &Planner<'_>, plan: &Plan) -> Option<Result<Done>> {
+    // It must come before the freeze, and its failure must not stop that.
+    let intent =
+        OptionFuture::from(plan.intent.clone().map(|it| sign_and_submit(planner, it))).await;
+    let unbarred = intent.and_then(Result::err).map(|why| why.context("nothing bars a thaw"));
     let mut rotation = vote(planner, &plan.votes).await;
     // The removal names the frozen epoch, so nobody could propose it before.
     if let Some(Ok(freeze)) = rotation.take_if(|it| plan.removal_follows && is_executed(it)) {
@@ -319,7 +325,10 @@ async fn rotate(planner: &Planner<'_>, plan: &Plan) -> Option<Result<Done>> {
             failed => Done { setback: failed.and_then(Result::err), ..freeze },
         }));
     }
-    rotation
+    match (rotation, unbarred) {
+        (Some(Ok(done)), why) => Some(Ok(Done { setback: done.setback.or(why), ..done })),
+        (rotation, why) => rotation.or(why.map(Err)),
+    }
 }
 
 fn is_executed(result: &Result<Done>) -> bool {
@@ -347,12 +356,13 @@ async fn sign_and_submit(planner: &Planner<'_>, mut item: Signable) -> Result<Do
         session.sign_confirmed(&mut item)?;
         return session.submit_one(&item).await;
     }
-    let voters = session.signers()?.iter().filter(|it| item.may_sign(&it.public_key()).is_ok());
+    let voters = session.signers()?.iter().filter(|it| item.epoch.weight_of(&it.public_key()) > 0);
     if let Some(proposer) = voters.min_by_key(|signer| signer.public_key() == planner.old) {
         session.shorten_window(&mut item).await?;
         item.sign(proposer.as_ref())?;
     }
-    Ok(session.approve_own(session.submit_one(&item).await?).await)
+    let proposed = session.submit_one(&item).await?;
+    Ok(if item.approve { session.approve_own(proposed).await } else { proposed })
 }
 
 fn failed(committee: Name, why: &anyhow::Error) -> String {

@@ -1,0 +1,15 @@
+# P5: A thaw passed a revocation that had only frozen
+
+**Found by** a model tester of this release, which did not write the code.
+
+**How it showed.** Under a time lock, one member ran `key revoke --freeze`, and the next approved that freeze by `rotation approve`. In a committee of 3 of 3, the command froze and said that the key stays. Either way a thaw then exited 0, and the thief was paid.
+
+**Cause.** A [thaw](thaws.md) looks for a proposal that names the key. The bare freeze names none, and only a file came with a second proposal that does.
+
+**Fix.** `key revoke` makes that second proposal whenever it leaves a committee frozen with the key in it, and before the freeze. It does not approve it. Where the key cannot be dropped, the proposal lowers the thresholds as far as it must to be valid.
+
+**Test.** `holds::a_thaw_is_refused_if_a_revocations_freeze_was_approved_from_the_inbox` and `a_thaw_is_refused_if_a_revocation_could_not_drop_its_key` failed without the fix.
+
+**Cost.** One more proposal in members' inboxes, until the freeze makes it stale.
+
+**Left.** No proposal can drop a committee's only voter, so nothing bars a thaw there.
