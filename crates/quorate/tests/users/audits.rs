@@ -136,3 +136,16 @@ fn an_epoch_with_no_recorded_time_is_named_only_where_nothing_else_can_have_been
     desk.exits(6, &at(submit_by_ms), "one of epochs 1 to 3");
     desk.exits(6, &at(submit_by_ms - 90_000_000), "may have been founded later");
 }
+
+#[test]
+fn an_export_that_starts_where_the_last_was_complete_has_the_outcome_of_what_was_open() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.id("quorate decision open treasury pay --approve");
+    std::thread::sleep(std::time::Duration::from_millis(5));
+    desk.json("quorate decision open treasury later");
+    let first = desk.json("quorate audit export treasury --out first");
+    desk.json(&format!("quorate decision approve treasury {id} -p bob"));
+    let since = time(first["coverage"]["complete_until_ms"].as_i64().unwrap());
+    desk.json(&format!("quorate audit export treasury --out second --since {since}"));
+    desk.exits(0, "quorate verify second", "1 approved");
+}

@@ -24,7 +24,7 @@ use quorate_client::Client;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, Receipt};
-use quorate_protocol::reply::{DecisionView, Gap, GapCause, Items, ProposalView};
+use quorate_protocol::reply::{DecisionView, Gap, GapCause, Items, Outcome, ProposalView};
 use quorate_protocol::stream::Ending;
 use quorate_protocol::{EpochNumber, Failure, Id, Millis, Name, Refusal};
 use serde::{Deserialize, Serialize};
@@ -82,7 +82,8 @@ pub enum Entry {
 #[serde(deny_unknown_fields)]
 pub struct Coverage {
     complete_from_ms: Millis,
-    /// Not included.
+    /// Not included. It is no later than the opening of any decision that had yet to end, so that
+    /// an export which starts here has its outcome.
     complete_until_ms: Millis,
     /// The history's gaps within the period that was asked for.
     pub gaps: Vec<Gap>,
@@ -283,6 +284,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     let (written, (listed, views)) = tokio::try_join!(from_feed, async { listing.await? })?;
 
     let (mut certificates, mut unproven, proposals) = (written.len(), 0, views.len());
+    let mut first_open_ms = Millis::MAX;
     let mut fetched = stream::iter(listed.into_iter().filter(|id| !written.contains(id)))
         .map(async |id| match client.certificate(committee, id).await {
             Err(Failure::Refused(Refusal::PastRetention)) => {
@@ -295,6 +297,9 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         match found {
             Ok(Ok(certificate)) => {
                 certificates += 1;
+                if certificate.outcome == Outcome::Open {
+                    first_open_ms = first_open_ms.min(certificate.opened_ms);
+                }
                 export.introduce(session, &certificate.receipt).await?;
                 export.add(&certificate)?;
                 progress.set_message(format!("exported {}", count(certificates, "decision")));
@@ -309,7 +314,8 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         }
     }
     views.into_iter().try_for_each(|view| export.add(&Entry::Proposal(view.into())))?;
-    let coverage = contents.coverage().await?;
+    let mut coverage = contents.coverage().await?;
+    coverage.complete_until_ms = coverage.complete_until_ms.min(first_open_ms);
     export.add(&Entry::End { lines: export.lines, coverage: Some(coverage.clone()) })?;
     export.file.publish()?;
     drop(progress);
