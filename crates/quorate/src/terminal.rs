@@ -1,15 +1,27 @@
 //! The only way to the terminal. Results go to standard output; reviews, prompts and progress go
 //! to standard error. Nothing that passes through here can move the cursor or reorder text.
 
+mod outlet;
+
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use outlet::Outlet;
 use serde::Serialize;
 use std::fmt::Write as _;
 use std::io::{self, IsTerminal, Write};
+use std::sync::OnceLock;
 use std::time::Duration;
 use unicode_width::UnicodeWidthStr;
 
 pub use crate::visible::escape;
+
+/// Standard output and standard error, once they may no longer block.
+static OUTLETS: OnceLock<[Outlet; 2]> = OnceLock::new();
+
+/// For a command whose work matters more than its log. What nobody reads may be lost from then on.
+pub fn never_block() {
+    OUTLETS.get_or_init(|| [Outlet::new(io::stdout()), Outlet::new(io::stderr())]);
+}
 
 fn line(text: &str) -> String {
     escape(text.trim_end_matches([' ', '\n']), |c| c == '\n' || c == '\\') + "\n"
@@ -40,13 +52,24 @@ fn ascii(json: String) -> String {
 
 /// For bytes that hold nothing from outside.
 pub fn print_trusted(bytes: &[u8]) -> Result<()> {
+    if let Some([stdout, _]) = OUTLETS.get() {
+        return Ok(stdout.write(bytes)?);
+    }
     let mut stdout = io::stdout().lock();
     Ok(stdout.write_all(bytes).and_then(|()| stdout.flush())?)
 }
 
 pub fn note(text: impl AsRef<str>) {
+    note_trusted(line(text.as_ref()).as_bytes());
+}
+
+/// For what the user's own program has written.
+pub fn note_trusted(bytes: &[u8]) {
     // There is nowhere left to report a failure of standard error.
-    io::stderr().write_all(line(text.as_ref()).as_bytes()).ok();
+    _ = match OUTLETS.get() {
+        Some([_, stderr]) => stderr.write(bytes),
+        None => io::stderr().write_all(bytes),
+    };
 }
 
 /// Whether the person typed yes. None if nobody is there.

@@ -312,6 +312,17 @@ fn a_pager_and_its_program_outlive_an_output_that_fails() {
 }
 
 #[test]
+fn a_pager_and_its_program_go_on_while_nobody_reads_their_output() {
+    let desk = vault(ONE_NODE);
+    let id = propose_recovery(&desk, "vault");
+    desk.ok("mkfifo stuck && exec 3<> stuck
+         dd if=/dev/zero of=stuck bs=1 oflag=nonblock 2> /dev/null
+         timeout -s KILL 60 quorate watch vault --state s --count 1 \
+             -- sh -c 'head -c 200000 /dev/zero && cat > paged' >&3 2>&3");
+    assert!(desk.read("paged").contains(&id));
+}
+
+#[test]
 fn an_alarm_is_short_however_much_its_proposal_changes() {
     let desk = vault(ONE_NODE);
     let add = |nth| {

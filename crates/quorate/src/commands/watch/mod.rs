@@ -60,7 +60,10 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     // Without a program it serves a terminal or a pipe, and should end with that.
     match args.program.is_empty() {
         true => follow(session, args).await,
-        false => daemon::until_stopped(follow(session, args)).await,
+        false => {
+            terminal::never_block();
+            daemon::until_stopped(follow(session, args)).await
+        }
     }
 }
 

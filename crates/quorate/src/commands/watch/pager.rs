@@ -6,7 +6,7 @@
 use crate::{daemon, terminal};
 use anyhow::{Context, Result};
 use serde_json::Value;
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::{ffi::OsString, process::Stdio, time::Duration};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -129,7 +129,7 @@ fn relay() -> io::Result<io::PipeWriter> {
     std::thread::Builder::new().spawn(move || {
         let mut bytes = [0; 4096];
         while let Ok(count @ 1..) = reader.read(&mut bytes) {
-            io::stderr().write_all(&bytes[..count]).ok();
+            terminal::note_trusted(&bytes[..count]);
         }
     })?;
     Ok(writer)
