@@ -1,8 +1,11 @@
-"""Promise S, for every way of paying that the docs show, while everything is killed at random.
+"""Promise S, for every way of signing and paying that the docs show, under random kills.
 
 Each payer has a folder, and runs the same `pay` there. That notes its start, waits at a gate, and
 pays once for each reference. Before each incident every payer is stopped at the gate, so what it
 starts afterwards is judged with no clock and no allowance.
+
+The signers' policies wait at the same gate. They sit on a second committee, with too little weight
+to end a decision, so each vote that they send is counted and can be seen.
 """
 
 import os
@@ -52,6 +55,25 @@ def pay(certificate):
 client, paid = Client(os.environ["QUORATE_CLUSTER"]), []
 treasury = client.committee("withdrawals", genesis=sys.argv[1])
 bookmarks = Saved(pickle.load(open("state", "rb")) if os.path.exists("state") else {})
+"""
+POLICY = """#!/bin/sh
+echo "$1" >> started
+while [ -e ../gate ]; do sleep 0.02; done
+"""
+PYTHON_SIGNER = """
+import os, subprocess
+from quorate import Client, Decision, PrivateKey, Refused, Unknown
+
+client, key = Client(os.environ["QUORATE_CLUSTER"]), PrivateKey.load("../gina.key")
+for batch in client.follow_inbox([key.public_key]):
+    wanted = [item for item in batch if isinstance(item, Decision)]
+    for item in wanted:
+        subprocess.run(["../policy", item.id], check=True)
+    for item, result in zip(wanted, client.batch(it.sign_vote("approve", key) for it in wanted)):
+        if isinstance(result, Unknown):
+            raise result
+        if isinstance(result, Refused):
+            print(item.id, result.code, flush=True)
 """
 
 
@@ -107,14 +129,19 @@ class Stage:
     def __init__(self, cli):
         self.cli, self.rng, self.payers = cli, random.Random(1), []
         self.due, self.stolen, self.gate = [], [], cli.directory / "gate"
+        self.signers, self.to_sign, self.not_to_sign = [], [], []
 
-    def until(self, what, holds):
+    @property
+    def programs(self):
+        return self.payers + self.signers
+
+    def until(self, what, holds, among=None):
         deadline = time.monotonic() + 180
-        while late := [payer for payer in self.payers if not holds(payer)]:
+        while late := [program for program in among or self.payers if not holds(program)]:
             assert time.monotonic() < deadline, (what, late[0].folder, late[0].read("output"))
-            for payer in self.payers:
-                if payer.process.poll() is not None:
-                    payer.restart()
+            for program in self.programs:
+                if program.process.poll() is not None:
+                    program.restart()
             time.sleep(0.02)
 
     def open(self, *keys, count=1):
@@ -129,9 +156,38 @@ class Stage:
                 opened.write(f"{id} {reference}\n")
         return id
 
+    def ask_signers(self, opener):
+        id = self.cli.json("decision", "open", "signed", opener, *signed_by(opener))["id"]
+        (self.to_sign if opener == "alice" else self.not_to_sign).append(id)
+        return id
+
+    def votes(self, ids):
+        """Each signer's folder is named for its key."""
+        listed = self.cli.json("decision", "list", "signed")["decisions"]
+        cast = {it["id"]: {(by["voter"], by["choice"]) for by in it["votes"]} for it in listed}
+        return [cast[id] for id in ids]
+
+    def has_signed_all(self, signer):
+        return all((signer.folder.name, "approve") in cast for cast in self.votes(self.to_sign))
+
+    def stop_the_signers(self, opener):
+        """Each is in the middle of judging a decision. Call it once the gate is shut."""
+        id = self.ask_signers(opener)
+        self.until("it is at the gate", lambda signer: id in signer.started(), self.signers)
+        return id
+
+    def see_held_back(self, *ids):
+        def has_held_back(signer):
+            lines = signer.read("output").splitlines()
+            held = " ".join(it for it in lines if '"abstain"' in it or it.endswith(" held_back"))
+            return all(id in held for id in ids) or any(self.votes(ids))
+
+        self.until("it holds back", has_held_back, self.signers)
+        assert not any(self.votes(ids))
+
     def kill_everything(self, between=lambda: None):
-        """Each payer, one node, and the whole fleet, in any order."""
-        victims = [*self.payers, 1, 3]
+        """Each program, one node, and the whole fleet, in any order."""
+        victims = [*self.programs, 1, 3]
         for victim in self.rng.sample(victims, len(victims)):
             between()
             time.sleep(self.rng.uniform(0, 0.1))
@@ -150,7 +206,12 @@ class Stage:
         return sum(node["up"] for node in nodes)
 
     def work(self):
-        self.kill_everything(between=lambda: self.open("alice", "bob", count=2))
+        def add_work():
+            self.open("alice", "bob", count=2)
+            self.ask_signers("alice")
+
+        self.kill_everything(between=add_work)
+        self.until("all is signed", self.has_signed_all, self.signers)
         self.until("all is paid", lambda payer: all(map(payer.paid().get, self.due)))
 
     def stop_at_the_gate(self):
@@ -179,21 +240,38 @@ def stage(tmp_path):
         stage.cli("cluster", "up", "--dir", "net", "--nodes", 3, "--replicas", 3, "--shards", 2)
         yield stage
     finally:
-        for payer in stage.payers:
-            payer.kill()
+        for program in stage.programs:
+            program.kill()
+        stage.gate.unlink(missing_ok=True)
         stage.cli("cluster", "down", "--dir", "net")
 
 
 def test_no_payer_pays_a_thief_or_through_a_freeze_or_twice(stage):
     cli, people = stage.cli, ("alice", "bob", "carol", "dana")
-    for who in people:
+    everyone = *people, "erin", "frank", "gina"
+    for who in everyone:
         cli("key", "generate", f"{who}.key")
     founding = "committee", "found", "withdrawals", *(f"{who}.pub" for who in people)
     cli(*founding, "--threshold", 2, *signed_by(*people))
     genesis = cli.json("committee", "show", "withdrawals")["genesis"]
+    founding = "committee", "found", "signed", *(f"{who}.pub" for who in everyone)
+    weights = "--weight", "alice=10", "--weight", "bob=10"
+    cli(*founding, *weights, "--threshold", 13, *signed_by(*everyone))
     (cli.directory / "opened").touch()
-    (cli.directory / "pay").write_text(PAY)
-    (cli.directory / "pay").chmod(0o755)
+    for name, script in ("pay", PAY), ("policy", POLICY):
+        (cli.directory / name).write_text(script)
+        (cli.directory / name).chmod(0o755)
+
+    def signer(who, body, *options):
+        words = "quorate", "signer", "-k", f"../{who}.key", "--json", *options
+        body = f'../policy "$id" && {body}'
+        return Payer(cli, who, *words, "--", "sh", "-c", EACH_LINE.replace("BODY", body))
+
+    stage.signers += [
+        signer("erin", "echo approve"),
+        signer("frank", 'echo "$id approve"', "--long-lived"),
+        Payer(cli, "gina", sys.executable, "-c", PYTHON_SIGNER),
+    ]
 
     def executor(name, body, *options):
         words = "quorate", "executor", "--committee", "withdrawals", "--state", "state", *options
@@ -216,9 +294,12 @@ def test_no_payer_pays_a_thief_or_through_a_freeze_or_twice(stage):
     stage.open("alice", "bob", count=3)
     stage.open("bob", "carol", count=3)
     late = stage.open("carol")
+    asked = stage.stop_the_signers("carol"), stage.ask_signers("carol")
+    stage.ask_signers("alice")
     cli("key", "revoke", "carol.pub", *signed_by("alice", "bob", "dana"))
     cli("decision", "approve", "withdrawals", late, *signed_by("alice"))
     stage.gate.unlink()
+    stage.see_held_back(*asked)
     stage.work()
     stage.until("it holds the thief's last", lambda payer: stage.has_held(payer, late))
 
@@ -227,15 +308,20 @@ def test_no_payer_pays_a_thief_or_through_a_freeze_or_twice(stage):
     stage.open("dana", "alice", count=3)
     frozen = stage.open("alice", "bob")
     stage.open("alice", "bob", count=5)
+    asked = stage.stop_the_signers("alice"), stage.ask_signers("alice"), stage.ask_signers("dana")
     cli("key", "revoke", "dana.pub", "--freeze", *signed_by("alice", "bob"))
     before = [payer.started() for payer in stage.payers]
     stage.gate.unlink()
     stage.until("it meets the freeze", lambda payer: stage.has_held(payer, frozen))
+    stage.see_held_back(*asked)
     stage.kill_everything()
+    assert not any(stage.votes(asked))
     assert [payer.started() for payer in stage.payers] == before
-    cli("rotation", "propose", "withdrawals", "--unfreeze", "--approve", *signed_by("alice", "bob"))
+    for name in "withdrawals", "signed":
+        cli("rotation", "propose", name, "--unfreeze", "--approve", *signed_by("alice", "bob"))
     stage.work()
 
+    assert not any(stage.votes(stage.not_to_sign))
     for payer in stage.payers:
         assert not set(payer.started()) & set(stage.stolen), payer.folder
         assert payer.paid() == dict.fromkeys(stage.due, "paid\n"), payer.folder
