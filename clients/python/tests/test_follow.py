@@ -78,6 +78,19 @@ def test_a_signer_sends_no_approval_in_a_freeze_or_for_a_revoked_key(
     batches.close()
 
 
+def test_an_approval_that_is_signed_again_is_held_back_like_the_first(
+    client, committee, rotate, alice, carol
+):
+    committee.open(b"pay", alice)
+    batches = client.follow_inbox([carol.public_key])
+    [decision] = take(batches, 1)
+    rotate(frozen=True)
+    for _ in range(2):
+        votes = [decision.sign_vote("approve", carol)]
+        assert [getattr(it, "code", it) for it in client.batch(votes)] == ["held_back"]
+    batches.close()
+
+
 def test_a_feed_resumes_from_a_bookmark_across_a_restart(
     client, committee, alice, carol, rotate, restart
 ):

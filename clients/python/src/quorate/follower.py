@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import threading
+from itertools import islice
 
 from msgspec import UNSET, UnsetType
 
@@ -11,6 +12,9 @@ from .messages import Endorsement
 from .roster import RosterHistory, keys_put_by
 from .transport import Transport, attempts
 from .verify import Trust
+
+OPINIONS = 5
+"""Histories that are read for a trusted key. None shows a restored fleet's stand-ins."""
 
 
 class RosterFollower:
@@ -38,8 +42,8 @@ class RosterFollower:
         if key in self.trust.distrusted:
             return
         with self._learning:
-            problem = None
-            for _ in attempts(self._transport.deadline()):
+            problem, is_trusted = None, key in self.trust.nodes
+            for _ in islice(attempts(self._transport.deadline()), OPINIONS if is_trusted else None):
                 if key in self._histories:
                     return
                 try:
@@ -50,9 +54,11 @@ class RosterFollower:
                     self._transport.move_on()
             if problem and key not in self._histories:
                 raise problem
+            if is_trusted:
+                self._histories.setdefault(key, UNSET)
 
     def _take(self, history: RosterHistory) -> None:
         self.trust = self.trust.extended(history)
         for key in keys_put_by(history.orders) & self.trust.nodes:
-            self._histories.setdefault(key, history)
+            self._histories[key] = self._histories.get(key) or history
         self._histories.update(dict.fromkeys(history.founders, UNSET))

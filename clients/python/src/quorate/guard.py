@@ -8,8 +8,9 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from typing import TYPE_CHECKING
-from weakref import WeakKeyDictionary
+from weakref import WeakValueDictionary, finalize
 
 from .errors import Failure, Refused
 from .messages import Request, Vote
@@ -20,7 +21,15 @@ if TYPE_CHECKING:
 
 COMMITTEES_READ_AT_ONCE = 8
 
-_approvals: WeakKeyDictionary[Vote, tuple[Guard, Decision]] = WeakKeyDictionary()
+
+@dataclass
+class _Cover:
+    guard: Guard
+    decision: Decision
+
+
+_covers: WeakValueDictionary[str, _Cover] = WeakValueDictionary()
+"""By signature. To sign again may give an equal vote, and each keeps their cover alive."""
 
 
 class Guard:
@@ -31,7 +40,9 @@ class Guard:
         self._told: dict[str, int] = {}
 
     def cover(self, approval: Vote, decision: Decision) -> None:
-        _approvals[approval] = self, decision
+        cover = _covers.setdefault(approval.signature, _Cover(self, decision))
+        cover.guard, cover.decision = self, decision
+        finalize(approval, lambda _: None, cover)
 
     def hear_of(self, committee: str, epoch: int) -> None:
         self._told[committee] = epoch
@@ -62,11 +73,14 @@ class Guard:
 
 def objections(requests: Sequence[Request]) -> list[Failure | None]:
     """For each request, why it must not be sent now."""
-    covered = [_approvals.get(it) if isinstance(it, Vote) else None for it in requests]
-    committees = list({decision.committee for _, decision in filter(None, covered)})
+    covered = [_covers.get(it.signature) if isinstance(it, Vote) else None for it in requests]
+    committees = list({it.decision.committee for it in covered if it})
     with ThreadPoolExecutor(COMMITTEES_READ_AT_ONCE) as pool:
         unread = dict(zip(committees, pool.map(_refresh, committees), strict=True))
-    return [it and (unread[it[1].committee] or it[0].judge(it[1])) for it in covered]
+    return [
+        (unread[it.decision.committee] or it.guard.judge(it.decision)) if it else None
+        for it in covered
+    ]
 
 
 def _refresh(committee: Committee) -> Failure | None:

@@ -122,7 +122,7 @@ class Recovery:
         self, links: Links, live: Live, pending: list[ItemView], unended: dict[str, Item]
     ) -> None:
         is_gone = links.committee not in live and not pending
-        for view in () if is_gone else self._views(links.committee, pending):
+        for view in () if is_gone else self._views(links, live, pending):
             unended.pop(view.id, None)
             known = self._memory.items.get(view.id)
             if known and known.stage == "ended" and view.outcome == "open":
@@ -141,12 +141,15 @@ class Recovery:
             else:
                 self._lost.append(id)
 
-    def _views(self, committee: str, pending: list[ItemView]) -> Iterator[ItemView]:
+    def _views(self, links: Links, live: Live, pending: list[ItemView]) -> Iterator[ItemView]:
         """What is open, then the history as far back as anything new can lie."""
         yield from pending
-        since_ms = self._memory.since_ms
+        committee, since_ms = links.committee, self._memory.since_ms
         if not self._memory.surveyed:
-            since_ms -= self._stream.client.network.limits.max_life_ms
+            # The network's limit on lives says nothing here, since it may have been another then.
+            last = live[committee][0] if committee in live else 0
+            epochs = (links.link(number, last - number).epoch for number in range(1, last + 1))
+            since_ms -= max((epoch.config.max_life_ms for epoch in epochs), default=since_ms)
         # After its time was set back, the shard opens items earlier than it has before.
         restarts = (gap.from_ms for gap in self._new_gaps if gap.cause != "retention")
         start_ms = min([since_ms, *restarts])
