@@ -6,6 +6,6 @@
 
 **Fix.** It is written by `files::write_checked`, which syncs the directory.
 
-**Test.** None cuts the power. I saw the directory's `fsync` after the rename in `strace`.
+**Test.** `pins::a_pin_and_a_watchs_state_are_synced_before_they_are_relied_on` checks the syncs and their order. None cuts the power.
 
 **Cost.** One more sync for each save. A state file keeps a mode that its owner gave it.

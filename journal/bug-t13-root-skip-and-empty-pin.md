@@ -12,4 +12,5 @@
 
 - [`an_order_of_root_leaves_the_state_to_the_user_of_the_service`](../crates/quorate/tests/users/executor/state.rs)
 
-No test in the tree shows that pins are synced: that takes a power cut, which the script makes with a loop device, as root.
+`pins::a_pin_and_a_watchs_state_are_synced_before_they_are_relied_on` preloads a library that logs each sync. Before the command reports, the pin's bytes must be synced, then its name, and the names of its new folders.
+It failed with each of those three syncs taken out. A real power cut takes a loop device and root, so only the tester's script makes one.
