@@ -20,7 +20,9 @@ pub fn read_chains(path: &Path, trust: &Trust) -> Result<Vec<Chain>> {
         }
         for value in serde_json::Deserializer::from_reader(text).into_iter() {
             let mut value: serde_json::Map<String, Value> = value?;
-            if let Some(roster) = value.remove("roster") {
+            // A saved chain has the roster's history within it, and an export on a line of its own.
+            let bare = value.contains_key("charter").then(|| std::mem::take(&mut value).into());
+            if let Some(roster) = bare.or(value.remove("roster")) {
                 trust = trust.extended(&serde_json::from_value::<RosterHistory>(roster)?)?;
             }
             let bare = value.contains_key("links").then(|| std::mem::take(&mut value).into());

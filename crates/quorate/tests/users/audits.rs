@@ -149,3 +149,20 @@ fn an_export_that_starts_where_the_last_was_complete_has_the_outcome_of_what_was
     desk.json(&format!("quorate audit export treasury --out second --since {since}"));
     desk.exits(0, "quorate verify second", "1 approved");
 }
+
+#[test]
+fn a_restore_takes_an_export_whose_receipt_is_by_a_key_that_is_newer_than_the_backup() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate fleet backup --out backup");
+    desk.ok("quorate key generate node.key");
+    desk.json("quorate fleet rekey 0 node.pub -k net/fleet/operator.key");
+    desk.ok("quorate cluster stop --dir net 0 && cp node.key net/nodes/0/node.key");
+    desk.ok("quorate cluster up --dir net");
+    desk.json("quorate key revoke carol.pub -k alice.key -k bob.key");
+    desk.ok("quorate audit export treasury --out export && quorate cluster down --dir net");
+    let _stopper = Stopper(&desk, "restored");
+    desk.ok("quorate cluster restore --from backup --dir restored --chain export");
+    desk.ok("quorate cluster up --dir restored");
+    let live = desk.json(&format!("{UNPINNED} committee show treasury"));
+    assert_eq!(live["revoked"], json!([desk.read("carol.pub").trim()]));
+}
