@@ -21,13 +21,13 @@ def test_a_watch_recovers_an_old_decision_whatever_the_limit_on_lives_is_by_now(
 
     with Client(fleet.cluster, timeout=30) as early, Client(fleet.cluster, timeout=30) as late:
         vault = early.found("vault", config, [alice, bob, carol])
-        limit_lives(1000)
-        assert early.network.limits.max_life_ms == 1000
+        limit_lives(60_000)
+        assert early.network.limits.max_life_ms == 60_000
         limit_lives(3_600_000)
-        early.submit_within = timedelta(seconds=8)
+        early.submit_within = timedelta(seconds=15)
         decision = approve(vault.open(b"old", alice, life=timedelta(minutes=30)), bob)
-        time.sleep(10)
-        limit_lives(1000)
+        time.sleep(77)  # Past its `submit_by_ms`, by more than the least limit.
+        limit_lives(60_000)
         positions = {client: client.inbox(bob.public_key).position for client in (early, late)}
         decision.approve(alice)
         fleet("cluster", "down", "--dir", "net")

@@ -20,6 +20,8 @@ pub enum Record {
     Held(Approval, Hold),
     /// It has acted for this committee. So if that has no pin, the pin was lost, and it is no stranger.
     Served(Name),
+    /// The shard lost outcomes after it had been read at this time. What opened by then may come a second time.
+    Rewound(ShardId, Millis),
     /// Only an operator's command writes one. It is kept for good, since a restore can bring its approval again.
     Order(u64, Order),
 }
@@ -32,6 +34,7 @@ pub enum Key {
     Waiting(u64),
     Held(Id),
     Served(Name),
+    Rewound(ShardId),
     Order(u64),
 }
 
@@ -171,6 +174,7 @@ impl Record {
             Self::Waiting(approval) => Key::Waiting(approval.number),
             Self::Held(approval, _) => Key::Held(approval.id),
             Self::Served(committee) => Key::Served(*committee),
+            Self::Rewound(shard, _) => Key::Rewound(*shard),
             Self::Order(number, _) => Key::Order(*number),
         }
     }
@@ -186,6 +190,7 @@ impl fmt::Display for Key {
             Self::Waiting(number) => write!(f, "waiting {number:016x}"),
             Self::Held(id) => write!(f, "held {id}"),
             Self::Served(committee) => write!(f, "served {committee}"),
+            Self::Rewound(shard) => write!(f, "rewound {shard}"),
             Self::Order(number) => write!(f, "order {number:016x}"),
         }
     }

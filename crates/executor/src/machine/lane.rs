@@ -522,7 +522,8 @@ impl Lane {
 
     fn push(&mut self, ending: Ending, keeps_proof: bool, cx: &mut Context) {
         let (number, committee) = (cx.ledger.next_number(), self.committee);
-        self.take_back(Approval { number, committee, id: ending.id, may_have_started: false }, cx);
+        let may_have_started = cx.ledger.may_repeat(self.shard(cx), ending.opened_ms);
+        self.take_back(Approval { number, committee, id: ending.id, may_have_started }, cx);
         if let Some(entry) = self.queue.back_mut().filter(|_| keeps_proof && ending.proof.is_some())
         {
             entry.stage = Stage::Read(ending.into(), cx.endings.clone());

@@ -3,7 +3,7 @@
 use crate::record::{Approval, Changes, Hold, Key, Order, Record, Rulings};
 use quorate_client::Bookmarks;
 use quorate_protocol::stream::Bookmark;
-use quorate_protocol::{Id, Name, ShardId};
+use quorate_protocol::{Id, Millis, Name, ShardId};
 use std::collections::{HashMap, HashSet};
 
 #[derive(Default)]
@@ -14,6 +14,7 @@ pub struct Ledger {
     holds: HashMap<Id, (Hold, bool)>,
     rulings: Rulings,
     served: HashSet<Name>,
+    rewound: HashMap<ShardId, Millis>,
     last_number: u64,
 }
 
@@ -25,6 +26,7 @@ impl Ledger {
                 self.holds.insert(approval.id, (hold.clone(), approval.may_have_started));
             }
             Record::Served(committee) => drop(self.served.insert(*committee)),
+            Record::Rewound(shard, time_ms) => drop(self.rewound.insert(*shard, *time_ms)),
             _ => {}
         }
         if let Record::Waiting(approval) | Record::Held(approval, _) = record {
@@ -56,6 +58,19 @@ impl Ledger {
 
     pub fn advance(&mut self, shard: ShardId, bookmark: Bookmark) {
         self.put(Record::Bookmark(shard, bookmark));
+    }
+
+    /// Call it at a loss, before the shard's bookmark moves on.
+    pub fn rewind(&mut self, shard: ShardId) {
+        let read_ms = self.bookmarks.get(&shard).map(|it| it.time_ms);
+        if let Some(time_ms) = read_ms.max(self.rewound.get(&shard).copied()) {
+            self.put(Record::Rewound(shard, time_ms));
+        }
+    }
+
+    /// Whether an approval that the feed gives now may have been given, and paid, before a loss.
+    pub fn may_repeat(&self, shard: ShardId, opened_ms: Millis) -> bool {
+        self.rewound.get(&shard).is_some_and(|time_ms| opened_ms <= *time_ms)
     }
 
     pub fn held(&self) -> usize {

@@ -24,6 +24,7 @@ use context::{Context, Intake};
 use lane::Lane;
 use quorate_client::Bookmarks;
 use quorate_crypto::Hash;
+use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, Ending, Outcomes};
 use quorate_protocol::{EpochNumber, Id, Millis, Name};
 use std::collections::{BTreeSet, HashMap};
@@ -165,7 +166,11 @@ impl Machine {
             }
             Record::Waiting(approval) => lane(&mut self.lanes, approval.committee).load(approval),
             Record::Order(_, order) => self.stored_orders.push(order),
-            Record::Origin(_) | Record::Bookmark(..) | Record::Held(..) | Record::Served(_) => {}
+            Record::Origin(_)
+            | Record::Bookmark(..)
+            | Record::Held(..)
+            | Record::Served(_)
+            | Record::Rewound(..) => {}
         }
     }
 
@@ -205,6 +210,9 @@ impl Machine {
         self.cx.check_leave(&page);
         if self.cx.is_closing || !self.cx.keep_approvals(&mut page, true) {
             return self.close();
+        }
+        if page.gap == Some(GapCause::Loss) {
+            self.cx.ledger.rewind(page.shard);
         }
         let mut committees = BTreeSet::new();
         for ending in page.endings {

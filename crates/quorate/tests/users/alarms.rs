@@ -317,7 +317,7 @@ fn a_pager_and_its_program_go_on_while_nobody_reads_their_output() {
     let id = propose_recovery(&desk, "vault");
     desk.ok("mkfifo stuck && exec 3<> stuck
          dd if=/dev/zero of=stuck bs=1 oflag=nonblock 2> /dev/null
-         timeout -s KILL 60 quorate watch vault --state s --count 1 \
+         exec timeout -s KILL 60 quorate watch vault --state s --count 1 \
              -- sh -c 'head -c 200000 /dev/zero && cat > paged' >&3 2>&3");
     assert!(desk.read("paged").contains(&id));
 }

@@ -284,3 +284,23 @@ fn a_release_excuses_no_other_key_once_a_restore_has_given_out_its_epoch_again()
     desk.order(&format!("release treasury --all-held {RESTORED}"));
     assert_eq!(desk.execute(0, &options, ""), ["stolen"]);
 }
+
+#[test]
+fn a_skip_warns_of_a_payment_that_a_restore_has_brought_again() {
+    let desk = treasury(ONE_NODE);
+    let paid = desk.approve("treasury", "paid", "carol bob");
+    desk.json("quorate fleet backup --out backup");
+    // The restored fleet never had the bookmark's generation, so its feed goes back further.
+    desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+    assert_eq!(desk.execute(0, "", ""), ["paid"]);
+
+    let _stopper = lose_and_restore(&desk);
+    crate::backup::close_proving(&desk, "restored");
+    let run = |command: &str| desk.json(&format!("quorate {command} {RESTORED}"));
+    let new = run("decision open treasury new --approve -k carol.key -k bob.key")["id"].take();
+    run("key revoke carol.pub -k alice.key -k bob.key");
+    assert_eq!(desk.execute(HELD, &format!("{RESTORED} --allow-gaps"), "are held"), NOTHING);
+    let skip = "quorate executor skip treasury --state state.json -y";
+    desk.exits(0, &format!("{skip} {paid} {RESTORED}"), "MAY ALREADY BE PAID");
+    assert!(!desk.ok(&format!("{skip} {new} {RESTORED}")).contains("WARNING"));
+}
