@@ -173,6 +173,7 @@ impl Samples {
                 epoch_hash: self.hash(),
                 deadline_ms: self.any(),
                 approvals,
+                restore: self.any::<bool>().then(|| self.hash()),
             }))
         };
         let (put, nodes) = (self.some(Self::node), || self.some(Self::any));

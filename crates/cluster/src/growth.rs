@@ -188,11 +188,13 @@ impl LocalCluster {
     /// Signs an order with [`Self::fleet_keys`] and submits it. Returns the roster's version.
     pub fn order(&self, order: Order) -> Result<u64> {
         let keys = self.fleet_keys()?;
+        let restore = ClusterFile::load(self.dir.join(CLUSTER_FILE))?.restore;
         let deadline = SystemTime::UNIX_EPOCH.elapsed()? + PATIENCE;
         Ok(ask(&self.dir, PATIENCE, async |client| {
             let epoch_hash = client.committee(Name::fleet()).await?.epoch.hash();
             let deadline_ms = deadline.as_millis() as u64;
-            let mut signed = SignedOrder { order, epoch_hash, deadline_ms, approvals: Vec::new() };
+            let mut signed =
+                SignedOrder { restore, ..SignedOrder::unsigned(order, epoch_hash, deadline_ms) };
             let message = signed.message();
             signed.approvals = keys.iter().map(|key| Endorsement::new(key, &message)).collect();
             client.order(signed).await

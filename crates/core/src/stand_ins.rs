@@ -48,10 +48,19 @@ impl StandIns {
         stand_in.map_or(entry, |it| &it.node)
     }
 
-    /// Members' signatures are no proof that a rotation ran: its proposal may have been withdrawn.
+    /// What only the node where a request enters can judge, since a log outlives its fleet.
     pub(crate) fn check(&self, request: &Verified) -> Result<(), Refusal> {
-        let Some(Request::Prove(chain)) = request.unless_vote_on_decision() else { return Ok(()) };
-        let never = || Refusal::invalid("this fleet was not restored from a backup");
-        chain.check_receipts(self.earlier.as_ref().ok_or_else(never)?).map_err(Refusal::invalid)
+        match request.unless_vote_on_decision() {
+            // Members' signatures are no proof that a rotation ran: its proposal may have been withdrawn.
+            Some(Request::Prove(chain)) => {
+                let never = || Refusal::invalid("this fleet was not restored from a backup");
+                let earlier = self.earlier.as_ref().ok_or_else(never)?;
+                chain.check_receipts(earlier).map_err(Refusal::invalid)
+            }
+            Some(Request::Order(signed)) if signed.restore != self.restore => Err(Refusal::order(
+                "it was signed for another fleet of this network; a restore makes a new one",
+            )),
+            _ => Ok(()),
+        }
     }
 }

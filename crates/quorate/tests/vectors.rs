@@ -565,6 +565,10 @@ fn rosters() {
     let mut forged = SignedOrder::clone(rekey);
     forged.approvals[1].signature = key("carol").sign(b"other");
 
+    let mut restored = SignedOrder { restore: Some(Hash([7; 32])), ..SignedOrder::clone(rekey) };
+    restored.approvals = endorse(both, &restored.message());
+    let moved = |restore| ending(&[rotated], SignedOrder { restore, ..restored.clone() }.into());
+
     let keys = |all: &[&str]| all.iter().map(|who| key(who).public_key()).collect::<Vec<_>>();
     let reader = |nodes: &[&str], distrusted: &[&str]| Trust {
         nodes: keys(nodes),
@@ -573,7 +577,7 @@ fn rosters() {
     };
     let founding = &trust();
     let everyone = &["node", "heir", "rekeyed"][..];
-    let valid: [(&str, &Trust, RosterHistory, &[&str]); 10] = [
+    let valid: [(&str, &Trust, RosterHistory, &[&str]); 11] = [
         ("no orders", founding, history(&[], &[], &[(0, "node")]), &["node"]),
         ("every founder has gone", founding, true_one.clone(), everyone),
         ("a newer file", &reader(&["rekeyed"], &[]), whole(&[(3, "rekeyed")]), everyone),
@@ -604,6 +608,7 @@ fn rosters() {
             true_one.clone(),
             &["heir", "rekeyed"],
         ),
+        ("an order to a restored fleet", founding, moved(restored.restore), everyone),
     ];
     let invalid = [
         ("another charter", altered(&|it| it.charter.nodes[0].key = key("mallory").public_key())),
@@ -634,6 +639,8 @@ fn rosters() {
             "a receipt for another order",
             altered(&|it| it.orders[2] = order(put(2, 1, "mallory", &[]), second, both)),
         ),
+        ("an order without its restore", moved(None)),
+        ("an order with another restore", moved(Some(Hash([8; 32])))),
     ];
     let valid = valid.map(|(what, trust, history, trusted)| {
         let mut nodes = keys(trusted);

@@ -107,16 +107,19 @@ class Order(Signable, frozen=True, omit_defaults=True):
         return body
 
 
-class SignedOrder(Signable, frozen=True):
+class SignedOrder(Signable, frozen=True, omit_defaults=True):
     order: Order
     epoch_hash: Hash
     deadline_ms: int
     approvals: tuple[Endorsement, ...]
+    restore: Hash | None = None
+    """The id of the restore that made the fleet which took it."""
 
     @property
     def message(self) -> bytes:
         terms = fixed(self.epoch_hash) + u64(self.deadline_ms)
-        return tag("order") + digest(tag("order-body"), terms, self.order.body.encode())
+        restore = b"" if self.restore is None else fixed(self.restore)
+        return tag("order") + digest(tag("order-body"), terms, self.order.body.encode(), restore)
 
 
 class RosterReceipt(Signable, frozen=True):

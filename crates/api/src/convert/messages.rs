@@ -144,7 +144,7 @@ structs! {
     Guardian { name, key }
     Wait { approved_ms, vetoes }
     Node { id, key, peer_address, client_address, zone }
-    SignedOrder { order, epoch_hash, deadline_ms, approvals }
+    SignedOrder { order, epoch_hash, deadline_ms, approvals, restore }
     Charter { nonce, shards, replicas, limits, fleet, nodes, retention_ms }
     RosterHistory { charter, fleet, orders, receipts }
     RosterReceipt { version, receipt }

@@ -85,7 +85,8 @@ impl Order {
 
 /// An order with the signatures collected for it so far.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
+#[schemars(rename = "SignedOrder")]
 pub struct SignedOrder {
     /// What is to be done.
     pub order: Order,
@@ -95,19 +96,25 @@ pub struct SignedOrder {
     pub deadline_ms: Millis,
     /// Their weight must meet that epoch's threshold.
     pub approvals: Vec<Endorsement>,
+    /// The id of the restore that made the fleet which is to take it. Every fleet that came from one
+    /// backup has the same epochs, so nothing else tells them apart.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restore: Option<Hash>,
 }
+crate::stored::in_json_or_stored_layout!(SignedOrder);
 
 impl SignedOrder {
     /// An order for a fleet that was never restored, with no approval yet.
     pub fn unsigned(order: Order, epoch_hash: Hash, deadline_ms: Millis) -> Self {
-        Self { order, epoch_hash, deadline_ms, approvals: Vec::new() }
+        Self { order, epoch_hash, deadline_ms, approvals: Vec::new(), restore: None }
     }
 
     /// What each approving member signs.
     pub fn message(&self) -> Vec<u8> {
         let body =
             Canonical::new("quorate/1/order-body").raw(&self.epoch_hash.0).number(self.deadline_ms);
-        Canonical::new("quorate/1/order").raw(&self.order.write(body).hash().0).finish()
+        let body = self.restore.iter().fold(self.order.write(body), |to, id| to.raw(&id.0));
+        Canonical::new("quorate/1/order").raw(&body.hash().0).finish()
     }
 
     /// Whether `fleet` gave this order. Admission has already checked each signature.

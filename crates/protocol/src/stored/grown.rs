@@ -1,12 +1,12 @@
-//! Configurations and links, which have gained optional fields since release 0.1.0.
+//! Configurations, links and orders, which have gained optional fields since release 0.1.0.
 //!
 //! A value without them must keep its bytes, which ledgers have digested. So the new fields hang on
-//! further cases of a tag that was already there.
+//! further cases of a tag that was already there, or on a length.
 
 use super::{Read, V1, Write, layouts};
-use crate::{Endorsement, Epoch, Member, Name, Proposal, Signed};
-use quorate_crypto::PublicKey;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use crate::{Endorsement, Epoch, Member, Name, Proposal, Signed, fleet};
+use quorate_crypto::{Hash, PublicKey};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use std::{collections::BTreeSet, sync::Arc};
 
 layouts! {
@@ -127,6 +127,37 @@ impl<const N: u8> Read<N> for crate::Link {
                 Self::Rotation { proposal, approvals, wait, activated_ms }
             }
         })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct SignedOrder {
+    #[serde(with = "V1")]
+    order: fleet::Order,
+    /// The epoch's hash, which has always had a length before it. Since version 4, a restore's id may follow.
+    hashes: Vec<u8>,
+    deadline_ms: u64,
+    #[serde(with = "V1")]
+    approvals: Vec<Endorsement>,
+}
+
+impl<const N: u8> Write<N> for fleet::SignedOrder {
+    fn write<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Self { order, epoch_hash, deadline_ms, approvals, restore } = self.clone();
+        let hashes = [epoch_hash].into_iter().chain(restore).flat_map(|hash| hash.0).collect();
+        SignedOrder { order, hashes, deadline_ms, approvals }.serialize(to)
+    }
+}
+
+impl<const N: u8> Read<N> for fleet::SignedOrder {
+    fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let SignedOrder { order, hashes, deadline_ms, approvals } = SignedOrder::deserialize(from)?;
+        let (epoch_hash, restore) = match hashes.as_chunks() {
+            (&[epoch], []) => (Hash(epoch), None),
+            (&[epoch, restore], []) => (Hash(epoch), Some(Hash(restore))),
+            _ => return Err(D::Error::invalid_length(hashes.len(), &"one hash or two")),
+        };
+        Ok(Self { order, epoch_hash, deadline_ms, approvals, restore })
     }
 }
 

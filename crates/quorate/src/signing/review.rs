@@ -90,7 +90,8 @@ fn title_and_details(item: &Signable) -> (String, String) {
             }
             (title, describe::rotation(epoch, next) + &wait)
         }
-        Act::Order { order: given, deadline_ms } => {
+        Act::Order { order: given, deadline_ms, restore } => {
+            facts.extend(restore.map(|id| ("restore", id.to_string())));
             facts.extend([
                 ("needs", format!("{} in epoch {number}", describe::quorum(epoch.config()))),
                 ("submit by", moment(*deadline_ms)),

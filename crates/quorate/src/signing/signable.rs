@@ -8,7 +8,7 @@ use crate::describe;
 use crate::exit::{unverified, usage};
 use crate::hindsight::Hindsight;
 use anyhow::Result;
-use quorate_crypto::PublicKey;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_keys::Signer;
 use quorate_protocol::fleet::{Order, SignedOrder};
 use quorate_protocol::reply::ProposalView;
@@ -64,6 +64,8 @@ pub enum Act {
     Order {
         order: Order,
         deadline_ms: Millis,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        restore: Option<Hash>,
     },
 }
 
@@ -261,7 +263,9 @@ impl Signable {
             Act::VoteOnProposal { choice, proposal } => {
                 vote(Subject::Proposal, proposal.body.id(), *choice)
             }
-            Act::Order { order, deadline_ms } => self.order(order, *deadline_ms).message(),
+            Act::Order { order, deadline_ms, restore } => {
+                self.order(order, *deadline_ms, *restore).message()
+            }
         }
     }
 
@@ -302,8 +306,8 @@ impl Signable {
             Act::VoteOnProposal { choice, proposal } => {
                 votes(Subject::Proposal, proposal.body.id(), *choice)
             }
-            Act::Order { order, deadline_ms } => {
-                vec![Request::Order(self.order(order, *deadline_ms).into())]
+            Act::Order { order, deadline_ms, restore } => {
+                vec![Request::Order(self.order(order, *deadline_ms, *restore).into())]
             }
         }
     }
@@ -337,9 +341,9 @@ impl Signable {
         }
     }
 
-    fn order(&self, order: &Order, deadline_ms: Millis) -> SignedOrder {
+    fn order(&self, order: &Order, deadline_ms: Millis, restore: Option<Hash>) -> SignedOrder {
         let (epoch_hash, approvals) = (self.epoch.hash(), self.signatures.clone());
-        SignedOrder { order: order.clone(), epoch_hash, deadline_ms, approvals }
+        SignedOrder { order: order.clone(), epoch_hash, deadline_ms, approvals, restore }
     }
 }
 

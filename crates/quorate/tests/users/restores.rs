@@ -5,10 +5,11 @@ use crate::desk::{Desk, ONE_NODE, treasury};
 use quorate_client::ClusterFile;
 use quorate_cluster::reserve_ports;
 use quorate_crypto::SecretKey;
-use quorate_protocol::fleet::SignedOrder;
+use quorate_protocol::fleet::{Order, SignedOrder};
 use quorate_protocol::proof::{Chain, TimeReceipt};
 use quorate_protocol::{
-    Choice, Endorsement, Failure, Id, Link, Proposal, Signed, Subject, Vote, Wait, checked,
+    Choice, Endorsement, Failure, Id, Link, MAX_EXACT_NUMBER, Proposal, Refusal, Signed, Subject,
+    Vote, Wait, checked,
 };
 use serde_json::Value;
 use std::{fs, sync::Arc};
@@ -321,25 +322,87 @@ fn an_executor_pays_nothing_that_it_held_for_a_freeze_which_a_restore_has_lost()
     assert!(!desk.path("paid").exists());
 }
 
-/// Whoever may read the drill can carry the order over, with no key.
+/// The orders that made the fleet's roster. The client has verified them.
+fn orders_of(desk: &Desk, dir: &str) -> Vec<Arc<SignedOrder>> {
+    let roster = async { connect(desk, dir).roster().await.unwrap() };
+    Runtime::new().unwrap().block_on(roster).0.orders.clone()
+}
+
+/// Whoever may read an order can carry it over, with no key, and can change what it says of its fleet.
+#[track_caller]
+fn assert_is_no_order_for(desk: &Desk, dir: &str, order: &SignedOrder) {
+    let restore = ClusterFile::load(desk.path(dir).join("cluster.toml")).unwrap().restore;
+    let refusal = |order| {
+        let answer =
+            Runtime::new().unwrap().block_on(async { connect(desk, dir).order(order).await });
+        let Err(Failure::Refused(refusal)) = answer else { panic!("{dir} says {answer:?}") };
+        refusal
+    };
+    assert!(refusal(order.clone()).to_string().contains("signed for another fleet"));
+    let relabelled = refusal(SignedOrder { restore, ..order.clone() });
+    assert!(matches!(relabelled, Refusal::BadSignature { .. }), "{relabelled}");
+}
+
+fn restore_beside<'a>(desk: &'a Desk, backup: &str, dir: &'static str) -> Stopper<'a> {
+    let stopper = Stopper(desk, dir);
+    desk.ok(&format!("quorate cluster restore --from {backup} --dir {dir}"));
+    desk.ok(&format!("quorate cluster up --dir {dir}"));
+    stopper
+}
+
+fn set_retention(desk: &Desk, dir: &str, span: &str) {
+    let how = format!("-k net/fleet/operator.key --yes --timeout 60s --cluster {dir}/cluster.toml");
+    desk.ok(&format!("quorate fleet retention {span} {how}"));
+}
+
 #[test]
-#[should_panic(expected = "open bug R5: the live fleet takes a drill's order")]
 fn an_order_that_was_given_to_a_drill_changes_nothing_on_the_live_fleet() {
     let desk = treasury(ONE_NODE);
-    let _stopper = Stopper(&desk, "restored");
     desk.ok(BACK_UP);
-    desk.ok("quorate cluster restore --from backup --dir restored");
-    desk.ok("quorate cluster up --dir restored");
-    desk.ok(&format!(
-        "{UNPINNED} fleet retention 1h -k net/fleet/operator.key --yes --timeout 60s"
-    ));
-    Runtime::new().unwrap().block_on(async {
-        let (history, _) = connect(&desk, "restored").roster().await.unwrap();
-        let live = connect(&desk, "net");
-        match live.order(SignedOrder::clone(&history.orders[0])).await {
-            Ok(_) => panic!("open bug R5: the live fleet takes a drill's order"),
-            Err(failure) => assert!(matches!(failure, Failure::Refused(_)), "{failure}"),
-        }
-        assert_eq!(live.network().await.unwrap().retention_ms, None);
-    });
+    let _stopper = restore_beside(&desk, "backup", "restored");
+    set_retention(&desk, "restored", "1h");
+    assert_is_no_order_for(&desk, "net", &orders_of(&desk, "restored")[0]);
+    assert_eq!(orders_of(&desk, "net"), []);
+}
+
+#[test]
+fn an_order_that_closes_the_proving_of_one_restore_leaves_another_on_hold() {
+    let desk = treasury(ONE_NODE);
+    desk.ok(BACK_UP);
+    let _stoppers = ["drill", "restored"].map(|dir| restore_beside(&desk, "backup", dir));
+    let drill = ClusterFile::load(desk.path("drill/cluster.toml")).unwrap();
+    let order =
+        SignedOrder::unsigned(Order::CloseProving {}, drill.fleet_genesis, MAX_EXACT_NUMBER);
+    let mut order = SignedOrder { restore: drill.restore, ..order };
+    order.approvals.push(Endorsement::new(&key(&desk, "net/fleet/operator.key"), &order.message()));
+    let close = async { connect(&desk, "drill").order(order.clone()).await.unwrap() };
+    Runtime::new().unwrap().block_on(close);
+    approve(&desk, "--cluster drill/cluster.toml");
+
+    assert_is_no_order_for(&desk, "restored", &order);
+    desk.exits(3, &format!("{UNPINNED} decision open treasury pay -k bob.key -y"), "nothing new");
+}
+
+#[test]
+fn a_fleet_that_was_restored_twice_keeps_the_orders_of_all_three_and_takes_only_its_own() {
+    let desk = treasury(ONE_NODE);
+    set_retention(&desk, "net", "90d");
+    desk.ok(BACK_UP);
+    let _first = restore_beside(&desk, "backup", "restored");
+    set_retention(&desk, "restored", "80d");
+    desk.ok(&format!("quorate fleet backup --out second {RESTORED}"));
+    let _second = restore_beside(&desk, "second", "again");
+    for dir in ["net", "restored"] {
+        set_retention(&desk, dir, "1h");
+        assert_is_no_order_for(&desk, "again", orders_of(&desk, dir).last().unwrap());
+    }
+    set_retention(&desk, "again", "70d");
+    desk.ok("quorate cluster down --dir again && quorate cluster up --dir again");
+    desk.ok("quorate fleet status --healthy --wait 120s --cluster again/cluster.toml");
+
+    let id = |dir| ClusterFile::load(desk.path(dir).join("cluster.toml")).unwrap().restore;
+    let orders = orders_of(&desk, "again");
+    let ids = Vec::from_iter(orders.iter().map(|it| it.restore));
+    assert_eq!(ids, [None, id("restored"), id("again")]);
+    assert_is_no_order_for(&desk, "restored", &orders[2]);
 }

@@ -245,10 +245,10 @@ async fn give(
     warnings: &str,
     how: &How,
 ) -> Result<()> {
-    let deadline_ms = now_ms() + how.life;
+    let (deadline_ms, restore) = (now_ms() + how.life, session.cluster()?.restore);
     let items = orders
         .into_iter()
-        .map(|order| Signable::new(fleet.clone(), Act::Order { order, deadline_ms }));
+        .map(|order| Signable::new(fleet.clone(), Act::Order { order, deadline_ms, restore }));
     match session.carry_out(items.collect(), warnings, &how.offline).await? {
         Some(results) => session.print_results(results),
         None => Ok(()),
