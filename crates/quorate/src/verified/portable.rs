@@ -6,6 +6,7 @@ use crate::exit::unverified;
 use crate::files::parse_json;
 use crate::session::Session;
 use anyhow::Result;
+use quorate_client::NodeEntry;
 use quorate_crypto::PublicKey;
 use quorate_protocol::Clearance;
 use quorate_protocol::fleet::RosterHistory;
@@ -58,9 +59,17 @@ impl Session {
         let file = self.cluster()?;
         let mut departed = BTreeSet::from_iter(file.retired_keys.iter().copied());
         if let Some(history) = self.pins.roster(file) {
-            let present = BTreeSet::from_iter(history.nodes().iter().map(|node| node.key));
-            let ever = BTreeSet::from_iter(history.entries().map(|node| node.key));
-            departed.extend(&ever - &present);
+            let present = BTreeMap::from_iter(history.nodes().iter().map(|it| (it.id, it.key)));
+            let listed = history.entries().map(|node| node.key);
+            departed.extend(listed.filter(|key| !present.values().any(|it| it == key)));
+            // A restored node's key is in no roster. It stands in for one that the file has retired.
+            let is_old =
+                |key| file.retired_keys.contains(key) || file.distrusted_keys.contains(key);
+            let has_left = |node: &&NodeEntry| match present.get(&node.id) {
+                Some(key) => *key != node.key && !is_old(key),
+                None => history.entries().any(|it| it.id == node.id),
+            };
+            departed.extend(file.nodes.iter().filter(has_left).map(|node| node.key));
         }
         Ok(departed)
     }

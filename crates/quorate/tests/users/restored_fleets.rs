@@ -316,26 +316,49 @@ fn a_new_node_of_a_restored_fleet_may_take_the_address_of_a_lost_one() {
     assert!(!said.contains("another node has its"), "open bug N8: {said}");
 }
 
-#[test]
-#[should_panic(expected = "open bug R1: ")]
-fn nothing_is_paid_on_the_receipt_of_a_restored_nodes_key_that_has_left() {
-    let desk = treasury(ONE_NODE);
+/// A payer is handed the file of a restored fleet, and hears of its roster only from the nodes.
+const PAYER: &str = "QUORATE_HOME=payer QUORATE_CLUSTER=handed-out.toml quorate";
+
+/// Restores an approval, and has `leave` take out the `$node` whose receipt a payer holds.
+fn assert_nothing_is_paid_on_the_receipt_after(nodes: u32, leave: &str) {
+    let desk = treasury(&format!("--nodes {nodes} --replicas 1 --shards 1 --threads 1"));
     let (id, genesis) =
         (approve(&desk, ""), desk.json("quorate committee show treasury")["genesis"].take());
     desk.json("quorate fleet backup --out backup");
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
-    let payer = "QUORATE_HOME=payer QUORATE_CLUSTER=handed-out.toml quorate";
-    desk.ok(&format!(
-        "cp restored/cluster.toml handed-out.toml && {payer} committee history treasury --out chain &&
-         {payer} decision certificate treasury {id} --out proof &&
-         quorate key generate new.key && {UNPINNED} fleet rekey 0 new.pub {OPERATOR} &&
-         quorate cluster down --dir restored && cp new.key restored/nodes/0/node.key &&
-         quorate cluster up --dir restored && {payer} committee show treasury"
-    ));
-    let (code, said) =
-        desk.run(&format!("{payer} verify --approved --genesis {genesis} chain proof"));
-    assert!(code != 0, "open bug R1: the receipt of a replaced key passes: {said}");
+    let fetch = format!(
+        "{PAYER} committee history treasury --out chain --timeout 60s &&
+         {PAYER} decision certificate treasury {id} --out proof --timeout 60s"
+    );
+    let verify = format!("{PAYER} verify --approved --genesis {genesis} chain proof");
+    let file = ClusterFile::load(desk.path("restored/cluster.toml")).unwrap();
+    desk.write("handed-out.toml", file.to_toml());
+    // An order that names no node leaves every stand-in in its place.
+    desk.ok(&format!("{UNPINNED} fleet retention 90d {OPERATOR} --timeout 60s"));
+    desk.ok(&format!("{fetch} && {verify}"));
+
+    let proof: Value = serde_json::from_str(&desk.read("proof")).unwrap();
+    let signer = file.nodes.iter().find(|it| proof["receipt"]["key"] == it.key.to_string());
+    desk.ok(&format!("cp -a net/fleet restored/ && node={} && {leave}", signer.unwrap().id));
+    desk.ok(&format!("{PAYER} committee show treasury --timeout 60s"));
+    desk.exits(6, &verify, "has left the fleet");
+    desk.ok(&format!("rm chain proof && {fetch} && {verify}"));
+}
+
+#[test]
+fn nothing_is_paid_on_the_receipt_of_a_restored_nodes_key_that_has_left() {
+    let rekey = format!(
+        "quorate key generate new.key && {UNPINNED} fleet rekey $node new.pub {OPERATOR} &&
+         quorate cluster down --dir restored && cp new.key restored/nodes/$node/node.key &&
+         quorate cluster up --dir restored"
+    );
+    assert_nothing_is_paid_on_the_receipt_after(1, &rekey);
+}
+
+#[test]
+fn nothing_is_paid_on_the_receipt_of_a_restored_node_that_was_removed() {
+    assert_nothing_is_paid_on_the_receipt_after(3, "quorate cluster remove --dir restored $node");
 }
 
 #[test]
