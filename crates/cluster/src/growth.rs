@@ -202,7 +202,7 @@ impl LocalCluster {
     }
 
     /// Returns once the change is complete, and every node that runs here and stays is ready.
-    fn change_roster(&self, put: Vec<Node>, mut remove: Vec<NodeId>) -> Result<()> {
+    fn change_roster(&self, mut put: Vec<Node>, mut remove: Vec<NodeId>) -> Result<()> {
         let network = ask(&self.dir, PATIENCE, async |client| client.fleet().await)??.network;
         let joining = put.iter().map(|node| node.id);
         let mut staying = Vec::from_iter(self.running().into_iter().chain(joining));
@@ -211,6 +211,8 @@ impl LocalCluster {
         staying.retain(|id| *id < network.next_node || put.iter().any(|node| node.id == *id));
         // The committee may have voted some out already, or never in.
         remove.retain(|id| network.nodes.iter().any(|node| node.id == *id));
+        let (history, _) = ask(&self.dir, PATIENCE, async |client| Ok(client.roster().await))???;
+        put.extend(history.stand_ins_to_list(&put, &network.nodes));
         let from_version = network.roster_version;
         let version = match put.is_empty() && remove.is_empty() {
             true => from_version,

@@ -42,6 +42,9 @@ fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<(), Failure> 
     // The shard says whether it is done already, or what is wrong with it.
     let Ok(new) = old.apply(order) else { return Ok(()) };
     let real = |node: &Node| host.settings.stand_ins.resolve(node).clone();
+    // The roster keeps its own entries apart, but does not know the stand-ins.
+    let serving = Vec::from_iter(new.nodes().iter().map(real));
+    Roster::check_nodes(&serving, host.settings.charter.replicas).map_err(Refusal::order)?;
     // Such a node is cut off as soon as the order is witnessed, in every roster.
     let must_restart = |node: NodeId| {
         let (before, after) = (old.node(node).map(real), new.node(node).map(real));

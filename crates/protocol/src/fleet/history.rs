@@ -90,6 +90,17 @@ impl RosterHistory {
         nodes.into_values().cloned().collect()
     }
 
+    /// What an order must put as well, if it is to put `joining`. `serving` is the fleet's own map.
+    ///
+    /// The roster of a restored fleet lists the lost nodes, and so keeps their addresses taken. An
+    /// order that wants one lists their stand-ins instead.
+    pub fn stand_ins_to_list(&self, joining: &[Node], serving: &[Node]) -> Vec<Node> {
+        let lost = Vec::from_iter(self.nodes().into_iter().filter(|it| !serving.contains(it)));
+        let is_wanted = |old: &Node| joining.iter().any(|it| it.peer_address == old.peer_address);
+        let stand_ins = serving.iter().filter(|it| lost.iter().any(|old| old.id == it.id));
+        if lost.iter().any(is_wanted) { stand_ins.cloned().collect() } else { Vec::new() }
+    }
+
     /// Whether the charter lists a node with this key.
     pub fn is_founder(&self, key: &PublicKey) -> bool {
         self.charter.nodes.iter().any(|node| node.key == *key)

@@ -302,18 +302,31 @@ fn a_node_with_very_many_shards_reports_them_all_and_is_backed_up() {
 }
 
 #[test]
-#[should_panic(expected = "open bug N8: ")]
-fn a_new_node_of_a_restored_fleet_may_take_the_address_of_a_lost_one() {
+fn a_new_node_of_a_restored_fleet_may_take_the_address_of_a_lost_one_and_not_that_of_a_stand_in() {
     let desk = treasury(ONE_NODE);
     desk.json("quorate fleet backup --out backup");
-    let _stopper = lose_and_restore(&desk);
-    desk.ok("quorate cluster prepare --dir restored --nodes 1");
+    let _stopper = Stopper(&desk, "restored");
+    desk.ok("quorate cluster restore --from backup --dir restored");
+    desk.ok(
+        "quorate cluster up --dir restored && quorate cluster prepare --dir restored --nodes 1",
+    );
     let address = |nodes: &Value| nodes[0]["peer_address"].as_str().unwrap().to_owned();
     let lost = address(&manifest(&desk, "backup")["network"]["nodes"]);
+    let stand_in = address(&desk.json(&format!("{UNPINNED} fleet nodes"))["nodes"]);
     let own = address(&serde_json::from_str(&desk.read("restored/joining.json")).unwrap());
-    desk.write("joining.json", desk.read("restored/joining.json").replace(&own, &lost));
-    let (_, said) = desk.run(&format!("{UNPINNED} fleet add joining.json {OPERATOR} --timeout 5s"));
-    assert!(!said.contains("another node has its"), "open bug N8: {said}");
+    let add = |at: &str| {
+        desk.write("joining.json", desk.read("restored/joining.json").replace(&own, at));
+        format!("{UNPINNED} fleet add joining.json {OPERATOR} --timeout 60s")
+    };
+    desk.exits(3, &add(&stand_in), "another node has its");
+
+    desk.ok("quorate cluster down --dir net");
+    desk.ok(&format!("sed -i s/{own}/{lost}/ restored/nodes/1/node.toml"));
+    LocalCluster::open(BINARY.as_ref(), &desk.path("restored")).unwrap().start(1).unwrap();
+    desk.ok(&add(&lost));
+    desk.ok(&format!("{HEALTHY} {RESTORED}"));
+    let nodes = desk.json(&format!("{UNPINNED} fleet nodes"))["nodes"].take();
+    assert_eq!([&nodes[0]["peer_address"], &nodes[1]["peer_address"]], [&stand_in, &lost]);
 }
 
 /// A payer is handed the file of a restored fleet, and hears of its roster only from the nodes.

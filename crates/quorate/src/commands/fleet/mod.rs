@@ -13,6 +13,7 @@ use crate::describe::numbered;
 use crate::exit::{failure, usage};
 use crate::session::{IN_FLIGHT, Session};
 use crate::signing::{Act, Offline, Signable};
+use crate::verified::chain_error;
 use crate::{edits, files, terminal};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
@@ -134,11 +135,15 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         Command::Add { files, how } => {
             let lists: Vec<Vec<Node>> =
                 files.iter().map(|path| files::read_json(path)).collect::<Result<_>>()?;
-            let (network, put) = (current_network(session).await?, lists.concat());
+            let (network, mut put) = (current_network(session).await?, lists.concat());
             if let Some(node) = put.iter().find(|node| node.id < network.next_node) {
                 let (id, next) = (node.id, network.next_node);
                 return Err(usage(format!("the number {id} is taken; new nodes start at {next}")));
             }
+            let (history, trust) = client.roster().await.map_err(chain_error)?;
+            // The map is one node's word, and must bring in no key.
+            let stand_ins = history.stand_ins_to_list(&put, &network.nodes);
+            put.extend(stand_ins.into_iter().filter(|node| trust.accepts(&node.key)));
             change_roster(session, &network, put, Vec::new(), &how).await
         }
         Command::Remove { nodes, how } => {
