@@ -15,6 +15,11 @@ _COMMANDS = {
     "show a committee that was not proved": (Rule.PROVING, False),
 }
 """By purpose: the rule, and whether the command must succeed."""
+_REASONS = {
+    "prove a chain that the restored fleet has left": "has another epoch",
+    "prove a chain once proving is closed": "takes no more proofs",
+}
+"""What a refusal must say, where another would come even if the rule were not kept."""
 _NOT_REFUSALS = (2, 101)
 """The exit codes of a misused command and of a panic."""
 
@@ -23,7 +28,8 @@ def check(record: Record, findings: Findings) -> None:
     for command in record.commands:
         rule, succeeds = _COMMANDS[command.purpose]
         holds = (command.exit_code == 0) == succeeds and command.exit_code not in _NOT_REFUSALS
-        findings.expect(rule, holds, command)
+        reason = _REASONS.get(command.purpose, "")
+        findings.expect(rule, holds and reason in command.output, command)
     for outage in record.outages:
         findings.expect(Rule.OUTAGE_NAMED, outage.named == outage.absent, outage)
         for call in record.calls:

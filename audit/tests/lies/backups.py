@@ -3,7 +3,7 @@
 from quorate_audit import wire
 from quorate_audit.checks.history import History
 from quorate_audit.checks.rules import Rule
-from quorate_audit.record import Call
+from quorate_audit.record import Call, Command
 
 from . import breaks, done, ended, refuse
 from .core import accept, last
@@ -64,3 +64,9 @@ def history_hides_the_restore(history: History) -> None:
 @breaks(Rule.BACKUP_GAP, "backups")
 def feed_hides_the_restore(history: History) -> None:
     loss_is_called_a_restart(history)
+
+
+@breaks(Rule.PROVING, "backups")
+def rival_chain_is_refused_only_as_too_late(history: History) -> None:
+    purpose = "prove a chain that the restored fleet has left"
+    history.record.commands.append(Command(purpose, 0, 3, "this fleet takes no more proofs"))

@@ -92,6 +92,12 @@ pub fn remove_carol(desk: &Desk, committee: &str) {
     desk.ok(&format!("quorate committee history {committee} --out {committee}.json"));
 }
 
+pub fn hand_the_fleet_to_dana(desk: &Desk) {
+    let rekey = "quorate rotation propose fleet --rekey operator=dana.pub --approve";
+    let id = desk.id(&format!("{rekey} -k net/fleet/operator.key"));
+    desk.json(&format!("quorate rotation consent fleet {id} -k dana.key"));
+}
+
 /// Lets the fleet that was restored into `dir` take new requests.
 pub fn close_proving(desk: &Desk, dir: &str) {
     desk.json(&format!(
@@ -191,7 +197,7 @@ fn a_backup_under_load_outlives_every_node() {
     let theft = format!("{UNPINNED} decision open vault theft -k carol.key -y");
     desk.exits(3, &theft, "takes nothing new");
     desk.follow(PAGE, "Proving a later epoch");
-    assert!(!desk.exits(3, &theft, "").contains("takes nothing new"));
+    desk.exits(3, &format!("{theft} --json"), "not_an_opener");
 
     approve(&desk, RESTORED);
     desk.ok("mv keys restored/fleet && quorate cluster grow --dir restored --nodes 1");

@@ -1,6 +1,9 @@
 //! What a restored fleet holds, and who is taken for one of its own.
 
-use crate::backup::{RESTORED, Stopper, UNPINNED, approve, close_proving, connect, remove_carol};
+use crate::backup::{
+    RESTORED, Stopper, UNPINNED, approve, close_proving, connect, hand_the_fleet_to_dana,
+    remove_carol,
+};
 use crate::desk::{BINARY, Desk, ONE_NODE, treasury};
 use crate::restores::{fleet_file, lose_and_restore, with_a_vote_added};
 use quorate_client::ClusterFile;
@@ -132,9 +135,7 @@ fn a_restored_fleet_takes_its_first_order_from_the_fleet_committee_of_its_chain(
     let desk = Desk::with_cluster("--nodes 3 --shards 2 --threads 1", &["dana"]);
     let _stopper = Stopper(&desk, "restored");
     desk.json("quorate fleet backup --out backup");
-    let rekey = "quorate rotation propose fleet --rekey operator=dana.pub --approve";
-    let id = desk.id(&format!("{rekey} -k net/fleet/operator.key"));
-    desk.json(&format!("quorate rotation consent fleet {id} -k dana.key"));
+    hand_the_fleet_to_dana(&desk);
     desk.ok("quorate committee history fleet --out fleet.json && quorate cluster down --dir net");
     desk.ok("quorate cluster restore --from backup --dir restored --chain fleet.json");
     start_without(&desk, 2);

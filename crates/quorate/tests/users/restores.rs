@@ -1,6 +1,8 @@
 //! Neither a restore nor a new node opens a door that the fleet had shut.
 
-use crate::backup::{RESTORED, Stopper, UNPINNED, approve, connect, remove_carol};
+use crate::backup::{
+    RESTORED, Stopper, UNPINNED, approve, connect, hand_the_fleet_to_dana, remove_carol,
+};
 use crate::desk::{Desk, ONE_NODE, treasury};
 use quorate_client::ClusterFile;
 use quorate_cluster::reserve_ports;
@@ -116,6 +118,30 @@ fn a_rival_chain_is_refused_however_far_the_restored_committee_has_gone() {
             "{UNPINNED} rotation propose treasury {change} --approve -k alice.key -k bob.key"
         ));
         desk.exits(3, &format!("{UNPINNED} committee prove treasury.json"), "another epoch 2");
+    }
+}
+
+/// Only the fleet committee opens anything on a fleet that is on hold.
+#[test]
+fn a_proof_interrupts_what_a_removed_key_has_opened_on_the_restored_fleet() {
+    let operator = "net/fleet/operator.key";
+    for (has_id, committee, removed) in
+        [(false, "treasury", "carol.key"), (true, "fleet", operator)]
+    {
+        let desk = treasury(ONE_NODE);
+        desk.json(BACK_UP);
+        remove_carol(&desk, "treasury");
+        hand_the_fleet_to_dana(&desk);
+        desk.ok("quorate committee history fleet --out fleet.json");
+        let _stopper =
+            if has_id { lose_and_restore(&desk) } else { lose_and_restore_without_an_id(&desk) };
+        let theft = format!("{UNPINNED} decision open {committee} theft -k {removed}");
+        let stolen = desk.id(&theft);
+        let show = format!("{UNPINNED} decision show {committee} {stolen}");
+        assert_eq!(desk.json(&show)["outcome"], "open");
+        desk.ok(&format!("{UNPINNED} committee prove {committee}.json"));
+        assert_eq!(desk.json(&show)["outcome"], "interrupted");
+        desk.exits(3, &format!("{theft} --yes --json"), "not_an_opener");
     }
 }
 
