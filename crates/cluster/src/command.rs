@@ -82,6 +82,10 @@ enum Command {
         /// A TOML file that lists machines to restore to [default: this one]
         #[arg(long, value_name = "FILE")]
         fleet: Option<PathBuf>,
+        /// Close proving now, if the fleet committee cannot; the old fleet must be off for good, and
+        /// every later chain be given to --chain
+        #[arg(long)]
+        close_proving: bool,
     },
     /// Add nodes to a local cluster, and wait until the shards have spread over them
     Grow {
@@ -196,8 +200,9 @@ pub fn run(args: Args) -> Result<()> {
             let order = format!("quorate fleet add {}", list.display());
             format!("Prepared nodes {ids:?}.\n{advice}\nThen have them voted in: {order}")
         }
-        Command::Restore { from, at: At { dir }, chain, fleet } => {
-            let restored = crate::backup::restore(&from, &dir, &chain, fleet.as_deref())?;
+        Command::Restore { from, at: At { dir }, chain, fleet, close_proving } => {
+            let restored =
+                crate::backup::restore(&from, &dir, &chain, fleet.as_deref(), close_proving)?;
             let local = || format!("Start it with: quorate cluster up --dir {}", dir.display());
             let (start, file) =
                 (fleet.map_or_else(local, |_| copy_advice(&dir)), dir.join(CLUSTER_FILE));

@@ -32,11 +32,15 @@ type Later = BTreeMap<Name, Vec<Arc<Link>>>;
 
 /// Writes a local cluster into `out`, or with a `fleet` file a directory for each machine. Returns
 /// what to tell the operator. On an error, `out` is as it was.
+///
+/// The fleet committee's keys may be gone, and nothing else could then lift the hold. So whoever
+/// restores, and has every new node's key anyway, may `close_proving` in its place.
 pub fn restore(
     from: &Path,
     out: &Path,
     chains: &[PathBuf],
     fleet: Option<&Path>,
+    close_proving: bool,
 ) -> Result<String> {
     let is_vacant = fs::read_dir(out).map_or(!out.exists(), |mut it| it.next().is_none());
     ensure!(is_vacant, "{} is not empty", out.display());
@@ -51,7 +55,7 @@ pub fn restore(
     let parent = std::path::absolute(out)?.with_file_name("");
     fs::create_dir_all(&parent)?;
     let draft = tempfile::tempdir_in(&parent)?;
-    let homes = write_nodes(&manifest, draft.path(), fleet)?;
+    let homes = write_nodes(&manifest, draft.path(), fleet, close_proving)?;
     let data = |id: &NodeId| node_dir(&homes[id], *id).join(NODE_DATA);
 
     // Each source first gets its own files back. That is one replica of every shard.
@@ -128,7 +132,7 @@ pub fn restore(
     rustix::fs::syncfs(File::open(draft.path())?)?;
     fs::rename(draft.keep(), out)?;
     File::open(parent)?.sync_all()?;
-    Ok(report(&manifest, &later))
+    Ok(report(&manifest, &later, close_proving))
 }
 
 fn copy_files(
@@ -182,15 +186,17 @@ fn write_nodes(
     manifest: &Manifest,
     out: &Path,
     fleet: Option<&Path>,
+    has_closed_proving: bool,
 ) -> Result<BTreeMap<NodeId, PathBuf>> {
     let (charter, mut homes) = (&manifest.roster.charter, BTreeMap::new());
     let restore = Hash(rand::random());
+    let empty = StandIns { restore: Some(restore), has_closed_proving, ..StandIns::default() };
     let nodes = if let Some(path) = fleet {
         let fleet: FleetFile = read_toml(path)?;
         let mut machines = fleet.newcomers(path, 0)?;
         machines::nodes(&machines, &[])?;
         let newcomers = machines.iter_mut().flat_map(|(_, newcomers)| newcomers).collect();
-        let nodes = stand_in(manifest, restore, newcomers, machines::cluster_file(charter), out)?;
+        let nodes = stand_in(manifest, empty, newcomers, machines::cluster_file(charter), out)?;
         let access = Access::with_new_token(manifest.access.clone(), out)?;
         machines::write_with_new_authority(&fleet, &machines, charter, &access, out)?;
         for (host, newcomers) in &machines {
@@ -206,7 +212,7 @@ fn write_nodes(
             access.write(out)?;
             (clients.token_file, template) = (Some(TOKEN.into()), access.config());
         }
-        let nodes = stand_in(manifest, restore, newcomers.iter_mut().collect(), clients, out)?;
+        let nodes = stand_in(manifest, empty, newcomers.iter_mut().collect(), clients, out)?;
         newcomers.iter().try_for_each(|it| it.write(out, &template))?;
         homes.extend(nodes.iter().map(|node| (node.id, out.to_owned())));
         nodes
@@ -223,7 +229,7 @@ fn write_nodes(
 /// Gives the newcomers the roster's numbers and zones, in order, and writes the files that say so.
 fn stand_in(
     manifest: &Manifest,
-    restore: Hash,
+    mut stand_ins: StandIns,
     newcomers: Vec<&mut Newcomer>,
     mut clients: ClusterFile,
     out: &Path,
@@ -235,10 +241,7 @@ fn stand_in(
     let running = network.nodes.iter().filter(|node| !network.written_off.contains(&node.id));
     let earlier = Trust { nodes: running.map(|node| node.key).collect(), ..trust.clone() };
     let gone = (0..network.next_node).filter(|id| network.nodes.iter().all(|it| it.id != *id));
-    let gone = gone.collect();
-    let (restore, earlier) = (Some(restore), Some(earlier));
-    let mut stand_ins =
-        StandIns { restore, nodes: BTreeMap::new(), earlier, gone, has_closed_proving: false };
+    (stand_ins.earlier, stand_ins.gone) = (Some(earlier), gone.collect());
     let known = roster.entries().chain(&network.nodes).map(|node| &node.key);
     let known = BTreeSet::from_iter(known.chain(&trust.nodes).chain(&trust.distrusted));
     for (Newcomer { node, .. }, old) in newcomers.into_iter().zip(&network.nodes) {
@@ -250,7 +253,7 @@ fn stand_in(
     }
     let nodes = Vec::from_iter(stand_ins.nodes.values().map(|it| it.node.clone()));
     (clients.nodes, clients.distrusted_keys) = (Vec::new(), trust.distrusted.clone());
-    clients.restore = restore;
+    clients.restore = stand_ins.restore;
     clients.add_nodes(&nodes);
     clients.retire(trust.nodes.iter().copied());
     files::write(&out.join(CLUSTER_FILE), &clients.to_toml())?;
@@ -259,7 +262,7 @@ fn stand_in(
     files::write_json(&out.join(STAND_INS), &stand_ins).map(|()| nodes)
 }
 
-fn report(manifest: &Manifest, later: &Later) -> String {
+fn report(manifest: &Manifest, later: &Later, has_closed_proving: bool) -> String {
     let taken = SystemTime::UNIX_EPOCH + std::time::Duration::from_millis(manifest.taken_ms);
     let mut text = format!(
         "Restored network {} as of {}, on {} new nodes.\n",
@@ -278,8 +281,14 @@ fn report(manifest: &Manifest, later: &Later) -> String {
     for name in named.filter(|name| name.as_str() != quorate_server::DEFAULT_CREDENTIAL) {
         text += &format!("  the credential {name} has a new token, in {TOKENS}/{name}\n");
     }
-    text + "Decisions and proposals that had not ended by then read `interrupted`.\n\
-        Any other committee that rotated since is back at its old epoch, removed keys included. So the \
-        fleet takes nothing new yet. Give each later chain to `quorate committee prove`, make sure that \
-        the old fleet is off for good, and then have the fleet committee run `quorate fleet close-proving`."
+    text += "Decisions and proposals that had not ended by then read `interrupted`.\n\
+        Any other committee that rotated since is back at its old epoch, removed keys included. ";
+    text + if has_closed_proving {
+        "Proving is closed, so the fleet takes new requests from its first start. Start it only once the \
+        old fleet is off for good."
+    } else {
+        "So the fleet takes nothing new yet. Give each later chain to `quorate committee prove`, make sure \
+        that the old fleet is off for good, and then have the fleet committee run `quorate fleet close-proving`. \
+        If its keys are gone, restore again with --close-proving."
+    }
 }

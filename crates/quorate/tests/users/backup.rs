@@ -205,6 +205,26 @@ fn a_backup_under_load_outlives_every_node() {
 }
 
 #[test]
+fn a_fleet_whose_committee_has_lost_its_keys_and_its_chain_is_restored_to_serve() {
+    let desk = treasury(ONE_NODE);
+    let _stopper = Stopper(&desk, "restored");
+    desk.json("quorate fleet backup --out backup");
+    hand_the_fleet_to_dana(&desk);
+    remove_carol(&desk, "treasury");
+    desk.ok("quorate cluster down --dir net && rm -r net");
+    desk.follow(PAGE, "Without the fleet committee's keys");
+
+    approve(&desk, RESTORED);
+    let theft = format!("{UNPINNED} decision open treasury theft -k carol.key --yes --json");
+    desk.exits(3, &theft, "not_an_opener");
+    let history =
+        async { connect(&desk, "restored").history("treasury".parse().unwrap(), None, 1).await };
+    let gaps = Runtime::new().unwrap().block_on(history).unwrap().gaps;
+    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    assert!(gaps.iter().all(|gap| gap.until_ms < now_ms + 60_000), "{gaps:?}");
+}
+
+#[test]
 fn damage_is_found_and_a_second_backup_copies_only_what_is_new() {
     let desk = treasury(ONE_NODE);
     approve(&desk, "");
