@@ -266,11 +266,15 @@ fn is_majority(replicas: &[NodeId], counts: impl Fn(&NodeId) -> bool) -> bool {
 
 fn write_off_warning(network: &NetworkView, nodes: &[NodeId]) -> String {
     let gone: BTreeSet<_> = network.written_off.iter().chain(nodes).collect();
-    let (mut lost, mut bare) = (Vec::new(), Vec::new());
+    let (mut lost, mut moving, mut bare) = (Vec::new(), Vec::new(), Vec::new());
+    let usual = network.replicas as usize;
     for (shard, view) in (0..).zip(&network.shards) {
         let left = view.replicas.iter().filter(|node| !gone.contains(node)).count();
         if !view.replicas.iter().any(|node| nodes.contains(node)) {
             continue;
+        } else if view.replicas.len() > usual && view.replicas.len() - left > usual / 2 {
+            // These are the old voters and the new together, and either set will do.
+            moving.push(shard);
         } else if is_majority(&view.replicas, |node| gone.contains(node)) {
             lost.push(shard);
         } else if left == view.replicas.len() / 2 + 1 {
@@ -282,6 +286,12 @@ fn write_off_warning(network: &NetworkView, nodes: &[NodeId]) -> String {
         text += &format!(
             "WARNING: this costs {} the majority. Only a rebuild helps then, and it loses the decisions.\n",
             numbered("shard", &lost)
+        );
+    }
+    if !moving.is_empty() {
+        text += &format!(
+            "WARNING: this may cost {} the majority in the middle of a move. If both the old replicas and the new lose theirs, only a rebuild helps.\n",
+            numbered("shard", &moving)
         );
     }
     if !bare.is_empty() {
@@ -318,4 +328,23 @@ impl Session {
             numbered("node", &alive)
         ))))
     }
+}
+
+#[test]
+fn a_write_off_warns_of_a_moving_shard_though_half_of_all_its_replicas_are_left() {
+    let shard =
+        quorate_protocol::reply::ShardView { lineage: 0, lost: false, replicas: vec![0, 1, 2, 3] };
+    let network = NetworkView {
+        network: quorate_crypto::Hash::ZERO,
+        limits: Default::default(),
+        retention_ms: None,
+        replicas: 3,
+        roster_version: 0,
+        next_node: 4,
+        nodes: Vec::new(),
+        written_off: Vec::new(),
+        shards: vec![shard],
+    };
+    let warns = |nodes| write_off_warning(&network, nodes).contains("in the middle of a move");
+    assert!(warns(&[0, 1]) && !warns(&[0]));
 }
