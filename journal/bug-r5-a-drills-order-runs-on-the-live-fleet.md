@@ -1,4 +1,4 @@
-# R5: An order given to a drill runs on the live fleet (open)
+# R5: An order given to a drill runs on the live fleet
 
 **Found by** a tester of this release's fixes, a model that did not write them. It is what is left of O6.
 
@@ -7,8 +7,12 @@ went from for ever to one hour. 2 of 2 runs, on fleets without tokens. Once, a `
 
 **Cause.** `SignedOrder::message` binds the fleet committee's epoch and a deadline, but not the restore's id.
 
-**Fix.** None was tried, for lack of time: binding the id changes signed bytes. docs/backup.md now warns of it, which is no fix.
+**Fix.** An order has an optional `restore`, which its members sign. The node where it enters refuses any but its own fleet's. Replicas do not check it, since a restored log holds the
+orders of the fleets before it. Without one, an order has the signed bytes, JSON and stored bytes that it had: the stored id hangs on the length of the epoch's hash.
 
-**Test.** `restores::an_order_that_was_given_to_a_drill_changes_nothing_on_the_live_fleet` is expected to fail. No test covers `close-proving` between two restores.
+**Tests.** In `restores`: `an_order_that_was_given_to_a_drill_changes_nothing_on_the_live_fleet`, `an_order_that_closes_the_proving_of_one_restore_leaves_another_on_hold` and
+`a_fleet_that_was_restored_twice_keeps_the_orders_of_all_three_and_takes_only_its_own`. `vectors/rosters.json` has three new cases, for Python too. No earlier vector changed, and `formats` reads each release's orders.
 
-**Cost.** None.
+**Cost.** An order file must be made with the `cluster.toml` of the fleet that is to take it. A verifier of one's own must know the field to read a restored fleet's roster.
+
+**What is left.** A fleet that 0.3.0 restored has no id, so it and the fleet that it came from still take each other's orders. A new restore of its backup gives it one.
