@@ -13,7 +13,7 @@ use quorate_protocol::{Failure, NodeId, Refusal, Request, Unknown};
 const LEAST_NODES_TO_SPARE_ONE: usize = 3;
 
 /// Whether this is a change of roster that has entered here, and has yet to be [passed](pass_on).
-pub(crate) fn awaits_survey(Pending { caller, request }: &Pending) -> bool {
+pub(crate) fn awaits_survey(Pending { caller, request, .. }: &Pending) -> bool {
     matches!(&**request, Request::Order(it) if matches!(it.order, Order::ChangeRoster { .. }))
         && matches!(caller.origin, Origin::Client(_))
         && !caller.is_surveyed
