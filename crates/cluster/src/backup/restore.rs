@@ -240,7 +240,8 @@ fn stand_in(
     // Only these ran after the backup. A node that had left cannot know of a later epoch.
     let running = network.nodes.iter().filter(|node| !network.written_off.contains(&node.id));
     let earlier = Trust { nodes: running.map(|node| node.key).collect(), ..trust.clone() };
-    let gone = (0..network.next_node).filter(|id| network.nodes.iter().all(|it| it.id != *id));
+    let listed = roster.entries().map(|node| node.id);
+    let gone = listed.filter(|id| network.nodes.iter().all(|it| it.id != *id));
     (stand_ins.earlier, stand_ins.gone) = (Some(earlier), gone.collect());
     let known = roster.entries().chain(&network.nodes).map(|node| &node.key);
     let known = BTreeSet::from_iter(known.chain(&trust.nodes).chain(&trust.distrusted));
