@@ -366,7 +366,7 @@ fn assert_is_no_order_for(desk: &Desk, dir: &str, order: &SignedOrder) {
     };
     assert!(refusal(order.clone()).to_string().contains("signed for another fleet"));
     let relabelled = refusal(SignedOrder { restore, ..order.clone() });
-    assert!(matches!(relabelled, Refusal::BadSignature { .. }), "{relabelled}");
+    assert_eq!(relabelled, Refusal::BadSignature);
 }
 
 fn restore_beside<'a>(desk: &'a Desk, backup: &str, dir: &'static str) -> Stopper<'a> {
