@@ -11,7 +11,7 @@ Both are needed. The model takes twice the roofline, because a node that sleeps 
 
 ## A decision at the peak
 
-µs over five nodes, on five 8-core machines with IFMA, in four runs in turn. `fb0fe96` is the start of the work on speed for 0.4.0.
+µs over five nodes, on five 8-core machines with IFMA, in four runs in turn. `fb0fe96` is the start of the work on speed for 0.4.0. It and `72d8b2a` are not in the history: `b6cdb87` holds that work as one commit.
 
 | | Roofline | Model | 0.3.0 | `fb0fe96` | Over the model |
 |---|---:|---:|---:|---:|---:|

@@ -5,6 +5,7 @@
 
 use crate::World;
 use crate::faults::Hosts;
+use quorate_core::Metrics;
 use quorate_protocol::{NodeId, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,8 +32,10 @@ impl Stalls {
         let now = world.now();
         for id in world.ids() {
             let metrics = world.metrics(id).filter(|_| world.is_sound(id));
+            // A low disk is no excuse until it takes no more writes.
+            let is_full = |it: &Metrics| it.disk_low && it.unready == Some("disk_stalled");
             let metrics =
-                metrics.filter(|it| !it.disk_low && it.health.damaged == 0 && !it.removed);
+                metrics.filter(|it| !is_full(it) && it.health.damaged == 0 && !it.removed);
             let [unsound, unsure] =
                 [&mut self.unsound, &mut self.unsure].map(|seen| seen.entry(id).or_insert(now));
             if metrics.is_none() {
