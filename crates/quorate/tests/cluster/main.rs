@@ -5,6 +5,7 @@ mod cutoffs;
 mod damage;
 mod harness;
 mod inboxes;
+mod keys;
 #[cfg(feature = "outside-tools")]
 mod monitoring;
 mod orders;
@@ -19,7 +20,6 @@ mod sweeps;
 mod tenants;
 
 use harness::{Network, run, until};
-use quorate_crypto::{Algorithm, SecretKey};
 use quorate_protocol::Request;
 use quorate_protocol::fleet::Order;
 use std::fs;
@@ -144,26 +144,6 @@ fn a_cluster_grows_and_shrinks_until_no_founder_is_left() {
 
     network.kill(network.cluster.ids());
     network.heal();
-    network.check(&committees);
-}
-
-#[test]
-fn a_node_comes_back_under_a_new_key() {
-    let network = Network::up(3, 3);
-    let mut committees = network.found_committees();
-    let key = SecretKey::generate(Algorithm::Ed25519);
-    let mut node = network.cluster.charter().nodes[0].clone();
-    node.key = key.public_key();
-    network.cluster.stop(0).unwrap();
-    let home = network.dir.path().join("nodes/0");
-    ["node.key", "node.pub"].into_iter().for_each(|old| fs::remove_file(home.join(old)).unwrap());
-    quorate_keys::write_secret_key(home.join("node.key"), &key, None).unwrap();
-    let order = Order::ChangeRoster { from_version: 0, put: vec![node], remove: Vec::new() };
-    network.cluster.order(order).unwrap();
-
-    network.heal();
-    network.kill([1]);
-    network.work(&mut committees);
     network.check(&committees);
 }
 
