@@ -12,6 +12,16 @@ generation 0, and an old open ran again.
 **Test.** `data_dir::tests::a_node_that_has_only_waited_has_lost_nothing_and_is_not_marked_again` has both cases. They were added with the fix; the tester's script showed
 the failure.
 
-**Cost.** None.
+## Two more ways
 
-**Left, by reading.** If the list of peers cannot be saved, the mark is written all the same. No tester has tried this fix.
+The next tester hid the loss again, 3 times of 3 each, with every disk of the fleet lost.
+
+| Way | Cause | Fix |
+|---|---|---|
+| `witness/` held `lost+found` | Any entry counted as a file of the store | Only a name that the store gives counts |
+| The list of peers was on a full disk at the first start | The failure was a warning, and the start then hid the loss | That start is refused |
+
+I had seen the second by reading, and left it. The test above now has a stray folder, and `known_peers::a_start_is_refused_if_it_would_hide_a_loss_that_cannot_be_saved` has the
+full disk. Both failed before the fix.
+
+**Cost.** A wiped node whose list of peers can be read and not written stays down until that is mended.

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use quorate_core::LOG_DIR;
 use quorate_crypto::Hash;
 use quorate_protocol::NodeId;
-use quorate_store::{RealDisk, remove_twins};
+use quorate_store::{FileName, RealDisk, remove_twins};
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
@@ -28,8 +28,13 @@ pub fn is_unclaimed(dir: &Path) -> bool {
 
 /// Whether it is unclaimed, or its witness's store has no file. The log may rightly have none.
 pub fn lacks_ledgers(dir: &Path) -> bool {
-    is_unclaimed(dir)
-        || !fs::read_dir(dir.join(WITNESS_STORE)).is_ok_and(|mut it| it.next().is_some())
+    let store = dir.join(WITNESS_STORE);
+    is_unclaimed(dir) || !(has_own_file(&store) || store.join(OPENED).exists())
+}
+
+fn has_own_file(store: &Path) -> bool {
+    let mut files = fs::read_dir(store).into_iter().flatten().flatten();
+    files.any(|file| file.file_name().to_str().and_then(FileName::parse).is_some())
 }
 
 pub fn is_blank(dir: &Path) -> bool {
@@ -46,7 +51,7 @@ pub fn unmark_blank(dir: &Path) {
 pub fn mark_opened(dir: &Path) -> Result<()> {
     let store = dir.join(WITNESS_STORE);
     fs::create_dir_all(&store)?;
-    if fs::read_dir(&store)?.flatten().any(|file| file.file_name() != OPENED) {
+    if has_own_file(&store) {
         _ = fs::remove_file(store.join(OPENED));
         return Ok(());
     }
@@ -134,11 +139,13 @@ mod tests {
         unmark_blank(dir.path());
         start();
         assert!(!is_blank(dir.path()));
+        fs::create_dir(dir.path().join(WITNESS_STORE).join("lost+found")).unwrap();
+        mark_opened(dir.path()).unwrap();
         let segment = dir.path().join(WITNESS_STORE).join("000000000000.log");
         fs::write(&segment, "").unwrap();
         unmark_blank(dir.path());
         fs::remove_file(segment).unwrap();
-        assert!(lacks_ledgers(dir.path()), "the mark outlived the store's own files");
+        assert!(lacks_ledgers(dir.path()), "the mark or a stray file passed for the store's own");
     }
 
     #[test]

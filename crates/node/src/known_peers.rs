@@ -6,7 +6,7 @@
 
 use crate::config::read_checked;
 use crate::private;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use quorate_core::FleetEpoch;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::Node;
@@ -139,14 +139,18 @@ impl KnownPeers {
     }
 
     /// Must come before the node writes to its data directory, which `is_empty` or `is_blank` or neither.
-    pub fn note_start(&mut self, path: &Path, is_empty: bool, is_blank: bool) {
+    pub fn note_start(&mut self, path: &Path, is_empty: bool, is_blank: bool) -> Result<()> {
         let before = self.clone();
         self.is_blank &= is_blank;
         self.has_lost_data |= std::mem::replace(&mut self.has_started, true) && is_empty;
         self.has_lost_data |= self.is_blank;
-        if *self != before {
+        // A blank node finds its loss again at each start. Any other would forget it.
+        if self.has_lost_data && !before.has_lost_data && !self.is_blank {
+            self.save(path).context("this node has lost its data, and must note that first")?;
+        } else if *self != before {
             self.save_or_warn(path);
         }
+        Ok(())
     }
 
     /// Says whether it was saved.
@@ -249,6 +253,16 @@ async fn a_save_that_failed_is_tried_again() {
         tried.await.expect("it is tried again").unwrap();
     }
     assert_eq!(KnownPeers::load(&path, Hash::ZERO, 3).last_start, 7);
+}
+
+#[test]
+fn a_start_is_refused_if_it_would_hide_a_loss_that_cannot_be_saved() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("missing/node.peers.json");
+    let mut known = KnownPeers::none(Hash::ZERO, 3);
+    known.note_start(&path, true, true).expect("a first start has lost nothing");
+    known.note_start(&path, false, false).expect("nor has one that finds its data");
+    assert!(known.note_start(&path, true, true).is_err());
 }
 
 #[test]

@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 /// What the node's configuration says, to be read together with what it has learnt since.
 pub(super) struct Peers {
     pub me: NodeId,
-    pub my_key: PublicKey,
     pub contacts: PeerList,
     pub uses_contacts: bool,
     /// A version of the roster that a caller has proved, with the nodes that are new in it.
@@ -53,7 +52,8 @@ impl Peers {
         peers.get(id).filter(|_| *version > admitted.roster_version)
     }
 
+    /// Under any key, since a node is cut off before it learns of the order that replaces its own.
     fn is_member(&self, admitted: &Admitted) -> bool {
-        admitted.peers.get(self.me).is_some_and(|me| me.key == self.my_key)
+        admitted.peers.get(self.me).is_some()
     }
 }
