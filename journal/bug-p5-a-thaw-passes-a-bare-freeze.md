@@ -8,8 +8,11 @@
 
 **Fix.** `key revoke` makes that second proposal whenever it leaves a committee frozen with the key in it, and before the freeze. It does not approve it. Where the key cannot be dropped, the proposal lowers the thresholds as far as it must to be valid.
 
+**What failed.** At first that proposal stayed open beside the freeze. The tester's script then approved it in place of the freeze, as a hurried member would, and nothing froze.
+So it is withdrawn at once, and a thaw counts a withdrawn rival of its freeze that nobody approved.
+
 **Test.** `holds::a_thaw_is_refused_if_a_revocations_freeze_was_approved_from_the_inbox` and `a_thaw_is_refused_if_a_revocation_could_not_drop_its_key` failed without the fix.
 
-**Cost.** One more proposal in members' inboxes, until the freeze makes it stale.
+**Cost.** Up to two more signatures for each member who runs the command. A thaw needs `--thaw-anyway` if a member proposed such a rival by hand, and withdrew it.
 
 **Left.** No proposal can drop a committee's only voter, so nothing bars a thaw there.

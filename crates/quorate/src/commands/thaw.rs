@@ -58,8 +58,14 @@ impl Thaw {
             // A stolen key may have the weight to end its own revocation.
             let has_opposed =
                 |it: &Cast| it.choice != Choice::Approve && body.next.has_revoked(&it.key);
+            // `key revoke` leaves such a rival of its freeze only for this check to find.
+            let is_intent = view.outcome == Outcome::Withdrawn
+                && body.next.config().frozen
+                && freeze.is_some_and(|it| it.epoch().number() == body.next.number())
+                && view.votes.iter().all(|it| it.choice != Choice::Approve);
             let is_dismissed = next.has_revoked(&body.proposer)
                 || matches!(view.outcome, Outcome::Rejected | Outcome::Vetoed | Outcome::Withdrawn)
+                    && !is_intent
                     && !view.votes.iter().any(has_opposed);
             let keys = body.next.config().revoked.iter().filter(|key| !next.has_revoked(key));
             let keys = Vec::from_iter(keys.map(|key| holder(key, [&*item.epoch])));

@@ -164,9 +164,13 @@ fn a_thaw_is_refused_after_a_rival_has_made_a_revocation_stale_unless_it_was_the
 fn a_thaw_is_refused_if_a_revocations_freeze_was_approved_from_the_inbox() {
     let desk = treasury(ONE_NODE);
     rotate(&desk, "--rotation-delay 1h");
-    let freeze = desk.json("quorate key revoke carol.pub --freeze")["results"][0]["id"].take();
+    desk.json("quorate key revoke carol.pub --freeze");
+    let open = desk.json("quorate rotation list treasury")["proposals"].take();
+    let [only] = &open.as_array().unwrap()[..] else { panic!("more than the freeze is open") };
+    let freeze = &only["id"];
     desk.exits(0, &format!("quorate rotation approve treasury {freeze} -p bob --yes"), "executed");
-    desk.exits(2, THAW, "would revoke carol. It is stale");
+    desk.exits(2, THAW, "would revoke carol. It is withdrawn");
+    desk.ok(&format!("{THAW} --revoke carol.pub"));
 }
 
 #[test]

@@ -48,7 +48,7 @@ pub struct Plan {
     /// That epoch only freezes, and the key is to be removed from it.
     pub removal_follows: bool,
     /// A removal that nobody is asked to approve, where the committee is frozen and the key stays for now.
-    /// Nobody may be there to propose the real one. A thaw finds this one, open or stale, and is refused.
+    /// Nobody may be there to propose the real one. A thaw finds this one, and is refused.
     pub intent: Option<Signable>,
     /// Why the key cannot be retired here.
     pub obstacle: Option<anyhow::Error>,
@@ -103,7 +103,7 @@ impl Planner<'_> {
     /// The epoch of [`Plan::intent`], if one is needed. Its thresholds go down only as far as they must.
     fn intended(&self, plan: &Plan, pending: &[ProposalView]) -> Option<Epoch> {
         let (live, is_voter) = (&*plan.live, |key: &PublicKey| plan.live.weight_of(key) > 0);
-        let is_frozen = self.goal.freeze || live.config().frozen;
+        let is_frozen = live.config().frozen || !plan.votes.is_empty();
         let stays = plan.removal_follows || plan.obstacle.is_some();
         let names_it = |view: &ProposalView| {
             view.proposal.body.proposer != self.old && self.is_done(&view.proposal.body.next)

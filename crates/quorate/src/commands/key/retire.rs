@@ -12,12 +12,12 @@ use crate::exit::{self, Stop, usage};
 use crate::session::Session;
 use crate::signing::{Act, Done, Offline, Signable};
 use crate::{edits, terminal};
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::{self, OptionFuture};
 use futures_util::{StreamExt, stream};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Millis, Name};
+use quorate_protocol::{Choice, Millis, Name, Reply};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -311,8 +311,12 @@ async fn rotate(planner: &Planner<'_>, plan: &Plan) -> Option<Result<Done>> {
     // It must come before the freeze, and its failure must not stop that.
     let intent =
         OptionFuture::from(plan.intent.clone().map(|it| sign_and_submit(planner, it))).await;
-    let unbarred = intent.and_then(Result::err).map(|why| why.context("nothing bars a thaw"));
     let mut rotation = vote(planner, &plan.votes).await;
+    if let (Some(Ok(intent)), Some(false)) = (&intent, rotation.as_ref().map(is_executed)) {
+        // A member who took it for the freeze would hold that up. A thaw finds it all the same.
+        _ = withdraw(planner, intent).await;
+    }
+    let unbarred = intent.and_then(Result::err).map(|why| why.context("nothing bars a thaw"));
     // The removal names the frozen epoch, so nobody could propose it before.
     if let Some(Ok(freeze)) = rotation.take_if(|it| plan.removal_follows && is_executed(it)) {
         let next = planner.plan(plan.live.committee()).await;
@@ -329,6 +333,12 @@ async fn rotate(planner: &Planner<'_>, plan: &Plan) -> Option<Result<Done>> {
         (Some(Ok(done)), why) => Some(Ok(Done { setback: done.setback.or(why), ..done })),
         (rotation, why) => rotation.or(why.map(Err)),
     }
+}
+
+async fn withdraw(planner: &Planner<'_>, own: &Done) -> Result<Done> {
+    let Reply::Proposal(view) = &own.reply else { bail!("the answer is of the wrong kind") };
+    sign_and_submit(planner, Signable::vote_on(own.item.epoch.clone(), view, Choice::Withdraw))
+        .await
 }
 
 fn is_executed(result: &Result<Done>) -> bool {
