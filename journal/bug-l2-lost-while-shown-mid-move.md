@@ -1,16 +1,34 @@
-# L2: A move can end unseen, and its shard is then lost with no warning (open)
+# L2: A move could end unseen, and its shard was then lost with no warning
 
-**Found by** a tester of this release's fixes, a model that did not write them. It is what is left of K5.
+**Found by** a tester of this release's fixes, a model that did not write them. It is what was left of [K5](bug-k5-new-voters-die-mid-move.md).
 
 **How it showed.** The power was cut as a shard moved, and two of its three new nodes never returned. The map still showed the joint step, and `fleet write-off` warned
 only of a bare majority. The shard was then `LOST`, and the rebuild made even old approvals `interrupted`, beside three intact old replicas. It showed in 6 runs of 49.
+It was also seen once that write-offs in mid-move, with one old voter wiped, lost approvals with no `LOST`.
 
-**Cause.** By reading and from a log: the move had ended on its leader, and too few witnesses held that for the map to show it. So most of the shard's true voters were
-lost, which is past promise D's bounds. But the warning judges by the map.
+**Cause.** A move ended at three different moments.
 
-**Fix.** None was tried, for lack of time. The warning should say that a joint shard may be lost with its new majority, and a rebuild could keep what the old replicas
-hold.
+| For | It ended | So |
+|---|---|---|
+| Decisions | When the leader logged the end | The new voters alone confirmed approvals that no witness and no old voter knew of. Going back lost them in silence |
+| The sweep and the judge of losses | When any witness held that | The shard was lost with its new voters |
+| The map | When the node knew that it was witnessed, which a power cut can undo | The operator was shown a shard that could go back |
 
-**Test.** None yet. It needs a power cut between the end of a move and its witnessing.
+**Fix.** All three now go by what the witnesses hold.
 
-**Cost.** None.
+- From when the end is logged until it is witnessed, the gate holds every answer, and the leader takes no further step. That includes answers for earlier entries, which become stable by the new voters alone. Followers give no pages of the feed during a move.
+- The map shows the newest placement that the node holds. While it shows both sets, either is enough. Once it shows only the new, `fleet write-off` warns that the shard will be lost.
+
+**Such a silent loss can be within promise D,** if the wiped voter and any written off are a minority of the old. The first script below builds that case; the run that was seen was not kept.
+If both sets have lost most of their disks, it is past D's bounds, and the gap says `restart`.
+
+**A mistake on the way.** A write-off makes a replica take the joint step for its membership again. A leader that went on leading would then have opened its gate. It now steps down.
+
+**What stays.** Once any witness holds the end, a shard that loses most of its new voters is lost, even if old replicas are still there, and a rebuild keeps nothing of theirs.
+That is past D's bounds. It cannot go back by itself: the end may have passed the gate on witnesses that have lost the news, and approvals may have followed. A second round of
+witnessing would only move that moment. A rebuild that starts from an old log was not tried.
+
+**Tests.** `a_move_that_ends_unseen_confirms_nothing_that_the_old_voters_lack` loses an approval without the gate. `the_status_shows_the_end_of_a_move_that_any_witness_holds` showed six replicas before.
+`a_shard_is_lost_only_with_the_voters_that_the_status_shows` draws the moments and the victims. All are in the simulator; the tester's run on real processes was not repeated.
+
+**Cost.** A shard's answers wait for one round of witnessing at the end of each move. If no majority of the fleet can be reached just then, its opens and votes wait too.

@@ -60,6 +60,8 @@ pub(crate) struct Local {
     /// It has been sure since it started. A vote in a unanimous election does not end this.
     pub intact: bool,
     pub known_membership: Option<Membership>,
+    /// See [`Raft::set_published_membership`](crate::Raft::set_published_membership).
+    pub published_membership: Option<Membership>,
     pub written_off: BTreeSet<NodeId>,
     pub time_of_day_ms: Option<u64>,
     pub is_contradicted: bool,
@@ -96,6 +98,7 @@ impl Local {
             sure: false,
             intact: false,
             known_membership: None,
+            published_membership: None,
             written_off: BTreeSet::new(),
             time_of_day_ms: None,
             is_contradicted: false,
@@ -145,11 +148,32 @@ impl Local {
                 && (joint.version + 1, &joint.voters) == (newest.version, &newest.voters)
                 && known.is_none_or(|it| it.version <= joint.version)
         };
-        [known, self.log.previous_membership()]
-            .into_iter()
-            .flatten()
-            .find(is_undone)
-            .or(Some(newest))
+        let earlier = [known, self.log.previous_membership(), self.published_membership.as_ref()];
+        earlier.into_iter().flatten().find(is_undone).or(Some(newest))
+    }
+
+    /// What a unanimous election under `membership` leads to, if it can do without the written-off.
+    ///
+    /// A write-off is a lost disk, so once write-offs reach half of a voter set, the rest may lack a
+    /// committed entry. Only a move has another set to turn to.
+    pub fn after_election(&self, membership: &Membership) -> Option<Membership> {
+        let (widened, gone) = (membership.widened(), &self.written_off);
+        let shows_commit =
+            |it: &Membership| it.version >= widened.version && it.voters == widened.voters;
+        let mut records = self.known_membership.iter().chain(&self.published_membership);
+        if widened.stands(gone) {
+            Some(widened)
+        } else if widened.must_go_back(gone) {
+            Some(widened.undone())
+        } else {
+            (widened.must_go_on(gone) && records.any(shows_commit)).then(|| widened.ended())
+        }
+    }
+
+    /// Whose votes a unanimous election needs. One that needs a written-off replica waits for ever.
+    pub fn electors(&self, membership: &Membership) -> BTreeSet<NodeId> {
+        let does_without = self.after_election(membership).is_some();
+        membership.members().filter(|it| !(does_without && self.written_off.contains(it))).collect()
     }
 
     pub fn send(&mut self, to: NodeId, body: Body) {

@@ -60,8 +60,17 @@ impl Membership {
 
     /// Whether write-offs have cost a move its new majority, and have left it the old one.
     pub(crate) fn must_go_back(&self, written_off: &BTreeSet<NodeId>) -> bool {
-        let stands = |set: &BTreeSet<NodeId>| 2 * (set & written_off).len() < set.len();
-        self.is_joint() && stands(&self.outgoing) && !stands(&self.voters)
+        stands(&self.outgoing, written_off) && !stands(&self.voters, written_off)
+    }
+
+    /// Whether write-offs have cost a move its old majority, and have left it the new one.
+    pub(crate) fn must_go_on(&self, written_off: &BTreeSet<NodeId>) -> bool {
+        self.is_joint() && !stands(&self.outgoing, written_off) && stands(&self.voters, written_off)
+    }
+
+    /// The step that ends a move.
+    pub(crate) fn ended(&self) -> Self {
+        Self { version: self.version + 1, outgoing: BTreeSet::new(), ..self.clone() }
     }
 
     /// The voters before the move. Its version passes that of the move's end, which a log may hold.
@@ -106,17 +115,16 @@ impl Membership {
         self.reached_by_quorum(|node| agrees(node).into()) == 1
     }
 
-    /// Whose votes a unanimous election needs. A write-off is a lost disk, so once write-offs reach
-    /// half of a voter set, the rest may lack a committed entry and the election waits for ever.
-    /// The exception is a move that [must go back](Self::must_go_back).
-    pub(crate) fn electors(&self, written_off: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-        let is_minority = |set: &BTreeSet<NodeId>| 2 * (set & written_off).len() < set.len();
-        let are_few = self.widened().voter_sets().all(is_minority);
-        let does_without = are_few || self.must_go_back(written_off);
-        self.members().filter(|node| !(does_without && written_off.contains(node))).collect()
+    /// Whether each voter set keeps a majority.
+    pub(crate) fn stands(&self, written_off: &BTreeSet<NodeId>) -> bool {
+        self.voter_sets().all(|set| stands(set, written_off))
     }
 
     fn voter_sets(&self) -> impl Iterator<Item = &BTreeSet<NodeId>> {
         [&self.voters, &self.outgoing].into_iter().filter(|set| !set.is_empty())
     }
+}
+
+fn stands(voters: &BTreeSet<NodeId>, written_off: &BTreeSet<NodeId>) -> bool {
+    2 * voters.intersection(written_off).count() < voters.len()
 }

@@ -147,7 +147,7 @@ impl Raft {
 
     fn waiting_for(&self) -> Vec<NodeId> {
         let leaderless = self.membership().filter(|_| self.leader().is_none());
-        let electors = leaderless.into_iter().flat_map(|it| it.electors(&self.local.written_off));
+        let electors = leaderless.into_iter().flat_map(|it| self.local.electors(it));
         electors.filter(|node| *node != self.local.id() && !self.heard.contains_key(node)).collect()
     }
 

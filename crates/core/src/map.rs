@@ -3,15 +3,16 @@
 use crate::fleet::Losses;
 use crate::host::Host;
 use crate::shard::Shards;
-use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Node;
+use quorate_protocol::ledger::Placement;
 use quorate_protocol::reply::{NetworkView, ShardView};
+use quorate_protocol::{NodeId, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) fn network(host: &Host, shards: &Shards, losses: &Losses) -> NetworkView {
     let (charter, roster) = (&host.settings.charter, host.witness.roster());
     let shard_view = |shard| {
-        let placement = host.witness.placement(shard);
+        let placement = latest_placement(host, shard);
         let known_leader = shards.get(&shard).and_then(|local| local.raft().leader());
         let mut replicas: Vec<_> = placement.nodes().collect::<BTreeSet<_>>().into_iter().collect();
         let succession = roster.succession(shard);
@@ -35,6 +36,13 @@ pub(crate) fn network(host: &Host, shards: &Shards, losses: &Losses) -> NetworkV
         written_off: host.witness.written_off().iter().copied().collect(),
         shards: (0..charter.shards).map(shard_view).collect(),
     }
+}
+
+/// The newest that this node holds, witnessed or not. A power cut can take the news that a record passed,
+/// and a sweep adopts it either way. So this is the placement by which a loss will be judged.
+pub(crate) fn latest_placement(host: &Host, shard: ShardId) -> Placement {
+    let (witnessed, held) = (host.witness.placement(shard), host.witness.accepted(shard));
+    held.placement().filter(|it| it.rank() > witnessed.rank()).cloned().unwrap_or(witnessed)
 }
 
 /// Decides who may connect: the roster, and removed nodes for as long as some shard still needs them.

@@ -2,6 +2,7 @@
 //!
 //! Archived outcomes never change, so it does not matter how far this replica lags. But it cannot
 //! know what its shard has lost or dropped. Whatever is less than a whole page goes to the leader.
+//! So does all during a move, since it may have applied what going back to the old voters would undo.
 
 use crate::leader::{Read, ReadDone};
 use crate::replicated::Replicated;
@@ -29,14 +30,15 @@ impl FollowerReads {
         out: &mut Output,
     ) -> Option<Pending> {
         let Request::Outcomes(query) = &*pending.request else { return Some(pending) };
+        let witnessed = shard.state.ledger().witnessed();
         let may_serve = self.out < MAX_OUT
             && matches!(pending.caller.origin, Origin::Client(_))
             && !pending.caller.needs_leader
-            && shard.raft.is_sure();
+            && shard.raft.is_sure()
+            && !shard.is_moving(witnessed);
         let page = may_serve.then(|| shard.state.archived_page(query, pending.request.scope()));
         let Some(lookup) = page.flatten() else { return Some(pending) };
         self.out += 1;
-        let witnessed = shard.state.ledger().witnessed();
         out.effects.push(Effect::Read(Box::new(Read::of_follower(pending, lookup, witnessed))));
         None
     }

@@ -45,26 +45,44 @@ fn a_healing_that_loses_its_new_voters_is_no_loss() {
     [false, true].into_iter().for_each(lose_the_new_voters_unheard);
 }
 
-/// A move loses most of its old voters, and the newcomers' disks. By the fleet's record the new voters stand.
-fn lose_a_shard_in_mid_move(remove_a_survivor: bool) {
+/// What becomes of the old voter that misses the joint step.
+#[derive(PartialEq)]
+enum Laggard {
+    Stays,
+    IsRemoved,
+    Dies,
+}
+
+/// The joint step reaches one witness. Then most old voters die, and the newcomers lose their disks.
+/// By the fleet's record the new voters stand.
+fn lose_a_shard_in_mid_move(fate: Laggard) {
     let mut script = Script::new(Scenario::calm(11, 3, 1));
     let old = script.replicas(0);
-    let (asked, gone) = (script.others(&old)[0], old[1..].to_vec());
-    let remove = if remove_a_survivor { old.clone() } else { gone.clone() };
-    script.order(asked, Order::ChangeRoster { from_version: 0, put: Vec::new(), remove }).unwrap();
-    let mut both = loop {
+    let (leader, laggard) = (old[0], old[2]);
+    let asked = *script.others(&old).last().unwrap();
+    let remove = if fate == Laggard::IsRemoved { old.clone() } else { old[..2].to_vec() };
+    script.world.machine(laggard).slow_lanes_ms.insert(Lane::Log, 60_000);
+    script.order(leader, Order::ChangeRoster { from_version: 0, put: Vec::new(), remove }).unwrap();
+    let joint = loop {
         assert!(script.world.now() < 60_000, "the shard never moved");
-        let Ok(Reply::Network(map)) = script.insist(old[0], Request::Network) else { panic!() };
-        if map.shards[0].replicas.len() > old.len() {
-            break map.shards[0].replicas.clone();
+        let rafts = script.world.core(leader).unwrap().replicas();
+        let membership = rafts.filter_map(|(_, it)| it.membership().cloned()).last();
+        if let Some(it) = membership.filter(|it| it.is_joint()) {
+            break it;
         }
         script.world.sleep(1);
     };
-    script.cut_power(&both);
-    both.retain(|id| !gone.contains(id));
-    both.iter().filter(|id| **id != old[0]).for_each(|id| script.world.machine(*id).disk.wipe());
-    script.start(&both);
-    script.world.sleep(3000);
+    for id in script.others(&[asked]) {
+        script.world.machine(id).slow_lanes_ms.insert(Lane::Witness, 60_000);
+    }
+    script.world.sleep(2000);
+    script.cut_power(&script.others(&[]));
+    script.world.machines.iter_mut().for_each(|it| it.slow_lanes_ms.clear());
+    (&joint.voters - &joint.outgoing).iter().for_each(|id| script.world.machine(*id).disk.wipe());
+    let gone = if fate == Laggard::Dies { old.clone() } else { old[..2].to_vec() };
+    script.start(&script.others(&gone));
+    script.world.sleep(10_000);
+    assert_eq!(script.replicas(asked).len(), joint.members().count());
     script.order(asked, Order::WriteOff { nodes: gone }).unwrap();
     script.world.sleep(3000);
 
@@ -83,12 +101,17 @@ fn lose_a_shard_in_mid_move(remove_a_survivor: bool) {
 
 #[test]
 fn a_loss_that_only_a_survey_can_find_shows_in_the_map_until_the_rebuild() {
-    lose_a_shard_in_mid_move(false);
+    lose_a_shard_in_mid_move(Laggard::Stays);
 }
 
 #[test]
 fn a_survivor_that_has_left_the_roster_does_not_hide_a_loss() {
-    lose_a_shard_in_mid_move(true);
+    lose_a_shard_in_mid_move(Laggard::IsRemoved);
+}
+
+#[test]
+fn a_move_of_which_no_survivor_has_a_log_is_a_loss() {
+    lose_a_shard_in_mid_move(Laggard::Dies);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod behaviour;
 mod checker;
 mod host;
+mod moves;
 mod network;
 mod random;
 mod reported_bugs;

@@ -53,6 +53,8 @@ pub struct Group {
     pub limits: Limits,
     /// The newest membership on record outside the group.
     pub witnessed: Membership,
+    /// One that every host has seen there, though it may not be known as witnessed.
+    published: Option<Membership>,
     pub written_off: BTreeSet<NodeId>,
     /// How long a provisional leader's host takes to ask the witnesses.
     pub sweep_ms: u64,
@@ -85,6 +87,7 @@ impl Group {
                 spare_bytes: 0,
             },
             witnessed: founding.clone(),
+            published: None,
             written_off: BTreeSet::new(),
             sweep_ms: 5,
             founding,
@@ -126,6 +129,7 @@ impl Group {
         let config = Config { limits: self.limits.clone(), ..config };
         let mut process = Process::start(config, &self.nodes[id as usize].disk, self.now);
         process.raft.set_known_membership(self.founding.clone());
+        process.raft.set_published_membership(self.published.clone());
         process.raft.set_written_off(self.written_off.clone());
         self.node(id).process = Some(process);
     }
@@ -147,6 +151,13 @@ impl Group {
         self.written_off.insert(id);
         for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
             process.raft.set_written_off(self.written_off.clone());
+        }
+    }
+
+    pub fn publish(&mut self, membership: Membership) {
+        self.published = Some(membership);
+        for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
+            process.raft.set_published_membership(self.published.clone());
         }
     }
 

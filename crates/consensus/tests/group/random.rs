@@ -30,6 +30,10 @@ struct Storm {
     copies: Vec<(NodeId, Disk)>,
     proposals: u64,
     disks_lost: usize,
+    /// The version that a leader last took a step from, and how much had been applied when one first did.
+    last_step: Option<(u64, usize)>,
+    /// While a move has lost one of its voter sets: the version that it must reach without them.
+    awaited_version: Option<u64>,
 }
 
 impl Storm {
@@ -40,8 +44,18 @@ impl Storm {
         group.sweep_ms = [0, 100, 1500][rng.random_range(0..3)];
         group.ids().for_each(|id| group.restart(id));
         let memberships = vec![group.witnessed.clone()];
-        let (damaged, copies) = Default::default();
-        Self { group, rng, memberships, damaged, copies, proposals: 0, disks_lost: 0 }
+        let (damaged, copies, last_step, awaited_version) = Default::default();
+        Self {
+            group,
+            rng,
+            memberships,
+            damaged,
+            copies,
+            proposals: 0,
+            disks_lost: 0,
+            last_step,
+            awaited_version,
+        }
     }
 
     /// Plays the faults. Each seed draws its own mix, so that some runs are calm and some are not.
@@ -115,7 +129,7 @@ impl Storm {
     }
 
     fn reconfigure(&mut self, node: NodeId) {
-        let Some(id) = self.target(node) else { return };
+        let Some(id) = self.target(node).filter(|_| !self.is_broken()) else { return };
         let Some(now) = self.group.raft(id).membership().cloned() else { return };
         let size = [1, 3, 3, 5][self.rng.random_range(0..4)];
         let voters = BTreeSet::from_iter(now.members().choose_multiple(&mut self.rng, size));
@@ -134,11 +148,13 @@ impl Storm {
         };
         if changed {
             self.memberships.extend(raft.membership().cloned());
+            self.last_step.take_if(|(of, _)| *of != now.version);
+            self.last_step.get_or_insert((now.version, self.group.checker.log.len()));
         }
     }
 
     fn witness(&mut self, id: NodeId) {
-        if let Some(committed) = self.group.checker.membership() {
+        if let Some(committed) = self.group.checker.membership().filter(|_| !self.is_broken()) {
             self.group.witnessed = committed.clone();
         }
         let witnessed = self.group.witnessed.clone();
@@ -230,6 +246,53 @@ impl Storm {
             1..10 => self.group.restore(id, Disk::default()),
             _ => self.group.restore(id, copy.unwrap_or_default()),
         }
+    }
+
+    fn is_broken(&self) -> bool {
+        let committed = self.group.checker.membership().map_or(0, |it| it.version);
+        self.awaited_version.is_some_and(|version| committed < version)
+    }
+
+    /// Writes off most of a move's new voters, or of its old, if the other set then has all that a host
+    /// may have revealed. Says whether it did.
+    fn break_move(&mut self, goes_back: bool) -> bool {
+        let Some(joint) = self.live_memberships().find(|it| it.is_joint()).cloned() else {
+            return false;
+        };
+        let ended = Membership { version: joint.version + 1, outgoing: [].into(), ..joint.clone() };
+        let is_committed = self.group.checker.membership() == Some(&joint);
+        let is_before = |it: &Membership| {
+            !it.is_joint() && it.version + 1 == joint.version && it.voters == joint.outgoing
+        };
+        let is_plain = self
+            .live_memberships()
+            .all(|it| [&joint, &ended].contains(&it) || goes_back && is_before(it));
+        let rafts = || self.group.ids().filter_map(|id| Some((id, &self.group.running(id)?.raft)));
+        let stable = rafts()
+            .map(|(_, it)| it.stable_index() as usize)
+            .fold(self.group.checker.log.len(), usize::max);
+        let has_gone_on = |(from, applied)| from == joint.version && applied < stable;
+        let may_break =
+            if goes_back { !self.last_step.is_some_and(has_gone_on) } else { is_committed };
+        let (doomed, spared) = if goes_back {
+            (&joint.voters, &joint.outgoing)
+        } else {
+            (&joint.outgoing, &joint.voters)
+        };
+        let count = self.rng.random_range(doomed.len() / 2 + 1..=doomed.len());
+        let dead =
+            BTreeSet::from_iter(doomed.iter().copied().choose_multiple(&mut self.rng, count));
+        let damaged = &self.damaged | &dead;
+        if self.is_broken() || !is_plain || !may_break || !is_minority(&damaged, spared) {
+            return false;
+        }
+        if is_committed {
+            self.awaited_version = Some(ended.version + u64::from(goes_back));
+            self.group.publish(joint);
+        }
+        self.damaged = damaged;
+        dead.into_iter().for_each(|id| self.group.write_off(id));
+        true
     }
 
     fn disturb(&mut self, id: NodeId) {
@@ -335,6 +398,32 @@ fn storms_break_nothing_and_healing_restores_progress() {
     }
     println!("{:?}", Vec::from_iter(names.iter().zip(totals)));
     assert!(totals[0] > 0 && (seeds(0..600).count() < 600 || !totals.contains(&0)));
+}
+
+#[test]
+fn a_move_ends_with_whichever_voters_are_not_written_off() {
+    let mut totals = [0; 2];
+    for seed in seeds(0..600) {
+        let counts = catch_unwind(|| {
+            let (mut storm, mut counts) = (Storm::new(seed), [0; 2]);
+            storm.rage(|storm| {
+                // Chance alone seldom leaves a group in a move.
+                let (id, goes_back) =
+                    (storm.rng.random_range(storm.group.ids()), storm.rng.random());
+                if storm.rng.random_ratio(1, 4) {
+                    counts[usize::from(goes_back)] += usize::from(storm.break_move(goes_back));
+                } else {
+                    storm.reconfigure(id);
+                }
+            });
+            storm.heal();
+            counts
+        });
+        let counts = counts.unwrap_or_else(|_| panic!("failed with SEEDS={seed}..{}", seed + 1));
+        totals.iter_mut().zip(counts).for_each(|(total, count)| *total += count);
+    }
+    println!("moves that went on, and back: {totals:?}");
+    assert!(seeds(0..600).count() < 600 || !totals.contains(&0));
 }
 
 #[test]

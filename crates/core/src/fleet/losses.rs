@@ -1,15 +1,15 @@
 //! Which shards only a rebuild can bring back. Every status and every rebuild is judged by this.
 //!
-//! A shard is lost if most of the voters under its [`Ceiling`] are written off. The outgoing voters of
-//! a move do not count: the shard may have left them before the fleet heard of that. But a move that
-//! has lost only its new voters goes back to the old.
+//! A shard is lost if most of the voters under its [`Ceiling`] are written off. A move can end with
+//! its old voters or its new, so it must have lost most of both.
 //!
-//! The fleet's record may also hide a loss, since a shard can be stuck halfway through a move. Then its
+//! The fleet's record may also hide a loss, if no log that is left has the move that it names. Then the
 //! survivors' word is taken: all have spoken, none leads, and the best log among them is stuck.
 
 use super::Statuses;
 use crate::frame::Message;
 use crate::host::Host;
+use crate::map::latest_placement;
 use crate::rewind::GREET_EVERY_MS;
 use crate::shard::{Shard, Shards};
 use itertools::Itertools;
@@ -53,7 +53,7 @@ impl Losses {
         let stuck = logs(statuses).filter(|(_, log)| log.is_stuck).map(|((shard, _), _)| shard);
         let (stuck, gone) = (BTreeSet::from_iter(stuck), host.witness.written_off());
         let is_suspect = |shard: &ShardId| {
-            stuck.contains(shard) || host.witness.placement(*shard).is_lost(|it| gone.contains(it))
+            stuck.contains(shard) || latest_placement(host, *shard).is_lost(|it| gone.contains(it))
         };
         (0..host.settings.charter.shards).filter(is_suspect).collect()
     }
@@ -84,7 +84,7 @@ impl Losses {
                     || roster.node(node).is_none()
                         && are_most(&|it| gone.contains(it) || is_stuck(*it))
             };
-            are_most(&|node| gone.contains(node)) && !placement.can_go_back(|it| gone.contains(it))
+            placement.is_lost(|node| gone.contains(node))
                 || survivors().all(has_spoken)
                     && !led.contains(&shard)
                     && survivors().filter_map(log).max().is_some_and(|best| best.is_stuck)

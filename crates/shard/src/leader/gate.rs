@@ -3,6 +3,9 @@
 //! Without it: the shard commits epoch N on its five replicas and says so, the five are among the
 //! 1,499 machines that burn, and a survivor reads N - 1. So an answer that reveals N waits here
 //! until a majority of the fleet holds N. It is never replaced by an older answer.
+//!
+//! Every answer waits while the end of a move is on its way there. Otherwise the new voters approve a
+//! payment and are written off, and the shard goes back to the old, who never heard of it.
 
 use crate::state::Gated;
 use crate::{Caller, Output};
@@ -11,14 +14,16 @@ use quorate_protocol::{ShardId, Unknown};
 
 pub(super) struct Gate {
     witnessed: Head,
+    /// Nothing passes, whatever it reveals.
+    is_shut: bool,
     held: Vec<(Caller, Gated)>,
     /// The highest position that an answer has waited for.
     waits_for: u64,
 }
 
 impl Gate {
-    pub fn new(witnessed: Head) -> Self {
-        Self { witnessed, held: Vec::new(), waits_for: 0 }
+    pub fn new(witnessed: Head, is_shut: bool) -> Self {
+        Self { witnessed, is_shut, held: Vec::new(), waits_for: 0 }
     }
 
     pub fn witnessed(&self) -> Head {
@@ -34,7 +39,7 @@ impl Gate {
     }
 
     pub fn pass(&mut self, caller: Caller, gated: Gated, out: &mut Output) {
-        if gated.reveals <= self.witnessed.length {
+        if gated.reveals <= self.witnessed.length && !self.is_shut {
             out.replies.push((caller, gated.answer));
         } else {
             self.waits_for = self.waits_for.max(gated.reveals);
@@ -45,9 +50,19 @@ impl Gate {
     pub fn open_to(&mut self, witnessed: Head, out: &mut Output) {
         if witnessed.length > self.witnessed.length {
             self.witnessed = witnessed;
-            for (caller, gated) in std::mem::take(&mut self.held) {
-                self.pass(caller, gated, out);
-            }
+            self.release(out);
+        }
+    }
+
+    pub fn set_shut(&mut self, is_shut: bool, out: &mut Output) {
+        if std::mem::replace(&mut self.is_shut, is_shut) && !is_shut {
+            self.release(out);
+        }
+    }
+
+    fn release(&mut self, out: &mut Output) {
+        for (caller, gated) in std::mem::take(&mut self.held) {
+            self.pass(caller, gated, out);
         }
     }
 

@@ -43,6 +43,11 @@ pub(super) enum Act {
         /// The rest of the fleet still hears it.
         is_heard: bool,
     },
+    /// Waits until the shard is joint, and so long again. Then most of its new or its old voters die.
+    BreakMove {
+        after_ms: u64,
+        spares_old: bool,
+    },
     CutBothWays,
     /// Adds so many machines and removes these, once no other change is under way.
     ChangeRoster(u32, Vec<NodeId>),
@@ -154,6 +159,9 @@ impl Plot {
                 CutOffAsTheMoveEnds { ref old, is_heard } => {
                     self.cut_off_at_end_of_move(world, old, is_heard) || waited_ms >= PATIENCE_MS
                 }
+                BreakMove { after_ms, spares_old } => {
+                    self.break_move(world, faults, after_ms, spares_old) || waited_ms >= PATIENCE_MS
+                }
                 Rotate => self.rotate(world, load) || waited_ms >= PATIENCE_MS,
                 AwaitReplacement(id) => self.is_replaced(world, id) || waited_ms >= PATIENCE_MS,
                 _ => true,
@@ -192,6 +200,7 @@ impl Plot {
             Forge => (0..3).for_each(|_| load.forge(world, self.committee)),
             Wait(_) | AwaitRecovery | AwaitForgeries | TakeBackup | AwaitReplacement(_) => {}
             ChangeRoster(..) | AwaitWaking | AwaitRoster | CutOffAsTheMoveEnds { .. } => {}
+            BreakMove { .. } => {}
             CutBothWays => world.cuts.extend(world.cuts.clone().into_iter().map(|(a, b)| (b, a))),
             Forget(nodes) => nodes.iter().for_each(|id| faults.forget(world, *id)),
             Destroy(nodes) => faults.lose(world, nodes, &Fate::Destroyed),
@@ -297,10 +306,7 @@ impl Plot {
 
     /// Ticks are too far apart to meet that instant, so this runs the world by itself while the shard is joint.
     fn cut_off_at_end_of_move(&self, world: &mut World, old: &[NodeId], is_heard: bool) -> bool {
-        let membership = |world: &World| {
-            let leads = |id| world.replica(id, self.shard).filter(|it| it.leader() == Some(id));
-            world.ids().find_map(leads)?.membership().cloned()
-        };
+        let membership = |world: &World| self.leaders_membership(world);
         let until = world.now() + RETRY_MS;
         while membership(world).is_some_and(|it| it.is_joint()) && world.now() < until {
             world.sleep(1);
@@ -311,6 +317,29 @@ impl Plot {
         world.isolate(&side);
         world.cuts.retain(|(from, _)| !is_heard || !side.contains(from));
         true
+    }
+
+    fn break_move(
+        &self,
+        world: &mut World,
+        faults: &mut Faults,
+        after_ms: u64,
+        spares_old: bool,
+    ) -> bool {
+        let Some(joint) = self.leaders_membership(world).filter(|it| it.is_joint()) else {
+            return false;
+        };
+        let (old, new) = (&joint.outgoing, &joint.voters);
+        let victims = Vec::from_iter(if spares_old { new - old } else { old - new });
+        world.sleep(after_ms);
+        faults.lose(world, &victims[..victims.len().min(new.len() / 2 + 1)], &Fate::Destroyed);
+        faults.summary.add("runs", "broken_moves", 1);
+        true
+    }
+
+    fn leaders_membership(&self, world: &World) -> Option<Membership> {
+        let leads = |id| world.replica(id, self.shard).filter(|it| it.leader() == Some(id));
+        world.ids().find_map(leads)?.membership().cloned()
     }
 
     fn is_replaced(&self, world: &World, id: NodeId) -> bool {

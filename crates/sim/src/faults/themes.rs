@@ -29,6 +29,7 @@ pub enum Theme {
     /// nodes are heard last.
     Growth,
     /// A shard is cut off just as a move ends, and most of the replicas that it has left then die.
+    /// Or most of its old or its new voters die before that.
     Move,
     /// The last holder of a record has damage further back, and so has the best of its lenders.
     LastCopy,
@@ -56,6 +57,7 @@ impl Cast {
             Theme::Attrition => self.attrition(world),
             Theme::Stalemate => self.stalemate(world),
             Theme::Growth => self.growth(world),
+            Theme::Move if world.rng.random() => self.broken_move(world),
             Theme::Move => self.end_of_a_move(world),
             Theme::LastCopy => self.last_copy(world),
             Theme::Restore => {
@@ -135,6 +137,20 @@ impl Cast {
             Rotate,
             Wait(2000),
         ]
+    }
+
+    fn broken_move(self, world: &mut World) -> Vec<Act> {
+        let (rng, left) = (&mut world.rng, self.hosts[1..3].to_vec());
+        let (after_ms, spares_old) = (pick(rng, &[0, 0, 5, 20, 50, 100]), rng.random());
+        let mut acts = vec![ChangeRoster(0, left), BreakMove { after_ms, spares_old }];
+        acts.extend(match rng.random_range(0..4) {
+            0 => Some(Strike(Fault::PowerCutOfAll, self.hosts[..1].to_vec())),
+            1 => Some(Lose(self.hosts[..1].to_vec())),
+            2 => Some(Isolate(self.hosts[..1].to_vec())),
+            _ => None,
+        });
+        acts.extend([Wait(rng.random_range(4000..8000)), Mend, Rotate, Wait(2000)]);
+        acts
     }
 
     fn last_copy(self, world: &mut World) -> Vec<Act> {

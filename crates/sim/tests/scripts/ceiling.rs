@@ -71,7 +71,7 @@ fn a_founder_that_missed_the_growth_to_seven_does_not_sweep_the_founders_alone()
 /// The new voters are cut off as they leave the joint membership. Two old ones then really die.
 fn cut_off_at_the_end_of_a_move(is_heard: bool) {
     let mut script = Script::new(Scenario::calm(11, 3, 1));
-    let (first, old) = (script.epoch.clone(), script.replicas(0));
+    let old = script.replicas(0);
     let dead = old[1..].to_vec();
     let removal = Order::ChangeRoster { from_version: 0, put: Vec::new(), remove: dead.clone() };
     script.order(old[0], removal).unwrap();
@@ -94,13 +94,9 @@ fn cut_off_at_the_end_of_a_move(is_heard: bool) {
 
     script.order(rest[0], Order::WriteOff { nodes: dead }).unwrap();
     script.world.sleep(3000);
-    if script.fleet(rest[0]).network.shards[0].lost {
-        let rebuild = Order::Rebuild { shard: 0, lineage: 1, replicas: rest[..3].to_vec() };
-        script.order(rest[0], rebuild).unwrap();
-        script.rotate(rest[0]);
-        let shown = script.shown_by(voters[0], &first);
-        assert!(shown.is_none_or(|it| it == (2, false)), "{shown:?} after epoch 2");
-    }
+    assert!(!script.fleet(rest[0]).network.shards[0].lost);
+    let rebuild = Order::Rebuild { shard: 0, lineage: 1, replicas: rest[..3].to_vec() };
+    assert!(script.order(rest[0], rebuild).is_err());
 }
 
 #[test]

@@ -5,7 +5,7 @@ use crate::script::Script;
 use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::reply::Outcome;
-use quorate_sim::Scenario;
+use quorate_sim::{Lane, Scenario};
 use quorate_store::{Disk, Options, SimDisk, Store};
 use std::sync::Arc;
 
@@ -148,17 +148,22 @@ fn a_shard_is_not_called_lost_while_a_survivor_is_closed_for_repair() {
     scenario.tuning.segment_bytes = 1;
     let mut script = Script::new(scenario);
     let old = script.replicas(0);
-    let (asked, dead) = (script.others(&old)[0], old[1..].to_vec());
+    let (asked, dead) = (*script.others(&old).last().unwrap(), old[1..].to_vec());
     let removal = Order::ChangeRoster { from_version: 0, put: Vec::new(), remove: dead.clone() };
     script.order(old[0], removal).unwrap();
-    let mut new = await_step(&mut script, &old, Step::Recorded);
+    let mut new = await_step(&mut script, &old, Step::Entered);
     new.retain(|id| *id != old[0]);
-    script.cut_power(&old);
+    for id in script.others(&[asked]) {
+        script.world.machine(id).slow_lanes_ms.insert(Lane::Witness, 60_000);
+    }
+    script.world.sleep(2000);
+    script.cut_power(&script.others(&[]));
+    script.world.machines.iter_mut().for_each(|it| it.slow_lanes_ms.clear());
     script.wipe_disks(&new);
     let sealed = sealed_segments(&mut script, old[0]);
     remove_with_twins(&mut script, old[0], &sealed[sealed.len() - 4..]);
-    script.start(&[&new[..], &old[..1]].concat());
-    script.world.sleep(3000);
+    script.start(&script.others(&dead));
+    script.world.sleep(10_000);
     script.order(asked, Order::WriteOff { nodes: dead }).unwrap();
     script.world.sleep(3000);
     assert_eq!(script.world.metrics(old[0]).unwrap().shards, 0);

@@ -268,7 +268,6 @@ fn a_shard_goes_back_to_its_old_voters_when_the_new_are_written_off() {
 
 /// The joint step was committed, so the three new voters have all that was confirmed.
 #[test]
-#[should_panic(expected = "open bug K5b: a shard is called lost beside its intact new voters")]
 fn a_shard_goes_on_with_its_new_voters_when_the_old_are_written_off() {
     let mut script = Script::new(Scenario::calm(11, 3, 1));
     let (old, approved) = (script.replicas(0), script.approved(0));
@@ -281,6 +280,6 @@ fn a_shard_goes_on_with_its_new_voters_when_the_old_are_written_off() {
     script.order(old[0], Order::WriteOff { nodes: dead }).unwrap();
     script.world.sleep(5000);
     let is_lost = script.fleet(old[0]).network.shards[0].lost;
-    assert!(!is_lost, "open bug K5b: a shard is called lost beside its intact new voters");
+    assert!(!is_lost, "a shard is called lost beside its intact new voters");
     assert_eq!(script.certify(old[0], &approved), Ok(Outcome::Approved));
 }
