@@ -7,9 +7,10 @@ use crate::archive::Volume;
 use crate::backfill::{CopiedSegment, Step};
 use crate::files::{FileName, encode};
 use crate::log::Location;
+use crate::marks::Marks;
 use crate::{GroupId, MAX_STATE_BYTES};
-use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -97,20 +98,29 @@ pub struct Group {
 /// The fields of groups that format 1 did not have. They follow the rest, if there are any.
 type Additions = Vec<(GroupId, Arc<Vec<CopiedSegment>>, Option<u64>)>;
 
-pub fn encode_groups(groups: &Groups) -> Vec<u8> {
+/// The marks come last, if there are any.
+pub fn encode_catalog(Catalog { groups, marks, .. }: &Catalog) -> Vec<u8> {
     let additions = groups.iter().map(|(id, it)| (*id, it.copied.clone(), it.missing_runs_through));
     let additions: Additions = additions.filter(|it| !it.1.is_empty() || it.2.is_some()).collect();
-    if additions.is_empty() { encode(groups) } else { encode(&(groups, additions)) }
+    match (additions.is_empty(), marks.is_empty()) {
+        (true, true) => encode(groups),
+        (false, true) => encode(&(groups, additions)),
+        (_, false) => encode(&(groups, additions, marks)),
+    }
 }
 
-pub fn decode_groups(bytes: &[u8]) -> postcard::Result<Groups> {
+fn take_if_any<T: Default + DeserializeOwned>(bytes: &[u8]) -> postcard::Result<(T, &[u8])> {
+    if bytes.is_empty() { Ok((T::default(), bytes)) } else { postcard::take_from_bytes(bytes) }
+}
+
+pub fn decode_catalog(bytes: &[u8]) -> postcard::Result<Catalog> {
     let (mut groups, rest) = postcard::take_from_bytes::<Groups>(bytes)?;
-    let additions = if rest.is_empty() { Additions::new() } else { postcard::from_bytes(rest)? };
+    let (additions, rest) = take_if_any::<Additions>(rest)?;
     for (id, copied, missing_runs_through) in additions {
         let group = groups.entry(id).or_default();
         (group.copied, group.missing_runs_through) = (copied, missing_runs_through);
     }
-    Ok(groups)
+    Ok(Catalog { groups, marks: take_if_any(rest)?.0, ..Catalog::default() })
 }
 
 /// A group's entries in the tail segment.
@@ -127,6 +137,8 @@ pub type Extents = BTreeMap<GroupId, Extent>;
 pub struct Catalog {
     pub groups: Groups,
     pub tail: Extents,
+    /// Of the files that the store has inherited.
+    pub marks: Marks,
     /// Files that a group has let go. Another group may still need a segment among them.
     released: Vec<FileName>,
 }
@@ -255,10 +267,14 @@ fn require(holds: bool, otherwise: &'static str) -> Result<(), &'static str> {
 }
 
 impl Catalog {
-    /// The catalog at the start of `segment`, unless these groups cannot be right.
-    pub fn new(groups: Groups, segment: u64) -> Result<Self, &'static str> {
-        groups.values().try_for_each(|group| group.validate(segment))?;
-        Ok(Self { groups, ..Self::default() })
+    /// Fails if this cannot be the catalog at the start of `segment`.
+    pub fn validate(&self, segment: u64) -> Result<(), &'static str> {
+        self.groups.values().try_for_each(|group| group.validate(segment))
+    }
+
+    /// Every file that a group needs, some of them more than once.
+    pub fn files(&self) -> impl Iterator<Item = FileName> {
+        self.groups.values().flat_map(Group::files)
     }
 
     /// Applies a change, or says which rule it breaks.
@@ -387,6 +403,10 @@ impl Catalog {
                     cut: false,
                 }),
             }
+        }
+        if !self.marks.is_empty() {
+            let needed = BTreeSet::from_iter(self.files());
+            self.marks.retain(|name, _| needed.contains(name));
         }
         extents
     }

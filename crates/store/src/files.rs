@@ -8,8 +8,10 @@
 //! A frame's checksum is seeded with its file and offset, so good bytes in the wrong place fail too.
 
 use crate::disk::{is_unreadable, read_what_is_left};
+use crate::garbage::locked;
+use crate::marks::{self, Marks};
 use crate::{Disk, Error, File, correct, unless_damaged};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fmt, io};
@@ -59,7 +61,7 @@ fn preamble_of(format: u32) -> Vec<u8> {
 }
 
 /// The name of one of a store's files.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each kind is named for what it holds")]
 pub enum FileName {
     Segment(u64),
@@ -118,11 +120,13 @@ pub struct Dir {
     /// See [`Options::reserve_bytes`](crate::Options::reserve_bytes).
     pub reserve_bytes: u64,
     suspects: Arc<Mutex<BTreeSet<FileName>>>,
+    /// The catalog's, for every thread that opens files.
+    marks: Arc<Mutex<Marks>>,
 }
 
 impl Dir {
     pub fn new(disk: Arc<dyn Disk>, path: Arc<str>) -> Self {
-        Self { disk, path, reserve_bytes: 0, suspects: Arc::default() }
+        Self { disk, path, reserve_bytes: 0, suspects: Arc::default(), marks: Arc::default() }
     }
 
     pub fn with_reserve(self, reserve_bytes: u64) -> Self {
@@ -144,6 +148,14 @@ impl Dir {
     /// A handle for those who expect damage, and deal with it themselves.
     pub fn unsuspecting(&self) -> Self {
         Self { suspects: Arc::default(), ..self.clone() }
+    }
+
+    pub fn expect_marks(&self, marks: &Marks) {
+        locked(&self.marks).extend(marks);
+    }
+
+    pub fn mark_of(&self, name: FileName) -> Option<u64> {
+        locked(&self.marks).get(&name).copied()
     }
 
     pub fn path_of(&self, name: FileName) -> String {
@@ -184,15 +196,20 @@ impl Dir {
 
     /// Opens a file, or an empty one in its place if it is missing.
     pub fn open_or_create(&self, name: FileName) -> Result<OpenFile, Error> {
-        if let Some(file) = unless_damaged(self.open_unchecked(name))? {
-            return Ok(file);
+        if let Some(file) = unless_damaged(self.open_any(name))? {
+            return file.if_own();
         }
         let file = self.create(name)?;
         self.sync()?;
         Ok(OpenFile { dir: self.clone(), name, file })
     }
 
+    /// Does not check the preamble.
     pub fn open_unchecked(&self, name: FileName) -> Result<OpenFile, Error> {
+        self.open_any(name)?.if_own()
+    }
+
+    fn open_any(&self, name: FileName) -> Result<OpenFile, Error> {
         let file = self.disk.open(&self.path_of(name)).map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => self.damaged(name, "it is missing"),
             _ => error.into(),
@@ -222,6 +239,15 @@ impl OpenFile {
 
     pub fn unreadable(&self, problem: impl fmt::Display) -> Error {
         self.dir.unreadable(self.name, problem)
+    }
+
+    fn if_own(self) -> Result<Self, Error> {
+        match self.dir.mark_of(self.name) {
+            Some(own) if marks::read(&self)?.is_some_and(|found| found != own) => {
+                Err(self.damaged("it belongs to another store"))
+            }
+            _ => Ok(self),
+        }
     }
 
     pub fn check_preamble(&self) -> Result<(), Error> {

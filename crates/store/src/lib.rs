@@ -59,6 +59,7 @@ mod garbage;
 mod index;
 mod job;
 mod log;
+mod marks;
 mod repair;
 mod snapshot;
 mod store;

@@ -130,7 +130,7 @@ impl Draft {
         let is_whole = indexes.start + locations.len() as u64 == indexes.end;
         let start = locations.last().filter(|_| is_whole)?.end();
         let extent = Extent { first_index: indexes.start, locations: locations.clone().into() };
-        Some((start, encode_seal(self.name.number(), start, &[(self.group, extent)].into())))
+        Some((start, encode_seal(self.name.number(), start, &[(self.group, extent)].into(), None)))
     }
 
     fn step(&self) -> Option<Step> {

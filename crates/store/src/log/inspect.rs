@@ -206,7 +206,7 @@ fn check_seal(
     tally: &mut Tally,
 ) -> Result<(), Error> {
     let segment = file.name.number();
-    let seal = encode_seal(segment, end, &catalog.seal(segment));
+    let seal = encode_seal(segment, end, &catalog.seal(segment), None);
     let (size, sealed_size) = (file.file.size()?, end + seal.len() as u64);
     let found = unless_damaged(file.read(end, seal.len() as u64))?;
     tally.bytes += seal.len() as u64;

@@ -1,7 +1,7 @@
 //! The one log that all groups share, as a sequence of segment files.
 //!
 //! ```text
-//! segment = preamble frame(groups) batch... seal
+//! segment = preamble frame(catalog) batch... seal
 //! ```
 //!
 //! Only the last segment, the *tail*, is written to or indexed in memory. An entry is read from the
@@ -14,6 +14,7 @@ mod inspect;
 mod ranges;
 mod recover;
 mod rewrite;
+mod rivals;
 mod sealed;
 mod twin;
 mod write;
@@ -24,21 +25,27 @@ pub use entries::Entries;
 pub use inspect::Walk;
 pub use recover::{Tail, find_tail};
 pub use rewrite::Rewrite;
-pub use sealed::encode_seal;
+pub use sealed::{Sealed, encode_seal};
 pub use twin::{give_back_twins, remove_twins, write_twin_without_batches};
 pub use write::{Write, encode_empty_head};
 
-use crate::catalog::{Catalog, Change, Extent, Group, Groups};
+use crate::catalog::{Catalog, Change, Extent, Group};
 use crate::files::{Dir, FileName, OpenFile};
 use crate::{Error, File, GroupId, Options};
 use batch::{Batch, Changes};
 use bytes::Bytes;
-use sealed::SealedCache;
+use sealed::{SealedCache, mark_once_sealed};
 use std::ops::Range;
 use std::sync::Arc;
 use twin::Records;
 use write::{Rollover, encode_head, reservation};
 
+/// Earlier releases counted their segments from zero, and never came this far.
+pub const FIRST_OWN_SEGMENT: u64 = 1 << 20;
+/// Stores draw their numbers from far more than this, so their segments lie further apart.
+const NEARBY_SEGMENTS: u64 = 1 << 16;
+/// About what an entry adds to a seal.
+const SEAL_BYTES_PER_ENTRY: u64 = 16;
 /// A larger buffer is freed after its write, and so is any once the store is idle.
 const MAX_SPARE_BYTES: usize = 8 << 20;
 /// After this long without a write, an empty batch is added. Without the twin, recovery takes a bad last
@@ -66,6 +73,8 @@ pub struct Log {
     /// Whether the staged batch is to be written even if it is empty, and whether it ends its segment.
     must_write: bool,
     must_roll_over: bool,
+    /// The number of the next segment, if the store is yet to leave those that it has inherited.
+    leap: Option<u64>,
     is_capped: bool,
     /// The number of the last batch that the clock has seen, and since when.
     idle_since: (u64, u64),
@@ -77,7 +86,7 @@ impl Log {
         let (segment, offset, twin_offset) = match &tail {
             Some(tail) => (tail.file.name.number(), tail.last_batch.end, tail.records.end()),
             None => {
-                let head = encode_head(first, &Groups::new());
+                let head = encode_head(first, &Catalog::default());
                 (first, head.len() as u64, Records::of_head(first, head).end())
             }
         };
@@ -101,6 +110,7 @@ impl Log {
             aside: None,
             must_write: false,
             must_roll_over: false,
+            leap: None,
             is_capped,
             idle_since: (u64::MAX, 0),
         }
@@ -116,6 +126,15 @@ impl Log {
     /// Ends the segment with the staged batch.
     pub fn roll_over(&mut self) {
         (self.must_write, self.must_roll_over) = (true, true);
+    }
+
+    /// Gives the next segment this number. It begins at once, unless the disk is short of room for a seal.
+    pub fn leap_to(&mut self, segment: u64) -> Result<(), Error> {
+        self.leap = Some(segment);
+        if self.dir.can_spare(self.tail_appends as u64 * SEAL_BYTES_PER_ENTRY)? {
+            self.roll_over();
+        }
+        Ok(())
     }
 
     /// The segment that has no seal on disk, its file, and where its durable batches end.
@@ -184,10 +203,18 @@ impl Log {
             || self.tail_appends >= options.segment_entries;
         let rollover = full.then(|| {
             let extents = self.catalog.seal(segment);
-            let next_head = encode_head(segment + 1, &self.catalog.groups);
-            (segment, offset, self.tail_appends) = (segment + 1, next_head.len() as u64, 0);
+            if self.leap.is_some() {
+                let mark = mark_once_sealed(offset, &extents);
+                self.catalog.marks.insert(FileName::Segment(segment), mark);
+                self.dir.expect_marks(&self.catalog.marks);
+                // Recovery would step back from a segment without a batch.
+                self.must_write = true;
+            }
+            let next = self.leap.take().unwrap_or(segment + 1);
+            let next_head = encode_head(next, &self.catalog);
+            (segment, offset, self.tail_appends) = (next, next_head.len() as u64, 0);
             self.twin_offset = Records::of_head(segment, next_head.clone()).end();
-            Rollover { extents, next_head }
+            Rollover { extents, next, next_head }
         });
         let spare = Some(std::mem::take(&mut self.spare)).filter(|_| !self.is_capped);
         let next = Batch::new(segment, offset, spare.unwrap_or_default());

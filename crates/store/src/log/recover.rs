@@ -7,19 +7,17 @@
 //! A damaged entry keeps its place, to be fetched later, and the rest is restored from the twin. If
 //! that fails too, the store does not open: it would pass for one that had never held what follows.
 
-use super::batch;
+use super::rivals::check_for_one_log;
 use super::sealed::Sealed;
 use super::twin::{Records, Restored, Twin, if_there_is_room};
 use super::write::encode_head;
+use super::{FIRST_OWN_SEGMENT, NEARBY_SEGMENTS, batch};
 use crate::backfill::FIRST_COPIED_SEGMENT;
-use crate::catalog::{Catalog, Change, Groups, decode_groups};
+use crate::catalog::{Catalog, Change, decode_catalog};
 use crate::files::{Dir, FileName, OpenFile, PREAMBLE_BYTES};
 use crate::{Error, unless_damaged};
 use std::collections::BTreeSet;
 use std::ops::Range;
-
-/// Stores draw their first numbers from far more than this, so their segments lie further apart.
-const NEARBY_SEGMENTS: u64 = 1 << 16;
 
 /// The log as it was found.
 pub struct Tail {
@@ -77,7 +75,8 @@ pub fn find_tail(dir: &Dir, names: &BTreeSet<FileName>) -> Result<Option<Tail>, 
         let problem = format_args!("neither it nor its twin has the batch at offset {offset}");
         return Err(tail.file.damaged(problem));
     }
-    let previous = newest.number().checked_sub(1).map(FileName::Segment);
+    let is_before = |it: &u64| !(2..=NEARBY_SEGMENTS).contains(&(newest.number() - it));
+    let previous = numbers.iter().copied().nth_back(1).filter(is_before).map(FileName::Segment);
     let is_unused = tail.last_batch.is_empty();
     let Some(previous) = previous.filter(|name| is_unused && names.contains(name)) else {
         return Ok(Some(tail));
@@ -86,33 +85,12 @@ pub fn find_tail(dir: &Dir, names: &BTreeSet<FileName>) -> Result<Option<Tail>, 
     // Step back; the next write will roll over again.
     let sealed = unless_damaged(replay_named(dir, previous))?;
     let corrected = tail.corrected + sealed.as_ref().map_or(0, |it| it.corrected);
-    let sealed = sealed.map(Tail::into_next_groups);
+    let sealed = sealed.map(|it| it.into_next_catalog().groups);
     if sealed.as_ref() != Some(&tail.catalog.groups) {
         tail.suspects.push(previous);
         return Ok(Some(Tail { corrected, ..tail }));
     }
     Ok(Some(Tail { abandoned: Some(newest), corrected, ..replay_named(dir, previous)? }))
-}
-
-/// A store may keep a segment long after those that followed it, but only a sealed one. An open one
-/// is the end of another log, which would be deleted as garbage. This writes nothing.
-fn check_for_one_log(
-    dir: &Dir,
-    names: &BTreeSet<FileName>,
-    numbers: &BTreeSet<u64>,
-) -> Result<(), Error> {
-    let path = |number| match FileName::Segment(number) {
-        segment if names.contains(&segment) => dir.path_of(segment),
-        _ => dir.path_of(FileName::Twin(number)),
-    };
-    let neighbours = numbers.iter().zip(numbers.iter().skip(1));
-    for (&last, &next) in neighbours.filter(|(last, next)| *next - *last > NEARBY_SEGMENTS) {
-        let sealed = dir.open_unchecked(FileName::Segment(last)).and_then(Sealed::open);
-        if unless_damaged(sealed)?.is_none() && !Twin::read(dir, last)?.has_seal() {
-            return Err(Error::TwoLogs { first: path(last), second: path(next) });
-        }
-    }
-    Ok(())
 }
 
 /// Puts back all that the twin has. Returns its size, and how many records the segment lacked.
@@ -137,9 +115,9 @@ pub fn read_head(file: &OpenFile) -> Result<SegmentHead, Error> {
     if payload.is_empty() {
         return Err(file.damaged("it was rewritten, and has no batches"));
     }
-    let groups =
-        decode_groups(&payload).map_err(|why| file.unreadable(format!("its catalog: {why}")))?;
-    let catalog = Catalog::new(groups, file.name.number()).map_err(|rule| file.unreadable(rule))?;
+    let catalog =
+        decode_catalog(&payload).map_err(|why| file.unreadable(format!("its catalog: {why}")))?;
+    catalog.validate(file.name.number()).map_err(|rule| file.unreadable(rule))?;
     Ok(SegmentHead { catalog, end })
 }
 
@@ -149,17 +127,17 @@ pub fn head_or_rebuild(file: &OpenFile) -> Result<(SegmentHead, bool), Error> {
         return Ok((read_head(file)?, frame.was_corrected));
     }
     let segment = file.name.number();
-    let groups = match segment.checked_sub(1).map(FileName::Segment) {
-        None => Groups::new(),
+    let catalog = match segment.checked_sub(1).map(FileName::Segment) {
+        None => Catalog::default(),
         Some(previous) => {
             let previous = replay_named(&file.dir, previous)?;
             if Sealed::open(previous.file.clone())?.start() != previous.last_batch.end {
                 return Err(file.damaged("its catalog is corrupt, and so is the segment before"));
             }
-            previous.into_next_groups()
+            previous.into_next_catalog()
         }
     };
-    file.overwrite(PREAMBLE_BYTES, &encode_head(segment, &groups)[PREAMBLE_BYTES as usize..])?;
+    file.overwrite(PREAMBLE_BYTES, &encode_head(segment, &catalog)[PREAMBLE_BYTES as usize..])?;
     Ok((read_head(file)?, true))
 }
 
@@ -224,9 +202,14 @@ impl Tail {
     }
 
     /// What the next segment starts with.
-    fn into_next_groups(mut self) -> Groups {
+    fn into_next_catalog(mut self) -> Catalog {
         self.catalog.seal(self.file.name.number());
-        self.catalog.groups
+        self.catalog
+    }
+
+    /// Whether other stores may have the same numbers. A restored one shows by its missing twin.
+    pub fn is_inherited(&self) -> bool {
+        self.file.name.number() < FIRST_OWN_SEGMENT || self.twin_size == 0
     }
 
     /// Makes the disk hold exactly what was replayed. Returns how many torn bytes it dropped.

@@ -237,7 +237,8 @@ impl Rewrite {
             locations: part.written.clone().into(),
         };
         let extents: Extents = self.parts.iter().map(|(id, part)| (*id, extent(part))).collect();
-        let (file, seal) = (dir.open(draft)?, encode_seal(self.segment, self.size, &extents));
+        let seal = encode_seal(self.segment, self.size, &extents, dir.mark_of(name));
+        let file = dir.open(draft)?;
         file.file.truncate(self.size)?;
         file.overwrite(self.size, &seal)?;
         // The old twin must never be laid over the new file.

@@ -1,7 +1,7 @@
 //! Sealed segments: the index that ends each one, and how an old entry is found.
 //!
 //! ```text
-//! seal     = location... frame(directory) directory_offset:u64
+//! seal     = location... frame(directory mark?) directory_offset:u64
 //! location = offset:u64 length:u32 checksum:u32
 //! ```
 //!
@@ -10,7 +10,7 @@
 use super::Location;
 use crate::catalog::{Extents, Span};
 use crate::files::{Dir, FileName, OpenFile, encode, u32_at, u64_at};
-use crate::{Error, GroupId, unless_damaged};
+use crate::{Error, GroupId, marks, unless_damaged};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -34,8 +34,23 @@ impl Table {
 
 type Directory = BTreeMap<GroupId, Table>;
 
-/// The seal of a segment whose batches end at `start`.
-pub fn encode_seal(segment: u64, start: u64, extents: &Extents) -> Vec<u8> {
+/// The seal of a segment whose batches end at `start`. One that replaces a marked file is given its `mark`.
+pub fn encode_seal(segment: u64, start: u64, extents: &Extents, mark: Option<u64>) -> Vec<u8> {
+    let (mut seal, mut directory) = lay_out(start, extents);
+    directory.extend(mark.iter().flat_map(encode));
+    let directory_offset = start + seal.len() as u64;
+    FileName::Segment(segment).put_frame(&mut seal, start, &directory);
+    seal.extend(directory_offset.to_le_bytes());
+    seal
+}
+
+/// The mark that such a segment has by itself.
+pub fn mark_once_sealed(start: u64, extents: &Extents) -> u64 {
+    marks::of_frame(&lay_out(start, extents).1)
+}
+
+/// The locations, and the directory.
+fn lay_out(start: u64, extents: &Extents) -> (Vec<u8>, Vec<u8>) {
     let (mut seal, mut directory) = (Vec::new(), Directory::new());
     for (&group, extent) in extents {
         let (first_index, count) = (extent.first_index, extent.locations.len() as u32);
@@ -46,14 +61,12 @@ pub fn encode_seal(segment: u64, start: u64, extents: &Extents) -> Vec<u8> {
             seal.extend(location.checksum.to_le_bytes());
         }
     }
-    let directory_offset = start + seal.len() as u64;
-    FileName::Segment(segment).put_frame(&mut seal, start, &encode(&directory));
-    seal.extend(directory_offset.to_le_bytes());
-    seal
+    (seal, encode(&directory))
 }
 
 pub struct Sealed {
     pub file: OpenFile,
+    pub mark: u64,
     directory: Directory,
     directory_offset: u64,
 }
@@ -67,7 +80,11 @@ impl Sealed {
         if end != trailer_offset {
             return Err(file.damaged("it does not end with its index"));
         }
-        Ok(Self { directory: file.parse(offset, &directory)?, directory_offset: offset, file })
+        let (parsed, rest) = postcard::take_from_bytes(&directory)
+            .map_err(|why| file.unreadable(format_args!("its directory: {why}")))?;
+        let mark =
+            if rest.is_empty() { marks::of_frame(&directory) } else { file.parse(offset, rest)? };
+        Ok(Self { directory: parsed, directory_offset: offset, mark, file })
     }
 
     /// Where the batches end and the seal begins.

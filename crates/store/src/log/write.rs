@@ -2,16 +2,16 @@
 
 use super::twin::{Record, Records};
 use super::{Batch, sealed::encode_seal};
-use crate::catalog::{Extents, Groups, encode_groups};
+use crate::catalog::{Catalog, Extents, encode_catalog};
 use crate::files::{Dir, FileName, preamble};
 use crate::{File, aside, checkpoint};
 use bytes::Bytes;
 use std::{io, ops::Range, sync::Arc};
 
-/// The start of a segment: the preamble, and a frame with the catalog's groups.
-pub fn encode_head(segment: u64, groups: &Groups) -> Vec<u8> {
+/// The start of a segment: the preamble, and a frame with the catalog.
+pub fn encode_head(segment: u64, catalog: &Catalog) -> Vec<u8> {
     let mut head = preamble();
-    FileName::Segment(segment).put_frame(&mut head, 0, &encode_groups(groups));
+    FileName::Segment(segment).put_frame(&mut head, 0, &encode_catalog(catalog));
     head
 }
 
@@ -50,6 +50,7 @@ pub struct Write {
 /// Ends the batch's segment and starts the next.
 pub struct Rollover {
     pub extents: Extents,
+    pub next: u64,
     pub next_head: Vec<u8>,
 }
 
@@ -59,7 +60,7 @@ impl Write {
         let Batch { segment, offset, ref bytes } = self.batch;
         let tail = match &self.tail {
             Some(tail) => tail.clone(),
-            None => create_segment(dir, segment, &encode_head(segment, &Groups::new()))?,
+            None => create_segment(dir, segment, &encode_head(segment, &Catalog::default()))?,
         };
         if let Some(to) = &self.aside {
             aside::keep(dir, &*tail, FileName::Segment(segment), offset, to)?;
@@ -80,9 +81,9 @@ impl Write {
 
         let Some(rollover) = &self.rollover else { return Ok(tail) };
         // The successor comes first, so a sealed segment with none proves that one was lost.
-        let next = create_segment(dir, segment + 1, &rollover.next_head)?;
+        let next = create_segment(dir, rollover.next, &rollover.next_head)?;
         let end = self.batch.end();
-        let seal = encode_seal(segment, end, &rollover.extents);
+        let seal = encode_seal(segment, end, &rollover.extents, None);
         tail.append(end, &seal)?;
         tail.truncate(end + seal.len() as u64)?;
         tail.sync()?;

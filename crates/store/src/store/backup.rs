@@ -2,7 +2,6 @@
 
 use super::{Options, Store};
 use crate::backfill::FIRST_COPIED_SEGMENT;
-use crate::catalog::Group;
 use crate::files::{Dir, FileName};
 use crate::garbage::{Hold, locked};
 use crate::log::Spoilt;
@@ -80,7 +79,7 @@ impl Store {
     /// The files to copy for a backup.
     pub fn file_set(&self) -> FileSet {
         let tail = self.log.tail().map(|(name, _, size)| (name, size));
-        let named = self.log.catalog.groups.values().flat_map(Group::files);
+        let named = self.log.catalog.files();
         let mut others: BTreeSet<_> =
             named.chain(self.garbage.still_named(self.durable())).collect();
         // A rollover that is being written has already counted the tail as sealed.
@@ -149,6 +148,8 @@ impl CopyCheck {
     pub fn run(self) -> Result<Vec<SpoiltEntry>, Error> {
         let Self { places, dir, inspection } = self;
         let name = inspection.name;
+        // The bulk reader would be slow to find the mark.
+        dir.open_unchecked(name)?;
         let (path, segment) = (dir.path_of(name), name.number());
         let file = ReadOnlyFile::InBulk(BulkReader::open(&places[&path])?.into());
         let disk = ReadOnlyDisk { places, in_bulk: Some((path.clone(), Arc::new(file))) };

@@ -5,14 +5,16 @@ use crate::backfill::FIRST_COPIED_SEGMENT;
 use crate::catalog::{CheckpointFile, Group};
 use crate::files::{Dir, FileName};
 use crate::garbage::Garbage;
-use crate::log::{Log, find_tail};
-use crate::{Disk, Error, GroupId, checkpoint, unless_damaged};
+use crate::log::{FIRST_OWN_SEGMENT, Log, Tail, find_tail};
+use crate::{Disk, Error, GroupId, checkpoint, marks, unless_damaged};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// A new store's first segment has one of these many numbers.
 const FIRST_SEGMENTS: u64 = FIRST_COPIED_SEGMENT / 16;
+/// An upgraded or restored one skips up to this many.
+const SKIPPED_SEGMENTS: u64 = FIRST_SEGMENTS / 16;
 /// Each opening skips up to this many numbers for other files, so that copies of one store part ways too.
 const SKIPPED_FILES: u64 = 1 << 30;
 
@@ -66,7 +68,13 @@ impl Store {
         let mut tail = find_tail(&dir.unsuspecting(), &names)?;
         let mut recovered = Recovered::default();
         let (mut garbage, mut repairs) = (Garbage::default(), Repairs::default());
+        let leap = tail.as_ref().and_then(|tail| leap_from(tail, options.opening));
         if let Some(tail) = &mut tail {
+            if leap.is_some() {
+                let files = BTreeSet::from_iter(tail.catalog.files());
+                marks::learn(&dir, files.into_iter(), &mut tail.catalog.marks)?;
+            }
+            dir.expect_marks(&tail.catalog.marks);
             let mut needed = BTreeSet::from([tail.file.name]);
             for (&id, group) in &tail.catalog.groups {
                 needed.extend(group.files());
@@ -82,13 +90,15 @@ impl Store {
             // A missing file's number must not be given to a new one.
             names.extend(&needed);
             // The next rollover uses these two names again, perhaps before a deletion could run.
-            let next = tail.file.name.number() + 1;
+            let next = leap.unwrap_or(tail.file.name.number() + 1);
             needed.extend([FileName::Segment(next), FileName::Draft(next)]);
             let is_needed = |name: &FileName| match *name {
                 FileName::Twin(number) => needed.contains(&FileName::Segment(number)),
                 name => needed.contains(&name),
             };
             garbage.discard(names.iter().copied().filter(|name| !is_needed(name)));
+            // Nor must that of one which is gone, while its mark is still there.
+            names.extend(tail.catalog.marks.keys());
         }
         let used = names.iter().map(|name| match *name {
             FileName::Checkpoint(number) | FileName::Volume(number) => number,
@@ -97,8 +107,10 @@ impl Store {
             }
         });
         let next_file = used.max().map_or(0, |last| last + 1) + options.opening % SKIPPED_FILES;
+        let mut log = Log::new(dir.clone(), tail, options.opening % FIRST_SEGMENTS);
+        leap.map_or(Ok(()), |segment| log.leap_to(segment))?;
         let store = Self {
-            log: Log::new(dir.clone(), tail, options.opening % FIRST_SEGMENTS),
+            log,
             dir,
             options,
             write_lane_busy: false,
@@ -137,6 +149,12 @@ impl Store {
         };
         group.base.map(read).transpose()
     }
+}
+
+/// The number at which a store goes on that has inherited its files.
+fn leap_from(tail: &Tail, opening: u64) -> Option<u64> {
+    let next = tail.file.name.number() + FIRST_OWN_SEGMENT + opening % SKIPPED_SEGMENTS;
+    (tail.is_inherited() && opening != 0 && next < FIRST_COPIED_SEGMENT / 2).then_some(next)
 }
 
 fn read_checkpoint(dir: &Dir, file: CheckpointFile) -> Result<Checkpoint, Error> {

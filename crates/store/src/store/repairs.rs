@@ -65,8 +65,8 @@ impl Store {
         self.tick_twins(now_ms);
         self.repairs.now_ms = Some(now_ms);
         if self.repairs.scrubber.is_between_passes(now_ms) {
-            let groups = self.log.catalog.groups.values().flat_map(|group| group.files());
-            let files = groups.chain(self.log.tail().map(|(name, ..)| name)).collect();
+            let files =
+                self.log.catalog.files().chain(self.log.tail().map(|(name, ..)| name)).collect();
             self.repairs.scrubber.start_pass(now_ms, self.options.scrub, files);
         }
     }

@@ -216,24 +216,86 @@ fn a_file_of_another_store_under_its_own_name_never_displaces_the_log() {
     }
 }
 
-/// Earlier releases numbered the files of every store from zero, and those files keep their numbers.
-#[test]
-#[should_panic(expected = "open bug B23: ")]
-fn a_file_of_another_store_is_damage_even_if_an_earlier_release_wrote_both() {
-    let passed = foreign_files_that_pass(two_stores([0, 0]));
-    assert!(passed.is_empty(), "open bug B23: {passed:?} passed for the store's own");
+/// Opens it as a node does, and writes what that has staged.
+fn start(disk: &SimDisk, opening: u64) -> Result<Store, Error> {
+    let (mut store, _) = Store::open(Arc::new(disk.clone()), DIR, Options { opening, ..tiny() })?;
+    store.flush().map(|()| store)
 }
 
-/// Their segments have numbers close together, so a later one passes for the end of the log.
+/// Two stores that had the same numbers and no twins, after their first start.
+fn two_that_inherited(first_number: u64) -> [SimDisk; 2] {
+    let disks = two_stores([first_number; 2]);
+    for (disk, opening) in disks.iter().zip([1 << 24, 1 << 25]) {
+        remove_twins(disk);
+        scrub(&mut start(disk, opening).unwrap(), 0).unwrap();
+    }
+    disks
+}
+
+/// Earlier releases numbered the files of every store from zero, and those files keep their numbers.
 #[test]
-#[should_panic(expected = "open bug B23: ")]
+fn a_file_of_another_store_is_damage_even_if_an_earlier_release_wrote_both() {
+    assert_eq!(foreign_files_that_pass(two_that_inherited(0)), [""; 0]);
+}
+
+#[test]
+fn a_file_of_another_store_is_damage_even_if_both_were_restored() {
+    assert_eq!(foreign_files_that_pass(two_that_inherited(1 << 30)), [""; 0]);
+}
+
+/// A peer's open segment would agree with its twin.
+#[test]
+fn no_segment_of_another_upgraded_store_displaces_the_log_even_with_its_twin() {
+    let [disk, other] = two_that_inherited(0);
+    let (image, peer) = (disk.snapshot(), SimDisk::new(3));
+    peer.restore(&image);
+    let peer = open(&peer);
+    for segment in files_ending(&other, ".log") {
+        disk.restore(&image);
+        for path in [segment.replace(".log", ".twin"), segment.clone()] {
+            disk.create(&path).unwrap().write_at(0, &contents(&other, &path)).unwrap();
+        }
+        match try_open(&disk) {
+            Ok((mut store, _)) => {
+                mend(&mut store, &peer).unwrap();
+                assert_eq!(store.health().damaged, 0, "{segment}");
+                // What was written in its place passes for its own.
+                assert!(view(&open(&disk), 1).unwrap() == view(&peer, 1).unwrap(), "{segment}");
+            }
+            Err(error) => assert!(matches!(error, Error::TwoLogs { .. }), "{segment}: {error}"),
+        }
+    }
+}
+
+#[test]
+fn a_crash_at_any_write_of_the_first_start_only_delays_the_marks() {
+    let [_, other] = two_that_inherited(0);
+    for (writes, seed) in (0..).flat_map(|writes| (0..4).map(move |seed| (writes, seed))) {
+        let ([old, _], disk) = (two_stores([0, 0]), SimDisk::new(seed));
+        remove_twins(&old);
+        disk.restore(&old.snapshot());
+        disk.crash_after(writes);
+        let has_finished = start(&disk, 1 << 24).is_ok();
+        disk.power_loss();
+        let mut store = start(&disk, 1 << 26).unwrap();
+        scrub(&mut store, 0).unwrap();
+        assert!(view(&store, 1).unwrap() == view(&open(&old), 1).unwrap());
+        assert_eq!(foreign_files_that_pass([disk, other.clone()]), [""; 0], "{writes} writes");
+        if has_finished {
+            break;
+        }
+    }
+}
+
+/// Their segments have numbers close together, so a later one could pass for the end of the log.
+#[test]
 fn a_segment_of_another_store_never_displaces_the_log_even_if_an_earlier_release_began_both() {
     let [disk, other] = two_stores([0, 0]);
     fill(&mut open(&other), 3, 60);
     let path = files_ending(&other, ".log").pop().unwrap();
     disk.create(&path).unwrap().write_at(0, &contents(&other, &path)).unwrap();
     let is_kept = try_open(&disk).map_or(true, |(store, _)| store.last_index(1) == 14);
-    assert!(is_kept, "open bug B23: {path} displaced the log");
+    assert!(is_kept, "{path} displaced the log");
 }
 
 #[test]

@@ -1,0 +1,82 @@
+//! Finds the end of a second log among a store's segments.
+//!
+//! The highest number is taken for the end of the log, and what its catalog does not name is garbage. So
+//! another store's segment would have the store's own deleted. It shows by the open segment below it.
+
+use super::batch;
+use super::recover::{SegmentHead, read_head};
+use super::sealed::Sealed;
+use super::twin::Twin;
+use super::{FIRST_OWN_SEGMENT, NEARBY_SEGMENTS};
+use crate::catalog::Catalog;
+use crate::files::{Dir, FileName};
+use crate::{Error, unless_damaged};
+use std::collections::BTreeSet;
+
+/// A segment, as far as its batches can be followed.
+struct Followed {
+    /// What its successor would begin with.
+    next: Catalog,
+    /// Whether nothing follows its last batch. Damage seldom ends a segment exactly there.
+    ends_cleanly: bool,
+}
+
+/// `numbers` are those of the segments and twins among `names`. This writes nothing.
+pub fn check_for_one_log(
+    dir: &Dir,
+    names: &BTreeSet<FileName>,
+    numbers: &BTreeSet<u64>,
+) -> Result<(), Error> {
+    let path = |number| match FileName::Segment(number) {
+        segment if names.contains(&segment) => dir.path_of(segment),
+        _ => dir.path_of(FileName::Twin(number)),
+    };
+    let Some(&newest) = numbers.last() else { return Ok(()) };
+    for (&last, &next) in numbers.iter().zip(numbers.iter().skip(1)) {
+        let may_be_foreign = next - last > NEARBY_SEGMENTS || newest < FIRST_OWN_SEGMENT;
+        if may_be_foreign && ends_another_log(dir, names, [last, next, newest])? {
+            return Err(Error::TwoLogs { first: path(last), second: path(next) });
+        }
+    }
+    Ok(())
+}
+
+fn ends_another_log(
+    dir: &Dir,
+    names: &BTreeSet<FileName>,
+    [last, next, newest]: [u64; 3],
+) -> Result<bool, Error> {
+    let is_far = next - last > NEARBY_SEGMENTS;
+    let sealed = dir.open_unchecked(FileName::Segment(last)).and_then(Sealed::open);
+    if unless_damaged(sealed)?.is_some() || Twin::read(dir, last)?.has_seal() {
+        return Ok(false);
+    }
+    let head = dir.open_unchecked(FileName::Segment(next)).and_then(|file| read_head(&file));
+    let Some(SegmentHead { catalog, .. }) = unless_damaged(head)? else { return Ok(is_far) };
+    let lacks_files = |it: Followed| it.next.files().any(|name| !names.contains(&name));
+    Ok(match unless_damaged(follow(dir, last))? {
+        // A crash came before its seal.
+        Some(found) if found.next.groups == catalog.groups => false,
+        _ if is_far && !catalog.needs_segment(last) => true,
+        // If it was only cut short, the newest segment finds its other files here.
+        Some(found) if found.ends_cleanly => {
+            unless_damaged(follow(dir, newest))?.is_some_and(lacks_files)
+        }
+        _ => false,
+    })
+}
+
+fn follow(dir: &Dir, segment: u64) -> Result<Followed, Error> {
+    let file = dir.open(FileName::Segment(segment))?;
+    let SegmentHead { mut catalog, end: start } = read_head(&file)?;
+    let mut end = start;
+    while let Some(batch) = unless_damaged(batch::read(&file, end))? {
+        for (group, change) in &batch.changes {
+            catalog.apply(*group, change).map_err(|rule| file.unreadable(rule))?;
+        }
+        end = batch.end;
+    }
+    catalog.seal(segment);
+    let rest = file.read(end, file.file.size()? - end)?;
+    Ok(Followed { next: catalog, ends_cleanly: end > start && rest.iter().all(|it| *it == 0) })
+}

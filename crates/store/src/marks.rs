@@ -1,0 +1,43 @@
+//! Telling a store's own files from a peer's of the same name.
+//!
+//! A file's number seeds its checksums, and a new store draws its numbers. But earlier releases counted
+//! from zero, and a restore copies one store to several nodes. So such a store notes a *mark* of each
+//! file that it has inherited, and goes on at a number of its own. The head of that segment has the marks.
+//! A file with another mark is treated as one that cannot be opened, and so none of it is salvaged.
+
+use crate::files::{Dir, FileName, OpenFile, PREAMBLE_BYTES, checksum};
+use crate::log::Sealed;
+use crate::{Error, unless_damaged};
+use std::collections::BTreeMap;
+
+pub type Marks = BTreeMap<FileName, u64>;
+
+/// The mark of a file with this frame: a segment's directory, or the first of any other.
+pub fn of_frame(payload: &[u8]) -> u64 {
+    checksum(payload, (0, 0))
+}
+
+/// Nothing, if that frame is damaged.
+pub fn read(file: &OpenFile) -> Result<Option<u64>, Error> {
+    let file = OpenFile { dir: file.dir.unsuspecting(), ..file.clone() };
+    unless_damaged(match file.name {
+        FileName::Segment(_) => Sealed::open(file).map(|sealed| sealed.mark),
+        _ => file.frame(PREAMBLE_BYTES).map(|(payload, _)| of_frame(&payload)),
+    })
+}
+
+/// Adds the marks of those files that have none yet.
+pub fn learn(
+    dir: &Dir,
+    names: impl Iterator<Item = FileName>,
+    marks: &mut Marks,
+) -> Result<(), Error> {
+    for name in names {
+        if !marks.contains_key(&name)
+            && let Some(file) = unless_damaged(dir.open(name))?
+        {
+            marks.extend(read(&file)?.map(|mark| (name, mark)));
+        }
+    }
+    Ok(())
+}
