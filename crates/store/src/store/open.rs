@@ -107,7 +107,8 @@ impl Store {
             }
         });
         let next_file = used.max().map_or(0, |last| last + 1) + options.opening % SKIPPED_FILES;
-        let mut log = Log::new(dir.clone(), tail, options.opening % FIRST_SEGMENTS);
+        let drawn = FIRST_OWN_SEGMENT + options.opening % FIRST_SEGMENTS;
+        let mut log = Log::new(dir.clone(), tail, if options.opening == 0 { 0 } else { drawn });
         leap.map_or(Ok(()), |segment| log.leap_to(segment))?;
         let store = Self {
             log,
