@@ -1,7 +1,5 @@
 # B23: another node's file passed for the node's own
 
-**Fixed for files that 0.4.0 numbers. Open for older ones.**
-
 **Found by** a tester, a model that did not write the code.
 
 **How it showed.** An archive file of a stopped node was overwritten by a peer's of the same name. The fleet was `healthy`, approvals read `no_such_item`, and a reference was approved twice.
@@ -22,10 +20,32 @@ The script that showed the bug looks for two files of one name, finds none and e
 
 **Cost.** File names have up to 19 digits. A peer's twin in place of the open segment's stops the node if it is the longer, since it could stand for lost batches.
 
-## Open
+## Stores that were upgraded or restored
 
-Files that an earlier release wrote keep their numbers. So do the segments of a store that began before 0.4.0 or was restored from a backup, since segments are consecutive. For an open segment the
-twin shows the swap, and the node stops. For an old archive or checkpoint nothing does. `a_file_of_another_store_is_damage_even_if_an_earlier_release_wrote_both` is expected to fail.
+That fix left out the files that an earlier release wrote, and the segments of a store that began before 0.4.0 or was restored. A peer's archive still passed, and a peer's later segment displaced the log.
 
-I tried neither cure. One is to copy each old file under a new number at the scrubber's pace, as a refill does. The other is a digest of each in the catalog.
-Comparing a file with the sizes and stamps that the catalog already has is not enough: a shorter foreign file looks like a cut one, and its blocks would be salvaged.
+**Fix.** Such a store shows by a low number, or by an open segment without a twin. At its first start it does two things, in one rollover.
+
+- It notes a *mark* of each file: a hash of a segment's directory, or of the first frame of any other file. The marks follow the catalog in each segment's head, for as long as their files are kept.
+  A file with another mark does not open, so it is replaced whole and nothing in it is salvaged. A rewritten segment carries the old mark in its seal, so no record has to change with it.
+- Its next segment takes a number of its own, up to 2^32 further on. From there it is like a new store. A marked archive file takes no more runs, since two copies of it would grow apart.
+
+Before that first start the numbers are still close. So among low numbers, a store also refuses to open if a segment ends cleanly without a seal, the next does not go on from it, and the newest names files that are not there.
+
+| Option | Verdict |
+|---|---|
+| Copy each old file under a new number | Hours in which it still passes, and room that an upgrade [may not have](bug-d1-twins-fill-the-disk.md) |
+| The store's id in each preamble | It writes to files that backups share by hard links |
+| The sizes and stamps that the catalog has | A shorter foreign file looks like a cut one, and its blocks would be salvaged |
+| **Marks, and a leap** | Chosen |
+
+**A wrong guess.** I took any segment that ends cleanly without a seal for an open one. A test cut a sealed one exactly after a batch, and the store refused to open. Hence the third condition.
+
+**Tests.** In `damage.rs`, `a_file_of_another_store_is_damage_even_if_an_earlier_release_wrote_both` and the three after it fail without the marks. The first now starts each store once before it swaps files.
+`a_segment_of_another_store_never_displaces_the_log_even_if_an_earlier_release_began_both` failed before the fix. On real nodes upgraded from 0.3.0, a swapped archive file made five approvals read
+`interrupted` and opened their references again. With the fix, three runs answered rightly, one of them with both stores' first segments swapped too.
+
+**Cost.** The first start opens every file, and writes a seal. Each head grows by up to 18 bytes for each inherited file, and each opening of one reads its mark. A store that has lost its open segment's twin does all this too.
+
+**Left.** A file that was swapped before its mark was stored is taken for the store's own: 0.3.0 recorded nothing to tell it by. With too little room for twins, the marks are stored only when the open segment ends.
+A peer's file passes too if the frame with its mark is damaged as well.

@@ -29,6 +29,8 @@ Three real nodes of 0.3.0 on small disks: 4 shards, a retention of 120 s, 60 dec
 | **0.4.0** | 0.5 and 0.02 MiB | 2.8 and 1.1 MiB | 50 s |
 
 Checkpoints and the archive stayed under 1 MiB together in all three. At this load a twin is half the size of its segment.
+The last column depends on when a checkpoint falls: a second run of 0.4.0 gave 65 s. With 20 shards, 60 s and 40 decisions a second, 0.3.0 and 0.4.0 refused nothing, and the first fix refused for 50 s.
+The tester's script was not at hand, and none of these runs came to 0 bytes free, even with the first fix.
 
 ## Tests
 

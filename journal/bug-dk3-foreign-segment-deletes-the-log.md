@@ -20,5 +20,4 @@ The message names a file of each. It is not reported as damage, whose advice is 
 
 **Cost.** A foreign open segment with a lower number, which used to be deleted, now stops the node too. So would a segment of its own that lost its seal in both files, if the next 65,536 are all gone.
 
-**Left.** Stores that began before 0.4.0, or were restored from one backup, have numbers close together. There a peer's later segment still passes: that is the open part of B23, and
-`a_segment_of_another_store_never_displaces_the_log_even_if_an_earlier_release_began_both` is expected to fail. Two new stores draw that close about twice in a million.
+**Left.** Two stores draw numbers within 65,536 of each other about twice in a million, or three times in 100,000 if both were upgraded or restored. [B23](bug-b23-another-nodes-file.md#stores-that-were-upgraded-or-restored) says how those get numbers of their own.
