@@ -1,6 +1,6 @@
 # B21: a fresh request was refused as `past_retention`
 
-**Found by** a tester, a model that did not write the code, on real processes. The first half is fixed, and the second is open.
+**Found by** a tester, a model that did not write the code, on real processes. It has two halves.
 
 ## After a restart, under a retention of two minutes or less
 
@@ -18,10 +18,14 @@ An earlier try at keeping the ids failed seeds with acknowledged items read as l
 
 **Cost.** A checkpoint holds two bytes more for each generation.
 
-## Open: an open that meets a decision just as that is dropped
+## An open that meets a decision just as that is dropped
 
-The leader finds the reference taken in the archive, and logs the open as turned away. It reads the holder again to answer, and a trim can come between. The open is then spent, and gets `past_retention`.
-Nothing ran, and signing anew opens it. A retry whose first answer was lost must get the same, so clients have to handle it anyway.
+**Cause.** The leader finds the reference taken, and logs the open as turned away. It read the holder again to answer, and a trim could come between. The open was then spent, and got `past_retention`.
 
-No fix was built. Holding the trim back while such opens are under way lets one client stop all deletion. Delaying it only moves the race, since screening reads the same files.
-It needs the screen to hand the holder to the answer. `an_open_is_answered_though_the_holder_of_its_reference_is_just_being_dropped` shows it, and is expected to fail.
+**Fix.** The open takes the decision that it met along, from the screen or from memory, and is answered with that if the archive no longer has it. A copy that is sent again after the drop, as across a failover, still gets `past_retention`, as any retry does then.
+
+**Other ways.** Holding the trim back while such opens are under way lets one client stop all deletion. Delaying it only moves the race, since screening reads the same files.
+
+**Test.** `an_open_is_answered_though_the_holder_of_its_reference_is_just_being_dropped`, in the simulator, which failed before.
+
+**Cost.** A waiting request is eight bytes larger, and a duplicate holds a copy of one decision until it is answered.

@@ -101,11 +101,12 @@ impl Reads {
     pub fn push(
         &mut self,
         pending: Pending,
-        lookup: Box<Lookup>,
+        mut lookup: Box<Lookup>,
         (shard, ballot): (&Replicated, Ballot),
         witnessed: Head,
         out: &mut Output,
     ) {
+        lookup.bring(pending.keeper.as_ref());
         let (cost, payer) =
             (shard.state.cost(&pending.request), shard.state.payer(&pending.request));
         let waiting = &mut self.waiting[usize::from(lookup.needs_archive())];

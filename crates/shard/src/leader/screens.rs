@@ -41,7 +41,10 @@ impl Screen {
                 Ok(Screened::No) if self.looks > 0 => {
                     self.looks -= 1;
                     match self.screening.look(*slot, key, archive) {
-                        Ok(screened) => pending.caller.screened = screened,
+                        Ok((screened, keeper)) => {
+                            pending.caller.screened = screened;
+                            pending.keeper = pending.keeper.take().or(keeper);
+                        }
                         Err(_) => self.has_failed_to_look = true,
                     }
                 }
@@ -96,10 +99,14 @@ impl Screens {
         for (pending, is_suspect) in self.returned.drain(..) {
             wait_in(if is_suspect { &mut self.suspects } else { &mut self.unseen }, pending);
         }
-        for pending in opens {
+        for mut pending in opens {
             let Request::Open(open) = &*pending.request else { unreachable!("only opens refer") };
             match state.use_of(&open.body, pending.caller.screened) {
-                Use::Free | Use::Taken => queue.push_screened(pending),
+                Use::Free => queue.push_screened(pending),
+                Use::Taken => {
+                    pending.keeper = pending.keeper.take().or_else(|| state.keeper_of(&open.body));
+                    queue.push_screened(pending)
+                }
                 Use::Ending => wait_in(&mut self.awaiting_witnesses, pending),
                 Use::Unscreened => {
                     if pending.caller.screened != Screened::No {

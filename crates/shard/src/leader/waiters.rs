@@ -108,7 +108,7 @@ impl Waiters {
     pub fn would_wait(
         &self,
         now: u64,
-        Pending { caller, request }: &Pending,
+        Pending { caller, request, .. }: &Pending,
         answer: &Answer,
     ) -> bool {
         let is_news = || match answer {

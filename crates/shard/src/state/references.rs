@@ -70,6 +70,10 @@ impl Decision {
         !matches!(self.outcome, Outcome::Rejected | Outcome::Withdrawn | Outcome::Expired)
     }
 
+    fn keeps_reference_for_good(&self) -> bool {
+        self.keeps_reference() && self.outcome != Outcome::Open
+    }
+
     /// The answer to another open with its reference.
     fn answer_rival(&self, payload: &Digest, captured: &Epoch, live: &Epoch) -> Answer {
         match &self.claim {
@@ -102,6 +106,11 @@ pub enum Screened {
     Free(u16),
     Taken(u16),
 }
+
+/// A decision that keeps its reference for good, as an open met it. The retention may drop it while that
+/// open is being turned away, so the open takes it along for its answer.
+#[derive(Clone)]
+pub(crate) struct Keeper(Box<Decision>);
 
 #[derive(Clone, Copy)]
 enum Latest {
@@ -165,6 +174,12 @@ impl ShardState {
             Screened::Taken(at) if at == edition => Use::Taken,
             _ => Use::Unscreened,
         })
+    }
+
+    /// The decision that has ended with the reference of this open, and keeps it, if that is in memory.
+    pub(crate) fn keeper_of(&self, open: &Open) -> Option<Keeper> {
+        let (latest, _) = self.latest_in_memory(&self.key_of(open)?.1)?;
+        latest.keeps_reference_for_good().then(|| Keeper(latest.into()))
     }
 
     /// Whether the log knows that it has lost decisions that it would still keep.
@@ -290,8 +305,17 @@ impl ShardState {
             true => self.ended.blocks_after(self.ended.archived()),
             false => Vec::new(),
         };
-        let search =
-            Referenced { key, own, met, resident, ended, through, has_lost_some, otherwise };
+        let search = Referenced {
+            key,
+            own,
+            met,
+            resident,
+            keeper: None,
+            ended,
+            through,
+            has_lost_some,
+            otherwise,
+        };
         let reveals = self.reveals(Some(committee)).max(reveals.unwrap_or(0));
         self.lookup(committee, Search::Referenced(search), reveals)
     }
@@ -323,15 +347,16 @@ impl Screening {
     }
 
     /// Reads the archive if it must.
-    pub fn look(
+    pub(crate) fn look(
         &self,
         slot: Slot,
         key: &Digest,
         archive: &impl ArchiveReader,
-    ) -> Result<Screened, Failure> {
-        let is_taken =
-            archived(slot, key, self.through, archive)?.is_some_and(|it| it.keeps_reference());
-        Ok(if is_taken { Screened::Taken(self.edition) } else { Screened::Free(self.edition) })
+    ) -> Result<(Screened, Option<Keeper>), Failure> {
+        Ok(match archived(slot, key, self.through, archive)?.filter(|it| it.keeps_reference()) {
+            Some(decision) => (Screened::Taken(self.edition), Some(Keeper(decision))),
+            None => (Screened::Free(self.edition), None),
+        })
     }
 }
 
@@ -364,12 +389,23 @@ pub(super) struct Referenced {
     met: Option<Met>,
     /// The latest decision that has it, if that is in memory.
     resident: Option<Found>,
+    /// The one that this copy of the open has met, which may since have been dropped.
+    keeper: Option<Keeper>,
     /// Holds any earlier ones that are not archived.
     ended: Vec<Arc<Block>>,
     through: LogIndex,
     /// The shard is known to have lost decisions that it would still keep.
     has_lost_some: bool,
     pub otherwise: Failure,
+}
+
+impl Lookup {
+    /// Hands it what its open has met.
+    pub(crate) fn bring(&mut self, keeper: Option<&Keeper>) {
+        if let Search::Referenced(search) = &mut self.search {
+            search.keeper = keeper.cloned();
+        }
+    }
 }
 
 impl Referenced {
@@ -413,7 +449,10 @@ impl Referenced {
         if let Some(met) = met {
             let holder = match met {
                 Met::Decision(id) => self.find(&id, lookup, archive)?,
-                Met::ArchivedBefore(serial) => latest()?.filter(|(_, it)| it.serial < serial),
+                Met::ArchivedBefore(serial) => {
+                    let brought = self.keeper.clone().map(|Keeper(it)| (None, it));
+                    latest()?.into_iter().chain(brought).find(|(_, it)| it.serial < serial)
+                }
             };
             let may_be_dropped =
                 archive.lost().is_none() && lookup.recall.retention_gap(true).is_some();
@@ -429,7 +468,7 @@ impl Referenced {
         use Refusal::{Interrupted, PastRetention, TooLate};
         let is_over =
             matches!(absence, Failure::Refused(TooLate { .. } | Interrupted | PastRetention));
-        let is_final = |(_, it): &Found| it.keeps_reference() && it.outcome != Outcome::Open;
+        let is_final = |(_, it): &Found| it.keeps_reference_for_good();
         let holder = is_over.then(latest).transpose()?.flatten().filter(is_final);
         match holder.map(|holder| answer_rival(holder, links)) {
             None | Some(Err(Failure::Refused(_))) => Err(absence),

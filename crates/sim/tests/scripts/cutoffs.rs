@@ -8,6 +8,7 @@ use quorate_protocol::reply::Outcome;
 use quorate_protocol::stream::Subscription;
 use quorate_protocol::*;
 use quorate_sim::{Scenario, operator};
+use std::collections::BTreeSet;
 
 /// Nine nodes, and a committee on a shard that shares none with the fleet committee's. Also that
 /// shard's replicas, and a node that is none of them.
@@ -262,7 +263,6 @@ fn a_restart_under_a_short_retention_tells_what_was_dropped_from_what_never_ran(
 
 /// It is turned away by a decision that is dropped before the answer is read from it.
 #[test]
-#[should_panic(expected = "open bug B21: a fresh open is refused as past the retention")]
 fn an_open_is_answered_though_the_holder_of_its_reference_is_just_being_dropped() {
     let scenario = Scenario { retention_ms: Some(20_000), sync_ms: 50, ..Scenario::calm(3, 3, 1) };
     let tuning = quorate_core::Tuning { checkpoint_ms: 1000, ..scenario.tuning.clone() };
@@ -280,12 +280,12 @@ fn an_open_is_answered_though_the_holder_of_its_reference_is_just_being_dropped(
     }
     script.world.sleep(10_000);
     let answers = script.world.advance(0);
-    let is_past =
-        |(_, it): &(_, Answer)| matches!(it, Err(Failure::Refused(Refusal::PastRetention)));
-    assert!(
-        !answers.iter().any(is_past),
-        "open bug B21: a fresh open is refused as past the retention"
-    );
+    assert_eq!(answers.len(), 800);
+    let given = BTreeSet::from_iter(answers.into_iter().map(|(_, answer)| match answer {
+        Ok(Reply::Opened(opened)) => *opened.id.expect("it has a reference"),
+        other => panic!("a fresh open is answered {other:?}"),
+    }));
+    assert!(given.len() == 2 && given.contains(&first.id), "{given:?}");
 }
 
 #[test]
