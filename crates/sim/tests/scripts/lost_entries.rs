@@ -11,16 +11,16 @@ use quorate_sim::Scenario;
 use quorate_store::{Disk, Options, Scrub, Store};
 use std::sync::Arc;
 
-const ALL: [NodeId; 3] = [0, 1, 2];
+pub const ALL: [NodeId; 3] = [0, 1, 2];
 
-fn archiving() -> Script {
+pub fn archiving() -> Script {
     let mut scenario = Scenario::calm(3, 3, 1);
     (scenario.tuning.checkpoint_ms, scenario.tuning.consensus.tail_bytes) = (1000, 0);
     Script::new(scenario)
 }
 
 /// Decisions that are approved, and then archived.
-fn archived<const COUNT: usize>(script: &mut Script) -> [Item; COUNT] {
+pub fn archived<const COUNT: usize>(script: &mut Script) -> [Item; COUNT] {
     let items = [(); COUNT].map(|()| script.approved(0));
     script.world.sleep(5000);
     items
@@ -40,12 +40,12 @@ fn smash(script: &mut Script, node: NodeId, ending: &str, found: &[u8]) {
     assert_eq!(count, 1);
 }
 
-fn spoil_approval(script: &mut Script, node: NodeId, item: &Item) {
+pub fn spoil_approval(script: &mut Script, node: NodeId, item: &Item) {
     let Request::Vote(vote) = item.vote(Choice::Approve) else { unreachable!() };
     smash(script, node, ".log", &vote.signature.0);
 }
 
-fn scrub(script: &mut Script) {
+pub fn scrub(script: &mut Script) {
     script.world.sleep(Scrub::default().every_ms + 10_000);
 }
 
@@ -69,7 +69,7 @@ fn feed(script: &mut Script) -> (Vec<Ending>, Vec<GapCause>) {
     }
 }
 
-fn awaiting_repair(script: &mut Script) -> Vec<NodeId> {
+pub fn awaiting_repair(script: &mut Script) -> Vec<NodeId> {
     script.world.sleep(500);
     script.fleet(0).reports.iter().filter(|it| it.damaged > 0).map(|it| it.node).collect()
 }
@@ -186,33 +186,6 @@ fn a_node_whose_reads_keep_failing_says_that_it_is_damaged() {
         script.world.sleep(1000);
     }
     assert_eq!(awaiting_repair(&mut script), [0]);
-}
-
-/// Its repair never ends. The other two replicas have every entry of the second decision.
-#[test]
-#[should_panic(expected = "open bug K1: a stalled repair keeps a certificate busy")]
-fn a_leader_that_loses_the_segment_of_an_entry_with_no_good_copy_serves_the_rest() {
-    let mut script = archiving();
-    let [lost, kept] = archived(&mut script);
-    ALL.into_iter().for_each(|node| spoil_approval(&mut script, node, &lost));
-    let leader = script.replicas(0)[0];
-    // The copied history is a closed segment, which has no twin.
-    script.replace_disk(leader);
-    scrub(&mut script);
-    assert_eq!(script.certify(leader, &kept), Ok(Outcome::Approved));
-
-    script.world.kill(leader);
-    let disk = script.world.machine(leader).disk.clone();
-    let copied = disk.files().into_iter().filter(|(path, _)| path.starts_with("log/1"));
-    copied.for_each(|(path, _)| disk.remove(&path).unwrap());
-    script.world.start(leader);
-    scrub(&mut script);
-    let request = Request::Certificate { committee: script.name, id: kept.id };
-    let is_served = (0..20).any(|_| {
-        script.world.sleep(1000);
-        script.world.call(leader, request.clone()).is_ok()
-    });
-    assert!(is_served, "open bug K1: a stalled repair keeps a certificate busy");
 }
 
 #[test]
