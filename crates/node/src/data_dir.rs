@@ -6,7 +6,7 @@ use quorate_core::LOG_DIR;
 use quorate_crypto::Hash;
 use quorate_protocol::NodeId;
 use quorate_store::{FileName, RealDisk, remove_twins};
-use std::fs;
+use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -87,10 +87,28 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
         if found.as_ref() != Some(&ours) {
             private::write(&path, &(ours + "\n"))?;
         }
-        private::restrict_all(dir)?;
+        take_over(dir)?;
         Ok(disk)
     };
     attempt().with_context(|| format!("cannot use the data directory {}", dir.display()))
+}
+
+/// Makes `path` and all that is in it private and durable, since a plain copy leaves it neither.
+fn take_over(path: &Path) -> Result<()> {
+    private::restrict(path)?;
+    for entry in fs::read_dir(path).into_iter().flatten() {
+        let entry = entry?;
+        let kind = entry.file_type()?;
+        match kind.is_dir() || kind.is_file() {
+            true => take_over(&entry.path())?,
+            false => private::restrict(&entry.path())?,
+        }
+    }
+    match File::open(path).and_then(|file| file.sync_all()) {
+        // `lost+found`, at the top of a mounted disk, is root's.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+        synced => synced.with_context(|| format!("cannot sync {}", path.display())),
+    }
 }
 
 #[cfg(test)]

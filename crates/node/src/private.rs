@@ -31,17 +31,3 @@ pub fn restrict(path: &Path) -> Result<()> {
         result => result.with_context(|| format!("cannot make {} private", path.display())),
     }
 }
-
-/// Does the same for a directory and everything in it.
-pub(crate) fn restrict_all(dir: &Path) -> Result<()> {
-    restrict(dir)?;
-    // `lost+found`, at the top of a mounted disk, is root's.
-    for entry in fs::read_dir(dir).into_iter().flatten() {
-        let entry = entry?;
-        match entry.file_type()?.is_dir() {
-            true => restrict_all(&entry.path())?,
-            false => restrict(&entry.path())?,
-        }
-    }
-    Ok(())
-}

@@ -135,3 +135,28 @@ fn of_two_copies_of_a_node_one_exits() {
     network.heal();
     network.check(&committees);
 }
+
+#[test]
+fn a_node_syncs_a_directory_that_was_copied_in_before_it_answers() {
+    let network = Network::up(3, 3);
+    network.work(&mut network.found_committees());
+    let home = network.dir.path();
+    network.cluster.stop(1).unwrap();
+    run("mv", &["nodes/1/data", "original"], home);
+    run("cp", &["-R", "original", "nodes/1/data"], home);
+    let copied = run("find", &["nodes/1/data", "-type", "f", "-printf", "%i %P\n"], home);
+    fs::write(home.join("log_syncs.c"), include_str!("../users/log_syncs.c")).unwrap();
+    run("cc", &["-shared", "-fPIC", "-o", "log_syncs.so", "log_syncs.c"], home);
+
+    let log = home.join("syncs.log");
+    let mut command = Command::new(BINARY);
+    command.args(["node", "--config", "nodes/1/node.toml"]).current_dir(home);
+    command.env("LD_PRELOAD", "./log_syncs.so").stderr(File::create(&log).unwrap());
+    let _node = Copy(command.spawn().unwrap());
+    until("it answers", || network.metric(1, "quorate_replicas").is_some());
+    let syncs = fs::read_to_string(log).unwrap();
+    assert!(copied.contains("witness/") && copied.contains("log/"), "{copied}");
+    for (inode, name) in copied.lines().map(|line| line.split_once(' ').unwrap()) {
+        assert!(syncs.contains(&format!(" bytes of {inode}\n")), "{name} was not synced");
+    }
+}
