@@ -32,12 +32,15 @@ pub fn keep(dir: &Dir, original: &dyn File, tail: FileName, size: u64, to: &str)
     copy.sync()?;
     let names = disk.list(&dir.path)?.into_iter().filter_map(|name| FileName::parse(&name));
     for name in names.filter(|name| !matches!(name, FileName::Twin(_))) {
-        match disk.link(&dir.path_of(name), &format!("{to}/{name}")) {
-            // The other lane may have deleted a file that nothing needs.
-            Err(error)
-                if [ErrorKind::AlreadyExists, ErrorKind::NotFound].contains(&error.kind()) => {}
-            result => result?,
-        }
+        link(dir, name, &format!("{to}/{name}"))?;
     }
     disk.sync_dir(to)
+}
+
+/// Gives a file a second name, unless that is taken or the file is gone, as the other lane may have seen to.
+pub fn link(dir: &Dir, name: FileName, to: &str) -> io::Result<()> {
+    match dir.disk.link(&dir.path_of(name), to) {
+        Err(why) if [ErrorKind::AlreadyExists, ErrorKind::NotFound].contains(&why.kind()) => Ok(()),
+        result => result,
+    }
 }

@@ -2,7 +2,7 @@
 //! in the same way whether it runs or is [mending](crate::Mending). It asks for ever.
 
 use super::MAX_LOANS;
-use super::errand::{Errands, Turn};
+use super::errand::{Errands, Lack, Turn};
 use crate::frame::Message;
 use crate::outbox::Outbox;
 use crate::{Job, Stop};
@@ -73,7 +73,7 @@ impl LedgerRepairs {
             }
             LedgerMessage::Lend(shard, want, supply) => {
                 let take = |want: &Want| store.supply(shard.into(), want, supply);
-                self.errands.handle_answer(from, (shard, want), false, take);
+                self.errands.handle_answer(from, (shard, want), Lack::Other, take);
             }
         }
         Ok(())

@@ -16,7 +16,7 @@ use super::{Location, Spoilt, encode_empty_head, write_twin_without_batches};
 use crate::catalog::{Extent, Extents};
 use crate::files::{Dir, FileName, OpenFile};
 use crate::repair::STEP_BYTES;
-use crate::{Error, GroupId, unless_damaged};
+use crate::{Error, GroupId, aside, unless_damaged};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -31,6 +31,8 @@ pub struct Rewrite {
     pub parts: BTreeMap<GroupId, Part>,
     /// The old file's only faults are spoilt entries, and none has been supplied.
     is_pointless: bool,
+    /// The old file may have bytes of an entry that the new one does without.
+    keeps_old_file: bool,
 }
 
 /// One group's entries.
@@ -142,7 +144,7 @@ impl From<Range<u64>> for Part {
 impl Rewrite {
     pub fn new(segment: u64, ranges: impl Iterator<Item = (GroupId, Range<u64>)>) -> Self {
         let parts = ranges.map(|(group, range)| (group, range.into())).collect();
-        Self { segment, size: 0, parts, is_pointless: false }
+        Self { segment, size: 0, parts, is_pointless: false, keeps_old_file: false }
     }
 
     /// The same for a file in which only these entries are wrong.
@@ -164,6 +166,16 @@ impl Rewrite {
     pub fn supply(&mut self, group: GroupId, from: u64, entries: Vec<Bytes>) {
         self.parts.get_mut(&group).expect("it has a want").supply(from, entries);
         self.is_pointless = false;
+    }
+
+    /// Takes the first of these entries as spoilt, if they are what it lacks.
+    pub fn go_on_without(&mut self, group: GroupId, entries: &Range<u64>) {
+        let part = self.parts.get_mut(&group).filter(|it| it.lacks().as_ref() == Some(entries));
+        if let Some(part) = part {
+            let hole = Location::of_hole(group, entries.start, 0);
+            part.spoilt.insert(entries.start, Mend::Wanted(hole));
+            (part.is_stuck, self.keeps_old_file) = (false, true);
+        }
     }
 
     /// Whether it only waits, and has begun no new file. With nothing left to want, one is still
@@ -241,6 +253,9 @@ impl Rewrite {
         let file = dir.open(draft)?;
         file.file.truncate(self.size)?;
         file.overwrite(self.size, &seal)?;
+        if self.keeps_old_file {
+            aside::link(dir, name, &format!("{}.aside", dir.path_of(name)))?;
+        }
         // The old twin must never be laid over the new file.
         dir.remove(FileName::Twin(self.segment))?;
         dir.sync()?;

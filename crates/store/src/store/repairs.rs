@@ -132,6 +132,20 @@ impl Store {
         self.repairs.open.values_mut().any(|repair| repair.supply(group, want, &supply))
     }
 
+    /// Lets the rewrite that waits for these entries go past the first, which is then wanted by itself.
+    pub fn go_on_without(&mut self, group: GroupId, want: &Want) {
+        let entries = want.entries();
+        // A rewrite may span entries of a neighbour, whose good copy it must not hide.
+        if !matches!(self.entry(group, entries.start), Err(Error::Damaged { .. })) {
+            return;
+        }
+        for repair in self.repairs.open.values_mut() {
+            if let Repair::Segment { rewrite, .. } = repair {
+                rewrite.go_on_without(group, &entries);
+            }
+        }
+    }
+
     /// Removes the damaged checkpoint at `index` instead of repairing it, unless it is the base.
     ///
     /// The newest one may be given up only in a group with no archive.

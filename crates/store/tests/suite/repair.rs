@@ -386,6 +386,31 @@ fn a_segment_that_has_lost_its_end_keeps_the_entries_before() {
 }
 
 #[test]
+fn a_rewrite_goes_past_an_entry_when_told_to_and_still_takes_a_good_copy() {
+    let disk = SimDisk::new(1);
+    fill(&mut open(&disk), 1, 20);
+    let (sound, spoilt, first) = (copy_of(&disk), copy_of(&disk), &files_ending(&disk, ".log")[0]);
+    spoilt.flip_bit(first, offset_of(&spoilt, first, &entry(3)).unwrap() * 8).unwrap();
+    remove_twins(&disk);
+    disk.open(first).unwrap().truncate(20).unwrap();
+    let (mut store, spoilt) = (open(&disk), open(&spoilt));
+    let lacking =
+        |store: &Store| Vec::from_iter((1..=20).filter(|at| store.entry(1, *at).is_err()));
+    mend(&mut store, &spoilt).unwrap();
+    let (group, want) = store.wants().remove(0);
+    assert_eq!((want.entries(), lacking(&store).len()), (3..9, 8));
+
+    store.go_on_without(group, &want);
+    while borrow(&mut store, &[&spoilt]).unwrap() {}
+    assert_eq!(lacking(&store), [3]);
+    assert_eq!(files_ending(&disk, ".aside"), [format!("{first}.aside")]);
+    disk.power_loss();
+    let mut store = open(&disk);
+    mend(&mut store, &open(&sound)).unwrap();
+    assert_eq!((lacking(&store), store.health().damaged), (vec![], 0));
+}
+
+#[test]
 fn a_lost_segment_is_wanted_in_bulk_and_an_entry_with_no_copy_holds_up_no_other() {
     let (disk, options) =
         (SimDisk::new(1), Options { segment_entries: 2000, ..Options::default() });
