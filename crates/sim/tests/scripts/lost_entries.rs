@@ -11,16 +11,16 @@ use quorate_sim::Scenario;
 use quorate_store::{Disk, Options, Scrub, Store};
 use std::sync::Arc;
 
-pub const ALL: [NodeId; 3] = [0, 1, 2];
+const ALL: [NodeId; 3] = [0, 1, 2];
 
-pub fn archiving() -> Script {
+fn archiving() -> Script {
     let mut scenario = Scenario::calm(3, 3, 1);
     (scenario.tuning.checkpoint_ms, scenario.tuning.consensus.tail_bytes) = (1000, 0);
     Script::new(scenario)
 }
 
 /// Decisions that are approved, and then archived.
-pub fn archived<const COUNT: usize>(script: &mut Script) -> [Item; COUNT] {
+fn archived<const COUNT: usize>(script: &mut Script) -> [Item; COUNT] {
     let items = [(); COUNT].map(|()| script.approved(0));
     script.world.sleep(5000);
     items
@@ -40,12 +40,12 @@ fn smash(script: &mut Script, node: NodeId, ending: &str, found: &[u8]) {
     assert_eq!(count, 1);
 }
 
-pub fn spoil_approval(script: &mut Script, node: NodeId, item: &Item) {
+fn spoil_approval(script: &mut Script, node: NodeId, item: &Item) {
     let Request::Vote(vote) = item.vote(Choice::Approve) else { unreachable!() };
     smash(script, node, ".log", &vote.signature.0);
 }
 
-pub fn scrub(script: &mut Script) {
+fn scrub(script: &mut Script) {
     script.world.sleep(Scrub::default().every_ms + 10_000);
 }
 
@@ -69,7 +69,7 @@ fn feed(script: &mut Script) -> (Vec<Ending>, Vec<GapCause>) {
     }
 }
 
-pub fn awaiting_repair(script: &mut Script) -> Vec<NodeId> {
+fn awaiting_repair(script: &mut Script) -> Vec<NodeId> {
     script.world.sleep(500);
     script.fleet(0).reports.iter().filter(|it| it.damaged > 0).map(|it| it.node).collect()
 }
@@ -110,12 +110,17 @@ fn a_lost_file_that_no_peer_can_fill_keeps_its_node_unready() {
     copied.for_each(|(path, _)| disk.open(&path).unwrap().truncate(0).unwrap());
     script.world.kill(2);
     script.world.start(2);
+    // For all that node 2 knows, this one has a good copy.
+    script.world.sleep(1500);
+    script.world.kill(1);
     scrub(&mut script);
-    assert_eq!(awaiting_repair(&mut script), [2]);
+    assert!(awaiting_repair(&mut script).contains(&2));
+    assert!(script.world.metrics(2).unwrap().health.damaged > 1, "it went past the entry");
 
-    script.replace_disk(2);
+    script.world.start(1);
     scrub(&mut script);
     assert_eq!(awaiting_repair(&mut script), [0; 0]);
+    assert_eq!(script.world.metrics(2).unwrap().health.damaged, 1);
 }
 
 /// The record could be computed again, but for an entry that is lost too.
@@ -209,4 +214,31 @@ fn a_reference_that_was_approved_in_a_lost_history_is_not_approved_again() {
     ALL.into_iter().for_each(|node| _ = script.await_standing(node, None));
     assert_eq!(script.latest(0, "17"), Err(Refusal::Interrupted));
     script.assert_held_until_it_rotates("17", &ALL);
+}
+
+/// The other two replicas have every entry of the second decision.
+#[test]
+fn a_leader_that_loses_the_segment_of_an_entry_with_no_good_copy_serves_the_rest() {
+    let mut script = archiving();
+    let [lost, kept] = archived(&mut script);
+    ALL.into_iter().for_each(|node| spoil_approval(&mut script, node, &lost));
+    let leader = script.replicas(0)[0];
+    // The copied history is a closed segment, which has no twin.
+    script.replace_disk(leader);
+    scrub(&mut script);
+    assert_eq!(script.certify(leader, &kept), Ok(Outcome::Approved));
+
+    script.world.kill(leader);
+    let disk = script.world.machine(leader).disk.clone();
+    let copied = disk.files().into_iter().filter(|(path, _)| path.starts_with("log/1"));
+    copied.for_each(|(path, _)| disk.remove(&path).unwrap());
+    script.world.start(leader);
+    scrub(&mut script);
+    let request = Request::Certificate { committee: script.name, id: kept.id };
+    let is_served = (0..20).any(|_| {
+        script.world.sleep(1000);
+        script.world.call(leader, request.clone()).is_ok()
+    });
+    assert!(is_served, "a stalled repair keeps a certificate busy");
+    assert_eq!(awaiting_repair(&mut script), [0; 0]);
 }
