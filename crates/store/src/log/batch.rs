@@ -140,6 +140,8 @@ pub struct Found {
     pub end: u64,
     /// The entries that fail their checksums.
     pub spoilt: Vec<Spoilt>,
+    /// Entries that the drive cannot read, with their offsets. Their checksums show that it lost only zeros.
+    pub unreadable: Vec<(u64, Vec<u8>)>,
     pub record: Record,
 }
 
@@ -157,22 +159,28 @@ pub fn read(file: &OpenFile, offset: u64) -> Result<Found, Error> {
     let header = file.read(offset, HEADER_BYTES as u64)?;
     let size = parse_header(&header, file.name.number(), offset).ok_or_else(corrupt)?;
     let start = offset + HEADER_BYTES as u64;
-    let entries = Batch { segment: 0, offset: start, bytes: file.read_what_is_left(start, size)? };
+    let whole = unless_damaged(file.read(start, size))?;
+    let is_readable = whole.is_some();
+    let bytes = whole.map_or_else(|| file.read_what_is_left(start, size), Ok)?;
+    let entries = Batch { segment: 0, offset: start, bytes };
     let (payload, end) = file.frame(entries.end())?;
     let (changes, mut frame): (Changes, _) = (file.parse(entries.end(), &payload)?, Vec::new());
     file.name.put_frame(&mut frame, entries.end(), &payload);
-    let mut spoilt = Vec::new();
+    let (mut spoilt, mut unreadable) = (Vec::new(), Vec::new());
     for &(group, ref change) in &changes {
-        if let Change::Append { index, location } = *change
-            && !entries.entry(0, location).is_some_and(|it| location.holds(group, index, it))
-        {
-            spoilt.push(Spoilt { group, index, location });
+        let Change::Append { index, location } = *change else { continue };
+        match entries.entry(0, location).filter(|it| location.holds(group, index, it)) {
+            None => spoilt.push(Spoilt { group, index, location }),
+            Some(_)
+                if is_readable || unless_damaged(location.read(file, group, index))?.is_some() => {}
+            Some(entry) => unreadable.push((location.offset, entry.to_vec())),
         }
     }
     Ok(Found {
         changes,
         end,
         spoilt,
+        unreadable,
         record: record(file.name.number(), offset, size, frame.into()),
     })
 }

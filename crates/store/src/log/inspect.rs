@@ -124,6 +124,10 @@ impl Walk {
                     for (group, change) in &batch.changes {
                         catalog.apply(*group, change).map_err(|rule| file.unreadable(rule))?;
                     }
+                    for (offset, entry) in &batch.unreadable {
+                        file.overwrite(*offset, entry)?;
+                        tally.corrected += 1;
+                    }
                     records.push(&batch.record);
                     spoilt.extend(batch.spoilt);
                     tally.bytes += batch.end - *offset;

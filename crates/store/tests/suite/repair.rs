@@ -100,6 +100,28 @@ fn a_flipped_bit_in_any_byte_is_repaired() {
     }
 }
 
+/// Zeros stand in for such a block, and so pass the entry's checksum.
+#[test]
+fn an_unreadable_block_among_zeros_is_repaired_without_a_peer() {
+    let padded = [entry(1), vec![0; 16_000], entry(2)].concat();
+    // In the open segment, and in a sealed one.
+    for segment_bytes in [1 << 20, 2000] {
+        let (disk, options) = (SimDisk::new(1), Options { segment_bytes, ..tiny() });
+        let open = || Store::open(Arc::new(disk.clone()), DIR, options.clone()).unwrap().0;
+        let mut store = open();
+        store.append(1, 1, &padded);
+        store.flush().unwrap();
+        fill(&mut store, 1, 3);
+        disk.lose_block(&files_ending(&disk, ".log")[0], 8192).unwrap();
+        let mut store = open();
+        assert!(matches!(store.entry(1, 1), Err(Error::Damaged { .. })));
+        store.flush().unwrap();
+        assert_eq!((store.health().damaged, store.health().repaired), (0, 1));
+        disk.power_loss();
+        assert_eq!(open().entry(1, 1).unwrap(), padded);
+    }
+}
+
 #[test]
 fn a_lost_cut_zeroed_or_unreadable_file_is_replaced() {
     for seed in 0..12 {
