@@ -796,3 +796,43 @@ fn a_damaged_base_that_no_peer_keeps_is_replaced_by_their_history() {
     aged.assert_all_reads();
     aged.assert_disks_are_sound();
 }
+
+/// Counts the errors that advise giving up a log, for each test's thread.
+struct Advice;
+
+thread_local!(static ADVICE: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
+
+impl std::io::Write for Advice {
+    fn write(&mut self, line: &[u8]) -> std::io::Result<usize> {
+        ADVICE.set(ADVICE.get() + String::from_utf8_lossy(line).matches("--give-up-log").count());
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_node_advises_giving_up_only_what_it_cannot_compute_again() {
+    tracing_subscriber::fmt().with_max_level(tracing::Level::ERROR).with_writer(|| Advice).init();
+    for has_its_log in [true, false] {
+        let mut aged = Aged::new(1);
+        // Another test may have reached that message while no subscriber was set.
+        tracing::callsite::rebuild_interest_cache();
+        aged.script.cut_power(&ALL);
+        for node in ALL {
+            let (newest, _) = aged.files(node, "log", ".checkpoint").pop().unwrap();
+            aged.smash(node, &newest, 40);
+            if !has_its_log {
+                aged.spoil(node, "log", &aged.script.name.to_string().into_bytes());
+            }
+        }
+        aged.script.start(&ALL);
+        aged.script.world.sleep(20_000);
+        assert_eq!(ADVICE.take(), if has_its_log { 0 } else { ALL.len() });
+        if has_its_log {
+            aged.assert_heals();
+        }
+    }
+}
