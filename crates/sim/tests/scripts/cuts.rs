@@ -19,23 +19,27 @@ impl Script {
 
 /// The old leader alone has the last entry, so only it can win, and it needs every vote.
 #[test]
-#[should_panic(expected = "open bug K3: ")]
 fn a_shard_comes_back_from_a_power_cut_with_a_link_of_its_best_log_broken() {
-    let mut script = Script::new(Scenario::calm(5, 5, 1));
-    let shard = script.replicas(0);
-    let open = script.sign_open(shard[0], 60_000).request;
-    script.world.isolate(&shard[..1]);
-    script.world.submit(shard[0], 1 << 40, open);
-    script.world.sleep(100);
-    script.cut_power(&shard);
-    script.world.cuts.clear();
-    script.cut_between(shard[0], &shard[1..2]);
-    script.start(&shard);
-    script.world.sleep(30_000);
-    let answer = script.world.call(shard[2], script.reading());
-    script.world.cuts.clear();
-    assert_eq!(script.read(shard[2]).0, 1);
-    assert!(answer.is_ok(), "open bug K3: a unanimous election goes round no broken link");
+    for (nodes, ways) in [5, 3].into_iter().flat_map(|it| [0..2, 0..1, 1..2].map(|ways| (it, ways)))
+    {
+        let mut script = Script::new(Scenario::calm(nodes, nodes, 1));
+        let shard = script.replicas(0);
+        let open = script.sign_open(shard[0], 60_000).request;
+        script.world.isolate(&shard[..1]);
+        script.world.submit(shard[0], 1 << 40, open);
+        script.world.sleep(100);
+        script.cut_power(&shard);
+        script.world.cuts.clear();
+        script.world.cuts.extend(&[(shard[0], shard[1]), (shard[1], shard[0])][ways.clone()]);
+        script.start(&shard);
+        script.world.sleep(30_000);
+        let answer = script.world.call(shard[2], script.reading());
+        assert!(answer.is_ok(), "{nodes} nodes, cut in the ways {ways:?}: {answer:?}");
+        script.rotate(shard[2]);
+        script.world.cuts.clear();
+        script.await_standing(shard[1], None);
+        assert_eq!(script.read(shard[1]).0, 2);
+    }
 }
 
 /// The second replica may hear the leader and say so, though the leader does not hear it.
