@@ -6,11 +6,13 @@
 
 use super::Statuses;
 use crate::host::{Host, Origin, Pending};
-use quorate_protocol::fleet::{Node, Order, Roster, outlive_any_machine};
+use quorate_protocol::fleet::{MAX_NODES, Node, Order, Roster, outlive_any_machine};
 use quorate_protocol::{Failure, NodeId, Refusal, Request, Unknown};
 
 /// In a smaller roster no key could ever be replaced, if the others had to be a majority.
 const LEAST_NODES_TO_SPARE_ONE: usize = 3;
+/// No number is used twice, so an order that skipped to the last would end all growth.
+const LAST_NUMBER_TO_SKIP_TO: NodeId = NodeId::MAX / 2;
 
 /// Whether this is a change of roster that has entered here, and has yet to be [passed](pass_on).
 pub(crate) fn awaits_survey(Pending { caller, request, .. }: &Pending) -> bool {
@@ -41,6 +43,12 @@ fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<(), Failure> 
     }
     // The shard says whether it is done already, or what is wrong with it.
     let Ok(new) = old.apply(order) else { return Ok(()) };
+    if new.next_id() > LAST_NUMBER_TO_SKIP_TO.max(old.next_id().saturating_add(MAX_NODES as NodeId))
+    {
+        let reason =
+            format!("that would leave too few numbers; new nodes start at {}", old.next_id());
+        return Err(Refusal::order(reason).into());
+    }
     let real = |node: &Node| host.settings.stand_ins.resolve(node).clone();
     // The roster keeps its own entries apart, but does not know the stand-ins.
     let serving = Vec::from_iter(new.nodes().iter().map(real));

@@ -1,8 +1,8 @@
 //! Orders to the fleet, and the status that advises them.
 
 use crate::harness::{BINARY, Network, fleet_file, run, until};
-use quorate_cluster::{Health, LocalCluster};
-use quorate_protocol::fleet::{Order, SignedOrder};
+use quorate_cluster::{Health, LocalCluster, reserve_ports};
+use quorate_protocol::fleet::{Node, Order, SignedOrder};
 use quorate_protocol::{Endorsement, MAX_EXACT_NUMBER};
 use std::fs;
 use std::time::Duration;
@@ -65,6 +65,34 @@ fn a_cluster_grows_after_one_of_its_nodes_was_voted_out() {
     assert_eq!(network.cluster.grow(1).unwrap(), [4]);
     network.quorate("cluster remove --dir . 3");
     assert!(network.quorate("cluster up --dir .").starts_with("4 nodes serve"));
+}
+
+#[test]
+fn a_large_node_number_costs_nothing_and_the_last_ones_are_refused() {
+    let network = Network::up(3, 3);
+    let add = |id| {
+        let key = quorate_crypto::SecretKey::from_seed([9; 32]).public_key();
+        let address = |port| format!("127.0.0.1:{port}");
+        let [peer_address, client_address] =
+            <[_; 2]>::try_from(reserve_ports(2).unwrap()).unwrap().map(address);
+        let node = Node { id, key, peer_address, client_address, zone: String::new() };
+        network.cluster.order(Order::ChangeRoster {
+            from_version: 0,
+            put: vec![node],
+            remove: vec![],
+        })
+    };
+    let refusal = add(u32::MAX - 1).unwrap_err().to_string();
+    assert!(refusal.contains("too few numbers"), "{refusal}");
+    add(2_000_000_000).unwrap();
+    let fleet = || network.with_client(async |client| client.fleet().await.unwrap());
+    until("the status has it", || fleet().network.nodes.len() == 4);
+    network.quorate("fleet remove 2000000000 --key fleet/operator.key --yes --timeout 60s");
+    network.quorate("fleet status --healthy --wait 90s");
+    network.quorate("fleet backup --out backup --timeout 60s");
+    let root = tempfile::tempdir().unwrap();
+    let restored = root.path().join("restored");
+    network.quorate(&format!("cluster restore --from backup --dir {}", restored.display()));
 }
 
 #[test]
