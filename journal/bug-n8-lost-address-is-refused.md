@@ -6,7 +6,7 @@
 
 **Cause.** Every replica checks the order against the signed roster, which still has the lost nodes' addresses. The stand-ins' are only in `stand-ins.json`, which the replicated state cannot read.
 
-**Fix.** If a new node wants a lost one's address, `fleet add` and `cluster grow` put the stand-ins into the roster with the same order. No replica's rule changes.
+**Fix.** `fleet add` and `cluster grow` put the stand-ins into the roster with the same order, as [A1](bug-a1-restored-growth-crowds.md) needs too. No replica's rule changes.
 `fleet add` lists only stand-ins whose keys the client trusts already.
 
 The reverse was wrong too: a new node was admitted with a stand-in's address or key. The node where an order enters now checks the roster as it really is.

@@ -22,7 +22,7 @@ pub struct FleetFile {
     pub limits: Option<Limits>,
     pub committee: Option<Committee>,
     pub retention: Option<Retention>,
-    /// Found the network although it stops with one of its machines.
+    /// Found or restore the network although it stops with one of its machines.
     #[serde(default)]
     pub allow_crowding: bool,
     pub threads: Option<NonZeroUsize>,

@@ -211,12 +211,14 @@ impl LocalCluster {
         staying.retain(|id| *id < network.next_node || put.iter().any(|node| node.id == *id));
         // The committee may have voted some out already, or never in.
         remove.retain(|id| network.nodes.iter().any(|node| node.id == *id));
-        let (history, _) = ask(&self.dir, PATIENCE, async |client| Ok(client.roster().await))???;
-        put.extend(history.stand_ins_to_list(&put, &network.nodes));
         let from_version = network.roster_version;
         let version = match put.is_empty() && remove.is_empty() {
             true => from_version,
-            false => self.order(Order::ChangeRoster { from_version, put, remove })?,
+            false => {
+                let roster = ask(&self.dir, PATIENCE, async |client| Ok(client.roster().await))???;
+                put.extend(roster.0.stand_ins_to_list(&network, &put, &remove));
+                self.order(Order::ChangeRoster { from_version, put, remove })?
+            }
         };
         let is_done =
             |health: &Health| health.check_moved(version).and(health.check_ready(&staying));

@@ -2,10 +2,8 @@
 
 use crate::Retention;
 use anyhow::{Result, bail, ensure};
-use quorate_protocol::fleet::{Charter, Node};
+use quorate_protocol::fleet::{Charter, Domain, Node, Roster, half_or_more};
 use std::collections::{BTreeMap, BTreeSet};
-
-type Domain = fn(&Node) -> &str;
 
 /// A machine or a zone that the network cannot do without.
 struct Weakness<'a> {
@@ -26,9 +24,10 @@ pub fn check_zones<'a>(new: impl Iterator<Item = &'a Node>, present: &'a [Node])
 }
 
 /// Refuses a network that has several machines and replicas, and still stops with one machine.
-pub fn check_spread(charter: &Charter) -> Result<()> {
-    let could_spread = charter.replicas > 1 && places(charter, Node::machine).len() > 1;
-    match weakness(charter, Node::machine).filter(|_| could_spread) {
+/// `nodes` are the roster's, or their stand-ins.
+pub fn check_spread(roster: &Roster, nodes: &[Node]) -> Result<()> {
+    let could_spread = roster.planned(0).len() > 1 && places(nodes, Node::machine).len() > 1;
+    match weakness(roster, nodes, Node::machine).filter(|_| could_spread) {
         Some(Weakness { place, consequence }) => bail!(
             "losing the machine {place} would {consequence}; spread the nodes over more machines, \
              or set `allow_crowding = true`"
@@ -40,7 +39,7 @@ pub fn check_spread(charter: &Charter) -> Result<()> {
 /// What was understood, for the founder to check while it can still be changed.
 pub fn describe(charter: &Charter) -> String {
     let Charter { nodes, shards, replicas, limits, fleet, retention_ms, .. } = charter;
-    let zones = places(charter, zone).into_iter().map(|name| {
+    let zones = places(nodes, zone).into_iter().map(|name| {
         let nodes = || nodes.iter().filter(|node| node.zone == name);
         let machines: BTreeSet<_> = nodes().map(Node::machine).collect();
         format!(
@@ -50,7 +49,7 @@ pub fn describe(charter: &Charter) -> String {
         )
     });
     let members: Vec<_> = fleet.members.iter().map(|member| member.name.to_string()).collect();
-    let losing = |domain| match weakness(charter, domain) {
+    let losing = |domain| match weakness(&charter.roster(), nodes, domain) {
         Some(Weakness { place, consequence }) => {
             format!("NOT survived: {place} would {consequence}")
         }
@@ -78,18 +77,17 @@ fn count(number: usize, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
 
-fn places(charter: &Charter, domain: Domain) -> BTreeSet<&str> {
-    charter.nodes.iter().map(domain).collect()
+fn places(nodes: &[Node], domain: Domain) -> BTreeSet<&str> {
+    nodes.iter().map(domain).collect()
 }
 
-fn weakness(charter: &Charter, domain: Domain) -> Option<Weakness<'_>> {
-    let (roster, nodes) = (charter.roster(), &charter.nodes);
-    let place_of: BTreeMap<_, _> = nodes.iter().map(|node| (node.id, domain(node))).collect();
-    let of_a_shard = (0..charter.shards).find_map(|shard| {
-        let (place, held) = half_or_more(roster.planned(shard).iter().map(|id| place_of[id]))?;
-        let consequence =
-            format!("take {held} of the {} replicas of shard {shard}", charter.replicas);
-        Some(Weakness { place, consequence })
+fn weakness<'a>(roster: &Roster, nodes: &'a [Node], domain: Domain) -> Option<Weakness<'a>> {
+    let of_a_shard = roster.crowded(nodes, domain).map(|(shard, place, held)| {
+        let all = roster.planned(shard).len();
+        Weakness {
+            place,
+            consequence: format!("take {held} of the {all} replicas of shard {shard}"),
+        }
     });
     of_a_shard.or_else(|| {
         let (place, held) = half_or_more(nodes.iter().map(domain))?;
@@ -97,11 +95,4 @@ fn weakness(charter: &Charter, domain: Domain) -> Option<Weakness<'_>> {
             format!("take {held} of the {} nodes, and stop all rotations", nodes.len());
         Some(Weakness { place, consequence })
     })
-}
-
-/// The place, if there is one, without which these have no majority, and how many it holds.
-fn half_or_more<'a>(places: impl ExactSizeIterator<Item = &'a str>) -> Option<(&'a str, usize)> {
-    let (all, mut held) = (places.len(), BTreeMap::new());
-    places.for_each(|place| *held.entry(place).or_default() += 1);
-    held.into_iter().find(|(_, held)| 2 * held >= all)
 }

@@ -32,7 +32,7 @@ pub fn found(path: &Path, out: &Path) -> Result<Charter> {
         committee,
     )?;
     if !fleet.allow_crowding {
-        layout::check_spread(&founding.charter)?;
+        layout::check_spread(&founding.charter.roster(), &founding.charter.nodes)?;
     }
     founding.write(out, &cluster_file(&founding.charter))?;
     let access = Access::with_new_token(None, out)?;

@@ -8,14 +8,14 @@ use crate::access::Access;
 use crate::files::{self, *};
 use crate::fleet_file::FleetFile;
 use crate::founding::Newcomer;
-use crate::machines;
+use crate::{layout, machines};
 use anyhow::{Context, Result, ensure};
 use quorate_client::ClusterFile;
 use quorate_core::{BackedUp, LOG_DIR, StandIn, StandIns};
 use quorate_crypto::Hash;
 use quorate_node::backup::Listing;
 use quorate_node::config::{Config, read_toml};
-use quorate_protocol::fleet::Node;
+use quorate_protocol::fleet::{Node, Roster};
 use quorate_protocol::proof::Trust;
 use quorate_protocol::reply::NetworkView;
 use quorate_protocol::{Link, Name, NodeId};
@@ -55,7 +55,7 @@ pub fn restore(
     let parent = std::path::absolute(out)?.with_file_name("");
     fs::create_dir_all(&parent)?;
     let draft = tempfile::tempdir_in(&parent)?;
-    let homes = write_nodes(&manifest, draft.path(), fleet, close_proving)?;
+    let homes = write_nodes(&manifest, &roster, draft.path(), fleet, close_proving)?;
     let data = |id: &NodeId| node_dir(&homes[id], *id).join(NODE_DATA);
 
     // Each source first gets its own files back. That is one replica of every shard.
@@ -184,6 +184,7 @@ fn later_links(manifest: &Manifest, shards: &[BackedUp], paths: &[PathBuf]) -> R
 /// Gives every node of the roster a stand-in, and returns the directory that holds each.
 fn write_nodes(
     manifest: &Manifest,
+    roster: &Roster,
     out: &Path,
     fleet: Option<&Path>,
     has_closed_proving: bool,
@@ -197,6 +198,11 @@ fn write_nodes(
         machines::nodes(&machines, &[])?;
         let newcomers = machines.iter_mut().flat_map(|(_, newcomers)| newcomers).collect();
         let nodes = stand_in(manifest, empty, newcomers, machines::cluster_file(charter), out)?;
+        if !fleet.allow_crowding {
+            layout::check_spread(roster, &nodes).context(
+                "the nodes take the roster's numbers in the file's order, and replicas stay with their numbers",
+            )?;
+        }
         let access = Access::with_new_token(manifest.access.clone(), out)?;
         machines::write_with_new_authority(&fleet, &machines, charter, &access, out)?;
         for (host, newcomers) in &machines {

@@ -71,6 +71,10 @@ fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<(), Failure> 
         let replicas = host.settings.charter.replicas as usize;
         outlive_any_machine(Vec::from_iter(standing.map(real)).iter(), replicas)
     };
+    let were_serving = Vec::from_iter(old.nodes().iter().map(real));
+    let comes_to_crowd = |domain| {
+        new.crowded(&serving, domain).filter(|_| old.crowded(&were_serving, domain).is_none())
+    };
     let is_silent = |node| old.node(node).is_some() && !reached.contains_key(&node);
     if stops_without(&|_| false) {
         let dead = Vec::from_iter(gone.iter().filter(|node| new.node(**node).is_some()));
@@ -83,6 +87,14 @@ fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<(), Failure> 
     } else if outlives_a_machine(old) && !outlives_a_machine(&new) {
         let reason = "one machine would hold half the nodes or most of a shard, and its loss would \
                       lose decisions; add nodes on other machines first, or with the same order";
+        Err(Refusal::order(reason).into())
+    } else if let Some((shard, machine, _)) =
+        comes_to_crowd(Node::machine).filter(|_| outlives_a_machine(&new))
+    {
+        let reason = format!(
+            "{machine} would hold most of shard {shard}, since the roster names lost machines; \
+             put the restored nodes with the same order, as `quorate fleet` does"
+        );
         Err(Refusal::order(reason).into())
     } else if stops_without(&is_silent) {
         let reason = "too few nodes answer for that roster to have a majority; start the others, or remove them first";

@@ -8,6 +8,7 @@
 use super::{Charter, Node, Order, SignedOrder};
 use crate::canonical::Canonical;
 use crate::proof::{ProofError, Receipt, Trust, check_link};
+use crate::reply::NetworkView;
 use crate::{Endorsement, Epoch, Link, NodeId};
 use quorate_crypto::{BulkVerifier, Hash, PublicKey};
 use schemars::JsonSchema;
@@ -90,15 +91,24 @@ impl RosterHistory {
         nodes.into_values().cloned().collect()
     }
 
-    /// What an order must put as well, if it is to put `joining`. `serving` is the fleet's own map.
+    /// The nodes that a change of roster should put besides its own.
     ///
-    /// The roster of a restored fleet lists the lost nodes, and so keeps their addresses taken. An
-    /// order that wants one lists their stand-ins instead.
-    pub fn stand_ins_to_list(&self, joining: &[Node], serving: &[Node]) -> Vec<Node> {
-        let lost = Vec::from_iter(self.nodes().into_iter().filter(|it| !serving.contains(it)));
-        let is_wanted = |old: &Node| joining.iter().any(|it| it.peer_address == old.peer_address);
-        let stand_ins = serving.iter().filter(|it| lost.iter().any(|old| old.id == it.id));
-        if lost.iter().any(is_wanted) { stand_ins.cloned().collect() } else { Vec::new() }
+    /// The roster of a restored fleet lists the lost nodes. It would keep their addresses taken, and plan
+    /// by their machines. So a change lists their stand-ins, which `map` has.
+    pub fn stand_ins_to_list(
+        &self,
+        map: &NetworkView,
+        put: &[Node],
+        remove: &[NodeId],
+    ) -> Vec<Node> {
+        let listed = self.nodes();
+        let stands_in = |node: &&Node| listed.iter().any(|it| it.id == node.id && it != *node);
+        let stays = |node: &&Node| {
+            put.iter().all(|it| it.id != node.id)
+                && !remove.contains(&node.id)
+                && !map.written_off.contains(&node.id)
+        };
+        map.nodes.iter().filter(stands_in).filter(stays).cloned().collect()
     }
 
     /// Whether the charter lists a node with this key.

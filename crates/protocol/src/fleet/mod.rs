@@ -14,4 +14,4 @@ pub use news::RosterNews;
 pub use order::{Order, SignedOrder};
 pub(crate) use plan::{Derived, Plan};
 pub use roster::{FleetError, MAX_NODES, Node, Roster};
-pub use spread::{crowds, outlive_any_machine};
+pub use spread::{Domain, crowds, half_or_more, outlive_any_machine};

@@ -3,9 +3,37 @@
 //! A plan keeps its cells as the fleet changes, and a new cell takes whatever nodes are left. Plans
 //! are stored and replayed, so a crowded one is put right here, each time that it is read.
 
-use super::Node;
-use crate::NodeId;
+use super::{Node, Roster};
+use crate::{NodeId, ShardId};
 use std::collections::BTreeMap;
+
+/// Names the place with which a node fails: its machine, or its zone.
+pub type Domain = fn(&Node) -> &str;
+
+impl Roster {
+    /// A shard that the plan crowds, the place that has most of it, and how many replicas that is.
+    /// `serving` are the roster's nodes where they really are, which differs after a restore.
+    pub fn crowded<'a>(
+        &self,
+        serving: &'a [Node],
+        domain: Domain,
+    ) -> Option<(ShardId, &'a str, usize)> {
+        let place_of = BTreeMap::from_iter(serving.iter().map(|node| (node.id, domain(node))));
+        (0..self.plan.shards.len() as ShardId).find_map(|shard| {
+            let (place, held) = half_or_more(self.planned(shard).iter().map(|id| place_of[id]))?;
+            Some((shard, place, held))
+        })
+    }
+}
+
+/// The place, if there is one, without which these have no majority, and how many it holds.
+pub fn half_or_more<'a>(
+    places: impl ExactSizeIterator<Item = &'a str>,
+) -> Option<(&'a str, usize)> {
+    let (all, mut held) = (places.len(), BTreeMap::new());
+    places.for_each(|place| *held.entry(place).or_default() += 1);
+    held.into_iter().find(|(_, held)| 2 * held >= all)
+}
 
 /// Whether `node` would give its machine more than half of a shard of `replicas` that has `others`.
 pub fn crowds<'a>(node: &Node, others: impl Iterator<Item = &'a Node>, replicas: usize) -> bool {

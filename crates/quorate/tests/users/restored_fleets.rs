@@ -5,9 +5,10 @@ use crate::backup::{
     remove_carol,
 };
 use crate::desk::{BINARY, Desk, ONE_NODE, treasury};
-use crate::restores::{fleet_file, lose_and_restore, with_a_vote_added};
+use crate::restores::{fleet_file, lose_and_restore, signed_for, with_a_vote_added};
 use quorate_client::ClusterFile;
 use quorate_cluster::LocalCluster;
+use quorate_protocol::fleet::Order;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Name, NodeId};
 use serde_json::Value;
@@ -403,4 +404,71 @@ fn a_frozen_fleet_committee_closes_proving() {
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
     approve(&desk, RESTORED);
+}
+
+/// A fleet file whose machines are these loopback hosts, with one node each time that one is named.
+fn on_hosts(head: &str, hosts: &[u8]) -> String {
+    let machine = |host: &u8| {
+        let file = fleet_file("").replace("127.0.0.1", &format!("127.0.0.{host}"));
+        file[file.find("[[machine]]").unwrap()..].to_owned() + "\n"
+    };
+    format!("{head}\nthreads = 1\n{}", String::from_iter(hosts.iter().map(machine)))
+}
+
+#[test]
+fn neither_a_restore_nor_a_later_growth_gives_one_machine_most_of_a_shard() {
+    const SHARDS: u32 = 8;
+    let (desk, old, new) = (Desk::new(), [11, 12, 13, 14, 15], [21, 22, 23, 24, 25]);
+    let dirs = [("net", old), ("restored", new)]
+        .map(|(dir, hosts)| hosts.map(|host| format!("{dir}/machines/127.0.0.{host}")));
+    let _stoppers = Vec::from_iter(dirs.iter().flatten().map(|dir| Stopper(&desk, dir)));
+    let on_each = |dir: &str, command: &str| {
+        desk.ok(&format!(
+            "for m in {dir}/machines/*; do quorate cluster {command} --dir $m || exit; done"
+        ))
+    };
+    desk.write("old.toml", on_hosts(&format!("replicas = 3\nshards = {SHARDS}"), &old));
+    desk.ok("quorate cluster found old.toml --out net");
+    on_each("net", "start");
+    desk.ok(&format!("{HEALTHY} --cluster net/cluster.toml"));
+    desk.ok("quorate fleet backup --out backup --timeout 60s --cluster net/cluster.toml");
+    on_each("net", "down");
+
+    let restore = |dir: &str, head, hosts: &[u8]| {
+        desk.write("new.toml", on_hosts(head, hosts));
+        format!("quorate cluster restore --from backup --dir {dir} --fleet new.toml")
+    };
+    let crowded = [21, 21, 22, 22, 23];
+    desk.exits(1, &restore("restored", "", &crowded), "2 of the 3 replicas");
+    desk.ok(&restore("rig", "allow_crowding = true", &crowded));
+    desk.ok(&restore("restored", "", &new));
+    on_each("restored", "start");
+    desk.ok(&format!("{HEALTHY} {RESTORED}"));
+
+    desk.write("more.toml", on_hosts("", &[24]));
+    desk.ok("quorate cluster prepare --dir restored more.toml");
+    let runtime = Runtime::new().unwrap();
+    let client = runtime.block_on(async { connect(&desk, "restored") });
+    let put = serde_json::from_str(&desk.read("restored/joining.json")).unwrap();
+    let bare =
+        signed_for(&desk, "restored", Order::ChangeRoster { from_version: 0, put, remove: vec![] });
+    let refusal = runtime.block_on(client.order(bare)).unwrap_err().to_string();
+    assert!(refusal.contains("127.0.0.24 would hold most of shard"), "{refusal}");
+
+    desk.ok(&format!("{UNPINNED} fleet add restored/joining.json {OPERATOR} --timeout 60s"));
+    let deadline = Instant::now() + Duration::from_secs(60);
+    let (history, serving) = loop {
+        let both =
+            async { (client.roster().await.unwrap().0, client.network().await.unwrap().nodes) };
+        let (history, serving) = runtime.block_on(both);
+        if history.version() == 1 && serving.len() == 6 {
+            break (history, serving);
+        }
+        assert!(Instant::now() < deadline, "the order is not shown");
+    };
+    let roster = history.charter.roster().apply(&history.orders[0].order).unwrap();
+    for shard in 0..SHARDS {
+        let machines = roster.planned(shard).iter().map(|id| serving[*id as usize].machine());
+        assert_eq!(std::collections::BTreeSet::from_iter(machines).len(), 3, "shard {shard}");
+    }
 }

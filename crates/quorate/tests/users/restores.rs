@@ -369,6 +369,15 @@ fn assert_is_no_order_for(desk: &Desk, dir: &str, order: &SignedOrder) {
     assert_eq!(relabelled, Refusal::BadSignature);
 }
 
+/// By the founding operator.
+pub fn signed_for(desk: &Desk, dir: &str, order: Order) -> SignedOrder {
+    let file = ClusterFile::load(desk.path(dir).join("cluster.toml")).unwrap();
+    let order = SignedOrder::unsigned(order, file.fleet_genesis, MAX_EXACT_NUMBER);
+    let mut order = SignedOrder { restore: file.restore, ..order };
+    order.approvals.push(Endorsement::new(&key(desk, "net/fleet/operator.key"), &order.message()));
+    order
+}
+
 fn restore_beside<'a>(desk: &'a Desk, backup: &str, dir: &'static str) -> Stopper<'a> {
     let stopper = Stopper(desk, dir);
     desk.ok(&format!("quorate cluster restore --from {backup} --dir {dir}"));
@@ -396,11 +405,7 @@ fn an_order_that_closes_the_proving_of_one_restore_leaves_another_on_hold() {
     let desk = treasury(ONE_NODE);
     desk.ok(BACK_UP);
     let _stoppers = ["drill", "restored"].map(|dir| restore_beside(&desk, "backup", dir));
-    let drill = ClusterFile::load(desk.path("drill/cluster.toml")).unwrap();
-    let order =
-        SignedOrder::unsigned(Order::CloseProving {}, drill.fleet_genesis, MAX_EXACT_NUMBER);
-    let mut order = SignedOrder { restore: drill.restore, ..order };
-    order.approvals.push(Endorsement::new(&key(&desk, "net/fleet/operator.key"), &order.message()));
+    let order = signed_for(&desk, "drill", Order::CloseProving {});
     let close = async { connect(&desk, "drill").order(order.clone()).await.unwrap() };
     Runtime::new().unwrap().block_on(close);
     approve(&desk, "--cluster drill/cluster.toml");

@@ -13,7 +13,6 @@ use crate::describe::numbered;
 use crate::exit::{failure, usage};
 use crate::session::{IN_FLIGHT, Session};
 use crate::signing::{Act, Offline, Signable};
-use crate::verified::chain_error;
 use crate::{edits, files, terminal};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
@@ -135,15 +134,11 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         Command::Add { files, how } => {
             let lists: Vec<Vec<Node>> =
                 files.iter().map(|path| files::read_json(path)).collect::<Result<_>>()?;
-            let (network, mut put) = (current_network(session).await?, lists.concat());
+            let (network, put) = (current_network(session).await?, lists.concat());
             if let Some(node) = put.iter().find(|node| node.id < network.next_node) {
                 let (id, next) = (node.id, network.next_node);
                 return Err(usage(format!("the number {id} is taken; new nodes start at {next}")));
             }
-            let (history, trust) = client.roster().await.map_err(chain_error)?;
-            // The map is one node's word, and must bring in no key.
-            let stand_ins = history.stand_ins_to_list(&put, &network.nodes);
-            put.extend(stand_ins.into_iter().filter(|node| trust.accepts(&node.key)));
             change_roster(session, &network, put, Vec::new(), &how).await
         }
         Command::Remove { nodes, how } => {
@@ -222,10 +217,16 @@ fn in_roster(network: &NetworkView, nodes: Vec<Numbers>) -> Result<Vec<NodeId>> 
 async fn change_roster(
     session: &Session,
     network: &NetworkView,
-    put: Vec<Node>,
+    mut put: Vec<Node>,
     remove: Vec<NodeId>,
     how: &How,
 ) -> Result<()> {
+    // A node with the wrong key may show no history. The service refuses an order that needed it.
+    if let Ok((history, trust)) = session.client()?.roster().await {
+        let stand_ins = history.stand_ins_to_list(network, &put, &remove);
+        // The map is one node's word, and must bring in no key.
+        put.extend(stand_ins.into_iter().filter(|node| trust.accepts(&node.key)));
+    }
     let order = Order::ChangeRoster { from_version: network.roster_version, put, remove };
     give(session, session.live(Name::fleet()).await?.epoch, vec![order], "", how).await
 }
