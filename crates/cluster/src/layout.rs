@@ -39,7 +39,7 @@ pub fn check_spread(roster: &Roster, nodes: &[Node]) -> Result<()> {
 /// What was understood, for the founder to check while it can still be changed.
 pub fn describe(charter: &Charter) -> String {
     let Charter { nodes, shards, replicas, limits, fleet, retention_ms, .. } = charter;
-    let zones = places(nodes, zone).into_iter().map(|name| {
+    let zones = places(nodes, Node::zone).into_iter().map(|name| {
         let nodes = || nodes.iter().filter(|node| node.zone == name);
         let machines: BTreeSet<_> = nodes().map(Node::machine).collect();
         format!(
@@ -64,13 +64,9 @@ pub fn describe(charter: &Charter) -> String {
         ("limits", Vec::from_iter(limits.lines()).join(", ")),
         ("losing nodes", format!("any {} survived", replicas / 2)),
         ("losing a machine", losing(Node::machine)),
-        ("losing a zone", losing(zone)),
+        ("losing a zone", losing(Node::zone)),
     ];
     facts.map(|(label, fact)| format!("  {label:<17} {fact}")).join("\n")
-}
-
-fn zone(node: &Node) -> &str {
-    &node.zone
 }
 
 fn count(number: usize, noun: &str) -> String {

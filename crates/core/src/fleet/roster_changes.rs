@@ -75,6 +75,9 @@ fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<(), Failure> 
     let comes_to_crowd = |domain| {
         new.crowded(&serving, domain).filter(|_| old.crowded(&were_serving, domain).is_none())
     };
+    // A fleet that has lost a zone must be able to replace its nodes in the others, and to drop them.
+    let is_at_leisure =
+        old.nodes().iter().all(|it| new.node(it.id).is_some() && reached.contains_key(&it.id));
     let is_silent = |node| old.node(node).is_some() && !reached.contains_key(&node);
     if stops_without(&|_| false) {
         let dead = Vec::from_iter(gone.iter().filter(|node| new.node(**node).is_some()));
@@ -94,6 +97,12 @@ fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<(), Failure> 
         let reason = format!(
             "{machine} would hold most of shard {shard}, since the roster names lost machines; \
              put the restored nodes with the same order, as `quorate fleet` does"
+        );
+        Err(Refusal::order(reason).into())
+    } else if let Some((shard, zone, _)) = comes_to_crowd(Node::zone).filter(|_| is_at_leisure) {
+        let reason = format!(
+            "the zone {zone} would hold most of shard {shard}, and its loss would lose decisions; \
+             add nodes to the smaller zones too"
         );
         Err(Refusal::order(reason).into())
     } else if stops_without(&is_silent) {

@@ -1,4 +1,4 @@
-//! Keeps most of a shard off any one machine, since its loss would take the shard's decisions.
+//! Keeps most of a shard off any one machine or zone, since its loss would take the shard's decisions.
 //!
 //! A plan keeps its cells as the fleet changes, and a new cell takes whatever nodes are left. Plans
 //! are stored and replayed, so a crowded one is put right here, each time that it is read.
@@ -37,27 +37,38 @@ pub fn half_or_more<'a>(
 
 /// Whether `node` would give its machine more than half of a shard of `replicas` that has `others`.
 pub fn crowds<'a>(node: &Node, others: impl Iterator<Item = &'a Node>, replicas: usize) -> bool {
-    others.filter(|it| it.machine() == node.machine()).count() >= replicas / 2
+    crowds_in(Node::machine, node, others, replicas)
+}
+
+fn crowds_in<'a>(
+    domain: Domain,
+    node: &Node,
+    others: impl Iterator<Item = &'a Node>,
+    replicas: usize,
+) -> bool {
+    others.filter(|it| domain(it) == domain(node)).count() >= replicas / 2
 }
 
 /// Whether these nodes keep a majority without any one machine, and so could each shard.
 pub fn outlive_any_machine<'a>(nodes: impl Iterator<Item = &'a Node>, replicas: usize) -> bool {
-    let sizes = machine_sizes(nodes);
+    let sizes = sizes(nodes, Node::machine);
     let all: usize = sizes.iter().sum();
     can_spread(&sizes, replicas) && sizes.iter().all(|size| 2 * size < all)
 }
 
-/// The same shards, where each replica that crowds its machine has gone to a node elsewhere.
+/// The same shards, where each replica that crowds its machine or zone has gone to a node elsewhere.
 pub(super) fn spread(shards: &[Vec<NodeId>], nodes: &[Node]) -> Vec<Vec<NodeId>> {
     let replicas = shards.first().map_or(0, Vec::len);
-    if !can_spread(&machine_sizes(nodes.iter()), replicas) {
-        return shards.to_vec();
-    }
+    let machines = can_spread(&sizes(nodes.iter(), Node::machine), replicas)
+        .then_some(Node::machine as Domain);
+    let zones =
+        can_bear(&sizes(nodes.iter(), Node::zone), replicas).then_some(Node::zone as Domain);
     let by_id = BTreeMap::from_iter(nodes.iter().map(|node| (node.id, node)));
-    let spread_one = |(shard, planned): (u64, &Vec<NodeId>)| {
+    let spread_one = |shard: u64, planned: &[NodeId], domains: [Option<Domain>; 2]| {
         let mut kept: Vec<&Node> = Vec::new();
         let fits = |node: &Node, kept: &[&Node]| {
-            kept.iter().all(|it| it.id != node.id) && !crowds(node, kept.iter().copied(), replicas)
+            let crowds = |domain| crowds_in(domain, node, kept.iter().copied(), replicas);
+            kept.iter().all(|it| it.id != node.id) && !domains.into_iter().flatten().any(crowds)
         };
         for node in planned.iter().map(|id| by_id[id]) {
             if fits(node, &kept) {
@@ -72,22 +83,36 @@ pub(super) fn spread(shards: &[Vec<NodeId>], nodes: &[Node]) -> Vec<Vec<NodeId>>
                 (machines, zones, (shard << 32 | u64::from(node.id)).wrapping_mul(GOLDEN_RATIO))
             };
             let best = nodes.iter().filter(|node| fits(node, &kept)).min_by_key(rank);
-            kept.push(best.expect("the machines have room"));
+            kept.push(best?);
         }
-        kept.into_iter().map(|node| node.id).collect()
+        Some(kept.into_iter().map(|node| node.id).collect())
     };
-    (0..).zip(shards).map(spread_one).collect()
+    let spread_best = |(shard, planned): (u64, &Vec<NodeId>)| {
+        let choices = [[machines, zones], [machines, None]];
+        choices
+            .into_iter()
+            .find_map(|it| spread_one(shard, planned, it))
+            .expect("the machines have room")
+    };
+    (0..).zip(shards).map(spread_best).collect()
 }
 
 /// The multiplier of Fibonacci hashing.
 const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 
-fn machine_sizes<'a>(nodes: impl Iterator<Item = &'a Node>) -> Vec<usize> {
+fn sizes<'a>(nodes: impl Iterator<Item = &'a Node>, domain: Domain) -> Vec<usize> {
     let mut sizes = BTreeMap::<_, usize>::new();
-    nodes.for_each(|node| *sizes.entry(node.machine()).or_default() += 1);
+    nodes.for_each(|node| *sizes.entry(domain(node)).or_default() += 1);
     sizes.into_values().collect()
 }
 
 fn can_spread(sizes: &[usize], replicas: usize) -> bool {
     sizes.iter().map(|size| (replicas / 2).min(*size)).sum::<usize>() >= replicas
+}
+
+/// The same, with no place holding over twice its share. Else a new zone of one node could get every shard.
+fn can_bear(sizes: &[usize], replicas: usize) -> bool {
+    let all: usize = sizes.iter().sum();
+    let most = |size: &usize| (replicas / 2 * all).min(2 * size * replicas);
+    can_spread(sizes, replicas) && sizes.iter().map(most).sum::<usize>() >= replicas * all
 }

@@ -96,6 +96,20 @@ fn a_large_node_number_costs_nothing_and_the_last_ones_are_refused() {
 }
 
 #[test]
+fn a_fleet_that_outlives_any_zone_refuses_to_grow_so_unevenly_that_it_would_not() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = "cluster up --dir . --nodes 3 --replicas 3 --shards 4 --zones a,b,c --threads 1";
+    run(BINARY, &Vec::from_iter(up.split(' ')), dir.path());
+    let network = Network::of(LocalCluster::open(BINARY.as_ref(), dir.path()).unwrap(), dir);
+    network.heal();
+    let joining = network.cluster.prepare(6).unwrap();
+    let put = Vec::from_iter(joining.iter().map(|it| Node { zone: "a".into(), ..it.clone() }));
+    let order = Order::ChangeRoster { from_version: 0, put, remove: vec![] };
+    let refusal = network.cluster.order(order).unwrap_err().to_string();
+    assert!(refusal.contains("the zone a would hold most"), "{refusal}");
+}
+
+#[test]
 fn two_growths_at_once_take_turns() {
     let network = Network::up(3, 3);
     let grow = || LocalCluster::open(BINARY.as_ref(), network.dir.path())?.grow(1);

@@ -130,3 +130,44 @@ fn no_change_of_roster_gives_one_machine_most_of_a_shard() {
         }
     }
 }
+
+/// The roster after a founding and one growth, with a machine for each node and these zones.
+fn grown(replicas: u32, founders: &str, added: &str) -> Roster {
+    let zones = (0..).zip(founders.chars().chain(added.chars()));
+    let mut nodes =
+        Vec::from_iter(zones.map(|(id, zone)| Node { id, zone: zone.into(), ..node(3 * id) }));
+    let put = nodes.split_off(founders.len());
+    let (limits, fleet) = (Default::default(), config("z", 1));
+    let charter = Charter {
+        retention_ms: None,
+        nonce: Nonce::ZERO,
+        shards: 60,
+        replicas,
+        limits,
+        fleet,
+        nodes,
+    };
+    charter.roster().apply(&Order::ChangeRoster { from_version: 0, put, remove: vec![] }).unwrap()
+}
+
+#[test]
+fn no_growth_gives_one_zone_most_of_a_shard_where_the_others_can_bear_it() {
+    for (replicas, founders, added) in
+        [(3, "abcabc", "ddd"), (3, "abcabc", "aaa"), (5, "abcdeabcde", "fffff")]
+    {
+        let roster = grown(replicas, founders, added);
+        for shard in 0..60 {
+            let zones = Vec::from_iter(
+                roster.planned(shard).iter().map(|id| roster.node(*id).unwrap().zone()),
+            );
+            let most = zones.iter().map(|zone| zones.iter().filter(|it| *it == zone).count()).max();
+            assert!(most <= Some(replicas as usize / 2), "{founders} and {added}: {zones:?}");
+        }
+    }
+}
+
+#[test]
+fn the_first_node_of_a_third_zone_is_not_given_every_shard() {
+    let roster = grown(3, &"ab".repeat(9), "c");
+    assert!((0..60).filter(|shard| roster.planned(*shard).contains(&18)).count() <= 20);
+}
