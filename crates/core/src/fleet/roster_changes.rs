@@ -77,7 +77,7 @@ fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<(), Failure> 
     };
     // A fleet that has lost a zone must be able to replace its nodes in the others, and to drop them.
     let is_at_leisure =
-        old.nodes().iter().all(|it| new.node(it.id).is_some() && reached.contains_key(&it.id));
+        old.nodes().iter().all(|it| new.node(it.id).is_some() && !gone.contains(&it.id));
     let is_silent = |node| old.node(node).is_some() && !reached.contains_key(&node);
     if stops_without(&|_| false) {
         let dead = Vec::from_iter(gone.iter().filter(|node| new.node(**node).is_some()));

@@ -98,15 +98,16 @@ fn a_large_node_number_costs_nothing_and_the_last_ones_are_refused() {
 #[test]
 fn a_fleet_that_outlives_any_zone_refuses_to_grow_so_unevenly_that_it_would_not() {
     let dir = tempfile::tempdir().unwrap();
-    let up = "cluster up --dir . --nodes 3 --replicas 3 --shards 4 --zones a,b,c --threads 1";
+    let up = "cluster up --dir . --nodes 3 --replicas 3 --shards 4 --zones 3 --threads 1";
     run(BINARY, &Vec::from_iter(up.split(' ')), dir.path());
     let network = Network::of(LocalCluster::open(BINARY.as_ref(), dir.path()).unwrap(), dir);
     network.heal();
+    let zone = network.cluster.charter().nodes[0].zone.clone();
     let joining = network.cluster.prepare(6).unwrap();
-    let put = Vec::from_iter(joining.iter().map(|it| Node { zone: "a".into(), ..it.clone() }));
+    let put = Vec::from_iter(joining.iter().map(|it| Node { zone: zone.clone(), ..it.clone() }));
     let order = Order::ChangeRoster { from_version: 0, put, remove: vec![] };
     let refusal = network.cluster.order(order).unwrap_err().to_string();
-    assert!(refusal.contains("the zone a would hold most"), "{refusal}");
+    assert!(refusal.contains(&format!("the zone {zone} would hold most")), "{refusal}");
 }
 
 #[test]
