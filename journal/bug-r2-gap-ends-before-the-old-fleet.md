@@ -1,4 +1,4 @@
-# R2: A restore's gap ends at its first start, though the old fleet may run on (open)
+# R2: A restore's gap ends at its first start, though the old fleet may run on
 
 **Found by** a tester of this release's fixes, a model that did not write them.
 
@@ -7,9 +7,15 @@ fleet said "complete" with no certificate, and `committee show --at` named the o
 
 **Cause.** `date_restore` extends the gap once, at the first adoption. Closing the proving leaves it.
 
-**Fix.** None was tried, for lack of time. The gap should be open-ended while the fleet is on hold, and end with `CloseProving`. That changes what an entry does, so
-entries of earlier formats must keep their meaning.
+**Fix.** The leader of a restored shard logs `Hold`, which opens a gap with no end, and `CloseProving` ends it. Only a fleet with a restore's id logs it, so older logs and
+restores keep their meaning. A shard that is rebuilt during the hold logs it again, which no test covers.
 
-**Test.** `restored_fleets::no_export_is_complete_for_the_time_in_which_the_old_fleet_ran_beside_the_restored_one` is expected to fail.
+The fleet committee can rotate during the hold, so a later epoch of its own no longer shows that `--at` misses none.
 
-**Cost.** None.
+**Not taken.** Stretching the restore's own gap needs no new state. But a backup compares the end of the last loss, and would have refused its own directory once proving was closed.
+And a log does not say whether its restore had a hold. So holds are kept apart from the other gaps.
+
+**Test.** `restored_fleets::no_export_is_complete_for_the_time_in_which_the_old_fleet_ran_beside_the_restored_one`.
+
+**Cost.** A command and a field in format 4. No export is complete for the time of a hold, even if the old fleet was off, and `--at` has no answer for it. A watch may report the
+gap twice, with and without its end.

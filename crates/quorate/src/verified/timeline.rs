@@ -86,10 +86,12 @@ impl Signers {
             links.iter().any(|it| it.activated_ms().is_some_and(|at| later.contains(&at)))
         };
         // A backup lacks the epochs that followed it. Only a later one of those shows that none is missing.
-        let hides_epochs =
-            |gap: &&Gap| overlaps(gap, &(when.from_ms..=when.until_ms)) && !has_later_epoch(gap);
-        if let Some(gap) = losses().find(hides_epochs) {
-            let (committee, gap) = (links[0].epoch().committee(), describe::gap(gap));
+        // The fleet committee's may be the restored fleet's own, since it can rotate during the hold.
+        let committee = links[0].epoch().committee();
+        let is_whole = |gap| committee != Name::fleet() && has_later_epoch(gap);
+        let hides_epochs = |gap: &&Gap| overlaps(gap, &(when.from_ms..=when.until_ms));
+        if let Some(gap) = losses().filter(hides_epochs).find(|gap| !is_whole(*gap)) {
+            let gap = describe::gap(gap);
             let summary =
                 format!("a restore may have lost the epoch that {committee} had then: {gap}");
             return Err(Stop::Undecided(summary).into());

@@ -377,7 +377,6 @@ fn nothing_is_paid_on_the_receipt_of_a_restored_node_that_was_removed() {
 }
 
 #[test]
-#[should_panic(expected = "open bug R2: ")]
 fn no_export_is_complete_for_the_time_in_which_the_old_fleet_ran_beside_the_restored_one() {
     let desk = treasury(ONE_NODE);
     desk.json("quorate fleet backup --out backup");
@@ -385,15 +384,39 @@ fn no_export_is_complete_for_the_time_in_which_the_old_fleet_ran_beside_the_rest
     desk.ok(
         "quorate cluster restore --from backup --dir restored && quorate cluster up --dir restored",
     );
-    // The gap ends at the first start, and the period begins in a later second.
-    desk.ok(&format!("{UNPINNED} fleet status --healthy --wait 120s && sleep 3"));
-    let since = desk.ok("date -u +%FT%TZ");
+    let in_a_later_second = || desk.ok("sleep 2 && date -u +%FT%TZ").trim().to_owned();
+    desk.ok(&format!("{UNPINNED} fleet status --healthy --wait 120s"));
+    let since = in_a_later_second();
     approve(&desk, "");
+    remove_carol(&desk, "treasury");
+    hand_the_fleet_to_dana(&desk);
+    let at = in_a_later_second();
     desk.ok("quorate cluster down --dir net");
+    desk.ok(&format!("{UNPINNED} rotation propose fleet --drill --approve {OPERATOR}"));
+
+    let export = |since| format!("{UNPINNED} audit export treasury --out export --since {since}");
+    let assert_in_doubt = || {
+        desk.exits(3, &export(&since), "lost");
+        for name in ["treasury", "fleet"] {
+            desk.exits(6, &format!("{UNPINNED} committee show {name} --at {at}"), "may have lost");
+        }
+        // The end of the hold is no new loss, so one directory takes the backups before and after it.
+        desk.ok(&format!("{UNPINNED} fleet backup --out second --timeout 60s"));
+    };
+    assert_in_doubt();
     close_proving(&desk, "restored");
-    let export = format!("{UNPINNED} audit export treasury --out export --since {}", since.trim());
-    let (code, said) = desk.run(&export);
-    assert!(code != 0, "open bug R2: it lacks an approval of the old fleet: {said}");
+    let after = in_a_later_second();
+    assert_in_doubt();
+    desk.ok("quorate cluster down --dir restored && quorate cluster up --dir restored");
+    assert_in_doubt();
+    desk.json(&format!("{UNPINNED} decision open treasury pay --approve -k alice.key -k bob.key"));
+    desk.ok(&export(&after));
+    assert!(desk.read("export").contains("approved"));
+    let shown = desk.json(&format!("{UNPINNED} committee show treasury --at {after}"));
+    assert_eq!(
+        (&shown["epoch"], &shown["signers"]["earlier_keys"]),
+        (&1.into(), &serde_json::json!([]))
+    );
 }
 
 #[test]
