@@ -16,3 +16,5 @@ orders of the fleets before it. Without one, an order has the signed bytes, JSON
 **Cost.** An order file must be made with the `cluster.toml` of the fleet that is to take it. A verifier of one's own must know the field to read a restored fleet's roster.
 
 **What is left.** A fleet that 0.3.0 restored has no id, so it and the fleet that it came from still take each other's orders. A new restore of its backup gives it one.
+
+**A slip.** The new layout first kept a ledger record from being read as JSON, which `formats` showed. The stored bytes were right.
