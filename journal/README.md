@@ -176,7 +176,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [G7: An option of the allocator was set too late](bug-g7-allocator-options.md)
 - [G8: foreign files in the index's folder](bug-g8-foreign-files-in-the-index.md)
 - [G8: one restart expires a recent cursor](bug-g8-restart-expires-a-cursor.md)
-- [G9: A node that is cut off takes twice as long to answer as promised (open)](bug-g9-cut-off-node-answers-late.md)
+- [G9: A node that is cut off takes twice as long to answer as promised](bug-g9-cut-off-node-answers-late.md)
 - [G9: any user could take the executor's lock](bug-g9-executor-lock-is-open-to-all.md)
 - [G9: Python refused a token file of two lines](bug-g9-python-token-file.md)
 - [G10: the witness's store is never trimmed](bug-g10-witness-store-grows.md)
@@ -215,7 +215,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [K4: a node whose witness could not sync was ready and healthy](bug-k4-hung-witness.md)
 - [K5: a shard was called lost beside its intact old replicas](bug-k5-new-voters-die-mid-move.md)
 - [L1: The mark of an opened store hid a loss of data](bug-l1-the-mark-hides-a-loss.md)
-- [L2: A move can end unseen, and its shard is then lost with no warning (open)](bug-l2-lost-while-shown-mid-move.md)
+- [L2: A move could end unseen, and its shard was then lost with no warning](bug-l2-lost-while-shown-mid-move.md)
 - [An executor that lost its pins paid nothing, and was healthy](bug-lead-executor-loses-its-pins.md)
 - [N1: an executor of 0.3.0 stops at a revocation, and its advice drops a payment](bug-n1-old-executor-stops-at-a-revocation.md)
 - [N2: A pager of 0.3.0 missed a takeover after a revocation](bug-n2-old-pager-is-blind.md)
@@ -245,11 +245,11 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [Q2: one half-connected node stopped every time lock and every list](bug-q2-half-connected-reader.md)
 - [Q3: A founder that restarted while it waited branded the network as having lost data](bug-q3-restart-before-founding.md)
 - [Q4: Deleting `data/blank` did nothing on a node that had not met its peers](bug-q4-blank-comes-back.md)
-- [R1: On a restored fleet, `verify --approved` takes the receipt of a key that has left (open)](bug-r1-restored-nodes-key-signs-receipts.md)
+- [R1: On a restored fleet, `verify --approved` takes the receipt of a key that has left](bug-r1-restored-nodes-key-signs-receipts.md)
 - [R2: A restore's gap ends at its first start, though the old fleet may run on (open)](bug-r2-gap-ends-before-the-old-fleet.md)
-- [R3: After a lost history, a reference is approved twice, with no hold (open)](bug-r3-lost-history-frees-references.md)
+- [R3: After a lost history, a reference is approved twice, with no hold](bug-r3-lost-history-frees-references.md)
 - [R4: A frozen fleet committee kept a restored fleet read-only for its whole lock](bug-r4-frozen-fleet-committee-holds-a-restore.md)
-- [R5: An order given to a drill runs on the live fleet (open)](bug-r5-a-drills-order-runs-on-the-live-fleet.md)
+- [R5: An order given to a drill runs on the live fleet](bug-r5-a-drills-order-runs-on-the-live-fleet.md)
 - [S7: a watch's state was written with no sync of its directory](bug-s7-watch-state-sync.md)
 - [T1: What a stolen key had signed was still paid](bug-t1-a-revoked-key-is-paid.md)
 - [T2: A signer approved under a stale epoch](bug-t2-signer-on-a-paused-node.md)
@@ -284,7 +284,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [T27: the Rust client on a slow link, and behind a tunnel](bug-t27-slow-links-and-tunnels.md)
 - [U1: A machine whose clock was a minute slow could not open, freeze or revoke](bug-u1-slow-clock-cannot-freeze.md)
 - [U2: An executor with many holds could never pass a gap under a rate](bug-u2-gap-never-passed-under-a-rate.md)
-- [U3: Under a low rate, an executor with a backlog hardly pays (open)](bug-u3-executor-starves-under-a-rate.md)
+- [U3: Under a low rate, an executor with a backlog hardly paid](bug-u3-executor-starves-under-a-rate.md)
 - [U4: Two new reads failed under narrow credentials](bug-u4-new-reads-under-narrow-credentials.md)
 - [V1: A key's page left out the most urgent decisions](bug-v1-a-keys-page.md)
 - [V2: Back hid a new alarm](bug-v2-back-hides-an-alarm.md)
@@ -294,3 +294,20 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [X3: Six fault tests were weakened after they failed](bug-x3-weakened-tests.md)
 - [X4: Judges that excused too much](bug-x4-lenient-judges.md)
 - [X7: A browser test hung for good](bug-x7-browser-test-hangs.md)
+- [A3: Replacing every node's key in turn locked the last node out](bug-a3-last-rekey-locks-a-node-out.md)
+- [A6: A data directory that was copied in did not survive a power cut](bug-a6-a-copied-directory-is-not-synced.md)
+- [P1: An open that was killed, and run again, made two decisions](bug-p1-a-killed-open-is-made-twice.md)
+- [P2: A low rate stopped a freeze and a revocation](bug-p2-a-rate-stops-a-freeze.md)
+- [P3: `sign` signed an approval that its review did not show](bug-p3-a-hidden-approval.md)
+- [P4: A genesis that was only passed on made its committee one to pay for](bug-p4-a-relayed-genesis-is-paid.md)
+- [P5: A thaw passed a revocation that had only frozen](bug-p5-a-thaw-passes-a-bare-freeze.md)
+- [P6: `key revoke` missed a thaw that the stolen key could finish](bug-p6-an-open-thaw-and-a-stolen-key.md)
+- [P7: After a restore, an old release excused a key that was revoked later](bug-p7-a-release-outlives-its-epoch.md)
+- [P8: A Python signer approved in a freeze when a decision came again](bug-p8-python-approves-the-second-time.md)
+- [P9: Adjoining exports left out the outcome of what was open between them](bug-p9-exports-miss-an-outcome.md)
+- [P10: On a restored fleet, Python took ten seconds for each certificate](bug-p10-python-waits-for-a-stand-in.md)
+- [P11: An output that nobody read stopped a pager](bug-p11-blocked-output-stops-a-pager.md)
+- [P12: Python's watch missed an outcome after the limit on lives had changed](bug-p12-python-watch-and-the-limit-on-lives.md)
+- [P13: After a restore, `skip` gave no warning for a payment that had been made](bug-p13-a-repeated-approval-seems-unpaid.md)
+- [P14: `cluster restore --chain` refused a true export](bug-p14-restore-refuses-a-true-export.md)
+- [R6: A restored fleet stayed on hold for ever if the fleet committee's keys were gone](bug-r6-no-keys-to-close-proving.md)
