@@ -48,4 +48,4 @@ Before that first start the numbers are still close. So among low numbers, a sto
 **Cost.** The first start opens every file, and writes a seal. Each head grows by up to 18 bytes for each inherited file, and each opening of one reads its mark. A store that has lost its open segment's twin does all this too.
 
 **Left.** A file that was swapped before its mark was stored is taken for the store's own: 0.3.0 recorded nothing to tell it by. With too little room for twins, the marks are stored only when the open segment ends.
-A peer's file passes too if the frame with its mark is damaged as well.
+`a_file_of_another_store_is_damage_even_if_it_came_before_the_upgrade` is expected to fail. A peer's file passes too if the frame with its mark is damaged as well.

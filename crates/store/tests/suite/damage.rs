@@ -239,6 +239,13 @@ fn a_file_of_another_store_is_damage_even_if_an_earlier_release_wrote_both() {
 }
 
 #[test]
+#[should_panic(expected = "open bug B23: ")]
+fn a_file_of_another_store_is_damage_even_if_it_came_before_the_upgrade() {
+    let passed = foreign_files_that_pass(two_stores([0, 0]));
+    assert!(passed.is_empty(), "open bug B23: {passed:?} passed for the store's own");
+}
+
+#[test]
 fn a_file_of_another_store_is_damage_even_if_both_were_restored() {
     assert_eq!(foreign_files_that_pass(two_that_inherited(1 << 30)), [""; 0]);
 }
