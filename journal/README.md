@@ -211,7 +211,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [J16: a lost segment that held a whole term](bug-j16-segment-with-a-whole-term.md)
 - [K1: a repair that stalls keeps certificates and the feed busy](bug-k1-stalled-repair.md)
 - [K2: a fleet that lost its stores began again at generation 0](bug-k2-lost-stores.md)
-- [K3: after a power cut, one broken link inside a shard stops it](bug-k3-broken-link-in-a-shard.md)
+- [K3: after a power cut, one broken link inside a shard stopped it](bug-k3-broken-link-in-a-shard.md)
 - [K4: a node whose witness could not sync was ready and healthy](bug-k4-hung-witness.md)
 - [K5: a shard was called lost beside its intact old replicas](bug-k5-new-voters-die-mid-move.md)
 - [L1: The mark of an opened store hid a loss of data](bug-l1-the-mark-hides-a-loss.md)
@@ -246,7 +246,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [Q3: A founder that restarted while it waited branded the network as having lost data](bug-q3-restart-before-founding.md)
 - [Q4: Deleting `data/blank` did nothing on a node that had not met its peers](bug-q4-blank-comes-back.md)
 - [R1: On a restored fleet, `verify --approved` takes the receipt of a key that has left](bug-r1-restored-nodes-key-signs-receipts.md)
-- [R2: A restore's gap ends at its first start, though the old fleet may run on (open)](bug-r2-gap-ends-before-the-old-fleet.md)
+- [R2: A restore's gap ends at its first start, though the old fleet may run on](bug-r2-gap-ends-before-the-old-fleet.md)
 - [R3: After a lost history, a reference is approved twice, with no hold](bug-r3-lost-history-frees-references.md)
 - [R4: A frozen fleet committee kept a restored fleet read-only for its whole lock](bug-r4-frozen-fleet-committee-holds-a-restore.md)
 - [R5: An order given to a drill runs on the live fleet](bug-r5-a-drills-order-runs-on-the-live-fleet.md)
@@ -311,3 +311,8 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P13: After a restore, `skip` gave no warning for a payment that had been made](bug-p13-a-repeated-approval-seems-unpaid.md)
 - [P14: `cluster restore --chain` refused a true export](bug-p14-restore-refuses-a-true-export.md)
 - [R6: A restored fleet stayed on hold for ever if the fleet committee's keys were gone](bug-r6-no-keys-to-close-proving.md)
+- [A1: Growth of a restored fleet put most of a shard on one machine](bug-a1-restored-growth-crowds.md)
+- [A2: A large node number made every status exhaust a node's memory](bug-a2-large-node-number.md)
+- [A4: A restore put most of every shard on one machine, in silence](bug-a4-restore-crowds.md)
+- [A5: Growth put a whole shard in one zone](bug-a5-growth-crowds-a-zone.md)
+- [A7: an unreadable block among zeros was never repaired](bug-a7-unreadable-zeros.md)
