@@ -13,7 +13,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         assert_eq!(decode_request(encoded).unwrap(), request);
         quorate_fuzz::submit(request);
     }
-    if let Ok(Ok(reply)) = pb::Reply::decode(input).map(Reply::from_wire) {
+    // What a client does not recognize has no wire form.
+    if let Ok(Ok(reply)) = pb::Reply::decode(input).map(Reply::from_wire)
+        && !format!("{reply:?}").contains("Unrecognized")
+    {
         let wire: pb::Reply = reply.to_wire();
         assert_eq!(Reply::from_wire(wire).unwrap(), reply);
     }

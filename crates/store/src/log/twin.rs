@@ -25,6 +25,8 @@ use std::sync::Arc;
 
 const MAGIC: &[u8; 4] = b"QRTT";
 const SECTOR_BYTES: usize = 512;
+/// No segment is this long.
+const MOST_BYTES: u64 = 1 << 40;
 
 #[derive(Serialize, Deserialize)]
 pub enum Record {
@@ -44,6 +46,15 @@ pub enum Record {
 }
 
 impl Record {
+    /// A checksum says who wrote it, and not that it is right.
+    fn is_possible(&self) -> bool {
+        match self {
+            Self::Head(bytes) => bytes.len() >= HEAD_PAYLOAD,
+            Self::Batch { offset, entry_bytes, .. } => *offset.max(entry_bytes) < MOST_BYTES,
+            Self::Seal { offset, .. } => *offset < MOST_BYTES,
+        }
+    }
+
     /// Its bytes, with their offsets in the segment.
     fn parts(&self) -> Vec<(u64, &[u8])> {
         match self {
@@ -251,7 +262,11 @@ impl Twin {
                 at += 1;
                 continue;
             };
-            records.push_back(file.parse(at as u64, payload)?);
+            let record: Record = file.parse(at as u64, payload)?;
+            if !record.is_possible() {
+                return Err(file.unreadable(format_args!("no segment has the record at {at}")));
+            }
+            records.push_back(record);
             at += MAGIC.len() + FRAME_HEADER_BYTES as usize + payload.len();
         }
         Ok(Self { bytes, records })

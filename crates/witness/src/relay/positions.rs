@@ -19,6 +19,13 @@ impl Positions {
         self.words.iter().map(|word| word.count_ones()).sum()
     }
 
+    pub fn are_below(&self, end: u32) -> bool {
+        let mut words = (u64::from(self.first_word)..).zip(&self.words);
+        words.all(|(at, word)| {
+            word.checked_ilog2().is_none_or(|top| 64 * at + u64::from(top) < end.into())
+        })
+    }
+
     /// How many of these positions are not in `other`.
     pub fn len_without(&self, other: &Self) -> u32 {
         let others = |word: usize| {

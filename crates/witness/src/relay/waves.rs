@@ -174,6 +174,9 @@ impl Waves {
             }
         }
         let Some(wave) = self.running.get_mut(&id) else { return };
+        if !tally.answered.are_below(wave.overlay.len()) {
+            return;
+        }
         wave.grew |= wave.tally.merge(tally);
         self.timers.wake(id);
         if settled && wave.overlay.position(from).is_some_and(|at| block.contains(at)) {
@@ -420,5 +423,17 @@ impl Wave {
                 upstream.told_settled && upstream.report_at.is_none() && self.is_complete()
             }
         }
+    }
+}
+
+#[test]
+fn a_report_that_counts_a_node_beyond_the_roster_is_ignored() {
+    let (mut waves, overlay) = (Waves::default(), Arc::new(Overlay::new(0, 0..3)));
+    let from = (1, overlay.everyone());
+    let wave = waves.launch(0, &mut Peers::new(0, 1, 3), (0, overlay), Arc::new(Ask::Meet));
+    for (position, counted) in [(3, 0), (700, 0), (2, 1)] {
+        let tally = Tally { answered: Positions::of(position), ..Tally::default() };
+        waves.handle_report(wave, from, tally, false);
+        assert_eq!(waves.tally(wave).answered.len(), counted, "{position}");
     }
 }
