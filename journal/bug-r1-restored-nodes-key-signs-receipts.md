@@ -15,3 +15,11 @@ The Python client has no counterpart of `--approved`. Like plain `verify`, it ta
 **Tests.** `restored_fleets::nothing_is_paid_on_the_receipt_of_a_restored_nodes_key_that_has_left` and `..._of_a_restored_node_that_was_removed`.
 
 **Cost.** If a node's key is changed in the file by hand, its receipts are refused until this machine has read the new roster.
+
+## A fleet that 0.3.0 restored
+
+The next tester showed that those were not covered after all, on a machine that had seen an order of the old fleet after the backup. Such a fleet has no id, so the machine judged it by the lost
+fleet's longer roster: a true receipt was refused, and a replaced key's passed.
+
+A remembered roster now counts for a file only if it has listed one of that file's nodes. Otherwise the roster is kept under the first node's key. To replace a roster that the fleet's own does not extend
+would not do, since the restored one is a prefix of the lost one, as a lagging node's is. `pins::tests::a_fleet_that_was_restored_without_an_id_is_not_judged_by_the_lost_ones_roster` failed before.

@@ -13,6 +13,7 @@ use quorate_crypto::Hash;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::{Epoch, Name};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fs::{DirBuilder, File};
 use std::{os::unix::fs::DirBuilderExt, path::PathBuf, sync::Arc};
 
@@ -123,18 +124,23 @@ impl Pins {
     }
 
     /// No committee has this name. A restore forgets later orders, so each has a roster of its own.
-    fn roster_path(&self, file: &ClusterFile) -> PathBuf {
-        let restore = file.restore.map(|id| format!("-{id}")).unwrap_or_default();
+    /// One by 0.3.0 has no id, and goes by a node's key for as long as no order lists its nodes.
+    fn roster_path(&self, file: &ClusterFile, is_listed: bool) -> PathBuf {
+        let first = file.nodes.first().filter(|_| !is_listed);
+        let restore = file.restore.or(first.map(|node| Hash::of(node.key.as_bytes())));
+        let restore = restore.map(|id| format!("-{id}")).unwrap_or_default();
         self.folder.join(format!("{}/_roster{restore}.json", file.network))
     }
 
     /// One that cannot be read is as good as none, since any node has it.
     pub fn roster(&self, file: &ClusterFile) -> Option<RosterHistory> {
-        files::read_json(&self.roster_path(file)).ok()
+        let read = |is_listed| files::read_json(&self.roster_path(file, is_listed)).ok();
+        read(true).filter(|history| lists_any(history, file)).or_else(|| read(false))
     }
 
     pub fn keep_roster(&self, file: &ClusterFile, history: &RosterHistory) -> Result<()> {
-        files::write(&self.roster_path(file), serde_json::to_vec(history)?)
+        let path = self.roster_path(file, lists_any(history, file));
+        files::write(&path, serde_json::to_vec(history)?)
     }
 
     pub fn forget(&self, network: Hash, committee: Name) -> Result<()> {
@@ -146,10 +152,39 @@ impl Pins {
     }
 }
 
+fn lists_any(history: &RosterHistory, file: &ClusterFile) -> bool {
+    let keys = BTreeSet::from_iter(file.nodes.iter().map(|node| node.key));
+    history.entries().any(|node| keys.contains(&node.key))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use quorate_crypto::{Algorithm, SecretKey};
     use quorate_protocol::proof::Chain;
+
+    #[test]
+    fn a_fleet_that_was_restored_without_an_id_is_not_judged_by_the_lost_ones_roster() {
+        let vectors: serde_json::Value =
+            serde_json::from_str(include_str!("../../../vectors/rosters.json")).unwrap();
+        let histories = vectors["cases"].as_array().unwrap().iter();
+        let mut histories =
+            histories.filter_map(|it| RosterHistory::deserialize(&it["history"]).ok());
+        let later = histories.find(|it| it.version() > 0).unwrap();
+        let at_backup = RosterHistory { orders: vec![], receipts: vec![], ..later.clone() };
+        let lost = ClusterFile::new(&later.charter);
+        let mut restored = lost.clone();
+        for node in &mut restored.nodes {
+            node.key = SecretKey::generate(Algorithm::Ed25519).public_key();
+        }
+        let home = tempfile::tempdir().unwrap();
+        let pins = Pins { folder: home.path().join("pins"), demanded: None };
+        let versions = || [&lost, &restored].map(|file| pins.roster(file).map(|it| it.version()));
+        pins.keep_roster(&lost, &later).unwrap();
+        assert_eq!(versions(), [Some(later.version()), None]);
+        pins.keep_roster(&restored, &at_backup).unwrap();
+        assert_eq!(versions(), [Some(later.version()), Some(0)]);
+    }
 
     #[test]
     fn a_slow_reader_undoes_neither_a_later_epoch_nor_a_choice() {

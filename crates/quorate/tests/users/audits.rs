@@ -108,10 +108,12 @@ fn after_a_restore_no_key_that_could_sign_is_left_out() {
     };
     let later_ms = founded_ms + 30 * DAY_MS;
     check(rotated_ms, None);
+    check(later_ms, None);
 
     desk.json(&format!("{UNPINNED} committee prove chain.json"));
     check(rotated_ms - 1, Some(json!([1, []])));
     check(rotated_ms, None);
+    check(later_ms, None);
     crate::backup::close_proving(&desk, "restored");
     check(later_ms, Some(json!([2, [["carol", "restore"]]])));
     desk.exits(0, &format!("quorate verify chain.json --at {}", time(later_ms)), "A restore would");

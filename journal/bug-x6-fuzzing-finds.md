@@ -1,0 +1,12 @@
+# X6: The fuzzers had not been run, and found two panics
+
+**Found by** `fuzz/run`, within four minutes, once a reviewer had noted that nobody had run it. Both were in code of 0.4.0, and in no release.
+
+| Target | Input | Cause | Fix | Test |
+|---|---|---|---|---|
+| `store` | A twin's head of 10 bytes, with a good checksum | It was sliced at 28 | A record that no segment can have makes the twin unreadable | `a_twin_whose_record_has_its_checksum_and_makes_no_sense_is_refused` |
+| `core` | A peer's report that counts nodes beyond the roster | A subtraction overflowed. In a release build the start would have gone unheard | Such a report is ignored | `a_report_that_counts_a_node_beyond_the_roster_is_ignored` |
+
+Both tests failed before the fixes. Neither input comes from a fault that the promises cover. **Cost:** none.
+
+`protobuf` failed too, but there the target was wrong: it demanded a round trip of a reply with an outcome that the client does not recognize, which has no wire form.
