@@ -22,3 +22,6 @@ The seeds now draw such a cut (`run/cutoffs.rs`).
 Where every read takes over a second, locks run at under half speed.
 
 **What no node can see.** A cut between all clients and a whole fleet looks like a quiet day.
+
+**An older guard is now hard to see.** A slice also waits until its ledger is witnessed, and the planted bug that removed only that came to survive. Slow disks and full disks on the witnesses did not
+show it either, since a witness answers a read only once it has synced that ledger. The guard stays, and `shard-lock-runs-unseen` now removes both.

@@ -10,4 +10,7 @@
 
 **Test.** `executor::state::a_genesis_that_is_only_passed_on_is_no_choice` failed without the fix.
 
-**Cost.** A machine that only submits a founding must be given its genesis before it pays. So must one whose `committee found` had no answer, and was settled by `submit`. `committee found --out` now pins its draft, as `sign` does.
+**Cost.** A machine that only submits a founding must be given its genesis before it pays. So must one whose `committee found` had no answer, and was settled by `submit`.
+
+**A bug in the fix.** `committee found --out` at first pinned its draft. The next tester left one unsigned, and that machine then refused the true committee of that name, even to `key revoke`.
+A draft is now only noted, by its hash, and makes that genesis a choice if it is ever pinned. `a_draft_that_nobody_signed_does_not_hide_the_true_committee` failed before.

@@ -86,6 +86,15 @@ impl Pins {
         self.save(epoch, None, is_founder)
     }
 
+    /// If this genesis is ever pinned, it was chosen. Nobody has signed it yet, so it bars no other.
+    pub fn note_draft(&self, genesis: &Epoch) -> Result<()> {
+        files::write(&self.draft_path(genesis), "")
+    }
+
+    fn draft_path(&self, epoch: &Epoch) -> PathBuf {
+        self.folder.join(format!("{}/{}.draft", epoch.network(), epoch.genesis()))
+    }
+
     pub fn pin_verified(&self, epoch: &Arc<Epoch>) -> Result<()> {
         self.save(epoch, Some(epoch.clone()), false)
     }
@@ -107,6 +116,7 @@ impl Pins {
         let is_kept = |it: &Pin| it.verified.is_some() || it.genesis == epoch.genesis();
         let old = self.get(epoch.network(), epoch.committee())?.filter(is_kept);
         self.check(epoch, old.as_ref())?;
+        let is_chosen = is_chosen || self.draft_path(epoch).exists();
         let is_chosen = is_chosen || old.as_ref().is_some_and(|it| !it.is_first_sight);
         let known = verified.into_iter().chain(old.and_then(|it| it.verified));
         let verified = known.max_by_key(|it| it.number());

@@ -260,6 +260,16 @@ fn a_genesis_that_is_only_passed_on_is_no_choice() {
 }
 
 #[test]
+fn a_draft_that_nobody_signed_does_not_hide_the_true_committee() {
+    let desk = treasury(ONE_NODE);
+    desk.ok("quorate committee found vault alice.pub --threshold 1 --out draft");
+    let other = "QUORATE_HOME=other QUORATE_CLUSTER=net/cluster.toml quorate";
+    desk.json(&format!("{other} committee found vault dana.pub --threshold 1 -k dana.key"));
+    desk.json("quorate decision open vault theirs --approve -k dana.key");
+    assert_eq!(desk.execute(0, "", "left alone: 1 committee"), NOTHING);
+}
+
+#[test]
 fn a_release_excuses_no_other_key_once_a_restore_has_given_out_its_epoch_again() {
     let desk = treasury(ONE_NODE);
     let genesis = desk.json("quorate committee show treasury")["genesis"].take();
