@@ -316,3 +316,4 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [A4: A restore put most of every shard on one machine, in silence](bug-a4-restore-crowds.md)
 - [A5: Growth put a whole shard in one zone](bug-a5-growth-crowds-a-zone.md)
 - [A7: an unreadable block among zeros was never repaired](bug-a7-unreadable-zeros.md)
+- [X6: The fuzzers had not been run, and found two panics](bug-x6-fuzzing-finds.md)

@@ -11,3 +11,9 @@
 **Test.** `restored_fleets::neither_a_restore_nor_a_later_growth_gives_one_machine_most_of_a_shard`.
 
 **Cost.** Such a file must list its nodes in the roster's order, or have that line.
+
+## Zones
+
+The next tester restored zones a, b, c, a, b, c from a file that listed a, a, b, b, c, c. The stand-ins kept the old names, and one real zone's loss cost 9 of 18 approvals.
+A file of several zones is now refused if it puts nodes of two old zones in one. To keep the file's zones would have moved shards at the first order, and left them crowded until then.
+`a_restore_joins_no_two_zones_in_silence` failed before.

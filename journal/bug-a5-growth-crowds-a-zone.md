@@ -16,3 +16,4 @@ so that a fleet which has lost a zone can mend itself in the others.
 **Cost.** A fleet that has changed its roster may move shards after the upgrade. Such a shard leaves its cell, so its nodes have more peers.
 
 **What is left.** The stand-in for a silent replica is chosen by machine alone. It holds the place until that replica's node is back or removed.
+The next tester also grew one zone to half the nodes, with no warning. Its loss then stops rotations and orders. A refusal would bar a growth from three nodes to four, and no promise covers a zone, so the README has both as limits.

@@ -24,3 +24,5 @@ The order of the loop's two lines has no test. A script for a stall of every lin
 **Cost.** After a pause, a leader waits for one more heartbeat and round trip. Each frame has a byte or two more.
 
 **What is left.** A pause of under a second is not noticed, so a deadline holds to about a second, plus the delay of the links.
+
+The planted bug that trusts a frame after a long silence survived the script, where the node's own pause raises the same doubt. `a_frame_after_a_long_silence_is_new_only_once_it_answers_a_later_one` now catches it.

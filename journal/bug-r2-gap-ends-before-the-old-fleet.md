@@ -19,3 +19,6 @@ And a log does not say whether its restore had a hold. So holds are kept apart f
 
 **Cost.** A command and a field in format 4. No export is complete for the time of a hold, even if the old fleet was off, and `--at` has no answer for it. A watch may report the
 gap twice, with and without its end.
+
+**A hole in the fix.** With one node down and one clock 5 s slow, the next tester rotated just after the closing. The hold ended by the clocks' likely time and the epoch was dated by the log's, so it lay
+within the gap and passed for a proved one: `--at` named the wrong epoch. No epoch is now dated before the end of a hold. `no_epoch_of_a_restored_fleet_is_dated_within_its_hold` failed before.

@@ -36,6 +36,26 @@ pub fn check_spread(roster: &Roster, nodes: &[Node]) -> Result<()> {
     }
 }
 
+/// Stand-ins keep the zones of the `old` nodes, and replicas are spread by those. So nodes that were in
+/// different zones must not come to share one, unless all do.
+pub fn check_zones_stay_apart(old: &[Node], zones: Vec<&str>) -> Result<()> {
+    let mut firsts = BTreeMap::new();
+    let are_several = zones.iter().any(|zone| *zone != zones[0]);
+    for (node, zone) in old.iter().zip(zones).filter(|_| are_several) {
+        let first: &Node = firsts.entry(zone).or_insert(node);
+        ensure!(
+            first.zone == node.zone,
+            "nodes {} and {} would share the zone {zone}, and their replicas are placed for {} and {}; \
+             list the machines in the roster's order, or set `allow_crowding = true`",
+            first.id,
+            node.id,
+            first.zone,
+            node.zone
+        );
+    }
+    Ok(())
+}
+
 /// What was understood, for the founder to check while it can still be changed.
 pub fn describe(charter: &Charter) -> String {
     let Charter { nodes, shards, replicas, limits, fleet, retention_ms, .. } = charter;

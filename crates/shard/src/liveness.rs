@@ -133,3 +133,15 @@ impl Liveness {
         Some(Alarm::Silent)
     }
 }
+
+#[test]
+fn a_frame_after_a_long_silence_is_new_only_once_it_answers_a_later_one() {
+    let echoing = |sent_at| Postmark { sent_at: 0, echo: Some((sent_at, 0)) };
+    let (mut peer, later) = (Liveness::default(), 100 + 2 * LONGEST_GAP_MS);
+    peer.hear(100, echoing(90));
+    assert!(peer.is_current(100, 50));
+    peer.hear(later, echoing(100));
+    assert!(!peer.is_current(later, 50), "it may have waited on the way");
+    peer.hear(later + 5, echoing(later as u32));
+    assert!(peer.is_current(later + 5, 50));
+}

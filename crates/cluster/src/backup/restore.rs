@@ -196,7 +196,11 @@ fn write_nodes(
         let fleet: FleetFile = read_toml(path)?;
         let mut machines = fleet.newcomers(path, 0)?;
         machines::nodes(&machines, &[])?;
-        let newcomers = machines.iter_mut().flat_map(|(_, newcomers)| newcomers).collect();
+        let newcomers = Vec::from_iter(machines.iter_mut().flat_map(|(_, newcomers)| newcomers));
+        if !fleet.allow_crowding {
+            let zones = newcomers.iter().map(|it| it.node.zone.as_str());
+            layout::check_zones_stay_apart(&manifest.network.nodes, zones.collect())?;
+        }
         let nodes = stand_in(manifest, empty, newcomers, machines::cluster_file(charter), out)?;
         if !fleet.allow_crowding {
             layout::check_spread(roster, &nodes).context(

@@ -103,11 +103,8 @@ impl RosterHistory {
     ) -> Vec<Node> {
         let listed = self.nodes();
         let stands_in = |node: &&Node| listed.iter().any(|it| it.id == node.id && it != *node);
-        let stays = |node: &&Node| {
-            put.iter().all(|it| it.id != node.id)
-                && !remove.contains(&node.id)
-                && !map.written_off.contains(&node.id)
-        };
+        let stays =
+            |node: &&Node| put.iter().all(|it| it.id != node.id) && !remove.contains(&node.id);
         map.nodes.iter().filter(stands_in).filter(stays).cloned().collect()
     }
 

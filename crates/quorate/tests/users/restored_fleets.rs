@@ -495,3 +495,54 @@ fn neither_a_restore_nor_a_later_growth_gives_one_machine_most_of_a_shard() {
         assert_eq!(std::collections::BTreeSet::from_iter(machines).len(), 3, "shard {shard}");
     }
 }
+
+/// Founds a fleet of three replicas on these hosts and in these zones, and backs it up.
+fn back_up_machines(desk: &Desk, hosts: &[u8], zones: &str) {
+    desk.write("old.toml", in_zones(on_hosts("replicas = 3\nshards = 8", hosts), zones));
+    desk.ok("quorate cluster found old.toml --out net");
+    let dirs = Vec::from_iter(hosts.iter().map(|host| format!("net/machines/127.0.0.{host}")));
+    let _stoppers = Vec::from_iter(dirs.iter().map(|dir| Stopper(desk, dir)));
+    dirs.iter().for_each(|dir| _ = desk.ok(&format!("quorate cluster start --dir {dir}")));
+    desk.ok(&format!("{HEALTHY} --cluster net/cluster.toml"));
+    desk.ok("quorate fleet backup --out backup --timeout 60s --cluster net/cluster.toml");
+}
+
+fn in_zones(file: String, zones: &str) -> String {
+    let next = |file: String, zone| file.replacen("zone = 'a'", &format!("zone = 'z{zone}'"), 1);
+    zones.chars().fold(file, next)
+}
+
+#[test]
+fn a_restore_joins_no_two_zones_in_silence() {
+    let desk = Desk::new();
+    back_up_machines(&desk, &[11, 12, 13, 14, 15, 16], "abcabc");
+    let restore = |dir: &str, head, zones| {
+        desk.write("new.toml", in_zones(on_hosts(head, &[21, 22, 23, 24, 25, 26]), zones));
+        format!("quorate cluster restore --from backup --dir {dir} --fleet new.toml")
+    };
+    desk.exits(1, &restore("mixed", "", "aabbcc"), "nodes 0 and 1 would share the zone za");
+    desk.ok(&restore("mixed", "allow_crowding = true", "aabbcc"));
+    desk.ok(&restore("renamed", "", "xyzxyz"));
+    desk.ok(&restore("one-site", "", "xxxxxx"));
+}
+
+#[test]
+fn a_restored_fleet_replaces_a_written_off_node_on_its_own_machine() {
+    let (desk, hosts) = (Desk::new(), [21, 22, 23]);
+    back_up_machines(&desk, &[11, 12, 13], "");
+    desk.write("new.toml", on_hosts("", &hosts));
+    desk.ok("quorate cluster restore --from backup --dir restored --fleet new.toml");
+    let dirs = hosts.map(|host| format!("restored/machines/127.0.0.{host}"));
+    let _stoppers = dirs.each_ref().map(|dir| Stopper(&desk, dir));
+    dirs.iter().for_each(|dir| _ = desk.ok(&format!("quorate cluster start --dir {dir}")));
+    desk.ok(&format!("{HEALTHY} {RESTORED}"));
+    let order = |what| desk.ok(&format!("{UNPINNED} fleet {what} {OPERATOR} --timeout 60s"));
+    desk.ok(&format!("quorate cluster down --dir {}", dirs[0]));
+    order("write-off 0");
+    desk.write("more.toml", on_hosts("", &[21]));
+    desk.ok("quorate cluster prepare --dir restored more.toml");
+    desk.ok(&format!("quorate cluster start --dir {} 3", dirs[0]));
+    order("add restored/joining.json");
+    order("remove 0");
+    desk.ok(&format!("{HEALTHY} {RESTORED}"));
+}

@@ -46,7 +46,7 @@ fn salvage(shard: &mut Shard) {
     })));
 }
 
-fn rotate(shard: &mut Shard) {
+pub fn rotate(shard: &mut Shard) {
     let live = shard.live();
     let (Request::Propose(signed), mut item) = shard.proposing(&live, 'a', config("a", 1)) else {
         unreachable!()
