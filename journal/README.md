@@ -215,7 +215,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [K4: a node whose witness could not sync was ready and healthy](bug-k4-hung-witness.md)
 - [K5: a shard was called lost beside its intact old replicas](bug-k5-new-voters-die-mid-move.md)
 - [L1: The mark of an opened store hid a loss of data](bug-l1-the-mark-hides-a-loss.md)
-- [L2: A move could end unseen, and its shard was then lost with no warning](bug-l2-lost-while-shown-mid-move.md)
+- [L2: A move could end unseen, and its shard was then lost with no warning (partly open)](bug-l2-lost-while-shown-mid-move.md)
 - [An executor that lost its pins paid nothing, and was healthy](bug-lead-executor-loses-its-pins.md)
 - [N1: an executor of 0.3.0 stops at a revocation, and its advice drops a payment](bug-n1-old-executor-stops-at-a-revocation.md)
 - [N2: A pager of 0.3.0 missed a takeover after a revocation](bug-n2-old-pager-is-blind.md)

@@ -49,3 +49,15 @@ Before that first start the numbers are still close. So among low numbers, a sto
 
 **Left.** A file that was swapped before its mark was stored is taken for the store's own: 0.3.0 recorded nothing to tell it by. With too little room for twins, the marks are stored only when the open segment ends.
 `a_file_of_another_store_is_damage_even_if_it_came_before_the_upgrade` is expected to fail. A peer's file passes too if the frame with its mark is damaged as well.
+
+## Three bugs in that fix
+
+The next tester found them on real processes. None gave a wrong answer.
+
+| It showed | Cause | Fix | Test, which failed before |
+|---|---|---|---|
+| With no twin, one bad sector in the seal before the leap stopped a shard | A seal is checked against the next segment, which was taken to have the next number | It is the next that exists | `the_seal_before_a_leap_is_rebuilt_without_a_twin_or_a_peer` |
+| A node called its own segments different stores | The one after the leap had been rewritten, and had no head to ask | The newest is asked | `a_rewritten_segment_after_a_leap_is_not_taken_for_another_stores` |
+| Restored nodes still shared their numbers | The restore leapt once and then copied that store, twins and all. Our test had made its own idea of a restored store | Each copy leaps, as the restore's last step | `no_two_restored_nodes_go_on_with_one_segment` |
+
+The head after a leap cannot be derived from the segment before, which lacks the marks. It is mended from its twin, or the segment is rewritten from its seal.

@@ -1,4 +1,4 @@
-# L2: A move could end unseen, and its shard was then lost with no warning
+# L2: A move could end unseen, and its shard was then lost with no warning (partly open)
 
 **Found by** a tester of this release's fixes, a model that did not write them. It is what was left of [K5](bug-k5-new-voters-die-mid-move.md).
 
@@ -32,3 +32,14 @@ witnessing would only move that moment. A rebuild that starts from an old log wa
 `a_shard_is_lost_only_with_the_voters_that_the_status_shows` draws the moments and the victims. All are in the simulator; the tester's run on real processes was not repeated.
 
 **Cost.** A shard's answers wait for one round of witnessing at the end of each move. If no majority of the fleet can be reached just then, its opens and votes wait too.
+
+## Open: the only witness of the end is away
+
+The next tester broke nothing in 157 broken moves, and then this, 4 times of 4. As the move ends, its leader and the new voters are cut off. Every map that can be read shows both sets. The new voters are written
+off, and the leader returns: going back needs its vote, so it brings the end back, and the shard is `LOST`. Had it been written off too, the shard would have kept everything.
+
+The move had truly ended, so most of the shard's disks were lost, which is past D's bounds. But the warning and the docs said that either set was enough, and now do not.
+The decisions could be kept: a sweep that finds the end on too few witnesses to have been a majority, counting every node that is unsure or written off, proves that no answer passed the gate.
+That changes what a sweep may disregard, and was not built. `a_move_whose_end_only_an_absent_replica_holds_goes_back` is expected to fail.
+
+That tester also found the two tests of `cut_off_at_the_end_of_a_move` too lenient. They now also demand that the shard rotates without a rebuild once the cut is mended.

@@ -64,6 +64,8 @@ fn exercise(disk: &SimDisk) -> Result<(), Error> {
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let disk = SimDisk::new(0);
     disk.restore(&TEMPLATE);
+    // A twin's record that is given a good checksum can ask for a write at any offset.
+    disk.set_capacity(1 << 20);
     let files = disk.files();
     let mut rest = input;
     while let Some((&[file, low, high, len], after)) = rest.split_first_chunk() {

@@ -21,7 +21,7 @@ pub enum Error {
     /// Another store's file has been put among this one's, and nothing tells which log is its own.
     #[error(
         "{first} and {second} belong to different stores. Nothing was changed. Move the files that \
-         came from elsewhere out of that directory: a store's own segments have numbers close together"
+         came from elsewhere out of that directory, or replace the disk if you cannot tell which"
     )]
     TwoLogs { first: String, second: String },
     /// A job ran out of space. Nothing is lost, and its work will be handed out again.

@@ -183,6 +183,10 @@ impl Dir {
         self.disk.remove(&self.path_of(name))
     }
 
+    pub fn list(&self) -> io::Result<BTreeSet<FileName>> {
+        Ok(self.disk.list(&self.path)?.iter().filter_map(|name| FileName::parse(name)).collect())
+    }
+
     pub fn sync(&self) -> io::Result<()> {
         self.disk.sync_dir(&self.path)
     }

@@ -19,7 +19,7 @@ use quorate_protocol::fleet::{Node, Roster};
 use quorate_protocol::proof::Trust;
 use quorate_protocol::reply::NetworkView;
 use quorate_protocol::{Link, Name, NodeId};
-use quorate_store::{BulkReader, Options, RealDisk, Store, write_bulk};
+use quorate_store::{BulkReader, Options, RealDisk, Store, remove_twins, write_bulk};
 use quorate_witness::STORE_DIR;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -128,6 +128,11 @@ pub fn restore(
                 }
             }
         }
+    }
+    // A store without twins takes its files for inherited, and goes on at a number of its own.
+    for id in homes.keys() {
+        remove_twins(&RealDisk::open(data(id))?, LOG_DIR)?;
+        open_log(data(id))?.flush()?;
     }
     rustix::fs::syncfs(File::open(draft.path())?)?;
     fs::rename(draft.keep(), out)?;

@@ -546,3 +546,15 @@ fn a_restored_fleet_replaces_a_written_off_node_on_its_own_machine() {
     order("remove 0");
     desk.ok(&format!("{HEALTHY} {RESTORED}"));
 }
+
+/// A file's number seeds its checksums, so one of a peer's would pass for the node's own.
+#[test]
+fn no_two_restored_nodes_go_on_with_one_segment() {
+    let desk = treasury("--nodes 3 --replicas 3 --shards 2 --threads 1");
+    desk.json("quorate fleet backup --out backup");
+    desk.ok("quorate cluster restore --from backup --dir restored");
+    let newest =
+        |node| desk.ok(&format!("cd restored/nodes/{node}/data/log && ls 0*.log | tail -n 1"));
+    let newest = std::collections::BTreeSet::from([0, 1, 2].map(newest));
+    assert_eq!(newest.len(), 3, "{newest:?}");
+}

@@ -152,6 +152,25 @@ fn the_status_shows_the_end_of_a_move_that_any_witness_holds() {
     assert_eq!((shown, it.is_called_lost()), (it.new, true));
 }
 
+/// The leader's witness alone has the end of the move, and is away while the new voters are written
+/// off. No answer has passed the gate since, so the old voters have all that was confirmed.
+#[test]
+#[should_panic(expected = "open bug L2: ")]
+fn a_move_whose_end_only_an_absent_replica_holds_goes_back() {
+    let mut it = Move::begin(13, 3, &[1, 2], 1);
+    it.await_end();
+    let (leader, dead) = (it.old[0], it.newcomers());
+    it.script.world.isolate(&[&dead[..], &[leader]].concat());
+    it.script.world.sleep(500);
+    it.script.cut_power(&[&dead[..], &[leader]].concat());
+    it.script.world.drop_frames();
+    assert!(it.write_off(&dead).len() > 3, "the status shows both sets");
+    it.script.start(&[leader]);
+    it.script.world.sleep(5000);
+    assert!(!it.is_called_lost(), "open bug L2: it is lost beside its intact old replicas");
+    it.assert_has_kept_all(&dead);
+}
+
 /// The old voters went on without the leader that logged the joint step, and approved. Then they died.
 #[test]
 fn a_move_does_not_go_forward_from_a_step_that_was_overwritten() {

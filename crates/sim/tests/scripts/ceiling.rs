@@ -96,7 +96,11 @@ fn cut_off_at_the_end_of_a_move(is_heard: bool) {
     script.world.sleep(3000);
     assert!(!script.fleet(rest[0]).network.shards[0].lost);
     let rebuild = Order::Rebuild { shard: 0, lineage: 1, replicas: rest[..3].to_vec() };
-    assert!(script.order(rest[0], rebuild).is_err());
+    let refused = script.order(rest[0], rebuild);
+    assert!(matches!(refused, Err(Refusal::OrderRefused { .. })), "{refused:?}");
+    script.world.cuts.clear();
+    script.rotate(rest[0]);
+    assert_eq!(script.fleet(rest[0]).network.shards[0].lineage, 0);
 }
 
 #[test]

@@ -226,7 +226,7 @@ fn check_seal(
             .into_iter()
             .any(|it| found[it.clone()] == seal[it])
     });
-    let next_head = || read_head(&file.dir.open(FileName::Segment(segment + 1))?);
+    let next_head = || read_head(&file.dir.open(successor(&file.dir, segment)?)?);
     if !ends_here && next_head()?.catalog.groups != catalog.groups {
         return Err(file.damaged(format_args!("the batch at offset {end} is corrupt")));
     }
@@ -235,4 +235,13 @@ fn check_seal(
     file.file.sync()?;
     tally.corrected += 1;
     Ok(())
+}
+
+/// The numbers are consecutive, but for the leap of a store that has inherited its files.
+fn successor(dir: &Dir, segment: u64) -> Result<FileName, Error> {
+    let later = dir.list()?.into_iter().filter_map(|name| match name {
+        FileName::Segment(number) if number > segment => Some(number),
+        _ => None,
+    });
+    Ok(FileName::Segment(later.min().unwrap_or(segment + 1)))
 }

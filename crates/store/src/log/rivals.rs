@@ -51,8 +51,13 @@ fn ends_another_log(
     if unless_damaged(sealed)?.is_some() || Twin::read(dir, last)?.has_seal() {
         return Ok(false);
     }
-    let head = dir.open_unchecked(FileName::Segment(next)).and_then(|file| read_head(&file));
-    let Some(SegmentHead { catalog, .. }) = unless_damaged(head)? else { return Ok(is_far) };
+    let head = |number| {
+        unless_damaged(dir.open_unchecked(FileName::Segment(number)).and_then(|it| read_head(&it)))
+    };
+    let Some(SegmentHead { catalog, .. }) = head(next)? else {
+        // One that was rewritten has no head.
+        return Ok(is_far && !head(newest)?.is_some_and(|it| it.catalog.needs_segment(last)));
+    };
     let lacks_files = |it: Followed| it.next.files().any(|name| !names.contains(&name));
     Ok(match unless_damaged(follow(dir, last))? {
         // A crash came before its seal.

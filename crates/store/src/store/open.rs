@@ -62,9 +62,8 @@ impl Store {
         dir: &str,
         options: Options,
     ) -> Result<(Self, Recovered), Error> {
-        let mut names: BTreeSet<_> =
-            disk.list(dir)?.iter().filter_map(|n| FileName::parse(n)).collect();
         let dir = Dir::new(disk, dir.into()).with_reserve(options.reserve_bytes);
+        let mut names = dir.list()?;
         let mut tail = find_tail(&dir.unsuspecting(), &names)?;
         let mut recovered = Recovered::default();
         let (mut garbage, mut repairs) = (Garbage::default(), Repairs::default());

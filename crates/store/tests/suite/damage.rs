@@ -265,6 +265,45 @@ fn a_file_of_another_store_is_damage_even_if_both_were_restored() {
     assert_eq!(foreign_files_that_pass(two_that_inherited(1 << 30)), [""; 0]);
 }
 
+/// An upgraded store that has gone on, a copy of it, and its segments on either side of the leap.
+fn after_a_leap() -> (SimDisk, Store, [String; 2]) {
+    let ([disk, _], copy) = (two_that_inherited(0), SimDisk::new(3));
+    fill(&mut open(&disk), 1, 34);
+    copy.restore(&disk.snapshot());
+    let segments = files_ending(&disk, ".log");
+    let leap = segments.iter().position(|path| !path.contains("/000000000")).unwrap();
+    (disk, open(&copy), [leap - 1, leap].map(|at| segments[at].clone()))
+}
+
+/// The twins go too, as they do when the disk runs short.
+fn lose_the_end_of(disk: &SimDisk, segment: &str) {
+    let twins = files_ending(disk, ".twin");
+    twins[..twins.len() - 1].iter().for_each(|path| remove_durably(disk, path));
+    let file = disk.open(segment).unwrap();
+    file.write_at(file.size().unwrap() - 40, &[0; 40]).unwrap();
+}
+
+#[test]
+fn the_seal_before_a_leap_is_rebuilt_without_a_twin_or_a_peer() {
+    let (disk, copy, [before, _]) = after_a_leap();
+    lose_the_end_of(&disk, &before);
+    let mut store = open(&disk);
+    scrub(&mut store, 0).unwrap();
+    assert_eq!(store.health().damaged, 0);
+    assert!(view(&store, 1).unwrap() == view(&copy, 1).unwrap());
+}
+
+#[test]
+fn a_rewritten_segment_after_a_leap_is_not_taken_for_another_stores() {
+    let (disk, copy, [before, after]) = after_a_leap();
+    [after.replace(".log", ".twin"), after].iter().for_each(|path| remove_durably(&disk, path));
+    mend(&mut open(&disk), &copy).unwrap();
+    lose_the_end_of(&disk, &before);
+    let mut store = open(&disk);
+    mend(&mut store, &copy).unwrap();
+    assert!(view(&store, 1).unwrap() == view(&copy, 1).unwrap());
+}
+
 /// A peer's open segment would agree with its twin.
 #[test]
 fn no_segment_of_another_upgraded_store_displaces_the_log_even_with_its_twin() {

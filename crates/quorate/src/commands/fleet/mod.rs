@@ -274,7 +274,7 @@ fn write_off_warning(network: &NetworkView, nodes: &[NodeId]) -> String {
         if !view.replicas.iter().any(|node| nodes.contains(node)) {
             continue;
         } else if view.replicas.len() > usual && view.replicas.len() - left > usual / 2 {
-            // These are the old voters and the new together, and either set will do.
+            // These are the old voters and the new together.
             moving.push(shard);
         } else if is_majority(&view.replicas, |node| gone.contains(node)) {
             lost.push(shard);
@@ -291,7 +291,7 @@ fn write_off_warning(network: &NetworkView, nodes: &[NodeId]) -> String {
     }
     if !moving.is_empty() {
         text += &format!(
-            "WARNING: this may cost {} the majority in the middle of a move. If both the old replicas and the new lose theirs, only a rebuild helps.\n",
+            "WARNING: this may cost {} the majority in the middle of a move. If both the old replicas and the new lose theirs, only a rebuild helps. So it is if the new lose theirs, and a replica that is out of reach comes back to say that the move had ended.\n",
             numbered("shard", &moving)
         );
     }
