@@ -44,7 +44,7 @@ def check_form(findings: Findings, call: Call) -> None:
 def _is_proved(history: History, page: Call, ending: Json) -> bool:
     proof, tally = ending.get("proof"), ending["tally"]
     # A page that may lag does not say which approvals are held.
-    is_unsaid = page.request.get("may_lag") and "clearance" not in tally
+    is_unsaid = page.request.get("may_lag") and tally.get("clearance") is None
     may_be_held = is_unsaid and tally["outcome"] == "approved"
     if not proof and (may_be_held or tally.get("clearance") in ("frozen", "revoked")):
         # It is kept from older clients, but only in a committee that has revoked a key.
