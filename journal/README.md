@@ -317,3 +317,4 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [A5: Growth put a whole shard in one zone](bug-a5-growth-crowds-a-zone.md)
 - [A7: an unreadable block among zeros was never repaired](bug-a7-unreadable-zeros.md)
 - [X6: The fuzzers had not been run, and found two panics](bug-x6-fuzzing-finds.md)
+- [X8: A directory's lock could outlive its handle, and fail a test](bug-x8-lock-outlives-its-handle.md)

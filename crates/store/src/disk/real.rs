@@ -31,6 +31,13 @@ impl RealDisk {
     }
 }
 
+/// Closing is not enough: a child that another thread is starting has a copy of the handle.
+impl Drop for RealDisk {
+    fn drop(&mut self) {
+        _ = self.locked_root.unlock();
+    }
+}
+
 fn unless_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(T::default()),
@@ -78,4 +85,13 @@ impl Disk for RealDisk {
         let space = rustix::fs::fstatvfs(&self.locked_root)?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
     }
+}
+
+#[test]
+fn a_directory_is_free_at_once_though_another_holds_a_copy_of_its_handle() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = RealDisk::open(dir.path()).unwrap();
+    let _inherited = disk.locked_root.try_clone().unwrap();
+    drop(disk);
+    RealDisk::open(dir.path()).unwrap();
 }
