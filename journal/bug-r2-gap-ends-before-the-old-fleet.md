@@ -10,8 +10,6 @@ fleet said "complete" with no certificate, and `committee show --at` named the o
 **Fix.** The leader of a restored shard logs `Hold`, which opens a gap with no end, and `CloseProving` ends it. Only a fleet with a restore's id logs it, so older logs and
 restores keep their meaning. A shard that is rebuilt during the hold logs it again, which no test covers.
 
-The fleet committee can rotate during the hold, so a later epoch of its own no longer shows that `--at` misses none.
-
 **Not taken.** Stretching the restore's own gap needs no new state. But a backup compares the end of the last loss, and would have refused its own directory once proving was closed.
 And a log does not say whether its restore had a hold. So holds are kept apart from the other gaps.
 
@@ -21,4 +19,8 @@ And a log does not say whether its restore had a hold. So holds are kept apart f
 gap twice, with and without its end.
 
 **A hole in the fix.** With one node down and one clock 5 s slow, the next tester rotated just after the closing. The hold ended by the clocks' likely time and the epoch was dated by the log's, so it lay
-within the gap and passed for a proved one: `--at` named the wrong epoch. No epoch is now dated before the end of a hold. `no_epoch_of_a_restored_fleet_is_dated_within_its_hold` failed before.
+within the gap and passed for a proved one: `--at` named the wrong epoch.
+
+My first cure dated no epoch before the end of a hold. The tester after that closed proving beside a clock that was a day fast, and every later epoch was dated tomorrow. So dates are left alone, and the
+inference is gone: within a loss, `--at` has no answer, whatever was proved. `verify --at` of the saved chain has one. `a_later_epoch_within_a_loss_does_not_show_that_none_is_missing` and
+`a_fast_clock_at_the_end_of_a_hold_misdates_no_epoch` failed before. `after_a_restore_no_key_that_could_sign_is_left_out` now asks the saved chain for that time.

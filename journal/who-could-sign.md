@@ -16,7 +16,8 @@ An auditor can live with a key too many, but not with one too few. So the answer
 | Print a general caveat | It names nobody |
 | **Name each key of an earlier epoch until that epoch's longest life has passed** | Chosen. It needs only the chain, so both commands share it. By default a removed key is named for seven days |
 
-**A restore.** Inside a gap of lost data the commands exit with 6, unless a proved link from later in that gap shows that no epoch is missing.
+**A restore.** Inside a gap of lost data the commands exit with 6. A proved link from later in that gap would show that no epoch is missing, but
+[cannot be told](bug-r2-gap-ends-before-the-old-fleet.md) from one of the restored fleet's own. The saved chain answers for those times.
 Nothing records when a proof arrived. So the backup's keys are named until the restored fleet rotates that committee itself, after which it takes no proofs for it.
 To record that time would change the link and its receipt, for a rare case that errs on the safe side. The history does not tell a restore from a
 rebuilt shard, which loses no epoch, so both are treated alike. A bare chain lists no gaps, and `verify` says so.

@@ -50,7 +50,8 @@ def _is_proved(history: History, page: Call, ending: Json) -> bool:
         # It is kept from older clients, but only in a committee that has revoked a key.
         chain = history.chains[ending["committee"]]
         epochs = filter(None, (history.epoch(ending["committee"], number) for number in chain))
-        if any(map(wire.revoked, epochs)):
+        judged = history.epoch(ending["committee"], tally["epoch"])
+        if any(_can_hold(live, judged) for live in epochs):
             return True
     if not proof:
         item = history.items.get(ending["id"])
@@ -62,6 +63,13 @@ def _is_proved(history: History, page: Call, ending: Json) -> bool:
         and wire.decision_id(proof["open"]["body"]) == ending["id"]
         and proofs.certificate_is_valid(proof | rest, captured, history.record.trust)
     )
+
+
+def _can_hold(live: Json, judged: Json | None) -> bool:
+    """Whether it has revoked a key, and holds approvals of that epoch by a freeze or by that key."""
+    revoked = set(wire.revoked(live))
+    had_a_seat = judged is None or not revoked.isdisjoint(wire.weights(judged))
+    return bool(revoked) and (live["config"]["frozen"] or had_a_seat)
 
 
 def _is_documented_failure(call: Call) -> bool:

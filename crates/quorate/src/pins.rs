@@ -86,13 +86,19 @@ impl Pins {
         self.save(epoch, None, is_founder)
     }
 
-    /// If this genesis is ever pinned, it was chosen. Nobody has signed it yet, so it bars no other.
-    pub fn note_draft(&self, genesis: &Epoch) -> Result<()> {
-        files::write(&self.draft_path(genesis), "")
+    /// If the last draft of a name is ever pinned, it was chosen. Nobody has signed it, so it bars no other.
+    pub fn note_draft(&self, epoch: &Epoch) -> Result<()> {
+        let path = self.draft_path(epoch.network(), epoch.committee());
+        files::write(&path, epoch.genesis().to_string())
     }
 
-    fn draft_path(&self, epoch: &Epoch) -> PathBuf {
-        self.folder.join(format!("{}/{}.draft", epoch.network(), epoch.genesis()))
+    fn is_drafted(&self, epoch: &Epoch) -> bool {
+        let noted = std::fs::read_to_string(self.draft_path(epoch.network(), epoch.committee()));
+        noted.is_ok_and(|genesis| genesis == epoch.genesis().to_string())
+    }
+
+    fn draft_path(&self, network: Hash, committee: Name) -> PathBuf {
+        self.folder.join(format!("{network}/{committee}.draft"))
     }
 
     pub fn pin_verified(&self, epoch: &Arc<Epoch>) -> Result<()> {
@@ -116,7 +122,7 @@ impl Pins {
         let is_kept = |it: &Pin| it.verified.is_some() || it.genesis == epoch.genesis();
         let old = self.get(epoch.network(), epoch.committee())?.filter(is_kept);
         self.check(epoch, old.as_ref())?;
-        let is_chosen = is_chosen || self.draft_path(epoch).exists();
+        let is_chosen = is_chosen || self.is_drafted(epoch);
         let is_chosen = is_chosen || old.as_ref().is_some_and(|it| !it.is_first_sight);
         let known = verified.into_iter().chain(old.and_then(|it| it.verified));
         let verified = known.max_by_key(|it| it.number());
@@ -134,37 +140,40 @@ impl Pins {
     }
 
     /// No committee has this name. A restore forgets later orders, so each has a roster of its own.
-    /// One by 0.3.0 has no id, and goes by a node's key for as long as no order lists its nodes.
-    fn roster_path(&self, file: &ClusterFile, is_listed: bool) -> PathBuf {
-        let first = file.nodes.first().filter(|_| !is_listed);
-        let restore = file.restore.or(first.map(|node| Hash::of(node.key.as_bytes())));
-        let restore = restore.map(|id| format!("-{id}")).unwrap_or_default();
+    fn roster_path(&self, file: &ClusterFile) -> PathBuf {
+        let restore = file.restore.map(|id| format!("-{id}")).unwrap_or_default();
         self.folder.join(format!("{}/_roster{restore}.json", file.network))
     }
 
     /// One that cannot be read is as good as none, since any node has it.
     pub fn roster(&self, file: &ClusterFile) -> Option<RosterHistory> {
-        let read = |is_listed| files::read_json(&self.roster_path(file, is_listed)).ok();
-        read(true).filter(|history| lists_any(history, file)).or_else(|| read(false))
+        files::read_json(&self.roster_path(file)).ok().filter(|history| is_of(history, file))
     }
 
     pub fn keep_roster(&self, file: &ClusterFile, history: &RosterHistory) -> Result<()> {
-        let path = self.roster_path(file, lists_any(history, file));
-        files::write(&path, serde_json::to_vec(history)?)
+        if is_of(history, file) {
+            files::write(&self.roster_path(file), serde_json::to_vec(history)?)?;
+        }
+        Ok(())
     }
 
     pub fn forget(&self, network: Hash, committee: Name) -> Result<()> {
-        let found =
-            Vec::from_iter(self.paths(network, committee).into_iter().filter(|it| it.exists()));
+        let all =
+            self.paths(network, committee).into_iter().chain([self.draft_path(network, committee)]);
+        let found = Vec::from_iter(all.filter(|it| it.exists()));
         anyhow::ensure!(!found.is_empty(), "cannot forget {committee}: it is not pinned");
         let removed = found.iter().rev().try_for_each(std::fs::remove_file);
         removed.with_context(|| format!("cannot forget {committee}"))
     }
 }
 
-fn lists_any(history: &RosterHistory, file: &ClusterFile) -> bool {
+/// A fleet that 0.3.0 restored has no id, and must not be judged by the lost fleet's later orders. Once
+/// it has taken one of its own, a receipt is by one of its nodes.
+fn is_of(history: &RosterHistory, file: &ClusterFile) -> bool {
     let keys = BTreeSet::from_iter(file.nodes.iter().map(|node| node.key));
-    history.entries().any(|node| keys.contains(&node.key))
+    let signers = history.receipts.iter().map(|it| it.receipt.key);
+    file.restore.is_some()
+        || history.entries().map(|node| node.key).chain(signers).any(|key| keys.contains(&key))
 }
 
 #[cfg(test)]
@@ -180,7 +189,7 @@ mod tests {
         let histories = vectors["cases"].as_array().unwrap().iter();
         let mut histories =
             histories.filter_map(|it| RosterHistory::deserialize(&it["history"]).ok());
-        let later = histories.find(|it| it.version() > 0).unwrap();
+        let later = histories.find(|it| !it.receipts.is_empty()).unwrap();
         let at_backup = RosterHistory { orders: vec![], receipts: vec![], ..later.clone() };
         let lost = ClusterFile::new(&later.charter);
         let mut restored = lost.clone();
@@ -193,7 +202,14 @@ mod tests {
         pins.keep_roster(&lost, &later).unwrap();
         assert_eq!(versions(), [Some(later.version()), None]);
         pins.keep_roster(&restored, &at_backup).unwrap();
-        assert_eq!(versions(), [Some(later.version()), Some(0)]);
+        assert_eq!(versions(), [Some(later.version()), None]);
+
+        // Once it has taken an order, one of its nodes has given the receipt.
+        let mut own = later.clone();
+        own.receipts[0].receipt.key = restored.nodes[0].key;
+        let path = pins.folder.join(format!("{}/_roster.json", lost.network));
+        files::write(&path, serde_json::to_vec(&own).unwrap()).unwrap();
+        assert_eq!(versions()[1], Some(own.version()));
     }
 
     #[test]

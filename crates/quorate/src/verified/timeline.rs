@@ -85,12 +85,10 @@ impl Signers {
             let later = when.until_ms + 1..=gap.until_ms;
             links.iter().any(|it| it.activated_ms().is_some_and(|at| later.contains(&at)))
         };
-        // A backup lacks the epochs that followed it. Only a later one of those shows that none is missing.
-        // The fleet committee's may be the restored fleet's own, since it can rotate during the hold.
+        // A backup lacks the epochs that followed it. A later one within the gap settles nothing, since
+        // it may be the restored fleet's own.
         let committee = links[0].epoch().committee();
-        let is_whole = |gap| committee != Name::fleet() && has_later_epoch(gap);
-        let hides_epochs = |gap: &&Gap| overlaps(gap, &(when.from_ms..=when.until_ms));
-        if let Some(gap) = losses().filter(hides_epochs).find(|gap| !is_whole(*gap)) {
+        if let Some(gap) = losses().find(|gap| overlaps(gap, &(when.from_ms..=when.until_ms))) {
             let gap = describe::gap(gap);
             let summary =
                 format!("a restore may have lost the epoch that {committee} had then: {gap}");
@@ -101,9 +99,7 @@ impl Signers {
         let was_set_back = |gap: &Gap| {
             gap.cause == GapCause::Restart && gap.from_ms <= when.until_ms && has_later_epoch(gap)
         };
-        // A restore leaves such a gap too, with the epochs that were proved to it.
-        let is_restored = losses().any(|gap| overlaps(gap, &(when.until_ms..=when.until_ms)));
-        if !is_restored && gaps.iter().any(was_set_back) {
+        if gaps.iter().any(was_set_back) {
             let summary =
                 "the shard's time was set back, so it may have had two epochs at that time";
             return Err(Stop::Undecided(summary.into()).into());
@@ -238,4 +234,18 @@ fn a_time_that_the_shard_has_had_twice_names_no_epoch() {
     };
     assert_eq!([150, 500, 950].map(|at| place(200, 1000, at)), [Some(0), None, Some(1)]);
     assert_eq!(place(200, 800, 500), Some(0), "that was an outage");
+}
+
+/// The later epoch may be the restored fleet's own, dated by a slow clock.
+#[test]
+fn a_later_epoch_within_a_loss_does_not_show_that_none_is_missing() {
+    let chain = include_str!("../../tests/fixtures/v1/chain.json");
+    let links = serde_json::from_str::<quorate_protocol::proof::Chain>(chain).unwrap().links;
+    let dated = [(0, 100), (1, 900)].map(|(at, ms)| links[at].clone().dated(Some(ms)));
+    let gap = Gap { from_ms: 200, until_ms: 1000, cause: GapCause::Loss };
+    let place = |at| {
+        let when = When { from_ms: at, until_ms: at };
+        Signers::of(&dated, &[gap], when, |_| None).ok().map(|it| it.place)
+    };
+    assert_eq!([150, 500, 950, 1050].map(place), [Some(0), None, None, Some(1)]);
 }

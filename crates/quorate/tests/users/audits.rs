@@ -111,7 +111,9 @@ fn after_a_restore_no_key_that_could_sign_is_left_out() {
     check(later_ms, None);
 
     desk.json(&format!("{UNPINNED} committee prove chain.json"));
-    check(rotated_ms - 1, Some(json!([1, []])));
+    check(rotated_ms - 1, None);
+    let saved = desk.json(&format!("quorate verify chain.json --at {}", time(rotated_ms - 1)));
+    assert_eq!(signers(&saved["committees"][0]), json!([1, []]));
     check(rotated_ms, None);
     check(later_ms, None);
     crate::backup::close_proving(&desk, "restored");

@@ -270,6 +270,22 @@ fn a_draft_that_nobody_signed_does_not_hide_the_true_committee() {
 }
 
 #[test]
+fn a_draft_that_was_replaced_or_forgotten_is_no_choice() {
+    let desk = treasury(ONE_NODE);
+    let other = "QUORATE_HOME=other QUORATE_CLUSTER=net/cluster.toml quorate";
+    let found = |name, who| format!("committee found {name} {who}.pub --threshold 1");
+    for name in ["replaced", "forgotten"] {
+        desk.ok(&format!("quorate {} --out {name}", found(name, "dana")));
+        desk.json(&format!("{other} {} -k dana.key", found(name, "dana")));
+        desk.json(&format!("{other} decision open {name} {name} --approve -k dana.key"));
+    }
+    desk.ok(&format!("quorate {} --out second", found("replaced", "alice")));
+    desk.ok("quorate committee show forgotten && quorate committee forget forgotten --yes");
+    desk.ok("quorate committee show forgotten && quorate committee show replaced");
+    assert_eq!(desk.execute(0, "", "left alone: 2 committees"), NOTHING);
+}
+
+#[test]
 fn a_release_excuses_no_other_key_once_a_restore_has_given_out_its_epoch_again() {
     let desk = treasury(ONE_NODE);
     let genesis = desk.json("quorate committee show treasury")["genesis"].take();
