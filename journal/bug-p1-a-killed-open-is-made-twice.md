@@ -14,3 +14,5 @@ No signal is handled, so SIGKILL and a power cut are covered too.
 **Cost.** Four more syncs for an open without a reference. Of two equal opens that run at once on one machine, the second may exit 6, having sent nothing.
 
 **Left.** A home that cannot be written keeps no note, and nor does another machine. Only a reference makes an open safe to repeat everywhere.
+
+A test of the console met that cost: five members opened equal payloads at once from one home. It now gives each its own.

@@ -9,10 +9,19 @@
 **Fix.** `key revoke` makes that second proposal whenever it leaves a committee frozen with the key in it, and before the freeze. It does not approve it. Where the key cannot be dropped, the proposal lowers the thresholds as far as it must to be valid.
 
 **What failed.** At first that proposal stayed open beside the freeze. The tester's script then approved it in place of the freeze, as a hurried member would, and nothing froze.
-So it is withdrawn at once, and a thaw counts a withdrawn rival of its freeze that nobody approved.
+So it is withdrawn at once, and a thaw counts it all the same. The next tester broke that in four ways:
+
+| Way | Cause | Now |
+|---|---|---|
+| On low disks nothing froze | The second proposal took the member's last place | The freeze is proposed first, and approved after it |
+| The thief approved it before it was withdrawn | Only one that nobody approved counted | Any withdrawn proposal from before the freeze counts, if it both freezes and revokes |
+| Another rotation came before the freeze | Only a rival of the freeze counted | The same |
+| A first try without `--freeze` was withdrawn | None was made beside any proposal that named the key | Only one that also freezes takes its place |
+
+`what_bars_a_thaw_does_not_take_the_freezes_place_on_a_low_disk` and `a_thaw_is_refused_however_a_revocations_freeze_came_about` failed before.
 
 **Test.** `holds::a_thaw_is_refused_if_a_revocations_freeze_was_approved_from_the_inbox` and `a_thaw_is_refused_if_a_revocation_could_not_drop_its_key` failed without the fix.
 
-**Cost.** Up to two more signatures for each member who runs the command. A thaw needs `--thaw-anyway` if a member proposed such a rival by hand, and withdrew it.
+**Cost.** Up to two more signatures for each member who runs the command. A thaw needs `--thaw-anyway` if a member made such a proposal by hand, and withdrew it.
 
 **Left.** No proposal can drop a committee's only voter, so nothing bars a thaw there.

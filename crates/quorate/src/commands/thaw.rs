@@ -58,11 +58,10 @@ impl Thaw {
             // A stolen key may have the weight to end its own revocation.
             let has_opposed =
                 |it: &Cast| it.choice != Choice::Approve && body.next.has_revoked(&it.key);
-            // `key revoke` leaves such a rival of its freeze only for this check to find.
+            // `key revoke` withdraws such a one before its freeze, and leaves it for this check to find.
             let is_intent = view.outcome == Outcome::Withdrawn
                 && body.next.config().frozen
-                && freeze.is_some_and(|it| it.epoch().number() == body.next.number())
-                && view.votes.iter().all(|it| it.choice != Choice::Approve);
+                && freeze.is_some_and(|it| body.next.number() <= it.epoch().number());
             let is_dismissed = next.has_revoked(&body.proposer)
                 || matches!(view.outcome, Outcome::Rejected | Outcome::Vetoed | Outcome::Withdrawn)
                     && !is_intent

@@ -174,6 +174,53 @@ fn a_thaw_is_refused_if_a_revocations_freeze_was_approved_from_the_inbox() {
 }
 
 #[test]
+fn what_bars_a_thaw_does_not_take_the_freezes_place_on_a_low_disk() {
+    let desk = treasury(ONE_NODE);
+    rotate(&desk, "--rotation-delay 1h");
+    desk.ok("quorate cluster down --dir net");
+    desk.ok("sed -i '1i disk_reserve_mib = 4000000000' net/nodes/0/node.toml");
+    desk.ok("quorate cluster up --dir net");
+    desk.json("quorate rotation propose treasury --drill");
+    desk.run(&format!("quorate key revoke carol.pub --freeze {HONEST} --yes --timeout 5s"));
+    desk.exits(0, "quorate committee show treasury", "FROZEN");
+    desk.exits(2, THAW, "would revoke carol");
+}
+
+#[test]
+fn a_thaw_is_refused_however_a_revocations_freeze_came_about() {
+    let revoke = "quorate key revoke carol.pub";
+    let stories: [&dyn Fn(&Desk); 3] = [
+        // The stolen key approves its own removal just before that is withdrawn.
+        &|desk| {
+            let id = desk.id("quorate rotation propose treasury --revoke carol.pub --freeze");
+            desk.json(&format!("quorate rotation approve treasury {id} -k carol.key"));
+            desk.json(&format!("quorate rotation withdraw treasury {id}"));
+        },
+        // A first try without a freeze is given up.
+        &|desk| {
+            desk.json(revoke);
+            let open = desk.json("quorate rotation list treasury")["proposals"].take();
+            desk.json(&format!("{revoke} --freeze"));
+            desk.json(&format!("quorate rotation withdraw treasury {}", open[0]["id"]));
+        },
+        // Another rotation makes the freeze stale.
+        &|desk| {
+            desk.json(&format!("{revoke} --freeze"));
+            let id =
+                desk.id(&format!("quorate rotation propose treasury --drill --approve {HONEST}"));
+            desk.exits(0, &format!("quorate rotation wait treasury {id}"), "executed");
+        },
+    ];
+    for story in stories {
+        let desk = treasury(ONE_NODE);
+        rotate(&desk, "--rotation-delay 1s");
+        story(&desk);
+        rotate(&desk, "--freeze");
+        desk.exits(2, THAW, "would revoke carol");
+    }
+}
+
+#[test]
 fn a_thaw_is_refused_if_a_revocation_could_not_drop_its_key() {
     for (code, before) in [(10, "--threshold 3"), (2, "--threshold 3 --freeze")] {
         let desk = treasury(ONE_NODE);

@@ -106,7 +106,8 @@ impl Planner<'_> {
         let is_frozen = live.config().frozen || !plan.votes.is_empty();
         let stays = plan.removal_follows || plan.obstacle.is_some();
         let names_it = |view: &ProposalView| {
-            view.proposal.body.proposer != self.old && self.is_done(&view.proposal.body.next)
+            let body = &view.proposal.body;
+            body.proposer != self.old && body.next.config().frozen && self.is_done(&body.next)
         };
         let may_propose = self.keys.as_ref().is_none_or(|keys| keys.iter().any(is_voter));
         if !(self.goal.revoke && is_frozen && stays && may_propose) || pending.iter().any(names_it)

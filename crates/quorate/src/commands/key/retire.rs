@@ -308,22 +308,26 @@ async fn carry_out(planner: &Planner<'_>, plan: Plan) -> Report {
 }
 
 async fn rotate(planner: &Planner<'_>, plan: &Plan) -> Option<Result<Done>> {
-    // It must come before the freeze, and its failure must not stop that.
+    // A member may have only one place left, so the freeze is proposed first.
+    let own = plan.votes.last().filter(|it| it.approve && plan.intent.is_some());
+    let proposed = OptionFuture::from(own.map(|it| propose(planner, it.clone()))).await;
+    // It must come before the freeze executes, and its failure must not stop that.
     let intent =
         OptionFuture::from(plan.intent.clone().map(|it| sign_and_submit(planner, it))).await;
-    let mut rotation = vote(planner, &plan.votes).await;
+    let mut rotation = vote(planner, &plan.votes, proposed).await;
     if let (Some(Ok(intent)), Some(false)) = (&intent, rotation.as_ref().map(is_executed)) {
         // A member who took it for the freeze would hold that up. A thaw finds it all the same.
         _ = withdraw(planner, intent).await;
     }
-    let unbarred = intent.and_then(Result::err).map(|why| why.context("nothing bars a thaw"));
+    let mut unbarred = intent.and_then(Result::err).map(|why| why.context("nothing bars a thaw"));
     // The removal names the frozen epoch, so nobody could propose it before.
     if let Some(Ok(freeze)) = rotation.take_if(|it| plan.removal_follows && is_executed(it)) {
         let next = planner.plan(plan.live.committee()).await;
         let removal = match next {
-            Ok(next) => vote(planner, &next.votes).await,
+            Ok(next) => vote(planner, &next.votes, None).await,
             Err(why) => Some(Err(why)),
         };
+        unbarred.take_if(|_| matches!(removal, Some(Ok(_))));
         rotation = Some(Ok(match removal {
             Some(Ok(removal)) => removal,
             failed => Done { setback: failed.and_then(Result::err), ..freeze },
@@ -346,10 +350,20 @@ fn is_executed(result: &Result<Done>) -> bool {
 }
 
 /// The result of the proposal that passed, or else of the last that took a signature of ours.
-async fn vote(planner: &Planner<'_>, items: &[Signable]) -> Option<Result<Done>> {
+/// Our own among them may have been `proposed` already.
+async fn vote(
+    planner: &Planner<'_>,
+    items: &[Signable],
+    mut proposed: Option<Result<Done>>,
+) -> Option<Result<Done>> {
     let mut result: Option<Result<Done>> = None;
     for item in items {
-        result = Some(match (result, sign_and_submit(planner, item.clone()).await) {
+        let latest = match proposed.take_if(|_| item.approve) {
+            Some(Ok(own)) => Ok(planner.session.approve_own(own).await),
+            Some(failed) => failed,
+            None => sign_and_submit(planner, item.clone()).await,
+        };
+        result = Some(match (result, latest) {
             (_, done) if is_executed(&done) => return Some(done),
             (_, Ok(done)) if done.is_waiting() => return Some(Ok(done)),
             (Some(Ok(done)), Err(why)) => Ok(Done { setback: Some(why), ..done }),
@@ -366,13 +380,18 @@ async fn sign_and_submit(planner: &Planner<'_>, mut item: Signable) -> Result<Do
         session.sign_confirmed(&mut item)?;
         return session.submit_one(&item).await;
     }
+    let proposed = propose(planner, item).await?;
+    Ok(if proposed.item.approve { session.approve_own(proposed).await } else { proposed })
+}
+
+async fn propose(planner: &Planner<'_>, mut item: Signable) -> Result<Done> {
+    let session = planner.session;
     let voters = session.signers()?.iter().filter(|it| item.epoch.weight_of(&it.public_key()) > 0);
     if let Some(proposer) = voters.min_by_key(|signer| signer.public_key() == planner.old) {
         session.shorten_window(&mut item).await?;
         item.sign(proposer.as_ref())?;
     }
-    let proposed = session.submit_one(&item).await?;
-    Ok(if item.approve { session.approve_own(proposed).await } else { proposed })
+    session.submit_one(&item).await
 }
 
 fn failed(committee: Name, why: &anyhow::Error) -> String {
