@@ -126,7 +126,7 @@ The [docs](../docs) describe the product as it is.
 ## Bugs
 
 One file for each. The README's [known issues](../README.md#known-issues) are those that are still open. The letters only group them: B is the service, O the operator's tools,
-T clients, H one user against another, J what stays jammed, G the surroundings, V the console and X the tests. C, K, N and later letters were found after 0.3.0.
+T clients, H one user against another, J what stays jammed, G the surroundings, V the console and X the tests. A, C, K, N, P and other letters were found after 0.3.0.
 
 - [B1: Founders that missed the growth forked a chain](bug-b1-founders-fork.md)
 - [B2: Wiped founders forgot committees](bug-b2-founders-forget.md)
@@ -150,7 +150,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [B20: a generation repeated after the documented minute off](bug-b20-generation-repeats.md)
 - [B21: a fresh request was refused as `past_retention`](bug-b21-fresh-request-past-retention.md)
 - [B22: founders that began again served old epochs](bug-b22-founders-begin-again.md)
-- [B23: another node's file passed for the node's own](bug-b23-another-nodes-file.md)
+- [B23: another node's file passed for the node's own (partly open)](bug-b23-another-nodes-file.md)
 - [B24: a move ended though its new voters had lost the history](bug-b24-move-ends-without-history.md)
 - [C1: a long-lived program read a thief's line long after the freeze](bug-c1-line-waits-in-the-pipe.md)
 - [C2: `key revoke` missed a waiting thaw where the key had already left](bug-c2-revoke-misses-a-waiting-thaw.md)
@@ -284,7 +284,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [T27: the Rust client on a slow link, and behind a tunnel](bug-t27-slow-links-and-tunnels.md)
 - [U1: A machine whose clock was a minute slow could not open, freeze or revoke](bug-u1-slow-clock-cannot-freeze.md)
 - [U2: An executor with many holds could never pass a gap under a rate](bug-u2-gap-never-passed-under-a-rate.md)
-- [U3: Under a low rate, an executor with a backlog hardly paid](bug-u3-executor-starves-under-a-rate.md)
+- [U3: Under a low rate, an executor with a backlog hardly paid (partly open)](bug-u3-executor-starves-under-a-rate.md)
 - [U4: Two new reads failed under narrow credentials](bug-u4-new-reads-under-narrow-credentials.md)
 - [V1: A key's page left out the most urgent decisions](bug-v1-a-keys-page.md)
 - [V2: Back hid a new alarm](bug-v2-back-hides-an-alarm.md)

@@ -1,4 +1,4 @@
-# B23: another node's file passed for the node's own
+# B23: another node's file passed for the node's own (partly open)
 
 **Found by** a tester, a model that did not write the code.
 

@@ -8,6 +8,8 @@
 
 **Fix.** A restore counts every removed node as written off: [backup-floor](backup-floor.md#removed-nodes). A fleet of five adds a node before it removes one.
 
+**A gap in the tests.** The planted bug `restore-waits-for-removed-nodes` survives them: their removed node was written off first.
+
 **Tests.** The record does not say whether each was seen to fail without the fix. The tester's script passes, unchanged.
 
 - [`a_fleet_that_is_short_of_nodes_is_backed_up_and_restored`](../crates/quorate/tests/users/short_of_nodes.rs)

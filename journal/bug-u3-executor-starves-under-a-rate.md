@@ -1,4 +1,4 @@
-# U3: Under a low rate, an executor with a backlog hardly paid
+# U3: Under a low rate, an executor with a backlog hardly paid (partly open)
 
 **Found by** a tester of this release's fixes, a model that did not write them. Before the fix for T17 it stopped outright.
 
@@ -14,3 +14,6 @@ A signer's approval must not wait behind its last look at the committee. So one 
 **Test.** In `executor::rates`: `an_executor_with_a_backlog_does_not_spend_its_rate_on_refusals`, which paid 20 of 120 without the fix, and `a_signer_with_a_backlog_gives_up_no_decision_for_its_rate`, which also failed.
 
 **Cost.** None.
+
+**Open, at the lowest rates.** At one request a second the next tester's signer approved nothing, 5 times of 5, and an executor paid nothing. Each try's last look at the committee takes the request that the vote
+needs, and a vote that waited for the next would rest on an old look. No fix was tried. `a_signer_approves_at_one_request_a_second` is expected to fail.

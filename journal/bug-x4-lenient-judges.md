@@ -11,7 +11,7 @@
 | `sim/src/executor.rs` | Every skipped outcome and missing proof under a retention, and every outcome after one gap | Only a decision that was signed before the loss, or a whole retention before that page |
 | `check/src/feed.rs` | Any gap in a second reading, under a retention or after any shard's gap | The gap's own cause must have befallen that shard too |
 | `check/src/committee/references.rs`, `sim/src/faults/bounds.rs` | See [X3](bug-x3-weakened-tests.md) | Narrowed there. A reference is free only after a loss or a retention since its own decision was sent, as promise U says |
-| `sim/src/stalls.rs` | A stall, if the nodes that it needs are damaged, low on disk, or at either end of a cut | **Unchanged** |
+| `sim/src/stalls.rs` | A stall, if the nodes that it needs are damaged, low on disk, or at either end of a cut | A low disk only once it takes no more writes |
 
 **Tests.** `a_gap_in_a_second_reading_needs_its_own_cause_too`, among the checker's doctored histories. It was not run on the old judge. Seeds 0 to 2,499 passed under the stricter judges at `2233055`.
 
@@ -20,7 +20,5 @@ of such proofs only on pages with clearances. It now excuses any approval that i
 
 **Still lenient.**
 
-- The judge of stalls. A damaged node may wait by the promises, but a low disk or one broken link should stop no shard, and only scripts hold the system to that. The excuse for cuts stays, since K3 is such a stall.
-  Without the excuse for a low disk, 599 of 600 seeds passed at `8b32232`. In seed 488 one replica of three had 13 KB left, and another restarted. A disk that takes no write is as good as down, so that
-  wait looks due, but it was not traced further. The judge would have to tell a full disk from a low one.
+- The judge of stalls still excuses both ends of a cut, since a broken link at a replica that never restarted can hold up an election. It takes a node's own word that its disk is full.
 - The checker takes a gap of the retention under any retention, since its history does not say how old the missing outcomes were. The bench looks for no missed approval once any shard has had a gap.

@@ -73,6 +73,19 @@ fn a_signer_with_a_backlog_gives_up_no_decision_for_its_rate() {
     }
 }
 
+/// It passes if the machine is so slow that a second goes by between the signer's last look and its vote.
+#[test]
+fn a_signer_approves_at_one_request_a_second() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate decision open treasury pay");
+    limit_rate(&desk, 1);
+    let (_, said) = desk.run("timeout 40 quorate signer -p bob --once --json -- echo approve");
+    crate::open_bug::may_fail_with("open bug U3: ", || {
+        let has_approved = said.contains(r#""action":"approve""#);
+        assert!(has_approved, "open bug U3: its last look takes its vote's request: {said}");
+    });
+}
+
 #[test]
 fn one_run_of_an_executor_pays_many_committees_under_a_rate() {
     let desk = treasury("--nodes 1 --shards 16");
