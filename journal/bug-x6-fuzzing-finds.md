@@ -12,3 +12,4 @@ Both tests failed before the fixes. Neither input comes from a fault that the pr
 `protobuf` failed too, but there the target was wrong: it demanded a round trip of a reply with an outcome that the client does not recognize, which has no wire form.
 
 A later run of `store` timed out on a record that named an offset of gigabytes, which made a sparse file to search. No damage can give such a record its checksum, so the target's disk now has a size.
+The run after that found an empty seal at such an offset, which grew the file without a write. It is now among the impossible records.

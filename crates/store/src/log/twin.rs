@@ -51,7 +51,7 @@ impl Record {
         match self {
             Self::Head(bytes) => bytes.len() >= HEAD_PAYLOAD,
             Self::Batch { offset, entry_bytes, .. } => *offset.max(entry_bytes) < MOST_BYTES,
-            Self::Seal { offset, .. } => *offset < MOST_BYTES,
+            Self::Seal { offset, bytes } => *offset < MOST_BYTES && !bytes.is_empty(),
         }
     }
 

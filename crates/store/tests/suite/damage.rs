@@ -163,9 +163,9 @@ fn a_tail_and_a_twin_of_different_stores_do_not_open_or_change_each_other() {
 fn a_twin_whose_record_has_its_checksum_and_makes_no_sense_is_refused() {
     let (disk, _, twin) = with_a_tail();
     let number: u64 = twin[DIR.len() + 1..].trim_end_matches(".twin").parse().unwrap();
-    let short_head = vec![0, 3, 1, 2, 3];
+    let (short_head, empty_seal) = (vec![0, 3, 1, 2, 3], vec![2, 100, 0]);
     let seal_at_the_last_offset = [&[2][..], &[0xff; 9], &[1, 1, 0]].concat();
-    for record in [short_head, seal_at_the_last_offset] {
+    for record in [short_head, seal_at_the_last_offset, empty_seal] {
         let sum = xxh3_64_with_seed(&record, number.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ 4);
         let length = (record.len() as u32).to_le_bytes();
         let bytes = [&b"QRTT"[..], &length, &sum.to_le_bytes(), &record].concat();
