@@ -20,8 +20,11 @@ So it is withdrawn at once, and a thaw counts it all the same. The next tester b
 
 `what_bars_a_thaw_does_not_take_the_freezes_place_on_a_low_disk` and `a_thaw_is_refused_however_a_revocations_freeze_came_about` failed before.
 
+The tester after that showed that my test of the third way passed only because it was quick: a thaw listed proposals from the epoch before the freeze, so it missed one that was a minute older. It now looks three days
+further back, and the test waits. On low disks the freeze also waited for the whole `--timeout`, while the second proposal was refused. That now has a head start of one second.
+
 **Test.** `holds::a_thaw_is_refused_if_a_revocations_freeze_was_approved_from_the_inbox` and `a_thaw_is_refused_if_a_revocation_could_not_drop_its_key` failed without the fix.
 
 **Cost.** Up to two more signatures for each member who runs the command. A thaw needs `--thaw-anyway` if a member made such a proposal by hand, and withdrew it.
 
-**Left.** No proposal can drop a committee's only voter, so nothing bars a thaw there.
+**Left.** A freeze that comes over three days and a rotation after `key revoke` is not tied to it. A `key revoke --freeze` by mistake costs the next thaw `--thaw-anyway`. No proposal can drop a committee's only voter, so nothing bars a thaw there.

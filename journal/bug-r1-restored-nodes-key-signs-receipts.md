@@ -21,6 +21,7 @@ The Python client has no counterpart of `--approved`. Like plain `verify`, it ta
 The next tester showed that those were not covered after all, on a machine that had seen an order of the old fleet after the backup. Such a fleet has no id, so the machine judged it by the lost
 fleet's longer roster: a true receipt was refused, and a replaced key's passed.
 
-A remembered roster now counts for a file only if one of that file's nodes is listed in it, or gave one of its receipts. At first I left out the receipts, and a restored fleet that had since replaced all its nodes could not be found.
-Until such a fleet takes an order, each command may read its roster again. To replace a roster that the fleet's own does not extend
+A remembered roster now counts for a file only if one of that file's nodes is listed in it. Otherwise it is kept under the first node's key, and one that 0.3.0 saved is known by its receipts.
+I got that wrong twice, and a tester showed each. Without the receipts, a restored fleet that had replaced all its nodes could not be found. With them alone, a drill overwrote the live fleet's roster,
+since every answer has its own node's receipt. To replace a roster that the fleet's own does not extend
 would not do, since the restored one is a prefix of the lost one, as a lagging node's is. `pins::tests::a_fleet_that_was_restored_without_an_id_is_not_judged_by_the_lost_ones_roster` failed before.

@@ -24,3 +24,4 @@ within the gap and passed for a proved one: `--at` named the wrong epoch.
 My first cure dated no epoch before the end of a hold. The tester after that closed proving beside a clock that was a day fast, and every later epoch was dated tomorrow. So dates are left alone, and the
 inference is gone: within a loss, `--at` has no answer, whatever was proved. `verify --at` of the saved chain has one. `a_later_epoch_within_a_loss_does_not_show_that_none_is_missing` and
 `a_fast_clock_at_the_end_of_a_hold_misdates_no_epoch` failed before. `after_a_restore_no_key_that_could_sign_is_left_out` now asks the saved chain for that time.
+That took the answers for a rebuilt shard's whole past too, as the next tester showed. Its gap begins at 0, so the inference stays for such gaps: `a_shard_that_has_lost_all_its_history_still_knows_its_earlier_epochs`.

@@ -74,6 +74,8 @@ Of 100,000 more at `ea2da43`, three fail:
 
 Of 6,000 near `dd4c9a32`, one fails. In 711692 a member may have two proposals against an epoch, and both places are held by ended ones until a checkpoint takes them. The judge gives up first.
 
+Of 15,000 from 6000000 at `d47c4eec`, two fail, and both are the judge's. In 6003282 and 6011290 the service rightly refuses a growth that would crowd a zone, and the simulator expects every growth to pass.
+
 The rest come from reading.
 
 - **A stand-in that wins, beside logs that end at its base with no record of that commit.** They still wait for each other. Within the bounds, both followers must crash

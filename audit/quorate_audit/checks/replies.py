@@ -66,7 +66,9 @@ def _is_proved(history: History, page: Call, ending: Json) -> bool:
 
 
 def _can_hold(live: Json, judged: Json | None) -> bool:
-    """Whether it has revoked a key, and holds approvals of that epoch by a freeze or by that key."""
+    """Whether it has revoked a key, and may hold an approval of that epoch."""
+    if judged and live["number"] < judged["number"]:
+        return False
     revoked = set(wire.revoked(live))
     had_a_seat = judged is None or not revoked.isdisjoint(wire.weights(judged))
     return bool(revoked) and (live["config"]["frozen"] or had_a_seat)

@@ -9,7 +9,7 @@ use crate::exit::unverified;
 use crate::files::{self, Version};
 use anyhow::{Context, Result};
 use quorate_client::ClusterFile;
-use quorate_crypto::Hash;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::{Epoch, Name};
 use serde::{Deserialize, Serialize};
@@ -140,21 +140,30 @@ impl Pins {
     }
 
     /// No committee has this name. A restore forgets later orders, so each has a roster of its own.
-    fn roster_path(&self, file: &ClusterFile) -> PathBuf {
-        let restore = file.restore.map(|id| format!("-{id}")).unwrap_or_default();
+    /// One by 0.3.0 has no id, and goes by a node's key for as long as no order lists its nodes.
+    fn roster_path(&self, file: &ClusterFile, is_listed: bool) -> PathBuf {
+        let first = file.nodes.first().filter(|_| !is_listed);
+        let restore = file.restore.or(first.map(|node| Hash::of(node.key.as_bytes())));
+        let restore = restore.map(|id| format!("-{id}")).unwrap_or_default();
         self.folder.join(format!("{}/_roster{restore}.json", file.network))
     }
 
     /// One that cannot be read is as good as none, since any node has it.
     pub fn roster(&self, file: &ClusterFile) -> Option<RosterHistory> {
-        files::read_json(&self.roster_path(file)).ok().filter(|history| is_of(history, file))
+        let read = |is_listed| files::read_json(&self.roster_path(file, is_listed)).ok();
+        let shared: Option<RosterHistory> = read(true);
+        if shared.as_ref().is_some_and(|history| lists_any(history, file)) {
+            return shared;
+        }
+        // Release 0.3.0 kept a restored fleet's there too, which shows by who gave its receipts.
+        let is_own =
+            |it: &RosterHistory| has_any(file, it.receipts.iter().map(|it| it.receipt.key));
+        read(false).or(shared.filter(is_own))
     }
 
     pub fn keep_roster(&self, file: &ClusterFile, history: &RosterHistory) -> Result<()> {
-        if is_of(history, file) {
-            files::write(&self.roster_path(file), serde_json::to_vec(history)?)?;
-        }
-        Ok(())
+        let path = self.roster_path(file, lists_any(history, file));
+        files::write(&path, serde_json::to_vec(history)?)
     }
 
     pub fn forget(&self, network: Hash, committee: Name) -> Result<()> {
@@ -167,13 +176,13 @@ impl Pins {
     }
 }
 
-/// A fleet that 0.3.0 restored has no id, and must not be judged by the lost fleet's later orders. Once
-/// it has taken one of its own, a receipt is by one of its nodes.
-fn is_of(history: &RosterHistory, file: &ClusterFile) -> bool {
-    let keys = BTreeSet::from_iter(file.nodes.iter().map(|node| node.key));
-    let signers = history.receipts.iter().map(|it| it.receipt.key);
-    file.restore.is_some()
-        || history.entries().map(|node| node.key).chain(signers).any(|key| keys.contains(&key))
+fn lists_any(history: &RosterHistory, file: &ClusterFile) -> bool {
+    has_any(file, history.entries().map(|node| node.key))
+}
+
+fn has_any(file: &ClusterFile, mut keys: impl Iterator<Item = PublicKey>) -> bool {
+    let own = BTreeSet::from_iter(file.nodes.iter().map(|node| node.key));
+    keys.any(|key| own.contains(&key))
 }
 
 #[cfg(test)]
@@ -189,7 +198,7 @@ mod tests {
         let histories = vectors["cases"].as_array().unwrap().iter();
         let mut histories =
             histories.filter_map(|it| RosterHistory::deserialize(&it["history"]).ok());
-        let later = histories.find(|it| !it.receipts.is_empty()).unwrap();
+        let later = histories.find(|it| it.version() > 0 && !it.receipts.is_empty()).unwrap();
         let at_backup = RosterHistory { orders: vec![], receipts: vec![], ..later.clone() };
         let lost = ClusterFile::new(&later.charter);
         let mut restored = lost.clone();
@@ -201,15 +210,17 @@ mod tests {
         let versions = || [&lost, &restored].map(|file| pins.roster(file).map(|it| it.version()));
         pins.keep_roster(&lost, &later).unwrap();
         assert_eq!(versions(), [Some(later.version()), None]);
-        pins.keep_roster(&restored, &at_backup).unwrap();
-        assert_eq!(versions(), [Some(later.version()), None]);
 
-        // Once it has taken an order, one of its nodes has given the receipt.
-        let mut own = later.clone();
+        // Every answer has its own node's receipt. Release 0.3.0 saved both fleets' under one name.
+        let mut own = RosterHistory { receipts: later.receipts[..1].to_vec(), ..at_backup };
         own.receipts[0].receipt.key = restored.nodes[0].key;
-        let path = pins.folder.join(format!("{}/_roster.json", lost.network));
-        files::write(&path, serde_json::to_vec(&own).unwrap()).unwrap();
-        assert_eq!(versions()[1], Some(own.version()));
+        let shared = pins.folder.join(format!("{}/_roster.json", lost.network));
+        files::write(&shared, serde_json::to_vec(&own).unwrap()).unwrap();
+        assert_eq!(versions()[1], Some(0));
+
+        pins.keep_roster(&lost, &later).unwrap();
+        pins.keep_roster(&restored, &own).unwrap();
+        assert_eq!(versions(), [Some(later.version()), Some(0)]);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //! revocation stale. So it is refused while a revocation that somebody began is unfinished.
 
 use super::audit::listing;
+use super::rotation::USUAL_LIFE_MS;
 use crate::describe::{self, holder, list, short};
 use crate::exit::usage;
 use crate::session::Session;
@@ -40,7 +41,9 @@ impl Thaw {
         }
         let freeze = chain.links.iter().rev().take_while(|it| it.epoch().config().frozen).last();
         let frozen_ms = freeze.map_or(0, |link| *bounds(link).start());
-        let since_ms = listing::start_of_proposals(&chain.links, frozen_ms);
+        // Other rotations may have come between a revocation and the freeze that it asked for.
+        let since_ms =
+            listing::start_of_proposals(&chain.links, frozen_ms.saturating_sub(USUAL_LIFE_MS));
         let mut proposals = BTreeMap::new();
         let mut note = |views: Vec<ProposalView>| {
             proposals.extend(views.into_iter().map(|view| (view.id, view)));

@@ -86,9 +86,12 @@ impl Signers {
             links.iter().any(|it| it.activated_ms().is_some_and(|at| later.contains(&at)))
         };
         // A backup lacks the epochs that followed it. A later one within the gap settles nothing, since
-        // it may be the restored fleet's own.
+        // it may be the restored fleet's own. Only a shard that has lost its disks has a gap from 0.
+        let is_whole = |gap: &Gap| gap.from_ms == 0 && has_later_epoch(gap);
         let committee = links[0].epoch().committee();
-        if let Some(gap) = losses().find(|gap| overlaps(gap, &(when.from_ms..=when.until_ms))) {
+        if let Some(gap) =
+            losses().find(|gap| overlaps(gap, &(when.from_ms..=when.until_ms)) && !is_whole(gap))
+        {
             let gap = describe::gap(gap);
             let summary =
                 format!("a restore may have lost the epoch that {committee} had then: {gap}");
@@ -99,7 +102,9 @@ impl Signers {
         let was_set_back = |gap: &Gap| {
             gap.cause == GapCause::Restart && gap.from_ms <= when.until_ms && has_later_epoch(gap)
         };
-        if gaps.iter().any(was_set_back) {
+        // A loss leaves such a gap too.
+        let is_in_loss = losses().any(|gap| overlaps(gap, &(when.until_ms..=when.until_ms)));
+        if !is_in_loss && gaps.iter().any(was_set_back) {
             let summary =
                 "the shard's time was set back, so it may have had two epochs at that time";
             return Err(Stop::Undecided(summary.into()).into());
@@ -248,4 +253,14 @@ fn a_later_epoch_within_a_loss_does_not_show_that_none_is_missing() {
         Signers::of(&dated, &[gap], when, |_| None).ok().map(|it| it.place)
     };
     assert_eq!([150, 500, 950, 1050].map(place), [Some(0), None, None, Some(1)]);
+}
+
+#[test]
+fn a_shard_that_has_lost_all_its_history_still_knows_its_earlier_epochs() {
+    let chain = include_str!("../../tests/fixtures/v1/chain.json");
+    let links = serde_json::from_str::<quorate_protocol::proof::Chain>(chain).unwrap().links;
+    let dated = [(0, 100), (1, 900)].map(|(at, ms)| links[at].clone().dated(Some(ms)));
+    let gap = Gap { from_ms: 0, until_ms: 1000, cause: GapCause::Loss };
+    let signers = Signers::of(&dated, &[gap], When { from_ms: 500, until_ms: 500 }, |_| None);
+    assert_eq!(signers.ok().map(|it| it.place), Some(0));
 }

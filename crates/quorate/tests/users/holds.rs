@@ -181,7 +181,10 @@ fn what_bars_a_thaw_does_not_take_the_freezes_place_on_a_low_disk() {
     desk.ok("sed -i '1i disk_reserve_mib = 4000000000' net/nodes/0/node.toml");
     desk.ok("quorate cluster up --dir net");
     desk.json("quorate rotation propose treasury --drill");
-    desk.run(&format!("quorate key revoke carol.pub --freeze {HONEST} --yes --timeout 5s"));
+    // It must not wait for the refusals of the other proposal to end, or it would never return.
+    desk.ok(&format!(
+        "timeout 120 quorate key revoke carol.pub --freeze {HONEST} --yes --timeout 1h"
+    ));
     desk.exits(0, "quorate committee show treasury", "FROZEN");
     desk.exits(2, THAW, "would revoke carol");
 }
@@ -203,9 +206,10 @@ fn a_thaw_is_refused_however_a_revocations_freeze_came_about() {
             desk.json(&format!("{revoke} --freeze"));
             desk.json(&format!("quorate rotation withdraw treasury {}", open[0]["id"]));
         },
-        // Another rotation makes the freeze stale.
+        // Another rotation makes the freeze stale, once the minute for submitting it has passed.
         &|desk| {
             desk.json(&format!("{revoke} --freeze"));
+            desk.ok("sleep 62");
             let id =
                 desk.id(&format!("quorate rotation propose treasury --drill --approve {HONEST}"));
             desk.exits(0, &format!("quorate rotation wait treasury {id}"), "executed");

@@ -88,7 +88,7 @@ void test("no flood of decisions hides a takeover, and an open page hears of it"
   const openers = ["alice", "bob", "carol", "dana", "erin"];
   await Promise.all(
     openers.map(async (who) => {
-      for (let at = 0; at < 201; at++) await as(who, "decision", "open", "flooded", who + at);
+      for (let at = 0; at < 201; at++) await as(who, "decision", "open", "flooded", `${who}-${at}`);
     }),
   );
   const id = await propose("carol dana erin", "flooded", "--remove", "alice");

@@ -20,6 +20,10 @@ use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Choice, Millis, Name, Reply};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
+use std::{pin::pin, time::Duration};
+
+/// How long a freeze waits for the proposal that bars its thaw.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Replace {
@@ -311,10 +315,14 @@ async fn rotate(planner: &Planner<'_>, plan: &Plan) -> Option<Result<Done>> {
     // A member may have only one place left, so the freeze is proposed first.
     let own = plan.votes.last().filter(|it| it.approve && plan.intent.is_some());
     let proposed = OptionFuture::from(own.map(|it| propose(planner, it.clone()))).await;
-    // It must come before the freeze executes, and its failure must not stop that.
-    let intent =
-        OptionFuture::from(plan.intent.clone().map(|it| sign_and_submit(planner, it))).await;
-    let mut rotation = vote(planner, &plan.votes, proposed).await;
+    // It should come before the freeze executes, and must neither stop that nor hold it up for long.
+    let mut intent =
+        pin!(OptionFuture::from(plan.intent.clone().map(|it| sign_and_submit(planner, it))));
+    let rotation = vote(planner, &plan.votes, proposed);
+    let (intent, mut rotation) = match tokio::time::timeout(HEAD_START, &mut intent).await {
+        Ok(intent) => (intent, rotation.await),
+        Err(_) => future::join(intent, rotation).await,
+    };
     if let (Some(Ok(intent)), Some(false)) = (&intent, rotation.as_ref().map(is_executed)) {
         // A member who took it for the freeze would hold that up. A thaw finds it all the same.
         _ = withdraw(planner, intent).await;
