@@ -22,3 +22,8 @@ of such proofs only on pages with clearances. It now excuses any approval that i
 
 - The judge of stalls still excuses both ends of a cut, since a broken link at a replica that never restarted can hold up an election. It takes a node's own word that its disk is full.
 - The checker takes a gap of the retention under any retention, since its history does not say how old the missing outcomes were. The bench looks for no missed approval once any shard has had a gap.
+
+## The audit and lagging pages
+
+A page that may lag keeps a held approval's proof back, and has no clearance to say so. `audit/run` reports that as a broken rule. I excused it in any committee that revoked a key, and the audit's own lie
+`proof_is_withheld` then passed, so that is taken back. The excuse must ask whether the revocation can have come before the page. Until then the rule gives false alarms.

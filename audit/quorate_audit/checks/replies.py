@@ -43,15 +43,11 @@ def check_form(findings: Findings, call: Call) -> None:
 
 def _is_proved(history: History, page: Call, ending: Json) -> bool:
     proof, tally = ending.get("proof"), ending["tally"]
-    # A page that may lag does not say which approvals are held.
-    is_unsaid = page.request.get("may_lag") and tally.get("clearance") is None
-    may_be_held = is_unsaid and tally["outcome"] == "approved"
-    if not proof and (may_be_held or tally.get("clearance") in ("frozen", "revoked")):
+    if not proof and tally.get("clearance") in ("frozen", "revoked"):
         # It is kept from older clients, but only in a committee that has revoked a key.
         chain = history.chains[ending["committee"]]
         epochs = filter(None, (history.epoch(ending["committee"], number) for number in chain))
-        judged = history.epoch(ending["committee"], tally["epoch"])
-        if any(_can_hold(live, judged) for live in epochs):
+        if any(map(wire.revoked, epochs)):
             return True
     if not proof:
         item = history.items.get(ending["id"])
@@ -63,15 +59,6 @@ def _is_proved(history: History, page: Call, ending: Json) -> bool:
         and wire.decision_id(proof["open"]["body"]) == ending["id"]
         and proofs.certificate_is_valid(proof | rest, captured, history.record.trust)
     )
-
-
-def _can_hold(live: Json, judged: Json | None) -> bool:
-    """Whether it has revoked a key, and may hold an approval of that epoch."""
-    if judged and live["number"] < judged["number"]:
-        return False
-    revoked = set(wire.revoked(live))
-    had_a_seat = judged is None or not revoked.isdisjoint(wire.weights(judged))
-    return bool(revoked) and (live["config"]["frozen"] or had_a_seat)
 
 
 def _is_documented_failure(call: Call) -> bool:
