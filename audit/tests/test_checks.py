@@ -53,6 +53,10 @@ def test_a_loss_of_disks_excuses_what_the_documents_allow(lie: Lie) -> None:
     assert not broken & {Rule.ITEM_KEPT, Rule.PRICE}
 
 
+def test_a_lagging_page_may_keep_back_the_proof_of_a_held_approval() -> None:
+    assert Rule.FEED_PROOF not in told(thefts.SAMPLE, thefts.let_pages_lag)
+
+
 def test_a_true_watch_breaks_nothing() -> None:
     assert told("crashes", core.watch_all) == set()
 

@@ -89,13 +89,28 @@ class Clearances:
         if not item or not (approval := self._approvals[item_id]):
             return []
         captured, approvers, complete = approval
-        name, rises = item.committee, self._voted[item.committee]
-        oldest = max(history.shown_before(name, max(start, complete))[0], captured["number"])
-        newest = max(oldest, rises[bisect_left(rises, (end, 0)) - 1][1])
+        shown = history.shown_before(item.committee, max(start, complete))[0]
         return [
             (live, _clearance(captured, item.body["opener"], approvers, live))
+            for live in self._live_by(item.committee, max(shown, captured["number"]), end)
+        ]
+
+    def may_keep_proof(self, ending: Json, end: float) -> bool:
+        """Whether a node that lags can have known, by then, of a revocation that holds it."""
+        epochs = self.possible(ending["id"], -inf, end)
+        holding = [live for live, clearance in epochs if clearance != "clear"]
+        if not epochs:
+            holding = self._live_by(ending["committee"], ending["tally"]["epoch"], end)
+        return any(map(wire.revoked, holding))
+
+    def _live_by(self, name: str, oldest: int, end: float) -> list[Json]:
+        """The epochs from that number on which can have been live by then."""
+        rises = self._voted[name]
+        newest = max(oldest, rises[bisect_left(rises, (end, 0)) - 1][1])
+        return [
+            live
             for number in range(oldest, newest + 1)
-            for known in [history.epoch(name, number)]
+            for known in [self._history.epoch(name, number)]
             for live in ([known] if known else self._proposed[name, number])
         ]
 

@@ -4,12 +4,13 @@ from .. import proofs, wire
 from ..codes import CODES
 from ..record import Call
 from ..wire import Json
+from .clearances import Clearances
 from .history import History
 from .rules import Findings, Rule
 
 
 def check(history: History, findings: Findings) -> None:
-    trust = history.record.trust
+    trust, clearances = history.record.trust, Clearances(history)
     for call in history.record.calls:
         check_form(findings, call)
         if call.settled and (call in history.forged or call.refusal == "bad_signature"):
@@ -30,7 +31,8 @@ def check(history: History, findings: Findings) -> None:
             findings.expect(Rule.CERTIFICATE, valid, call)
         if call.done and call.kind == "outcomes" and call.request.get("proofs"):
             for ending in call.reply["endings"]:
-                findings.expect(Rule.FEED_PROOF, _is_proved(history, call, ending), call)
+                kept = _is_kept_from_a_lagging_page(clearances, call, ending)
+                findings.expect(Rule.FEED_PROOF, kept or _is_proved(history, call, ending), call)
 
 
 def check_form(findings: Findings, call: Call) -> None:
@@ -39,6 +41,13 @@ def check_form(findings: Findings, call: Call) -> None:
         shut_out = call.refusal == "unauthenticated"
         if shut_out or call.token is not None:
             findings.expect(Rule.TOKEN, shut_out and call.token is not None, call)
+
+
+def _is_kept_from_a_lagging_page(clearances: Clearances, page: Call, ending: Json) -> bool:
+    """Such a page does not say which approvals are held, so the record must."""
+    is_bare = ending["tally"]["outcome"] == "approved" and not ending.get("proof")
+    lags = bool(page.request.get("may_lag"))
+    return lags and is_bare and clearances.may_keep_proof(ending, page.received)
 
 
 def _is_proved(history: History, page: Call, ending: Json) -> bool:

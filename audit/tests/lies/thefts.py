@@ -72,6 +72,22 @@ def feed_proves_a_held_approval(history: History) -> None:
     next(held)["proof"] = proof
 
 
+def let_pages_lag(history: History) -> None:
+    """No lie: such a page keeps back the same proofs, and gives no clearances."""
+    for page in done(history, "outcomes"):
+        page.request["may_lag"] = True
+        for ending in page.reply["endings"]:
+            ending["tally"].pop("clearance", None)
+
+
+@breaks(Rule.FEED_PROOF, SAMPLE)
+def lagging_page_keeps_a_proof_before_the_revocation(history: History) -> None:
+    robbed = {view["committee"] for _, view in surely(history, "outcomes", "revoked")}
+    clear = (view for _, view in surely(history, "outcomes", "clear") if view.get("proof"))
+    next(view for view in clear if view["committee"] in robbed)["proof"] = None
+    let_pages_lag(history)
+
+
 @breaks(Rule.HELD_PROOF, SAMPLE)
 def certificate_hides_a_revocation(history: History) -> None:
     replies = (call.reply for call in reversed(done(history, "certificate")))
