@@ -25,5 +25,6 @@ of such proofs only on pages with clearances. It now excuses any approval that i
 
 ## The audit and lagging pages
 
-A page that may lag keeps a held approval's proof back, and has no clearance to say so. `audit/run` reports that as a broken rule. I excused it in any committee that revoked a key, and the audit's own lie
-`proof_is_withheld` then passed, so that is taken back. The excuse must ask whether the revocation can have come before the page. Until then the rule gives false alarms.
+A page that may lag keeps a held approval's proof back, and has no clearance to say so. `audit/run` reported that as a broken rule. I excused it in any committee that revoked a key, and the audit's own lie
+`proof_is_withheld` then passed, so that is taken back. The excuse now asks the judge of clearances whether an epoch that holds this very approval can have been live by the time
+of the reply. `test_a_lagging_page_may_keep_back_the_proof_of_a_held_approval` failed before that. The lie `lagging_page_keeps_a_proof_before_the_revocation` shows that it excuses no more.

@@ -14,11 +14,8 @@ Both tests failed before the fixes. Neither input comes from a fault that the pr
 A later run of `store` timed out on a record that named an offset of gigabytes, which made a sparse file to search. No damage can give such a record its checksum, so the target's disk now has a size.
 The run after that found an empty seal at such an offset, which grew the file without a write. It is now among the impossible records.
 
-## Open
-
-After 12 minutes `store` timed out again. By samples of its stack, one `flush` inspects and rewrites segments without end. It was not traced further. The input edits a file and
-relies on the fuzz build's zero checksums, so no damage can produce it, and no test of the ordinary build shows it. In base64 it is
-`Cv+//0IKAAAAAAAnEZ4LvyUmAAEAAAAA+RIAAgAAAAAAAQAAAAEAAAAAAwEALwAAAAAA/////2EhIZo=`.
+After 12 minutes `store` timed out again, in a `flush` that inspected and rewrote one segment without end. The forged head gave a mark to that segment's draft, so each new draft was taken for another
+store's and begun again. A draft is never inherited, so its mark is now ignored: `a_mark_makes_no_draft_a_strangers`, which failed before. I had first guessed at a loop between the twin and the seal.
 
 The other targets found nothing in 15 minutes each: `batch`, the node's own decoder, in 38 million inputs, `protobuf` in 44 million, `json` in 65, `proof` in 23, `frame` in 84,
 `shard` in 20, `archive` in 3.7 and `core` in 0.3.

@@ -150,8 +150,10 @@ impl Dir {
         Self { suspects: Arc::default(), ..self.clone() }
     }
 
+    /// A draft is never inherited. With a mark it would be thrown away and begun again for ever.
     pub fn expect_marks(&self, marks: &Marks) {
-        locked(&self.marks).extend(marks);
+        let inherited = marks.iter().filter(|(name, _)| !matches!(name, FileName::Draft(_)));
+        locked(&self.marks).extend(inherited);
     }
 
     pub fn mark_of(&self, name: FileName) -> Option<u64> {
@@ -350,5 +352,25 @@ impl OpenFile {
     pub fn parse<T: DeserializeOwned>(&self, offset: u64, payload: &[u8]) -> Result<T, Error> {
         postcard::from_bytes(payload)
             .map_err(|error| self.unreadable(format_args!("the frame at offset {offset}: {error}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SimDisk;
+
+    #[test]
+    fn a_mark_makes_no_draft_a_strangers() {
+        let dir = Dir::new(Arc::new(SimDisk::new(0)), "store".into());
+        let (draft, volume) = (FileName::Draft(0), FileName::Volume(1));
+        for name in [draft, volume] {
+            let mut bytes = preamble();
+            name.put_frame(&mut bytes, 0, &[]);
+            dir.create(name).unwrap().write_at(0, &bytes).unwrap();
+        }
+        dir.expect_marks(&[(draft, 7), (volume, 7)].into());
+        assert!(dir.open(draft).is_ok());
+        assert!(matches!(dir.open(volume), Err(Error::Damaged { .. })));
     }
 }
