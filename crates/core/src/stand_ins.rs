@@ -64,3 +64,9 @@ impl StandIns {
         }
     }
 }
+
+impl quorate_shard::Serving for StandIns {
+    fn serving<'a>(&'a self, entry: &'a Node) -> &'a Node {
+        self.resolve(entry)
+    }
+}
