@@ -18,7 +18,7 @@ const OPENED: &str = "opened";
 pub const BLANK: &str = "blank";
 /// Recorded before anything else is written, so that an older release refuses the directory. It
 /// would take newer records for damage, and set them aside.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 const FIRST_FORMAT_WITH_TWINS: u32 = 4;
 
 /// Whether no node has claimed the directory.
@@ -130,7 +130,7 @@ mod tests {
 
     #[test]
     fn only_a_directory_of_an_older_format_loses_its_twins() {
-        for (found, keeps_them) in [(3, false), (FORMAT, true)] {
+        for (found, keeps_them) in [(3, false), (4, true), (FORMAT, true)] {
             let dir = tempfile::tempdir().unwrap();
             let owner = format!("quorate/{found} node 7 of network {}\n", Hash::ZERO);
             fs::write(dir.path().join(OWNER), owner).unwrap();

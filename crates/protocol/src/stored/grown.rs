@@ -134,7 +134,7 @@ impl<const N: u8> Read<N> for crate::Link {
 struct SignedOrder {
     #[serde(with = "V1")]
     order: fleet::Order,
-    /// The epoch's hash, which has always had a length before it. Since version 4, a restore's id may follow.
+    /// The epoch's hash, which has always had a length before it. Since version 5, a restore's id may follow.
     hashes: Vec<u8>,
     deadline_ms: u64,
     #[serde(with = "V1")]

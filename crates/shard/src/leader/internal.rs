@@ -71,7 +71,7 @@ impl InternalCommands {
             commands.push(Command::Mark { lease_ms });
         }
         let begins_hold = cx.is_restored && state.lacks_hold();
-        commands.extend(begins_hold.then_some(Command::Hold));
+        commands.extend(begins_hold.then_some(Command::Hold { closed_by_ms: cx.closed_by_ms }));
         if cx.has_closed_proving && (begins_hold || state.awaits_closing()) {
             commands.push(Command::CloseProving);
         }

@@ -9,7 +9,7 @@ use quorate_protocol::{Open, Refusal};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// Version 4 stores it as it is.
+/// Version 5 stores it as it is.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(super) struct Reconciling {
     /// The committees whose references are held.
@@ -47,12 +47,23 @@ impl ShardState {
         }
     }
 
-    /// Earlier releases held nothing after a salvage, and did not store where it was. It began this
-    /// generation or an earlier one.
-    pub(super) fn hold_for_earlier_salvages(&mut self) {
-        if self.saved.recovery.continuity.has_salvaged() && self.has_lost_some() {
-            self.hold_references(self.saved.recovery.position);
-        }
+    /// Carries on the hold of version 4. Earlier ones held nothing, after a salvage or a restore, and did not
+    /// store where that was. It began this generation or an earlier one.
+    pub(super) fn hold_for_earlier_losses(&mut self) {
+        let (recovery, first_proposal) = (&self.saved.recovery, self.saved.reconciling.first_proposal);
+        let continuity = &recovery.continuity;
+        // Only version 4 lists a generation as spent, and its restores waited for the fleet committee.
+        let mut restored = continuity.restored_generations();
+        let was_restored = restored.any(|it| !self.saved.spent_generations.contains(&it));
+        let position = if continuity.follows_restore() && !self.saved.has_v4_entry {
+            Some(u64::MAX)
+        } else {
+            let has_lost_some = (was_restored || continuity.has_salvaged()) && self.has_lost_some();
+            self.saved.salvaged_at.or(has_lost_some.then_some(recovery.position))
+        };
+        position.into_iter().for_each(|position| self.hold_references(position));
+        // No proposal has outlived those losses.
+        self.saved.reconciling.first_proposal = first_proposal;
     }
 
     /// See [`Command::HistoryLost`](super::Command::HistoryLost).

@@ -1,11 +1,9 @@
-//! A shard as this release stores it: what version 4 added, and then the layout of version 3.
+//! A shard as version 4 stores it: what version 4 added, and then the layout of version 3.
 //!
-//! An entry has the layout of version 3, but its epochs may list revoked keys, and it has more commands.
+//! An entry has the layout of version 3, but its epochs may list revoked keys.
 
 use super::Image;
-use crate::state::reconciling::Reconciling;
-use quorate_protocol::reply::Gap;
-use quorate_protocol::stored::{Unreadable, V2, V3, append};
+use quorate_protocol::stored::{Unreadable, V3, append};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -14,24 +12,22 @@ use std::collections::BTreeSet;
 struct Added {
     has_v4_entry: bool,
     spent_generations: BTreeSet<u16>,
-    reconciling: Reconciling,
-    #[serde(with = "V2")]
-    holds: Vec<Gap>,
+    salvaged_at: Option<u64>,
 }
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {
     let (has_v4_entry, spent_generations) =
         (image.saved.has_v4_entry, image.saved.spent_generations.clone());
-    let (reconciling, holds) = (image.saved.reconciling.clone(), image.saved.holds.clone());
-    append(&Added { has_v4_entry, spent_generations, reconciling, holds }, to);
+    let salvaged_at = image.saved.salvaged_at;
+    append(&Added { has_v4_entry, spent_generations, salvaged_at }, to);
     V3::encode(image, to);
 }
 
 pub(super) fn decode_image(bytes: &[u8]) -> Result<Image, Unreadable> {
-    let (Added { has_v4_entry, spent_generations, reconciling, holds }, rest) =
+    let (Added { has_v4_entry, spent_generations, salvaged_at }, rest) =
         postcard::take_from_bytes(bytes)?;
     let mut image: Image = V3::decode(rest)?;
     (image.saved.has_v4_entry, image.saved.spent_generations) = (has_v4_entry, spent_generations);
-    (image.saved.reconciling, image.saved.holds) = (reconciling, holds);
+    image.saved.salvaged_at = salvaged_at;
     Ok(image)
 }

@@ -60,6 +60,11 @@ impl Continuity {
         self.found.is_some_and(|it| it.is_restored)
     }
 
+    /// The generations that a restore has ended.
+    pub fn restored_generations(&self) -> impl Iterator<Item = Generation> {
+        self.past.iter().filter(|(_, extent)| extent.is_restored).map(|(generation, _)| *generation)
+    }
+
     pub fn has_salvaged(&self) -> bool {
         !self.holes.is_empty()
     }
