@@ -271,6 +271,11 @@ pub struct Gap {
     pub cause: GapCause,
 }
 
+impl Gap {
+    /// The end of a gap that no clock can date: the start of the year 9999.
+    pub const END_UNKNOWN_MS: Millis = 253_370_764_800_000;
+}
+
 /// Why a history or a feed may be incomplete.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]

@@ -9,13 +9,15 @@
 
 mod desk;
 mod ledger;
+#[path = "upgrade/restored.rs"]
+mod restored;
 mod upgrade;
 
 use desk::{BINARY, Desk};
 use quorate_client::ClusterFile;
 use quorate_core::{Core, Now, Settings, Tuning};
 use quorate_crypto::{BulkVerifier, SecretKey};
-use quorate_node::config::{read_charter, read_json};
+use quorate_node::config::{read_charter, read_checked, read_json};
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::{GapCause, Outcome, ProposalView};
 use quorate_protocol::{
@@ -49,23 +51,29 @@ fn name(text: &str) -> Name {
 struct Node {
     core: Core,
     disk: Arc<RealDisk>,
+    started_ms: Millis,
     elapsed_ms: u64,
 }
 
 impl Node {
     fn start(desk: &Desk) -> Self {
-        Self::on(desk, Arc::new(RealDisk::open(desk.path("data")).unwrap()))
+        Self::start_at(desk, STARTED_MS)
+    }
+
+    fn start_at(desk: &Desk, started_ms: Millis) -> Self {
+        Self::on(desk, Arc::new(RealDisk::open(desk.path("data")).unwrap()), started_ms)
     }
 
     /// Keeps the directory's lock: a child that another test is forking may hold it for a moment.
     fn restart(self, desk: &Desk) -> Self {
         drop(self.core);
-        Self::on(desk, self.disk)
+        Self::on(desk, self.disk, self.started_ms)
     }
 
-    fn on(desk: &Desk, disk: Arc<RealDisk>) -> Self {
+    fn on(desk: &Desk, disk: Arc<RealDisk>, started_ms: Millis) -> Self {
+        let stand_ins = Some(desk.path("stand-ins.json")).filter(|it| it.exists());
         let settings = Settings {
-            stand_ins: Default::default(),
+            stand_ins: stand_ins.map(|it| Arc::new(read_checked(&it).unwrap())).unwrap_or_default(),
             id: 0,
             key: key(desk, "node.key"),
             charter: Arc::new(read_charter(&desk.path("charter.json")).unwrap()),
@@ -73,10 +81,10 @@ impl Node {
             seed: 1,
             tuning: Tuning::default(),
         };
-        let now = Now { monotonic_ms: 0, wall_ms: STARTED_MS, micros: 0 };
+        let now = Now { monotonic_ms: 0, wall_ms: started_ms, micros: 0 };
         let core =
             Core::open(settings, disk.clone(), Arc::new(BulkVerifier::default()), now).unwrap();
-        let mut node = Self { core, disk, elapsed_ms: 0 };
+        let mut node = Self { core, disk, started_ms, elapsed_ms: 0 };
         while node.elapsed_ms < 5000 {
             node.step();
         }
@@ -87,7 +95,7 @@ impl Node {
     }
 
     fn now(&self) -> Now {
-        Now { monotonic_ms: self.elapsed_ms, wall_ms: STARTED_MS + self.elapsed_ms, micros: 0 }
+        Now { monotonic_ms: self.elapsed_ms, wall_ms: self.started_ms + self.elapsed_ms, micros: 0 }
     }
 
     fn step(&mut self) -> Option<Answer> {

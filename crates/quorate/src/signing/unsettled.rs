@@ -53,7 +53,11 @@ impl Session {
         let digest = Hash::of(&item.message(item.signatures[0].key));
         let name = item.item().map_or(digest, |(_, id)| Hash::of(&id.0));
         let path = self.home.join(format!("unsettled/{name:.16}.json"));
-        let note = payload_name(item).map(|it| self.home.join(format!("{NOTES}/{it}-{name:.16}")));
+        let note = payload_name(item).map(|payload| {
+            // An earlier release named it for the payload alone.
+            let left = self.notes_of(&payload).find(|(noted, _)| *noted == path.to_string_lossy());
+            left.map_or(self.home.join(format!("{NOTES}/{payload}-{name:.16}")), |(_, note)| note)
+        });
         Unsettled { was_sent_before: path.exists(), path, note }
     }
 
@@ -70,17 +74,18 @@ impl Session {
         self.unreported.lock().expect("no holder panics").drain(..).for_each(Unsettled::forget);
     }
 
+    /// The notes of a payload, each after the path that it holds.
+    fn notes_of(&self, payload: &str) -> impl Iterator<Item = (String, PathBuf)> {
+        let notes = fs::read_dir(self.home.join(NOTES)).into_iter().flatten().flatten();
+        let notes = notes.filter(move |it| it.file_name().to_string_lossy().starts_with(payload));
+        // One that has gone since it was listed has been reported.
+        notes.filter_map(|it| Some((fs::read_to_string(it.path()).ok()?, it.path())))
+    }
+
     /// To sign it again would make a second decision, and both could be paid.
     pub fn refuse_if_unsettled(&self, item: &Signable) -> Result<()> {
         let Some(name) = payload_name(item) else { return Ok(()) };
-        let notes = fs::read_dir(self.home.join(NOTES)).into_iter().flatten().flatten();
-        let mut notes = notes.filter(|it| it.file_name().to_string_lossy().starts_with(&name));
-        // One that has gone since it was listed has been reported.
-        let Some((path, note)) =
-            notes.find_map(|it| Some((fs::read_to_string(it.path()).ok()?, it.path())))
-        else {
-            return Ok(());
-        };
+        let Some((path, note)) = self.notes_of(&name).next() else { return Ok(()) };
         Err(Stop::Undecided(format!(
             "an earlier open of this payload may have gone through; run `quorate submit {path}` to find out, \
              or delete {} to open another all the same",

@@ -5,7 +5,7 @@ use quorate_core::{Now, Opened, Settings, Stop, Tuning};
 use quorate_crypto::{Algorithm, BulkVerifier, Hash, SecretKey};
 use quorate_node::config::{read_charter, read_json};
 use quorate_protocol::fleet::Charter;
-use quorate_protocol::{Answer, Failure, Millis, NodeId, Reply, Request, admit};
+use quorate_protocol::{Answer, Failure, Millis, Name, NodeId, Reply, Request, admit};
 use quorate_store::{Disk, SimDisk};
 use serde::Deserialize;
 use serde_json::Value;
@@ -30,6 +30,9 @@ pub struct Recorded {
     /// Each shard's outcomes. Version 1 has none.
     #[serde(default)]
     pub feeds: Vec<Vec<Value>>,
+    /// The committees whose references were held. Only version 4 has any.
+    #[serde(default)]
+    pub held: Vec<Name>,
     pub key_owners: BTreeMap<NodeId, String>,
     stopped_ms: Millis,
 }

@@ -3,9 +3,9 @@
 //! The four nodes of each hold sealed segments, a full archive file, a trimmed log, two rebuilt shards,
 //! and a roster that grew, shrank and was rekeyed. Items of every outcome lie in the archive, in the last
 //! checkpoint and in the log after it. Version 2 adds time locks, recoveries, the feed and the new orders,
-//! and version 3 references.
+//! version 3 references, and version 4 the hold on them.
 //!
-//! `examples/fleet_fixture.rs` made version 3 on release 0.3.0, and version 2 on 0.2.0. Version 1 is by the same program as it stood at commit
+//! `examples/fleet_fixture.rs` made version 4 on commit 1b36d3dd, version 3 on release 0.3.0, and version 2 on 0.2.0. Version 1 is by the same program as it stood at commit
 //! 573e66b, in `fixtures/v1-fleet/made-by.rs`, on release 0.1.0.
 
 mod fleet;
@@ -22,8 +22,9 @@ use quorate_protocol::{
 use quorate_store::Disk;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use std::sync::Arc;
 
-const VERSIONS: [u32; 3] = [1, 2, 3];
+const VERSIONS: [u32; 4] = [1, 2, 3, 4];
 
 /// What has become of the items that were open when the fixture was made.
 #[derive(Clone, Copy, PartialEq)]
@@ -294,26 +295,46 @@ impl Fleet {
         assert_eq!(finished, 16);
     }
 
+    /// The committees that take no new reference.
+    fn holding_references(&mut self, committees: &[Name]) -> Vec<Name> {
+        let is_held = |committee: &Name| {
+            let (open, epoch) = self.opening(*committee);
+            let open = Open { reference: "new".parse().ok(), ..open };
+            match self.answer(&Request::Open(open.sign(&secret(&epoch.members()[0])).into())) {
+                Ok(_) => false,
+                Err(Failure::Refused(Refusal::OnHold { .. })) => true,
+                Err(other) => panic!("{committee}: {other}"),
+            }
+        };
+        committees.iter().copied().filter(is_held).collect()
+    }
+
+    /// An open by the first member of the live epoch.
+    fn opening(&mut self, committee: Name) -> (Open, Arc<Epoch>) {
+        let CommitteeView { epoch, generation, .. } = self.live(committee);
+        let now_ms = self.now().wall_ms;
+        let open = Open {
+            committee,
+            genesis: epoch.genesis(),
+            opener: epoch.members()[0].key,
+            terms: Terms {
+                generation,
+                nonce: Nonce::ZERO,
+                submit_by_ms: now_ms + 2000,
+                deadline_ms: now_ms + 60_000,
+            },
+            payload: Payload("after the upgrade".into()),
+            reference: None,
+        };
+        (open, epoch)
+    }
+
     /// Has every committee approve a new decision, and runs on until each shard has checkpointed.
     fn decide_anew(&mut self) {
         for committee in &self.recorded.clone().committees {
-            let CommitteeView { epoch, generation, .. } = self.live(parse(&committee["name"]));
-            let (opener, now_ms) = (&epoch.members()[0], self.now().wall_ms);
-            let open = Open {
-                committee: epoch.committee(),
-                genesis: epoch.genesis(),
-                opener: opener.key,
-                terms: Terms {
-                    generation,
-                    nonce: Nonce::ZERO,
-                    submit_by_ms: now_ms + 2000,
-                    deadline_ms: now_ms + 60_000,
-                },
-                payload: Payload("after the upgrade".into()),
-                reference: None,
-            };
+            let (open, epoch) = self.opening(parse(&committee["name"]));
             let id = open.id();
-            self.ask(Request::Open(open.sign(&secret(opener)).into()));
+            self.ask(Request::Open(open.sign(&secret(&epoch.members()[0])).into()));
             self.approve((Subject::Decision, id), &epoch, epoch.members(), &[]);
             assert_eq!(self.certificate(&epoch, id).outcome, Outcome::Approved);
         }
@@ -368,10 +389,25 @@ fn every_disk_in_turn_is_wiped_and_refilled_from_the_others() {
     }
 }
 
+/// The others on the rebuilt shards have rotated or were founded since, some before the last restart.
+#[test]
+fn references_stay_held_for_just_those_committees_that_version_4_held() {
+    let mut fleet = Fleet::unpack(4);
+    let held = fleet.recorded.held.clone();
+    let others = fleet.recorded.committees.iter().map(|it| parse(&it["name"]));
+    let all = Vec::from_iter(others.chain(held.clone()));
+    assert_eq!(held.len(), 2);
+    for _ in 0..2 {
+        fleet.restart_all();
+        assert_eq!(fleet.holding_references(&all), held);
+        fleet.decide_anew();
+    }
+}
+
 /// That start is the upgrade.
 #[test]
 fn the_power_may_fail_at_any_write_of_the_first_start() {
-    [1, 3].map(Fleet::unpack).into_iter().for_each(cut_the_power_at_each_write);
+    [1, 3, 4].map(Fleet::unpack).into_iter().for_each(cut_the_power_at_each_write);
 }
 
 fn cut_the_power_at_each_write(mut fleet: Fleet) {

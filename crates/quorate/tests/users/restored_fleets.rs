@@ -395,20 +395,21 @@ fn no_export_is_complete_for_the_time_in_which_the_old_fleet_ran_beside_the_rest
     desk.ok(&format!("{UNPINNED} rotation propose fleet --drill --approve {OPERATOR}"));
 
     let export = |since| format!("{UNPINNED} audit export treasury --out export --since {since}");
-    let assert_in_doubt = || {
-        desk.exits(3, &export(&since), "lost");
+    let assert_in_doubt = |advice| {
+        let refusal = desk.exits(3, &export(&since), advice);
+        assert!(!refusal.contains("9999-"), "{refusal}");
         for name in ["treasury", "fleet"] {
             desk.exits(6, &format!("{UNPINNED} committee show {name} --at {at}"), "may have lost");
         }
         // The end of the hold is no new loss, so one directory takes the backups before and after it.
         desk.ok(&format!("{UNPINNED} fleet backup --out second --timeout 60s"));
     };
-    assert_in_doubt();
+    assert_in_doubt("close-proving");
     close_proving(&desk, "restored");
     let after = in_a_later_second();
-    assert_in_doubt();
+    assert_in_doubt("lost");
     desk.ok("quorate cluster down --dir restored && quorate cluster up --dir restored");
-    assert_in_doubt();
+    assert_in_doubt("lost");
     desk.json(&format!("{UNPINNED} decision open treasury pay --approve -k alice.key -k bob.key"));
     desk.ok(&export(&after));
     assert!(desk.read("export").contains("approved"));

@@ -50,7 +50,8 @@ impl ShardState {
     /// Carries on the hold of version 4. Earlier ones held nothing, after a salvage or a restore, and did not
     /// store where that was. It began this generation or an earlier one.
     pub(super) fn hold_for_earlier_losses(&mut self) {
-        let (recovery, first_proposal) = (&self.saved.recovery, self.saved.reconciling.first_proposal);
+        let (recovery, first_proposal) =
+            (&self.saved.recovery, self.saved.reconciling.first_proposal);
         let continuity = &recovery.continuity;
         // Only version 4 lists a generation as spent, and its restores waited for the fleet committee.
         let mut restored = continuity.restored_generations();

@@ -4,7 +4,7 @@ use crate::shard::{Shard, config, key};
 use quorate_protocol::ledger::Ballot;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
-use quorate_shard::state::{Adoption, Command, FORMAT, Salvage, Salvaged};
+use quorate_shard::state::{Adoption, Clocks, Command, Draft, FORMAT, Salvage, Salvaged};
 
 fn generation(shard: &mut Shard) -> Generation {
     let reply = shard.run(Request::Committee { committee: shard.name });
@@ -46,6 +46,12 @@ fn salvage(shard: &mut Shard) {
     })));
 }
 
+/// Restores the shard as it is, and does not start it.
+fn restore(shard: &mut Shard) {
+    let restored = Command::Restored { taken_ms: shard.now, until_ms: shard.now };
+    shard.log(Draft::new(Clocks::default(), vec![restored]));
+}
+
 pub fn rotate(shard: &mut Shard) {
     let live = shard.live();
     let (Request::Propose(signed), mut item) = shard.proposing(&live, 'a', config("a", 1)) else {
@@ -84,6 +90,40 @@ fn an_upgrade_holds_nothing_after_a_mere_restart_or_once_the_committee_has_rotat
         past(&mut shard);
         shard.format = FORMAT;
         assert!(!is_held(&mut shard, "17"));
+    }
+}
+
+/// From format 4 on, a restored fleet has waited for its committee's word.
+#[test]
+fn a_restore_under_format_3_holds_references_from_the_upgrade_on() {
+    // The formats of the restore, of its first start, and of the last start before the upgrade.
+    for (formats, must_hold) in
+        [([3, 3, 3], true), ([3, 3, 4], true), ([3, FORMAT, FORMAT], true), ([4, 4, 4], false)]
+    {
+        let mut shard = Shard::of_format(formats[0], Limits::default(), config("a", 1));
+        restore(&mut shard);
+        for format in [formats[1], formats[2], FORMAT] {
+            shard.format = format;
+            shard.lose_power();
+        }
+        assert_eq!(is_held(&mut shard, "17"), must_hold, "{formats:?}");
+        rotate(&mut shard);
+        assert!(!is_held(&mut shard, "18"));
+    }
+}
+
+#[test]
+fn a_hold_of_format_4_outlives_the_upgrade_and_one_that_was_lifted_stays_so() {
+    for has_rotated in [false, true] {
+        let mut shard = Shard::of_format(4, Limits::default(), config("a", 1));
+        salvage(&mut shard);
+        if has_rotated {
+            rotate(&mut shard);
+        }
+        shard.lose_power();
+        shard.restart();
+        shard.format = FORMAT;
+        assert_eq!(is_held(&mut shard, "17"), !has_rotated);
     }
 }
 

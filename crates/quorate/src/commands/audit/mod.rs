@@ -105,11 +105,24 @@ impl Coverage {
             GapCause::Retention => Refusal::PastRetention,
             _ => Refusal::Interrupted,
         };
-        Err(anyhow::Error::from(Stop::Incomplete(refusal)).context(format!(
-            "nothing is written, because {}; pass --since {}, or --allow-gaps",
-            describe::gap(gap),
-            exact_time(self.complete_from_ms)
-        )))
+        let why = match self
+            .gaps
+            .iter()
+            .find(|it| is_certain(it) && it.until_ms == Gap::END_UNKNOWN_MS)
+        {
+            Some(hold) => format!(
+                "this fleet was restored, and all since {} is a gap until its committee runs \
+                 `quorate fleet close-proving`; pass --allow-gaps",
+                exact_time(hold.from_ms)
+            ),
+            None => format!(
+                "{}; pass --since {}, or --allow-gaps",
+                describe::gap(gap),
+                exact_time(self.complete_from_ms)
+            ),
+        };
+        let stop = anyhow::Error::from(Stop::Incomplete(refusal));
+        Err(stop.context(format!("nothing is written, because {why}")))
     }
 
     /// Pairs of a label and a value. `label` is that of the period, and says whose word it is.

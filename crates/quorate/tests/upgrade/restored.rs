@@ -1,0 +1,97 @@
+//! A fleet that was restored under version 4, with its backup, a home and an executor's state.
+//!
+//! Its orders name no restore, and its log notes no hold.
+
+use crate::desk::Desk;
+use crate::{FIXTURE, Node, exported, key, name};
+use quorate_client::ClusterFile;
+use quorate_protocol::reply::GapCause;
+use quorate_protocol::{Millis, Nonce, Open, Reply, Request, Terms};
+
+const DAY_MS: Millis = 86_400_000;
+
+fn unpack() -> Desk {
+    let desk = Desk::new();
+    desk.ok(&format!("tar xJf '{FIXTURE}/../v4-restored/files.tar.xz' --no-same-owner"));
+    desk
+}
+
+fn time(desk: &Desk, of: &str) -> Millis {
+    desk.read(&format!("{of}.ms")).trim().parse().unwrap()
+}
+
+#[test]
+fn its_node_keeps_its_orders_and_decisions_and_is_not_held_again() {
+    let desk = unpack();
+    let mut node = Node::start_at(&desk, time(&desk, "stopped") + DAY_MS / 2);
+    let Reply::Roster(history) = node.ask(Request::Roster) else { panic!() };
+    ClusterFile::load(desk.path("cluster.toml")).unwrap().trust().extended(&history).unwrap();
+    assert_eq!(history.version(), 2, "an order of the lost fleet's, and one of its own");
+
+    let (certificates, committee) = (exported(&desk).0, name("treasury"));
+    assert_eq!(certificates.len(), 5);
+    for certificate in &certificates {
+        let id = certificate.open.body.id();
+        let Reply::Certificate(read) = node.ask(Request::Certificate { committee, id }) else {
+            panic!()
+        };
+        assert_eq!(
+            (&read.open, read.outcome, &read.votes),
+            (&certificate.open, certificate.outcome, &certificate.votes)
+        );
+    }
+
+    let Reply::Committee(live) = node.ask(Request::Committee { committee }) else { panic!() };
+    let (alice, now_ms) = (key(&desk, "alice.key"), node.now().wall_ms);
+    let terms = Terms {
+        generation: live.generation,
+        nonce: Nonce::ZERO,
+        submit_by_ms: now_ms + 60_000,
+        deadline_ms: now_ms + 60_000,
+    };
+    let (opener, reference) = (alice.public_key(), "new".parse().ok());
+    let open = Open { opener, terms, reference, ..certificates[0].open.body.clone() };
+    node.ask(Request::Open(open.sign(&alice).into()));
+}
+
+#[test]
+fn the_time_of_its_hold_becomes_a_gap_and_the_time_since_does_not() {
+    let desk = unpack();
+    let mut node = Node::start_at(&desk, time(&desk, "stopped") + DAY_MS);
+    for _ in 0..2 {
+        let history = Request::History { committee: name("treasury"), after: None, limit: 1 };
+        let Reply::Items(page) = node.ask(history) else { panic!() };
+        let losses = Vec::from_iter(page.gaps.iter().filter(|it| it.cause == GapCause::Loss));
+        let (on_hold, closed) = (time(&desk, "on-hold"), time(&desk, "closed"));
+        assert!(losses.iter().any(|it| (it.from_ms..it.until_ms).contains(&on_hold)), "{losses:?}");
+        assert!(losses.iter().all(|it| it.until_ms < closed), "{losses:?}");
+        node = node.restart(&desk);
+    }
+}
+
+#[test]
+fn its_backup_its_home_and_its_executors_state_keep_their_meaning() {
+    let desk = unpack();
+    desk.exits(0, "quorate fleet backup --verify backup", "is whole");
+    desk.exits(0, "quorate verify -c cluster.toml audit.jsonl", "verified treasury: 2 epochs");
+    desk.ok("quorate cluster restore --from backup --dir net && quorate cluster up --dir net");
+    let quorate = "QUORATE_HOME=home QUORATE_CLUSTER=net/cluster.toml quorate";
+    desk.json(&format!("{quorate} fleet close-proving -k operator.key --timeout 60s"));
+    desk.ok(&format!("{quorate} fleet status --healthy --wait 120s"));
+
+    let id = |payment: &str| desk.read(&format!("{payment}.id")).trim().to_owned();
+    let pay = format!(
+        "{quorate} executor --committee treasury --state executor.db --once --allow-gaps -- tee -a paid"
+    );
+    let (_, said) = desk.run(&pay);
+    assert!(said.contains("approvals are held"), "{said}");
+    let paid = desk.read("paid");
+    assert!(paid.lines().count() == 1 && paid.contains(&id("released")), "{paid}");
+    let status = desk.run(&format!("{quorate} executor status --state executor.db --json")).1;
+    assert!(status.contains(&id("held")) && !status.contains(&id("skipped")), "{status}");
+
+    let open = format!("{quorate} decision open treasury unsettled -k alice.key --yes");
+    desk.exits(6, &open, "may have gone through");
+    desk.exits(3, &format!("{quorate} submit home/unsettled/*.json"), "interrupted");
+    desk.ok(&open);
+}
