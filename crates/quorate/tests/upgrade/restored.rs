@@ -36,8 +36,8 @@ fn its_node_keeps_its_orders_and_decisions_and_is_not_held_again() {
             panic!()
         };
         assert_eq!(
-            (&read.open, read.outcome, &read.votes),
-            (&certificate.open, certificate.outcome, &certificate.votes)
+            (&read.open, read.outcome, &read.approvals),
+            (&certificate.open, certificate.outcome, &certificate.approvals)
         );
     }
 

@@ -54,15 +54,17 @@ impl ShardState {
             (&self.saved.recovery, self.saved.reconciling.first_proposal);
         let continuity = &recovery.continuity;
         // Only version 4 lists a generation as spent, and its restores waited for the fleet committee.
-        let mut restored = continuity.restored_generations();
-        let was_restored = restored.any(|it| !self.saved.spent_generations.contains(&it));
+        let spent = &self.saved.spent_generations;
+        let was_restored = continuity.restored_generations().any(|it| !spent.contains(&it));
         let position = if continuity.follows_restore() && !self.saved.has_v4_entry {
             Some(u64::MAX)
         } else {
             let has_lost_some = (was_restored || continuity.has_salvaged()) && self.has_lost_some();
             self.saved.salvaged_at.or(has_lost_some.then_some(recovery.position))
         };
-        position.into_iter().for_each(|position| self.hold_references(position));
+        if let Some(position) = position {
+            self.hold_references(position);
+        }
         // No proposal has outlived those losses.
         self.saved.reconciling.first_proposal = first_proposal;
     }
