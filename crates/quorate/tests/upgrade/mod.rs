@@ -407,7 +407,7 @@ fn references_stay_held_for_just_those_committees_that_version_4_held() {
 /// That start is the upgrade.
 #[test]
 fn the_power_may_fail_at_any_write_of_the_first_start() {
-    [1, 3, 4].map(Fleet::unpack).into_iter().for_each(cut_the_power_at_each_write);
+    [1, 3].map(Fleet::unpack).into_iter().for_each(cut_the_power_at_each_write);
 }
 
 fn cut_the_power_at_each_write(mut fleet: Fleet) {

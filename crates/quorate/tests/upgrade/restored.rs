@@ -32,8 +32,11 @@ fn its_node_keeps_its_orders_and_decisions_and_is_not_held_again() {
     assert_eq!(certificates.len(), 5);
     for certificate in &certificates {
         let id = certificate.open.body.id();
-        let Reply::Certificate(read) = node.ask(Request::Certificate { committee, id }) else {
-            panic!()
+        let is_by_carol = certificate.open.body.opener == key(&desk, "carol.key").public_key();
+        let read = match node.ask(Request::Certificate { committee, id }) {
+            Reply::Certificate(read) if !is_by_carol => read,
+            Reply::HeldCertificate { certificate, .. } if is_by_carol => certificate,
+            other => panic!("only her key is revoked: {other:?}"),
         };
         assert_eq!(
             (&read.open, read.outcome, &read.approvals),
@@ -92,6 +95,6 @@ fn its_backup_its_home_and_its_executors_state_keep_their_meaning() {
 
     let open = format!("{quorate} decision open treasury unsettled -k alice.key --yes");
     desk.exits(6, &open, "may have gone through");
-    desk.exits(3, &format!("{quorate} submit home/unsettled/*.json"), "interrupted");
+    desk.exits(6, &format!("{quorate} submit home/unsettled/*.json"), "interrupted");
     desk.ok(&open);
 }
