@@ -12,7 +12,7 @@
 
 **Cost.** That order is longer, and shards may move after it.
 
-**What is left.** Until that order, a leader that replaces a silent replica goes by the lost hosts. Those are right if the new machines are laid out as the old ones were.
+**What is left.** Until that order, a leader that replaces a silent replica goes by the lost hosts. That became [A8](bug-a8-restored-fleet-heals-by-lost-hosts.md).
 
 **A bug in the fix.** The commands left out stand-ins that were written off, and the guard counted them on their real hosts. So the next tester could not replace a dead node on its own machine, and was
 advised to do what it had just done. They are now listed too. `a_restored_fleet_replaces_a_written_off_node_on_its_own_machine` failed before.

@@ -79,6 +79,10 @@ enum Command {
         /// Chains or audit exports that may hold epochs from after the backup
         #[arg(long, value_name = "FILE", num_args = 1..)]
         chain: Vec<PathBuf>,
+        /// The cluster.toml of each fleet that was restored from this backup, served, and is lost too;
+        /// chains that were saved there then count
+        #[arg(long, value_name = "FILE", num_args = 1..)]
+        after: Vec<PathBuf>,
         /// A TOML file that lists machines to restore to [default: this one]
         #[arg(long, value_name = "FILE")]
         fleet: Option<PathBuf>,
@@ -200,9 +204,15 @@ pub fn run(args: Args) -> Result<()> {
             let order = format!("quorate fleet add {}", list.display());
             format!("Prepared nodes {ids:?}.\n{advice}\nThen have them voted in: {order}")
         }
-        Command::Restore { from, at: At { dir }, chain, fleet, close_proving } => {
-            let restored =
-                crate::backup::restore(&from, &dir, &chain, fleet.as_deref(), close_proving)?;
+        Command::Restore { from, at: At { dir }, chain, after, fleet, close_proving } => {
+            let restored = crate::backup::restore(
+                &from,
+                &dir,
+                &chain,
+                &after,
+                fleet.as_deref(),
+                close_proving,
+            )?;
             let local = || format!("Start it with: quorate cluster up --dir {}", dir.display());
             let (start, file) =
                 (fleet.map_or_else(local, |_| copy_advice(&dir)), dir.join(CLUSTER_FILE));

@@ -36,24 +36,22 @@ pub fn check_spread(roster: &Roster, nodes: &[Node]) -> Result<()> {
     }
 }
 
-/// Stand-ins keep the zones of the `old` nodes, and replicas are spread by those. So nodes that were in
-/// different zones must not come to share one, unless all do.
-pub fn check_zones_stay_apart(old: &[Node], zones: Vec<&str>) -> Result<()> {
-    let mut firsts = BTreeMap::new();
-    let are_several = zones.iter().any(|zone| *zone != zones[0]);
-    for (node, zone) in old.iter().zip(zones).filter(|_| are_several) {
-        let first: &Node = firsts.entry(zone).or_insert(node);
-        ensure!(
-            first.zone == node.zone,
-            "nodes {} and {} would share the zone {zone}, and their replicas are placed for {} and {}; \
-             list the machines in the roster's order, or set `allow_crowding = true`",
-            first.id,
-            node.id,
-            first.zone,
-            node.zone
-        );
+/// Replicas stay with their numbers, which were spread by the zones of the `old` nodes. So this refuses
+/// stand-ins in several zones that crowd one, unless the old zones did too, or no order could help.
+pub fn check_zones_of_stand_ins(roster: &Roster, old: &[Node], nodes: &[Node]) -> Result<()> {
+    let (before, now) = (places(old, Node::zone).len(), places(nodes, Node::zone).len());
+    let replicas = roster.planned(0).len();
+    let could_spread = match before {
+        1 => now > 2 && replicas > 1,
+        _ => now > 1 && roster.crowded(old, Node::zone).is_none(),
+    };
+    match roster.crowded(nodes, Node::zone).filter(|_| could_spread) {
+        Some((shard, zone, held)) => bail!(
+            "losing the zone {zone} would take {held} of the {replicas} replicas of shard {shard}; \
+             list the machines in another order, or set `allow_crowding = true`"
+        ),
+        None => Ok(()),
     }
-    Ok(())
 }
 
 /// What was understood, for the founder to check while it can still be changed.

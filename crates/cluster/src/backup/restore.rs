@@ -12,11 +12,11 @@ use crate::{layout, machines};
 use anyhow::{Context, Result, ensure};
 use quorate_client::ClusterFile;
 use quorate_core::{BackedUp, LOG_DIR, StandIn, StandIns};
-use quorate_crypto::Hash;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_node::backup::Listing;
 use quorate_node::config::{Config, read_toml};
 use quorate_protocol::fleet::{Node, Roster};
-use quorate_protocol::proof::Trust;
+use quorate_protocol::proof::{ProofError, Trust};
 use quorate_protocol::reply::NetworkView;
 use quorate_protocol::{Link, Name, NodeId};
 use quorate_store::{BulkReader, Options, RealDisk, Store, remove_twins, write_bulk};
@@ -39,6 +39,7 @@ pub fn restore(
     from: &Path,
     out: &Path,
     chains: &[PathBuf],
+    after: &[PathBuf],
     fleet: Option<&Path>,
     close_proving: bool,
 ) -> Result<String> {
@@ -50,12 +51,17 @@ pub fn restore(
     let roster = shards.iter().find_map(BackedUp::roster).context("no shard holds the roster")?;
     let roster = roster.clone();
     ensure!(roster.version() == manifest.roster.version(), "its shards have another roster");
-    let later = later_links(&manifest, &shards, chains)?;
+    let successors = keys_of_successors(&manifest, after)?;
+    let trust = Trust {
+        nodes: [&manifest.trust.nodes[..], &successors].concat(),
+        ..manifest.trust.clone()
+    };
+    let later = later_links(&trust, &shards, chains)?;
 
     let parent = std::path::absolute(out)?.with_file_name("");
     fs::create_dir_all(&parent)?;
     let draft = tempfile::tempdir_in(&parent)?;
-    let homes = write_nodes(&manifest, &roster, draft.path(), fleet, close_proving)?;
+    let homes = write_nodes(&manifest, &roster, &successors, draft.path(), fleet, close_proving)?;
     let data = |id: &NodeId| node_dir(&homes[id], *id).join(NODE_DATA);
 
     // Each source first gets its own files back. That is one replica of every shard.
@@ -163,10 +169,23 @@ fn open_log(data: PathBuf) -> Result<Store> {
     Ok(Store::open(Arc::new(RealDisk::open(data)?), LOG_DIR, options)?.0)
 }
 
-fn later_links(manifest: &Manifest, shards: &[BackedUp], paths: &[PathBuf]) -> Result<Later> {
+/// The nodes of fleets that were restored from this backup before. Nothing in the backup vouches for them.
+fn keys_of_successors(manifest: &Manifest, files: &[PathBuf]) -> Result<Vec<PublicKey>> {
+    let mut keys = Vec::new();
+    for path in files {
+        let file = ClusterFile::load(path)?;
+        ensure!(file.network == manifest.trust.network, "{} is of another network", path.display());
+        keys.extend(
+            file.nodes.iter().map(|it| it.key).filter(|it| !file.distrusted_keys.contains(it)),
+        );
+    }
+    Ok(keys)
+}
+
+fn later_links(trust: &Trust, shards: &[BackedUp], paths: &[PathBuf]) -> Result<Later> {
     let mut later = Later::new();
     for path in paths {
-        for chain in read_chains(path, &manifest.trust)? {
+        for chain in read_chains(path, trust).map_err(advise_after)? {
             let name = chain.links[0].epoch().committee();
             let stored = shards[name.shard(shards.len() as u32) as usize].epoch(name);
             let (held, links) = (stored.as_ref().map_or(0, |it| it.number()), later.entry(name));
@@ -186,29 +205,45 @@ fn later_links(manifest: &Manifest, shards: &[BackedUp], paths: &[PathBuf]) -> R
     Ok(later)
 }
 
+fn advise_after(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(ProofError::Receipt) => error.context(
+            "if the chain was saved on a fleet that was restored from this backup, give its cluster.toml to --after",
+        ),
+        _ => error,
+    }
+}
+
 /// Gives every node of the roster a stand-in, and returns the directory that holds each.
 fn write_nodes(
     manifest: &Manifest,
     roster: &Roster,
+    successors: &[PublicKey],
     out: &Path,
     fleet: Option<&Path>,
     has_closed_proving: bool,
 ) -> Result<BTreeMap<NodeId, PathBuf>> {
     let (charter, mut homes) = (&manifest.roster.charter, BTreeMap::new());
     let restore = Hash(rand::random());
-    let empty = StandIns { restore: Some(restore), has_closed_proving, ..StandIns::default() };
+    // Only these ran after the backup. A node that had left cannot know of a later epoch.
+    let NetworkView { nodes, written_off, .. } = &manifest.network;
+    let running = nodes.iter().filter(|node| !written_off.contains(&node.id)).map(|node| &node.key);
+    let earlier = Some(Trust {
+        nodes: running.chain(successors).copied().collect(),
+        ..manifest.trust.clone()
+    });
+    let empty =
+        StandIns { restore: Some(restore), earlier, has_closed_proving, ..StandIns::default() };
     let nodes = if let Some(path) = fleet {
         let fleet: FleetFile = read_toml(path)?;
         let mut machines = fleet.newcomers(path, 0)?;
         machines::nodes(&machines, &[])?;
         let newcomers = Vec::from_iter(machines.iter_mut().flat_map(|(_, newcomers)| newcomers));
-        if !fleet.allow_crowding {
-            let zones = newcomers.iter().map(|it| it.node.zone.as_str());
-            layout::check_zones_stay_apart(&manifest.network.nodes, zones.collect())?;
-        }
         let nodes = stand_in(manifest, empty, newcomers, machines::cluster_file(charter), out)?;
         if !fleet.allow_crowding {
-            layout::check_spread(roster, &nodes).context(
+            let zones =
+                || layout::check_zones_of_stand_ins(roster, &manifest.network.nodes, &nodes);
+            layout::check_spread(roster, &nodes).and_then(|()| zones()).context(
                 "the nodes take the roster's numbers in the file's order, and replicas stay with their numbers",
             )?;
         }
@@ -219,8 +254,8 @@ fn write_nodes(
         }
         nodes
     } else {
-        let mut newcomers =
-            Newcomer::local(0, manifest.network.nodes.len() as u32, &[String::new()])?;
+        let zones = Vec::from_iter(manifest.network.nodes.iter().map(|node| node.zone.clone()));
+        let mut newcomers = Newcomer::local(0, zones.len() as u32, &zones)?;
         let (mut clients, mut template) = (ClusterFile::new(charter), Config::default());
         if let Some(list) = manifest.access.clone().filter(|it| !it.credentials.is_empty()) {
             let access = Access::with_new_token(Some(list), out)?;
@@ -241,7 +276,7 @@ fn write_nodes(
     Ok(homes)
 }
 
-/// Gives the newcomers the roster's numbers and zones, in order, and writes the files that say so.
+/// Gives the newcomers the roster's numbers, in order, and writes the files that say so.
 fn stand_in(
     manifest: &Manifest,
     mut stand_ins: StandIns,
@@ -252,18 +287,15 @@ fn stand_in(
     let Manifest { network, roster, trust, .. } = manifest;
     let (have, need) = (newcomers.len(), network.nodes.len());
     ensure!(have == need, "the fleet file has {have} nodes, and the backup's roster has {need}");
-    // Only these ran after the backup. A node that had left cannot know of a later epoch.
-    let running = network.nodes.iter().filter(|node| !network.written_off.contains(&node.id));
-    let earlier = Trust { nodes: running.map(|node| node.key).collect(), ..trust.clone() };
     let listed = roster.entries().map(|node| node.id);
     let gone = listed.filter(|id| network.nodes.iter().all(|it| it.id != *id));
-    (stand_ins.earlier, stand_ins.gone) = (Some(earlier), gone.collect());
+    stand_ins.gone = gone.collect();
     let known = roster.entries().chain(&network.nodes).map(|node| &node.key);
     let known = BTreeSet::from_iter(known.chain(&trust.nodes).chain(&trust.distrusted));
     for (Newcomer { node, .. }, old) in newcomers.into_iter().zip(&network.nodes) {
         let key = node.key;
         ensure!(!known.contains(&key), "{key} is a key of the old fleet; give each node a new one");
-        (node.id, node.zone) = (old.id, old.zone.clone());
+        node.id = old.id;
         let replaces = roster.entries().filter(|it| it.id == old.id).cloned().collect();
         stand_ins.nodes.insert(old.id, StandIn { node: node.clone(), replaces });
     }
@@ -271,7 +303,8 @@ fn stand_in(
     (clients.nodes, clients.distrusted_keys) = (Vec::new(), trust.distrusted.clone());
     clients.restore = stand_ins.restore;
     clients.add_nodes(&nodes);
-    clients.retire(trust.nodes.iter().copied());
+    let earlier = stand_ins.earlier.iter().flat_map(|it| &it.nodes);
+    clients.retire(trust.nodes.iter().chain(earlier).copied());
     files::write(&out.join(CLUSTER_FILE), &clients.to_toml())?;
     files::write_json(&out.join(CHARTER), &roster.charter)?;
     files::write(&out.join(CONTACTS), &quorate_node::config::contacts_text(&nodes))?;

@@ -59,6 +59,7 @@ pub fn take_backup(
     dir: &Path,
 ) -> Result<BackupSummary> {
     create_private_dir(&dir.join(FILES))?;
+    quorate_node::make_durable([dir]);
     let lock = File::open(dir)?;
     lock.try_lock().with_context(|| format!("another command is using {}", dir.display()))?;
     let earlier = Earlier::open(dir).with_context(|| {

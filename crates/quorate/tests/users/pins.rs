@@ -24,15 +24,32 @@ fn assert_synced(desk: &Desk, command: &str, report: &str, file: &str, folders: 
     file.ancestors().skip(1).take(folders).for_each(|folder| _ = name_at(folder));
 }
 
-#[test]
-fn a_pin_and_a_watchs_state_are_synced_before_they_are_relied_on() {
+fn desk_that_logs_syncs() -> Desk {
     let desk = Desk::with_cluster(ONE_NODE, &["alice"]);
     desk.write("log_syncs.c", include_str!("log_syncs.c"));
     desk.ok("cc -shared -fPIC -o log_syncs.so log_syncs.c");
+    desk
+}
+
+#[test]
+fn a_pin_and_a_watchs_state_are_synced_before_they_are_relied_on() {
+    let desk = desk_that_logs_syncs();
     let pin = "new/pins/*/vault.pin";
     let found = "committee found vault alice.pub --threshold 1 -k alice.key -y";
     assert_synced(&desk, found, "founded vault", pin, 3);
     let freeze = "rotation propose vault --freeze --approve -k alice.key -y";
     assert_synced(&desk, freeze, "is executed", pin, 3);
     assert_synced(&desk, "watch vault --state state --count 0", "watching vault", "state", 0);
+}
+
+#[test]
+fn a_first_backup_syncs_the_folders_that_it_makes() {
+    let desk = desk_that_logs_syncs();
+    assert_synced(
+        &desk,
+        "fleet backup --out vault/first",
+        "backed up",
+        "vault/first/backup.json",
+        2,
+    );
 }

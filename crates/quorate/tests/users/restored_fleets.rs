@@ -15,12 +15,12 @@ use serde_json::Value;
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 
-const OPERATOR: &str = "-k net/fleet/operator.key --yes";
-const HEALTHY: &str = "quorate fleet status --healthy --wait 120s";
+pub const OPERATOR: &str = "-k net/fleet/operator.key --yes";
+pub const HEALTHY: &str = "quorate fleet status --healthy --wait 120s";
 
 /// Repeats a command that needs nodes which may still be starting.
 #[track_caller]
-fn insist(desk: &Desk, script: &str) {
+pub fn insist(desk: &Desk, script: &str) {
     let deadline = Instant::now() + Duration::from_secs(120);
     while let (1.., said) = desk.run(script) {
         assert!(Instant::now() < deadline, "`{script}`:\n{said}");
@@ -431,7 +431,7 @@ fn a_frozen_fleet_committee_closes_proving() {
 }
 
 /// A fleet file whose machines are these loopback hosts, with one node each time that one is named.
-fn on_hosts(head: &str, hosts: &[u8]) -> String {
+pub fn on_hosts(head: &str, hosts: &[u8]) -> String {
     let machine = |host: &u8| {
         let file = fleet_file("").replace("127.0.0.1", &format!("127.0.0.{host}"));
         file[file.find("[[machine]]").unwrap()..].to_owned() + "\n"
@@ -498,7 +498,7 @@ fn neither_a_restore_nor_a_later_growth_gives_one_machine_most_of_a_shard() {
 }
 
 /// Founds a fleet of three replicas on these hosts and in these zones, and backs it up.
-fn back_up_machines(desk: &Desk, hosts: &[u8], zones: &str) {
+pub fn back_up_machines(desk: &Desk, hosts: &[u8], zones: &str) {
     desk.write("old.toml", in_zones(on_hosts("replicas = 3\nshards = 8", hosts), zones));
     desk.ok("quorate cluster found old.toml --out net");
     let dirs = Vec::from_iter(hosts.iter().map(|host| format!("net/machines/127.0.0.{host}")));
@@ -508,7 +508,7 @@ fn back_up_machines(desk: &Desk, hosts: &[u8], zones: &str) {
     desk.ok("quorate fleet backup --out backup --timeout 60s --cluster net/cluster.toml");
 }
 
-fn in_zones(file: String, zones: &str) -> String {
+pub fn in_zones(file: String, zones: &str) -> String {
     let next = |file: String, zone| file.replacen("zone = 'a'", &format!("zone = 'z{zone}'"), 1);
     zones.chars().fold(file, next)
 }
@@ -521,7 +521,7 @@ fn a_restore_joins_no_two_zones_in_silence() {
         desk.write("new.toml", in_zones(on_hosts(head, &[21, 22, 23, 24, 25, 26]), zones));
         format!("quorate cluster restore --from backup --dir {dir} --fleet new.toml")
     };
-    desk.exits(1, &restore("mixed", "", "aabbcc"), "nodes 0 and 1 would share the zone za");
+    desk.exits(1, &restore("mixed", "", "aabbcc"), "losing the zone za would take 2 of the 3");
     desk.ok(&restore("mixed", "allow_crowding = true", "aabbcc"));
     desk.ok(&restore("renamed", "", "xyzxyz"));
     desk.ok(&restore("one-site", "", "xxxxxx"));
