@@ -21,6 +21,8 @@ pub struct ClusterFile {
     pub network: Hash,
     /// The id of the restore that made this fleet, if one did.
     pub restore: Option<Hash>,
+    /// What orders are signed for, if a release that drew no such id restored this fleet.
+    pub orders_for: Option<Hash>,
     /// The hash of the fleet committee's first epoch.
     pub fleet_genesis: Hash,
     /// Use TLS, with the system's certificate authorities.
@@ -87,6 +89,7 @@ impl ClusterFile {
             version: VERSION,
             network,
             restore: None,
+            orders_for: None,
             fleet_genesis,
             tls: false,
             ca_file: None,
@@ -129,6 +132,11 @@ impl ClusterFile {
     /// away a client that names another.
     pub fn fleet_id(&self) -> Hash {
         self.restore.unwrap_or(self.network)
+    }
+
+    /// The `restore` of an order that this fleet is to take.
+    pub fn id_in_orders(&self) -> Option<Hash> {
+        self.restore.or(self.orders_for)
     }
 
     /// Trusts these nodes too. Each replaces any entry with its number, whose key is then retired.

@@ -188,7 +188,7 @@ impl LocalCluster {
     /// Signs an order with [`Self::fleet_keys`] and submits it. Returns the roster's version.
     pub fn order(&self, order: Order) -> Result<u64> {
         let keys = self.fleet_keys()?;
-        let restore = ClusterFile::load(self.dir.join(CLUSTER_FILE))?.restore;
+        let restore = ClusterFile::load(self.dir.join(CLUSTER_FILE))?.id_in_orders();
         let deadline = SystemTime::UNIX_EPOCH.elapsed()? + PATIENCE;
         Ok(ask(&self.dir, PATIENCE, async |client| {
             let epoch_hash = client.committee(Name::fleet()).await?.epoch.hash();

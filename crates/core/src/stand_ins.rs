@@ -19,6 +19,9 @@ pub struct StandIns {
     /// Drawn at random by each restore. Those of releases before 0.4.0 have none.
     #[serde(default)]
     pub restore: Option<Hash>,
+    /// What its orders are signed for, if it has no id. See [`Self::with_id_for_orders`].
+    #[serde(skip)]
+    pub orders_for: Option<Hash>,
     /// By the number that each has taken.
     pub nodes: BTreeMap<NodeId, StandIn>,
     /// Whose receipt shows that an epoch was activated after the backup.
@@ -42,6 +45,13 @@ pub struct StandIn {
 }
 
 impl StandIns {
+    /// An earlier release drew no id, and its clients send none. But its stand-ins' keys are its own, so
+    /// its orders can be told from those of the fleet that it came from.
+    pub fn with_id_for_orders(self) -> Self {
+        let first = self.nodes.values().next().filter(|_| self.restore.is_none());
+        Self { orders_for: first.map(|it| Hash::of(it.node.key.as_bytes())), ..self }
+    }
+
     /// Who does the work of this entry of a roster.
     pub(crate) fn resolve<'a>(&'a self, entry: &'a Node) -> &'a Node {
         let stand_in = self.nodes.get(&entry.id).filter(|it| it.replaces.contains(entry));
@@ -57,9 +67,17 @@ impl StandIns {
                 let earlier = self.earlier.as_ref().ok_or_else(never)?;
                 chain.check_receipts(earlier).map_err(Refusal::invalid)
             }
-            Some(Request::Order(signed)) if signed.restore != self.restore => Err(Refusal::order(
-                "it was signed for another fleet of this network; a restore makes a new one",
-            )),
+            Some(Request::Order(signed)) if signed.restore != self.restore.or(self.orders_for) => {
+                let advise = |id| {
+                    format!(
+                        ", and this one needs `orders_for = \"{id}\"` at the top of cluster.toml"
+                    )
+                };
+                Err(Refusal::order(format!(
+                    "it was signed for another fleet of this network; a restore makes a new one{}",
+                    self.orders_for.map(advise).unwrap_or_default()
+                )))
+            }
             _ => Ok(()),
         }
     }

@@ -34,6 +34,7 @@ class Cluster(Struct, forbid_unknown_fields=True):
     retired_keys: tuple[PublicKey, ...] = ()
     distrusted_keys: tuple[PublicKey, ...] = ()
     restore: Hash | None = None
+    orders_for: Hash | None = None
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Cluster:

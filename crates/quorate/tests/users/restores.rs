@@ -32,9 +32,12 @@ pub fn lose_and_restore(desk: &Desk) -> Stopper<'_> {
 
 /// The same as release 0.3.0 did it. Such a fleet has no id, and takes new requests beside proofs.
 fn lose_and_restore_without_an_id(desk: &Desk) -> Stopper<'_> {
-    desk.ok(
-        "quorate cluster down --dir net && quorate cluster restore --from backup --dir restored",
-    );
+    desk.ok("quorate cluster down --dir net");
+    restore_without_an_id(desk)
+}
+
+fn restore_without_an_id(desk: &Desk) -> Stopper<'_> {
+    desk.ok("quorate cluster restore --from backup --dir restored");
     let mut stand_ins: Value = checked::open(&desk.read("restored/stand-ins.json")).unwrap().value;
     stand_ins.as_object_mut().unwrap().remove("restore").unwrap();
     desk.write("restored/stand-ins.json", stand_ins.to_string());
@@ -357,7 +360,7 @@ fn orders_of(desk: &Desk, dir: &str) -> Vec<Arc<SignedOrder>> {
 /// Whoever may read an order can carry it over, with no key, and can change what it says of its fleet.
 #[track_caller]
 fn assert_is_no_order_for(desk: &Desk, dir: &str, order: &SignedOrder) {
-    let restore = ClusterFile::load(desk.path(dir).join("cluster.toml")).unwrap().restore;
+    let restore = ClusterFile::load(desk.path(dir).join("cluster.toml")).unwrap().id_in_orders();
     let refusal = |order| {
         let answer =
             Runtime::new().unwrap().block_on(async { connect(desk, dir).order(order).await });
@@ -398,6 +401,25 @@ fn an_order_that_was_given_to_a_drill_changes_nothing_on_the_live_fleet() {
     set_retention(&desk, "restored", "1h");
     assert_is_no_order_for(&desk, "net", &orders_of(&desk, "restored")[0]);
     assert_eq!(orders_of(&desk, "net"), []);
+}
+
+#[test]
+fn a_fleet_that_was_restored_without_an_id_shares_no_order_with_the_one_that_it_came_from() {
+    let desk = treasury(ONE_NODE);
+    desk.ok(BACK_UP);
+    let _stopper = restore_without_an_id(&desk);
+    let order = format!(
+        "quorate fleet retention 1h -k net/fleet/operator.key --yes --timeout 60s {RESTORED}"
+    );
+    let refusal = desk.exits(3, &order, "signed for another fleet");
+    let line = refusal.split('`').find(|it| it.starts_with("orders_for")).unwrap();
+    desk.write("restored/cluster.toml", format!("{line}\n{}", desk.read("restored/cluster.toml")));
+
+    set_retention(&desk, "net", "90d");
+    assert_is_no_order_for(&desk, "restored", &orders_of(&desk, "net")[0]);
+    desk.ok(&order);
+    assert_is_no_order_for(&desk, "net", &orders_of(&desk, "restored")[0]);
+    desk.ok(&format!("quorate fleet backup --out second {RESTORED}"));
 }
 
 #[test]

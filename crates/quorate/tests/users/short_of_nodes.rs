@@ -33,6 +33,24 @@ fn a_fleet_that_is_short_of_nodes_is_backed_up_and_restored() {
 }
 
 #[test]
+fn a_restored_fleet_waits_for_no_removed_node_that_was_still_holding_and_witnessing_its_shards() {
+    let desk = treasury("--nodes 6 --shards 4 --threads 1");
+    let _stopper = Stopper(&desk, "restored");
+    let paid = approve(&desk, "");
+    desk.cluster().kill(5).unwrap();
+    desk.json("quorate fleet write-off 5 -k net/fleet/operator.key --timeout 60s");
+    desk.json("quorate fleet remove 4 -k net/fleet/operator.key --timeout 60s");
+    assert!(desk.ok("quorate fleet status --wait 60s").contains("still needs removed node 4"));
+    desk.json("quorate fleet backup --out backup --timeout 60s");
+    desk.ok(
+        "quorate cluster down --dir net && quorate cluster restore --from backup --dir restored",
+    );
+    desk.ok("quorate cluster up --dir restored");
+    desk.ok(&format!("quorate fleet status --healthy --wait 60s {RESTORED}"));
+    desk.ok(&format!("quorate decision certificate treasury {paid} {RESTORED}"));
+}
+
+#[test]
 fn a_fleet_of_five_adds_a_node_before_it_removes_one() {
     let desk = treasury("--nodes 5 --shards 4 --threads 1");
     desk.cluster().kill(4).unwrap();

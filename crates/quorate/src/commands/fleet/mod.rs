@@ -251,7 +251,7 @@ async fn give(
     warnings: &str,
     how: &How,
 ) -> Result<()> {
-    let (deadline_ms, restore) = (now_ms() + how.life, session.cluster()?.restore);
+    let (deadline_ms, restore) = (now_ms() + how.life, session.cluster()?.id_in_orders());
     let items = orders
         .into_iter()
         .map(|order| Signable::new(fleet.clone(), Act::Order { order, deadline_ms, restore }));
