@@ -2,8 +2,10 @@
 //!
 //! Equal frames let any part be read and verified alone, which is how a base is sent to a peer.
 
-use crate::Error;
-use crate::files::{Dir, FRAME_HEADER_BYTES, FileName, PREAMBLE_BYTES, checksum, pieces, preamble};
+use crate::files::{
+    Dir, FRAME_HEADER_BYTES, FileName, OpenFile, PREAMBLE_BYTES, checksum, pieces, preamble,
+};
+use crate::{Error, unless_damaged};
 use std::{io, ops::Range};
 
 pub const CHUNK_BYTES: u64 = 1 << 20;
@@ -52,6 +54,13 @@ pub fn write(dir: &Dir, number: u64, state: &[u8]) -> io::Result<()> {
         buffer.clear();
     }
     file.sync()
+}
+
+/// Whether `file` holds a state of another size. Damage does not make it seem so.
+pub fn is_another(file: &OpenFile, size: u64) -> Result<bool, Error> {
+    let last = size.saturating_sub(1) / CHUNK_BYTES;
+    let found = unless_damaged(file.frame(chunk_offset(last)))?;
+    Ok(found.is_some_and(|(_, end)| end != file_size(size)))
 }
 
 /// Reads a part of the state.

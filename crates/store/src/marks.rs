@@ -5,9 +5,11 @@
 //! file that it has inherited, and goes on at a number of its own. The head of that segment has the marks.
 //! A file with another mark is treated as one that cannot be opened, and so none of it is salvaged.
 
+use crate::archive::is_another_volume;
+use crate::catalog::{Catalog, Group};
 use crate::files::{Dir, FileName, OpenFile, PREAMBLE_BYTES, checksum};
 use crate::log::Sealed;
-use crate::{Error, unless_damaged};
+use crate::{Error, checkpoint, unless_damaged};
 use std::collections::BTreeMap;
 
 pub type Marks = BTreeMap<FileName, u64>;
@@ -26,18 +28,30 @@ pub fn read(file: &OpenFile) -> Result<Option<u64>, Error> {
     })
 }
 
-/// Adds the marks of those files that have none yet.
-pub fn learn(
-    dir: &Dir,
-    names: impl Iterator<Item = FileName>,
-    marks: &mut Marks,
-) -> Result<(), Error> {
-    for name in names {
-        if !marks.contains_key(&name)
-            && let Some(file) = unless_damaged(dir.open(name))?
-        {
-            marks.extend(read(&file)?.map(|mark| (name, mark)));
+/// Adds the marks of those files that have none yet. One may be a peer's already. If the catalog shows
+/// that, it gets a mark that it does not have.
+pub fn learn(dir: &Dir, catalog: &mut Catalog) -> Result<(), Error> {
+    let (dir, mut learnt) = (dir.unsuspecting(), Marks::new());
+    for group in catalog.groups.values() {
+        for name in group.files().filter(|name| !catalog.marks.contains_key(name)) {
+            if !learnt.contains_key(&name)
+                && let Some(file) = unless_damaged(dir.open(name))?
+                && let Some(mark) = read(&file)?
+            {
+                learnt.insert(name, if is_another(&file, group)? { !mark } else { mark });
+            }
         }
     }
+    catalog.marks.append(&mut learnt);
     Ok(())
+}
+
+/// A segment needs no such check, since each entry's checksum covers its group and its index.
+fn is_another(file: &OpenFile, group: &Group) -> Result<bool, Error> {
+    let mut checkpoints = group.base.iter().chain(&group.checkpoints);
+    if let Some(own) = checkpoints.find(|it| file.name == FileName::Checkpoint(it.number)) {
+        return checkpoint::is_another(file, own.size);
+    }
+    let own = group.volumes.iter().find(|it| file.name == FileName::Volume(it.number));
+    own.map_or(Ok(false), |own| is_another_volume(file, own))
 }

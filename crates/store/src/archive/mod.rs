@@ -15,7 +15,7 @@ pub use part::Part;
 pub use rebuild::{Gap, Rebuild};
 pub use run::Run;
 pub use stamps::Stamps;
-pub use volume::{Volume, append_run, close_volume, search_volume};
+pub use volume::{Volume, append_run, close_volume, is_another_volume, search_volume};
 
 use std::collections::BTreeMap;
 

@@ -70,8 +70,7 @@ impl Store {
         let leap = tail.as_ref().and_then(|tail| leap_from(tail, options.opening));
         if let Some(tail) = &mut tail {
             if leap.is_some() {
-                let files = BTreeSet::from_iter(tail.catalog.files());
-                marks::learn(&dir, files.into_iter(), &mut tail.catalog.marks)?;
+                marks::learn(&dir, &mut tail.catalog)?;
             }
             dir.expect_marks(&tail.catalog.marks);
             let mut needed = BTreeSet::from([tail.file.name]);

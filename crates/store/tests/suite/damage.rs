@@ -188,7 +188,12 @@ fn two_stores(openings: [u64; 2]) -> [SimDisk; 2] {
 }
 
 /// Gives each file of one store the bytes of the other's like one. Returns those that were believed.
-fn foreign_files_that_pass([disk, other]: [SimDisk; 2]) -> Vec<String> {
+fn foreign_files_that_pass(disks: [SimDisk; 2]) -> Vec<String> {
+    foreign_files_that_pass_at(0, disks)
+}
+
+/// With any other `opening` than 0, the start after each swap is the upgrade.
+fn foreign_files_that_pass_at(opening: u64, [disk, other]: [SimDisk; 2]) -> Vec<String> {
     let (image, peer) = (disk.snapshot(), SimDisk::new(3));
     peer.restore(&image);
     let peer = open(&peer);
@@ -196,8 +201,11 @@ fn foreign_files_that_pass([disk, other]: [SimDisk; 2]) -> Vec<String> {
         disk.restore(&image);
         disk.create(path).unwrap().write_at(0, &contents(&other, foreign)).unwrap();
         // A twin that is too long may stand for batches that the tail has lost.
-        let Some((mut store, _)) = unless_damaged(try_open(&disk)).unwrap() else { return false };
-        let is_believed = matches!(store.get(1, &stamped(1)), Ok(None));
+        let opened = Store::open(Arc::new(disk.clone()), DIR, Options { opening, ..tiny() });
+        let Some((mut store, _)) = unless_damaged(opened).unwrap() else { return false };
+        let newest = store.checkpoint_up_to(1, 14).ok().flatten();
+        let is_believed = matches!(store.get(1, &stamped(1)), Ok(None))
+            || newest.is_some_and(|it| it.bytes.starts_with(&entry(2)));
         mend(&mut store, &peer).unwrap();
         is_believed || view(&store, 1).ok() != view(&peer, 1).ok()
     };
@@ -256,8 +264,33 @@ fn a_file_of_another_store_is_damage_even_if_an_earlier_release_wrote_both() {
 #[test]
 #[should_panic(expected = "open bug B23: ")]
 fn a_file_of_another_store_is_damage_even_if_it_came_before_the_upgrade() {
-    let passed = foreign_files_that_pass(two_stores([0, 0]));
+    let passed = foreign_files_that_pass_at(1 << 24, two_stores([0, 0]));
     assert!(passed.is_empty(), "open bug B23: {passed:?} passed for the store's own");
+}
+
+#[test]
+fn an_archive_or_a_checkpoint_that_came_before_the_upgrade_is_damage_if_the_log_describes_another()
+{
+    let own: &[&[u64]] = &[&[1, 2], &[3, 4]];
+    let shorter: &[&[u64]] = &[&[3, 4]];
+    let longer: &[&[u64]] = &[&[2, 3, 4], &[3, 4]];
+    let with_other_stamps: &[&[u64]] = &[&[5, 6], &[3, 4]];
+    for foreign in [shorter, longer, with_other_stamps] {
+        let disks = [(1, own), (2, foreign)].map(|(group, runs)| {
+            let disk = SimDisk::new(group);
+            let mut store = open(&disk);
+            fill(&mut store, group, 14);
+            for (index, stamps) in (13..).zip(runs) {
+                let state = entry(group).repeat(group as usize);
+                store.checkpoint(group, index, 0, 1, state, run_of(stamps.iter().copied()));
+                store.flush().unwrap();
+            }
+            disk
+        });
+        let mut passed = foreign_files_that_pass_at(1 << 24, disks);
+        passed.retain(|path| !path.ends_with(".log"));
+        assert_eq!(passed, [""; 0], "{foreign:?}");
+    }
 }
 
 #[test]
