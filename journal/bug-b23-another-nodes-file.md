@@ -47,8 +47,26 @@ Before that first start the numbers are still close. So among low numbers, a sto
 
 **Cost.** The first start opens every file, and writes a seal. Each head grows by up to 18 bytes for each inherited file, and each opening of one reads its mark. A store that has lost its open segment's twin does all this too.
 
-**Left.** A file that was swapped before its mark was stored is taken for the store's own: 0.3.0 recorded nothing to tell it by. With too little room for twins, the marks are stored only when the open segment ends.
-`a_file_of_another_store_is_damage_even_if_it_came_before_the_upgrade` is expected to fail. A peer's file passes too if the frame with its mark is damaged as well.
+## A file that was swapped before the upgrade
+
+Its mark would be the peer's. But the catalog has each archive's size, runs and stamps, and each checkpoint's size. So the first start compares what is *intact* in the file with those.
+If they disagree, it stores a mark that the file does not have, and the file is replaced whole. A shorter archive shows by ending exactly after a run, which a cut one seldom does.
+
+**Test.** `an_archive_or_a_checkpoint_that_came_before_the_upgrade_is_damage_if_the_log_describes_another` fails without the comparison. The fixtures of `formats` show that no file of an earlier release is taken for a peer's.
+
+**Cost.** The first start reads the header of each archived run, and the last frame of each checkpoint. An archive that was cut exactly after a run is not salvaged.
+
+**Left.** `a_file_of_another_store_is_damage_even_if_it_came_before_the_upgrade` is still expected to fail, for the first two of these:
+
+| File | Why it passes |
+|---|---|
+| A checkpoint of exactly the same size | 0.3.0 recorded nothing else of its bytes |
+| A segment | Each entry's checksum covers its group and index, so an entry that the peer's lacks reads as damage. But the scrubber finds the file sound, and does not replace it. One that the peer later cut from its log would be believed |
+| An archive with the same size, number of runs and range of stamps | The catalog has no more |
+| Any, if the frame with its mark is damaged as well | It then has no mark |
+| A segment of a node that commit 1b36d3dd restored | Those share their numbers, and look like new stores, so they take no marks |
+
+With too little room for twins, the marks are stored only when the open segment ends.
 
 ## Three bugs in that fix
 

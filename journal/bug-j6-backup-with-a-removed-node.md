@@ -8,9 +8,12 @@
 
 **Fix.** A restore counts every removed node as written off: [backup-floor](backup-floor.md#removed-nodes). A fleet of five adds a node before it removes one.
 
-**A gap in the tests.** The planted bug `restore-waits-for-removed-nodes` survives them: their removed node was written off first.
+**A planted bug that was retired.** `restore-waits-for-removed-nodes` emptied the list of removed nodes, and survived. We first blamed the tests, whose removed node was written off.
+But a restore now puts each shard on the newest roster and marks that record as witnessed, so no poll asks an older one. With the list emptied by hand, a fleet came up healthy
+though a removed node had held and witnessed all its shards. The third test has that case. The list is still written and read, and decides nothing.
 
 **Tests.** The record does not say whether each was seen to fail without the fix. The tester's script passes, unchanged.
 
 - [`a_fleet_that_is_short_of_nodes_is_backed_up_and_restored`](../crates/quorate/tests/users/short_of_nodes.rs)
 - [`a_fleet_of_five_adds_a_node_before_it_removes_one`](../crates/quorate/tests/users/short_of_nodes.rs)
+- [`a_restored_fleet_waits_for_no_removed_node_that_was_still_holding_and_witnessing_its_shards`](../crates/quorate/tests/users/short_of_nodes.rs)

@@ -10,7 +10,7 @@
 The same mistake was in two more places, and tests show both. A history that goes because disks are replaced too quickly takes the same path. And a salvage or a rebuild under 0.3.0 set no hold at the upgrade.
 
 **Fix.** A leader that finds its history lost logs how far the archive is missing, and screens nothing until that entry is applied. If a reference can have been in that part, every committee is held. The index tells one loss
-from the next, so a restart, which finds the loss again, does not bring a lifted hold back. The first entry of format 4 holds the committees of a shard that was salvaged earlier, unless the retention has passed the loss.
+from the next, so a restart, which finds the loss again, does not bring a lifted hold back. The first entry of format 5 holds the committees of a shard that was salvaged earlier, unless the retention has passed the loss.
 
 The hold is now a set of committees (`state/reconciling.rs`), and only a proposal made after the loss lifts it. A salvage drops open proposals, but a lost history does not, and one that was waiting out its lock would have lifted the hold with nobody's word.
 
@@ -19,7 +19,8 @@ The hold is now a set of committees (`state/reconciling.rs`), and only a proposa
 **Tests.** In the simulator, `a_reference_that_was_approved_in_a_lost_history_is_not_approved_again` and `a_history_that_goes_with_disks_replaced_too_quickly_holds_references_each_time`.
 Among the shard's rules, `reconciling::a_salvage_under_format_3_holds_references_from_the_upgrade_on`. Each fails without its fix.
 
-**Cost.** One more command in format 4. After a lost history, each committee of the shard must rotate before it uses a new reference, even if a disk turns up later. 0.3.0 did not store where a salvage was,
+**Cost.** One more command in format 5. After a lost history, each committee of the shard must rotate before it uses a new reference, even if a disk turns up later. 0.3.0 did not store where a salvage was,
 so the upgrade holds every committee that has not rotated since the shard's last new generation, also if the salvage was under 0.2.0, which had no references.
 
-**Left as it is.** A fleet that 0.3.0 restored gets no hold at the upgrade: its operator knew of that loss, and that release's runbook has each committee check what it paid.
+**Fleets that 0.3.0 restored** never waited for the fleet committee's word, so the upgrade holds their references too, in the same way and at the same cost. A restore under format 4 did wait, and shows by
+its last generation being listed as spent. One that 0.3.0 wrote and commit 1b36d3dd first started looks the same, and gets no hold. `a_restore_under_format_3_holds_references_from_the_upgrade_on` fails without it.

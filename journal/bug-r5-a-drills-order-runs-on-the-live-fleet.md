@@ -15,6 +15,8 @@ orders of the fleets before it. Without one, an order has the signed bytes, JSON
 
 **Cost.** An order file must be made with the `cluster.toml` of the fleet that is to take it. A verifier of one's own must know the field to read a restored fleet's roster.
 
-**What is left.** A fleet that 0.3.0 restored has no id, so it and the fleet that it came from still take each other's orders. A new restore of its backup gives it one.
+**Fleets that 0.3.0 restored** have no id, and went on sharing orders with their source. Their nodes now derive one for orders alone, from the first stand-in's key, and refuse any other order.
+The refusal names the line that `cluster.toml` needs. A whole id would have turned away every client and put a running fleet on hold. Asking a node for it would let one node choose the fleet that an order is for.
+`a_fleet_that_was_restored_without_an_id_shares_no_order_with_the_one_that_it_came_from` fails without it. It costs that line, and clients of this release once the roster holds such an order.
 
 **A slip.** The new layout first kept a ledger record from being read as JSON, which `formats` showed. The stored bytes were right.

@@ -134,6 +134,11 @@ impl ClusterFile {
         self.restore.unwrap_or(self.network)
     }
 
+    /// Whether the file says that this fleet came from a backup.
+    pub fn was_restored(&self) -> bool {
+        self.id_in_orders().is_some()
+    }
+
     /// The `restore` of an order that this fleet is to take.
     pub fn id_in_orders(&self) -> Option<Hash> {
         self.restore.or(self.orders_for)

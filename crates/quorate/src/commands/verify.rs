@@ -143,13 +143,14 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         let findings = committees.get_mut(committee).expect("a certificate follows its chain");
         *findings.decisions.entry(outcome.to_string()).or_default() += 1;
     }
+    let was_restored = session.cluster()?.was_restored();
     for findings in committees.values_mut() {
         let links = &findings.chain.links;
         findings.activated_ms = links.iter().map(|link| link.activated_ms()).collect();
         let seen_live = |number| findings.first_opened_ms.get(&number).copied();
         let gaps = Vec::from_iter(findings.exports.iter().flatten().flat_map(|it| it.gaps.clone()));
         findings.signers =
-            args.at.map(|at| Signers::of(links, &gaps, at, seen_live)).transpose()?;
+            args.at.map(|at| Signers::of(links, &gaps, was_restored, at, seen_live)).transpose()?;
         findings.at = findings.signers.as_ref().map(|it| links[it.place].epoch().clone());
     }
     let only = latest.filter(|_| seen.len() == 1);

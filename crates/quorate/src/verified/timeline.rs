@@ -77,6 +77,7 @@ impl Signers {
     pub fn of(
         links: &[Arc<Link>],
         gaps: &[Gap],
+        was_restored: bool,
         when: When,
         seen_live: impl Fn(EpochNumber) -> Option<Millis>,
     ) -> Result<Self> {
@@ -86,8 +87,9 @@ impl Signers {
             links.iter().any(|it| it.activated_ms().is_some_and(|at| later.contains(&at)))
         };
         // A backup lacks the epochs that followed it. A later one within the gap settles nothing, since
-        // it may be the restored fleet's own. Only a shard that has lost its disks has a gap from 0.
-        let is_whole = |gap: &Gap| gap.from_ms == 0 && has_later_epoch(gap);
+        // it may be the restored fleet's own. Only a shard that has lost its disks has a gap from 0, and
+        // its chain is the witnesses'. But it has forgotten the gap of any restore.
+        let is_whole = |gap: &Gap| gap.from_ms == 0 && !was_restored && has_later_epoch(gap);
         let committee = links[0].epoch().committee();
         if let Some(gap) =
             losses().find(|gap| overlaps(gap, &(when.from_ms..=when.until_ms)) && !is_whole(gap))
@@ -235,7 +237,7 @@ fn a_time_that_the_shard_has_had_twice_names_no_epoch() {
             Gap { from_ms, until_ms, cause: GapCause::Restart },
             When { from_ms: at, until_ms: at },
         );
-        Signers::of(&dated, &[gap], when, |_| None).ok().map(|it| it.place)
+        Signers::of(&dated, &[gap], false, when, |_| None).ok().map(|it| it.place)
     };
     assert_eq!([150, 500, 950].map(|at| place(200, 1000, at)), [Some(0), None, Some(1)]);
     assert_eq!(place(200, 800, 500), Some(0), "that was an outage");
@@ -250,17 +252,21 @@ fn a_later_epoch_within_a_loss_does_not_show_that_none_is_missing() {
     let gap = Gap { from_ms: 200, until_ms: 1000, cause: GapCause::Loss };
     let place = |at| {
         let when = When { from_ms: at, until_ms: at };
-        Signers::of(&dated, &[gap], when, |_| None).ok().map(|it| it.place)
+        Signers::of(&dated, &[gap], false, when, |_| None).ok().map(|it| it.place)
     };
     assert_eq!([150, 500, 950, 1050].map(place), [Some(0), None, None, Some(1)]);
 }
 
 #[test]
-fn a_shard_that_has_lost_all_its_history_still_knows_its_earlier_epochs() {
+fn a_shard_that_has_lost_all_its_history_still_knows_its_earlier_epochs_unless_it_was_restored() {
     let chain = include_str!("../../tests/fixtures/v1/chain.json");
     let links = serde_json::from_str::<quorate_protocol::proof::Chain>(chain).unwrap().links;
     let dated = [(0, 100), (1, 900)].map(|(at, ms)| links[at].clone().dated(Some(ms)));
     let gap = Gap { from_ms: 0, until_ms: 1000, cause: GapCause::Loss };
-    let signers = Signers::of(&dated, &[gap], When { from_ms: 500, until_ms: 500 }, |_| None);
-    assert_eq!(signers.ok().map(|it| it.place), Some(0));
+    let when = When { from_ms: 500, until_ms: 500 };
+    let place = |was_restored| {
+        Signers::of(&dated, &[gap], was_restored, when, |_| None).ok().map(|it| it.place)
+    };
+    assert_eq!(place(false), Some(0));
+    assert_eq!(place(true), None, "that gap may hide a restore's");
 }
