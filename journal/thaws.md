@@ -2,7 +2,7 @@
 
 ## The problem
 
-Two people played the guide's bad days from the manual alone. Each paid a thief by a thaw under a time lock.
+Two testers, both models, played the guide's bad days from the manual alone. Each paid a thief by a thaw under a time lock.
 
 - The thaw was approved a second before the revocation. It executed first, and made the revocation stale.
 - The fleet restarted while the revocation waited, which cancelled it. `rotation list` then said `no proposals`, and the thaw gave no warning.
@@ -14,18 +14,31 @@ Two people played the guide's bad days from the manual alone. Each paid a thief 
 | A warning in the review | `--yes` passes it, and `key revoke` already gave one in the first case |
 | The service refuses the thaw | One stolen key could keep a committee frozen by proposing to revoke the others. It also changes the rules of rotation |
 | The command line refuses while a revocation is open | Misses the restart, and a revocation that any rival made stale |
-| **The same, and for one made during the freeze that ended without anyone deciding against it** | Chosen |
+| **The same, and for one that ended without anyone deciding against it** | Chosen |
 
-The check runs when a thaw is proposed, approved or submitted from a file. It reads the history since the freeze, which is short because no decision opens then.
-It also reads what opened in the minutes before, since the history is ordered by `submit_by_ms`.
+The check runs when a thaw is proposed, approved or submitted from a file. It reads the history since the last thaw, and refuses if part of that since the freeze is missing.
 
 A proposal by a key that is revoked is ignored, or a thief's parting shots would block every thaw. `--thaw-anyway` is for the rest: a revocation that was a mistake cannot be withdrawn once it has ended.
+
+## A freeze that names its key
+
+Under a time lock a freeze may change nothing else, and some committees cannot drop a key at all. So the freeze's epoch cannot say which key it is for.
+
+| Where to say it | Fault |
+|---|---|
+| A second proposal, which would revoke the key | Two writes, of which either can fail, wait or be lost alone. It must be valid, so none exists for an only voter. [P5](bug-p5-a-thaw-passes-a-bare-freeze.md) has the ways in which it broke |
+| A list of accused keys in the epoch | Clients of 0.3.0 could no longer read the committee, and every verifier would need a new rule for what does not wait. A frozen committee could not add to it at once, or a majority could keep making a recovery stale. So the history must still be read |
+| A new field of the proposal | The same for old clients, since a chain holds its proposals |
+| **The proposal's nonce** | The service does not enforce it, as with every option above |
+
+The nonce is signed, approvals bind it through the id, and the chain keeps it past the retention and through a restore. The freeze and its accusation are one request, so neither exists without the other.
+Eight bytes of a key's hash are enough: a collision can only bar a thaw.
 
 ## What is left
 
 - A thaw that was approved before anyone proposed the revocation still executes. `key revoke` names it and exits with 10, and the members must veto it.
-- A revocation that was proposed long before the freeze, and was made stale by it, is not seen. Nor is one that a restore lost.
-- The libraries and release 0.3.0 do not check.
+- A revocation that never executed is not seen if the retention or a restore dropped it, and the gap ended before the freeze began.
+- The libraries and release 0.3.0 do not check, and the console does not show an accusation.
 
 ## The pin
 

@@ -2,6 +2,7 @@
 
 use super::thaw::Thaw;
 use super::{Ballot, List, Target, Wait, missing_from_list, none_missing, print_done, succeeded};
+use crate::accusation;
 use crate::describe::{self, fields, holder, moment, past_holder, short};
 use crate::edits::{self, Edits};
 use crate::exit::{failure, unverified, usage};
@@ -60,8 +61,8 @@ pub struct Propose {
     /// How long it stays open [default: 3d, or as long as the epoch allows]
     #[arg(long, value_name = "DURATION", value_parser = edits::millis)]
     life: Option<Millis>,
-    /// Also vote for it; proposing is not a vote
-    #[arg(long, conflicts_with = "out")]
+    /// Also vote for it; proposing is not a vote. With --out, so does whoever signs the file
+    #[arg(long)]
     approve: bool,
     #[command(flatten)]
     thaw: Thaw,
@@ -176,9 +177,14 @@ async fn propose(session: &Session, args: &Propose) -> Result<()> {
     let next = Arc::new(view.epoch.successor(config).map_err(usage)?);
     let warnings = lingering_votes(session, &view.epoch, &next).await?;
     let terms = args.offline.terms(session, &view, args.life, USUAL_LIFE_MS).await?;
+    let by_file = args.approve && args.offline.out.is_some();
     let item = Signable::new(view.epoch, Act::Propose { terms, next });
+    let item = Signable { approve: by_file, ..item };
     args.thaw.check(session, &item).await?;
-    print_done(session, session.start(item, &warnings, args.approve, &args.offline).await?)
+    print_done(
+        session,
+        session.start(item, &warnings, args.approve && !by_file, &args.offline).await?,
+    )
 }
 
 async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
@@ -280,6 +286,7 @@ fn show(view: &ProposalView, parent: &Epoch) -> String {
         ("proposer", format!("{}, {}", name(&body.proposer), body.proposer)),
         ("votes", describe::votes(&view.votes, name)),
     ];
+    facts.extend(accusation::fact(&body.terms, parent));
     if view.outcome == Outcome::Open && !view.is_waiting() {
         let label = |(own, key): (Name, &PublicKey)| match parent.holds(key) {
             true => name(key),

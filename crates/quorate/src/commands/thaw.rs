@@ -3,15 +3,21 @@
 
 use super::audit::listing;
 use super::rotation::USUAL_LIFE_MS;
+use crate::accusation;
 use crate::describe::{self, holder, list, short};
 use crate::exit::usage;
 use crate::session::Session;
 use crate::signing::{Act, Signable};
+use crate::terminal;
 use crate::verified::timeline::bounds;
 use anyhow::Result;
-use quorate_protocol::Choice;
-use quorate_protocol::reply::{Cast, Outcome, ProposalView};
-use std::collections::BTreeMap;
+use quorate_crypto::PublicKey;
+use quorate_protocol::reply::{Cast, Gap, Outcome, ProposalView};
+use quorate_protocol::{Choice, Link, Millis, Name, Proposal};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+const REVOKES: &str = "would revoke";
 
 #[derive(clap::Args, Default)]
 pub struct Thaw {
@@ -39,53 +45,103 @@ impl Thaw {
             // It has run or is stale, and the service says which.
             return Ok(());
         }
-        let freeze = chain.links.iter().rev().take_while(|it| it.epoch().config().frozen).last();
-        let frozen_ms = freeze.map_or(0, |link| *bounds(link).start());
-        // Other rotations may have come between a revocation and the freeze that it asked for.
-        let since_ms =
-            listing::start_of_proposals(&chain.links, frozen_ms.saturating_sub(USUAL_LIFE_MS));
-        let mut proposals = BTreeMap::new();
+        let (links, _progress) =
+            (&chain.links[..], terminal::progress("reading the history", None));
+        let (thawed_ms, frozen_ms) = last_thaw_and_freeze(links);
+        // That thaw may itself have outrun a revocation, so the days before the freeze count in any case.
+        let from_ms = thawed_ms.min(frozen_ms.saturating_sub(USUAL_LIFE_MS));
+        let (mut proposals, mut gaps) = (BTreeMap::new(), Vec::new());
         let mut note = |views: Vec<ProposalView>| {
             proposals.extend(views.into_iter().map(|view| (view.id, view)));
         };
         // In this order, one that ends meanwhile is seen at least once.
         note(client.proposals_of(committee, false).await?);
-        listing::read(client, committee, since_ms, |page| {
+        listing::read(client, committee, listing::start_of_proposals(links, from_ms), |page| {
             note(page.proposals);
+            gaps.extend(page.gaps);
             anyhow::Ok(())
         })
         .await?;
 
-        let unfinished = |view: &ProposalView| {
-            let body = &view.proposal.body;
-            // A stolen key may have the weight to end its own revocation.
-            let has_opposed =
-                |it: &Cast| it.choice != Choice::Approve && body.next.has_revoked(&it.key);
-            // `key revoke` withdraws such a one before its freeze, and leaves it for this check to find.
-            let is_intent = view.outcome == Outcome::Withdrawn
-                && body.next.config().frozen
-                && freeze.is_some_and(|it| body.next.number() <= it.epoch().number());
-            let is_dismissed = next.has_revoked(&body.proposer)
-                || matches!(view.outcome, Outcome::Rejected | Outcome::Vetoed | Outcome::Withdrawn)
-                    && !is_intent
-                    && !view.votes.iter().any(has_opposed);
-            let keys = body.next.config().revoked.iter().filter(|key| !next.has_revoked(key));
+        let seated = BTreeSet::from_iter(links.iter().flat_map(|it| it.epoch().keys()));
+        let bar = |body: &Proposal,
+                   verb: &str,
+                   keys: Vec<&PublicKey>,
+                   view: Option<&ProposalView>| {
+            let keys = keys.into_iter().filter(|key| !next.has_revoked(key));
             let keys = Vec::from_iter(keys.map(|key| holder(key, [&*item.epoch])));
-            let advice = match view.outcome {
-                Outcome::Open => format!("`quorate rotation wait {committee} {}`", short(view.id)),
-                _ => "`quorate key revoke` again".into(),
+            let id = short(body.id());
+            let advice = match view.filter(|it| it.outcome == Outcome::Open && verb == REVOKES) {
+                Some(_) => format!("`quorate rotation wait {committee} {id}`"),
+                None => "`quorate key revoke` again".into(),
             };
-            (!is_dismissed && !keys.is_empty()).then(|| {
-                let (id, keys, standing) = (short(view.id), list(keys), describe::standing(view));
-                format!("  proposal {id} would revoke {keys}. It is {standing}. Run {advice}.\n")
+            let standing = view.map_or("executed".into(), describe::standing);
+            (!keys.is_empty()).then(|| {
+                format!("  proposal {id} {verb} {}. It is {standing}. Run {advice}.\n", list(keys))
             })
         };
-        match proposals.values().filter_map(unfinished).collect::<String>() {
+        let accused = |body: &Proposal| {
+            Vec::from_iter(seated.iter().copied().filter(|it| accusation::names(&body.terms, it)))
+        };
+        let mut bars = String::new();
+        // The chain outlasts the history. What has executed counts whoever proposed it.
+        for link in links.iter().filter(|it| *bounds(it).end() >= from_ms) {
+            if let Link::Rotation { proposal, .. } = &**link {
+                proposals.remove(&proposal.body.id());
+                bars.extend(bar(&proposal.body, "accuses", accused(&proposal.body), None));
+            }
+        }
+        for view in proposals.values().filter(|it| !next.has_revoked(&it.proposal.body.proposer)) {
+            let body = &view.proposal.body;
+            // A vote against a freeze says nothing of the key, so no outcome ends an accusation.
+            bars.extend(bar(body, "accuses", accused(body), Some(view)));
+            let parent =
+                links.iter().map(|it| it.epoch()).find(|it| it.hash() == body.next.parent());
+            if !is_dismissed(view, parent.is_some_and(|it| !it.config().frozen)) {
+                // Once the list is full, a key is revoked by leaving.
+                let keys =
+                    parent.iter().flat_map(|it| it.keys()).chain(&body.next.config().revoked);
+                let revoked = BTreeSet::from_iter(keys.filter(|it| body.next.has_revoked(it)));
+                bars.extend(bar(body, REVOKES, Vec::from_iter(revoked), Some(view)));
+            }
+        }
+        // The fleet committee pays nothing, and thaws in the course of a restore.
+        let hides = |it: &&Gap| {
+            describe::is_certain(it) && it.until_ms >= frozen_ms && committee != Name::fleet()
+        };
+        bars.extend(gaps.iter().find(hides).map(|gap| {
+            format!("  a revocation may be missing from the history: {}.\n", describe::gap(gap))
+        }));
+        match bars {
             none if none.is_empty() => Ok(()),
             some => Err(usage(format!(
-                "a thaw of {committee} now would pay what a key signed that is NOT YET REVOKED:\n\
+                "a thaw of {committee} now could pay what a key signed that is NOT YET REVOKED:\n\
                  {some}If no such key was stolen, pass --thaw-anyway"
             ))),
         }
+    }
+}
+
+/// The times of both, in a chain that ends frozen. The founding counts as a thaw.
+fn last_thaw_and_freeze(links: &[Arc<Link>]) -> (Millis, Millis) {
+    let is_frozen = |link: &Arc<Link>| link.epoch().config().frozen;
+    let mut spells = links.chunk_by(|a, b| is_frozen(a) == is_frozen(b)).rev();
+    let mut began = || spells.next().map_or(0, |spell| *bounds(&spell[0]).start());
+    let frozen_ms = began();
+    (began(), frozen_ms)
+}
+
+/// Whether the committee has decided against a revocation.
+fn is_dismissed(view: &ProposalView, was_unfrozen: bool) -> bool {
+    let next = &view.proposal.body.next;
+    // A stolen key may have the weight to end its own revocation.
+    let has_opposed = |it: &Cast| it.choice != Choice::Approve && next.has_revoked(&it.key);
+    match view.outcome {
+        // It may only have made way for another freeze.
+        Outcome::Withdrawn if was_unfrozen && next.config().frozen => false,
+        Outcome::Rejected | Outcome::Vetoed | Outcome::Withdrawn => {
+            !view.votes.iter().any(has_opposed)
+        }
+        _ => false,
     }
 }

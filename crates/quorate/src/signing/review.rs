@@ -2,6 +2,7 @@
 //! from what has happened since a decision or proposal opened.
 
 use super::{Act, Signable};
+use crate::accusation;
 use crate::describe::{self, fields, holder, list, moment, numbered, past_holder, verb};
 use crate::terminal::{escape, indent, table};
 use quorate_protocol::fleet::{Node, Order};
@@ -37,6 +38,7 @@ fn title_and_details(item: &Signable) -> (String, String) {
         }
         Act::Propose { terms, next } => {
             facts.push(("new hash", next.hash().to_string()));
+            facts.extend(accusation::fact(terms, epoch));
             facts.extend(times(terms));
             let also = if item.approve { " and APPROVE" } else { "" };
             let title = format!("PROPOSE{also} epoch {} of {committee}", next.number());
@@ -69,6 +71,7 @@ fn title_and_details(item: &Signable) -> (String, String) {
                 ("new hash", next.hash().to_string()),
                 ("proposer", format!("{}, {proposer}", holder(proposer, item.epochs()))),
             ]);
+            facts.extend(accusation::fact(&proposal.body.terms, epoch));
             let succession = Succession::of(epoch, &proposal.body);
             let deadline = moment(proposal.body.terms.deadline_ms);
             facts.push(match (succession.delay_ms(), item.approved_ms) {

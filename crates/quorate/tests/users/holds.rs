@@ -2,7 +2,8 @@
 
 use crate::desk::{Desk, ONE_NODE, treasury};
 use quorate_client::{Approvals, Client, ClusterFile, Options, Owing, Turn};
-use quorate_protocol::stream::Selection;
+use quorate_crypto::{Hash, SecretKey};
+use quorate_protocol::{MAX_REVOKED, stream::Selection};
 use serde_json::Value;
 
 const HONEST: &str = "-k alice.key -k bob.key";
@@ -168,8 +169,9 @@ fn a_thaw_is_refused_if_a_revocations_freeze_was_approved_from_the_inbox() {
     let open = desk.json("quorate rotation list treasury")["proposals"].take();
     let [only] = &open.as_array().unwrap()[..] else { panic!("more than the freeze is open") };
     let freeze = &only["id"];
-    desk.exits(0, &format!("quorate rotation approve treasury {freeze} -p bob --yes"), "executed");
-    desk.exits(2, THAW, "would revoke carol. It is withdrawn");
+    let approve = format!("quorate rotation approve treasury {freeze} -p bob --yes");
+    assert!(desk.exits(0, &approve, "executed").contains("carol's key, so a thaw is refused"));
+    desk.exits(2, THAW, "accuses carol. It is executed");
     desk.ok(&format!("{THAW} --revoke carol.pub"));
 }
 
@@ -181,7 +183,7 @@ fn what_bars_a_thaw_does_not_take_the_freezes_place_on_a_low_disk() {
     desk.ok("sed -i '1i disk_reserve_mib = 4000000000' net/nodes/0/node.toml");
     desk.ok("quorate cluster up --dir net");
     desk.json("quorate rotation propose treasury --drill");
-    // It must not wait for the refusals of the other proposal to end, or it would never return.
+    // The member has one place left. A second proposal would be refused until the timeout.
     desk.ok(&format!(
         "timeout 120 quorate key revoke carol.pub --freeze {HONEST} --yes --timeout 1h"
     ));
@@ -193,7 +195,7 @@ fn what_bars_a_thaw_does_not_take_the_freezes_place_on_a_low_disk() {
 fn a_thaw_is_refused_however_a_revocations_freeze_came_about() {
     let revoke = "quorate key revoke carol.pub";
     let stories: [&dyn Fn(&Desk); 3] = [
-        // The stolen key approves its own removal just before that is withdrawn.
+        // A removal with a freeze, which the stolen key approves just before it is withdrawn.
         &|desk| {
             let id = desk.id("quorate rotation propose treasury --revoke carol.pub --freeze");
             desk.json(&format!("quorate rotation approve treasury {id} -k carol.key"));
@@ -220,7 +222,7 @@ fn a_thaw_is_refused_however_a_revocations_freeze_came_about() {
         rotate(&desk, "--rotation-delay 1s");
         story(&desk);
         rotate(&desk, "--freeze");
-        desk.exits(2, THAW, "would revoke carol");
+        desk.exits(2, THAW, " carol. It is ");
     }
 }
 
@@ -231,8 +233,83 @@ fn a_thaw_is_refused_if_a_revocation_could_not_drop_its_key() {
         rotate(&desk, &format!("{before} -k carol.key"));
         let revoke = format!("quorate key revoke carol.pub --freeze {HONEST} -k carol.key --yes");
         desk.exits(code, &revoke, "the key stays");
-        desk.exits(2, THAW, "would revoke carol");
+        desk.exits(2, THAW, "accuses carol");
     }
+}
+
+#[test]
+fn a_thaw_is_refused_if_the_stolen_key_is_the_only_voter() {
+    for (code, before) in [(10, "--drill"), (2, "--freeze --routine")] {
+        let desk = treasury(ONE_NODE);
+        rotate(&desk, &format!("--remove bob --remove carol --threshold 1 {before}"));
+        desk.exits(code, "quorate key revoke alice.pub --freeze --yes", "the key stays");
+        desk.exits(2, THAW, "accuses alice");
+        desk.json("quorate key replace alice.pub dana.pub --revoke -k alice.key -k dana.key");
+        desk.json("quorate rotation propose treasury --unfreeze --approve -p dana");
+    }
+}
+
+/// As after a first run that could propose no more than the freeze, or after a member's own.
+#[test]
+fn a_revocation_bars_the_thaw_of_a_bare_freeze_that_was_proposed_before() {
+    let all = format!("{HONEST} -k carol.key");
+    for (change, revokers) in [
+        ("--rotation-delay 1h", "-k alice.key"),
+        ("--rotation-delay 1h", HONEST),
+        ("--threshold 3", HONEST),
+        ("--threshold 3", &all),
+    ] {
+        let desk = treasury(ONE_NODE);
+        rotate(&desk, &format!("{change} -k carol.key"));
+        let freeze = desk.id("quorate rotation propose treasury --freeze --approve");
+        desk.run(&format!("quorate key revoke carol.pub --freeze {revokers} --yes"));
+        desk.run(&format!("quorate rotation approve treasury {freeze} {all} --yes"));
+        desk.exits(0, "quorate committee show treasury", "FROZEN");
+        desk.exits(2, THAW, "NOT YET REVOKED");
+    }
+}
+
+#[cfg(feature = "outside-tools")]
+#[test]
+fn a_thaw_is_refused_if_the_freeze_came_days_and_a_rotation_after_the_revocation() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate key revoke carol.pub --freeze");
+    // The first rotation is a day later, so that the history is not read from the genesis by chance.
+    let library = desk.ok("faketime -m -f +0 printenv LD_PRELOAD");
+    let library = format!("LD_PRELOAD='{}' FAKETIME_DONT_FAKE_MONOTONIC=1", library.trim());
+    let days = ["1", "9"].map(|it| format!("{library} FAKETIME=+{it}d"));
+    for (clock, change) in days.iter().zip(["--drill", "--freeze"]) {
+        desk.ok("quorate cluster down --dir net");
+        desk.ok(&format!("{clock} quorate cluster up --dir net"));
+        desk.json(&format!(
+            "{clock} quorate rotation propose treasury {change} --approve {HONEST}"
+        ));
+    }
+    desk.exits(2, &format!("{} {THAW}", days[1]), "would revoke carol");
+}
+
+#[test]
+fn a_thaw_is_refused_if_a_restore_may_have_lost_a_revocation() {
+    let desk = locked();
+    desk.json("quorate fleet backup --out backup");
+    desk.json(&format!("quorate key revoke carol.pub {HONEST}"));
+    let _stopper = crate::restores::lose_and_restore(&desk);
+    crate::backup::close_proving(&desk, "restored");
+    let thaw = format!("{THAW} {}", crate::backup::RESTORED);
+    desk.exits(2, &thaw, "a revocation may be missing");
+    desk.ok(&format!("{thaw} --thaw-anyway"));
+}
+
+#[test]
+fn a_thaw_is_refused_although_the_list_of_revoked_keys_is_full() {
+    let desk = treasury(ONE_NODE);
+    let key = |nth: usize| SecretKey::from_seed(Hash::of(&nth.to_le_bytes()).0).public_key();
+    let strangers: String = (0..MAX_REVOKED).map(|it| format!("--revoke {} ", key(it))).collect();
+    rotate(&desk, &format!("{strangers} --freeze"));
+    desk.json("quorate key revoke carol.pub");
+    desk.exits(2, THAW, "would revoke carol. It is open");
+    desk.json("quorate key revoke carol.pub -p bob");
+    desk.ok(THAW);
 }
 
 #[test]

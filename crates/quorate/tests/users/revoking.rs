@@ -221,7 +221,7 @@ fn a_thaw_is_refused_after_a_file_that_could_only_freeze() {
     desk.ok("quorate key revoke carol.pub --freeze --out revoke.json");
     desk.ok("quorate sign revoke.json -p alice -y && quorate sign revoke.json -p bob -y");
     desk.ok("quorate submit revoke.json");
-    desk.exits(2, THAW, "would revoke carol. It is stale");
+    desk.exits(2, THAW, "accuses carol. It is executed");
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! approvals, and take them away. A proposal by the old key therefore never stands in for our own.
 
 use super::each;
+use crate::accusation;
 use crate::commands::{all_reached, rotation::USUAL_LIFE_MS};
 use crate::describe::{self, count};
 use crate::edits::Edits;
@@ -47,9 +48,6 @@ pub struct Plan {
     pub skipped: String,
     /// That epoch only freezes, and the key is to be removed from it.
     pub removal_follows: bool,
-    /// A removal that nobody is asked to approve, where the committee is frozen and the key stays for now.
-    /// Nobody may be there to propose the real one. A thaw finds this one, and is refused.
-    pub intent: Option<Signable>,
     /// Why the key cannot be retired here.
     pub obstacle: Option<anyhow::Error>,
     pub rejections: Vec<Signable>,
@@ -66,7 +64,6 @@ impl Planner<'_> {
             votes: Vec::new(),
             skipped: "it no longer holds the old key".into(),
             removal_follows: false,
-            intent: None,
             obstacle: None,
             rejections: Vec::new(),
             lingering: Vec::new(),
@@ -91,38 +88,44 @@ impl Planner<'_> {
         }
         if let Some(next) = self.choose_next(&mut plan) {
             self.add_votes(&mut plan, &view, Arc::new(next), &pending.proposals).await?;
-        }
-        if let Some(next) = self.intended(&plan, &pending.proposals) {
-            let terms = self.offline.terms(self.session, &view, self.life, USUAL_LIFE_MS).await?;
-            let act = Act::Propose { terms, next: next.into() };
-            plan.intent = Some(Signable::new(live.clone(), act));
+        } else if self.goal.revoke && live.config().frozen {
+            plan.votes.extend(self.bare_accusation(&view, &pending.proposals).await?);
         }
         Ok(plan)
     }
 
-    /// The epoch of [`Plan::intent`], if one is needed. Its thresholds go down only as far as they must.
-    fn intended(&self, plan: &Plan, pending: &[ProposalView]) -> Option<Epoch> {
-        let (live, is_voter) = (&*plan.live, |key: &PublicKey| plan.live.weight_of(key) > 0);
-        let is_frozen = live.config().frozen || !plan.votes.is_empty();
-        let stays = plan.removal_follows || plan.obstacle.is_some();
-        let names_it = |view: &ProposalView| {
-            let body = &view.proposal.body;
-            body.proposer != self.old && body.next.config().frozen && self.is_done(&body.next)
-        };
-        let may_propose = self.keys.as_ref().is_none_or(|keys| keys.iter().any(is_voter));
-        if !(self.goal.revoke && is_frozen && stays && may_propose) || pending.iter().any(names_it)
-        {
-            return None;
+    /// For a frozen committee that cannot drop the key. It changes nothing, and is there for a thaw to find.
+    async fn bare_accusation(
+        &self,
+        view: &CommitteeView,
+        pending: &[ProposalView],
+    ) -> Result<Option<Signable>> {
+        let is_ours = |key: &PublicKey| self.keys.iter().flatten().any(|own| own == key);
+        let is_made =
+            pending.iter().any(|it| is_ours(&it.proposal.body.proposer) && self.accuses(it));
+        let may_propose = self.keys.is_none()
+            || view.epoch.members().iter().any(|it| it.weight > 0 && is_ours(&it.key));
+        match only_frozen(&view.epoch).filter(|_| may_propose && !is_made) {
+            Some(next) => self.proposal(view, next.into()).await.map(Some),
+            None => Ok(None),
         }
-        let remove = Vec::from_iter(live.name_of(&self.old));
-        let mut config =
-            Edits { freeze: true, remove, ..Edits::default() }.apply(live.config()).ok()?;
-        config.revoke(self.old);
-        let left = config.total_weight();
-        config.threshold = config.threshold.min(left);
-        config.rotation_threshold = config.rotation_threshold.min(left);
-        config.safeguards.iter_mut().for_each(|it| it.veto_threshold = it.veto_threshold.min(left));
-        live.successor(config).ok()
+    }
+
+    async fn proposal(&self, view: &CommitteeView, next: Arc<Epoch>) -> Result<Signable> {
+        let mut terms = self.offline.terms(self.session, view, self.life, USUAL_LIFE_MS).await?;
+        if self.must_accuse(&next) {
+            terms.nonce = accusation::nonce(&self.old);
+        }
+        Ok(Signable::new(view.epoch.clone(), Act::Propose { terms, next }))
+    }
+
+    /// Whether a proposal of `next` would not say by itself that the key is stolen.
+    fn must_accuse(&self, next: &Epoch) -> bool {
+        self.goal.revoke && !self.is_done(next)
+    }
+
+    pub fn accuses(&self, view: &ProposalView) -> bool {
+        accusation::names(&view.proposal.body.terms, &self.old)
     }
 
     /// Whether nothing is left to do in a committee that has reached `epoch`.
@@ -221,10 +224,10 @@ impl Planner<'_> {
         let candidates = by_old_key.into_iter().chain(firm.iter().copied());
         plan.votes = candidates.filter(unvoted).map(approve).collect();
         let mut voters = keys.iter().filter(|key| live.weight_of(key) > 0);
-        if firm.is_empty() && voters.any(|key| *key != self.old || by_old_key.is_none()) {
-            let terms = self.offline.terms(self.session, view, self.life, USUAL_LIFE_MS).await?;
-            let propose = Signable::new(live.clone(), Act::Propose { terms, next });
-            plan.votes.push(Signable { approve: true, ..propose });
+        // A bare freeze is worth approving, and does not stand in for one that accuses the key.
+        let is_proposed = firm.iter().any(|it| !self.must_accuse(&next) || self.accuses(it));
+        if !is_proposed && voters.any(|key| *key != self.old || by_old_key.is_none()) {
+            plan.votes.push(Signable { approve: true, ..self.proposal(view, next).await? });
         } else if firm.is_empty() && by_old_key.is_some() {
             plan.warnings += &format!(
                 "WARNING: in {committee} only the old key has proposed this, and it can withdraw. Run this again after another voter has.\n"
@@ -325,14 +328,14 @@ impl Plan {
     /// What signing would do, on one line.
     pub fn summary(&self) -> String {
         let mut steps = Vec::new();
-        if let Some(next) = self.intent.as_ref().and_then(Signable::next) {
-            let change = describe::change_summary(self.live.config(), next.config());
-            steps.push(format!("to bar a thaw, propose without approving: {change}"));
-        }
         if let Some(last) = self.votes.last()
             && let Some(next) = last.next()
         {
-            let verb = if last.approve { "propose and approve" } else { "approve" };
+            let verb = match last.act {
+                Act::Propose { .. } if last.approve => "propose and approve",
+                Act::Propose { .. } => "to bar a thaw, propose without approving",
+                _ => "approve",
+            };
             let change = describe::change_summary(self.live.config(), next.config());
             steps.push(format!("{verb}: {change}"));
             let delay_ms = Succession::by_vote(&self.live, next).delay_ms();

@@ -12,18 +12,13 @@ use crate::exit::{self, Stop, usage};
 use crate::session::Session;
 use crate::signing::{Act, Done, Offline, Signable};
 use crate::{edits, terminal};
-use anyhow::{Result, bail, ensure};
-use futures_util::future::{self, OptionFuture};
-use futures_util::{StreamExt, stream};
+use anyhow::{Result, ensure};
+use futures_util::{StreamExt, future, stream};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Choice, Millis, Name, Reply};
+use quorate_protocol::{Millis, Name, Reply};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{pin::pin, time::Duration};
-
-/// How long a freeze waits for the proposal that bars its thaw.
-const HEAD_START: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Replace {
@@ -134,10 +129,8 @@ async fn run(
     let plans = each("checking committees", &names, |name| planner.plan(*name)).await;
     let signing = review(&planner, &plans.iter().flatten().collect::<Vec<_>>(), &opposed);
     if let Some(path) = &offline.out {
-        let items = plans
-            .iter()
-            .flatten()
-            .flat_map(|plan| plan.intent.iter().chain(&plan.votes).chain(&plan.rejections));
+        let items =
+            plans.iter().flatten().flat_map(|plan| plan.votes.iter().chain(&plan.rejections));
         let items = opposed.iter().flat_map(Admission::signables).chain(items.cloned());
         match items.collect::<Vec<_>>().as_slice() {
             [] => session.print(&json!({"items": 0}), || "there is nothing to sign".into())?,
@@ -283,8 +276,7 @@ fn review(planner: &Planner<'_>, plans: &[&Plan], opposed: &[Admission]) -> usiz
             plan.summary(),
         ]
     };
-    let is_idle =
-        |plan: &Plan| plan.intent.is_none() && plan.votes.is_empty() && plan.rejections.is_empty();
+    let is_idle = |plan: &Plan| plan.votes.is_empty() && plan.rejections.is_empty();
     let rows = plans.iter().filter(|plan| !is_idle(plan)).map(row);
     let rows: Vec<_> = rows.chain(opposed.iter().map(Admission::row)).collect();
     let warnings: String = plans.iter().map(|plan| &*plan.warnings).collect();
@@ -312,45 +304,24 @@ async fn carry_out(planner: &Planner<'_>, plan: Plan) -> Report {
 }
 
 async fn rotate(planner: &Planner<'_>, plan: &Plan) -> Option<Result<Done>> {
-    // A member may have only one place left, so the freeze is proposed first.
-    let own = plan.votes.last().filter(|it| it.approve && plan.intent.is_some());
-    let proposed = OptionFuture::from(own.map(|it| propose(planner, it.clone()))).await;
-    // It should come before the freeze executes, and must neither stop that nor hold it up for long.
-    let mut intent =
-        pin!(OptionFuture::from(plan.intent.clone().map(|it| sign_and_submit(planner, it))));
-    let rotation = vote(planner, &plan.votes, proposed);
-    let (intent, mut rotation) = match tokio::time::timeout(HEAD_START, &mut intent).await {
-        Ok(intent) => (intent, rotation.await),
-        Err(_) => future::join(intent, rotation).await,
+    let mut rotation = vote(planner, &plan.votes).await;
+    let accuses = |done: &Done| matches!(&done.reply, Reply::Proposal(it) if planner.accuses(it));
+    let has_sequel =
+        |done: &Done| plan.removal_follows || plan.obstacle.is_some() && !accuses(done);
+    let Some(Ok(freeze)) =
+        rotation.take_if(|it| is_executed(it) && it.as_ref().is_ok_and(has_sequel))
+    else {
+        return rotation;
     };
-    if let (Some(Ok(intent)), Some(false)) = (&intent, rotation.as_ref().map(is_executed)) {
-        // A member who took it for the freeze would hold that up. A thaw finds it all the same.
-        _ = withdraw(planner, intent).await;
-    }
-    let mut unbarred = intent.and_then(Result::err).map(|why| why.context("nothing bars a thaw"));
-    // The removal names the frozen epoch, so nobody could propose it before.
-    if let Some(Ok(freeze)) = rotation.take_if(|it| plan.removal_follows && is_executed(it)) {
-        let next = planner.plan(plan.live.committee()).await;
-        let removal = match next {
-            Ok(next) => vote(planner, &next.votes, None).await,
-            Err(why) => Some(Err(why)),
-        };
-        unbarred.take_if(|_| matches!(removal, Some(Ok(_))));
-        rotation = Some(Ok(match removal {
-            Some(Ok(removal)) => removal,
-            failed => Done { setback: failed.and_then(Result::err), ..freeze },
-        }));
-    }
-    match (rotation, unbarred) {
-        (Some(Ok(done)), why) => Some(Ok(Done { setback: done.setback.or(why), ..done })),
-        (rotation, why) => rotation.or(why.map(Err)),
-    }
-}
-
-async fn withdraw(planner: &Planner<'_>, own: &Done) -> Result<Done> {
-    let Reply::Proposal(view) = &own.reply else { bail!("the answer is of the wrong kind") };
-    sign_and_submit(planner, Signable::vote_on(own.item.epoch.clone(), view, Choice::Withdraw))
-        .await
+    // It names the frozen epoch, so nobody could propose it before.
+    let sequel = match planner.plan(plan.live.committee()).await {
+        Ok(next) => vote(planner, &next.votes).await,
+        Err(why) => Some(Err(why)),
+    };
+    Some(Ok(match sequel {
+        Some(Ok(sequel)) => sequel,
+        failed => Done { setback: failed.and_then(Result::err), ..freeze },
+    }))
 }
 
 fn is_executed(result: &Result<Done>) -> bool {
@@ -358,19 +329,10 @@ fn is_executed(result: &Result<Done>) -> bool {
 }
 
 /// The result of the proposal that passed, or else of the last that took a signature of ours.
-/// Our own among them may have been `proposed` already.
-async fn vote(
-    planner: &Planner<'_>,
-    items: &[Signable],
-    mut proposed: Option<Result<Done>>,
-) -> Option<Result<Done>> {
+async fn vote(planner: &Planner<'_>, items: &[Signable]) -> Option<Result<Done>> {
     let mut result: Option<Result<Done>> = None;
     for item in items {
-        let latest = match proposed.take_if(|_| item.approve) {
-            Some(Ok(own)) => Ok(planner.session.approve_own(own).await),
-            Some(failed) => failed,
-            None => sign_and_submit(planner, item.clone()).await,
-        };
+        let latest = sign_and_submit(planner, item.clone()).await;
         result = Some(match (result, latest) {
             (_, done) if is_executed(&done) => return Some(done),
             (_, Ok(done)) if done.is_waiting() => return Some(Ok(done)),
@@ -388,18 +350,13 @@ async fn sign_and_submit(planner: &Planner<'_>, mut item: Signable) -> Result<Do
         session.sign_confirmed(&mut item)?;
         return session.submit_one(&item).await;
     }
-    let proposed = propose(planner, item).await?;
-    Ok(if proposed.item.approve { session.approve_own(proposed).await } else { proposed })
-}
-
-async fn propose(planner: &Planner<'_>, mut item: Signable) -> Result<Done> {
-    let session = planner.session;
     let voters = session.signers()?.iter().filter(|it| item.epoch.weight_of(&it.public_key()) > 0);
     if let Some(proposer) = voters.min_by_key(|signer| signer.public_key() == planner.old) {
         session.shorten_window(&mut item).await?;
         item.sign(proposer.as_ref())?;
     }
-    session.submit_one(&item).await
+    let proposed = session.submit_one(&item).await?;
+    Ok(if item.approve { session.approve_own(proposed).await } else { proposed })
 }
 
 fn failed(committee: Name, why: &anyhow::Error) -> String {
@@ -424,7 +381,11 @@ impl Report {
 
     /// Nothing if there was nothing to do.
     fn code(&self) -> Option<u8> {
-        let codes = self.results().map(|it| it.as_ref().map_or_else(exit::code, Done::code));
+        let code = |it: &Result<Done>| it.as_ref().map_or_else(exit::code, Done::code);
+        // A bare accusation changes nothing, so it is no part of a success.
+        let only_accuses = self.plan.obstacle.is_some() && self.plan.live.config().frozen;
+        let rotation = self.rotation.iter().map(code).filter(|it| *it != 0 || !only_accuses);
+        let codes = rotation.chain(self.rejections.iter().map(code));
         let codes: Vec<_> = codes.chain(self.plan.obstacle.as_ref().map(exit::code)).collect();
         (!codes.is_empty()).then(|| exit::overall(codes))
     }
