@@ -6,10 +6,13 @@
 
 **Cause.** Whatever the feed gives was stored as not started, though after a loss it can come a second time.
 
-**Fix.** At a loss the executor stores the shard's time as it had last read it. Whatever opened by then may have started.
+**Fix.** The executor records its last 65,536 payments, and passes over one that the feed gives again. For the rest, it stores the shard's time at a loss, as it had last read it.
+Whatever opened by then may have started, and `executor status` and `skip` say so.
 
-**Test.** `executor::state::a_skip_warns_of_a_payment_that_a_restore_has_brought_again` failed without the fix.
+A record of every payment was not chosen: each command reads and checks the whole state, which at 1,000 payments a second would gain 86 million rows a day.
 
-**Cost.** The warning also comes for an unpaid decision that is as old.
+**Test.** `executor::state::a_payment_that_a_restore_has_brought_again_is_neither_held_nor_repeated` and `a_skip_warns_of_a_payment_that_a_restore_has_brought_again` failed without their fixes.
 
-**Left.** Such an approval is still listed as held. The executor keeps no record of what it has paid.
+**Cost.** One more row is written for each payment, up to about 10 MB in all. The warning also comes for an unpaid decision that is as old.
+
+**Left.** A payment that is older, that an earlier release made, or that a crash kept from the record, can be listed as held, with "MAY ALREADY BE PAID". Only the program's own record knows.

@@ -6,10 +6,20 @@
 
 **Cause.** A release was stored as an epoch's number, and a restore gives those out again.
 
-**Fix.** A release also stores the revoked keys that it knew of, and a hold those that it is for. The executor and `executor status` now judge them by one function.
+**Fix.** A release also stores the revoked keys that it knew of, and a hold those that it is for. The executor and `executor status` judge them by one function.
 
-**Test.** `executor::state::a_release_excuses_no_other_key_once_a_restore_has_given_out_its_epoch_again` failed without the fix.
+Keys say nothing where an earlier program stored the order, or where a key left in a freeze without a mark. So a hold also has the time of its epoch, and no release from before then counts.
+A new release takes its time from the shard. One of 0.3.0 excuses no revoked key at all, since that program could read no epoch with one.
 
-**Cost.** None.
+The opposite fault came to light on the way. A hold from a lost epoch 3 ignored a release in the new epoch 2, though the command exited 0. A release now answers the hold that its operator was shown.
 
-**Left.** An order that release 0.3.0 stored has only its number.
+**Options that failed.** To drop old releases at the feed's loss comes too late, since a waiting approval starts before the first page. To tie them to an epoch's hash at the upgrade fails if the restore came first, which is the likely order.
+
+**Test.** In `executor::state`, these failed before: `a_release_excuses_no_other_key_once_a_restore_has_given_out_its_epoch_again`, `a_release_of_an_earlier_program_excuses_nothing_that_came_after_a_restore`,
+`a_release_excuses_no_unmarked_incident_that_came_after_a_restore` and `an_approval_can_be_released_although_a_restore_has_lost_the_epoch_that_held_it`.
+The seeds' `no_release_excuses_a_key_that_is_revoked_after_a_restore` loses epochs, and catches a planted bug in either rule.
+
+**Cost.** One read for each epoch that holds an approval. If a restored committee revokes the same key again, its approvals must be released again.
+
+**Left.** An earlier program's release has the time of its operator's clock. If that was ahead by more than the time from the release to the restored epoch, a release of 0.3.0 can still excuse an unmarked incident,
+and one of commit 1b36d3dd a revocation. Those orders hold nothing else to judge by.

@@ -94,6 +94,7 @@ impl Past {
             let whose = name.map_or(String::new(), |name| format!("{name}'s "));
             Some(Hold {
                 since,
+                since_ms: 0,
                 revoked: Deed::all_in(certificate)
                     .map(|it| it.1)
                     .filter(|it| self.live().has_revoked(it))

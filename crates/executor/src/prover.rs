@@ -9,7 +9,7 @@ use crate::{Halt, Host};
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
 use quorate_client::ChainError;
-use quorate_crypto::BulkVerifier;
+use quorate_crypto::{BulkVerifier, Hash};
 use quorate_protocol::proof::{Certificate, ProofError, Trust};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::stream::Ending;
@@ -38,6 +38,8 @@ pub struct Prover<'a, H> {
     /// Each from the last live epoch that was tied to its committee's pin.
     pasts: RefCell<HashMap<Name, Arc<Past>>>,
     epochs: Cell<usize>,
+    /// When each epoch that holds an approval was activated.
+    times: RefCell<HashMap<Hash, Millis>>,
     pool: Arc<Pool<Claim, Result<Proven, ProofError>>>,
 }
 
@@ -68,6 +70,7 @@ impl<'a, H: Host> Prover<'a, H> {
             host,
             pasts: RefCell::default(),
             epochs: Cell::new(0),
+            times: RefCell::default(),
             pool: Pool::new(threads, verify),
         }
     }
@@ -101,6 +104,7 @@ impl<'a, H: Host> Prover<'a, H> {
         let (past, mut pasts) = (Arc::new(past), self.pasts.borrow_mut());
         if self.epochs.get() > MOST_EPOCHS {
             pasts.clear();
+            self.times.take();
             self.epochs.set(0);
         }
         let replaced = pasts.insert(past.live().committee(), past.clone());
@@ -141,8 +145,31 @@ impl<'a, H: Host> Prover<'a, H> {
                 break;
             }
         }
-        let finish = async |proof: Result<_>| Result::map_err(proof?.await, H::unproven);
-        Ok((word, stream::iter(claims).then(finish).collect().await))
+        let finish = async |proof: Result<_>| {
+            self.date(Result::map_err(proof?.await, H::unproven)?, &past).await
+        };
+        let mut proofs = Vec::with_capacity(claims.len());
+        for claim in claims {
+            proofs.push(finish(claim).await);
+            if proofs.last().is_some_and(|it| it.as_ref().is_err_and(is_unanswered)) {
+                break;
+            }
+        }
+        Ok((word, proofs))
+    }
+
+    /// Gives its hold a time, which an epoch alone does not have.
+    async fn date(&self, mut proven: Proven, past: &Past) -> Result<Proven> {
+        if let Some(hold) = &mut proven.hold {
+            let epoch = past.epoch(hold.since).expect("the hold was found there");
+            let known = self.times.borrow().get(&epoch.hash()).copied();
+            hold.since_ms = match known {
+                Some(time_ms) => time_ms,
+                None => Box::pin(self.host.activated_ms(epoch)).await?,
+            };
+            self.times.borrow_mut().insert(epoch.hash(), hold.since_ms);
+        }
+        Ok(proven)
     }
 
     async fn fetch(&self, committee: Name, id: Id) -> Result<Evidence> {

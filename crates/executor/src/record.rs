@@ -6,6 +6,9 @@ use quorate_protocol::{EpochNumber, Id, Millis, Name, ShardId};
 use serde::{Deserialize, Serialize};
 use std::{collections::HashMap, fmt};
 
+/// So many of the last payments are remembered. Every command reads them all, so there is a bound.
+pub const PAID_KEPT: u64 = 1 << 16;
+
 /// What to write, or with `None` to delete, in one transaction. The last change of a key counts.
 pub type Changes = Vec<(Key, Option<Record>)>;
 
@@ -22,11 +25,13 @@ pub enum Record {
     Served(Name),
     /// The shard lost outcomes after it had been read at this time. What opened by then may come a second time.
     Rewound(ShardId, Millis),
+    /// The payment with this number is done, so a loss that brings it again is passed over. It replaces the oldest.
+    Paid(u64, Id),
     /// Only an operator's command writes one. It is kept for good, since a restore can bring its approval again.
     Order(u64, Order),
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Key {
     Origin,
     Bookmark(ShardId),
@@ -35,6 +40,7 @@ pub enum Key {
     Held(Id),
     Served(Name),
     Rewound(ShardId),
+    Paid(u64),
     Order(u64),
 }
 
@@ -96,6 +102,9 @@ pub struct Approval {
 pub struct Hold {
     /// The last epoch that revoked one of its keys. Only a release that knew of it counts.
     pub since: EpochNumber,
+    /// When that epoch was activated. A release from before then knew another epoch of that number, which a restore has lost.
+    #[serde(default)]
+    pub since_ms: Millis,
     pub why: String,
     /// Those of its keys that are revoked.
     #[serde(default)]
@@ -108,11 +117,24 @@ pub struct Order {
     pub committee: Name,
     pub id: Id,
     pub ruling: Ruling,
+    /// Of a release, by its shard's clock. Earlier programs went by the operator's.
     pub at_ms: Millis,
     /// The revoked keys that a release knew of, since a restore gives out its epoch's number again.
-    /// Release 0.3.0 did not record them.
+    /// The first builds of 0.4.0 did not record them.
     #[serde(default)]
     pub excused: Option<Vec<PublicKey>>,
+}
+
+impl Order {
+    /// A release that also answers the `hold` which its operator was shown. A restore may have lost that hold's
+    /// epoch, or the shard's time may have been set back, and the release would then never reach it.
+    pub fn answering(mut self, hold: &Hold) -> Self {
+        if let Ruling::ReleasedIn(epoch) = &mut self.ruling {
+            (*epoch, self.at_ms) = (hold.since.max(*epoch), hold.since_ms.max(self.at_ms));
+            self.excused.iter_mut().for_each(|keys| keys.extend(&hold.revoked));
+        }
+        self
+    }
 }
 
 /// The orders for each approval.
@@ -137,6 +159,7 @@ impl Rulings {
         let covers = |known: &Vec<PublicKey>| hold.revoked.iter().all(|key| known.contains(key));
         self.any(id, |it| {
             matches!(it.ruling, Ruling::ReleasedIn(epoch) if epoch >= hold.since)
+                && it.at_ms >= hold.since_ms
                 && it.excused.as_ref().is_none_or(covers)
         })
     }
@@ -175,6 +198,7 @@ impl Record {
             Self::Held(approval, _) => Key::Held(approval.id),
             Self::Served(committee) => Key::Served(*committee),
             Self::Rewound(shard, _) => Key::Rewound(*shard),
+            Self::Paid(number, _) => Key::Paid(number % PAID_KEPT),
             Self::Order(number, _) => Key::Order(*number),
         }
     }
@@ -191,6 +215,7 @@ impl fmt::Display for Key {
             Self::Held(id) => write!(f, "held {id}"),
             Self::Served(committee) => write!(f, "served {committee}"),
             Self::Rewound(shard) => write!(f, "rewound {shard}"),
+            Self::Paid(slot) => write!(f, "paid {slot:04x}"),
             Self::Order(number) => write!(f, "order {number:016x}"),
         }
     }

@@ -48,6 +48,8 @@ pub trait Host {
     async fn live(&self, committee: Name) -> Result<Arc<Epoch>>;
     /// Those of a verified epoch, newest first, back to the one with this number.
     async fn ancestors(&self, child: Arc<Epoch>, number: EpochNumber) -> Result<Vec<Arc<Epoch>>>;
+    /// The earliest that a verified epoch can have been activated.
+    async fn activated_ms(&self, epoch: &Epoch) -> Result<Millis>;
     /// The fields of the program's line that the certificate alone gives.
     fn describe(certificate: &Certificate) -> serde_json::Value;
     fn unproven(why: ProofError) -> Error;

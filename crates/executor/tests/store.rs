@@ -54,6 +54,23 @@ fn a_state_of_release_0_3_opens_whole() {
 }
 
 #[test]
+fn a_state_of_format_4_is_read_at_any_time_and_written_only_once_its_executor_has_stopped() {
+    let (folder, state) = old_state();
+    drop(state.open().unwrap());
+    let database = || rusqlite::Connection::open(folder.path().join("state")).unwrap();
+    database().pragma_update(None, "user_version", 4).unwrap();
+    let format = || database().pragma_query_value(None, "user_version", |it| it.get::<_, u32>(0));
+
+    let (executor, before) = (state.lock().unwrap(), records(&state).unwrap());
+    let refusal = state.open().err().expect("its executor could not read what is written");
+    assert!(refusal.to_string().contains("restart the executor"), "{refusal:#}");
+    assert_eq!(format(), Ok(4));
+    drop(executor);
+    drop(state.open().unwrap());
+    assert_eq!((format(), records(&state).unwrap()), (Ok(5), before));
+}
+
+#[test]
 fn a_flipped_bit_changes_nothing_or_is_refused_by_name() {
     let (folder, state) = old_state();
     drop(state.open().unwrap());

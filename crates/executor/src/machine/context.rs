@@ -105,8 +105,8 @@ impl Context {
     /// Drops the other outcomes. Returns false at a gap that may not be passed.
     pub fn keep_approvals(&mut self, page: &mut Outcomes, wants_proofs: bool) -> bool {
         let shard = page.shard;
-        page.endings
-            .retain(|it| it.tally.outcome == Outcome::Approved && !self.ledger.skips(it.id));
+        let is_due = |id| !self.ledger.skips(id) && !self.ledger.has_paid(id);
+        page.endings.retain(|it| it.tally.outcome == Outcome::Approved && is_due(it.id));
         let unproven = page.endings.extract_if(.., |it| wants_proofs && it.proof.is_none()).count();
         let what = match page.gap {
             Some(GapCause::Loss) => "has lost outcomes, which may include approvals",

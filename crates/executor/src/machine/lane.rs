@@ -403,7 +403,10 @@ impl Lane {
         (*owed, cx.running) = (*owed - 1, cx.running - 1);
         let is_over = answer == Answer::Done || cx.ledger.skips(id);
         let (number, is_last) = (self.queue[at].number, *owed == 0);
-        cx.census.done += u64::from(answer == Answer::Done);
+        if answer == Answer::Done {
+            cx.census.done += 1;
+            cx.ledger.note_paid(id);
+        }
         if let Answer::Failed(why) = answer
             && !is_over
             && failure.as_ref().is_none_or(|(earliest, _)| number < *earliest)

@@ -1,4 +1,4 @@
-//! The machine's memory of bookmarks, holds and orders, and the changes that it has yet to save.
+//! The machine's memory of bookmarks, holds, payments and orders, and the changes that it has yet to save.
 
 use crate::record::{Approval, Changes, Hold, Key, Order, Record, Rulings};
 use quorate_client::Bookmarks;
@@ -15,6 +15,10 @@ pub struct Ledger {
     rulings: Rulings,
     served: HashSet<Name>,
     rewound: HashMap<ShardId, Millis>,
+    /// The payments that are remembered, and each by its key.
+    paid: HashSet<Id>,
+    paid_under: HashMap<Key, Id>,
+    payments: u64,
     last_number: u64,
 }
 
@@ -27,6 +31,13 @@ impl Ledger {
             }
             Record::Served(committee) => drop(self.served.insert(*committee)),
             Record::Rewound(shard, time_ms) => drop(self.rewound.insert(*shard, *time_ms)),
+            Record::Paid(number, id) => {
+                if let Some(oldest) = self.paid_under.insert(record.key(), *id) {
+                    self.paid.remove(&oldest);
+                }
+                self.paid.insert(*id);
+                self.payments = self.payments.max(number + 1);
+            }
             _ => {}
         }
         if let Record::Waiting(approval) | Record::Held(approval, _) = record {
@@ -71,6 +82,15 @@ impl Ledger {
     /// Whether an approval that the feed gives now may have been given, and paid, before a loss.
     pub fn may_repeat(&self, shard: ShardId, opened_ms: Millis) -> bool {
         self.rewound.get(&shard).is_some_and(|time_ms| opened_ms <= *time_ms)
+    }
+
+    pub fn note_paid(&mut self, id: Id) {
+        self.put(Record::Paid(self.payments, id));
+    }
+
+    /// It may have paid one that it no longer remembers.
+    pub fn has_paid(&self, id: Id) -> bool {
+        self.paid.contains(&id)
     }
 
     pub fn held(&self) -> usize {

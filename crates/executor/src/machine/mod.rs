@@ -170,7 +170,8 @@ impl Machine {
             | Record::Bookmark(..)
             | Record::Held(..)
             | Record::Served(_)
-            | Record::Rewound(..) => {}
+            | Record::Rewound(..)
+            | Record::Paid(..) => {}
         }
     }
 

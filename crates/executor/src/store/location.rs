@@ -130,13 +130,16 @@ impl Location {
                 .with_context(|| format!("cannot write {}", self.given.display()))?;
             upgrade::tidy(self)?;
         }
-        Store::open(self)
+        Store::open(self)?.raise_format()
     }
 
     /// For an operator's command, which an executor may be running beside.
     pub fn open(&self) -> Result<Store> {
         if !upgrade::is_due(self)? {
-            return Store::open(self);
+            let store = Store::open(self)?;
+            if store.format()? == super::FORMAT {
+                return Ok(store);
+            }
         }
         let _lock = self.lock().context("restart the executor with this release first")?;
         self.open_locked(None)

@@ -17,7 +17,9 @@ use rusqlite::{Connection, OpenFlags, Rows, TransactionBehavior::Immediate};
 use std::collections::{BTreeMap, HashSet};
 use std::{path::Path, time::Duration};
 
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
+/// Its records are read as they are. Its executor cannot read all of today's.
+const OLDEST_FORMAT: u32 = 4;
 /// A commit returns once it would survive a power cut.
 const SETTINGS: &str = "PRAGMA synchronous = FULL; PRAGMA cache_size = -16384";
 const TABLE: &str =
@@ -55,15 +57,27 @@ impl Store {
     fn open(Location { given, real }: &Location) -> Result<Self> {
         let open = || {
             let store = Self::connect(real, given)?;
-            let format: u32 =
-                store.connection.pragma_query_value(None, "user_version", |it| it.get(0))?;
-            ensure!(format == FORMAT, "this program reads format {FORMAT}, not {format}");
+            let (format, known) = (store.format()?, OLDEST_FORMAT..=FORMAT);
+            ensure!(known.contains(&format), "this program reads format {FORMAT}, not {format}");
             let check: String =
                 store.connection.pragma_query_value(None, "quick_check", |it| it.get(0))?;
             ensure!(check == "ok", "it is damaged: {check}");
             Ok(store)
         };
         open().with_context(|| given.display().to_string())
+    }
+
+    fn format(&self) -> Result<u32> {
+        Ok(self.connection.pragma_query_value(None, "user_version", |it| it.get(0))?)
+    }
+
+    /// For the holder of the lock, before it writes.
+    fn raise_format(self) -> Result<Self> {
+        if self.format()? < FORMAT {
+            let raised = self.connection.pragma_update(None, "user_version", FORMAT);
+            raised.with_context(|| format!("cannot write {}", self.name))?;
+        }
+        Ok(self)
     }
 
     /// Visits the records in the order of their keys.

@@ -86,7 +86,8 @@ pub fn read(location: &Location) -> Result<Option<Vec<Record>>> {
         };
         // Those releases did not record what they had started.
         records.extend(held.into_iter().map(|Held { id, removed_in, why }| {
-            Record::Held(approval(id, true), Hold { since: removed_in, why, revoked: Vec::new() })
+            let hold = Hold { since: removed_in, since_ms: 0, why, revoked: Vec::new() };
+            Record::Held(approval(id, true), hold)
         }));
         records.extend(queue.into_iter().map(|id| Record::Waiting(approval(id, true))));
         let backlog = Backlog { more_after, obstacle };
@@ -108,7 +109,8 @@ pub fn orders(location: &Location) -> Result<impl Iterator<Item = Record> + use<
             id,
             ruling: verdict,
             at_ms,
-            excused: None,
+            // Those releases could read no epoch that revokes a key.
+            excused: Some(Vec::new()),
         }));
     }
     Ok((1..).zip(all).map(|(number, order)| Record::Order(number, order)))

@@ -4,7 +4,7 @@ use crate::service::Approval;
 use crate::world::{Kind, World};
 use quorate_executor::machine::{Answer, PATIENCE};
 use quorate_executor::record::{Key, Order, Record, Ruling};
-use quorate_protocol::{Id, Millis, Name};
+use quorate_protocol::{EpochNumber, Id, Millis, Name};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -14,7 +14,8 @@ pub struct Account {
     /// When each last started.
     pub started: BTreeMap<Id, Millis>,
     paid: BTreeSet<Id>,
-    rulings: BTreeMap<Id, Ruling>,
+    /// For each approval, the revocations of its key that stood, or that it was held for, at a release.
+    released: BTreeMap<Id, BTreeSet<(EpochNumber, Millis)>>,
     /// An operator was told that these never started.
     stopped: BTreeSet<Id>,
     /// When each skip was stored.
@@ -46,14 +47,13 @@ impl World {
             assert!(young.count() < self.rules.places, "more than --jobs run");
         }
         for id in ids {
-            let (approval, ruling) = (&self.service.approvals[id], self.account.rulings.get(id));
             assert!(!life.running.contains_key(id), "two copies of {id} run");
             assert!(
                 !self.account.stopped.contains(id),
                 "{id} is paid after a skip that found it unstarted"
             );
-            if let Some((epoch, _)) = it.revoked.get(&approval.key).filter(|it| it.1 < fresh_from) {
-                assert!(ruling >= Some(&Ruling::ReleasedIn(*epoch)), "{id} rests on a revoked key");
+            if self.service.revocation(*id).is_some_and(|it| it.1 < fresh_from) {
+                assert!(self.account.released.contains_key(id), "{id} rests on a revoked key");
                 self.marks.insert("a release was paid");
             }
             self.account.started.insert(*id, self.now);
@@ -64,7 +64,7 @@ impl World {
         for id in it.approvals.get(*from..first.nth).unwrap_or_default() {
             let Approval { key, is_gone, .. } = &self.service.approvals[id];
             let is_aside = *is_gone
-                || it.revoked.contains_key(key)
+                || self.service.ever_revoked.contains(&(committee, *key))
                 || self.account.skipped_at.contains_key(id);
             assert!(self.account.paid.contains(id) || is_aside, "{} has overtaken {id}", ids[0]);
             *from += 1;
@@ -96,16 +96,59 @@ impl World {
         }
     }
 
-    /// As `executor skip` and `release` do: one transaction stores the order and finds its approval.
-    pub fn order(&mut self, id: Id, ruling: Ruling) {
-        let (committee, number) = (self.service.approvals[&id].committee, self.last_order() + 1);
-        let order = Order { committee, id, ruling, at_ms: self.now, excused: None };
+    fn store(&mut self, order: Order) {
+        let number = self.last_order() + 1;
         self.disk.insert(Key::Order(number), Record::Order(number, order));
-        let standing = self.account.rulings.entry(id).or_insert(ruling);
-        *standing = ruling.max(*standing);
-        if ruling != Ruling::Skipped {
-            return;
+    }
+
+    /// As `executor release` does. Earlier programs recorded no keys, and a clock may be `ahead`.
+    pub fn release(&mut self, id: Id, has_keys: bool, ahead: Millis) {
+        let (committee, standing) =
+            (self.service.approvals[&id].committee, self.service.revocation(id));
+        let ruling = Ruling::ReleasedIn(self.service.committees[&committee].epoch);
+        let excused =
+            has_keys.then(|| Vec::from_iter(standing.map(|_| self.service.public_key(id))));
+        let mut order = Order { committee, id, ruling, at_ms: self.now + ahead, excused };
+        let mut known = Vec::from_iter(standing);
+        if let Some(Record::Held(_, hold)) = self.disk.get(&Key::Held(id)).filter(|_| has_keys) {
+            order = order.answering(hold);
+            known.push((hold.since, hold.since_ms));
         }
+        for revocation in known {
+            self.account.released.entry(id).or_default().insert(revocation);
+        }
+        self.store(order);
+    }
+
+    /// Marks each hold that a release would have lifted by its epoch's number.
+    pub fn note_outlived_releases(&mut self) {
+        for record in self.disk.values() {
+            if let Record::Order(_, order @ Order { ruling: Ruling::ReleasedIn(epoch), .. }) =
+                record
+                && let Some(Record::Held(_, hold)) = self.disk.get(&Key::Held(order.id))
+                && *epoch >= hold.since
+            {
+                self.marks.insert(match order.excused {
+                    None => "a release without keys outlived its epoch",
+                    Some(_) if order.at_ms >= hold.since_ms => {
+                        "a postdated release outlived its epoch"
+                    }
+                    Some(_) => continue,
+                });
+            }
+        }
+    }
+
+    /// As `executor skip` does: one transaction stores the order and finds its approval.
+    pub fn skip(&mut self, id: Id) {
+        let committee = self.service.approvals[&id].committee;
+        self.store(Order {
+            committee,
+            id,
+            ruling: Ruling::Skipped,
+            at_ms: self.now,
+            excused: None,
+        });
         self.account.skipped_at.entry(id).or_insert(self.now);
         let found = self.disk.values().find_map(|record| match record {
             Record::Waiting(it) | Record::Held(it, _) if it.id == id => Some(it.may_have_started),
@@ -138,11 +181,11 @@ impl World {
 
     /// An approval that is not paid, skipped by an order, rightly held, or reported as a gap.
     pub fn unaccounted(&self) -> Option<Id> {
-        let Account { paid, skipped_at, reported, rulings, .. } = &self.account;
+        let Account { paid, skipped_at, reported, released, .. } = &self.account;
         let is_held = |id: &Id, Approval { committee, key, .. }: &Approval| {
-            let revoked = self.service.committees[committee].revoked.get(key);
-            self.disk.contains_key(&Key::Held(*id))
-                && revoked.is_some_and(|it| rulings.get(id) < Some(&Ruling::ReleasedIn(it.0)))
+            let Some(Record::Held(_, hold)) = self.disk.get(&Key::Held(*id)) else { return false };
+            self.service.ever_revoked.contains(&(*committee, *key))
+                && released.get(id).is_none_or(|it| !it.contains(&(hold.since, hold.since_ms)))
         };
         let is_settled = |(id, it): &(&Id, &Approval)| {
             paid.contains(id)

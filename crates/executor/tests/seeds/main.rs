@@ -42,11 +42,11 @@ fn seeds() -> Range<u64> {
     first.parse().unwrap()..end.parse().unwrap()
 }
 
-#[test]
-fn no_seed_breaks_a_promise() {
+/// What the runs have come to, unless they are too few to come to everything.
+fn play_all(restores: bool) -> Option<BTreeSet<&'static str>> {
     const THREADS: usize = 4;
     let share = |nth| {
-        let play = |seed| (seed, catch_unwind(|| plot::play(seed)));
+        let play = |seed| (seed, catch_unwind(|| plot::play(seed, restores)));
         Vec::from_iter(seeds().skip(nth).step_by(THREADS).map(play))
     };
     let runs = thread::scope(|scope| {
@@ -55,9 +55,21 @@ fn no_seed_breaks_a_promise() {
     });
     let failed = Vec::from_iter(runs.iter().filter(|it| it.1.is_err()).map(|it| it.0));
     assert!(failed.is_empty(), "{} seeds failed: {failed:?}", failed.len());
-    if runs.len() >= 100 {
-        let marks = BTreeSet::from_iter(runs.into_iter().flat_map(|it| it.1.unwrap()));
+    (runs.len() >= 100).then(|| runs.into_iter().flat_map(|it| it.1.unwrap()).collect())
+}
+
+#[test]
+fn no_seed_breaks_a_promise() {
+    if let Some(marks) = play_all(false) {
         assert_eq!(Vec::from_iter(marks), MARKS);
+    }
+}
+
+#[test]
+fn no_release_excuses_a_key_that_is_revoked_after_a_restore() {
+    if let Some(marks) = play_all(true) {
+        assert!(marks.contains("a release without keys outlived its epoch"));
+        assert!(marks.contains("a postdated release outlived its epoch"));
     }
 }
 

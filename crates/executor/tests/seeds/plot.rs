@@ -3,7 +3,7 @@
 use crate::service::Temper;
 use crate::world::{Kind, TIMEOUT, World};
 use quorate_executor::machine::{PATIENCE, Rules};
-use quorate_executor::record::{Key, Record, Ruling};
+use quorate_executor::record::{Key, Record};
 use quorate_protocol::{Id, Millis, Name};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -13,8 +13,8 @@ const KEYS: u8 = 4;
 /// What the steps of one payment take, when no answer is slow.
 const PROMPT: Millis = 200;
 
-/// Returns what it has come to.
-pub fn play(seed: u64) -> BTreeSet<&'static str> {
+/// Returns what it has come to. With `restores`, committees lose epochs in the storm.
+pub fn play(seed: u64, restores: bool) -> BTreeSet<&'static str> {
     let mut rng = StdRng::seed_from_u64(seed);
     let kinds =
         [Kind::PerPayment, Kind::PerPayment, Kind::Sequential, Kind::Threaded, Kind::Batches];
@@ -35,9 +35,10 @@ pub fn play(seed: u64) -> BTreeSet<&'static str> {
         let committee = world.service.found(*tempers.choose(&mut rng).unwrap());
         world.service.committee(committee).is_pinned = rng.random_ratio(7, 8);
     }
-    world.storm();
+    world.storm(restores);
     world.calm();
     world.mend();
+    world.note_outlived_releases();
     world.marks
 }
 
@@ -68,7 +69,7 @@ impl World {
         }
     }
 
-    fn storm(&mut self) {
+    fn storm(&mut self, restores: bool) {
         self.is_stormy = true;
         let (loses_data, mut committee) = (self.rng.random_ratio(1, 3), self.any_committee());
         for _ in 0..200 {
@@ -85,16 +86,17 @@ impl World {
                 44..56 => self.service.set_frozen(committee, false, now),
                 56..61 => self.service.revoke(committee, key, now),
                 61..63 => self.service.committee(committee).is_pinned = true,
-                63..75 => {
-                    self.any_approval().into_iter().for_each(|id| self.order(id, Ruling::Skipped))
+                63..75 => self.any_approval().into_iter().for_each(|id| self.skip(id)),
+                75..83 => {
+                    self.any_approval().into_iter().for_each(|id| self.release(id, key > 0, 0))
                 }
-                75..83 => self.any_approval().into_iter().for_each(|id| self.release(id)),
                 83..87 => self.crash(),
                 87..89 => self.stop(),
                 89..91 => self.service.shards[shard].away_until = now + 300 * count as Millis,
                 91..93 => self.end_hangs(),
                 93 if loses_data => self.service.drop_oldest(shard, count),
                 94 if loses_data => self.service.lose_newest(shard, count),
+                95.. if restores => self.restore(committee, count),
                 _ => {}
             }
             if self.life.is_none() && self.rng.random_ratio(2, 3) {
@@ -109,9 +111,18 @@ impl World {
         self.is_stormy = false;
     }
 
-    fn release(&mut self, id: Id) {
-        let epoch = self.service.committees[&self.service.approvals[&id].committee].epoch;
-        self.order(id, Ruling::ReleasedIn(epoch));
+    /// Some of what waits is released first, and afterwards keys are revoked in the epochs that were lost.
+    fn restore(&mut self, committee: Name, count: usize) {
+        for id in
+            self.service.committees[&committee].approvals.clone().into_iter().rev().take(count)
+        {
+            let has_keys = self.rng.random();
+            self.release(id, has_keys, if has_keys { 3_600_000 } else { 0 });
+        }
+        self.run_for(1);
+        self.service.lose_epochs(committee, count as u64);
+        let key = self.rng.random_range(0..KEYS);
+        self.service.revoke(committee, key, self.now);
     }
 
     fn stop(&mut self) {
@@ -151,7 +162,7 @@ impl World {
             if let Some(id) =
                 self.any_approval().filter(|it| self.service.approvals[it].committee != sound)
             {
-                self.order(id, Ruling::Skipped);
+                self.skip(id);
             }
             self.approve(sound, 0);
             // The feed may wait once for room, and the place that is kept may have just been taken.

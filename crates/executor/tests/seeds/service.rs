@@ -1,12 +1,12 @@
 //! The service, as far as an executor sees it: feeds, epochs and certificates.
 
-use quorate_crypto::{Hash, SecretKey};
+use quorate_crypto::{Hash, PublicKey, SecretKey};
 use quorate_executor::machine::{Proofs, Proven, Trouble, Word};
 use quorate_executor::record::Hold;
 use quorate_protocol::reply::{GapCause, Outcome, Tally};
 use quorate_protocol::stream::{Bookmark, Ending, Outcomes, Proof};
 use quorate_protocol::{Endorsement, EpochNumber, Id, Millis, Name, Open, Payload, ShardId, Terms};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 /// What the bank does with a committee's payments.
@@ -23,6 +23,7 @@ pub struct Committee {
     pub temper: Temper,
     pub is_pinned: bool,
     pub epoch: EpochNumber,
+    restores: u8,
     pub frozen_since: Option<Millis>,
     /// For each key, the epoch that revoked it and when.
     pub revoked: BTreeMap<u8, (EpochNumber, Millis)>,
@@ -55,6 +56,8 @@ pub struct Service {
     pub committees: BTreeMap<Name, Committee>,
     pub approvals: BTreeMap<Id, Approval>,
     pub shards: Vec<Shard>,
+    /// Even if a restore has lost that.
+    pub ever_revoked: BTreeSet<(Name, u8)>,
 }
 
 /// The machine looks only at whether an ending has one.
@@ -82,8 +85,15 @@ impl Service {
     pub fn found(&mut self, temper: Temper) -> Name {
         let name = format!("c{}", self.committees.len()).parse().unwrap();
         let (revoked, approvals) = Default::default();
-        let committee =
-            Committee { temper, is_pinned: true, epoch: 1, frozen_since: None, revoked, approvals };
+        let committee = Committee {
+            temper,
+            is_pinned: true,
+            epoch: 1,
+            restores: 0,
+            frozen_since: None,
+            revoked,
+            approvals,
+        };
         self.committees.insert(name, committee);
         name
     }
@@ -111,9 +121,27 @@ impl Service {
     }
 
     pub fn revoke(&mut self, committee: Name, key: u8, now: Millis) {
+        self.ever_revoked.insert((committee, key));
         let committee = self.committee(committee);
         committee.epoch += 1;
         committee.revoked.entry(key).or_insert((committee.epoch, now));
+    }
+
+    /// A restore loses so many of its epochs, and their numbers are given out again.
+    pub fn lose_epochs(&mut self, committee: Name, count: EpochNumber) {
+        let it = self.committee(committee);
+        (it.epoch, it.restores) = (it.epoch.saturating_sub(count).max(1), it.restores + 1);
+        it.revoked.retain(|_, (since, _)| *since <= it.epoch);
+    }
+
+    /// The epoch that has revoked the approval's key, and when.
+    pub fn revocation(&self, id: Id) -> Option<(EpochNumber, Millis)> {
+        let Approval { committee, key, .. } = &self.approvals[&id];
+        self.committees[committee].revoked.get(key).copied()
+    }
+
+    pub fn public_key(&self, id: Id) -> PublicKey {
+        PublicKey::from_bytes(&[self.approvals[&id].key; 32]).unwrap()
     }
 
     pub fn set_frozen(&mut self, committee: Name, is_frozen: bool, now: Millis) {
@@ -192,23 +220,25 @@ impl Service {
 
     pub fn word(&self, committee: Name) -> Result<Word, Trouble> {
         let it = &self.committees[&committee];
-        let word =
-            Word { number: it.epoch, hash: Hash([0; 32]), is_frozen: it.frozen_since.is_some() };
+        let word = Word {
+            number: it.epoch,
+            hash: Hash([it.restores; 32]),
+            is_frozen: it.frozen_since.is_some(),
+        };
         it.is_pinned.then_some(word).ok_or(Trouble::Unpinned)
     }
 
     /// By the epoch `word`, which may no longer be live. Each id comes with whether its proof is at hand.
     pub fn prove(&self, word: Word, claims: &[(Id, bool)]) -> Proofs {
         let prove = |(id, has_proof): &(Id, bool)| {
-            let Approval { committee, key, is_gone, .. } = &self.approvals[id];
-            let revoked =
-                self.committees[committee].revoked.get(key).filter(|it| it.0 <= word.number);
-            let hold = revoked.map(|(since, _)| Hold {
-                since: *since,
+            let revoked = self.revocation(*id).filter(|it| it.0 <= word.number);
+            let hold = revoked.map(|(since, since_ms)| Hold {
+                since,
+                since_ms,
                 why: String::new(),
-                revoked: Vec::new(),
+                revoked: vec![self.public_key(*id)],
             });
-            (*has_proof || !is_gone)
+            (*has_proof || !self.approvals[id].is_gone)
                 .then_some(Proven { line: String::new(), hold })
                 .ok_or(Trouble::Gone)
         };

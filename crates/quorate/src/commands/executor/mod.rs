@@ -7,16 +7,16 @@ use crate::commands::decision;
 use crate::describe::count;
 use crate::exit::{self, Stop, unverified, usage};
 use crate::session::Session;
-use crate::verified::proof_error;
+use crate::verified::{proof_error, timeline::bounds};
 use crate::{daemon, edits, terminal};
-use anyhow::{Error, Result, ensure};
+use anyhow::{Error, Result, bail, ensure};
 use monitor::Monitor;
 use quorate_client::Client;
 use quorate_crypto::BulkVerifier;
 use quorate_executor::record::{Followed, Obstacle};
 use quorate_executor::{Executor, Halt, Host, Options, Progress, machine::Rules, store::Location};
 use quorate_protocol::proof::{Certificate, ProofError};
-use quorate_protocol::{Epoch, EpochNumber, Name};
+use quorate_protocol::{Epoch, EpochNumber, Millis, Name, Reply, Request};
 use std::{ffi::OsString, net::SocketAddr, path::PathBuf, sync::Arc};
 use tokio::process::Command;
 
@@ -180,6 +180,17 @@ impl Host for Chains<'_> {
         let mut ancestors = Vec::new();
         self.session.walk_back(child, number, |it| ancestors.push(it.clone())).await?;
         Ok(ancestors)
+    }
+
+    async fn activated_ms(&self, epoch: &Epoch) -> Result<Millis> {
+        let (committee, from) = (epoch.committee(), epoch.number());
+        let request = Request::Chain { committee, from, limit: 1, times: true };
+        let Reply::Chain(page) = self.client.call(request).await.answer? else {
+            bail!("the answer is of the wrong kind")
+        };
+        let link = page.links.first().filter(|it| **it.epoch() == *epoch);
+        Ok(*bounds(link.ok_or_else(|| unverified("the chain has another epoch in its place"))?)
+            .start())
     }
 
     fn describe(certificate: &Certificate) -> serde_json::Value {

@@ -9,12 +9,11 @@ use crate::session::Session;
 use crate::verified::IdPrefix;
 use crate::{edits, terminal};
 use anyhow::{Result, ensure};
-use quorate_crypto::PublicKey;
 use quorate_executor::record::{Approval, Obstacle, Order, Record, Ruling};
 use quorate_executor::store::{Location, Overview};
 use quorate_protocol::{Id, Name, Subject};
 use serde_json::json;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -83,7 +82,10 @@ fn status(session: &Session, path: &Path) -> Result<()> {
             ]);
             json.push(json!({"committee": committee, "id": id, "status": kind, "why": why}));
         };
-        it.held.iter().for_each(|(approval, hold)| add(Some(approval.id), "held", &hold.why));
+        for (approval, hold) in &it.held {
+            let doubt = if approval.may_have_started { "; it MAY ALREADY BE PAID" } else { "" };
+            add(Some(approval.id), "held", &format!("{}{doubt}", hold.why));
+        }
         for (place, approval) in it.waiting.iter().enumerate() {
             let (kind, why) =
                 if place == 0 || kind == "frozen" { (kind, &*why) } else { ("queued", "") };
@@ -132,29 +134,16 @@ impl Choice {
     }
 
     /// Returns once the order is stored, and a skipped payment no longer runs.
-    fn order(
-        &self,
-        session: &Session,
-        state: &Location,
-        ids: &[Id],
-        ruling: Ruling,
-        excused: Option<Vec<PublicKey>>,
-    ) -> Result<()> {
+    fn order(&self, session: &Session, state: &Location, orders: &[Order]) -> Result<()> {
+        let (ids, ruling) = (Vec::from_iter(orders.iter().map(|it| it.id)), orders[0].ruling);
         let (committee, approvals) = (self.committee, count(ids.len(), "approval"));
         let (verb, done) = match ruling {
             Ruling::Skipped => ("Skip for good", "skipped"),
             Ruling::ReleasedIn(_) => ("Release", "released"),
         };
         session.confirm(&format!("{verb} {approvals} of {committee}?"))?;
-        let (mut store, at_ms, began) = (state.open()?, now_ms(), Instant::now());
-        let orders = Vec::from_iter(ids.iter().map(|&id| Order {
-            committee,
-            id,
-            ruling,
-            at_ms,
-            excused: excused.clone(),
-        }));
-        let found = store.order(&orders)?;
+        let (mut store, began) = (state.open()?, Instant::now());
+        let found = store.order(orders)?;
         let has_started = |found: &[Approval]| found.iter().any(|it| it.may_have_started);
         if found.len() < ids.len() {
             terminal::note(
@@ -165,7 +154,7 @@ impl Choice {
             terminal::note(
                 "WARNING: the program may have been given it, so it MAY ALREADY BE PAID",
             );
-            while has_started(&store.find(&orders)?) && state.try_lock()?.is_none() {
+            while has_started(&store.find(orders)?) && state.try_lock()?.is_none() {
                 let late = "the skip is stored, but the executor has yet to end that payment";
                 ensure!(began.elapsed() < PATIENCE, Stop::Undecided(late.into()));
                 std::thread::sleep(Duration::from_millis(20));
@@ -183,27 +172,29 @@ async fn release(session: &Session, choice: Choice) -> Result<()> {
     let state = Location::of(&choice.which.state)?;
     let overview = Overview::of(&state)?;
     let ids = choice.ids(session, &overview).await?;
-    let live = session.live(choice.committee).await?.epoch;
-    let mut excused = BTreeSet::new();
-    for id in &ids {
-        ensure!(!overview.skips(*id), usage(format!("{id} has been skipped, and that is final")));
-        let certificate = session.decision(choice.committee, *id).await?;
+    let committee = choice.committee;
+    let live = session.live(committee).await?.epoch;
+    let (ruling, at_ms) = (Ruling::ReleasedIn(live.number()), session.shard_time(committee).await?);
+    let held = overview.committees.get(&committee).into_iter().flat_map(|it| &it.held);
+    let held = BTreeMap::from_iter(held.map(|(it, hold)| (it.id, hold)));
+    let mut orders = Vec::new();
+    for id in ids {
+        ensure!(!overview.skips(id), usage(format!("{id} has been skipped, and that is final")));
+        let certificate = session.decision(committee, id).await?;
         terminal::note(decision::show(&certificate, &Hindsight::of(&certificate, live.clone())));
-        excused.extend(certificate.epoch.keys().filter(|key| live.has_revoked(key)));
+        let excused = Some(Vec::from_iter(certificate.revoked_keys(&live)));
+        let order = Order { committee, id, ruling, at_ms, excused };
+        orders.push(held.get(&id).into_iter().fold(order, |order, hold| order.answering(hold)));
     }
-    choice.order(
-        session,
-        &state,
-        &ids,
-        Ruling::ReleasedIn(live.number()),
-        Some(Vec::from_iter(excused)),
-    )
+    choice.order(session, &state, &orders)
 }
 
 async fn skip(session: &Session, choice: Choice) -> Result<()> {
     let state = Location::of(&choice.which.state)?;
     let ids = choice.ids(session, &Overview::of(&state)?).await?;
-    choice.order(session, &state, &ids, Ruling::Skipped, None)
+    let (committee, ruling, at_ms) = (choice.committee, Ruling::Skipped, now_ms());
+    let order = |id| Order { committee, id, ruling, at_ms, excused: None };
+    choice.order(session, &state, &Vec::from_iter(ids.into_iter().map(order)))
 }
 
 fn rescope(session: &Session, path: &Path) -> Result<()> {

@@ -4,6 +4,7 @@ use super::{EXECUTOR, HELD, NOTHING, until};
 use crate::backup::RESTORED;
 use crate::desk::{BINARY, Desk, ONE_NODE, Running, treasury};
 use crate::restores::lose_and_restore;
+use quorate_executor::{record::Key, store::Location};
 use quorate_protocol::checked;
 use serde_json::{Value, json};
 use std::os::unix::fs::MetadataExt;
@@ -39,7 +40,9 @@ fn an_incident_of_an_earlier_release_is_still_held_although_the_upgrade_is_kille
     desk.rotate("--remove carol");
     desk.rotate("--freeze");
     let hold = |id: &str| json!({"id": id, "removed_in": 2, "why": "an incident"});
-    let order = |verdict: Value| json!({"committee": "treasury", "verdict": verdict, "at_ms": 1});
+    let at_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
+    let order =
+        |verdict: Value| json!({"committee": "treasury", "verdict": verdict, "at_ms": at_ms});
     for delay_ms in (0..60).step_by(4) {
         desk.write_old_state(
             json!({"queue": [stolen, skipped, honest], "obstacle": {"frozen": 3}, "held": [hold(&held), hold(&released)]}),
@@ -144,7 +147,7 @@ fn an_approval_that_passes_the_retention_while_frozen_stops_a_running_executor()
             .contains("past_retention")
     });
     assert!(desk.waiting().contains(&[id.clone(), "frozen".into()]));
-    desk.rotate("--unfreeze");
+    desk.rotate("--unfreeze --thaw-anyway");
     until("it exits", || desk.run("test -s code").0 == 0);
     assert_eq!(desk.read("code"), "6\n");
     assert!(
@@ -319,6 +322,10 @@ fn a_skip_warns_of_a_payment_that_a_restore_has_brought_again() {
     // The restored fleet never had the bookmark's generation, so its feed goes back further.
     desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
     assert_eq!(desk.execute(0, "", ""), ["paid"]);
+    // As after many later payments, or if an earlier release had made it.
+    let mut state = Location::of(&desk.path("state.json")).unwrap().open().unwrap();
+    state.save(vec![(Key::Paid(0), None)]).unwrap();
+    drop(state);
 
     let _stopper = lose_and_restore(&desk);
     crate::backup::close_proving(&desk, "restored");
@@ -326,7 +333,90 @@ fn a_skip_warns_of_a_payment_that_a_restore_has_brought_again() {
     let new = run("decision open treasury new --approve -k carol.key -k bob.key")["id"].take();
     run("key revoke carol.pub -k alice.key -k bob.key");
     assert_eq!(desk.execute(HELD, &format!("{RESTORED} --allow-gaps"), "are held"), NOTHING);
+    let status = desk.ok("quorate executor status --state state.json");
+    let doubted = Vec::from_iter(status.lines().filter(|it| it.contains("MAY ALREADY BE PAID")));
+    assert!(matches!(doubted[..], [only] if only.contains(&paid[..12])), "{status}");
     let skip = "quorate executor skip treasury --state state.json -y";
     desk.exits(0, &format!("{skip} {paid} {RESTORED}"), "MAY ALREADY BE PAID");
     assert!(!desk.ok(&format!("{skip} {new} {RESTORED}")).contains("WARNING"));
+}
+
+/// Backs up an approval that Dana opened and Carol approved, and then loses an incident of Dana's.
+/// `release` gives the order for it. In the restored fleet Carol leaves by `change`, in an epoch no later than the order's.
+fn release_and_lose_its_epoch(release: impl Fn(&Desk, &str), change: &str) {
+    let desk = treasury(ONE_NODE);
+    let genesis = desk.json("quorate committee show treasury")["genesis"].take();
+    desk.rotate("--opener dana.pub -k dana.key");
+    let id = desk.approve("treasury", "stolen", "dana carol alice");
+    desk.json("quorate fleet backup --out backup");
+    desk.rotate("--freeze");
+    desk.rotate("--remove dana --routine");
+    release(&desk, &id);
+
+    let _stopper = lose_and_restore(&desk);
+    crate::backup::close_proving(&desk, "restored");
+    desk.ok("quorate committee forget treasury");
+    desk.ok(&format!("quorate committee show treasury --genesis {genesis} {RESTORED}"));
+    desk.rotate(&format!("--freeze {change} {RESTORED}"));
+    desk.rotate(&format!("--unfreeze {RESTORED}"));
+    let options = format!("{RESTORED} --allow-gaps");
+    assert_eq!(desk.execute(HELD, &options, "are held"), NOTHING);
+    assert_eq!(desk.waiting(), [[&*id, "held"]]);
+    desk.order(&format!("release treasury --all-held {RESTORED}"));
+    assert_eq!(desk.execute(0, &options, ""), ["stolen"]);
+}
+
+#[test]
+fn a_release_of_an_earlier_program_excuses_nothing_that_came_after_a_restore() {
+    let release = |desk: &Desk, id: &str| {
+        let at_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
+        let order = json!({"committee": "treasury", "verdict": {"released_in": 4}, "at_ms": at_ms});
+        desk.write_old_state(json!({"queue": [id]}), json!({id: order}));
+    };
+    release_and_lose_its_epoch(release, "--revoke carol.pub");
+    release_and_lose_its_epoch(release, "--remove carol --routine");
+}
+
+#[test]
+fn a_release_excuses_no_unmarked_incident_that_came_after_a_restore() {
+    let release = |desk: &Desk, id: &str| {
+        assert_eq!(desk.execute(HELD, "", "frozen"), NOTHING);
+        desk.order(&format!("release treasury {id}"));
+    };
+    release_and_lose_its_epoch(release, "--remove carol --routine");
+}
+
+#[test]
+fn a_payment_that_a_restore_has_brought_again_is_neither_held_nor_repeated() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "carols", "carol bob");
+    desk.approve("treasury", "sound", "alice bob");
+    desk.json("quorate fleet backup --out backup");
+    desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+    assert_eq!(desk.execute(0, "", ""), ["carols", "sound"]);
+
+    let _stopper = lose_and_restore(&desk);
+    crate::backup::close_proving(&desk, "restored");
+    desk.json(&format!("quorate key revoke carol.pub -k alice.key -k bob.key {RESTORED}"));
+    assert_eq!(desk.execute(0, &format!("{RESTORED} --allow-gaps"), "GAP"), NOTHING);
+    assert!(desk.waiting().is_empty());
+}
+
+#[test]
+fn an_approval_can_be_released_although_a_restore_has_lost_the_epoch_that_held_it() {
+    let desk = treasury(ONE_NODE);
+    let genesis = desk.json("quorate committee show treasury")["genesis"].take();
+    desk.approve("treasury", "carols", "carol alice");
+    desk.json("quorate fleet backup --out backup");
+    desk.rotate("--drill");
+    desk.rotate("--revoke carol.pub");
+    assert_eq!(desk.execute(HELD, "", "are held"), NOTHING);
+
+    let _stopper = lose_and_restore(&desk);
+    crate::backup::close_proving(&desk, "restored");
+    desk.ok("quorate committee forget treasury");
+    desk.ok(&format!("quorate committee show treasury --genesis {genesis} {RESTORED}"));
+    desk.rotate(&format!("--revoke carol.pub {RESTORED}"));
+    desk.order(&format!("release treasury --all-held {RESTORED}"));
+    assert_eq!(desk.execute(0, &format!("{RESTORED} --allow-gaps"), ""), ["carols"]);
 }
