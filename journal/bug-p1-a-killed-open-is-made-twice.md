@@ -11,8 +11,9 @@ No signal is handled, so SIGKILL and a power cut are covered too.
 
 **Test.** `verdicts::an_open_that_is_killed_while_it_waits_is_not_signed_again` and `an_open_that_is_killed_between_its_answer_and_its_report_is_not_signed_again`. Both failed without the fix.
 
-**Cost.** Four more syncs for an open without a reference. Of two equal opens that run at once on one machine, the second may exit 6, having sent nothing.
+**What that broke.** Of two equal opens that ran at once from one home, the second could exit 6, where 0.3.0 made two decisions. To ignore the note of a process that still runs would be unsound, since it may yet die unreported.
+So equal opens take turns, by a lock on a file, and the later one goes on only if the earlier has reported. `an_open_waits_for_an_equal_one_that_runs_and_goes_on_only_if_that_reports` failed before.
+
+**Cost.** Four more syncs for an open without a reference. Equal opens from one home run one at a time, and exit 6 if one takes longer than their `--timeout`.
 
 **Left.** A home that cannot be written keeps no note, and nor does another machine. Only a reference makes an open safe to repeat everywhere.
-
-A test of the console met that cost: five members opened equal payloads at once from one home. It now gives each its own.

@@ -4,6 +4,7 @@ use super::{
     Ballot, List, Target, Wait, missing_from_list, none_missing, not_held, print_done, succeeded,
 };
 use crate::describe::{self, fields, holder, moment, past_holder, short};
+use crate::equal_opens::Turn;
 use crate::exit::{failure, unverified, usage};
 use crate::hindsight::{self, Hindsight};
 use crate::session::Session;
@@ -208,6 +209,10 @@ async fn open(session: &Session, args: Open) -> Result<()> {
     if view.epoch.config().frozen && args.reference.is_none() {
         return Err(failure(Refusal::Frozen { epoch: view.epoch.number() }).context(args.committee));
     }
+    let _turn = match args.reference {
+        None => Turn::take(session, &view.epoch, &payload).await,
+        Some(_) => None,
+    };
     let terms = args.offline.terms(session, &view, args.life, USUAL_LIFE_MS).await?;
     let item = Signable::new(view.epoch, Act::Open { terms, payload, reference: args.reference });
     session.refuse_if_unsettled(&item)?;

@@ -150,6 +150,28 @@ fn an_open_that_is_killed_between_its_answer_and_its_report_is_not_signed_again(
 }
 
 #[test]
+fn an_open_waits_for_an_equal_one_that_runs_and_goes_on_only_if_that_reports() {
+    for (end, code, decisions) in [("exit 1", 0, 2), ("kill $PPID", 6, 1)] {
+        let desk = treasury(ONE_NODE);
+        // The first open has been answered, and stays unreported while this key is asked for its vote.
+        let pause = "touch asked; until [ -e go ]; do sleep 0.05; done";
+        desk.write("key.sh", format!("[ $1 = sign ] || exec cat bob.pub; {pause}; {end}"));
+        let open = "quorate decision open treasury rent -y --timeout 5min -k alice.key";
+        let _first = Running::start(&desk, &format!("{open} --approve -k 'command:sh key.sh'"));
+        desk.ok("timeout 120 sh -c 'until [ -e asked ]; do sleep 0.05; done'");
+        desk.exits(
+            code,
+            &format!(
+                "{open} 2> notes & until [ -s notes ]; do sleep 0.05; done; touch go; wait $!"
+            ),
+            "",
+        );
+        let listed = desk.json("quorate decision list treasury --all")["decisions"].take();
+        assert_eq!(listed.as_array().unwrap().len(), decisions);
+    }
+}
+
+#[test]
 fn copies_of_one_open_that_two_keys_have_signed_are_not_submitted() {
     let desk = treasury(ONE_NODE);
     desk.ok("quorate decision open treasury pay --out a && cp a b");
