@@ -1,4 +1,4 @@
-# U3: Under a low rate, an executor with a backlog hardly paid (partly open)
+# U3: Under a low rate, an executor with a backlog hardly paid
 
 **Found by** a tester of this release's fixes, a model that did not write them. Before the fix for T17 it stopped outright.
 
@@ -15,5 +15,9 @@ A signer's approval must not wait behind its last look at the committee. So one 
 
 **Cost.** None.
 
-**Open, at the lowest rates.** At one request a second the next tester's signer approved nothing, 5 times of 5, and an executor paid nothing. Each try's last look at the committee takes the request that the vote
-needs, and a vote that waited for the next would rest on an old look. No fix was tried. `a_signer_approves_at_one_request_a_second` is expected to fail.
+**At the lowest rates** the next tester's signer approved nothing, 5 times of 5, and an executor paid nothing. A vote must follow the last look at the committee at once, so both must fit one burst.
+At one request a second a burst was one request. At two or three, the signer tried again every half second, and its look took each request as it refilled. An executor's look came too late if it had waited, and left no room for the next.
+
+A burst is now at least two requests. A refused approval waits in the client's line for a turn with room for both, which replaced the signer's own queue. To let the vote rest on a look that is a second old would have undone [T14](bug-t14-signer-approves-after-a-freeze.md).
+
+`a_signer_approves_at_one_request_a_second`, `one_run_of_a_signer_gives_up_nothing_at_a_few_requests_a_second` and `an_executor_pays_at_one_request_a_second` failed before. A credential with a rate of 1 gains one request of burst.

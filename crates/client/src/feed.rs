@@ -2,6 +2,7 @@
 
 use crate::Client;
 use crate::client::of_kind;
+use crate::limits::time_per_request;
 use futures_util::future::{BoxFuture, join_all, try_join_all};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use quorate_protocol::proof::Certificate;
@@ -163,7 +164,11 @@ impl Feed {
         {
             late.insert(query.shard);
         }
-        let mut page = page.inspect_err(|_| self.ask(&self.client, query.clone(), Vec::new()))?;
+        // Once a rate has been reported, the request waits its turn. Many shards would otherwise take all of it.
+        let mut page = page.inspect_err(|why| match time_per_request(why) {
+            Some(_) => self.ask(&self.client.outlasting_limits(), query.clone(), Vec::new()),
+            None => self.ask(&self.client, query.clone(), Vec::new()),
+        })?;
         if self.late.as_mut().is_some_and(|late| late.remove(&query.shard)) {
             page.gap = Some(GapCause::Loss);
         }

@@ -1,7 +1,8 @@
 //! Waiting out a credential's limits.
 
 use crate::Client;
-use quorate_protocol::{Answer, Failure, Refusal, Request, Response};
+use futures_util::future::OptionFuture;
+use quorate_protocol::{Failure, Refusal, Request, Response};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
@@ -37,21 +38,35 @@ impl Line {
     }
 }
 
-/// The time between two turns, if `answer` is a limit that is worth waiting out.
-fn gap(request: &Request, answer: &Answer) -> Option<Duration> {
-    let Err(Failure::Refused(Refusal::LimitReached { name, limit, .. })) = answer else {
-        return None;
-    };
-    match name.as_str() {
+/// What the credential's rate allows, if that is why a request was refused.
+pub(crate) fn time_per_request(failure: &Failure) -> Option<Duration> {
+    let Failure::Refused(Refusal::LimitReached { name, limit, .. }) = failure else { return None };
+    (name == "requests_per_s").then(|| Duration::from_secs_f64(1.0 / (*limit).max(1) as f64))
+}
+
+/// The time between two turns, if `failure` is a limit that is worth waiting out.
+fn gap(request: &Request, failure: Option<&Failure>) -> Option<Duration> {
+    let failure =
+        failure.filter(|it| matches!(it, Failure::Refused(Refusal::LimitReached { .. })))?;
+    match time_per_request(failure) {
         // Half of the rate is left for first tries. A payer's last look at a committee, and a
         // signer's vote after its own, are of no use once they have waited.
-        "requests_per_s" => Some(Duration::from_secs_f64(2.0 / (*limit).max(1) as f64)),
+        Some(each) => Some(2 * each),
         // A write can meet its committee's limits too, which no short wait lifts.
-        _ => (!request.is_write()).then_some(PAUSE),
+        None => (!request.is_write()).then_some(PAUSE),
     }
 }
 
 impl Client {
+    /// For a refused `request` that must follow a read at once: waits for a turn that has room for both.
+    /// Returns false if `failure` is no limit that is worth waiting out.
+    pub async fn await_room_for_two(&self, request: &Request, failure: &Failure) -> bool {
+        // Two turns, since the one before may be followed by first tries that take all that is left.
+        let turn = gap(request, Some(failure))
+            .and_then(|gap| self.lines.of(request).next_turn(2 * gap, Instant::now()));
+        OptionFuture::from(turn.map(sleep_until)).await.is_some()
+    }
+
     /// [`Client::call`], which sends it now, and not when the future is first polled.
     pub(crate) fn start_call(&self, request: Request) -> impl Future<Output = Response> + use<> {
         let again = self.outlasts_limits.then(|| Box::new((self.clone(), request.clone())));
@@ -60,13 +75,13 @@ impl Client {
             let mut response = first.await;
             let Some((client, request)) = again.as_deref() else { return response };
             let since = Instant::now();
-            let mut gap_now = gap(request, &response.answer);
+            let mut gap_now = gap(request, response.answer.as_ref().err());
             while let Some(turn) =
                 gap_now.and_then(|gap| client.lines.of(request).next_turn(gap, since))
             {
                 sleep_until(turn).await;
                 response = client.start(request.clone()).await;
-                gap_now = gap(request, &response.answer);
+                gap_now = gap(request, response.answer.as_ref().err());
                 if gap_now.is_none() {
                     client.lines.of(request).last_through = Some(Instant::now());
                 }

@@ -76,7 +76,7 @@ impl Rates {
         if self.geneses.contains(&genesis) {
             return true;
         }
-        let fits = self.foundings.take(most, DAY);
+        let fits = self.foundings.take(DAY / most.get(), DAY);
         if fits {
             self.geneses.truncate(REMEMBERED - 1);
             self.geneses.push_front(genesis);
@@ -100,10 +100,17 @@ impl Rate {
         self.0.is_some_and(|at| at > Instant::now() + time)
     }
 
-    fn take(&mut self, most: NonZeroU32, period: Duration) -> bool {
+    /// A burst of two fits at any rate, since a signer's vote must follow its last read at once.
+    fn take_request(&mut self, per_s: NonZeroU32) -> bool {
+        const SECOND: Duration = Duration::from_secs(1);
+        let each = SECOND / per_s.get();
+        self.take(each, SECOND.max(2 * each))
+    }
+
+    fn take(&mut self, time: Duration, burst: Duration) -> bool {
         let now = Instant::now();
-        let full_at = self.0.map_or(now, |at| at.max(now)) + period / most.get();
-        let fits = full_at <= now + period;
+        let full_at = self.0.map_or(now, |at| at.max(now)) + time;
+        let fits = full_at <= now + burst;
         if fits {
             self.0 = Some(full_at);
         }
@@ -233,7 +240,6 @@ impl Account {
 
     /// Counts a request against the quota, or says which part of that is used up.
     pub fn spend(&self, quota: &Quota, request: &Request) -> Result<(), Refusal> {
-        const SECOND: Duration = Duration::from_secs(1);
         let rates = || self.rates();
         let first_link = match request {
             Request::Prove(chain) => chain.links.first(),
@@ -242,11 +248,11 @@ impl Account {
         };
         let genesis = first_link.map(|it| it.epoch()).filter(|it| it.number() == 1);
         if request.is_governance() && genesis.is_none() {
-            let fits = |most| rates().governance.take(most, SECOND);
+            let fits = |most| rates().governance.take_request(most);
             return self.within("requests_per_s", quota.requests_per_s, fits);
         }
         self.check_memory(quota, self.bytes())?;
-        let fits = |most| rates().requests.take(most, SECOND);
+        let fits = |most| rates().requests.take_request(most);
         self.within("requests_per_s", quota.requests_per_s, fits)?;
         let Some(genesis) = genesis else { return Ok(()) };
         let fits = |most| rates().take_founding(genesis.hash(), most);

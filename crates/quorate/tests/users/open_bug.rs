@@ -3,6 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 /// Passes if `test` loses its race, or fails with a message that holds `reason`. Any other failure is passed on.
+#[allow(dead_code, reason = "at times no such bug is open")]
 pub fn may_fail_with(reason: &str, test: impl FnOnce()) {
     let Err(panic) = catch_unwind(AssertUnwindSafe(test)) else { return };
     let formatted = panic.downcast_ref::<String>().map(String::as_str);

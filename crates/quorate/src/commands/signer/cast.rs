@@ -1,11 +1,9 @@
 //! Signs a vote and sends it. Nothing waits between an approval and the last look at its committee.
 
 use super::{Daemon, Verdict};
-use crate::daemon::FIRST_PAUSE;
 use anyhow::Result;
-use quorate_protocol::{Choice, Epoch, Failure, Id, Refusal, Subject, Vote};
+use quorate_protocol::{Choice, Epoch, Failure, Id, Refusal, Request, Subject, Vote};
 use std::sync::Arc;
-use tokio::time::sleep;
 
 /// After so many refusals by a limit, the failure is logged and the decision is judged anew.
 const MOST_REFUSALS: usize = 16;
@@ -29,7 +27,7 @@ impl Daemon<'_> {
 
         let client = self.session.client()?;
         let client = if live.is_some() { &client.stopping_at_limits() } else { client };
-        let (mut refusals, mut turn) = (0, None);
+        let (request, mut refusals) = (Request::Vote(vote.clone()), 0);
         loop {
             if let Some(live) = &live
                 && self.read_live(committee).await? != *live
@@ -41,16 +39,13 @@ impl Daemon<'_> {
                 Err(Failure::Refused(
                     Refusal::DecisionEnded { .. } | Refusal::AlreadyVoted { .. },
                 )) => return Ok(Some(Verdict::Needless)),
-                Err(Failure::Refused(Refusal::LimitReached { .. }))
-                    if live.is_some() && refusals < MOST_REFUSALS =>
-                {
+                Err(why) => {
                     refusals += 1;
-                    match turn {
-                        None => turn = Some(self.single_file.lock().await),
-                        Some(_) => sleep(FIRST_PAUSE).await,
+                    let tries_again = live.is_some() && refusals <= MOST_REFUSALS;
+                    if !(tries_again && client.await_room_for_two(&request, &why).await) {
+                        return Err(why.into());
                     }
                 }
-                Err(why) => return Err(why.into()),
             }
         }
     }

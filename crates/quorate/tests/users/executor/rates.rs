@@ -73,17 +73,36 @@ fn a_signer_with_a_backlog_gives_up_no_decision_for_its_rate() {
     }
 }
 
-/// It passes if the machine is so slow that a second goes by between the signer's last look and its vote.
 #[test]
 fn a_signer_approves_at_one_request_a_second() {
     let desk = treasury(ONE_NODE);
     desk.json("quorate decision open treasury pay");
     limit_rate(&desk, 1);
-    let (_, said) = desk.run("timeout 40 quorate signer -p bob --once --json -- echo approve");
-    crate::open_bug::may_fail_with("open bug U3: ", || {
-        let has_approved = said.contains(r#""action":"approve""#);
-        assert!(has_approved, "open bug U3: its last look takes its vote's request: {said}");
-    });
+    let signer = "timeout 120 quorate signer -p bob --once --json -- echo approve";
+    desk.exits(0, signer, r#""action":"approve""#);
+}
+
+#[test]
+fn one_run_of_a_signer_gives_up_nothing_at_a_few_requests_a_second() {
+    for requests_per_s in [2, 3] {
+        let desk = treasury(ONE_NODE);
+        (0..4).for_each(|nth| _ = desk.json(&format!("quorate decision open treasury n{nth}")));
+        limit_rate(&desk, requests_per_s);
+        let said = desk.ok("quorate signer -p bob --once --json -- echo approve");
+        assert_eq!(said.matches(r#""action":"approve""#).count(), 4, "{said}");
+    }
+}
+
+#[test]
+fn an_executor_pays_at_one_request_a_second() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "first", "alice bob");
+    desk.approve("treasury", "second", "alice bob");
+    limit_rate(&desk, 1);
+    desk.write("pay", super::PAY);
+    desk.write("given", "");
+    let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
+    until("it pays", || desk.paid() == ["first", "second"]);
 }
 
 #[test]
