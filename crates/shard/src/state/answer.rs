@@ -315,6 +315,9 @@ impl ShardState {
     ) -> Result<Answering, Refusal> {
         let reveals = self.reveals(Some(committee));
         let Some(proposal) = self.proposal_of(committee, &id) else {
+            if let Request::Vote(vote) = request {
+                self.note_backing(vote);
+            }
             if self.is_known_unarchived(&id) {
                 self.slot_of(committee)?;
                 return Err(otherwise);

@@ -191,11 +191,87 @@ fn a_minority_of_a_large_committee_keeps_out_no_removal_on_low_disks() {
     }
 }
 
+/// A committee of which a third has overdrawn the pool, and taken every place that it can.
+struct Littered {
+    shard: Shard,
+    keys: Vec<SecretKey>,
+    live: Epoch,
+    hostile: usize,
+}
+
+impl Littered {
+    fn new(size: usize, room: Room) -> Self {
+        let mut shard = Shard::new("a", 1);
+        let (keys, live) = found_large(&mut shard, size);
+        shard.state.set_room(Room { share_bytes: 512 << 10, ..room });
+        let mut it = Self { shard, keys, live, hostile: size / 3 };
+        for by in (0..it.hostile).chain(0..it.hostile) {
+            let litter = it.proposal(by, it.live.config().clone());
+            it.is_taken(&litter);
+        }
+        it
+    }
+
+    fn proposal(&mut self, by: usize, next: Config) -> Signed<Proposal> {
+        let (next, by) = (self.live.successor(next).unwrap().into(), &self.keys[by]);
+        Proposal { next, proposer: by.public_key(), terms: self.shard.terms() }.sign(by)
+    }
+
+    fn is_taken(&mut self, proposal: &Signed<Proposal>) -> bool {
+        self.shard.run_unchecked(&Request::Propose(proposal.clone().into())).unwrap().is_ok()
+    }
+
+    /// Returns the answer to the last.
+    fn approve(&mut self, proposal: &Signed<Proposal>, seats: std::ops::Range<usize>) -> Answer {
+        let id = proposal.body.id();
+        let vote = |key| Vote::sign(Subject::Proposal, &self.live, id, Choice::Approve, key);
+        let votes = self.keys[seats].iter().map(vote).map(Request::Vote);
+        votes.map(|it| self.shard.run_unchecked(&it).unwrap()).last().unwrap()
+    }
+}
+
 #[test]
-#[should_panic(expected = "open bug H11")]
 fn a_minority_of_a_large_committee_keeps_out_no_removal_from_an_overdrawn_pool() {
-    let (_, is_taken) = litter_and_remove(100, Room { share_bytes: 512 << 10, ..Room::default() });
-    assert!(is_taken, "open bug H11: a third of the seats keep out a removal");
+    let low = Room { disk_tight: Some(2), disk_low: Some(2), ..Room::default() };
+    for (size, room, freezes) in
+        [(100, Room::default(), false), (100, low, true), (1000, Room::default(), false)]
+    {
+        let mut it = Littered::new(size, room);
+        let (hostile, held) = (it.hostile, it.shard.state.bytes());
+        let mut next = Config { frozen: freezes, ..it.live.config().clone() };
+        if !freezes {
+            let ousted = Vec::from_iter(it.keys[..hostile].iter().map(SecretKey::public_key));
+            next.members.retain(|member| !ousted.contains(&member.key));
+        }
+        let removal = it.proposal(size - 1, next.clone());
+        assert_eq!(it.approve(&removal, hostile..size), Err(Refusal::NoSuchItem.into()));
+        // Neither their own approvals nor those of the same epoch by another proposer get them a place.
+        let copy = it.proposal(hostile - 1, next);
+        it.approve(&copy, 0..hostile).unwrap_err();
+        assert!(!it.is_taken(&copy));
+        assert_eq!(it.shard.state.bytes(), held);
+
+        assert!(it.is_taken(&removal), "a third of {size} seats keep out a removal");
+        let item = Item { subject: Subject::Proposal, id: removal.body.id(), epoch: it.live.clone().into() };
+        let Reply::Proposal(view) = it.shard.read(&item) else { panic!("not a proposal") };
+        assert!(view.votes.is_empty(), "a refused vote has counted");
+        assert_eq!(outcome_of(&it.approve(&removal, hostile..size).unwrap()), reply::Outcome::Executed);
+    }
+}
+
+#[test]
+fn whoever_holds_all_the_keys_gets_only_a_few_more_places_in_an_overdrawn_pool() {
+    let mut it = Littered::new(100, Room::default());
+    let short = it.proposal(99, it.live.config().clone());
+    it.approve(&short, 34..100).unwrap_err();
+    assert!(!it.is_taken(&short), "it is one approval short");
+    let is_taken = |by: &usize| {
+        it.shard.now += 1;
+        let proposal = it.proposal(*by, it.live.config().clone());
+        it.approve(&proposal, 0..100).unwrap_err();
+        it.is_taken(&proposal)
+    };
+    assert_eq!((50..70).filter(is_taken).count(), 8);
 }
 
 /// Two thirds of its members decide.
