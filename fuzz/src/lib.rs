@@ -150,6 +150,7 @@ impl Story {
             Request::Notices(Box::new(Subscription {
                 shard: 0,
                 after: Some(Cursor { generation: 0, sequence: 1 }),
+                withheld: Vec::new(),
                 committees: None,
                 joining: vec![key],
                 place: Default::default(),

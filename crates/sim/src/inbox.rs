@@ -4,7 +4,7 @@ use crate::World;
 use crate::client::Client;
 use quorate_observer::Upset;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::stream::{Addressed, Notice, Notices, Subscription};
+use quorate_protocol::stream::{Addressed, Notice, Notices, Subscription, Withheld};
 use quorate_protocol::{
     Answer, Cursor, Failure, Id, Name, Refusal, Reply, Request, ShardId, Subject,
 };
@@ -18,6 +18,7 @@ const CHECK_WAIT_MS: u32 = 1;
 pub(crate) struct Inbox {
     shard: ShardId,
     cursor: Option<Cursor>,
+    withheld: Vec<Withheld>,
     /// Decisions that were signed since its first cursor, and of which it has not been told.
     untold: BTreeMap<Id, (Name, Stage)>,
     told: BTreeSet<Id>,
@@ -98,7 +99,11 @@ impl Inbox {
                 Some(_) => {}
             }
         }
-        let due = self.untold.iter_mut().filter(|(_, (_, it))| *it == Stage::Due && !page.has_more);
+        self.withheld.clone_from(&page.withheld);
+        client.summary.add("runs", "withheld", page.withheld.len() as u64);
+        let is_told =
+            |of: &Name| !page.has_more && page.withheld.iter().all(|it| it.committee != *of);
+        let due = self.untold.iter_mut().filter(|(_, (of, it))| *it == Stage::Due && is_told(of));
         for (&id, &mut (committee, ref mut stage)) in due {
             *stage = Stage::Passed;
             let (subject, wait_ms) = (Subject::Decision, CHECK_WAIT_MS);
@@ -109,8 +114,9 @@ impl Inbox {
     fn poll(&mut self, world: &mut World, client: &mut Client) {
         let opened = self.untold.values_mut().filter(|(_, stage)| *stage == Stage::Opened);
         opened.for_each(|(_, stage)| *stage = Stage::Due);
-        let (shard, after) = (self.shard, self.cursor);
-        let subscription = Subscription { shard, after, wait_ms: 2000, ..Subscription::default() };
+        let (shard, after, withheld) = (self.shard, self.cursor, self.withheld.clone());
+        let subscription =
+            Subscription { shard, after, withheld, wait_ms: 2000, ..Subscription::default() };
         let within_ms = if world.rng.random_bool(0.1) { 3000 } else { 100 };
         client.send(world, within_ms, Request::Notices(Box::new(subscription)));
     }

@@ -16,6 +16,8 @@ pub struct Subscription {
     pub shard: ShardId,
     /// If absent, there is no news.
     pub after: Option<Cursor>,
+    /// As the page with that cursor gave them.
+    pub withheld: Vec<Withheld>,
     /// Whose decisions are wanted, sorted; if absent, everyone's. Epochs and proposals always are.
     pub committees: Option<Vec<Name>>,
     /// The keys of new streams, for which the node wants the live epochs and where anything waits.
@@ -33,6 +35,17 @@ impl Subscription {
     pub fn has_lists(&self) -> bool {
         !self.joining.is_empty() || !self.backlogs.is_empty()
     }
+}
+
+/// A committee whose news waits for the fleet, while the cursor moves on for the others.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withheld {
+    /// Its name.
+    pub committee: Name,
+    /// Its own place, as the sequence of a cursor.
+    pub after: u64,
+    /// How much of the shard's ledger must be witnessed first.
+    pub until: u64,
 }
 
 /// Where the list for joining keys goes on. The numbers mean something only to the shard.
@@ -109,6 +122,8 @@ pub struct Notices {
     pub news: Vec<Addressed>,
     /// Where the next one resumes.
     pub cursor: Cursor,
+    /// The committees that are not told of up to there. Their backlogs stand still too.
+    pub withheld: Vec<Withheld>,
     /// The page was full before it reached the present. No list has then moved on.
     pub has_more: bool,
     /// The joining keys' live epochs at `cursor`, and what they are owed.

@@ -1,6 +1,8 @@
 //! Inbox streams whose readers are slow, beside a committee that floods them.
 
 use crate::harness::{BINARY, Network, PATIENCE, until};
+use quorate_client::{Client, ClusterFile, Options};
+use quorate_cluster::{LocalCluster, LocalOptions};
 use quorate_crypto::SecretKey;
 use quorate_protocol::reply::CommitteeView;
 use quorate_protocol::*;
@@ -8,6 +10,7 @@ use serde_json::Value;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 fn key() -> SecretKey {
     SecretKey::from_seed([1; 32])
@@ -42,8 +45,13 @@ impl Network {
         })
     }
 
-    /// The id of each decision, and `caught_up`. Nothing is read until it is asked for.
+    /// The id of each decision, and `caught_up`.
     fn follow(&self, node: NodeId) -> impl Iterator<Item = String> + use<> {
+        self.follow_all(node).filter(|it| !it.starts_with("epoch"))
+    }
+
+    /// With the epochs. Nothing is read until it is asked for.
+    fn follow_all(&self, node: NodeId) -> impl Iterator<Item = String> + use<> {
         let url = self.cluster.node(node).unwrap().http;
         let mut socket = TcpStream::connect(&url["http://".len()..]).unwrap();
         let call = format!("GET /v1/inbox?keys={}", key().public_key());
@@ -54,6 +62,10 @@ impl Network {
             assert!(line != ":" || beats.next().is_some(), "a notice is missing");
             let notice: Value = serde_json::from_str(line.strip_prefix("data: ")?).unwrap();
             assert!(notice.get("error").is_none(), "{notice}");
+            if let Some(epoch) = notice.get("epoch") {
+                let committee = epoch["committee"].as_str().unwrap();
+                return Some(format!("epoch {} of {committee}", epoch["number"]));
+            }
             let id = notice["decision"]["id"].as_str();
             id.or(notice.get("caught_up").map(|_| "caught_up")).map(String::from)
         })
@@ -83,6 +95,49 @@ fn a_slow_stream_is_told_everything_once_and_a_flood_holds_up_no_other_committee
     assert_eq!(late.next().unwrap(), "caught_up");
     let news = network.open_many(&noisy, 1, 10).pop();
     assert_eq!([early.next(), late.next()], [news.clone(), news]);
+}
+
+#[test]
+fn a_rotation_that_waits_for_the_fleet_holds_up_only_its_own_committee_in_old_and_new_streams() {
+    let dir = tempfile::tempdir().unwrap();
+    let options = LocalOptions { nodes: 3, replicas: 1, shards: Some(1), ..<_>::default() };
+    let cluster = LocalCluster::found(BINARY.as_ref(), dir.path(), &options).unwrap();
+    let network = Network::of(cluster, dir);
+    network.heal();
+    let [rotating, other] = ["rotating", "other"].map(|name| network.found_alone(name));
+    let (live, terms) = (&rotating.epoch, quorate_client::terms(&rotating, 3_600_000));
+    let next = live.successor(live.config().clone()).unwrap().into();
+    let proposal = Proposal { next, proposer: key().public_key(), terms };
+    let vote = Vote::sign(Subject::Proposal, live, proposal.id(), Choice::Approve, &key());
+    let node = network.with_client(async |client| {
+        client.propose(proposal.sign(&key())).await.unwrap();
+        client.fleet().await.unwrap().network.shards[0].replicas[0]
+    });
+    let mut early = network.follow_all(node);
+    early.find(|it| it == "caught_up").unwrap();
+    let before = network.open_many(&other, 1, 10).pop();
+    assert_eq!(early.next(), before);
+
+    network.kill((0..3).filter(|id| *id != node));
+    let file = ClusterFile::load(network.cluster.cluster_file()).unwrap();
+    until("the rotation waits for the fleet", || {
+        let options = Options { deadline: Duration::from_secs(5), ..Options::default() };
+        let send =
+            async { Client::new(&file, options).unwrap().vote_on_proposal(vote.clone()).await };
+        let failure = network.runtime.block_on(send).unwrap_err();
+        matches!(failure, Failure::Unknown(Unknown::WaitingForWitnesses { .. }))
+    });
+    let during = network.open_many(&other, 1, 10).pop();
+    assert_eq!(early.next(), during);
+    let mut late = network.follow_all(node);
+    let listed = [Some("epoch 1 of other".into()), before, during];
+    assert_eq!([late.next(), late.next(), late.next()], listed);
+
+    network.heal();
+    assert_eq!(early.next().unwrap(), "epoch 2 of rotating");
+    assert_eq!([late.next().unwrap(), late.next().unwrap()], ["epoch 2 of rotating", "caught_up"]);
+    let after = network.open_many(&rotating, 1, 10).pop();
+    assert_eq!([early.next(), late.next()], [after.clone(), after]);
 }
 
 #[test]

@@ -43,6 +43,8 @@ const GATHER: Duration = Duration::from_millis(20);
 /// After a shard's streams have been ended for its silence. Each that comes back lists its keys' items anew.
 const SPARED_FOR: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// A shard that withholds a committee answers at once, so it is asked this often.
+const WITHHELD_PAUSE: Duration = Duration::from_millis(50);
 
 /// Rough prices, in nanoseconds of the loops that do the work, the leader's included.
 mod price {
@@ -208,9 +210,12 @@ impl Tenant {
             let has_failed = matches!(answer, Err(Failure::Unknown(_)));
             let may_rest =
                 may_wait && matches!(&answer, Ok(Reply::Notices(page)) if !page.has_more);
+            let is_withheld = matches!(&answer, Ok(Reply::Notices(page)) if !page.has_more && !page.withheld.is_empty());
             self.hand_out(shard, answer).await;
             if has_failed {
                 sleep(RETRY_PAUSE).await;
+            } else if is_withheld {
+                sleep(WITHHELD_PAUSE).await;
             } else if let Some(next_round) = may_rest.then(|| self.lock().end_of_round()).flatten()
             {
                 sleep_until(next_round).await;

@@ -10,7 +10,10 @@
 use crate::state::Gated;
 use crate::{Caller, Output};
 use quorate_protocol::ledger::Head;
-use quorate_protocol::{ShardId, Unknown};
+use quorate_protocol::{Reply, ShardId, Unknown};
+
+/// The fleet counts as out of reach once it has witnessed nothing more for this long.
+const STALLED_AFTER_MS: u64 = 500;
 
 pub(super) struct Gate {
     witnessed: Head,
@@ -19,11 +22,13 @@ pub(super) struct Gate {
     held: Vec<(Caller, Gated)>,
     /// The highest position that an answer has waited for.
     waits_for: u64,
+    /// When the ledger was first seen to reach past `witnessed`.
+    behind_since: Option<u64>,
 }
 
 impl Gate {
     pub fn new(witnessed: Head, is_shut: bool) -> Self {
-        Self { witnessed, is_shut, held: Vec::new(), waits_for: 0 }
+        Self { witnessed, is_shut, held: Vec::new(), waits_for: 0, behind_since: None }
     }
 
     pub fn witnessed(&self) -> Head {
@@ -49,7 +54,7 @@ impl Gate {
 
     pub fn open_to(&mut self, witnessed: Head, out: &mut Output) {
         if witnessed.length > self.witnessed.length {
-            self.witnessed = witnessed;
+            (self.witnessed, self.behind_since) = (witnessed, None);
             self.release(out);
         }
     }
@@ -66,9 +71,26 @@ impl Gate {
         }
     }
 
-    /// Gives up on the answers that are due by `time`.
+    /// What is witnessed, if the fleet has long failed to take more of a ledger of this `length`.
+    pub fn stalled_at(&mut self, length: u64, now: u64) -> Option<u64> {
+        let witnessed = self.witnessed.length;
+        self.behind_since = (length > witnessed).then(|| self.behind_since.unwrap_or(now));
+        self.is_stalled(now).then_some(witnessed)
+    }
+
+    fn is_stalled(&self, now: u64) -> bool {
+        self.behind_since.is_some_and(|since| now >= since + STALLED_AFTER_MS)
+    }
+
+    /// Gives up on the answers that are due by `time`. In a stall a page of notices is due at once,
+    /// since the next will leave out only the committees that wait.
     pub fn expire(&mut self, shard: ShardId, time: u64, out: &mut Output) {
-        for (caller, _) in self.held.extract_if(.., |(caller, _)| caller.until <= time) {
+        let is_stalled = self.is_stalled(time);
+        let is_due = |(caller, it): &mut (Caller, Gated)| {
+            let is_stuck = is_stalled && it.reveals > self.witnessed.length;
+            caller.until <= time || is_stuck && matches!(it.answer, Ok(Reply::Notices(_)))
+        };
+        for (caller, _) in self.held.extract_if(.., is_due) {
             out.give_up(caller, Unknown::WaitingForWitnesses { shard });
         }
     }

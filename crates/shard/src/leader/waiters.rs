@@ -118,7 +118,9 @@ impl Waiters {
             Ok(Reply::Outcomes(page)) => {
                 !page.endings.is_empty() || page.gap.is_some() || !page.is_caught_up()
             }
-            Ok(Reply::Notices(page)) => !page.news.is_empty() || page.has_more,
+            Ok(Reply::Notices(page)) => {
+                !page.news.is_empty() || page.has_more || !page.withheld.is_empty()
+            }
             _ => true,
         };
         request.wait_ms() > 0

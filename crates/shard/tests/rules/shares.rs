@@ -252,10 +252,17 @@ fn a_minority_of_a_large_committee_keeps_out_no_removal_from_an_overdrawn_pool()
         assert_eq!(it.shard.state.bytes(), held);
 
         assert!(it.is_taken(&removal), "a third of {size} seats keep out a removal");
-        let item = Item { subject: Subject::Proposal, id: removal.body.id(), epoch: it.live.clone().into() };
+        let item = Item {
+            subject: Subject::Proposal,
+            id: removal.body.id(),
+            epoch: it.live.clone().into(),
+        };
         let Reply::Proposal(view) = it.shard.read(&item) else { panic!("not a proposal") };
         assert!(view.votes.is_empty(), "a refused vote has counted");
-        assert_eq!(outcome_of(&it.approve(&removal, hostile..size).unwrap()), reply::Outcome::Executed);
+        assert_eq!(
+            outcome_of(&it.approve(&removal, hostile..size).unwrap()),
+            reply::Outcome::Executed
+        );
     }
 }
 

@@ -289,7 +289,6 @@ fn an_open_is_answered_though_the_holder_of_its_reference_is_just_being_dropped(
 }
 
 #[test]
-#[should_panic(expected = "open bug J15: one rotation silences the inboxes of other committees")]
 fn an_inbox_is_told_of_a_decision_while_another_committees_rotation_waits_for_the_fleet() {
     let (mut script, replicas, _) = apart_from_the_fleet_committee(None);
     let (node, shard) = (replicas[0], script.name.shard(3));
@@ -307,8 +306,49 @@ fn an_inbox_is_told_of_a_decision_while_another_committees_rotation_waits_for_th
     let news = script.world.call(node, notices(Some(page.cursor)));
     assert!(
         matches!(news, Ok(Reply::Notices(it)) if it.news.iter().any(|it| it.committee == script.name)),
-        "open bug J15: one rotation silences the inboxes of other committees"
+        "one rotation silences the inboxes of other committees"
     );
+}
+
+#[test]
+fn withheld_news_is_told_once_and_in_order_when_the_fleet_is_back_however_many_pages_it_takes() {
+    const OPENS: usize = 1200;
+    let (mut script, replicas, _) = apart_from_the_fleet_committee(None);
+    let (node, shard) = (replicas[0], script.name.shard(3));
+    let (_, consent) = script.prepare_rotation(node);
+    let (Request::Open(open), _) = script.decision(node) else { panic!("not an open") };
+    let mut asked = Subscription { shard, ..<_>::default() };
+    let mut read = |script: &mut Script| {
+        let mut news = Vec::new();
+        loop {
+            let request = Request::Notices(asked.clone().into());
+            let Ok(Reply::Notices(page)) = script.insist(node, request) else { panic!("no page") };
+            (asked.after, asked.withheld) = (Some(page.cursor), page.withheld);
+            news.extend(page.news);
+            if !page.has_more {
+                return (news, asked.withheld.len());
+            }
+        }
+    };
+    read(&mut script);
+
+    script.world.isolate(&replicas);
+    assert!(matches!(script.world.call(node, consent), Err(Failure::Unknown(_))));
+    let (heir, _) = operator(2);
+    for ticket in 0..OPENS as u64 {
+        let mut body = Open { opener: heir.public_key(), ..open.body.clone() };
+        body.terms.nonce = Nonce(u128::from(ticket).to_be_bytes());
+        script.world.submit_after(0, node, ticket, Request::Open(body.sign(heir).into()));
+    }
+    script.world.sleep(3000);
+    assert!(script.world.advance(0).iter().all(|(_, answer)| answer.is_err()));
+    assert_eq!(read(&mut script), (Vec::new(), 1));
+
+    script.world.cuts.clear();
+    script.world.sleep(5000);
+    let (news, withheld) = read(&mut script);
+    assert_eq!((news.len(), withheld), (1 + OPENS, 0));
+    assert!(news[0].owed.epoch && news.is_sorted_by(|a, b| a.owed.decisions < b.owed.decisions));
 }
 
 #[test]

@@ -32,6 +32,8 @@ const PAGE_BYTES: usize = 1 << 20;
 pub(super) struct Streams {
     cache: Arc<Mutex<Cache>>,
     recent: Recent,
+    /// See [`ShardState::set_stalled_at`].
+    stalled_at: Option<u64>,
 }
 
 impl Default for Streams {
@@ -39,7 +41,7 @@ impl Default for Streams {
         let recent = Recent::default();
         let evidence = Evidence::with(recent.clone());
         let cache = Cache { evidence, windows: Windows::default(), epochs: HashMap::default() };
-        Self { cache: Arc::new(cache.into()), recent }
+        Self { cache: Arc::new(cache.into()), recent, stalled_at: None }
     }
 }
 
@@ -116,6 +118,12 @@ impl ShardState {
             }
             _ => false,
         }
+    }
+
+    /// A leader that has waited long for the fleet says how much of the ledger is witnessed. Pages of
+    /// notices then leave out the committees that would reveal more.
+    pub fn set_stalled_at(&mut self, witnessed: Option<u64>) {
+        self.streams.stalled_at = witnessed;
     }
 
     /// A leader calls this with each entry that it has applied.

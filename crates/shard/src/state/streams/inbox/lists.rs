@@ -2,15 +2,15 @@
 //!
 //! A committee outside the scope costs one look, whatever it holds.
 
-use super::{BYTES_PER_WEIGHT, Line, PAGE_WEIGHT, What, keys_of};
+use super::{BYTES_PER_WEIGHT, Line, PAGE_WEIGHT, What, Withholding, keys_of};
 use crate::state::decision::Decision;
 use crate::state::votes::SeatVote;
 use crate::state::{Novelty, ProposalState, Serial, ShardState, Slot};
 use foldhash::HashSet;
 use quorate_crypto::PublicKey;
-use quorate_protocol::reply::Outcome;
+use quorate_protocol::reply::{Change, Outcome};
 use quorate_protocol::stream::{BacklogQuery, Owed, Place};
-use quorate_protocol::{Choice, Name, Prefixes};
+use quorate_protocol::{Choice, Cursor, Name, Prefixes, Refusal};
 use std::ops::ControlFlow::{self, Break, Continue};
 
 /// Looking at this many items or seats weighs 1, whether or not any is told of.
@@ -36,14 +36,19 @@ pub(super) struct PlannedStretch {
 pub(super) struct Lists<'a> {
     state: &'a ShardState,
     scope: &'a Prefixes,
+    withholding: &'a mut Withholding,
     looks: usize,
     /// The list that is being made ends at this many.
     most_looks: usize,
 }
 
 impl<'a> Lists<'a> {
-    pub fn new(state: &'a ShardState, scope: &'a Prefixes) -> Self {
-        Self { state, scope, looks: 0, most_looks: 0 }
+    pub fn new(
+        state: &'a ShardState,
+        scope: &'a Prefixes,
+        withholding: &'a mut Withholding,
+    ) -> Self {
+        Self { state, scope, withholding, looks: 0, most_looks: 0 }
     }
 
     pub fn looks(&self) -> usize {
@@ -64,11 +69,15 @@ impl<'a> Lists<'a> {
     }
 
     /// The live epochs of `keys`, and the committees in which a decision or proposal may await them.
-    pub fn standing(&mut self, keys: &[PublicKey], from: Place) -> (Vec<Line>, Option<Place>) {
+    pub fn standing(
+        &mut self,
+        keys: &[PublicKey],
+        from: Place,
+    ) -> Result<(Vec<Line>, Option<Place>), Refusal> {
         let (keys, mut lines) = (Keys::from_iter(keys), Vec::new());
         let first = match from {
             Place::Committees { slot } => match self.committees(&keys, slot, &mut lines) {
-                Break(slot) => return (lines, Some(Place::Committees { slot })),
+                Break(slot) => return Ok((lines, Some(Place::Committees { slot }))),
                 Continue(()) => 0,
             },
             Place::Proposals { serial } => {
@@ -78,12 +87,31 @@ impl<'a> Lists<'a> {
         };
         for (serial, proposal) in self.state.saved.proposals.range(Serial(first)..) {
             if self.is_full() {
-                return (lines, Some(Place::Proposals { serial: serial.0 }));
+                return Ok((lines, Some(Place::Proposals { serial: serial.0 })));
             }
             let (committee, to) = (proposal.parent.committee(), self.concerned(&keys, proposal));
             lines.extend(self.debt(committee, Owed::proposals_from(serial.0), to));
         }
-        (lines, None)
+        self.withheld_rotations(&keys, &mut lines)?;
+        Ok((lines, None))
+    }
+
+    /// These will come as news, and may be older than the streams. So those are owed the live epoch instead.
+    fn withheld_rotations(&mut self, keys: &Keys, lines: &mut Vec<Line>) -> Result<(), Refusal> {
+        let (state, withheld) = (self.state, self.withholding.withheld());
+        let Some(sequence) = withheld.iter().map(|it| it.after).min() else { return Ok(()) };
+        for (cursor, event) in state.events_after(Cursor { sequence, ..state.cursor() })? {
+            self.looks += 1;
+            let name = event.epoch.committee();
+            if matches!(event.change, Change::EpochActivated)
+                && let Ok(at) = withheld.binary_search_by_key(&name, |it| it.committee)
+                && cursor.sequence > withheld[at].after
+            {
+                let to = self.among(keys, event.keys());
+                lines.extend(self.debt(name, Owed::EPOCH, to));
+            }
+        }
+        Ok(())
     }
 
     /// Breaks off with the slot at which the page was full.
@@ -104,14 +132,23 @@ impl<'a> Lists<'a> {
             if !self.scope.covers(&name) {
                 continue;
             }
-            if !self.among(keys, live.keys()).is_empty() {
+            let seated = self.among(keys, live.keys());
+            if !seated.is_empty() && self.may_list(slot) {
                 lines.push(self.weigh(Line::epoch(live)));
+            } else {
+                // With the decisions that open before the node knows whom they concern.
+                lines.extend(self.debt(name, Owed::ALL, seated));
             }
             let captured = committee.epochs.iter().filter(|kept| kept.holders > 0);
             let to = self.among(keys, captured.flat_map(|kept| kept.epoch.keys()));
             lines.extend(self.debt(name, Owed::decisions_from(0), to));
         }
         Continue(())
+    }
+
+    fn may_list(&mut self, slot: Slot) -> bool {
+        let live = self.state.committee(slot).live();
+        self.withholding.lets_list(live.epoch.committee(), live.ledger_position)
     }
 
     fn debt(&mut self, committee: Name, owed: Owed, to: Vec<PublicKey>) -> Option<Line> {
@@ -166,8 +203,11 @@ impl<'a> Lists<'a> {
         plans
     }
 
-    /// Breaks off if the committee's turn ends before its list does.
+    /// Breaks off if the committee's turn ends before its list does, or if it is withheld.
     fn fill(&mut self, keys: &Keys, slot: Slot, stretch: &mut PlannedStretch) -> ControlFlow<()> {
+        if !self.may_list(slot) {
+            return Break(());
+        }
         let (state, PlannedStretch { lines, rest }) = (self.state, stretch);
         let committee = state.committee(slot);
         let live = &committee.live().epoch;
