@@ -3,8 +3,10 @@
 //! Events are numbered by the log, so a cursor from one replica is good on another. Only the newest
 //! are kept; a watcher that falls further behind is told so, and is never handed a gap.
 
-use super::usage::epoch_bytes;
+mod epochs;
+
 use super::{ShardState, Slot};
+use epochs::HeldEpochs;
 use foldhash::HashMap;
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Change, Event, Events, Outcome};
@@ -19,15 +21,18 @@ const MOST_KEPT: usize = 1 << 15;
 /// A follower's serve only the watchers who were behind when it took over.
 const MOST_KEPT_BY_FOLLOWER: usize = 1 << 13;
 const LEAST_KEPT: usize = 1 << 12;
-/// Fewer are kept once the epochs that they hold pass this.
-const KEPT_EPOCH_BYTES: u64 = 8 << 20;
+/// Fewer are kept once the epochs that they hold pass this part of the shard's memory, since nobody is
+/// charged for those. It is more than the epochs of one founder's proposals, which can all end at once.
+const PART_OF_MEMORY: u64 = 5;
+/// The bounds of that part. The least holds both sides of a rotation of 1,000 members.
+const EPOCH_BYTES: (u64, u64) = (256 << 10, 8 << 20);
 
 #[derive(Default)]
 pub(super) struct EventRing {
     records: VecDeque<EventRecord>,
     /// The number of events at the last checkpoint.
     checkpointed: u64,
-    epoch_bytes: u64,
+    epochs: HeldEpochs,
     /// Epochs that the state has let go, each with the number of events at that time.
     freed_epochs: HashMap<(Slot, EpochNumber), (u64, Arc<Epoch>)>,
 }
@@ -51,10 +56,9 @@ struct Governance {
 }
 
 impl EventRecord {
-    /// The larger side of a rotation, which nothing else may hold any more.
-    fn epoch_bytes(&self) -> u64 {
-        let Self::Governance(event) = self else { return 0 };
-        event.other.iter().chain([&event.epoch]).map(|epoch| epoch_bytes(epoch)).max().unwrap_or(0)
+    fn epochs(&self) -> impl Iterator<Item = &Arc<Epoch>> {
+        let event = if let Self::Governance(event) = self { Some(event) } else { None };
+        event.into_iter().flat_map(|it| it.other.iter().chain([&it.epoch]))
     }
 }
 
@@ -64,7 +68,7 @@ impl EventRing {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.epoch_bytes + (self.records.len() * size_of::<EventRecord>()) as u64
+        self.epochs.bytes() + (self.records.len() * size_of::<EventRecord>()) as u64
     }
 
     pub fn clear(&mut self) {
@@ -75,11 +79,21 @@ impl EventRing {
         self.freed_epochs.insert((slot, epoch.number()), (events, epoch));
     }
 
+    fn push(&mut self, record: EventRecord) {
+        record.epochs().for_each(|epoch| self.epochs.add(epoch));
+        self.records.push_back(record);
+    }
+
+    fn drop_oldest(&mut self) {
+        let record = self.records.pop_front().expect("an empty ring is within every bound");
+        record.epochs().for_each(|epoch| self.epochs.remove(epoch));
+    }
+
     pub fn forget_unused_epochs(&mut self, events: u64) {
         let recent = events.saturating_sub(std::mem::replace(&mut self.checkpointed, events));
-        let kept = LEAST_KEPT.max(recent as usize);
-        let old = self.records.drain(..self.records.len().saturating_sub(kept));
-        self.epoch_bytes -= old.map(|record| record.epoch_bytes()).sum::<u64>();
+        while self.len() > LEAST_KEPT.max(recent as usize) {
+            self.drop_oldest();
+        }
         let kept = LEAST_KEPT.max(self.records.len());
         // A ring that shrank at every checkpoint would fault its pages in again each time.
         if self.records.capacity() >= 4 * kept {
@@ -148,11 +162,15 @@ impl ShardState {
     fn record_event(&mut self, record: EventRecord) {
         let most = if self.decisions.is_indexed() { MOST_KEPT } else { MOST_KEPT_BY_FOLLOWER };
         let ring = &mut self.events;
-        ring.epoch_bytes += record.epoch_bytes();
-        while ring.records.len() >= most || ring.epoch_bytes > KEPT_EPOCH_BYTES {
-            ring.epoch_bytes -= ring.records.pop_front().expect("one alone fits").epoch_bytes();
+        while ring.len() >= most {
+            ring.drop_oldest();
         }
-        self.events.records.push_back(record);
+        ring.push(record);
+        let bytes =
+            (self.room.witnessed_bytes / PART_OF_MEMORY).clamp(EPOCH_BYTES.0, EPOCH_BYTES.1);
+        while ring.len() > 1 && ring.epochs.bytes() > bytes {
+            ring.drop_oldest();
+        }
         self.saved.events += 1;
     }
 

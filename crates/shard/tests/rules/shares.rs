@@ -267,7 +267,7 @@ fn a_minority_of_a_large_committee_keeps_out_no_removal_from_an_overdrawn_pool()
 }
 
 #[test]
-fn whoever_holds_all_the_keys_gets_only_a_few_more_places_in_an_overdrawn_pool() {
+fn whoever_holds_all_the_keys_gets_only_one_more_place_in_an_overdrawn_pool() {
     let mut it = Littered::new(100, Room::default());
     let short = it.proposal(99, it.live.config().clone());
     it.approve(&short, 34..100).unwrap_err();
@@ -278,7 +278,49 @@ fn whoever_holds_all_the_keys_gets_only_a_few_more_places_in_an_overdrawn_pool()
         it.approve(&proposal, 0..100).unwrap_err();
         it.is_taken(&proposal)
     };
-    assert_eq!((50..70).filter(is_taken).count(), 8);
+    assert_eq!((50..70).filter(is_taken).count(), 1);
+}
+
+#[test]
+fn a_founders_committees_share_one_reserve_and_leave_some_to_others() {
+    const MEMORY: u64 = 1 << 20;
+    const MEMBERS: &str = "abcdefghijklmnopqrst";
+    let mut shard = Shard::new("ab", 2);
+    let name = |number| format!("greedy-{number}").parse().unwrap();
+    for number in 0..50 {
+        shard.name = name(number);
+        shard.found_as("greedy", config(MEMBERS, 2)).unwrap();
+    }
+    for number in 0..50 {
+        shard.name = name(number);
+        for by in MEMBERS.chars() {
+            measure(&mut shard, MEMORY);
+            _ = shard.propose(by, config(MEMBERS, 3));
+        }
+    }
+    assert!(shard.state.bytes() < MEMORY, "it holds {} bytes", shard.state.bytes());
+
+    shard.name = "modest".parse().unwrap();
+    shard.found_as("modest", config(MEMBERS, 2)).unwrap();
+    shard.rotate(config("ab", 2));
+}
+
+#[test]
+fn the_events_of_past_rotations_hold_only_a_part_of_the_memory() {
+    const MEMORY: u64 = 2 << 20;
+    let large = config("abcdefghijklmnopqrstuvwxyz", 1);
+    let mut shard = Shard::with(Limits::default(), large.clone());
+    shard.state.set_room(Room { witnessed_bytes: MEMORY, ..Room::default() });
+    let mut cursors = Vec::new();
+    for _ in 0..300 {
+        cursors.push(shard.state.cursor());
+        shard.rotate(large.clone());
+    }
+    let mut draft = shard.draft([].into_iter());
+    draft.ask_for_checkpoint(shard.state.outcomes());
+    shard.log(draft).expect("the entry asks for one");
+    assert!(shard.state.bytes() < MEMORY / 4, "it holds {} bytes", shard.state.bytes());
+    assert!(shard.state.events_after(cursors[200]).is_ok(), "an epoch is counted more than once");
 }
 
 /// Two thirds of its members decide.

@@ -1,18 +1,17 @@
-//! Places in an overdrawn pool that no minority can take.
+//! Places for proposals that no minority can take, and no other committee.
 //!
 //! A place for every seat would let a committee of 1,000 hold 400 MB, and any fewer can go to hostile
 //! seats. So the last places go to proposals that have shown their support. The leader notes the
 //! approvals that it refuses for want of their proposal, and takes that once they have the weight.
 //! They are no votes: each counts only if it is sent again. A new leader has to be shown them anew.
 
-use super::RESERVED_PER_COMMITTEE;
 use crate::state::ShardState;
 use foldhash::HashMap;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::{Choice, Epoch, Id, Name, Proposal, Subject, Succession, Vote};
 
 /// Those with the latest `submit_by_ms` are kept, so that no replay of older ones displaces them.
-const BACKED_PER_KEY: usize = 4;
+const BACKED_PER_KEY: usize = 2;
 
 /// By committee.
 pub(super) type Backings = HashMap<Name, Backing>;
@@ -21,14 +20,32 @@ pub(super) type Backings = HashMap<Name, Backing>;
 pub(super) struct Backing {
     epoch: Option<Hash>,
     by_key: HashMap<PublicKey, Vec<Id>>,
-    /// The proposals that have had a place for it: the members', and the guardians'.
-    placed: [Vec<Id>; 2],
+    /// The last proposal to have each [`Place`], with the epoch that it names.
+    placed: [Option<(Id, Hash)>; 3],
+}
+
+/// They are apart, since a removal may wait or be vetoed, and guardians may be hostile.
+enum Place {
+    Freeze,
+    Rotation,
+    Recovery,
+}
+
+impl Place {
+    fn of(succession: Succession<'_>) -> Self {
+        let freezes = succession.new.config().frozen && !succession.old.config().frozen;
+        match succession.delay_ms() {
+            _ if succession.is_recovery() => Self::Recovery,
+            None if freezes => Self::Freeze,
+            _ => Self::Rotation,
+        }
+    }
 }
 
 impl Backing {
     fn under(&mut self, live: &Epoch) -> &mut Self {
-        if self.epoch != Some(live.hash()) {
-            *self = Self { epoch: Some(live.hash()), ..Self::default() };
+        if self.epoch.replace(live.hash()) != Some(live.hash()) {
+            self.by_key = HashMap::default();
         }
         self
     }
@@ -37,8 +54,9 @@ impl Backing {
 impl ShardState {
     /// For a vote whose proposal is not in memory.
     pub(in crate::state) fn note_backing(&self, vote: &Vote) {
-        let Ok(live) = self.slot_of(vote.committee).map(|slot| self.live_in(slot)) else { return };
-        if self.is_overdrawn()
+        let Ok(slot) = self.slot_of(vote.committee) else { return };
+        let live = self.live_in(slot);
+        if !self.has_reserve(slot)
             && (vote.subject, vote.choice) == (Subject::Proposal, Choice::Approve)
             && vote.epoch_hash == live.hash()
             && live.may_propose(&vote.voter)
@@ -54,7 +72,7 @@ impl ShardState {
         }
     }
 
-    /// Whether the proposal has a place for its backing.
+    /// Whether the proposal has a place for its backing. It keeps that until it leaves memory.
     pub(super) fn place_if_backed(&self, live: &Epoch, proposal: &Proposal) -> bool {
         let mut all = self.sightings.backings.borrow_mut();
         let Some(backing) = all.get_mut(&live.committee()).map(|it| it.under(live)) else {
@@ -63,13 +81,15 @@ impl ShardState {
         let (id, succession) = (proposal.id(), Succession::of(live, proposal));
         let backers = backing.by_key.iter().filter(|(_, ids)| ids.contains(&id));
         let tally = succession.tally(backers.map(|(key, _)| key));
-        let placed = &mut backing.placed[usize::from(succession.is_recovery())];
-        placed.retain(|it| {
-            *it != id && (self.could_be_accepted(it) || self.proposal_serials.contains_key(it))
+        let place = &mut backing.placed[Place::of(succession) as usize];
+        let is_taken = place.is_some_and(|(holder, named)| {
+            let may_be_on_its_way = named == live.hash() && self.could_be_accepted(&holder);
+            holder != id && (may_be_on_its_way || self.proposal_serials.contains_key(&holder))
         });
-        let has_place =
-            tally.old_weight >= tally.old_needed && placed.len() < RESERVED_PER_COMMITTEE;
-        placed.extend(has_place.then_some(id));
+        let has_place = tally.old_weight >= tally.old_needed && !is_taken;
+        if has_place {
+            *place = Some((id, live.hash()));
+        }
         has_place
     }
 }
