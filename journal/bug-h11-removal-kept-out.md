@@ -21,14 +21,22 @@ them.
 ## Large committees on low disks
 
 With 100 members, 26 hostile seats could still take those places, and with 350 or more, eight. A low disk alone now limits each member to one proposal, and leaves the number of members unlimited.
-What bounds the bytes is the shard's overdraft of twice its pool, which is at most 128 MiB as charged, with every vote cast. `shares::a_minority_of_a_large_committee_keeps_out_no_removal_on_low_disks` failed before.
+What bounds the bytes is the shard's reserve, of which one committee gets at most 128 MiB as charged, with every vote cast. `shares::a_minority_of_a_large_committee_keeps_out_no_removal_on_low_disks` failed before.
 
 **Cost.** One large committee can put that much on disks that are under their reserve. Many small ones could already.
 
-## Open: an overdrawn pool
+## An overdrawn pool
 
-Once a shard's proposals hold twice their pool, the places are limited to 1 MiB as before, whatever the disks. Other committees can bring that about, and so can a minority alone from about 500 members on.
-`shares::a_minority_of_a_large_committee_keeps_out_no_removal_from_an_overdrawn_pool` is expected to fail.
+Once a shard's proposals held twice their pool, a committee's places were limited to 1 MiB, and went to whoever came first. Of 100 seats, 26 could keep a removal out for as long as their proposals lived.
 
-A place for every seat would let each committee of 1,000 hold 400 MB of memory, and a proposal cannot show its support before it is logged. Freeing the place of a rejected proposal only starts a race, which the hostile seats can rejoin
-after each checkpoint. A cure needs proposals that come with their votes. None of these was built.
+A place for every seat would let each committee of 1,000 hold 400 MB. With any fewer, a lone honest proposal looks just like a hostile one, so no rule can promise it a place.
+
+**Fix.** Once the [reserve](bug-h14-reserved-proposals-pass-the-budget.md) is used up, a proposal gets in by showing its support. The leader notes the approvals that it refuses for want of their proposal. When they have the rotation
+threshold it takes the proposal, and they count when they are sent again. A committee has one such place for a freeze, one for a recovery and one for any other rotation. Nothing stored changes.
+
+**Test.** `shares::a_minority_of_a_large_committee_keeps_out_no_removal_from_an_overdrawn_pool` replaces the test of that name, which wanted the first try taken. It now sends the approvals first, and goes on until the removal or freeze has executed,
+also with 1,000 members and on low disks. It fails without the fix. `sizes::a_file_of_approvals_freezes_a_committee_whose_hostile_seats_have_overdrawn_the_pool` does it with the command line.
+
+**Cost.** Hostile seats can still force the others to collect their approvals in a file, and to submit it twice. A guardians' recovery can do so only through the API.
+
+**What I dropped.** Counting the members who propose the same epoch needs no file, but a hostile seat can propose that epoch too, take the place, and withdraw. Freeing the place of a rejected proposal only starts a race.

@@ -66,6 +66,15 @@ fn lasting_bytes(usage: &Usage) -> u64 {
     usage.committee_bytes + usage.proposal_bytes / 2
 }
 
+/// What a proposal adds to its committee.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Growth {
+    /// A few revoked keys, and no seat.
+    Marks,
+    Slight,
+    Large,
+}
+
 fn founding(request: &Verified) -> Option<(Name, &Epoch)> {
     let link = match &**request {
         Request::Found(link) => link,
@@ -125,17 +134,23 @@ impl ShardState {
     }
 
     /// A committee grows at its founder's cost. One that can found no more can still add a few members.
+    /// Marks have the overdraft too, and no proposal counts against them, since a thief can make those.
     pub(super) fn check_growth_of_founder(
         &self,
         slot: Slot,
         more: u64,
-        is_slight: bool,
+        growth: Growth,
     ) -> Result<(), Refusal> {
         let (Holdings { all, .. }, pool) = (&self.totals.holdings, self.committee_pool());
         let used = self.totals.all.committee_bytes;
         let (held, most, whose) = match self.totals.holdings.place(slot).map(|place| &all[place]) {
+            Some((founder, usage)) if growth == Growth::Marks => (
+                usage.committee_bytes,
+                (pool + pool / 2).saturating_sub(used),
+                credential(*founder),
+            ),
             Some((founder, usage)) => {
-                let most = pool.saturating_sub(used) << u8::from(is_slight);
+                let most = pool.saturating_sub(used) << u8::from(growth == Growth::Slight);
                 // The pool may be full of others' committees, and this keeps a small founder out of that.
                 (lasting_bytes(usage), most.max(pool / 256), credential(*founder))
             }

@@ -306,6 +306,26 @@ fn a_founders_committees_share_one_reserve_and_leave_some_to_others() {
 }
 
 #[test]
+fn neither_a_thiefs_proposals_nor_other_founders_keep_out_a_revocation() {
+    for is_by_thief in [true, false] {
+        let (mut shard, mut number) = (Shard::new("ab", 2), 0);
+        shard.state.set_room(Room { witnessed_bytes: 256 << 10, ..Room::default() });
+        let (count, _) = until_refused(|| found_next(&mut shard, "acme", &mut number));
+        if is_by_thief {
+            for number in 0..count {
+                shard.name = format!("acme-{number}").parse().unwrap();
+                shard.propose('b', config("b", 1)).unwrap();
+            }
+        } else {
+            until_refused(|| found_next(&mut shard, "second", &mut number));
+            until_refused(|| found_next(&mut shard, "third", &mut number));
+        }
+        shard.name = "acme-0".parse().unwrap();
+        shard.rotate(Config { revoked: [key('b').public_key()].into(), ..config("ac", 2) });
+    }
+}
+
+#[test]
 fn the_events_of_past_rotations_hold_only_a_part_of_the_memory() {
     const MEMORY: u64 = 2 << 20;
     let large = config("abcdefghijklmnopqrstuvwxyz", 1);
