@@ -6,6 +6,7 @@
 use super::committee::Committee;
 use super::founders::Holdings;
 use super::{ProposalState, Serial, ShardState, Slot};
+use quorate_crypto::PublicKey;
 use quorate_protocol::{Epoch, EpochNumber, Id, Millis, Seat};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -86,6 +87,8 @@ impl LongIds {
 pub(super) struct Totals {
     pub all: Usage,
     pub holdings: Holdings,
+    /// The bytes of each key's proposals, in all committees.
+    pub by_proposer: foldhash::HashMap<PublicKey, u64>,
     /// Proposals from here on are not yet charged.
     next_proposal: Serial,
 }
@@ -185,8 +188,13 @@ impl ShardState {
         if from == self.saved.next_proposal {
             return;
         }
-        let new = self.saved.proposals.range(from..).map(|(_, it)| (it.slot, it.bytes()));
-        for (slot, bytes) in Vec::from_iter(new) {
+        let new = self
+            .saved
+            .proposals
+            .range(from..)
+            .map(|(_, it)| (it.slot, it.proposal.body.proposer, it.bytes()));
+        for (slot, proposer, bytes) in Vec::from_iter(new) {
+            *self.totals.by_proposer.entry(proposer).or_default() += bytes;
             self.charge(slot, |it| it.proposal_bytes += bytes);
         }
     }

@@ -306,6 +306,20 @@ fn a_founders_committees_share_one_reserve_and_leave_some_to_others() {
 }
 
 #[test]
+fn one_key_in_many_committees_leaves_some_of_their_reserve_to_the_other_members() {
+    let (mut shard, mut number) = (Shard::new("ab", 2), 0);
+    (0..200).for_each(|_| found_next(&mut shard, "acme", &mut number).unwrap());
+    let mut numbers = 0..200;
+    until_refused(|| {
+        measure(&mut shard, 512 << 10);
+        shard.name = format!("acme-{}", numbers.next().unwrap()).parse().unwrap();
+        shard.propose('b', config("b", 1))?;
+        shard.propose('b', config("b", 1))
+    });
+    shard.rotate(config("ac", 2));
+}
+
+#[test]
 fn neither_a_thiefs_proposals_nor_other_founders_keep_out_a_revocation() {
     for is_by_thief in [true, false] {
         let (mut shard, mut number) = (Shard::new("ab", 2), 0);

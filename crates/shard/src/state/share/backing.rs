@@ -55,8 +55,8 @@ impl ShardState {
     /// For a vote whose proposal is not in memory.
     pub(in crate::state) fn note_backing(&self, vote: &Vote) {
         let Ok(slot) = self.slot_of(vote.committee) else { return };
-        let live = self.live_in(slot);
-        if !self.has_reserve(slot)
+        let (live, founder) = (self.live_in(slot), self.proposal_bytes_of_founder(slot));
+        if !self.has_reserve_for(founder, founder)
             && (vote.subject, vote.choice) == (Subject::Proposal, Choice::Approve)
             && vote.epoch_hash == live.hash()
             && live.may_propose(&vote.voter)
