@@ -172,6 +172,11 @@ impl Mailbox {
         }
     }
 
+    /// No answer will come from this shard.
+    pub fn stop_asking(&mut self, shard: ShardId) {
+        self.arrears.entry(shard).and_modify(|it| it.is_asking = false);
+    }
+
     pub fn owed_by(&self, shard: ShardId) -> Vec<(Name, Owed)> {
         let names = self.arrears.get(&shard).into_iter().flat_map(|it| &it.owed);
         names.take(LANES_PER_QUERY).map(|name| (*name, self.lanes[name].owed)).collect()

@@ -149,6 +149,15 @@ impl Stream {
         }
     }
 
+    /// One that has stalled since it asked gives up its place in line, and asks anew when it reads.
+    fn if_still_asking(&mut self, shard: ShardId) -> Option<&Self> {
+        if self.reader == Reader::Stalled {
+            self.mailbox.stop_asking(shard);
+            return None;
+        }
+        self.ended.is_none().then_some(self)
+    }
+
     fn end(&mut self, reason: &'static str, books: &mut Books) {
         self.ended = Some(reason);
         self.change(books, |mailbox| *mailbox = Mailbox::new(Form::Protobuf, &[]));
@@ -255,7 +264,8 @@ impl Mailboxes {
             && keys < MAX_INBOX_KEYS
             && let Some(id) = askers.streams.get(queries.len())
         {
-            let Some(stream) = self.by_id.get(id).filter(|it| it.ended.is_none()) else {
+            let Some(stream) = self.by_id.get_mut(id).and_then(|it| it.if_still_asking(shard))
+            else {
                 askers.streams.remove(queries.len());
                 continue;
             };
@@ -270,7 +280,9 @@ impl Mailboxes {
 
     /// Takes the answer for the stream that is first in line.
     pub fn fill(&mut self, shard: ShardId, asked: &BacklogQuery, stretches: Vec<Stretch>) {
-        if let Some(id) = self.books.askers.get_mut(&shard).and_then(|it| it.streams.pop_front()) {
+        if let Some(id) = self.books.askers.get_mut(&shard).and_then(|it| it.streams.pop_front())
+            && self.by_id.get_mut(&id).and_then(|it| it.if_still_asking(shard)).is_some()
+        {
             self.change(id, |mailbox| mailbox.fill(shard, &asked.committees, stretches));
         }
     }
@@ -335,5 +347,62 @@ impl Mailboxes {
         }
         stream.beat_at = now + BEAT;
         Poll::Ready(Some(Ok(batch)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::letter::Label;
+    use super::*;
+    use quorate_crypto::{Hash, SecretKey};
+    use quorate_protocol::stream::{Notice, Owed};
+    use quorate_protocol::{Config, Epoch, Member, Name};
+
+    const SHARDS: ShardId = 20;
+
+    fn committee(shard: ShardId) -> Name {
+        format!("c{shard}").parse().unwrap()
+    }
+
+    fn answer(shard: ShardId, asked: &[BacklogQuery], mailboxes: &mut Mailboxes) {
+        for query in asked {
+            let config = Config::new(vec![Member::voter(Name::fleet(), query.keys[0])], 1);
+            let epoch = Epoch::first(Hash::ZERO, committee(shard), config).unwrap();
+            let notices = vec![(Owed::EPOCH, Notice::Epoch(epoch.into()))];
+            mailboxes.fill(shard, query, vec![Stretch { notices, rest: Owed::NOTHING }]);
+        }
+    }
+
+    #[test]
+    fn a_stream_that_stalls_takes_nothing_from_the_shards_that_it_had_asked_until_it_reads() {
+        let (mut mailboxes, shards) = (Mailboxes::default(), Vec::from_iter(0..SHARDS));
+        let key = SecretKey::from_seed([1; 32]).public_key();
+        let id = mailboxes.open(vec![key], Vec::new(), &shards, Form::Events);
+        for shard in 0..SHARDS {
+            let label = Label { shard, committee: committee(shard), owed: Owed::EPOCH };
+            mailboxes.post(Draft::new(label, None), &[id]);
+            mailboxes.note_joined(id, shard);
+        }
+        let debts = mailboxes.bytes();
+        (mailboxes.books.most_bytes, mailboxes.books.window) = (debts, 0);
+
+        // Half of the shards have its query, and at the rest it is still in line.
+        let under_way = Vec::from_iter((0..SHARDS / 2).map(|it| (it, mailboxes.queries(it))));
+        for (shard, asked) in under_way {
+            assert_eq!(asked.len(), 1);
+            answer(shard, &asked, &mut mailboxes);
+            mailboxes.shed();
+            assert_eq!(mailboxes.bytes(), debts, "it holds the answer of shard {shard}");
+        }
+        assert!((0..SHARDS).all(|shard| mailboxes.queries(shard).is_empty()));
+
+        let cx = Context::from_waker(Waker::noop());
+        assert!(mailboxes.poll(id, &cx).is_ready());
+        for shard in 0..SHARDS {
+            answer(shard, &mailboxes.queries(shard), &mut mailboxes);
+        }
+        let Poll::Ready(Some(Ok(batch))) = mailboxes.poll(id, &cx) else { panic!("it has ended") };
+        assert_eq!(batch.len(), SHARDS as usize + 1, "each epoch, and `caught_up`");
+        assert_eq!(mailboxes.bytes(), 0);
     }
 }
