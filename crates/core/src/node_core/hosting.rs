@@ -3,6 +3,7 @@
 use super::Core;
 use crate::Stop;
 use crate::frame::Message;
+use crate::repair::Need;
 use crate::rewind::GREET_EVERY_MS;
 use crate::shard::{Group, Shard, holds};
 use crate::stop::unless_damaged;
@@ -73,7 +74,8 @@ impl Core {
         committed: Option<Position>,
         votes_as_of: Option<Position>,
     ) -> Result<(), Stop> {
-        let Self { host, shards, .. } = self;
+        let Self { host, shards, repairs, .. } = self;
+        let need = repairs.borrow_from_leaver(host, shards, leaver, group)?;
         let (local, disk) = (shards.get(&group.shard).filter(|it| it.group() == group), &host.disk);
         let holds_as_much =
             if is_whole { disk.store.is_whole(group.id()) } else { disk.has_history(group) };
@@ -86,7 +88,8 @@ impl Core {
         let kept = committed.filter(|it| it.index >= disk.store.first_index(group.id()));
         let has_lost_some = !kept.map_or(Ok(true), |it| holds(group, host, shards, it))?;
         let is_only_behind = has_lost_some && raft.position(raft.last_index()) < kept;
-        if !is_only_behind {
+        if !is_only_behind && need != Need::Kept {
+            let has_lost_some = has_lost_some || need == Need::SetAside;
             host.outbox.send(leaver, Message::Succeeded { group, has_lost_some });
         }
         Ok(())

@@ -242,3 +242,46 @@ fn a_leader_that_loses_the_segment_of_an_entry_with_no_good_copy_serves_the_rest
     assert!(is_served, "a stalled repair keeps a certificate busy");
     assert_eq!(awaiting_repair(&mut script), [0; 0]);
 }
+
+/// The shard leaves a node that is cut off. Then the approval is damaged on all of its replicas.
+fn with_a_leaver() -> (Script, NodeId, Item) {
+    let mut scenario = Scenario::calm(4, 3, 1);
+    (scenario.tuning.checkpoint_ms, scenario.tuning.consensus.tail_bytes) = (1000, 0);
+    let mut script = Script::new(scenario);
+    let [item] = archived(&mut script);
+    let voters = script.replicas(0);
+    let (asked, leaver) = (voters[0], script.others(&voters)[0]);
+    script.world.kill(voters[2]);
+    script.await_that("it was replaced", |it| !it.replicas(asked).contains(&voters[2]));
+    script.world.start(voters[2]);
+    script.await_that("the stand-in left", |it| !it.replicas(asked).contains(&leaver));
+    script.world.isolate(&[leaver]);
+    voters.iter().for_each(|node| spoil_approval(&mut script, *node, &item));
+    scrub(&mut script);
+    assert_eq!(script.certify(asked, &item), Err(Refusal::Interrupted));
+    assert_eq!(script.world.metrics(leaver).unwrap().shards, 1);
+    (script, leaver, item)
+}
+
+fn await_the_drop(script: &mut Script, leaver: NodeId) {
+    script.world.cuts.clear();
+    script.await_that("it was dropped", |it| it.world.metrics(leaver).unwrap().shards == 0);
+    assert!(!script.world.machine(leaver).disk.files().iter().any(|it| it.0.contains("aside")));
+}
+
+#[test]
+fn a_replica_that_the_shard_has_left_lends_the_last_good_copy_before_it_is_dropped() {
+    let (mut script, leaver, item) = with_a_leaver();
+    await_the_drop(&mut script, leaver);
+    scrub(&mut script);
+    assert_eq!(script.certify(leaver, &item), Ok(Outcome::Approved));
+    assert!((0..4).all(|node| script.world.metrics(node).unwrap().health.damaged == 0));
+}
+
+#[test]
+fn an_entry_with_no_good_copy_does_not_keep_a_replica_that_the_shard_has_left() {
+    let (mut script, leaver, item) = with_a_leaver();
+    spoil_approval(&mut script, leaver, &item);
+    await_the_drop(&mut script, leaver);
+    assert_eq!(script.certify(leaver, &item), Err(Refusal::Interrupted));
+}
