@@ -155,7 +155,6 @@ fn the_status_shows_the_end_of_a_move_that_any_witness_holds() {
 /// The leader's witness alone has the end of the move, and is away while the new voters are written
 /// off. No answer has passed the gate since, so the old voters have all that was confirmed.
 #[test]
-#[should_panic(expected = "open bug L2: ")]
 fn a_move_whose_end_only_an_absent_replica_holds_goes_back() {
     let mut it = Move::begin(13, 3, &[1, 2], 1);
     it.await_end();
@@ -167,7 +166,7 @@ fn a_move_whose_end_only_an_absent_replica_holds_goes_back() {
     assert!(it.write_off(&dead).len() > 3, "the status shows both sets");
     it.script.start(&[leader]);
     it.script.world.sleep(5000);
-    assert!(!it.is_called_lost(), "open bug L2: it is lost beside its intact old replicas");
+    assert!(!it.is_called_lost(), "it is lost beside its intact old replicas");
     it.assert_has_kept_all(&dead);
 }
 
@@ -278,18 +277,65 @@ fn break_a_move(seed: u64) -> Way {
     }
 }
 
-/// A shard that is shown as moving keeps all while either set stands, and any other while its voters do.
-#[test]
-fn a_shard_is_lost_only_with_the_voters_that_the_status_shows() {
+/// The new voters die about when the move ends, and some other replicas are away during the write-off.
+fn write_off_behind_their_backs(seed: u64) -> Way {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let replicas = pick(rng, &[3, 3, 5]);
+    let count = rng.random_range(replicas / 2 + 1..=replicas);
+    let leavers = rand::seq::index::sample(rng, replicas, count).into_vec();
+    let nodes = 5 * replicas as u32 + rng.random_range(0..4);
+    let mut it = Move::begin(nodes, replicas, &leavers, seed);
+    let (new, mut dead) = (it.new.clone(), it.newcomers());
+    dead.truncate(replicas / 2 + 1);
+    let mut away = [&it.old[..], &it.newcomers()[dead.len()..]].concat();
+    away[1..].shuffle(rng);
+    away.truncate(rng.random_range(1..=2));
+    let silent = [&dead[..], &away].concat();
+
+    it.await_end();
+    it.script.world.sleep(pick(rng, &[0, 0, 0, 1, 2, 5, 10, 20]));
+    it.script.world.isolate(&silent);
+    it.vote(&new, 300);
+    it.script.world.sleep(pick(rng, &[20, 500, 1500]));
+    it.script.cut_power(&silent);
+    it.script.world.drop_frames();
+    let shown = it.write_off(&dead);
+    it.script.world.sleep(pick(rng, &[0, 0, 3000]));
+    if rng.random() {
+        it.script.restart(&it.script.others(&silent));
+    }
+    it.script.start(&away);
+    it.script.world.sleep(5000);
+    let is_owed = shown.len() > replicas || stands(&shown, &dead);
+    assert_eq!(it.is_called_lost(), !is_owed, "shown {shown:?}, dead {dead:?}, away {away:?}");
+    if !is_owed {
+        return Way::Rebuilt;
+    }
+    it.assert_has_kept_all(&dead);
+    Way::Back
+}
+
+/// Breaks a move for each seed. Each of `ways` must come up.
+fn draw(play: fn(u64) -> Way, ways: &[Way]) {
     let text = std::env::var("MOVE_SEEDS").unwrap_or("0..40".into());
     let (first, end) = text.split_once("..").expect("MOVE_SEEDS is FIRST..END");
     let seeds = first.parse().unwrap()..end.parse().unwrap();
-    let results =
-        Vec::from_iter(seeds.map(|it| (it, std::panic::catch_unwind(|| break_a_move(it)))));
+    let results = Vec::from_iter(seeds.map(|it| (it, std::panic::catch_unwind(|| play(it)))));
     let failed = Vec::from_iter(results.iter().filter(|it| it.1.is_err()).map(|it| it.0));
-    let counts = [Way::Back, Way::Forward, Way::On, Way::Rebuilt]
-        .map(|way| (results.iter().filter(|it| it.1.as_ref().ok() == Some(&way)).count(), way));
+    let count = |way| results.iter().filter(|it| it.1.as_ref().ok() == Some(way)).count();
+    let counts = Vec::from_iter(ways.iter().map(|way| (count(way), way)));
     println!("{counts:?}");
     assert!(failed.is_empty(), "failed with the seeds {failed:?}");
     assert!(results.len() < 40 || counts.iter().all(|(count, _)| *count > 0), "{counts:?}");
+}
+
+/// A shard that is shown as moving keeps all while either set stands, and any other while its voters do.
+#[test]
+fn a_shard_is_lost_only_with_the_voters_that_the_status_shows() {
+    draw(break_a_move, &[Way::Back, Way::Forward, Way::On, Way::Rebuilt]);
+}
+
+#[test]
+fn no_replica_that_returns_after_a_write_off_changes_what_the_status_showed() {
+    draw(write_off_behind_their_backs, &[Way::Back, Way::Rebuilt]);
 }

@@ -1,6 +1,7 @@
 //! Whole fleets of witnesses, in memory and in simulated time.
 
 mod directory;
+mod fences;
 mod outages;
 mod random;
 mod schedules;

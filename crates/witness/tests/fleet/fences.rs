@@ -1,0 +1,103 @@
+//! A move from nodes 0, 1 and 2 to nodes 0, 7 and 8 loses the last two, as its leader 0 ends it.
+
+use quorate_protocol::fleet::Order;
+use quorate_protocol::ledger::{Ballot, Head, Placement, Record};
+
+use crate::world::{World, fixtures};
+
+const FENCER: u32 = 3;
+
+fn step(version: u64, voters: &[u32], outgoing: &[u32]) -> Record {
+    let (voters, outgoing) = (voters.to_vec(), outgoing.to_vec());
+    Record::Placement(Placement { lineage: 0, version, voters, outgoing })
+}
+
+/// Everyone knows that the joint step is witnessed.
+fn joint() -> (World, Head) {
+    let mut world = World::founded(1, 9, 1);
+    world.elect(0, 0);
+    let joint = world.append(0, step(1, &[0, 7, 8], &[0, 1, 2]));
+    world.expect_within(10_000, "gossip", World::has_converged);
+    (world, joint)
+}
+
+fn end(world: &mut World) -> Head {
+    let end = world.append(0, step(2, &[0, 7, 8], &[]));
+    world.run(100);
+    end
+}
+
+fn write_off(world: &mut World) {
+    world.lose_records(0, u64::MAX);
+    [7, 8].into_iter().for_each(|node| world.stop(node));
+    let (now, order) = (world.now, fixtures::signed(Order::WriteOff { nodes: vec![7, 8] }));
+    world.call(FENCER).add_order(now, order);
+    world.call(FENCER).fence_broken_moves(now);
+    assert!(world.witness(FENCER).is_fencing());
+    world.run(5_000);
+}
+
+fn held(world: &World) -> Vec<Head> {
+    (0..7).map(|node| world.witness(node).accepted(0).head()).collect()
+}
+
+#[test]
+fn an_end_that_the_fence_missed_leaves_its_last_holder() {
+    let (mut world, joint) = joint();
+    let ballot = world.witness(FENCER).witnessed_ballot(0);
+    world.isolate([0]);
+    let end = end(&mut world);
+    write_off(&mut world);
+    assert_eq!(held(&world)[..2], [end, joint]);
+    let next = Ballot { tiebreak: ballot.tiebreak + 1, ..ballot };
+    assert_eq!(world.witness(FENCER).witnessed_ballot(0), next, "no sweep can come between");
+
+    world.stop(0);
+    world.heal();
+    world.start(0);
+    world.run(10_000);
+    assert_eq!(held(&world), [joint; 7]);
+}
+
+#[test]
+fn a_fence_keeps_an_end_that_passed_the_gate_unknown_to_it() {
+    let (mut world, _) = joint();
+    world.isolate([FENCER, 4, 5, 6]);
+    let end = end(&mut world);
+    world.expect_within(10_000, "the gate", |world| world.shards[0].reported == end);
+    world.drop_packets_in_flight();
+    world.isolate([0, 1]);
+    write_off(&mut world);
+    assert!(!world.witness(FENCER).is_fencing());
+    assert_eq!(world.refresh(4, 0), Some(end));
+}
+
+/// They may have acknowledged the end, and lost it. Its last holder may be a voter that was removed.
+#[test]
+fn witnesses_that_have_restarted_raise_no_fence() {
+    let (mut world, _) = joint();
+    let ballot = world.witness(FENCER).witnessed_ballot(0);
+    world.lose_records(0, u64::MAX);
+    (0..7).for_each(|node| world.restart(node));
+    write_off(&mut world);
+    assert_eq!(world.witness(FENCER).witnessed_ballot(0), ballot);
+    world.run(5_000);
+    assert!(world.witness(FENCER).is_fencing());
+}
+
+/// The shard has since moved on, and its leader still publishes under the same ballot.
+#[test]
+fn a_fence_from_a_node_that_lags_leaves_a_living_shard_its_ballot() {
+    let (mut world, _) = joint();
+    let ballot = world.witness(FENCER).witnessed_ballot(0);
+    world.isolate([FENCER]);
+    end(&mut world);
+    world.append(0, step(3, &[0, 1, 2], &[0, 7, 8]));
+    let home = world.append(0, step(4, &[0, 1, 2], &[]));
+    world.expect_within(10_000, "the gate", |world| world.shards[0].reported == home);
+    world.run(5_000);
+    world.heal();
+    write_off(&mut world);
+    assert!(!world.witness(FENCER).is_fencing());
+    assert!((0..7).all(|node| world.witness(node).witnessed_ballot(0) == ballot));
+}
