@@ -118,8 +118,13 @@ impl Mending {
     pub(crate) fn step(&mut self, now: Now) -> Result<Output, Stop> {
         self.attempt(|this| this.work(now.monotonic_ms));
         let (vitals, pulse) = Default::default();
-        let output =
-            self.outbox.take(vitals, pulse, |_| Default::default(), &mut self.rewinds, |_, _| None);
+        let output = self.outbox.take(
+            vitals,
+            pulse,
+            |_| Default::default(),
+            &mut self.rewinds,
+            |_, _, _| None,
+        );
         self.jobs_out += output.jobs.len();
         let is_done = self.jobs_out == 0 && output.responses.is_empty();
         self.stop.take_if(|_| is_done).map_or(Ok(output), Err)

@@ -3,50 +3,71 @@
 //!
 //! The copy bears the numbering of the frame that it was taken from, and the receiver
 //! [checks](crate::rewind) that as it would the frame's. So it is only a duplicate that came another way.
+//!
+//! Entries take no detour, so a sure replica's copies must not make a majority for an ordinary election.
+//! It answers polls as if it were unsure, and sends its vote this way only once that has made it so.
 
 use crate::host::Host;
 use crate::rewind::GREET_EVERY_MS;
 use crate::shard::{Group, Shards};
+use quorate_consensus::Message;
+use quorate_consensus::message::Body;
 use quorate_protocol::NodeId;
 use std::collections::BTreeMap;
 
 /// Several elections can fail in this time.
 const PATIENCE_MS: u64 = 3000;
 
-/// The replicas here that are unsure and have no leader.
+/// The replicas here that have no leader.
 #[derive(Default)]
 pub(crate) struct Detours {
     since: BTreeMap<Group, u64>,
-    /// For those that have run out of patience: the members that are heard, the next to try first.
-    relays: BTreeMap<Group, Vec<NodeId>>,
+    /// For those that have run out of patience.
+    ways: BTreeMap<Group, Ways>,
     turn: usize,
+}
+
+struct Ways {
+    /// The members that are heard, the next to try first.
+    relays: Vec<NodeId>,
+    is_sure: bool,
 }
 
 impl Detours {
     pub fn tick(&mut self, host: &Host, shards: &Shards) {
         let (now, before) = (host.clock(), std::mem::take(&mut self.since));
-        self.relays.clear();
+        self.ways.clear();
         self.turn = self.turn.wrapping_add(1);
-        for shard in
-            shards.values().filter(|it| !it.raft().is_sure() && it.raft().leader().is_none())
-        {
+        let is_heard = |id| host.peers.heard_within(now, id, 2 * GREET_EVERY_MS);
+        for shard in shards.values().filter(|it| it.raft().leader().is_none()) {
+            let (is_sure, membership) = (shard.raft().is_sure(), shard.raft().membership());
+            // An ordinary election has the first chance, for a unanimous one makes everyone unsure.
+            let has_quorum =
+                membership.is_some_and(|it| it.is_quorum(|id| id == host.id() || is_heard(id)));
+            if is_sure && !has_quorum {
+                continue;
+            }
             let since = before.get(&shard.group()).copied().unwrap_or(now);
             self.since.insert(shard.group(), since);
-            let members = shard.raft().membership().into_iter().flat_map(|it| it.members());
-            let is_heard = |id: &NodeId| {
-                *id != host.id() && host.peers.heard_within(now, *id, 2 * GREET_EVERY_MS)
-            };
-            let mut relays = Vec::from_iter(members.filter(is_heard));
+            let members = membership.into_iter().flat_map(|it| it.members());
+            let mut relays = Vec::from_iter(members.filter(|id| *id != host.id() && is_heard(*id)));
             if now >= since + PATIENCE_MS && !relays.is_empty() {
                 let first = self.turn % relays.len();
                 relays.rotate_left(first);
-                self.relays.insert(shard.group(), relays);
+                self.ways.insert(shard.group(), Ways { relays, is_sure });
             }
         }
     }
 
-    /// Who should pass on the election messages of `group` for `to`, if anyone.
-    pub fn relay(&self, group: Group, to: NodeId) -> Option<NodeId> {
-        self.relays.get(&group)?.iter().copied().find(|relay| *relay != to)
+    /// Who should pass on a copy of this election message of `group` for `to`, if anyone, and that copy.
+    pub fn copy(&self, group: Group, to: NodeId, message: &Message) -> Option<(NodeId, Message)> {
+        let Ways { relays, is_sure } = self.ways.get(&group)?;
+        let (relay, mut copy) = (relays.iter().find(|relay| **relay != to)?, message.clone());
+        match &mut copy.body {
+            Body::PollReply { sure, .. } => *sure = false,
+            Body::VoteRequest { .. } | Body::Vote(_) if *is_sure => return None,
+            _ => {}
+        }
+        Some((*relay, copy))
     }
 }

@@ -42,6 +42,34 @@ fn a_shard_comes_back_from_a_power_cut_with_a_link_of_its_best_log_broken() {
     }
 }
 
+/// Too few have kept running to elect by themselves, or the two that could are cut from each other.
+#[test]
+fn an_election_by_all_gets_round_a_broken_link_at_a_replica_that_kept_running() {
+    // The old leader, in place 0, has the best log and is cut from place 1.
+    let restarts: [(u32, &[usize]); 6] =
+        [(5, &[2, 3, 4]), (5, &[1, 2, 3]), (5, &[0, 2, 3]), (3, &[1, 2]), (3, &[0, 2]), (3, &[2])];
+    for ((nodes, places), ways) in
+        restarts.into_iter().flat_map(|it| [0..2, 0..1, 1..2].map(|ways| (it, ways)))
+    {
+        let mut script = Script::new(Scenario::calm(nodes, nodes, 1));
+        let shard = script.replicas(0);
+        let restarted = Vec::from_iter(places.iter().map(|place| shard[*place]));
+        let open = script.sign_open(shard[0], 60_000).request;
+        shard.iter().for_each(|id| script.world.isolate(&[*id]));
+        script.world.submit(shard[0], 1 << 40, open);
+        script.world.sleep(2000);
+        script.cut_power(&restarted);
+        script.world.cuts.clear();
+        script.world.cuts.extend(&[(shard[0], shard[1]), (shard[1], shard[0])][ways.clone()]);
+        script.start(&restarted);
+        script.world.sleep(30_000);
+        let open = script.sign_open(shard[2], 60_000).request;
+        let answer = script.world.call(shard[2], open);
+        assert!(answer.is_ok(), "{places:?} of {nodes}, cut in the ways {ways:?}: {answer:?}");
+        script.rotate(shard[2]);
+    }
+}
+
 /// The second replica may hear the leader and say so, though the leader does not hear it.
 #[test]
 fn a_node_that_is_cut_from_the_leader_goes_round_by_a_follower() {
