@@ -395,7 +395,7 @@ impl Load {
         }
         let refusal = match (&request, answer) {
             (Request::Order(signed), answer) => {
-                return self.orders.handle_answer(&mut self.client, &signed.order, &answer);
+                return self.orders.handle_answer(world, &mut self.client, &signed.order, &answer);
             }
             (_, answer) if request.committee() == Some(Name::fleet()) => {
                 return self.orders.committee.handle_answer(

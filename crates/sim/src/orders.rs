@@ -8,6 +8,7 @@ use quorate_protocol::fleet::{Order, Roster};
 use quorate_protocol::{Answer, Failure, NodeId, Reply};
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use std::collections::BTreeSet;
 
 const MOST_VERSIONS: u64 = 3;
 
@@ -18,17 +19,24 @@ pub(crate) struct Orders {
     /// Each with the version of the roster that it would make.
     given: Vec<(u64, Order)>,
     refused: Vec<Order>,
+    /// Growths that would crowd a zone, and were refused for it. They are not sent again, and clients
+    /// avoid their nodes as they do removed ones.
+    barred: Vec<Order>,
 }
 
 impl Orders {
     pub fn new(world: &World) -> Self {
         let (roster, committee) = (world.charter.roster(), FleetCommittee::new(world));
-        Self { roster, committee, given: Vec::new(), refused: Vec::new() }
+        Self { roster, committee, given: Vec::new(), refused: Vec::new(), barred: Vec::new() }
     }
 
-    /// Whether one of the orders for each version has been reported as done.
+    /// Whether one of the orders for each version has been reported as done, or all had to be refused.
     pub fn are_settled(&self) -> bool {
-        self.given.iter().all(|(version, _)| *version <= self.roster.version())
+        self.standing().all(|(version, _)| *version <= self.roster.version())
+    }
+
+    fn standing(&self) -> impl Iterator<Item = &(u64, Order)> {
+        self.given.iter().filter(|(_, order)| !self.barred.contains(order))
     }
 
     /// Gives an old order again, and the next one if it is due.
@@ -36,7 +44,8 @@ impl Orders {
         if self.committee.is_rotating() {
             return;
         }
-        let mut orders = Vec::from_iter(self.given.iter().choose(&mut world.rng).cloned());
+        let standing = Vec::from_iter(self.standing());
+        let mut orders = Vec::from_iter(standing.into_iter().choose(&mut world.rng).cloned());
         let from_version = self.roster.version();
         if self.are_settled() && from_version < MOST_VERSIONS {
             let count =
@@ -85,15 +94,39 @@ impl Orders {
         true
     }
 
+    /// Returns them, after those that a barred growth has left waiting.
     fn add_machines(&self, world: &mut World, client: &mut Client, count: u32) -> Vec<NodeId> {
-        let contacts: Vec<_> = (0..self.roster.next_id() + count).collect();
-        let added = (0..count).map(|_| world.add_machine(contacts.clone())).collect();
+        let next_id = self.roster.next_id();
+        let waiting = self.barred.iter().flat_map(newcomers);
+        let mut added = BTreeSet::from_iter(waiting.filter(|id| count > 0 && *id >= next_id));
+        let contacts: Vec<_> = (0..next_id + added.len() as u32 + count).collect();
+        added.extend((0..count).map(|_| world.add_machine(contacts.clone())));
         client.trust_every_machine(world);
-        added
+        added.into_iter().collect()
+    }
+
+    /// Whether the order only adds nodes, and would be the first to give a zone half of some shard.
+    fn crowds_a_zone(&self, world: &World, order: &Order) -> bool {
+        let is_crowded = |roster: &Roster| {
+            (0..world.scenario.shards).map(|shard| roster.planned(shard)).any(|planned| {
+                let beside =
+                    |id| planned.iter().filter(|it| node(**it).zone == node(id).zone).count();
+                planned.iter().any(|id| 2 * beside(*id) >= planned.len())
+            })
+        };
+        matches!(order, Order::ChangeRoster { remove, .. } if remove.is_empty())
+            && !is_crowded(&self.roster)
+            && self.roster.apply(order).is_ok_and(|it| is_crowded(&it))
     }
 
     /// Of rival orders exactly one is done, and it says so every time.
-    pub fn handle_answer(&mut self, client: &mut Client, order: &Order, answer: &Answer) {
+    pub fn handle_answer(
+        &mut self,
+        world: &World,
+        client: &mut Client,
+        order: &Order,
+        answer: &Answer,
+    ) {
         let Some(&(version, _)) = self.given.iter().find(|(_, given)| given == order) else {
             return;
         };
@@ -101,8 +134,15 @@ impl Orders {
             Ok(reply) => {
                 assert_eq!(*reply, Reply::Ordered { roster_version: version }, "{order:?}");
                 if version > self.roster.version() {
+                    let mut cores = world.ids().filter_map(|id| world.core(id));
+                    let is_mending = cores.any(|it| !it.written_off().is_empty());
+                    assert!(
+                        is_mending || !self.crowds_a_zone(world, order),
+                        "{order:?} crowds a zone"
+                    );
                     self.roster = self.roster.apply(order).expect("a valid order");
                     client.summary.note("orders", order);
+                    newcomers(order).for_each(|id| _ = client.removed.remove(&id));
                 }
                 assert!(
                     self.roster.version_made_by(order).is_some(),
@@ -115,7 +155,20 @@ impl Orders {
             Err(Failure::Refused(_)) => self.refused.push(order.clone()),
             Err(Failure::Unknown(_)) => {}
         }
+        // While another copy is on its way, that refusal is reported as unsettled.
+        let is_for_a_zone =
+            |it: &Failure| it.to_string().contains("add nodes to the smaller zones");
+        if answer.as_ref().is_err_and(is_for_a_zone) && self.crowds_a_zone(world, order) {
+            client.summary.add("runs", "barred_growths", 1);
+            client.removed.extend(newcomers(order));
+            self.barred.push(order.clone());
+        }
         let done = self.refused.iter().find(|it| self.roster.version_made_by(it).is_some());
         assert_eq!(done, None, "an order is both refused and done");
     }
+}
+
+fn newcomers(order: &Order) -> impl Iterator<Item = NodeId> {
+    let put = if let Order::ChangeRoster { put, .. } = order { &put[..] } else { &[] };
+    put.iter().map(|it| it.id)
 }
