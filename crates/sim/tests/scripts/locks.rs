@@ -4,7 +4,7 @@ use crate::items::Item;
 use crate::script::{Script, signer};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
-use quorate_sim::{Scenario, operator};
+use quorate_sim::{Lane, Scenario, operator};
 use rand::Rng;
 use std::sync::Arc;
 
@@ -136,6 +136,25 @@ fn a_lock_stands_still_while_answers_wait_for_the_fleet() {
         script.world.sleep(10_000);
         assert_eq!(script.outcome(witnesses[0], &takeover), Ok(Outcome::Executed), "{choice:?}");
     }
+}
+
+/// The fleet answers every read, but the gate also waits for the witnesses of most replicas.
+#[test]
+fn a_lock_stands_still_while_its_gate_waits_for_its_own_replicas() {
+    let (mut script, replicas) = locked(Scenario::calm(11, 5, 1), MINUTE_MS);
+    let neighbour = found_neighbour(&mut script, "neighbour", None);
+    let (proposal, ending) = drill(&mut script, &neighbour, Choice::Approve);
+    script.insist(replicas[0], proposal).unwrap();
+    let takeover = begin_takeover(&mut script, replicas[0]);
+    for id in &replicas[2..] {
+        script.world.machine(*id).slow_lanes_ms.insert(Lane::Witness, 2 * MINUTE_MS);
+    }
+    assert!(matches!(script.world.call(replicas[0], ending), Err(Failure::Unknown(_))));
+    script.world.machines.iter_mut().for_each(|it| it.slow_lanes_ms.clear());
+    script.world.sleep(2 * MINUTE_MS + 10_000);
+    assert_eq!(script.outcome(replicas[0], &takeover), Ok(Outcome::Open));
+    script.world.sleep(MINUTE_MS);
+    assert_eq!(script.outcome(replicas[0], &takeover), Ok(Outcome::Executed));
 }
 
 /// Each pause is shorter than a step of the lock, so the step is not even late.
