@@ -246,3 +246,17 @@ fn a_node_whose_witness_cannot_sync_is_not_ready() {
     script.world.machine(2).slow_lanes_ms.clear();
     script.await_standing(2, None);
 }
+
+/// Seed 711692. A quiet shard may take no checkpoint for half a minute.
+#[test]
+fn a_proposal_that_is_over_frees_its_authors_place_before_any_checkpoint() {
+    let mut scenario = Scenario::calm(3, 3, 1);
+    scenario.limits.proposals_per_member = 2;
+    (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (3_600_000, 1 << 30);
+    let mut script = Script::new(scenario);
+    for _ in 0..2 {
+        script.propose_for(0, 5000, |_| {});
+    }
+    script.world.sleep(6000);
+    script.rotate(0);
+}
