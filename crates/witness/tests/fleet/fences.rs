@@ -1,7 +1,8 @@
 //! A move from nodes 0, 1 and 2 to nodes 0, 7 and 8 loses the last two, as its leader 0 ends it.
 
-use quorate_protocol::fleet::Order;
+use quorate_protocol::fleet::{Order, SignedOrder};
 use quorate_protocol::ledger::{Ballot, Head, Placement, Record};
+use quorate_witness::Event;
 
 use crate::world::{World, fixtures};
 
@@ -27,11 +28,15 @@ fn end(world: &mut World) -> Head {
     end
 }
 
+fn order() -> SignedOrder {
+    fixtures::signed(Order::WriteOff { nodes: vec![7, 8] })
+}
+
 fn write_off(world: &mut World) {
     world.lose_records(0, u64::MAX);
     [7, 8].into_iter().for_each(|node| world.stop(node));
-    let (now, order) = (world.now, fixtures::signed(Order::WriteOff { nodes: vec![7, 8] }));
-    world.call(FENCER).add_order(now, order);
+    let now = world.now;
+    world.call(FENCER).add_order(now, order());
     world.call(FENCER).fence_broken_moves(now);
     assert!(world.witness(FENCER).is_fencing());
     world.run(5_000);
@@ -72,17 +77,42 @@ fn a_fence_keeps_an_end_that_passed_the_gate_unknown_to_it() {
     assert_eq!(world.refresh(4, 0), Some(end));
 }
 
-/// They may have acknowledged the end, and lost it. Its last holder may be a voter that was removed.
+/// Its replica wins the election before its witness has heard of the fence.
+#[test]
+fn the_last_holder_of_a_void_end_can_sweep_to_go_back() {
+    let (mut world, joint) = joint();
+    world.isolate([0]);
+    end(&mut world);
+    write_off(&mut world);
+    world.restart(0);
+    let (now, Record::Placement(placement)) = (world.now, step(1, &[0, 7, 8], &[0, 1, 2])) else {
+        unreachable!()
+    };
+    world.call(0).add_order(now, order());
+    world.call(0).sweep(now, 0, placement, 0);
+    world.run(100);
+    world.heal();
+    world.run(10_000);
+    let found = |(_, it): &(_, Event)| matches!(it, Event::Swept { best, .. } if *best == joint);
+    assert!(world.events.iter().any(found));
+}
+
+/// They may have acknowledged the end, and lost it. No poll waits for its last holder.
 #[test]
 fn witnesses_that_have_restarted_raise_no_fence() {
     let (mut world, _) = joint();
-    let ballot = world.witness(FENCER).witnessed_ballot(0);
-    world.lose_records(0, u64::MAX);
-    (0..7).for_each(|node| world.restart(node));
-    write_off(&mut world);
-    assert_eq!(world.witness(FENCER).witnessed_ballot(0), ballot);
+    world.isolate([0, 8]);
+    let end = end(&mut world);
     world.run(5_000);
-    assert!(world.witness(FENCER).is_fencing());
+    [0, 8].into_iter().for_each(|node| world.stop(node));
+    world.lose_records(0, u64::MAX);
+    world.heal();
+    world.restart_wiped(0);
+    (1..7).for_each(|node| world.restart(node));
+    write_off(&mut world);
+    world.start(8);
+    world.run(20_000);
+    assert_eq!(held(&world), [end; 7]);
 }
 
 /// The shard has since moved on, and its leader still publishes under the same ballot.
