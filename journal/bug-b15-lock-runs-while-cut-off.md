@@ -23,5 +23,5 @@ Where every read takes over a second, locks run at under half speed.
 
 **What no node can see.** A cut between all clients and a whole fleet looks like a quiet day.
 
-**An older guard is now hard to see.** A slice also waits until its ledger is witnessed, and the planted bug that removed only that came to survive. Slow disks and full disks on the witnesses did not
-show it either, since a witness answers a read only once it has synced that ledger. The guard stays, and `shard-lock-runs-unseen` now removes both.
+**An older guard seemed redundant.** A slice also waits until its ledger is witnessed, and the planted bug that removed only that came to survive, since a witness answers a read only once it has synced that ledger.
+But the gate also waits for the witnesses of most replicas, and a read does not. `a_lock_stands_still_while_its_gate_waits_for_its_own_replicas` stalls just those, and catches `shard-lock-runs-unseen`.

@@ -13,11 +13,22 @@ The shard served nothing until the link was mended. Nothing was lost, and no ans
 | Consensus now sees messages twice | It always could. Its random test duplicates and delays them |
 | The cut replica votes, and never hears the winner | It stays unsure, as if it had stopped after its vote. The others refuse its polls while they have a leader |
 | The receiver might take the link for whole | A duplicate is no sign of life |
-| A replica that few can hear might win ordinary elections that it cannot use | Sure replicas send nothing this way |
+| A replica that few can hear might win ordinary elections that it cannot use | See below |
 
-**What stays.** Entries take no detour, so the winner must reach most voters directly. A link that is broken at a replica which never restarted can still hold up the election.
+**What stays.** Entries take no detour, so the winner must reach most voters directly.
 
 **Test.** `cuts::a_shard_comes_back_from_a_power_cut_with_a_link_of_its_best_log_broken` failed before. It now also cuts each way alone, and in a shard of three.
 No test shows that the receiver's check is needed: the relay has nearly always refused that start already.
 
 **Cost.** Two new messages in peer protocol 4. A shard that waits for a dead replica sends its polls twice more.
+
+## At a replica that kept running
+
+Sure replicas took no detour, so a link that was broken at one of them still held up the election by all.
+
+**Fix.** A sure replica takes detours too, once it has had no leader for 3 s in which it heard a quorum directly. By then an ordinary election has had its chance. Its copies of answers to polls
+say that it is unsure, and it copies no ordinary vote. So a detour can complete only an election by all, after which the restarted replicas count.
+
+**Test.** `cuts::an_election_by_all_gets_round_a_broken_link_at_a_replica_that_kept_running` failed before.
+
+**Cost.** Two sure replicas of three that are cut from each other, beside one that restarted, now hold an election by all. They used to wait for the link.

@@ -1,4 +1,4 @@
-# L2: A move could end unseen, and its shard was then lost with no warning (partly open)
+# L2: A move could end unseen, and its shard was then lost with no warning
 
 **Found by** a tester of this release's fixes, a model that did not write them. It is what was left of [K5](bug-k5-new-voters-die-mid-move.md).
 
@@ -33,13 +33,36 @@ witnessing would only move that moment. A rebuild that starts from an old log wa
 
 **Cost.** A shard's answers wait for one round of witnessing at the end of each move. If no majority of the fleet can be reached just then, its opens and votes wait too.
 
-## Open: the only witness of the end is away
+## The only witness of the end is away
 
-The next tester broke nothing in 157 broken moves, and then this, 4 times of 4. As the move ends, its leader and the new voters are cut off. Every map that can be read shows both sets. The new voters are written
+**How it showed.** The next tester broke nothing in 157 broken moves, and then this, 4 times of 4. As the move ends, its leader and the new voters are cut off. Every map that can be read shows both sets. The new voters are written
 off, and the leader returns: going back needs its vote, so it brings the end back, and the shard is `LOST`. Had it been written off too, the shard would have kept everything.
 
-The move had truly ended, so most of the shard's disks were lost, which is past D's bounds. But the warning and the docs said that either set was enough, and now do not.
-The decisions could be kept: a sweep that finds the end on too few witnesses to have been a majority, counting every node that is unsure or written off, proves that no answer passed the gate.
-That changes what a sweep may disregard, and was not built. `a_move_whose_end_only_an_absent_replica_holds_goes_back` is expected to fail.
+**Cause.** Whether the move had ended was first asked by the sweep, which waits for the election, which waits for the one node that says yes.
 
-That tester also found the two tests of `cut_off_at_the_end_of_a_move` too lenient. They now also demand that the shard rotates without a rebuild once the cut is mended.
+**Fix.** The write-off asks. The node that takes it sweeps the ledger with no leader, and publishes what it finds under the next ballot (`witness/fence.rs`). If a sure majority lacks the end,
+it has not passed the gate and now never can, so no answer followed it. The returning copy is an orphan, and the shard goes back as it always could.
+
+| Doubt | Answer |
+|---|---|
+| A leader publishes only a ballot that its log has committed. A slow fence could overwrite a later leader, helped by a witness that forgot its promise | Its ballot is the found one with the tiebreak raised by one. Every later sweep outranks it |
+| The old leader could make such a witness sure, and go on | Each of its quorums needs a node that is written off |
+| The fencing node may lag, and the shard have moved on under the same ballot | Witnesses that hold any placement after the end promise nothing |
+| A sweep by everyone leaves out removed voters, whose witnesses the gate counted | A fence takes only a sure majority |
+| The holder may come back the moment that the order is confirmed | The answer waits for the fence |
+| Gossip ranks copies by round and length, so the orphan looks newer | Whoever offers it is shown the higher stamp |
+| The holder may win and sweep before it has heard of the fence | An end whose voters are written off stops no sweep. That waits instead |
+
+**What failed.** The first idea was a sweep that counts the end's holders. But gossip spreads the end within seconds of the holder's return, and a fallback read then has it witnessed. No later count tells when it arrived.
+A fence with a ballot like any sweep's was dropped for the first doubt. A rebuild that starts from an old log was only read for: a log's ledger records name its lineage, so it would not replay under the next.
+
+**Tests.** `a_move_whose_end_only_an_absent_replica_holds_goes_back` failed before. `no_replica_that_returns_after_a_write_off_changes_what_the_status_showed` draws the moments and the absent.
+`fleet/fences.rs` in the witness crate has the doubts, and six planted bugs are caught. No model covers the fence, and the tester's run on real processes was not repeated.
+
+**Cost.** Such a write-off is confirmed two rounds of the witnesses later, or up to two seconds. An untrue one is worse than it was: if the new voters and their leader still run, and a witness that
+promised loses its disk and joins them, they can confirm what the fence overwrites. A rebuild has the same risk.
+
+**What no fence reaches.** If half the fleet has restarted since the shard had a leader, there is no sure majority. The end, and a rotation after it, may then have passed the gate on disks that went back, and the absent
+replica may hold the last copy. P1 forbids voiding that. The shard is then lost with most of its voters, past D's bounds, and `fleet write-off` warns of it.
+
+The same tester found the two tests of `cut_off_at_the_end_of_a_move` too lenient. They now also demand that the shard rotates without a rebuild once the cut is mended.

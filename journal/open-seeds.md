@@ -43,6 +43,8 @@ Readiness and reads do not, since a full disk would then hold up answers that th
 | Uncommitted | 9101971 | Product | A learner logged the entry that made it a voter, and the next leader dropped both. Nobody spoke to it again, and its node was never ready | `moves::a_replica_that_votes_only_by_an_overwritten_entry…` |
 | f028d34 | 32104941* | Product | Six of eleven nodes could not hear the leader, which heard them and so kept choosing them as relays. With no answer, no later try had another node to start from, and a gate stayed shut for 25 s. Tries now start from each node in turn until one answers. Under that cut a gate still takes 3.5 s | `cuts::a_gate_gets_past_deaf_nodes…` |
 | f028d34 | 31903441 | Product | A late open was given its reference's approved decision, which nothing records. After a new generation the retention's horizon covered its `submit_by`, and the retry was refused as `past_retention`. That refusal now also looks for the holder | `a_late_duplicate_is_given_its_decision_while_the_retention…` |
+| Near dd4c9a32 | 711692 | Product | A member's two places for proposals were held by ended ones until a checkpoint took them, up to 30 s later. A place is now free once its proposal has ended and is past its `submit_by_ms`. Older logs replay as they did | `stalls::a_proposal_that_is_over_frees…` |
+| d47c4eec, eaaae84c | 6003282, 6011290, 7001668, 7002208, 7004566 | Simulator | It expected every growth to pass. It now counts the zones itself: a growth that would crowd one must be refused, unless a node is written off, and any other must pass | |
 
 **The storm.** We suspected the new detours, but nothing multiplied: it was the plain retry, with large payloads and a stalemate of 130 s.
 Longer rests would slow every failover. Probes alone follow no redirection, and bring no reason to give the client. So a request has three tries, and then only the lightest goes,
@@ -71,10 +73,6 @@ Of 100,000 more at `ea2da43`, three fail:
 | 43406106 | By its trace it is like 31601808. One founder missed the growth, one lost its list of peers, and the third was wiped and written off while the later nodes were cut off |
 | 42700326 | An inbox was never told of an item, beside rot and a wipe. Not traced, and it may be a wrong answer |
 | 43802919 | A follower's damage is never repaired, in a fleet that has lost disks. Not traced |
-
-Of 6,000 near `dd4c9a32`, one fails. In 711692 a member may have two proposals against an epoch, and both places are held by ended ones until a checkpoint takes them. The judge gives up first.
-
-Of 15,000 from 6000000 at `d47c4eec`, two fail, and both are the judge's. In 6003282 and 6011290 the service rightly refuses a growth that would crowd a zone, and the simulator expects every growth to pass.
 
 The rest come from reading.
 

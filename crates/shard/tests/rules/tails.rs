@@ -160,6 +160,25 @@ fn a_generation_that_is_drawn_again_denies_nothing_that_was_too_late_by_then() {
     assert_eq!(gap_after(&mut again, bookmark), Some(GapCause::Loss));
 }
 
+/// The same disks are started twice, 32,768 ms apart, and the request is still in time.
+#[test]
+#[should_panic(expected = "open bug B20: ")]
+fn a_generation_that_is_drawn_again_runs_no_request_twice() {
+    let [mut lost, mut again] = [0, 1 << 15].map(|later_ms| {
+        let mut shard = Shard::new("abc", 2);
+        shard.now += later_ms;
+        shard.lose_power();
+        shard
+    });
+    let mut open = lost.opening('a').body;
+    open.terms.generation = lost.state.bookmark().generation;
+    (open.terms.submit_by_ms, open.terms.deadline_ms) = (lost.now + 60_000, lost.now + 60_000);
+    let open = open.sign(key('a'));
+    let item = lost.submit_open(&open).unwrap();
+    assert_eq!(lost.approve(&item, "ab"), Outcome::Approved);
+    assert!(again.submit_open(&open).is_err(), "open bug B20: an approved decision opens again");
+}
+
 /// Or the witnesses' head would vouch for a log whose tail the later term had overwritten.
 #[test]
 fn two_terms_that_activate_the_same_link_have_different_ledgers() {
