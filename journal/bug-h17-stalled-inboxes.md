@@ -10,6 +10,6 @@
 
 **Test.** `a_stream_that_stalls_takes_nothing_from_the_shards_that_it_had_asked_until_it_reads` failed before the fix. The tester's script passes unchanged: the peak is 98 MiB, or 88 over gRPC.
 
-**Elsewhere.** The feed and watches keep no queue of their own. A page that is not read stays among the unread replies, which are shed.
+**Elsewhere.** The feed and watches keep no queue of their own. A page that is not read stays among the unread replies, which are shed. The same script, aimed at the feed with proofs, peaks at 74 MiB.
 
 **Cost.** A stream that stalls may have one answer from each shard fetched twice.

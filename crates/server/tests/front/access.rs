@@ -149,3 +149,41 @@ async fn a_token_is_changed_under_a_running_client_and_one_node_at_a_time() {
     nodes[1].credentials.replace(&security(NEXT)).unwrap();
     assert_eq!([status(TOKEN).await, status(NEXT).await], [401, 200]);
 }
+
+/// The sockets that a process has accepted on this port, and not yet closed.
+fn accepted(port: u16) -> usize {
+    let (table, local) =
+        (std::fs::read_to_string("/proc/net/tcp").unwrap(), format!(":{port:04X}"));
+    let rows = table.lines().skip(1).map(|row| Vec::from_iter(row.split_whitespace()));
+    let is_listening = |state| state == "0A";
+    let inodes = rows.filter(|it| it[1].ends_with(&local) && !is_listening(it[3])).map(|it| it[9]);
+    std::collections::BTreeSet::from_iter(inodes.filter(|inode| *inode != "0")).len()
+}
+
+#[test]
+fn handshakes_that_have_lost_their_places_count_until_their_sockets_are_closed() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+        let security =
+            Security { tls: Some(certificate()), token: Some(TOKEN.into()), named: None };
+        let limits = quorate_server::ServerLimits { connections: 4, ..Default::default() };
+        let node = TestNode::with(Setup { security, limits, ..Setup::default() }).await.unwrap();
+        // No handshake gets a thread until this is dropped.
+        let (stall, stalled) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || stalled.recv());
+        let mut callers = Vec::new();
+        for _ in 0..50 {
+            callers.push(tokio::net::TcpStream::connect(node.address).await.unwrap());
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let open = accepted(node.address.port());
+        assert!(open <= 5, "it has {open} sockets for 4 places");
+
+        drop(stall);
+        // Those that waited are accepted in their turn, and take each other's places.
+        for caller in &mut callers[..46] {
+            let read = tokio::io::AsyncReadExt::read(caller, &mut [0]).await.unwrap();
+            assert_eq!(read, 0);
+        }
+    });
+}
