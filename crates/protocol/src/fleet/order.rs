@@ -117,6 +117,15 @@ impl SignedOrder {
         Canonical::new("quorate/1/order").raw(&body.hash().0).finish()
     }
 
+    /// The order as it is kept for ever. Whoever submits it can add signatures, so only the first by
+    /// each of `fleet`'s keys stays.
+    pub fn unpadded(&self, fleet: &Epoch) -> Self {
+        let (mut kept, mut signers) = (self.clone(), std::collections::BTreeSet::new());
+        kept.approvals.retain(|by| fleet.holds(&by.key) && signers.insert(by.key));
+        kept.approvals.shrink_to_fit();
+        kept
+    }
+
     /// Whether `fleet` gave this order. Admission has already checked each signature.
     pub fn check_authority(&self, fleet: &Epoch, now: Millis) -> Result<(), Refusal> {
         if self.epoch_hash != fleet.hash() {

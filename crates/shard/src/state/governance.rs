@@ -50,6 +50,14 @@ impl ShardState {
         roster.apply(&signed.order).map_err(Refusal::order)
     }
 
+    /// What a leader logs for an order, unless it is refused.
+    #[allow(dead_code, reason = "its caller follows")]
+    pub(super) fn prepare_order(&self, signed: &SignedOrder, now: Millis) -> Option<Command> {
+        self.check_order(signed, now).ok()?;
+        let fleet = &self.committee(self.slot_of(Name::fleet()).ok()?).live().epoch;
+        Some(Command::Order(signed.unpadded(fleet).into()))
+    }
+
     pub(super) fn apply_order(&mut self, signed: Arc<SignedOrder>) {
         if let Ok(roster) = self.check_order(&signed, self.saved.time_ms) {
             self.saved.roster = Some(roster);
