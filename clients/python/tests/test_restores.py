@@ -82,6 +82,21 @@ def test_a_watch_tells_an_epoch_whose_number_it_has_told_of_another(
         assert {("epoch", 2), (takeover.id, "executed")} <= set(heard)
 
 
+def test_a_watch_tells_a_proposal_that_makes_a_lost_epoch_again(fleet, config, alice, bob, carol):
+    with Client(fleet.cluster, timeout=30) as client:
+        vault = client.found("vault", config, [alice, bob, carol])
+        fleet("fleet", "backup", "--out", "backup")
+        propose(vault, alice, bob, remove=["carol"]).wait(30)
+        position = vault.pending().position
+    with restore(fleet) as client:
+        again = propose(client.committee("vault"), alice, bob, remove=["carol"])
+        again.wait(30)
+    for step in ("down", "up"):
+        fleet("cluster", step, "--dir", "restored")
+    with Client(fleet.directory / "restored/cluster.toml", timeout=30) as client:
+        assert (again.id, "executed") in until_the_gap(client.watch(position))[0]
+
+
 def test_a_position_without_hashes_opens_and_repeats_nothing(proxy, committee, alice):
     old = json.loads(to_json(committee.watch().position))
     old["memories"][0].pop("hashes", None)

@@ -139,30 +139,31 @@ impl Pins {
         Ok(())
     }
 
-    /// No committee has this name. A restore forgets later orders, so each has a roster of its own.
-    /// One by 0.3.0 has no id, and goes by a node's key for as long as no order lists its nodes.
-    fn roster_path(&self, file: &ClusterFile, is_listed: bool) -> PathBuf {
-        let first = file.nodes.first().filter(|_| !is_listed);
-        let restore = file.restore.or(first.map(|node| Hash::of(node.key.as_bytes())));
-        let restore = restore.map(|id| format!("-{id}")).unwrap_or_default();
-        self.folder.join(format!("{}/_roster{restore}.json", file.network))
+    /// No committee has such a name. Fleets of one network share their early orders, and those that were
+    /// never restored, or by 0.3.0, have no id. But no two share a node, so these go by their nodes' keys.
+    fn roster_paths(&self, file: &ClusterFile) -> Vec<PathBuf> {
+        let by_node = || file.nodes.iter().map(|node| Hash::of(node.key.as_bytes())).collect();
+        let ids: Vec<_> = file.restore.map_or_else(by_node, |id| vec![id]);
+        let path = |id| self.folder.join(format!("{}/_roster-{id}.json", file.network));
+        ids.into_iter().map(path).collect()
     }
 
     /// One that cannot be read is as good as none, since any node has it.
     pub fn roster(&self, file: &ClusterFile) -> Option<RosterHistory> {
-        let read = |is_listed| files::read_json(&self.roster_path(file, is_listed)).ok();
-        let shared: Option<RosterHistory> = read(true);
-        if shared.as_ref().is_some_and(|history| lists_any(history, file)) {
-            return shared;
-        }
-        // Release 0.3.0 kept a restored fleet's there too, which shows by who gave its receipts.
-        let is_own =
-            |it: &RosterHistory| has_any(file, it.receipts.iter().map(|it| it.receipt.key));
-        read(false).or(shared.filter(is_own))
+        let read = |path: PathBuf| files::read_json::<RosterHistory>(&path).ok();
+        // Earlier releases kept every fleet's under one name.
+        let inherited = read(self.folder.join(format!("{}/_roster.json", file.network)));
+        let is_own = |it: &RosterHistory| {
+            let (listed, givers) = (it.entries().map(|it| it.key), it.receipts.iter());
+            file.restore.is_none() && has_any(file, listed.chain(givers.map(|it| it.receipt.key)))
+        };
+        let kept = self.roster_paths(file).into_iter().filter_map(read);
+        kept.max_by_key(RosterHistory::version).or(inherited.filter(is_own))
     }
 
+    /// Under the newest node, which a later cluster file is the most likely to list too.
     pub fn keep_roster(&self, file: &ClusterFile, history: &RosterHistory) -> Result<()> {
-        let path = self.roster_path(file, lists_any(history, file));
+        let path = self.roster_paths(file).pop().context("the cluster file lists no node")?;
         files::write(&path, serde_json::to_vec(history)?)
     }
 
@@ -174,10 +175,6 @@ impl Pins {
         let removed = found.iter().rev().try_for_each(std::fs::remove_file);
         removed.with_context(|| format!("cannot forget {committee}"))
     }
-}
-
-fn lists_any(history: &RosterHistory, file: &ClusterFile) -> bool {
-    has_any(file, history.entries().map(|node| node.key))
 }
 
 fn has_any(file: &ClusterFile, mut keys: impl Iterator<Item = PublicKey>) -> bool {
@@ -221,6 +218,12 @@ mod tests {
         pins.keep_roster(&lost, &later).unwrap();
         pins.keep_roster(&restored, &own).unwrap();
         assert_eq!(versions(), [Some(later.version()), Some(0)]);
+
+        // Once it has grown, its own history lists one of its nodes.
+        let mut grown = own.clone();
+        grown.charter.nodes[0].key = restored.nodes[0].key;
+        pins.keep_roster(&restored, &grown).unwrap();
+        assert_eq!([&lost, &restored].map(|it| pins.roster(it)), [Some(later), Some(grown)]);
     }
 
     #[test]

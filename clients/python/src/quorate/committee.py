@@ -18,7 +18,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from .encoding import check_id
-from .epochs import MILLISECOND, Epoch
+from .epochs import MAX_REVOKED, MILLISECOND, Epoch
 from .errors import CursorExpired, Failure, Invalid, Unknown
 from .items import Decision, Rotation
 from .keys import Signer, check_enrollable, check_signature, signature_by
@@ -173,11 +173,24 @@ class Committee:
         rival rotation is refused as `Stale` and cannot undo that rotation.
         """
         next.config.check_new()
+        self.check_added_keys(next)
         terms = self._terms(self._read_live().generation, life, PROPOSAL_LIFE)
         body = Proposal(next, proposer.public_key, terms)
         rotation = self._rotation(body)
         self.client.submit(unsent(SignedProposal(body, signature_by(proposer, body.message))))
         return rotation
+
+    def check_added_keys(self, next: Epoch) -> None:
+        """Raises `Invalid` if it seats a key that a full list of revoked keys stands for.
+
+        The service holds only the live epoch, so it cannot tell such a key from a new one.
+        """
+        if len(next.config.revoked) < MAX_REVOKED:
+            return
+        *earlier, parent = (link.epoch.config for link in self.chain().links[: next.number - 1])
+        added = set(next.config.keys) - set(parent.keys)
+        if len(parent.revoked) == MAX_REVOKED and any(added & set(it.keys) for it in earlier):
+            raise Invalid("a key that left under a full list can never have a seat again")
 
     def rotation(self, id: str) -> Rotation:
         """Fetches and verifies a proposal, to review and vote on."""

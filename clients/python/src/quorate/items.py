@@ -133,6 +133,12 @@ class Rotation(_Item[Proposal, ProposalView]):
     def next(self) -> Epoch:
         return self.request.next
 
+    def sign_vote(self, choice: Choice, signer: Signer) -> Vote:
+        """Signs without sending, for `Client.batch`."""
+        if choice == "approve":
+            self.committee.check_added_keys(self.next)
+        return super().sign_vote(choice, signer)
+
     def veto(self, signer: Signer) -> ProposalView:
         """Votes to stop a proposal that has to wait, even one that this key approved."""
         return self._vote("veto", signer)

@@ -165,6 +165,9 @@ class Recovery:
             return view.opened_ms >= memory.since_ms
         # A proposal shows no opening time.
         proposal, told = view.proposal.body, memory.epochs.get(view.committee, 0)
+        is_coeval = generation_of(view.id) == self._expired.generation
+        if not is_coeval and any(gap.cause == "loss" for gap in self._new_gaps):
+            told = 0  # The epoch that was told may have been lost, and made again.
         return proposal.terms.submit_by_ms >= memory.since_ms and proposal.next.number > told
 
     def _was_unlisted(self, view: ItemView, links: Links) -> bool:

@@ -154,6 +154,8 @@ struct Recovery {
     floor_ms: Millis,
     /// The shard is known to have lost something, at any time.
     has_lost: bool,
+    /// It has since the old cursor, so an epoch that was told may have been lost, and made again.
+    has_lost_lately: bool,
 }
 
 /// What a recovery finds of one committee.
@@ -217,6 +219,7 @@ impl Reader {
         };
         let gaps = self.gaps(&live).await?;
         let has_lost = gaps.iter().any(|gap| gap.cause == GapCause::Loss);
+        let has_lost_lately = gaps.iter().any(|gap| gap.cause == GapCause::Loss && is_news(gap));
         let breaks = gaps.into_iter().filter(is_news);
         let breaks = breaks.filter(|gap| gap.cause != GapCause::Retention);
         let floor_ms = breaks.map(|gap| gap.from_ms.min(gap.until_ms)).fold(since_ms, Millis::min);
@@ -225,7 +228,7 @@ impl Reader {
             open.entry(item.committee).or_default().push(item);
         }
 
-        let recovery = Recovery { old, new, floor_ms, has_lost };
+        let recovery = Recovery { old, new, floor_ms, has_lost, has_lost_lately };
         let each = live.iter().map(|live| {
             let open = open.remove(&live.committee()).unwrap_or_default();
             self.recover_one(&recovery, live, open).map(move |part| match part {
@@ -333,7 +336,9 @@ impl Reader {
             let is_coeval = recovery.old.is_some_and(|old| old.generation == item.id.generation());
             let since_ms = if is_coeval { self.memory.since_ms } else { recovery.floor_ms };
             // An epoch ends every proposal that names an earlier one.
-            let had_ended = item.subject == Subject::Proposal && item.epoch < told_epoch;
+            let had_ended = item.subject == Subject::Proposal
+                && item.epoch < told_epoch
+                && (is_coeval || !recovery.has_lost_lately);
             self.memory.items.contains_key(&item.id)
                 || (item.opened_by_ms >= since_ms && !had_ended)
         };

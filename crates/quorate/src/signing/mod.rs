@@ -5,6 +5,7 @@
 
 mod done;
 mod in_force;
+mod returners;
 mod review;
 mod signable;
 mod submit;
@@ -117,6 +118,9 @@ impl Session {
         offline: &Offline,
     ) -> Result<Option<Vec<Result<Done>>>> {
         items.iter().try_for_each(Signable::check)?;
+        for item in &items {
+            self.refuse_returners(item).await?;
+        }
         let shown = review(&items) + warnings;
         if let Some(path) = &offline.out {
             terminal::note(shown);

@@ -427,6 +427,23 @@ fn a_watch_tells_an_epoch_whose_number_it_has_told_of_another_and_pages_the_fork
 }
 
 #[test]
+fn a_watch_tells_a_proposal_that_makes_a_lost_epoch_again() {
+    let desk = crate::desk::treasury(ONE_NODE);
+    let evict = "rotation propose treasury --remove carol --approve -k alice.key -k bob.key";
+    let watch = |options: &str| watch_apart("treasury", options);
+    desk.ok(&watch("-c net/cluster.toml --count 0"));
+    desk.json(BACK_UP);
+    desk.json(&format!("quorate {evict}"));
+    desk.exits(0, &watch("-c net/cluster.toml --count 3"), "epoch 2 is live");
+    let _stopper = lose_and_restore(&desk);
+    crate::backup::close_proving(&desk, "restored");
+
+    let again = desk.id(&format!("{} {evict}", crate::backup::UNPINNED));
+    let told = desk.exits(6, &watch(RESTORED), "GAP");
+    assert!(told.contains(&format!("{} is executed", &again[..12])), "{told}");
+}
+
+#[test]
 fn a_veto_by_file_shows_that_the_delay_is_running() {
     let desk = vault(ONE_NODE);
     let id = propose_takeover(&desk, "vault");

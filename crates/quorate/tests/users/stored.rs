@@ -51,7 +51,7 @@ fn a_flipped_bit_in_any_file_of_a_client_is_repaired_or_refused_by_name() {
     // Any node has the roster's history, so a damaged one is fetched again.
     desk.json("quorate fleet retention 30d -k net/fleet/operator.key");
     desk.ok("quorate committee show treasury");
-    let roster = "home/pins/*/_roster.json";
+    let roster = "home/pins/*/_roster-*.json";
     assert_eq!(flip_bits(&desk, roster, "quorate committee show treasury"), 0);
 
     desk.ok("quorate decision open treasury late --out open.json && quorate sign open.json --yes");

@@ -1,0 +1,32 @@
+//! A full list of revoked keys stands for every key without a seat. The service holds only the live
+//! epoch, so it cannot tell a new key from one that comes back, and would clear what that had signed.
+
+use super::{Act, Signable};
+use crate::exit::usage;
+use crate::session::Session;
+use anyhow::Result;
+use quorate_protocol::{Choice, MAX_REVOKED};
+
+impl Session {
+    /// Refuses to propose or approve a seat for a key that an earlier epoch held, once the list is full.
+    pub(super) async fn refuse_returners(&self, item: &Signable) -> Result<()> {
+        let next = match &item.act {
+            Act::Propose { next, .. } => next,
+            Act::VoteOnProposal { choice: Choice::Approve, proposal } => &proposal.body.next,
+            _ => return Ok(()),
+        };
+        let added = Vec::from_iter(next.config().holders().filter(|it| !item.epoch.holds(it.1)));
+        if item.epoch.config().revoked.len() < MAX_REVOKED || added.is_empty() {
+            return Ok(());
+        }
+        let chain = self.whole_chain(next.committee(), false).await?;
+        let earlier = || chain.links.iter().take(item.epoch.number() as usize);
+        match added.iter().find(|(_, key)| earlier().any(|link| link.epoch().holds(key))) {
+            Some((name, _)) => Err(usage(format!(
+                "the key of {name} has left, and counts as revoked since the list of those is full; \
+                 it can never have a seat again"
+            ))),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! A committee whose list of revoked keys is full.
+
+use crate::backup::connect;
+use crate::desk::{Desk, ONE_NODE, treasury};
+use quorate_crypto::{Algorithm, SecretKey};
+use quorate_keys::{no_passphrase, read_secret_key};
+use quorate_protocol::{Failure, Id, MAX_REVOKED, Member, Proposal};
+use tokio::runtime::Runtime;
+
+const BOTH: &str = "--approve -k alice.key -k bob.key";
+
+/// Carol's key is revoked, and the list has no room to name it.
+fn without_carol() -> Desk {
+    let desk = treasury(ONE_NODE);
+    let stranger =
+        |_| format!(" --revoke {}", SecretKey::generate(Algorithm::Ed25519).public_key());
+    let strangers = String::from_iter((0..MAX_REVOKED).map(stranger));
+    desk.json(&format!("quorate rotation propose treasury {BOTH} {strangers}"));
+    desk.json(&format!("quorate rotation propose treasury {BOTH} --revoke carol.pub"));
+    desk
+}
+
+/// Has Bob propose her key under another name, with no check on the way.
+fn propose_her_return(desk: &Desk) -> Result<Id, Failure> {
+    let key = |file| read_secret_key(desk.path(file), no_passphrase).unwrap();
+    Runtime::new().unwrap().block_on(async {
+        let (client, bob) = (connect(desk, "net"), key("bob.key"));
+        let live = client.committee("treasury".parse().unwrap()).await.unwrap();
+        let mut config = live.epoch.config().clone();
+        let her_key = key("carol.key").public_key();
+        config.members.push(Member::voter("newcomer".parse().unwrap(), her_key));
+        let (next, terms) =
+            (live.epoch.successor(config).unwrap().into(), quorate_client::terms(&live, 600_000));
+        let proposal = Proposal { next, proposer: bob.public_key(), terms };
+        client.propose(proposal.sign(&bob)).await.map(|view| view.id)
+    })
+}
+
+#[test]
+fn no_command_proposes_or_approves_the_return_of_a_key_that_a_full_list_stands_for() {
+    let desk = without_carol();
+    let add = |key| format!("quorate rotation propose treasury --add newcomer={key} --yes");
+    desk.exits(2, &format!("{} {BOTH}", add("carol.pub")), "never have a seat again");
+    let id = propose_her_return(&desk).unwrap();
+    let approve = format!("quorate rotation approve treasury {id} -k alice.key --yes");
+    desk.exits(2, &approve, "never have a seat again");
+    desk.ok(&format!("quorate key generate fresh.key && {} {BOTH}", add("fresh.pub")));
+}
+
+#[test]
+#[should_panic(expected = "open bug S8: the service takes it")]
+fn the_service_refuses_the_return_of_a_key_that_a_full_list_stands_for() {
+    assert!(propose_her_return(&without_carol()).is_err(), "open bug S8: the service takes it");
+}
