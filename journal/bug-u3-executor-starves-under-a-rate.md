@@ -20,4 +20,14 @@ At one request a second a burst was one request. At two or three, the signer tri
 
 A burst is now at least two requests. A refused approval waits in the client's line for a turn with room for both, which replaced the signer's own queue. To let the vote rest on a look that is a second old would have undone [T14](bug-t14-signer-approves-after-a-freeze.md).
 
-`a_signer_approves_at_one_request_a_second`, `one_run_of_a_signer_gives_up_nothing_at_a_few_requests_a_second` and `an_executor_pays_at_one_request_a_second` failed before. A credential with a rate of 1 gains one request of burst.
+That was my whole guess, and both still starved, for two more causes:
+
+| What took the rate | Now |
+|---|---|
+| The client read the network's map every second, unasked, and twice as often once that was refused | After a refusal, maps take a sixteenth of the rate at most |
+| The feed asked again at once for each refused shard. With 64 shards its idle polls alone make three requests a second | A refused page is reported once and then queues, and a read that asks to wait queues behind any others |
+
+`an_executor_pays_although_its_feeds_alone_would_take_its_whole_rate`, `a_signer_approves_at_one_request_a_second`, `one_run_of_a_signer_gives_up_nothing_at_a_few_requests_a_second` and `an_executor_pays_at_one_request_a_second` failed before.
+
+A credential with a rate of 1 gains one request of burst. Such rates are still slow, since a refused request waits behind one poll for each shard. With 20 shards at one request a second, an executor paid after 78 s, and then every 24 s.
+With 64 shards at one a second, or 256 at three, it had paid nothing when those runs ended after 130 s, which is about one pass over its shards. `--committee` follows only one shard.

@@ -13,6 +13,7 @@ Two testers, both models, played the guide's bad days from the manual alone. Eac
 |---|---|
 | A warning in the review | `--yes` passes it, and `key revoke` already gave one in the first case |
 | The service refuses the thaw | One stolen key could keep a committee frozen by proposing to revoke the others. It also changes the rules of rotation |
+| Every thaw needs a flag | It would be passed by habit, and would say nothing on the day that a revocation is unfinished |
 | The command line refuses while a revocation is open | Misses the restart, and a revocation that any rival made stale |
 | **The same, and for one that ended without anyone deciding against it** | Chosen |
 

@@ -1,7 +1,7 @@
 //! Waiting out a credential's limits.
 
 use crate::Client;
-use futures_util::future::OptionFuture;
+use futures_util::future::{Either, FutureExt, OptionFuture};
 use quorate_protocol::{Failure, Refusal, Request, Response};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -20,6 +20,7 @@ pub(crate) struct Lines([Mutex<Line>; 2]);
 #[derive(Default)]
 struct Line {
     last_turn: Option<Instant>,
+    last_gap: Duration,
     last_through: Option<Instant>,
 }
 
@@ -32,9 +33,16 @@ impl Lines {
 impl Line {
     fn next_turn(&mut self, gap: Duration, waiting_since: Instant) -> Option<Instant> {
         let now = Instant::now();
+        self.last_gap = gap;
         let is_moving =
             now < self.last_through.unwrap_or(waiting_since).max(waiting_since) + PATIENCE;
         is_moving.then(|| *self.last_turn.insert(self.last_turn.unwrap_or(now).max(now) + gap))
+    }
+
+    /// Nothing unless others wait.
+    fn turn_behind_others(&mut self) -> Option<Instant> {
+        let last = self.last_turn.filter(|it| *it > Instant::now())?;
+        Some(*self.last_turn.insert(last + self.last_gap))
     }
 }
 
@@ -67,10 +75,18 @@ impl Client {
         OptionFuture::from(turn.map(sleep_until)).await.is_some()
     }
 
-    /// [`Client::call`], which sends it now, and not when the future is first polled.
+    /// [`Client::call`], which sends it now, and not when the future is first polled, unless it must queue.
     pub(crate) fn start_call(&self, request: Request) -> impl Future<Output = Response> + use<> {
         let again = self.outlasts_limits.then(|| Box::new((self.clone(), request.clone())));
-        let first = self.start(request);
+        // A read that asks to wait is in no hurry. Those of a feed's many shards would leave no first try for a payer.
+        let turn = (request.wait_ms() > 0).then(|| self.lines.of(&request).turn_behind_others());
+        let first = match turn.flatten() {
+            None => Either::Left(self.start(request)),
+            Some(turn) => {
+                let client = self.clone();
+                Either::Right(Box::pin(sleep_until(turn).then(move |()| client.start(request))))
+            }
+        };
         async move {
             let mut response = first.await;
             let Some((client, request)) = again.as_deref() else { return response };

@@ -106,6 +106,18 @@ fn an_executor_pays_at_one_request_a_second() {
 }
 
 #[test]
+fn an_executor_pays_although_its_feeds_alone_would_take_its_whole_rate() {
+    let desk = treasury("--nodes 1 --shards 64");
+    desk.approve("treasury", "first", "alice bob");
+    desk.write("pay", super::PAY);
+    desk.write("given", "");
+    limit_rate(&desk, 3);
+    let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
+    until("it has caught up", || desk.run("grep -q 'caught up' notes").0 == 0);
+    until("it pays", || desk.paid() == ["first"]);
+}
+
+#[test]
 fn one_run_of_an_executor_pays_many_committees_under_a_rate() {
     let desk = treasury("--nodes 1 --shards 16");
     desk.flood((0..20).map(|it| format!("c{it}")), &super::numbers(2));
