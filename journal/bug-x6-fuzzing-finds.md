@@ -16,6 +16,7 @@ The run after that found an empty seal at such an offset, which grew the file wi
 
 After 12 minutes `store` timed out again, in a `flush` that inspected and rewrote one segment without end. The forged head gave a mark to that segment's draft, so each new draft was taken for another
 store's and begun again. A draft is never inherited, so its mark is now ignored: `a_mark_makes_no_draft_a_strangers`, which failed before. I had first guessed at a loop between the twin and the seal.
+The next run of `store`, of 25 minutes and 1.9 million inputs, found nothing.
 
 The other targets found nothing in 15 minutes each: `batch`, the node's own decoder, in 38 million inputs, `protobuf` in 44 million, `json` in 65, `proof` in 23, `frame` in 84,
 `shard` in 20, `archive` in 3.7 and `core` in 0.3.
