@@ -8,6 +8,7 @@ A fleet of one zone, restored into three, crowded all 20. Nothing said so.
 **Cause.** Stand-ins kept the old zones. [A4](bug-a4-restore-crowds.md) had chosen that, so that the first order would move nothing.
 
 **Fix.** They keep the file's. The rule against joining two old zones gave way to a direct one: the restore is refused if a real zone would newly hold most of a shard.
+At first one shard that the old zones had crowded turned the check off for all, as the next tester found. It now goes shard by shard.
 
 **Test.** `restored_layouts::stand_ins_have_the_zones_of_their_file_and_crowd_none_in_silence` failed before, and the tester's script now passes. `a_restore_joins_no_two_zones_in_silence` refuses the same file, in other words.
 

@@ -11,6 +11,6 @@ so the only way on was to close proving without it. The removed key then approve
 It cannot be the default: only the operator knows whether a restored fleet served or was a drill. Without it the restore refuses, and the fleet stays on hold.
 
 **Test.** `restored_layouts::a_second_restore_from_one_backup_takes_the_chains_that_were_saved_after_the_first` failed before. The tester's script passes once it gives `--after`.
-My first attempt left `prove` refusing, since the command checks the receipt too. The new `cluster.toml` now lists those keys as retired.
+My first attempt left `prove` refusing, since the command checks the receipt too. The new `cluster.toml` now lists those keys as retired. The next tester then rekeyed the node that had given the receipt, so the lost fleet's retired keys count too.
 
 **Cost.** One more option in that runbook.

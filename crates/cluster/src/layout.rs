@@ -37,15 +37,16 @@ pub fn check_spread(roster: &Roster, nodes: &[Node]) -> Result<()> {
 }
 
 /// Replicas stay with their numbers, which were spread by the zones of the `old` nodes. So this refuses
-/// stand-ins in several zones that crowd one, unless the old zones did too, or no order could help.
+/// stand-ins in several zones that crowd a shard, unless the old zones did too, or no order could help.
 pub fn check_zones_of_stand_ins(roster: &Roster, old: &[Node], nodes: &[Node]) -> Result<()> {
     let (before, now) = (places(old, Node::zone).len(), places(nodes, Node::zone).len());
     let replicas = roster.planned(0).len();
-    let could_spread = match before {
+    let were_crowded = BTreeSet::from_iter(roster.all_crowded(old, Node::zone).map(|it| it.0));
+    let could_spread = |shard| match before {
         1 => now > 2 && replicas > 1,
-        _ => now > 1 && roster.crowded(old, Node::zone).is_none(),
+        _ => now > 1 && !were_crowded.contains(&shard),
     };
-    match roster.crowded(nodes, Node::zone).filter(|_| could_spread) {
+    match roster.all_crowded(nodes, Node::zone).find(|(shard, ..)| could_spread(*shard)) {
         Some((shard, zone, held)) => bail!(
             "losing the zone {zone} would take {held} of the {replicas} replicas of shard {shard}; \
              list the machines in another order, or set `allow_crowding = true`"

@@ -48,9 +48,11 @@ pub fn restore(
     let (_lock, folder) = (lock_for_reading(from)?, Folder::new(from));
     let manifest = Manifest::load(from)?;
     let Contents { mut shards, ledgers } = Contents::read(&folder, &manifest)?;
-    let roster = shards.iter().find_map(BackedUp::roster).context("no shard holds the roster")?;
-    let roster = roster.clone();
-    ensure!(roster.version() == manifest.roster.version(), "its shards have another roster");
+    let stored = shards.iter().find_map(BackedUp::roster).context("no shard holds the roster")?;
+    // Only a roster that is made from its orders plans as the nodes' own do.
+    let first = manifest.roster.charter.roster();
+    let roster = manifest.roster.orders.iter().try_fold(first, |it, next| it.apply(&next.order))?;
+    ensure!(stored.version() == roster.version(), "its shards have another roster");
     let successors = keys_of_successors(&manifest, after)?;
     let trust = Trust {
         nodes: [&manifest.trust.nodes[..], &successors].concat(),
@@ -175,9 +177,9 @@ fn keys_of_successors(manifest: &Manifest, files: &[PathBuf]) -> Result<Vec<Publ
     for path in files {
         let file = ClusterFile::load(path)?;
         ensure!(file.network == manifest.trust.network, "{} is of another network", path.display());
-        keys.extend(
-            file.nodes.iter().map(|it| it.key).filter(|it| !file.distrusted_keys.contains(it)),
-        );
+        let retired = file.retired_keys.iter().filter(|key| !manifest.trust.nodes.contains(key));
+        let own = file.nodes.iter().map(|node| &node.key).chain(retired);
+        keys.extend(own.filter(|key| !file.distrusted_keys.contains(key)));
     }
     Ok(keys)
 }

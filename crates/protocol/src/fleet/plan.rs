@@ -20,9 +20,13 @@ pub(crate) struct Plan {
     pub derived: Derived,
 }
 
-/// What follows from a plan and its roster, and so is neither stored, copied nor compared.
+/// What follows from the charter and the orders, and so is neither stored nor compared.
 #[derive(Debug, Default, Eq)]
-pub(crate) struct Derived(OnceLock<Homes>);
+pub(crate) struct Derived {
+    homes: OnceLock<Homes>,
+    /// No order has changed the nodes. A roster that was read from a checkpoint does not know that.
+    pub(super) is_founding: bool,
+}
 
 /// By shard.
 #[derive(Debug, PartialEq, Eq)]
@@ -33,7 +37,7 @@ pub(super) struct Homes {
 
 impl Clone for Derived {
     fn clone(&self) -> Self {
-        Self::default()
+        Self { homes: OnceLock::new(), ..*self }
     }
 }
 
@@ -54,7 +58,7 @@ impl Plan {
 
     /// A founding plan stands as it is, since it says where each shard began.
     pub(super) fn homes(&self, nodes: &[Node], is_founding: bool) -> &Homes {
-        self.derived.0.get_or_init(|| {
+        self.derived.homes.get_or_init(|| {
             let replicas =
                 if is_founding { self.shards.clone() } else { spread(&self.shards, nodes) };
             Homes { leaders: leaders(&replicas, nodes), replicas }

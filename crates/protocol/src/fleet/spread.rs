@@ -18,8 +18,17 @@ impl Roster {
         serving: &'a [Node],
         domain: Domain,
     ) -> Option<(ShardId, &'a str, usize)> {
+        self.all_crowded(serving, domain).next()
+    }
+
+    /// The same for each such shard.
+    pub fn all_crowded<'a>(
+        &self,
+        serving: &'a [Node],
+        domain: Domain,
+    ) -> impl Iterator<Item = (ShardId, &'a str, usize)> {
         let place_of = BTreeMap::from_iter(serving.iter().map(|node| (node.id, domain(node))));
-        (0..self.plan.shards.len() as ShardId).find_map(|shard| {
+        (0..self.plan.shards.len() as ShardId).filter_map(move |shard| {
             let (place, held) = half_or_more(self.planned(shard).iter().map(|id| place_of[id]))?;
             Some((shard, place, held))
         })

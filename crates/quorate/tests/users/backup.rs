@@ -192,7 +192,7 @@ fn a_backup_under_load_outlives_every_node() {
     let shown = desk.json(&format!("quorate decision show treasury {pending} {RESTORED}"));
     assert_eq!(shown["outcome"], "interrupted");
     desk.ok(&format!("quorate verify treasury.json paid.json {RESTORED}"));
-    desk.exits(3, &format!("quorate audit export treasury --out all.json {RESTORED}"), "lost");
+    desk.exits(3, &format!("quorate audit export treasury --out all.json {RESTORED}"), "is a gap");
 
     let theft = format!("{UNPINNED} decision open vault theft -k carol.key -y");
     desk.exits(3, &theft, "takes nothing new");

@@ -4,11 +4,13 @@ use crate::backup::{RESTORED, Stopper, UNPINNED, close_proving};
 use crate::desk::{Desk, ONE_NODE, treasury};
 use crate::restored_fleets::{HEALTHY, OPERATOR, back_up_machines, in_zones, insist, on_hosts};
 use crate::restores::lose_and_restore;
+use quorate_client::ClusterFile;
+use quorate_crypto::{Algorithm, SecretKey};
 use std::collections::BTreeSet;
 
-/// Restores onto these hosts, gives the order, and checks that no machine then has two replicas of a shard.
-fn assert_stays_spread(desk: &Desk, hosts: &[u8], upset: impl Fn(&[String])) {
-    desk.write("new.toml", on_hosts("", hosts));
+/// Restores onto these hosts, upsets the fleet, and checks that no machine then has two replicas of a shard.
+fn assert_stays_spread(desk: &Desk, head: &str, hosts: &[u8], upset: impl Fn(&[String])) {
+    desk.write("new.toml", on_hosts(head, hosts));
     desk.ok("quorate cluster restore --from backup --dir restored --fleet new.toml");
     let dirs = [21, 22, 23].map(|host| format!("restored/machines/127.0.0.{host}"));
     let _stoppers = dirs.each_ref().map(|dir| Stopper(desk, dir));
@@ -24,24 +26,49 @@ fn assert_stays_spread(desk: &Desk, hosts: &[u8], upset: impl Fn(&[String])) {
     }
 }
 
-/// The founding plan crowds a zone, so the first order of any kind makes a new plan.
+/// The founding plan crowds a zone, so any new plan would differ.
 #[test]
 fn a_retention_moves_no_shard_of_a_restored_fleet_onto_one_machine() {
     let desk = Desk::new();
     back_up_machines(&desk, &[11, 12, 13, 14, 15, 16], "aaabbc");
-    assert_stays_spread(&desk, &[21, 21, 22, 22, 23, 23], |_| {
+    assert_stays_spread(&desk, "", &[21, 21, 22, 22, 23, 23], |_| {
         insist(&desk, &format!("{UNPINNED} fleet retention 90days {OPERATOR}"));
         desk.ok(&format!("sleep 5 && {HEALTHY} {RESTORED}"));
+        insist(&desk, &format!("{UNPINNED} fleet backup --out second"));
     });
+    desk.ok("quorate cluster restore --from second --dir again --fleet new.toml");
+
+    desk.write("new.toml", in_zones(on_hosts("", &[21, 22, 23, 24, 25, 26]), "xyzxyz"));
+    let restore = "quorate cluster restore --from backup --dir mixed --fleet new.toml";
+    desk.exits(1, restore, "losing the zone zx");
 }
 
 #[test]
 fn a_restored_fleet_heals_by_its_own_machines() {
     let desk = Desk::new();
     back_up_machines(&desk, &[11, 12, 13, 14, 15, 16], "");
-    assert_stays_spread(&desk, &[21, 22, 23, 21, 22, 23], |dirs| {
+    assert_stays_spread(&desk, "", &[21, 22, 23, 21, 22, 23], |dirs| {
         desk.ok(&format!("quorate cluster stop --dir {} 0", dirs[0]));
         insist(&desk, &format!("{UNPINNED} fleet write-off 0 {OPERATOR}"));
+        desk.ok(&format!("{HEALTHY} {RESTORED}"));
+    });
+}
+
+/// An upgrade, too, can give a restored fleet a plan that is worse than where its shards are.
+#[test]
+fn a_shard_that_is_spread_does_not_go_back_to_a_plan_that_crowds_a_machine() {
+    let desk = Desk::new();
+    back_up_machines(&desk, &[11, 12, 13, 14], "");
+    assert_stays_spread(&desk, "allow_crowding = true", &[21, 21, 22, 23], |dirs| {
+        desk.ok("sed -i '1i heal_after = \"2s\"' restored/machines/*/nodes/*/node.toml");
+        dirs.iter().for_each(|dir| _ = desk.ok(&format!("quorate cluster down --dir {dir}")));
+        dirs.iter().for_each(|dir| _ = desk.ok(&format!("quorate cluster start --dir {dir}")));
+        desk.ok(&format!("{HEALTHY} {RESTORED} && quorate cluster stop --dir {} 0", dirs[0]));
+        let healed = r#"'"replicas":\[[123],[123],[123]\]'"#;
+        let count =
+            format!("{UNPINNED} fleet nodes --json | tr -d ' \\n' | grep -o {healed} | wc -l");
+        insist(&desk, &format!("[ $({count}) = 8 ]"));
+        desk.ok(&format!("quorate cluster start --dir {} && sleep 5", dirs[0]));
         desk.ok(&format!("{HEALTHY} {RESTORED}"));
     });
 }
@@ -73,9 +100,16 @@ fn a_second_restore_from_one_backup_takes_the_chains_that_were_saved_after_the_f
     desk.ok(&format!("{UNPINNED} committee history treasury --out treasury.json"));
     drop(first);
     desk.ok("mv restored first");
+    // So it stands once the node that gave the receipt has been rekeyed.
+    let mut file = ClusterFile::load(desk.path("first/cluster.toml")).unwrap();
+    let fresh = SecretKey::generate(Algorithm::Ed25519).public_key();
+    let old = std::mem::replace(&mut file.nodes[0].key, fresh);
+    file.retire([old]);
+    desk.write("rekeyed.toml", file.to_toml());
 
     let restore = "quorate cluster restore --from backup";
     desk.exits(1, &format!("{restore} --dir second --chain treasury.json"), "--after");
+    desk.ok(&format!("{restore} --dir third --chain treasury.json --after rekeyed.toml"));
     let restore = format!("{restore} --after first/cluster.toml");
     let said = desk.ok(&format!("{restore} --dir second --chain treasury.json"));
     assert!(said.contains("treasury is brought up to epoch 2"), "{said}");
