@@ -11,6 +11,7 @@
 | Option | Verdict |
 |---|---|
 | Note the time as the old entry is replayed | Checkpoints of that commit lack it, and replicas would differ |
+| The time of that entry, or of the first open after it | Only the old log has them, which a retention deletes. A leader would have to search all of it before it served. We did not try that |
 | No gap if proving was closed | The time in which the old fleet may have run would stay "complete" |
 | **The order's deadline** | Chosen |
 

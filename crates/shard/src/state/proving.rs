@@ -221,6 +221,7 @@ impl ShardState {
         let slot = self.slot_for(name);
         self.interrupt(|of| of == slot);
         self.committee_mut(slot).rivals.clear();
+        self.hold_proved(slot);
         self.append_link(slot, link);
     }
 }

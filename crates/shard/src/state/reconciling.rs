@@ -16,6 +16,8 @@ pub(super) struct Reconciling {
     held: BTreeSet<Slot>,
     /// An earlier proposal was made before the loss, and says nothing of it.
     first_proposal: Serial,
+    /// An earlier release restored the shard, and no hold of the fleet covers what is proved.
+    holds_proved: bool,
     /// The log has noted the loss of what the checkpoints up to this entry archived.
     pub lost_through: LogIndex,
 }
@@ -47,26 +49,33 @@ impl ShardState {
         }
     }
 
-    /// Carries on the hold of version 4. Earlier ones held nothing, after a salvage or a restore, and did not
-    /// store where that was. It began this generation or an earlier one.
+    /// Carries on the hold of version 4. Earlier ones held nothing, and did not store where a loss was.
+    ///
+    /// A salvage began this generation or an earlier one. After a restore even a later epoch may be one
+    /// that was proved, and so be older than the loss.
     pub(super) fn hold_for_earlier_losses(&mut self) {
-        let (recovery, first_proposal) =
-            (&self.saved.recovery, self.saved.reconciling.first_proposal);
-        let continuity = &recovery.continuity;
+        let (saved, continuity) = (&self.saved, &self.saved.recovery.continuity);
         // Only version 4 lists a generation as spent, and its restores waited for the fleet committee.
-        let spent = &self.saved.spent_generations;
-        let was_restored = continuity.restored_generations().any(|it| !spent.contains(&it));
-        let position = if continuity.follows_restore() && !self.saved.has_v4_entry {
-            Some(u64::MAX)
-        } else {
-            let has_lost_some = (was_restored || continuity.has_salvaged()) && self.has_lost_some();
-            self.saved.salvaged_at.or(has_lost_some.then_some(recovery.position))
+        let was_restored = continuity.follows_restore() && !saved.has_v4_entry
+            || continuity.restored_generations().any(|it| !saved.spent_generations.contains(&it));
+        let position = match saved.salvaged_at {
+            None if !self.has_lost_some() => return,
+            None if was_restored => u64::MAX,
+            None if continuity.has_salvaged() => saved.recovery.position,
+            None => return,
+            Some(position) => position,
         };
-        if let Some(position) = position {
-            self.hold_references(position);
-        }
+        let first_proposal = saved.reconciling.first_proposal;
+        self.hold_references(position);
         // No proposal has outlived those losses.
         self.saved.reconciling.first_proposal = first_proposal;
+        self.saved.reconciling.holds_proved = position == u64::MAX;
+    }
+
+    /// A proof may bring a committee that the backup lacked.
+    pub(super) fn hold_proved(&mut self, slot: Slot) {
+        let Reconciling { held, holds_proved, .. } = &mut self.saved.reconciling;
+        held.extend(holds_proved.then_some(slot));
     }
 
     /// See [`Command::HistoryLost`](super::Command::HistoryLost).

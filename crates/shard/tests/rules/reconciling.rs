@@ -13,7 +13,7 @@ fn generation(shard: &mut Shard) -> Generation {
 }
 
 /// Opens a decision with this reference, unless it is held.
-fn is_held(shard: &mut Shard, reference: &str) -> bool {
+pub fn is_held(shard: &mut Shard, reference: &str) -> bool {
     let mut open = Open { reference: reference.parse().ok(), ..shard.opening('a').body };
     open.terms.generation = generation(shard);
     match shard.submit_open(&open.sign(key('a'))) {
