@@ -115,6 +115,10 @@ fn an_executor_pays_although_its_feeds_alone_would_take_its_whole_rate() {
     let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
     until("it has caught up", || desk.run("grep -q 'caught up' notes").0 == 0);
     until("it pays", || desk.paid() == ["first"]);
+    // Each shard's poll ends after 20 s. Only its first may be refused, since the later ones queue.
+    desk.ok("sleep 45");
+    let refused = desk.read("notes").matches("requests_per_s").count();
+    assert!(refused < 96, "its polls take every first try, and {refused} were refused");
 }
 
 #[test]
