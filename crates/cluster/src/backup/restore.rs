@@ -177,6 +177,13 @@ fn keys_of_successors(manifest: &Manifest, files: &[PathBuf]) -> Result<Vec<Publ
     for path in files {
         let file = ClusterFile::load(path)?;
         ensure!(file.network == manifest.trust.network, "{} is of another network", path.display());
+        let is_restored =
+            manifest.trust.nodes.iter().all(|key| file.nodes.iter().all(|it| it.key != *key));
+        ensure!(
+            is_restored,
+            "{} lists nodes of the backup, so it is of no restored fleet",
+            path.display()
+        );
         let retired = file.retired_keys.iter().filter(|key| !manifest.trust.nodes.contains(key));
         let own = file.nodes.iter().map(|node| &node.key).chain(retired);
         keys.extend(own.filter(|key| !file.distrusted_keys.contains(key)));

@@ -109,6 +109,7 @@ fn a_second_restore_from_one_backup_takes_the_chains_that_were_saved_after_the_f
 
     let restore = "quorate cluster restore --from backup";
     desk.exits(1, &format!("{restore} --dir second --chain treasury.json"), "--after");
+    desk.exits(1, &format!("{restore} --dir third --after net/cluster.toml"), "no restored fleet");
     desk.ok(&format!("{restore} --dir third --chain treasury.json --after rekeyed.toml"));
     let restore = format!("{restore} --after first/cluster.toml");
     let said = desk.ok(&format!("{restore} --dir second --chain treasury.json"));
