@@ -4,6 +4,7 @@
 //! are kept; a watcher that falls further behind is told so, and is never handed a gap.
 
 mod epochs;
+mod tail;
 
 use super::{ShardState, Slot};
 use epochs::HeldEpochs;

@@ -4,6 +4,7 @@ use crate::shard::{LIFE_MS, Shard, config, key};
 use quorate_protocol::Choice::{Approve, Reject, Withdraw};
 use quorate_protocol::reply::{Change, Items, Outcome::*};
 use quorate_protocol::*;
+use quorate_shard::state::{FORMAT, Room};
 
 #[test]
 fn weights_count_and_an_opener_need_not_vote() {
@@ -176,11 +177,46 @@ fn a_watch_resumes_exactly_or_says_that_it_cannot() {
     );
 
     shard.restart();
+    let again = shard.run(Request::Events { topic, after: Some(start), wait_ms: 0 });
+    assert!(matches!(again, Ok(Reply::Events(it)) if it.events == page.events));
+
+    (0..256).for_each(|_| drop(shard.open('a').unwrap()));
+    shard.restart();
     assert!(shard.run(Request::Events { topic, after: Some(page.cursor), wait_ms: 0 }).is_ok());
     assert_eq!(
         shard.run(Request::Events { topic, after: Some(start), wait_ms: 0 }),
         Err(Refusal::CursorExpired)
     );
+}
+
+/// The state has one log in both, and the tail is cut by its count and by its epochs in turn.
+#[test]
+fn a_replica_saves_the_same_events_wherever_it_began_and_however_few_it_keeps() {
+    let checkpoints = |restarts: bool| {
+        let large = || config("abcdefghijklmnopqrstuvwxyz", 1);
+        let (mut shard, mut all) = (Shard::with(Limits::default(), large()), Vec::new());
+        for round in 0..24 {
+            if restarts {
+                shard.state.set_room(Room { witnessed_bytes: 0, ..Room::default() });
+            }
+            for _ in 0..round % 4 * 5 {
+                let decision = shard.open('a').unwrap();
+                shard.rotate(large());
+                shard.approve(&decision, "a");
+            }
+            (0..round % 3 * 120).for_each(|_| drop(shard.open('a').unwrap()));
+            let mut draft = shard.draft([].into_iter());
+            draft.ask_for_checkpoint(0);
+            let mut bytes = Vec::new();
+            shard.log(draft).unwrap().encode(&mut bytes, |_, _, _| {});
+            if restarts {
+                shard.state.restore(FORMAT, &bytes).unwrap();
+            }
+            all.push(bytes);
+        }
+        all
+    };
+    assert!(checkpoints(true) == checkpoints(false));
 }
 
 #[test]

@@ -352,7 +352,6 @@ fn withheld_news_is_told_once_and_in_order_when_the_fleet_is_back_however_many_p
 }
 
 #[test]
-#[should_panic(expected = "open bug G8: one restart expires a recent cursor")]
 fn a_cursor_that_is_two_events_old_outlasts_the_restart_of_one_node() {
     let mut script = Script::new(Scenario::calm(5, 5, 1));
     let (leader, committee) = (script.replicas(0)[0], script.name);
@@ -360,14 +359,13 @@ fn a_cursor_that_is_two_events_old_outlasts_the_restart_of_one_node() {
     let Ok(Reply::Events(page)) = script.insist(leader, events(None)) else { panic!("no page") };
     script.approved(leader);
     script.world.sleep(35_000);
-    script.insist(leader, events(Some(page.cursor))).unwrap();
+    let Ok(Reply::Events(before)) = script.insist(leader, events(Some(page.cursor))) else {
+        panic!("no page")
+    };
     script.restart(&[leader]);
     script.world.sleep(15_000);
     let answer = script.insist(leader, events(Some(page.cursor)));
-    assert!(
-        answer != Err(Refusal::CursorExpired),
-        "open bug G8: one restart expires a recent cursor"
-    );
+    assert!(matches!(&answer, Ok(Reply::Events(it)) if it.events == before.events), "{answer:?}");
 }
 
 /// The clock is the simulator's, so this asserts no speed.
