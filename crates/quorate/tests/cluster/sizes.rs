@@ -1,6 +1,6 @@
 //! Valid requests that are as large as the limits allow.
 
-use crate::harness::Network;
+use crate::harness::{BINARY, Network};
 use futures_util::future::join_all;
 use quorate_crypto::SecretKey;
 use quorate_protocol::*;
@@ -58,4 +58,46 @@ fn proposals_that_name_a_thousand_guardians_stop_no_node_and_are_listed_in_pages
     committees.iter_mut().for_each(|committee| committee.may_sign_anew = true);
     network.work(&mut committees);
     network.check(&committees);
+}
+
+#[test]
+fn a_file_of_approvals_freezes_a_committee_whose_hostile_seats_have_overdrawn_the_pool() {
+    const SEATS: usize = 300;
+    let network = Network::up(1, 1);
+    let (dir, config) = (network.dir.path(), network.cluster.node(0).unwrap().config);
+    let usual = std::fs::read_to_string(&config).unwrap();
+    std::fs::write(config, format!("memory_mib = 128\n{usual}")).unwrap();
+    network.kill([0]);
+    network.heal();
+    // The first two seats outweigh all the others, but only together.
+    let keys = Vec::from_iter((0..SEATS).map(key));
+    let member = |(seat, key): (usize, &SecretKey)| Member {
+        weight: if seat < 2 { 1000 } else { 1 },
+        ..Member::voter(format!("m{seat}").parse().unwrap(), key.public_key())
+    };
+    let config = Config::new(keys.iter().enumerate().map(member).collect(), 2000);
+    network.with_client(async |client| {
+        let first = Epoch::first(client.trust().network, "vault".parse().unwrap(), config.clone());
+        let live = client.found(Link::found(first.unwrap(), &keys)).await.unwrap();
+        let next = std::sync::Arc::new(live.epoch.successor(config).unwrap());
+        for by in &keys[2..] {
+            let (proposer, terms) = (by.public_key(), quorate_client::terms(&live, 3_600_000));
+            match client.propose(Proposal { next: next.clone(), proposer, terms }.sign(by)).await {
+                Err(Failure::Refused(Refusal::LimitReached { .. })) => return,
+                taken => drop(taken.unwrap()),
+            }
+        }
+        panic!("every seat has had a place");
+    });
+
+    network.quorate("rotation propose vault --freeze --approve --out freeze.json");
+    for (seat, key) in keys[..2].iter().enumerate() {
+        quorate_keys::write_secret_key(dir.join(format!("{seat}.key")), key, None).unwrap();
+        network.quorate(&format!("sign freeze.json --key {seat}.key --yes"));
+    }
+    let mut submit = std::process::Command::new(BINARY);
+    submit.args(["submit", "-c", "cluster.toml", "freeze.json"]).env("QUORATE_HOME", "home");
+    let first = String::from_utf8(submit.current_dir(dir).output().unwrap().stdout).unwrap();
+    assert!(first.contains("send it and them again"), "{first}");
+    assert!(network.quorate("submit freeze.json").contains("executed"));
 }

@@ -22,7 +22,7 @@ const UNKNOWN_EPOCH: Unreadable =
 
 impl ShardState {
     /// The epoch of a decision's event, if only events keep it.
-    fn freed_epoch_of(&self, record: &EventRecord) -> Option<&Arc<Epoch>> {
+    fn freed_epoch_of<'a>(&'a self, record: &'a EventRecord) -> Option<&'a Arc<Epoch>> {
         let EventRecord::Decision { slot, epoch, .. } = *record else { return None };
         self.committee(slot).find(epoch).is_none().then(|| self.view(record).epoch)
     }
