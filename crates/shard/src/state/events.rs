@@ -33,6 +33,8 @@ pub(super) struct EventRing {
     records: VecDeque<EventRecord>,
     /// The number of events at the last checkpoint.
     checkpointed: u64,
+    /// What that checkpoint's [`tail`] took.
+    tail_bytes: u64,
     epochs: HeldEpochs,
     /// Epochs that the state has let go, each with the number of events at that time.
     freed_epochs: HashMap<(Slot, EpochNumber), (u64, Arc<Epoch>)>,
@@ -73,7 +75,7 @@ impl EventRing {
     }
 
     pub fn clear(&mut self) {
-        *self = Self::default();
+        *self = Self { tail_bytes: self.tail_bytes, ..Self::default() };
     }
 
     pub fn keep_epoch(&mut self, slot: Slot, epoch: Arc<Epoch>, events: u64) {

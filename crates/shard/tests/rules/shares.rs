@@ -306,6 +306,21 @@ fn a_founders_committees_share_one_reserve_and_leave_some_to_others() {
 }
 
 #[test]
+#[should_panic(expected = "open bug H14: ")]
+fn backed_proposals_stay_within_the_memory_however_often_the_leader_changes() {
+    let mut it = Littered::new(100, Room::default());
+    for by in 50..70 {
+        it.shard.restart();
+        measure(&mut it.shard, 512 << 10);
+        let proposal = it.proposal(by, it.live.config().clone());
+        it.approve(&proposal, 0..100).unwrap_err();
+        it.is_taken(&proposal);
+    }
+    let held = it.shard.state.bytes();
+    assert!(held < 512 << 10, "open bug H14: backed proposals bring the shard to {held} bytes");
+}
+
+#[test]
 fn one_key_in_many_committees_leaves_some_of_their_reserve_to_the_other_members() {
     let (mut shard, mut number) = (Shard::new("ab", 2), 0);
     (0..200).for_each(|_| found_next(&mut shard, "acme", &mut number).unwrap());

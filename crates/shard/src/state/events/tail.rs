@@ -39,7 +39,7 @@ impl ShardState {
     }
 
     /// An older checkpoint has none, so events before version 5 are not saved.
-    pub(in crate::state) fn tail_of_events(&self) -> Tail {
+    pub(in crate::state) fn save_events(&mut self) -> Tail {
         let length = if self.saved.has_v5_entry { self.length_of_tail() } else { 0 };
         let (mut epochs, mut places) = (Vec::new(), BTreeMap::new());
         let mut place = |epoch: &Arc<Epoch>| {
@@ -63,12 +63,20 @@ impl ShardState {
             }
         };
         let events = self.events.records.range(self.events.len() - length..).map(save).collect();
-        Tail { epochs, events }
+        let tail = Tail { epochs, events };
+        self.events.tail_bytes = tail.bytes();
+        tail
+    }
+
+    /// What the events took of the last checkpoint.
+    pub fn saved_event_bytes(&self) -> u64 {
+        self.events.tail_bytes
     }
 
     /// The rest of the state is that of the same checkpoint.
     pub(in crate::state) fn restore_events(&mut self, tail: Tail) -> Result<(), Unreadable> {
         self.events.clear();
+        self.events.tail_bytes = tail.bytes();
         if tail.events.len() as u64 > self.saved.events {
             return Err(Unreadable::Inconsistent("a checkpoint has more events than it counts"));
         }

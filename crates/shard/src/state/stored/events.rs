@@ -14,6 +14,13 @@ pub(in crate::state) struct Tail {
     pub events: Vec<Event>,
 }
 
+impl Tail {
+    pub fn bytes(&self) -> u64 {
+        let size = postcard::ser_flavors::Size::default();
+        postcard::serialize_with_flavor(self, size).expect("it serialises") as u64
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(in crate::state) enum Event {
     Decision {
