@@ -11,4 +11,8 @@
 **Why it is open.** I did not try a fix. Old marks can go only if a ledger can start from a summary that all nodes agree on, which changes how witnesses catch up, sweep and prove a prefix. Those are the paths that promise F rests on, and
 this bug loses nothing and gives no wrong answer. Twins make each mark cost more disk than before.
 
+**What a fix would need,** by reading. No mark can simply be deleted. Each digest is made from the one before and the record, so a new disk checks a link only through all earlier marks. And a witness proves that it holds a prefix by the digest stored at that position (`head_at`).
+A fix would add a record that stands for a run of witnessed marks and carries its last digest. A prefix that ends inside such a run could then be neither proved nor refuted, so a shard that comes back from that time would have to count as lost.
+The store would also have to drop entries from the middle of a log. Rarer marks would only slow the growth, and delay each withdrawal.
+
 **Test.** `a_witness_keeps_nothing_of_decisions_that_are_past_the_retention` is expected to fail.

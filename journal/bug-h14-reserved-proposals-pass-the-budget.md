@@ -9,7 +9,7 @@
 **Fix.** A shard has one reserve: its even part of the memory, and at most 256 MiB. A founder's committees draw on it together, while they hold less than is left, and one key stops at a third. Past that a proposal must
 [bring its approvals](bug-h11-removal-kept-out.md). The 1 MiB for each committee is gone.
 
-**Test.** `shares::a_founders_committees_share_one_reserve_and_leave_some_to_others` failed before. The tester's script now has 1,647 proposals taken, the nodes at 91 MiB, and the other tenant at 300 open decisions.
+**Test.** `shares::a_founders_committees_share_one_reserve_and_leave_some_to_others` failed before. The tester's script, run before keys were counted too, left the nodes at 91 MiB, and the other tenant at 300 open decisions.
 
 **Cost.** On a small node a founder is refused four times sooner, and one proposer six times. At `memory_mib = 256` that is about 1 MB a shard between two checkpoints: 25 rotations of a committee of 100, or 350 of three members.
 So retiring a key from more committees than that takes several runs. Where the reserve is used up, a committee of

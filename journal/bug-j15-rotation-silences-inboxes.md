@@ -11,7 +11,7 @@ The signer of committee B, on the same shard, then heard of none of five new dec
 The node hands the places back with each request. When the gate has opened, it is told those committees' news from there, in order. A stream that joins meanwhile is owed their live epochs, and gets `caught_up` only after them.
 
 **Test.** `an_inbox_is_told_of_a_decision_while_another_committees_rotation_waits_for_the_fleet`, in the simulator, was expected to fail. Beside it, `withheld_news_is_told_once_and_in_order_when_the_fleet_is_back_however_many_pages_it_takes`.
-On real processes, `inboxes::a_rotation_that_waits_for_the_fleet_holds_up_only_its_own_committee_in_old_and_new_streams`. Both fail without the fix. The simulator's inbox now carries the withheld places, and demands no news of a withheld committee.
+On real processes, `inboxes::a_rotation_that_waits_for_the_fleet_holds_up_only_its_own_committee_in_old_and_new_streams`. Both fail without the fix, and the tester's script now passes. The simulator's inbox now carries the withheld places, and demands no news of a withheld committee.
 
 **Cost.** Two frames of the peer protocol have one more field. The other committees' news is half a second late once, and then up to 50 ms, since a node polls while anything is withheld.
 If the withheld events leave memory before the fleet is back, the shard's streams end, as after any missed news.
