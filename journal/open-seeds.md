@@ -74,6 +74,8 @@ Of 100,000 more at `ea2da43`, three fail:
 | 42700326 | An inbox was never told of an item, beside rot and a wipe. Not traced, and it may be a wrong answer |
 | 43802919 | A follower's damage is never repaired, in a fleet that has lost disks. Not traced |
 
+Of 19,000 from 7006000, at two commits near `d36b6602`, none fails.
+
 The rest come from reading.
 
 - **A stand-in that wins, beside logs that end at its base with no record of that commit.** They still wait for each other. Within the bounds, both followers must crash
