@@ -51,7 +51,6 @@ impl ShardState {
     }
 
     /// What a leader logs for an order, unless it is refused.
-    #[allow(dead_code, reason = "its caller follows")]
     pub(super) fn prepare_order(&self, signed: &SignedOrder, now: Millis) -> Option<Command> {
         self.check_order(signed, now).ok()?;
         let fleet = &self.committee(self.slot_of(Name::fleet()).ok()?).live().epoch;

@@ -259,3 +259,38 @@ fn a_replica_that_only_a_lost_move_added_is_dropped() {
     assert!(!hosts(&script, newcomer) && script.world.metrics(newcomer).unwrap().ready);
     script.decide(newcomer);
 }
+
+#[test]
+fn signatures_that_a_submitter_adds_to_an_order_are_not_kept() {
+    use quorate_protocol::{Endorsement, MAX_EXACT_NUMBER, fleet::SignedOrder};
+    use quorate_sim::operator;
+    use quorate_store::Disk;
+
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    script.world.kill(2);
+    script.world.sleep(10_000);
+    let retention = Order::SetRetention { from_version: 0, retention_ms: None };
+    for order in [retention, Order::WriteOff { nodes: vec![2] }] {
+        let epoch_hash = script.world.charter.fleet_genesis().hash();
+        let mut signed = SignedOrder::unsigned(order, epoch_hash, MAX_EXACT_NUMBER);
+        let [member, stranger] =
+            [0, 1].map(|it| Endorsement::new(operator(it).0, &signed.message()));
+        let (wanted, unwanted) = (member.signature.0, stranger.signature.0);
+        signed.approvals = vec![stranger, member, member];
+        let request = Request::Order(signed.clone().into());
+        let reply = script.insist(0, request.clone()).unwrap();
+        assert_eq!(script.insist(1, request), Ok(reply));
+        script.world.sleep(1000);
+
+        let disk = script.world.machine(1).disk.clone();
+        let stored = Vec::from_iter(disk.files().into_iter().flat_map(|(path, size)| {
+            let mut bytes = vec![0; size as usize];
+            disk.open(&path).unwrap().read_at(0, &mut bytes).unwrap();
+            bytes
+        }));
+        let is_stored = |signature: [u8; 64]| stored.windows(64).any(|it| it == signature);
+        assert!(is_stored(wanted) && !is_stored(unwanted), "{:?}", signed.order);
+    }
+    let history = script.world.core(1).unwrap().roster_history().unwrap();
+    assert_eq!(history.orders[0].approvals.len(), 1);
+}
