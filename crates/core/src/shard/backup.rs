@@ -92,6 +92,8 @@ pub struct Extent {
 pub struct BackedUp {
     extent: Extent,
     replay: Replay,
+    /// If it comes from a restored fleet, the time by which that had closed proving.
+    pub closed_by_ms: Option<Millis>,
 }
 
 impl BackedUp {
@@ -125,7 +127,7 @@ impl BackedUp {
             last_entry: hash_of_entry(store, cut)?,
             last_loss_ms: state.last_loss_ms(),
         };
-        Ok(Self { extent, replay })
+        Ok(Self { extent, replay, closed_by_ms: None })
     }
 
     /// A later cut than `cut`, if more of the store is known to be committed. A busy shard's log says
@@ -204,6 +206,9 @@ impl BackedUp {
         roster: &Roster,
         lost: Range<Millis>,
     ) -> Result<(), Stop> {
+        if self.replay.reached().0.lacks_hold_of_version_4() {
+            self.command(store, Command::Hold { closed_by_ms: self.closed_by_ms })?;
+        }
         self.command(store, Command::Restored { taken_ms: lost.start, until_ms: lost.end })?;
         let (state, summary) = self.replay.reached();
         let version = summary.membership.as_ref().map_or(0, |it| it.version);

@@ -82,6 +82,13 @@ fn its_backup_its_home_and_its_executors_state_keep_their_meaning() {
     desk.json(&format!("{quorate} fleet close-proving -k operator.key --timeout 60s"));
     desk.ok(&format!("{quorate} fleet status --healthy --wait 120s"));
 
+    let show_at = |when| {
+        let at = format!("$(date -u -d @{:.3} +%FT%T.%3NZ)", time(&desk, when) as f64 / 1000.0);
+        format!("{quorate} committee show treasury --at {at}")
+    };
+    desk.exits(6, &show_at("on-hold"), "may have lost");
+    desk.ok(&show_at("closed"));
+
     let id = |payment: &str| desk.read(&format!("{payment}.id")).trim().to_owned();
     let pay = format!(
         "{quorate} executor --committee treasury --state executor.db --once --allow-gaps -- tee -a paid"
