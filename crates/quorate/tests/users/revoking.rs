@@ -1,6 +1,8 @@
 //! Retiring a key covers the seats that it is about to get.
 
 use crate::desk::{Desk, ONE_NODE, treasury};
+use quorate_crypto::{Hash, SecretKey};
+use quorate_protocol::MAX_REVOKED;
 use serde_json::{Value, json};
 
 const ALL: &str = "-k alice.key -k bob.key -k carol.key";
@@ -239,4 +241,17 @@ fn a_key_is_revoked_under_a_lowered_limit_on_lives() {
     desk.json("quorate fleet limits max_life_ms=3600000 -k net/fleet/operator.key");
     desk.json("quorate key revoke carol.pub --freeze -k alice.key -k bob.key");
     assert!(revoked(&desk, "treasury", "carol"));
+}
+
+#[test]
+fn a_key_is_not_replaced_by_one_that_a_full_list_stands_for() {
+    let (desk, both) = (treasury(ONE_NODE), "-k alice.key -k bob.key");
+    let key = |nth: usize| SecretKey::from_seed(Hash::of(&nth.to_le_bytes()).0).public_key();
+    let strangers: String = (0..MAX_REVOKED).map(|it| format!("--revoke {} ", key(it))).collect();
+    desk.json(&format!("quorate rotation propose treasury {strangers} --approve {both}"));
+    desk.json(&format!("quorate key revoke carol.pub {both}"));
+    for how in [format!("{ALL} -y"), "--out swap.json".into()] {
+        desk.exits(2, &format!("quorate key replace bob.pub carol.pub {how}"), "never have a seat");
+    }
+    desk.json(&format!("quorate key replace bob.pub dana.pub {both} -k dana.key"));
 }

@@ -237,6 +237,9 @@ impl Planner<'_> {
             Some(view) => format!("you have voted, and it is {}", describe::standing(view)),
             None => "a voter must propose the swap before the new key consents".into(),
         };
+        if let Some(item) = plan.votes.last() {
+            self.session.refuse_returners(item).await?;
+        }
         plan.votes.iter().try_for_each(Signable::check)
     }
 
