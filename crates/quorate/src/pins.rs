@@ -148,23 +148,38 @@ impl Pins {
         ids.into_iter().map(path).collect()
     }
 
+    /// That of the fleet as it was founded, which reaches files that have no node in common.
+    /// Earlier releases kept every fleet's here.
+    fn shared_roster_path(&self, file: &ClusterFile) -> PathBuf {
+        self.folder.join(format!("{}/_roster.json", file.network))
+    }
+
     /// One that cannot be read is as good as none, since any node has it.
     pub fn roster(&self, file: &ClusterFile) -> Option<RosterHistory> {
         let read = |path: PathBuf| files::read_json::<RosterHistory>(&path).ok();
-        // Earlier releases kept every fleet's under one name.
-        let inherited = read(self.folder.join(format!("{}/_roster.json", file.network)));
-        let is_own = |it: &RosterHistory| {
+        let own = self.roster_paths(file).into_iter().filter_map(read);
+        let own = own.max_by_key(RosterHistory::version);
+        let is_of_this_fleet = |it: &RosterHistory| {
             let (listed, givers) = (it.entries().map(|it| it.key), it.receipts.iter());
             file.restore.is_none() && has_any(file, listed.chain(givers.map(|it| it.receipt.key)))
         };
-        let kept = self.roster_paths(file).into_iter().filter_map(read);
-        kept.max_by_key(RosterHistory::version).or(inherited.filter(is_own))
+        let goes_further = |it: &RosterHistory| {
+            let follows = |own: &RosterHistory| it.hashes().starts_with(&own.hashes());
+            own.as_ref().is_none_or(|own| it.version() > own.version() && follows(own))
+        };
+        read(self.shared_roster_path(file)).filter(is_of_this_fleet).filter(goes_further).or(own)
     }
 
-    /// Under the newest node, which a later cluster file is the most likely to list too.
+    /// Its own copy goes under the newest node, which a later cluster file is the most likely to list too.
     pub fn keep_roster(&self, file: &ClusterFile, history: &RosterHistory) -> Result<()> {
-        let path = self.roster_paths(file).pop().context("the cluster file lists no node")?;
-        files::write(&path, serde_json::to_vec(history)?)
+        let own = self.roster_paths(file).pop().context("the cluster file lists no node")?;
+        // A restored fleet's roster names lost nodes, until an order that is signed for that restore.
+        let is_restored = file.restore.is_some()
+            || history.orders.iter().any(|order| order.restore.is_some())
+            || history.nodes().iter().any(|node| file.retired_keys.contains(&node.key));
+        let (shared, bytes) =
+            ((!is_restored).then(|| self.shared_roster_path(file)), serde_json::to_vec(history)?);
+        shared.into_iter().chain([own]).try_for_each(|path| files::write(&path, &bytes))
     }
 
     pub fn forget(&self, network: Hash, committee: Name) -> Result<()> {
@@ -202,6 +217,7 @@ mod tests {
         for node in &mut restored.nodes {
             node.key = SecretKey::generate(Algorithm::Ed25519).public_key();
         }
+        restored.retire(later.entries().map(|node| node.key));
         let home = tempfile::tempdir().unwrap();
         let pins = Pins { folder: home.path().join("pins"), demanded: None };
         let versions = || [&lost, &restored].map(|file| pins.roster(file).map(|it| it.version()));
@@ -223,7 +239,11 @@ mod tests {
         let mut grown = own.clone();
         grown.charter.nodes[0].key = restored.nodes[0].key;
         pins.keep_roster(&restored, &grown).unwrap();
-        assert_eq!([&lost, &restored].map(|it| pins.roster(it)), [Some(later), Some(grown)]);
+        // This file of the lost fleet has no copy of its own.
+        let mut other = lost.clone();
+        other.nodes.truncate(1);
+        let read = [&lost, &other, &restored].map(|file| pins.roster(file));
+        assert_eq!(read, [Some(later.clone()), Some(later), Some(grown)]);
     }
 
     #[test]
