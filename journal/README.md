@@ -147,7 +147,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [B17: a retired fleet key wrote off nodes](bug-b17-retired-fleet-key.md)
 - [B18: An inbox stream stayed open, and never showed the epoch that removed its key](bug-b18-silent-inbox.md)
 - [B19: a peer's last clock reading counted for ever](bug-b19-stale-clock-readings.md)
-- [B20: a generation repeated after the documented minute off](bug-b20-generation-repeats.md)
+- [B20: a generation repeated after the documented minute off (partly open)](bug-b20-generation-repeats.md)
 - [B21: a fresh request was refused as `past_retention`](bug-b21-fresh-request-past-retention.md)
 - [B22: founders that began again served old epochs](bug-b22-founders-begin-again.md)
 - [B23: another node's file passed for the node's own (partly open)](bug-b23-another-nodes-file.md)
@@ -215,7 +215,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [K4: a node whose witness could not sync was ready and healthy](bug-k4-hung-witness.md)
 - [K5: a shard was called lost beside its intact old replicas](bug-k5-new-voters-die-mid-move.md)
 - [L1: The mark of an opened store hid a loss of data](bug-l1-the-mark-hides-a-loss.md)
-- [L2: A move could end unseen, and its shard was then lost with no warning (partly open)](bug-l2-lost-while-shown-mid-move.md)
+- [L2: A move could end unseen, and its shard was then lost with no warning](bug-l2-lost-while-shown-mid-move.md)
 - [An executor that lost its pins paid nothing, and was healthy](bug-lead-executor-loses-its-pins.md)
 - [N1: an executor of 0.3.0 stops at a revocation, and its advice drops a payment](bug-n1-old-executor-stops-at-a-revocation.md)
 - [N2: A pager of 0.3.0 missed a takeover after a revocation](bug-n2-old-pager-is-blind.md)
@@ -284,7 +284,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [T27: the Rust client on a slow link, and behind a tunnel](bug-t27-slow-links-and-tunnels.md)
 - [U1: A machine whose clock was a minute slow could not open, freeze or revoke](bug-u1-slow-clock-cannot-freeze.md)
 - [U2: An executor with many holds could never pass a gap under a rate](bug-u2-gap-never-passed-under-a-rate.md)
-- [U3: Under a low rate, an executor with a backlog hardly paid (partly open)](bug-u3-executor-starves-under-a-rate.md)
+- [U3: Under a low rate, an executor with a backlog hardly paid](bug-u3-executor-starves-under-a-rate.md)
 - [U4: Two new reads failed under narrow credentials](bug-u4-new-reads-under-narrow-credentials.md)
 - [V1: A key's page left out the most urgent decisions](bug-v1-a-keys-page.md)
 - [V2: Back hid a new alarm](bug-v2-back-hides-an-alarm.md)
@@ -318,3 +318,24 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [A7: an unreadable block among zeros was never repaired](bug-a7-unreadable-zeros.md)
 - [X6: The fuzzers had not been run, and found two panics](bug-x6-fuzzing-finds.md)
 - [X8: A directory's lock could outlive its handle, and fail a test](bug-x8-lock-outlives-its-handle.md)
+- [A8: A restored fleet healed and moved by the lost hosts](bug-a8-restored-fleet-heals-by-lost-hosts.md)
+- [A9: A restore dropped the zones of its file](bug-a9-stand-ins-lose-their-zones.md)
+- [A10: A first backup did not sync the name of its directory](bug-a10-first-backup-is-not-synced.md)
+- [F1: No node could read a checkpoint of commit 1b36d3dd](bug-f1-checkpoints-of-format-4.md)
+- [F2: Nodes of commit 1b36d3dd and new ones accepted each other](bug-f2-old-and-new-nodes-meet.md)
+- [F3: An order by the new command ended a running executor of an earlier 0.4.0](bug-f3-an-order-ends-an-older-executor.md)
+- [F4: An upgrade called all the life of a restored fleet lost](bug-f4-an-upgrade-calls-a-restored-life-lost.md)
+- [F5: A second restore forgot the hold of one by commit 1b36d3dd](bug-f5-a-second-restore-forgets-a-hold.md)
+- [H14: reserved proposals passed the memory budget (partly open)](bug-h14-reserved-proposals-pass-the-budget.md)
+- [H15: the events of past rotations used up the memory](bug-h15-events-use-up-the-pool.md)
+- [H16: a stolen key's proposals kept out its revocation](bug-h16-proposals-keep-out-a-revocation.md)
+- [H17: unread inbox streams passed the memory budget](bug-h17-stalled-inboxes.md)
+- [H18: unfinished TLS handshakes passed the memory budget, and could stop a node](bug-h18-evicted-sockets.md)
+- [H19: padded orders were kept for ever, until the roster's history could not be read](bug-h19-padded-orders.md)
+- [K6: a replica that its shard had left dropped the last good copy of an entry](bug-k6-leaver-drops-the-last-copy.md)
+- [R7: After a restore and a loss of disks, `--at` named the wrong epoch](bug-r7-a-wiped-shard-hides-a-restore.md)
+- [R8: A second restore from one backup refused the chains that were saved after the first](bug-r8-second-restore-refuses-chains.md)
+- [R9: A drill that had grown overwrote the remembered roster of the fleet that it came from](bug-r9-a-drill-overwrites-the-remembered-roster.md)
+- [R10: A proved chain lifted the hold on a fleet that 0.3.0 restored](bug-r10-a-proof-lifts-a-hold.md)
+- [S8: Under a full list, a revoked key could be seated again (partly open)](bug-s8-a-full-list-lets-a-key-return.md)
+- [T28: After a restore, a watch missed a proposal that made a lost epoch again](bug-t28-a-watch-misses-a-repeated-takeover.md)

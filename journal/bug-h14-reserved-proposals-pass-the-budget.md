@@ -1,4 +1,4 @@
-# H14: reserved proposals passed the memory budget
+# H14: reserved proposals passed the memory budget (partly open)
 
 **Found by** a tester, a model that did not write the code, on real processes.
 
