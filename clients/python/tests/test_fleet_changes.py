@@ -24,9 +24,9 @@ def test_a_watch_recovers_an_old_decision_whatever_the_limit_on_lives_is_by_now(
         limit_lives(60_000)
         assert early.network.limits.max_life_ms == 60_000
         limit_lives(3_600_000)
-        early.submit_within = timedelta(seconds=15)
+        early.submit_within = timedelta(seconds=45)
         decision = approve(vault.open(b"old", alice, life=timedelta(minutes=30)), bob)
-        time.sleep(77)  # Past its `submit_by_ms`, by more than the least limit.
+        time.sleep(107)  # Past its `submit_by_ms`, by more than the least limit.
         limit_lives(60_000)
         positions = {client: client.inbox(bob.public_key).position for client in (early, late)}
         decision.approve(alice)

@@ -111,6 +111,7 @@ impl World {
         let mut order = Order { committee, id, ruling, at_ms: self.now + ahead, excused };
         let mut known = Vec::from_iter(standing);
         if let Some(Record::Held(_, hold)) = self.disk.get(&Key::Held(id)).filter(|_| has_keys) {
+            assert!(self.service.is_true(id, hold), "{id} is held for a revocation that never was");
             order = order.answering(hold);
             known.push((hold.since, hold.since_ms));
         }
@@ -182,16 +183,16 @@ impl World {
     /// An approval that is not paid, skipped by an order, rightly held, or reported as a gap.
     pub fn unaccounted(&self) -> Option<Id> {
         let Account { paid, skipped_at, reported, released, .. } = &self.account;
-        let is_held = |id: &Id, Approval { committee, key, .. }: &Approval| {
+        let is_held = |id: &Id| {
             let Some(Record::Held(_, hold)) = self.disk.get(&Key::Held(*id)) else { return false };
-            self.service.ever_revoked.contains(&(*committee, *key))
+            self.service.is_true(*id, hold)
                 && released.get(id).is_none_or(|it| !it.contains(&(hold.since, hold.since_ms)))
         };
         let is_settled = |(id, it): &(&Id, &Approval)| {
             paid.contains(id)
                 || skipped_at.contains_key(id)
                 || it.is_gone && reported.contains(id)
-                || is_held(id, it)
+                || is_held(id)
         };
         self.service.approvals.iter().find(|it| !is_settled(it)).map(|(id, _)| *id)
     }

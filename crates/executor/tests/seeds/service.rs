@@ -58,6 +58,8 @@ pub struct Service {
     pub shards: Vec<Shard>,
     /// Even if a restore has lost that.
     pub ever_revoked: BTreeSet<(Name, u8)>,
+    /// The same, with each epoch that did it and its time.
+    pub revocations: BTreeSet<(Name, u8, (EpochNumber, Millis))>,
 }
 
 /// The machine looks only at whether an ending has one.
@@ -122,9 +124,16 @@ impl Service {
 
     pub fn revoke(&mut self, committee: Name, key: u8, now: Millis) {
         self.ever_revoked.insert((committee, key));
-        let committee = self.committee(committee);
-        committee.epoch += 1;
-        committee.revoked.entry(key).or_insert((committee.epoch, now));
+        let it = self.committee(committee);
+        it.epoch += 1;
+        let standing = *it.revoked.entry(key).or_insert((it.epoch, now));
+        self.revocations.insert((committee, key, standing));
+    }
+
+    /// Whether that approval's key was ever revoked in the epoch, and at the time, that the hold names.
+    pub fn is_true(&self, id: Id, hold: &Hold) -> bool {
+        let Approval { committee, key, .. } = self.approvals[&id];
+        self.revocations.contains(&(committee, key, (hold.since, hold.since_ms)))
     }
 
     /// A restore loses so many of its epochs, and their numbers are given out again.
