@@ -23,3 +23,5 @@ The seeds' `no_release_excuses_a_key_that_is_revoked_after_a_restore` loses epoc
 
 **Left.** An earlier program's release has the time of its operator's clock. If that was ahead by more than the time from the release to the restored epoch, a release of 0.3.0 can still excuse an unmarked incident,
 and one of commit 1b36d3dd a revocation. Those orders hold nothing else to judge by.
+`nor_does_one_from_a_fast_clock` is expected to fail. To date such a release no later than the upgrade does not help, since the upgrade reads the same clock and may follow the restore.
+To void every earlier release would be safe, and would change what a stored order means.

@@ -18,7 +18,7 @@ A signer's approval must not wait behind its last look at the committee. So one 
 **At the lowest rates** the next tester's signer approved nothing, 5 times of 5, and an executor paid nothing. A vote must follow the last look at the committee at once, so both must fit one burst.
 At one request a second a burst was one request. At two or three, the signer tried again every half second, and its look took each request as it refilled. An executor's look came too late if it had waited, and left no room for the next.
 
-A burst is now at least two requests. A refused approval waits in the client's line for a turn with room for both, which replaced the signer's own queue. To let the vote rest on a look that is a second old would have undone [T14](bug-t14-signer-approves-after-a-freeze.md).
+A burst is now at least two requests. A refused approval waits in the client's line for a turn with room for both. [P21](bug-p21-a-signer-retries-in-a-crowd.md) tells why the signer still needs its own queue. To let the vote rest on a look that is a second old would have undone [T14](bug-t14-signer-approves-after-a-freeze.md).
 
 That was my whole guess, and both still starved, for two more causes:
 
@@ -30,4 +30,4 @@ That was my whole guess, and both still starved, for two more causes:
 `an_executor_pays_although_its_feeds_alone_would_take_its_whole_rate`, `a_signer_approves_at_one_request_a_second`, `one_run_of_a_signer_gives_up_nothing_at_a_few_requests_a_second` and `an_executor_pays_at_one_request_a_second` failed before.
 
 A credential with a rate of 1 gains one request of burst. Such rates are still slow, since a refused request waits behind one poll for each shard. With 20 shards at one request a second, an executor paid after 78 s, and then every 24 s.
-With 64 shards at one a second, or 256 at three, it had paid nothing when those runs ended after 130 s, which is about one pass over its shards. `--committee` follows only one shard.
+With 64 shards at one a second, or 256 at three, it had paid nothing when those runs ended after 130 s, which is about one pass over its shards. That is slow, and not stuck: in a longer run with 64 shards, two payments came within 190 s and 300 s. Python's feed was not measured. `--committee` follows only one shard.

@@ -26,6 +26,10 @@ pub fn names(terms: &Terms, key: &PublicKey) -> bool {
     is_made(terms) && terms.nonce == nonce(key)
 }
 
+pub fn names_another(terms: &Terms, key: &PublicKey) -> bool {
+    is_made(terms) && !names(terms, key)
+}
+
 /// The line of a review, if a proposal to replace `parent` accuses a key.
 pub fn fact(terms: &Terms, parent: &Epoch) -> Option<(&'static str, String)> {
     is_made(terms).then(|| {

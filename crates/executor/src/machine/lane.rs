@@ -213,6 +213,7 @@ impl Lane {
 
     /// Takes the next step for its first approval.
     pub fn go_on(&mut self, cx: &mut Context) {
+        self.drop_paid(cx);
         match (self.queue.front(), self.backlog.more_after) {
             (None, None) => {
                 self.set_obstacle(None, cx);
@@ -294,7 +295,9 @@ impl Lane {
             let Ok(at) = self.queue.binary_search_by_key(&number, |it| it.number) else { continue };
             let id = self.queue[at].id;
             match proof {
-                Ok(Proven { hold: Some(hold), .. }) if !cx.ledger.excuses(id, &hold) => {
+                Ok(Proven { hold: Some(hold), .. })
+                    if !cx.ledger.excuses(id, &hold) && !cx.ledger.has_paid(id) =>
+                {
                     cx.note(format!("HELD: {committee} {:.12}, {}", id.to_string(), hold.why));
                     let entry = Entry { is_marked: false, ..self.remove(at, cx) };
                     cx.ledger.put(Record::Held(entry.approval(committee), hold));
@@ -364,6 +367,7 @@ impl Lane {
         if self.judge != Some(word) {
             self.drop_stages(|stage| matches!(stage, Stage::Proven(..)));
         }
+        self.drop_paid(cx);
         let has_turn = matches!(self.step, Step::Asking) && cx.intake == Intake::Ready;
         if has_turn && self.queue.front().is_some_and(Entry::is_ready) {
             self.start(cx);
@@ -376,8 +380,9 @@ impl Lane {
         let most = if self.obstacle().is_some() { 1 } else { cx.rules.lines_at_once };
         // After a loss the feed may repeat an approval, and the program must not have it twice at once.
         let mut ids = HashSet::new();
+        let mut is_new = |id| !cx.ledger.has_paid(id) && ids.insert(id);
         let ready =
-            self.queue.iter_mut().take(most).take_while(|it| it.is_ready() && ids.insert(it.id));
+            self.queue.iter_mut().take(most).take_while(|it| it.is_ready() && is_new(it.id));
         let lines = Vec::from_iter(ready.map(|entry| {
             entry.was_given = true;
             match mem::replace(&mut entry.stage, Stage::Running) {
@@ -537,6 +542,13 @@ impl Lane {
         let entry = self.queue.remove(at).expect("it was found there");
         cx.ledger.delete(Key::Waiting(entry.number));
         entry
+    }
+
+    /// After a loss, the feed may have repeated an approval that was still waiting.
+    fn drop_paid(&mut self, cx: &mut Context) {
+        while self.queue.front().is_some_and(|it| cx.ledger.has_paid(it.id)) {
+            self.remove(0, cx);
+        }
     }
 
     fn drop_stages(&mut self, which: impl Fn(&Stage) -> bool) {

@@ -113,8 +113,9 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             session.print(&json, || show(&view, &parent))
         }
         Command::Approve(approval) | Command::Consent(approval) => {
-            let (item, warnings) = prepare_vote(session, &approval.ballot, Choice::Approve).await?;
-            approval.thaw.check(session, &item).await?;
+            let (mut item, warnings) =
+                prepare_vote(session, &approval.ballot, Choice::Approve).await?;
+            approval.thaw.check(session, &mut item).await?;
             print_done(
                 session,
                 session.carry_out_one(item, &warnings, &approval.ballot.offline).await?,
@@ -176,11 +177,16 @@ async fn propose(session: &Session, args: &Propose) -> Result<()> {
     }
     let next = Arc::new(view.epoch.successor(config).map_err(usage)?);
     let warnings = lingering_votes(session, &view.epoch, &next).await?;
-    let terms = args.offline.terms(session, &view, args.life, USUAL_LIFE_MS).await?;
+    let fresh_terms = || args.offline.terms(session, &view, args.life, USUAL_LIFE_MS);
     let by_file = args.approve && args.offline.out.is_some();
-    let item = Signable::new(view.epoch, Act::Propose { terms, next });
-    let item = Signable { approve: by_file, ..item };
-    args.thaw.check(session, &item).await?;
+    let item =
+        Signable::new(view.epoch.clone(), Act::Propose { terms: fresh_terms().await?, next });
+    let mut item = Signable { approve: by_file, ..item };
+    args.thaw.check(session, &mut item).await?;
+    // The check of a thaw may have outlasted them.
+    if let Act::Propose { terms, .. } = &mut item.act {
+        *terms = fresh_terms().await?;
+    }
     print_done(
         session,
         session.start(item, &warnings, args.approve && !by_file, &args.offline).await?,

@@ -29,18 +29,26 @@ pub struct Thaw {
 }
 
 impl Thaw {
+    /// Checks `item` now, and has it checked again when its approval is sent.
+    pub async fn check(&self, session: &Session, item: &mut Signable) -> Result<()> {
+        item.doubts_thaw = !self.thaw_anyway;
+        session.check_thaw(item).await
+    }
+}
+
+impl Session {
     /// Passes anything but a proposal of a thaw, or its approval.
-    pub async fn check(&self, session: &Session, item: &Signable) -> Result<()> {
+    pub async fn check_thaw(&self, item: &Signable) -> Result<()> {
         let is_for = matches!(
             item.act,
             Act::Propose { .. } | Act::VoteOnProposal { choice: Choice::Approve, .. }
         );
-        let is_doubtful = is_for && item.epoch.config().frozen && !self.thaw_anyway;
+        let is_doubtful = is_for && item.epoch.config().frozen && item.doubts_thaw;
         let Some(next) = item.next().filter(|next| is_doubtful && !next.config().frozen) else {
             return Ok(());
         };
-        let (client, committee) = (session.client()?, next.committee());
-        let chain = session.whole_chain(committee, true).await?;
+        let (client, committee) = (self.client()?, next.committee());
+        let chain = self.whole_chain(committee, true).await?;
         if chain.links.last().is_none_or(|live| *live.epoch() != item.epoch) {
             // It has run or is stale, and the service says which.
             return Ok(());

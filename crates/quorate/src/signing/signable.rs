@@ -35,6 +35,9 @@ pub struct Signable {
     /// For a vote on a proposal that waits: since when, on the server's word.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub approved_ms: Option<Millis>,
+    /// If it is for a thaw, an approval is checked once more as it is sent.
+    #[serde(skip)]
+    pub doubts_thaw: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -78,6 +81,7 @@ impl Signable {
             hindsight: None,
             approve: false,
             approved_ms: None,
+            doubts_thaw: false,
         }
     }
 
@@ -320,7 +324,7 @@ impl Signable {
             Request::Propose(proposal) => Act::VoteOnProposal { choice, proposal: *proposal },
             _ => return None,
         };
-        Some(Self::new(judge, act))
+        Some(Self { doubts_thaw: self.doubts_thaw, ..Self::new(judge, act) })
     }
 
     fn open(

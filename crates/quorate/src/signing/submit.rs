@@ -35,6 +35,10 @@ impl Session {
         if let Act::Order { order: Order::WriteOff { nodes }, .. } = &item.act {
             self.refuse_if_answering(&self.client()?.fleet().await?, nodes).await?;
         }
+        // A revocation may have begun at the prompt, or been sent beside it.
+        if matches!(item.act, Act::VoteOnProposal { .. }) {
+            self.check_thaw(item).await?;
+        }
         let (reply, votes) = match item.requests().as_slice() {
             [vote @ Request::Vote(_)] => self.send(vote).await.map(|it| (it, Votes::default())),
             [request] => self.send_and_keep(item, request).await.map(|it| (it, Votes::default())),

@@ -36,6 +36,10 @@ impl Running {
         Self(child, receiver)
     }
 
+    pub fn is_alive(&mut self) -> bool {
+        self.0.try_wait().unwrap().is_none()
+    }
+
     pub fn next(&mut self) -> Value {
         let line = self.1.recv_timeout(Duration::from_secs(120)).expect("it prints another line");
         serde_json::from_str(&line).unwrap()

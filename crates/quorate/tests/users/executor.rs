@@ -101,8 +101,12 @@ impl Desk {
 }
 
 #[track_caller]
-fn until(what: &str, mut holds: impl FnMut() -> bool) {
-    let is_met = (0..2400).any(|_| {
+fn until(what: &str, holds: impl FnMut() -> bool) {
+    within(Duration::from_secs(120), what, holds);
+}
+
+fn within(bound: Duration, what: &str, mut holds: impl FnMut() -> bool) {
+    let is_met = (0..bound.as_millis() / 50).any(|_| {
         std::thread::sleep(Duration::from_millis(50));
         holds()
     });

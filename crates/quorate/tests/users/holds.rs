@@ -217,12 +217,13 @@ fn a_thaw_is_refused_however_a_revocations_freeze_came_about() {
             desk.exits(0, &format!("quorate rotation wait treasury {id}"), "executed");
         },
     ];
-    for story in stories {
+    let bars = ["would revoke carol", "accuses carol", "accuses carol"];
+    for (story, bar) in stories.into_iter().zip(bars) {
         let desk = treasury(ONE_NODE);
         rotate(&desk, "--rotation-delay 1s");
         story(&desk);
         rotate(&desk, "--freeze");
-        desk.exits(2, THAW, " carol. It is ");
+        desk.exits(2, THAW, bar);
     }
 }
 

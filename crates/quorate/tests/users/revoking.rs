@@ -255,3 +255,92 @@ fn a_key_is_not_replaced_by_one_that_a_full_list_stands_for() {
     }
     desk.json(&format!("quorate key replace bob.pub dana.pub {both} -k dana.key"));
 }
+
+/// `vault`, frozen with no word of a key.
+fn frozen_by_hand() -> Desk {
+    let desk = desk();
+    desk.json(&format!("quorate rotation propose vault --freeze --approve {ALL}"));
+    desk
+}
+
+fn approvals_of_the_thaw(desk: &Desk) -> usize {
+    let mut list = desk.json("quorate rotation list vault");
+    let proposals: Vec<quorate_protocol::reply::ProposalView> =
+        serde_json::from_value(list["proposals"].take()).unwrap();
+    let thaws = proposals.iter().filter(|it| !it.proposal.body.next.config().frozen);
+    thaws.map(|it| it.votes.len()).sum()
+}
+
+#[test]
+fn a_thaw_is_refused_beside_a_revocation_that_is_submitted_with_it() {
+    let desk = frozen_by_hand();
+    desk.ok("quorate key revoke carol.pub --out revoke.json");
+    desk.ok("quorate rotation propose vault --unfreeze --approve --out thaw.json");
+    desk.ok("for it in revoke thaw; do quorate sign $it.json -k alice.key -k bob.key -y; done");
+    let said = desk.run("quorate submit thaw.json revoke.json").1;
+    assert_eq!(approvals_of_the_thaw(&desk), 0, "{said}");
+    assert!(said.contains("would revoke carol"), "{said}");
+}
+
+#[test]
+fn a_thaw_is_refused_for_a_revocation_that_began_at_its_prompt() {
+    for is_own in [true, false] {
+        let desk = frozen_by_hand();
+        let propose = "quorate rotation propose vault --unfreeze";
+        let thaw = match is_own {
+            true => format!("{propose} --approve"),
+            false => format!("quorate rotation approve vault {}", desk.id(propose)),
+        };
+        let (code, said) = desk.run(&format!(
+            ": > asked
+             {{ until grep -q -e y/N -e error asked; do sleep 0.1; done
+                quorate key revoke carol.pub --freeze -p alice -y >&2; echo y
+             }} | {thaw} -k alice.key -k bob.key >> asked 2>&1"
+        ));
+        let asked = desk.read("asked");
+        // Its own proposal stands, which is part of what it was asked for.
+        let refused = if is_own { 10 } else { 2 };
+        assert_eq!((code, approvals_of_the_thaw(&desk)), (refused, 0), "{said}{asked}");
+        assert!(asked.contains("y/N") && asked.contains("would revoke carol"), "{asked}");
+    }
+}
+
+#[test]
+fn a_revocation_approves_no_freeze_that_accuses_another_key() {
+    let desk = desk();
+    desk.run("quorate key revoke alice.pub --freeze -p carol -y");
+    desk.run("quorate key revoke carol.pub --freeze -k alice.key -k bob.key -y");
+    let said = desk.exits(2, THAW, "accuses carol. It is executed");
+    assert!(!said.contains("accuses alice. It is executed"), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "open bug P15: ")]
+fn a_thaw_is_refused_although_a_restore_before_the_freeze_lost_the_revocation() {
+    let desk = desk();
+    desk.json("quorate fleet backup --out backup");
+    let both = "-k alice.key -k bob.key";
+    desk.json(&format!("quorate rotation propose vault --revoke carol.pub --approve {both}"));
+    let _stopper = crate::restores::lose_and_restore(&desk);
+    crate::backup::close_proving(&desk, "restored");
+    let restored = crate::backup::RESTORED;
+    // A gap that ends as the freeze begins does bar the thaw.
+    desk.ok("sleep 2");
+    desk.json(&format!("quorate rotation propose vault --freeze --approve {both} {restored}"));
+    let (code, said) = desk.run(&format!("{THAW} {restored}"));
+    assert!(code != 0, "open bug P15: the thaw passes");
+    assert!(code == 2 && said.contains("NOT YET REVOKED"), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "open bug P16: ")]
+fn a_guardian_signs_a_recovery_from_a_file_that_also_approves() {
+    let desk = treasury(ONE_NODE);
+    desk.json(&format!(
+        "quorate committee found vault alice.pub bob.pub carol.pub --threshold 2 --guardian dana.pub {ALL} -k dana.key"
+    ));
+    desk.ok("quorate rotation propose vault --remove carol --approve --out recovery.json");
+    let (code, said) = desk.run("quorate sign recovery.json -k dana.key -y");
+    assert!(!said.contains("has no vote"), "open bug P16: {said}");
+    assert_eq!(code, 0, "{said}");
+}

@@ -190,7 +190,10 @@ impl Planner<'_> {
     ) -> Result<()> {
         let (live, committee) = (&view.epoch, view.epoch.committee());
         let is_ours = |view: &&ProposalView| {
-            view.proposal.body.next == next && live.guardian(&view.proposal.body.proposer).is_none()
+            let body = &view.proposal.body;
+            body.next == next
+                && live.guardian(&body.proposer).is_none()
+                && !accusation::names_another(&body.terms, &self.old)
         };
         if let Some(waiting) = pending.iter().filter(is_ours).find(|view| view.is_waiting()) {
             plan.skipped = format!("it is {}", describe::standing(waiting));

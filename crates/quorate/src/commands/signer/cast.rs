@@ -28,6 +28,7 @@ impl Daemon<'_> {
         let client = self.session.client()?;
         let client = if live.is_some() { &client.stopping_at_limits() } else { client };
         let (request, mut refusals) = (Request::Vote(vote.clone()), 0);
+        let mut turn = None;
         loop {
             if let Some(live) = &live
                 && self.read_live(committee).await? != *live
@@ -42,7 +43,10 @@ impl Daemon<'_> {
                 Err(why) => {
                     refusals += 1;
                     let tries_again = live.is_some() && refusals <= MOST_REFUSALS;
-                    if !(tries_again && client.await_room_for_two(&request, &why).await) {
+                    let is_limit = matches!(why, Failure::Refused(Refusal::LimitReached { .. }));
+                    if tries_again && is_limit && turn.is_none() {
+                        turn = Some(self.single_file.lock().await);
+                    } else if !(tries_again && client.await_room_for_two(&request, &why).await) {
                         return Err(why.into());
                     }
                 }

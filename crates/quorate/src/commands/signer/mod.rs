@@ -39,7 +39,7 @@ use serde_json::json;
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::{cell::RefCell, net::SocketAddr, rc::Rc, sync::Arc};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::time::sleep;
 
 /// Decisions in hand, which are mostly those waiting to be tried again. Past this, the inbox waits.
@@ -107,6 +107,8 @@ struct Daemon<'a> {
     /// Of those, the ones with the policy or the key.
     jobs: Semaphore,
     direct: Semaphore,
+    /// Approvals that a rate has refused go again one at a time, or most would be refused again.
+    single_file: Mutex<()>,
     /// Each committee's places in the queues for those, so that committees take turns.
     places: RefCell<HashMap<Name, Rc<Semaphore>>>,
     policy: Arc<Policy>,
@@ -130,6 +132,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         active,
         jobs,
         direct: Semaphore::new(MOST_DIRECT),
+        single_file: Mutex::default(),
         places: RefCell::default(),
         epochs: Epochs::new(session),
         fresh: FreshEpochs::default(),

@@ -1,8 +1,9 @@
 //! A credential's rate slows a command or a daemon, and stops none.
 
-use super::{EXECUTOR, HELD, NOTHING, until};
+use super::{EXECUTOR, HELD, NOTHING, until, within};
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
 use serde_json::{Value, json};
+use std::time::Duration;
 
 const CREDENTIAL: &str =
     "[all]\ntokens = ['all-0123456789abcdef']\nread = ['*']\nwrite = ['*']\nmetrics = true\n";
@@ -78,7 +79,7 @@ fn a_signer_approves_at_one_request_a_second() {
     let desk = treasury(ONE_NODE);
     desk.json("quorate decision open treasury pay");
     limit_rate(&desk, 1);
-    let signer = "timeout 120 quorate signer -p bob --once --json -- echo approve";
+    let signer = "timeout 40 quorate signer -p bob --once --json -- echo approve";
     desk.exits(0, signer, r#""action":"approve""#);
 }
 
@@ -112,13 +113,20 @@ fn an_executor_pays_although_its_feeds_alone_would_take_its_whole_rate() {
     desk.write("pay", super::PAY);
     desk.write("given", "");
     limit_rate(&desk, 3);
-    let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
-    until("it has caught up", || desk.run("grep -q 'caught up' notes").0 == 0);
-    until("it pays", || desk.paid() == ["first"]);
+    let mut executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
+    let bound = Duration::from_secs(300);
+    within(bound, "it has caught up", || desk.run("grep -q 'caught up' notes").0 == 0);
+    within(bound, "it pays", || desk.paid() == ["first"]);
+    let refused = || desk.read("notes").matches("requests_per_s").count();
+    let before = refused();
     // Each shard's poll ends after 20 s. Only its first may be refused, since the later ones queue.
     desk.ok("sleep 45");
-    let refused = desk.read("notes").matches("requests_per_s").count();
-    assert!(refused < 96, "its polls take every first try, and {refused} were refused");
+    let more = refused() - before;
+    assert!(
+        before > 0 && more < 32,
+        "its polls take every first try: {before}, then {more} refused"
+    );
+    assert!(executor.is_alive(), "{}", desk.read("notes"));
 }
 
 #[test]

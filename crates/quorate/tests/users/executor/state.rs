@@ -343,7 +343,7 @@ fn a_skip_warns_of_a_payment_that_a_restore_has_brought_again() {
 
 /// Backs up an approval that Dana opened and Carol approved, and then loses an incident of Dana's.
 /// `release` gives the order for it. In the restored fleet Carol leaves by `change`, in an epoch no later than the order's.
-fn release_and_lose_its_epoch(release: impl Fn(&Desk, &str), change: &str) {
+fn release_and_lose_its_epoch(release: impl Fn(&Desk, &str), change: &str, if_paid: &str) {
     let desk = treasury(ONE_NODE);
     let genesis = desk.json("quorate committee show treasury")["genesis"].take();
     desk.rotate("--opener dana.pub -k dana.key");
@@ -360,21 +360,34 @@ fn release_and_lose_its_epoch(release: impl Fn(&Desk, &str), change: &str) {
     desk.rotate(&format!("--freeze {change} {RESTORED}"));
     desk.rotate(&format!("--unfreeze {RESTORED}"));
     let options = format!("{RESTORED} --allow-gaps");
+    desk.run(&format!("{EXECUTOR} --once {options} -- touch paid"));
+    assert!(!desk.path("paid").exists(), "{if_paid}");
     assert_eq!(desk.execute(HELD, &options, "are held"), NOTHING);
     assert_eq!(desk.waiting(), [[&*id, "held"]]);
     desk.order(&format!("release treasury --all-held {RESTORED}"));
     assert_eq!(desk.execute(0, &options, ""), ["stolen"]);
 }
 
-#[test]
-fn a_release_of_an_earlier_program_excuses_nothing_that_came_after_a_restore() {
-    let release = |desk: &Desk, id: &str| {
-        let at_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
+/// As 0.3.0 stored one, by a clock that is so far ahead.
+fn old_release(ahead_ms: u128) -> impl Fn(&Desk, &str) {
+    move |desk, id| {
+        let at_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() + ahead_ms;
         let order = json!({"committee": "treasury", "verdict": {"released_in": 4}, "at_ms": at_ms});
         desk.write_old_state(json!({"queue": [id]}), json!({id: order}));
-    };
-    release_and_lose_its_epoch(release, "--revoke carol.pub");
-    release_and_lose_its_epoch(release, "--remove carol --routine");
+    }
+}
+
+#[test]
+fn a_release_of_an_earlier_program_excuses_nothing_that_came_after_a_restore() {
+    release_and_lose_its_epoch(old_release(0), "--revoke carol.pub", "it is paid");
+    release_and_lose_its_epoch(old_release(0), "--remove carol --routine", "it is paid");
+}
+
+#[test]
+#[should_panic(expected = "open bug P7: ")]
+fn nor_does_one_from_a_fast_clock() {
+    let if_paid = "open bug P7: it excuses the later incident";
+    release_and_lose_its_epoch(old_release(86_400_000), "--remove carol --routine", if_paid);
 }
 
 #[test]
@@ -383,7 +396,7 @@ fn a_release_excuses_no_unmarked_incident_that_came_after_a_restore() {
         assert_eq!(desk.execute(HELD, "", "frozen"), NOTHING);
         desk.order(&format!("release treasury {id}"));
     };
-    release_and_lose_its_epoch(release, "--remove carol --routine");
+    release_and_lose_its_epoch(release, "--remove carol --routine", "it is paid");
 }
 
 #[test]
@@ -419,4 +432,43 @@ fn an_approval_can_be_released_although_a_restore_has_lost_the_epoch_that_held_i
     desk.rotate(&format!("--revoke carol.pub {RESTORED}"));
     desk.order(&format!("release treasury --all-held {RESTORED}"));
     assert_eq!(desk.execute(0, &format!("{RESTORED} --allow-gaps"), ""), ["carols"]);
+}
+
+#[test]
+fn a_waiting_approval_that_a_restore_has_brought_again_is_paid_once() {
+    for mode in ["", "--long-lived"] {
+        let desk = treasury(ONE_NODE);
+        let genesis = desk.json("quorate committee show treasury")["genesis"].take();
+        desk.approve("treasury", "first", "alice bob");
+        desk.approve("treasury", "second", "alice bob");
+        desk.rotate("--freeze");
+        desk.json("quorate fleet backup --out backup");
+        desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+        assert_eq!(desk.execute(HELD, mode, "frozen"), NOTHING);
+
+        let _stopper = lose_and_restore(&desk);
+        crate::backup::close_proving(&desk, "restored");
+        desk.ok("quorate committee forget treasury");
+        desk.ok(&format!("quorate committee show treasury --genesis {genesis} {RESTORED}"));
+        let options = format!("{mode} {RESTORED} --allow-gaps");
+        assert_eq!(desk.execute(HELD, &options, "frozen"), NOTHING);
+        desk.rotate(&format!("--unfreeze --thaw-anyway {RESTORED}"));
+        assert_eq!(desk.execute(0, &options, ""), ["first", "second"]);
+    }
+}
+
+#[test]
+fn a_release_of_an_earlier_program_from_a_slow_clock_must_be_given_again() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.approve("treasury", "released", "carol alice");
+    desk.rotate("--remove carol --freeze --routine");
+    desk.rotate("--unfreeze");
+    desk.write_old_state(
+        json!({"queue": [], "held": [{"id": id, "removed_in": 2, "why": "an incident"}]}),
+        json!({&id: {"committee": "treasury", "verdict": {"released_in": 3}, "at_ms": 1}}),
+    );
+    assert_eq!(desk.execute(HELD, "", "epoch 2 retired in an incident"), NOTHING);
+    assert_eq!(desk.waiting(), [[&*id, "held"]]);
+    desk.order(&format!("release treasury {id}"));
+    assert_eq!(desk.execute(0, "", ""), ["released"]);
 }
