@@ -32,3 +32,16 @@ say that it is unsure, and it copies no ordinary vote. So a detour can complete 
 **Test.** `cuts::an_election_by_all_gets_round_a_broken_link_at_a_replica_that_kept_running` failed before.
 
 **Cost.** Two sure replicas of three that are cut from each other, beside one that restarted, now hold an election by all. They used to wait for the link.
+
+## The voter that never hears the winner
+
+**Found by** the next tester, 3 times of 3. It came with the fix above. A and B are cut from each other, C restarts, and A wins by all. C dies and the link is mended. A and B never restarted, and yet served nothing until C was started or written off.
+
+**Cause.** B's vote went round by C, and voting gives up sureness. Entries take no detour, so B stayed unsure for as long as the link was broken.
+
+**Fix.** B's polls keep coming round. A leader that is brought one from an unsure voter, which has not answered it for a second, hands the shard to the replica that brought it. B then catches up and is sure.
+It is an ordinary handover, so no rule of consensus changed. Undoing the detour was the other choice, but the shard would then serve nothing after the first two of these three faults.
+
+**Test.** `cuts::two_replicas_that_kept_running_serve_without_the_third_once_their_link_is_mended` failed before.
+
+**Cost.** One more handover, and at most one in 5 s from each node if it does not help. If C dies between the election and B's catching up, the shard still waits for C, as after any election by all that a voter has not heard the end of.

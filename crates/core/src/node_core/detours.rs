@@ -6,6 +6,9 @@
 //!
 //! Entries take no detour, so a sure replica's copies must not make a majority for an ordinary election.
 //! It answers polls as if it were unsure, and sends its vote this way only once that has made it so.
+//!
+//! A voter that never hears the winner would stay unsure, and be of no use when another replica fails.
+//! Its polls keep coming round, so the leader hands the shard to the replica that brings them.
 
 use crate::host::Host;
 use crate::rewind::GREET_EVERY_MS;
@@ -13,10 +16,13 @@ use crate::shard::{Group, Shards};
 use quorate_consensus::Message;
 use quorate_consensus::message::Body;
 use quorate_protocol::NodeId;
+use quorate_shard::Replica;
 use std::collections::BTreeMap;
 
 /// Several elections can fail in this time.
 const PATIENCE_MS: u64 = 3000;
+/// The least time between two handovers for a voter's sake. One that fails holds up every write.
+const HANDOVER_REST_MS: u64 = 5000;
 
 /// The replicas here that have no leader.
 #[derive(Default)]
@@ -25,6 +31,8 @@ pub(crate) struct Detours {
     /// For those that have run out of patience.
     ways: BTreeMap<Group, Ways>,
     turn: usize,
+    /// When the replicas here that have lately made way for a relay may do so again.
+    rests_until: BTreeMap<Group, u64>,
 }
 
 struct Ways {
@@ -37,6 +45,7 @@ impl Detours {
     pub fn tick(&mut self, host: &Host, shards: &Shards) {
         let (now, before) = (host.clock(), std::mem::take(&mut self.since));
         self.ways.clear();
+        self.rests_until.retain(|_, until| now < *until);
         self.turn = self.turn.wrapping_add(1);
         let is_heard = |id| host.peers.heard_within(now, id, 2 * GREET_EVERY_MS);
         for shard in shards.values().filter(|it| it.raft().leader().is_none()) {
@@ -56,6 +65,19 @@ impl Detours {
                 relays.rotate_left(first);
                 self.ways.insert(shard.group(), Ways { relays, is_sure });
             }
+        }
+    }
+
+    /// Takes note that `relay` has brought a poll from `origin`, which is unsure and hears no leader.
+    pub fn make_way(&mut self, host: &Host, shard: &mut Replica, origin: NodeId, relay: NodeId) {
+        let (now, peers) = (host.clock(), &host.peers);
+        // A replica with a full disk would take no entries from the relay either.
+        let would_help = peers.would_lead(relay) && !peers.disk_is_low(origin);
+        if would_help
+            && !self.rests_until.contains_key(&shard.group())
+            && shard.hand_over_to_reach(now, origin, relay)
+        {
+            self.rests_until.insert(shard.group(), now + HANDOVER_REST_MS);
         }
     }
 

@@ -70,6 +70,28 @@ fn an_election_by_all_gets_round_a_broken_link_at_a_replica_that_kept_running() 
     }
 }
 
+/// The vote of the second replica goes round by the third, and makes it unsure. Entries do not go round.
+#[test]
+fn two_replicas_that_kept_running_serve_without_the_third_once_their_link_is_mended() {
+    for (seed, ways) in (0..4).flat_map(|it| [0..2, 0..1, 1..2].map(|ways| (it, ways))) {
+        let mut script = Script::seeded(Scenario::calm(3, 3, 1), seed);
+        let shard = script.replicas(0);
+        script.cut_power(&shard[2..]);
+        script.approved(shard[0]);
+        script.world.cuts.extend(&[(shard[0], shard[1]), (shard[1], shard[0])][ways.clone()]);
+        script.world.sleep(2000);
+        script.start(&shard[2..]);
+        script.world.sleep(8000);
+        script.cut_power(&shard[2..]);
+        script.world.sleep(3000);
+        script.world.cuts.clear();
+        script.world.sleep(10_000);
+        let open = script.sign_open(shard[0], 60_000).request;
+        let answer = script.world.call(shard[0], open);
+        assert!(answer.is_ok(), "seed {seed}, cut in the ways {ways:?}: {answer:?}");
+    }
+}
+
 /// The second replica may hear the leader and say so, though the leader does not hear it.
 #[test]
 fn a_node_that_is_cut_from_the_leader_goes_round_by_a_follower() {
