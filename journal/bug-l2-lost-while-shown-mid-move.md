@@ -1,4 +1,4 @@
-# L2: A move could end unseen, and its shard was then lost with no warning
+# L2: A move could end unseen, and its shard was then lost with no warning (partly open)
 
 **Found by** a tester of this release's fixes, a model that did not write them. It is what was left of [K5](bug-k5-new-voters-die-mid-move.md).
 
@@ -67,3 +67,20 @@ promised loses its disk and joins them, they can confirm what the fence overwrit
 replica may hold the last copy. P1 forbids voiding that. The shard is then lost with most of its voters, past D's bounds, and `fleet write-off` warns of it.
 
 The same tester found the two tests of `cut_off_at_the_end_of_a_move` too lenient. They now also demand that the shard rotates without a rebuild once the cut is mended.
+
+## Write-offs through different nodes at once
+
+**How it showed.** A third tester wrote off two new voters at the same moment, each through another node. No fence was raised, and the shard was `LOST` when the leader returned, 4 times of 9.
+
+**Cause.** A node looked for broken moves only as it took an order, and each knew of one write-off then.
+
+**Fix.** A node that has taken an order looks again whenever it learns of another write-off. It does so only for shards whose ballot is still the one that it found then, since a later one may have a leader that is going back.
+So it raises no fence that the same order, given again, would not. Two fences may share a ballot. What they publish are prefixes of one ledger, and the longer wins.
+
+**Test.** `write_offs_at_once_void_an_end_that_only_an_absent_replica_holds` failed before.
+
+**Open.** The fence lives only in the memory of the nodes that took the orders. If they die before it stands, the write-off has spread without it, and the returning replica still makes the shard `LOST`.
+`a_write_off_whose_taker_dies_voids_an_end_that_only_an_absent_replica_holds` shows that, and is expected to fail. Giving the order again raises the fence. Orders that are given at once are also confirmed before their fence stands.
+
+Other nodes could raise it when they learn of the write-off. That was not tried: one that learns late may find the ballot of a leader that is already going back, and the fence's argument needs a ballot with no leader.
+By reading, an order that is given just as the shard goes back can find such a ballot too. Harm would also take a witness that loses its disk during that fence. No test has shown it.

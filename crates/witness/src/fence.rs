@@ -4,6 +4,7 @@
 //! three fall silent. D and E are written off. Going back needs A's vote, and A would bring the end with it.
 //! Gossip would spread that, and no sweep could then tell that it had never passed the gate. So the node
 //! that takes the order sweeps now, and publishes what it finds again. An end that this misses is an orphan.
+//! It looks again whenever it learns of another write-off, since D and E may be named to two nodes at once.
 //!
 //! A leader publishes under a ballot only once its log has committed that. A fence has no log, so it must
 //! never outrank a leader that comes after it, nor meet one that makes forgetful witnesses sure.
@@ -26,7 +27,13 @@ use crate::message::{Ask, Offer};
 use crate::poll::Poll;
 
 #[derive(Default)]
-pub(crate) struct Fences(BTreeMap<ShardId, Fence>);
+pub(crate) struct Fences {
+    under_way: BTreeMap<ShardId, Fence>,
+    /// Each shard's ballot when this node last took an order. A later one may have a leader that goes back.
+    found: BTreeMap<ShardId, Ballot>,
+    /// How many nodes were written off when it last looked for broken moves.
+    write_offs_seen: usize,
+}
 
 enum Fence {
     Sweeping { ballot: Ballot, end: Placement, poll: Poll },
@@ -43,29 +50,39 @@ pub(crate) fn lost_end(cx: &Context, placement: &Placement) -> Option<Placement>
 
 impl Fences {
     pub fn raise(&mut self, cx: &Context) {
-        for shard in cx.ledgers.shards() {
+        let ballot = |shard| (shard, cx.ledgers.get(shard).accepted.ballot);
+        self.found = cx.ledgers.shards().map(ballot).collect();
+        self.look(cx);
+    }
+
+    fn look(&mut self, cx: &Context) {
+        self.write_offs_seen = cx.fleet.written_off().len();
+        for (&shard, &found) in &self.found {
             let ledger = cx.ledgers.get(shard);
-            let found = ledger.accepted.ballot;
             if let Some(end) = lost_end(cx, &cx.fleet.placement(shard, ledger.placements().next()))
+                && ledger.accepted.ballot == found
                 && let Some(tiebreak) = found.tiebreak.checked_add(1)
             {
                 let ballot = Ballot { tiebreak, ..found };
                 let poll = Poll::new(Ask::Promise { shard, ballot, placement: end.clone() });
-                self.0.entry(shard).or_insert(Fence::Sweeping { ballot, end, poll });
+                self.under_way.entry(shard).or_insert(Fence::Sweeping { ballot, end, poll });
             }
         }
     }
 
     pub fn are_under_way(&self) -> bool {
-        !self.0.is_empty()
+        !self.under_way.is_empty()
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Result<(), Error> {
+        if self.write_offs_seen != cx.fleet.written_off().len() {
+            self.look(cx);
+        }
         let mut over = Vec::new();
-        for (&shard, fence) in &mut self.0 {
+        for (&shard, fence) in &mut self.under_way {
             over.extend(fence.advance(cx, shard)?.then_some(shard));
         }
-        self.0.retain(|shard, _| !over.contains(shard));
+        self.under_way.retain(|shard, _| !over.contains(shard));
         Ok(())
     }
 }

@@ -38,6 +38,18 @@ impl Move {
         Self { script, old, new, bystander, open, approved }
     }
 
+    /// The leader alone stores the end. It and the newcomers, which are also returned, then lose power.
+    fn ended_by_the_absent(seed: u64) -> (Self, NodeId, Vec<NodeId>) {
+        let mut it = Self::begin(13, 3, &[1, 2], seed);
+        it.await_end();
+        let (leader, dead) = (it.old[0], it.newcomers());
+        it.script.world.isolate(&[&dead[..], &[leader]].concat());
+        it.script.world.sleep(500);
+        it.script.cut_power(&[&dead[..], &[leader]].concat());
+        it.script.world.drop_frames();
+        (it, leader, dead)
+    }
+
     fn await_end(&mut self) {
         let new = self.new.iter().copied().collect();
         self.script.await_membership(|it| !it.is_joint() && it.voters == new);
@@ -156,17 +168,61 @@ fn the_status_shows_the_end_of_a_move_that_any_witness_holds() {
 /// off. No answer has passed the gate since, so the old voters have all that was confirmed.
 #[test]
 fn a_move_whose_end_only_an_absent_replica_holds_goes_back() {
-    let mut it = Move::begin(13, 3, &[1, 2], 1);
-    it.await_end();
-    let (leader, dead) = (it.old[0], it.newcomers());
-    it.script.world.isolate(&[&dead[..], &[leader]].concat());
-    it.script.world.sleep(500);
-    it.script.cut_power(&[&dead[..], &[leader]].concat());
-    it.script.world.drop_frames();
+    let (mut it, leader, dead) = Move::ended_by_the_absent(1);
     assert!(it.write_off(&dead).len() > 3, "the status shows both sets");
     it.script.start(&[leader]);
     it.script.world.sleep(5000);
     assert!(!it.is_called_lost(), "it is lost beside its intact old replicas");
+    it.assert_has_kept_all(&dead);
+}
+
+/// Each order is taken by a node that has not yet heard of the others.
+#[test]
+fn write_offs_at_once_void_an_end_that_only_an_absent_replica_holds() {
+    for seed in 0..8 {
+        let (mut it, leader, dead) = Move::ended_by_the_absent(seed);
+        it.script.world.cuts.clear();
+        it.script.world.sleep(10_000);
+        assert!(it.script.replicas(it.bystander).len() > 3, "the status shows both sets");
+        let takers = it.script.others(&[&it.old[..], &it.new].concat());
+        for (taker, node) in takers.into_iter().zip(&dead) {
+            let order = it.script.sign_order(Order::WriteOff { nodes: vec![*node] });
+            it.script.world.submit(taker, (1 << 40) + u64::from(taker), order);
+        }
+        it.script.world.sleep(10_000);
+        let answers = it.script.world.advance(0);
+        assert!(
+            answers.len() == dead.len() && answers.iter().all(|it| it.1.is_ok()),
+            "{answers:?}"
+        );
+        it.script.start(&[leader]);
+        it.script.world.sleep(5000);
+        assert!(!it.is_called_lost(), "seed {seed}: it is lost beside its intact old replicas");
+        it.assert_has_kept_all(&dead);
+    }
+}
+
+/// The node that takes the order dies as soon as it has told the others.
+#[test]
+#[should_panic(expected = "open bug L2: ")]
+fn a_write_off_whose_taker_dies_voids_an_end_that_only_an_absent_replica_holds() {
+    let (mut it, leader, dead) = Move::ended_by_the_absent(1);
+    it.script.world.cuts.clear();
+    it.script.world.sleep(10_000);
+    let taker = it.script.others(&[&it.old[..], &it.new].concat())[1];
+    let order = it.script.sign_order(Order::WriteOff { nodes: dead.clone() });
+    it.script.world.submit(taker, 1 << 40, order);
+    let has_heard = |it: &Script, id| !it.world.core(id).unwrap().written_off().is_empty();
+    let has_spread = (0..10_000).any(|_| {
+        it.script.world.sleep(1);
+        has_heard(&it.script, it.bystander)
+    });
+    assert!(has_spread);
+    it.script.restart(&[taker]);
+    it.script.world.sleep(10_000);
+    it.script.start(&[leader]);
+    it.script.world.sleep(5000);
+    assert!(!it.is_called_lost(), "open bug L2: it is lost beside its intact old replicas");
     it.assert_has_kept_all(&dead);
 }
 
