@@ -42,6 +42,6 @@ say that it is unsure, and it copies no ordinary vote. So a detour can complete 
 **Fix.** B's polls keep coming round. A leader that is brought one from an unsure voter, which has not answered it for a second, hands the shard to the replica that brought it. B then catches up and is sure.
 It is an ordinary handover, so no rule of consensus changed. Undoing the detour was the other choice, but the shard would then serve nothing after the first two of these three faults.
 
-**Test.** `cuts::two_replicas_that_kept_running_serve_without_the_third_once_their_link_is_mended` failed before.
+**Test.** `cuts::two_replicas_that_kept_running_serve_without_the_third_once_their_link_is_mended` failed before. The tester's script on real processes now holds, 3 times of 3.
 
 **Cost.** One more handover, and at most one in 5 s from each node if it does not help. If C dies between the election and B's catching up, the shard still waits for C, as after any election by all that a voter has not heard the end of.

@@ -77,7 +77,7 @@ The same tester found the two tests of `cut_off_at_the_end_of_a_move` too lenien
 **Fix.** A node that has taken an order looks again whenever it learns of another write-off. It does so only for shards whose ballot is still the one that it found then, since a later one may have a leader that is going back.
 So it raises no fence that the same order, given again, would not. Two fences may share a ballot. What they publish are prefixes of one ledger, and the longer wins.
 
-**Test.** `write_offs_at_once_void_an_end_that_only_an_absent_replica_holds` failed before.
+**Test.** `write_offs_at_once_void_an_end_that_only_an_absent_replica_holds` failed before. The tester's script on real processes now holds 9 times of 9, and in 4 of those the orders were taken within 50 ms.
 
 **Open.** The fence lives only in the memory of the nodes that took the orders. If they die before it stands, the write-off has spread without it, and the returning replica still makes the shard `LOST`.
 `a_write_off_whose_taker_dies_voids_an_end_that_only_an_absent_replica_holds` shows that, and is expected to fail. Giving the order again raises the fence. Orders that are given at once are also confirmed before their fence stands.
