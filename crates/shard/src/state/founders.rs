@@ -58,21 +58,16 @@ impl Holdings {
     pub fn of_mut(&mut self, slot: Slot) -> Option<&mut Usage> {
         self.place(slot).map(|place| &mut self.all[place].1)
     }
+
+    fn sum(&self, measure: impl Fn(&Usage) -> u64) -> u64 {
+        self.all.iter().map(|(_, usage)| measure(usage)).sum()
+    }
 }
 
 /// Pending proposals count too, or many could each be allowed the same room. Each is charged over
 /// twice its next epoch.
 fn lasting_bytes(usage: &Usage) -> u64 {
     usage.committee_bytes + usage.proposal_bytes / 2
-}
-
-/// What a proposal adds to its committee.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Growth {
-    /// A few revoked keys, and no seat.
-    Marks,
-    Slight,
-    Large,
 }
 
 fn founding(request: &Verified) -> Option<(Name, &Epoch)> {
@@ -133,42 +128,70 @@ impl ShardState {
         Ok(())
     }
 
-    /// A committee grows at its founder's cost. One that can found no more can still add a few members.
-    /// Marks have the overdraft too, and no proposal counts against them, since a thief can make those.
+    /// A committee adds seats at its founder's cost. One that can found no more can still add a few.
     pub(super) fn check_growth_of_founder(
         &self,
         slot: Slot,
         more: u64,
-        growth: Growth,
+        is_slight: bool,
     ) -> Result<(), Refusal> {
-        let (Holdings { all, .. }, pool) = (&self.totals.holdings, self.committee_pool());
+        let (holdings, pool) = (&self.totals.holdings, self.committee_pool());
         let used = self.totals.all.committee_bytes;
-        let (held, most, whose) = match self.totals.holdings.place(slot).map(|place| &all[place]) {
-            Some((founder, usage)) if growth == Growth::Marks => (
-                usage.committee_bytes,
-                (pool + pool / 2).saturating_sub(used),
-                credential(*founder),
-            ),
-            Some((founder, usage)) => {
-                let most = pool.saturating_sub(used) << u8::from(growth == Growth::Slight);
+        let (held, most) = match holdings.of(slot) {
+            Some(usage) => {
+                let most = pool.saturating_sub(used) << u8::from(is_slight);
                 // The pool may be full of others' committees, and this keeps a small founder out of that.
-                (lasting_bytes(usage), most.max(pool / 256), credential(*founder))
+                (lasting_bytes(usage), most.max(pool / 256))
             }
-            None if all.is_empty() => return Ok(()),
-            None => {
-                let named: u64 = all.iter().map(|(_, usage)| usage.committee_bytes).sum();
-                (
-                    used.saturating_sub(named),
-                    pool - pool / 4,
-                    "the committees with no founder".into(),
-                )
-            }
+            None if holdings.all.is_empty() => return Ok(()),
+            None => (used.saturating_sub(holdings.sum(|it| it.committee_bytes)), pool - pool / 4),
         };
-        if held + more > most {
-            Err(Refusal::limit("committee_bytes", held.max(most), whose))
-        } else {
-            Ok(())
+        self.check_holding(slot, held, more, most)
+    }
+
+    /// A founder may hold what is left of the pool and its overdraft. Growth is promised to its other
+    /// committees, and to all the shard's. Those with no founder may have filled the pool by right.
+    pub(super) fn check_ceiling_of_founder(
+        &self,
+        slot: Slot,
+        more: u64,
+        promised_to_own: u64,
+        promised_to_all: u64,
+    ) -> Result<(), Refusal> {
+        let (holdings, pool) = (&self.totals.holdings, self.committee_pool());
+        let used = self.totals.all.committee_bytes;
+        let left = (pool + pool / 2).saturating_sub(used + promised_to_all);
+        let (held, most) = match holdings.of(slot) {
+            Some(usage) => (usage.committee_bytes, left),
+            None if holdings.all.is_empty() => (used, pool + pool / 2),
+            None => (used.saturating_sub(holdings.sum(|it| it.committee_bytes)), 4 * left),
+        };
+        self.check_holding(slot, held + promised_to_own, more, most)
+    }
+
+    fn check_holding(&self, slot: Slot, held: u64, more: u64, most: u64) -> Result<(), Refusal> {
+        if held + more <= most {
+            return Ok(());
         }
+        let whose = match self.founder_of(slot) {
+            Some(founder) => credential(founder),
+            None if self.totals.holdings.all.is_empty() => "the committees of its shard".into(),
+            None => "the committees with no founder".into(),
+        };
+        Err(Refusal::limit("committee_bytes", held.max(most), whose))
+    }
+
+    /// What proposals leave of `whole`. A founder can draw only half of what larger ones leave, and
+    /// whatever it holds beyond that has come by its backing, at no other founder's cost.
+    pub(super) fn left_by_proposals(&self, whole: u64) -> u64 {
+        let (holdings, used) = (&self.totals.holdings, self.totals.all.proposal_bytes);
+        if used <= whole / 2 {
+            return whole - used;
+        }
+        let mut held = Vec::from_iter(holdings.all.iter().map(|(_, it)| it.proposal_bytes));
+        held.sort_unstable();
+        let left = whole.saturating_sub(used.saturating_sub(held.iter().sum()));
+        held.iter().rfold(left, |left, held| left.saturating_sub(*held).max(left / 2))
     }
 
     fn founding_rate(&self, founder: Name) -> Rate {

@@ -191,6 +191,13 @@ fn a_minority_of_a_large_committee_keeps_out_no_removal_on_low_disks() {
     }
 }
 
+#[test]
+#[should_panic(expected = "open bug H11: ")]
+fn a_removal_is_taken_as_it_is_sent_though_a_minority_has_overdrawn_the_pool() {
+    let (_, is_taken) = litter_and_remove(100, Room { share_bytes: 512 << 10, ..Room::default() });
+    assert!(is_taken, "open bug H11: a removal is refused until its approvals have been sent");
+}
+
 /// A committee of which a third has overdrawn the pool, and taken every place that it can.
 struct Littered {
     shard: Shard,
@@ -281,6 +288,82 @@ fn whoever_holds_all_the_keys_gets_only_one_more_place_in_an_overdrawn_pool() {
     assert_eq!((50..70).filter(is_taken).count(), 1);
 }
 
+impl Littered {
+    /// The honest seats approve a file of seat `by`, who takes a place with it and withdraws it.
+    /// Returns whether it got one.
+    fn place_and_withdraw(&mut self, by: usize) -> bool {
+        self.shard.now += 1;
+        let file = self.proposal(by, self.live.config().clone());
+        self.approve(&file, self.hostile..self.keys.len()).unwrap_err();
+        let (is_taken, id) = (self.is_taken(&file), file.body.id());
+        let vote = Vote::sign(Subject::Proposal, &self.live, id, Choice::Withdraw, &self.keys[by]);
+        assert_eq!(self.shard.run(Request::Vote(vote)).is_ok(), is_taken);
+        is_taken
+    }
+
+    /// Returns whether the honest seats could remove the first.
+    fn remove_first(&mut self) -> bool {
+        self.shard.now += 1;
+        let (mut next, honest) = (self.live.config().clone(), self.hostile..self.keys.len());
+        next.members.retain(|member| member.key != self.keys[0].public_key());
+        let removal = self.proposal(honest.end - 1, next);
+        self.approve(&removal, honest.clone()).unwrap_err();
+        self.is_taken(&removal)
+            && outcome_of(&self.approve(&removal, honest).unwrap()) == reply::Outcome::Executed
+    }
+}
+
+#[test]
+fn a_member_who_takes_places_and_withdraws_keeps_out_no_removal() {
+    let mut it = Littered::new(100, Room::default());
+    assert!(it.place_and_withdraw(0));
+    assert!(!it.place_and_withdraw(0));
+    assert!(it.remove_first(), "a withdrawn proposal keeps out the removal");
+}
+
+#[test]
+#[should_panic(expected = "open bug H21: ")]
+fn two_members_who_take_places_and_withdraw_keep_out_no_removal() {
+    let mut it = Littered::new(100, Room::default());
+    (0..2).for_each(|by| _ = it.place_and_withdraw(by));
+    assert!(it.remove_first(), "open bug H21: two withdrawn proposals keep out the removal");
+}
+
+#[test]
+fn withdrawals_get_whoever_holds_all_the_keys_only_a_spare_place() {
+    let mut it = Littered::new(100, Room::default());
+    assert_eq!((50..70).filter(|by| it.place_and_withdraw(*by)).count(), 2);
+}
+
+#[test]
+fn one_founders_backed_proposals_leave_room_for_another_founders() {
+    const MEMBERS: &str = "abcdefghijklmnopqrst";
+    let room = Room { share_bytes: 512 << 10, ..Room::default() };
+    let mut shard = Shard::new("ab", 2);
+    shard.name = "modest".parse().unwrap();
+    shard.found_as("modest", config("abm", 2)).unwrap();
+    let names = (0..80).map(|number| format!("greedy-{number}").parse().unwrap());
+    for name in names.clone() {
+        shard.name = name;
+        shard.found_as("greedy", config(MEMBERS, 1)).unwrap();
+    }
+    shard.state.set_room(room);
+    for name in names {
+        shard.name = name;
+        let live = shard.live();
+        let (request, item) = shard.proposing(&live, 'a', config(MEMBERS, 2));
+        MEMBERS.chars().for_each(|by| drop(shard.vote(&item, by, Choice::Approve).unwrap_err()));
+        shard.run(request).unwrap();
+    }
+    // A new leader knows nothing of who had a place.
+    shard.restart();
+    shard.state.set_room(Room { share_bytes: 700 << 10, ..room });
+    assert!(shard.propose('b', config(MEMBERS, 2)).is_err());
+    shard.name = "modest".parse().unwrap();
+    shard.propose('a', Config { frozen: true, ..config("abm", 2) }).unwrap();
+    shard.propose('a', config("abcdefghijklm", 2)).unwrap();
+}
+
 #[test]
 fn a_founders_committees_share_one_reserve_and_leave_some_to_others() {
     const MEMORY: u64 = 1 << 20;
@@ -352,6 +435,90 @@ fn neither_a_thiefs_proposals_nor_other_founders_keep_out_a_revocation() {
         shard.name = "acme-0".parse().unwrap();
         shard.rotate(Config { revoked: [key('b').public_key()].into(), ..config("ac", 2) });
     }
+}
+
+fn revoking(revoked: &str, config: Config) -> Config {
+    Config { revoked: revoked.chars().map(|who| key(who).public_key()).collect(), ..config }
+}
+
+/// A founder of all that it may proposes eight marks in each committee, and only then approves them.
+fn mark_everywhere_at_once(first: Config, are_in_flight: bool) {
+    const POOL: u64 = 256 << 10;
+    let mut shard = Shard::new("ab", 2);
+    shard.state.set_room(Room { witnessed_bytes: POOL, ..Room::default() });
+    shard.name = "modest".parse().unwrap();
+    shard.found_as("modest", config("abm", 2)).unwrap();
+    let name = |number| format!("greedy-{number}").parse().unwrap();
+    let mut numbers = 0..;
+    let (count, _) = until_refused(|| {
+        shard.name = name(numbers.next().unwrap());
+        shard.found_as("greedy", first.clone())
+    });
+    let approvals = Vec::from_iter((0..count).map(|number| {
+        shard.name = name(number);
+        let item = shard.propose('a', revoking("stuvwxyz", first.clone())).unwrap();
+        item.vote('a', Choice::Approve)
+    }));
+    match are_in_flight {
+        true => shard.log_in_flight(&approvals),
+        false => approvals.into_iter().for_each(|vote| drop(shard.run(vote))),
+    }
+    shard.serve(120_000);
+    let marks = (0..count).map(|number| {
+        shard.name = name(number);
+        shard.live().config().revoked.len()
+    });
+    let held = (640 * count + 128 * marks.sum::<usize>()) as u64;
+    assert!((POOL * 2 / 3..=POOL * 3 / 4).contains(&held), "it holds {held} of {POOL} bytes");
+    shard.name = "modest".parse().unwrap();
+    shard.rotate(revoking("m", config("abc", 2)));
+}
+
+#[test]
+fn marks_that_are_pending_together_keep_out_no_other_founders_revocation() {
+    mark_everywhere_at_once(config("a", 1), false);
+}
+
+#[test]
+fn marks_whose_approvals_are_in_flight_together_keep_out_no_other_founders_revocation() {
+    mark_everywhere_at_once(config("a", 1), true);
+}
+
+#[test]
+fn marks_that_wait_together_keep_out_no_other_founders_revocation() {
+    let lock = Safeguards { rotation_delay_ms: 60_000, veto_threshold: 1, recovery: None };
+    mark_everywhere_at_once(Config { safeguards: Some(lock), ..config("a", 1) }, false);
+}
+
+#[test]
+fn marks_that_a_thief_proposes_and_approves_keep_out_no_revocation() {
+    let (mut shard, mut number) = (Shard::new("ab", 2), 0);
+    shard.state.set_room(Room { witnessed_bytes: 256 << 10, ..Room::default() });
+    let (count, _) = until_refused(|| found_next(&mut shard, "acme", &mut number));
+    for number in 1..count {
+        shard.name = format!("acme-{number}").parse().unwrap();
+        let item = shard.propose('b', revoking("stuvwxyz", config("ab", 2))).unwrap();
+        shard.approve(&item, "b");
+    }
+    shard.name = "acme-0".parse().unwrap();
+    shard.rotate(revoking("b", config("ac", 2)));
+}
+
+#[test]
+fn committees_with_no_founder_can_revoke_and_leave_a_founder_room_to() {
+    let mut shard = Shard::new("ab", 2);
+    shard.state.set_room(Room { witnessed_bytes: 256 << 10, ..Room::default() });
+    (0..280).for_each(|number| found(&mut shard, &format!("old-{number}"), "ab"));
+    found_next(&mut shard, "acme", &mut 0).unwrap();
+    let mut numbers = 0..280;
+    let (count, whose) = until_refused(|| {
+        shard.name = format!("old-{}", numbers.next().unwrap()).parse().unwrap();
+        let item = shard.propose('a', revoking("stuvwxyz", config("ab", 2)))?;
+        Ok(shard.approve(&item, "ab"))
+    });
+    assert!(count > 50 && whose.ends_with("with no founder"), "{count}, {whose}");
+    shard.name = "acme-0".parse().unwrap();
+    shard.rotate(revoking("b", config("ac", 2)));
 }
 
 #[test]

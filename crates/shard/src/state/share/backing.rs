@@ -8,10 +8,13 @@
 use crate::state::ShardState;
 use foldhash::HashMap;
 use quorate_crypto::{Hash, PublicKey};
+use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Choice, Epoch, Id, Name, Proposal, Subject, Succession, Vote};
 
 /// Those with the latest `submit_by_ms` are kept, so that no replay of older ones displaces them.
 const BACKED_PER_KEY: usize = 2;
+/// One that has ended stays in memory, and its proposer may have ended it to keep the place.
+const HOLDERS_PER_PLACE: usize = 2;
 
 /// By committee.
 pub(super) type Backings = HashMap<Name, Backing>;
@@ -20,8 +23,8 @@ pub(super) type Backings = HashMap<Name, Backing>;
 pub(super) struct Backing {
     epoch: Option<Hash>,
     by_key: HashMap<PublicKey, Vec<Id>>,
-    /// The last proposal to have each [`Place`], with the epoch that it names.
-    placed: [Option<(Id, Hash)>; 3],
+    /// The proposals that have had each [`Place`], with the epochs that they name.
+    placed: [Vec<(Id, Hash)>; 3],
 }
 
 /// They are apart, since a removal may wait or be vetoed, and guardians may be hostile.
@@ -72,7 +75,7 @@ impl ShardState {
         }
     }
 
-    /// Whether the proposal has a place for its backing. It keeps that until it leaves memory.
+    /// Whether the proposal has a place for its backing. Once it has ended, another proposer may follow it.
     pub(super) fn place_if_backed(&self, live: &Epoch, proposal: &Proposal) -> bool {
         let mut all = self.sightings.backings.borrow_mut();
         let Some(backing) = all.get_mut(&live.committee()).map(|it| it.under(live)) else {
@@ -81,14 +84,25 @@ impl ShardState {
         let (id, succession) = (proposal.id(), Succession::of(live, proposal));
         let backers = backing.by_key.iter().filter(|(_, ids)| ids.contains(&id));
         let tally = succession.tally(backers.map(|(key, _)| key));
-        let place = &mut backing.placed[Place::of(succession) as usize];
-        let is_taken = place.is_some_and(|(holder, named)| {
-            let may_be_on_its_way = named == live.hash() && self.could_be_accepted(&holder);
-            holder != id && (may_be_on_its_way || self.proposal_serials.contains_key(&holder))
+        let holders = &mut backing.placed[Place::of(succession) as usize];
+        let in_memory = |holder: &Id| self.proposal_of(live.committee(), holder);
+        holders.retain(|(holder, named)| {
+            let may_be_on_its_way = *named == live.hash() && self.could_be_accepted(holder);
+            may_be_on_its_way || in_memory(holder).is_some()
         });
-        let has_place = tally.old_weight >= tally.old_needed && !is_taken;
+        if holders.iter().any(|(holder, _)| *holder == id) {
+            return true;
+        }
+        let gives_way = |(holder, _): &(Id, Hash)| {
+            in_memory(holder).is_some_and(|it| {
+                it.outcome != Outcome::Open && it.proposal.body.proposer != proposal.proposer
+            })
+        };
+        let has_place = tally.old_weight >= tally.old_needed
+            && holders.len() < HOLDERS_PER_PLACE
+            && holders.iter().all(gives_way);
         if has_place {
-            *place = Some((id, live.hash()));
+            holders.push((id, live.hash()));
         }
         has_place
     }
