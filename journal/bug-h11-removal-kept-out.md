@@ -1,4 +1,4 @@
-# H11: A member could keep out its own removal, by waits or by old proposals
+# H11: A member could keep out its own removal, by waits or by old proposals (partly open)
 
 **Found by** a tester of 0.3.0, a model that did not write the code.
 
@@ -38,5 +38,7 @@ threshold it takes the proposal, and they count when they are sent again. A comm
 also with 1,000 members and on low disks. It fails without the fix. `sizes::a_file_of_approvals_freezes_a_committee_whose_hostile_seats_have_overdrawn_the_pool` does it with the command line.
 
 **Cost.** Hostile seats can still force the others to collect their approvals in a file, and to submit it twice. A guardians' recovery can do so only through the API.
+
+**What is left.** The removal is not taken as it is first sent. `shares::a_removal_is_taken_as_it_is_sent_though_a_minority_has_overdrawn_the_pool` keeps that claim, and is expected to fail.
 
 **What I dropped.** Counting the members who propose the same epoch needs no file, but a hostile seat can propose that epoch too, take the place, and withdraw. Freeing the place of a rejected proposal only starts a race.

@@ -1,0 +1,16 @@
+# H21: a withdrawn proposal kept its place (partly open)
+
+**Found by** a tester, a model that did not write the code, on real processes.
+
+**How it showed.** Hostile seats had used up the reserve. One got the quorum to sign a harmless file, took the committee's [place](bug-h11-removal-kept-out.md) with it, and withdrew it. Her removal was then refused until that file's `submit_by_ms`, a day later.
+
+**Cause.** A place was held for as long as its proposal was in memory, and one that has ended stays there while it could be sent again.
+
+**Fix.** Once the holder has ended, one proposal by another member may follow it.
+
+**Test.** `shares::a_member_who_takes_places_and_withdraws_keeps_out_no_removal` failed before. `shares::withdrawals_get_whoever_holds_all_the_keys_only_a_spare_place` bounds the memory.
+
+**Cost.** Whoever holds a quorum's keys can keep six proposals in a committee on top of the budget, where [it was three](bug-h14-reserved-proposals-pass-the-budget.md).
+
+**What is left.** Two members who each get a file signed can still hold the place, as can two honest files that both fail. `shares::two_members_who_take_places_and_withdraw_keep_out_no_removal` is expected to fail.
+Freeing the place at every ending would let a quorum fill the memory. The whole fix is to keep only the id of a proposal that has ended. That changes what a checkpoint stores, and was not tried.
