@@ -9,7 +9,7 @@
 **Fix.** The leader judges each approval of a growing proposal too. It counts what the founder holds, and the growth that needs no further vote: proposals that wait out a delay, and those with an approval in flight.
 Nothing stored changes, nor what an entry does.
 
-**Test.** `shares::marks_that_are_pending_together_keep_out_no_other_founders_revocation` failed before, as did its two siblings for approvals in flight and for time locks.
+**Test.** `shares::marks_that_are_pending_together_keep_out_no_other_founders_revocation` failed before, as did its two siblings for approvals in flight and for time locks. The tester's script passes.
 `shares::marks_that_a_thief_proposes_and_approves_keep_out_no_revocation` guards H16's promise.
 
 **Cost.** An approval can now be refused as `limit_reached`. Near the ceiling, a thief's approvals count while they are in flight, so an honest one may have to be sent again.

@@ -8,7 +8,7 @@
 
 **Fix.** Once the holder has ended, one proposal by another member may follow it.
 
-**Test.** `shares::a_member_who_takes_places_and_withdraws_keeps_out_no_removal` failed before. `shares::withdrawals_get_whoever_holds_all_the_keys_only_a_spare_place` bounds the memory.
+**Test.** `shares::a_member_who_takes_places_and_withdraws_keeps_out_no_removal` failed before. `shares::withdrawals_get_whoever_holds_all_the_keys_only_a_spare_place` bounds the memory. The tester's script passes.
 
 **Cost.** Whoever holds a quorum's keys can keep six proposals in a committee on top of the budget, where [it was three](bug-h14-reserved-proposals-pass-the-budget.md).
 

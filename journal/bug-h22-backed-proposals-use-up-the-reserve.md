@@ -8,7 +8,7 @@
 
 **Fix.** A founder counts against others for at most half of what larger founders leave, which is all that it could have drawn without places. That needs no record of who had a place, so it holds under a new leader.
 
-**Test.** `shares::one_founders_backed_proposals_leave_room_for_another_founders` failed before.
+**Test.** `shares::one_founders_backed_proposals_leave_room_for_another_founders` failed before. The tester's script passes.
 
 **Cost.** Other founders can now fill the rest of the reserve beside such proposals, so a shard can hold that much more.
 

@@ -8,6 +8,6 @@
 
 **Fix.** They may revoke keys while they hold less than four times what is left of the pool and its overdraft. Alone they stop at six fifths of the pool, so a founder still finds three tenths.
 
-**Test.** `shares::committees_with_no_founder_can_revoke_and_leave_a_founder_room_to` failed before.
+**Test.** `shares::committees_with_no_founder_can_revoke_and_leave_a_founder_room_to` failed before. The tester's script passes.
 
 **Cost.** Their marks can leave a founder less room for its own than they could.
