@@ -6,10 +6,10 @@
 
 **Cause.** The check ran once, before the review and before anything was sent.
 
-**Fix.** It runs again as each approval is sent.
+**Fix.** It runs again as each approval is sent, on the open proposals and the history since the first check began.
 
 **Test.** In `revoking`, `a_thaw_is_refused_for_a_revocation_that_began_at_its_prompt` and `a_thaw_is_refused_beside_a_revocation_that_is_submitted_with_it` failed before. Both of the tester's scripts now pass.
 
-**Cost.** An approval reads the history twice.
+**Cost.** A few more reads for each approval.
 
 **Left.** The check and the vote are two requests, so a revocation can still begin between them. That is the [thaw that was approved first](thaws.md#what-is-left).

@@ -6,8 +6,6 @@
 
 **Cause.** The terms were made before the check.
 
-**Fix.** They are made again after it.
+**Fix.** They are made again after it. The tester's script still failed while the [second check](bug-p18-a-thaw-is-checked-too-early.md) read the whole history too, so that reads only what is new.
 
-**Test.** None in the suite, since the history takes minutes to make.
-
-**Left.** With `--approve`, the second check must end within the proposal's life. Where it cannot, pass `--thaw-anyway` once the first has passed.
+**Test.** None in the suite, since the history takes minutes to make. The tester's script now passes.

@@ -31,27 +31,30 @@ pub struct Thaw {
 impl Thaw {
     /// Checks `item` now, and has it checked again when its approval is sent.
     pub async fn check(&self, session: &Session, item: &mut Signable) -> Result<()> {
-        item.doubts_thaw = !self.thaw_anyway;
-        session.check_thaw(item).await
+        if !self.thaw_anyway {
+            item.thaw_checked_ms = session.check_thaw(item).await?;
+        }
+        Ok(())
     }
 }
 
 impl Session {
-    /// Passes anything but a proposal of a thaw, or its approval.
-    pub async fn check_thaw(&self, item: &Signable) -> Result<()> {
+    /// Passes anything but a proposal of a thaw, or its approval. For those, returns the shard's time as it began.
+    pub async fn check_thaw(&self, item: &Signable) -> Result<Option<Millis>> {
         let is_for = matches!(
             item.act,
             Act::Propose { .. } | Act::VoteOnProposal { choice: Choice::Approve, .. }
         );
-        let is_doubtful = is_for && item.epoch.config().frozen && item.doubts_thaw;
+        let is_doubtful = is_for && item.epoch.config().frozen;
         let Some(next) = item.next().filter(|next| is_doubtful && !next.config().frozen) else {
-            return Ok(());
+            return Ok(None);
         };
         let (client, committee) = (self.client()?, next.committee());
+        let began_ms = self.shard_time(committee).await?;
         let chain = self.whole_chain(committee, true).await?;
         if chain.links.last().is_none_or(|live| *live.epoch() != item.epoch) {
             // It has run or is stale, and the service says which.
-            return Ok(());
+            return Ok(None);
         }
         let (links, _progress) =
             (&chain.links[..], terminal::progress("reading the history", None));
@@ -62,9 +65,10 @@ impl Session {
         let mut note = |views: Vec<ProposalView>| {
             proposals.extend(views.into_iter().map(|view| (view.id, view)));
         };
+        let unread_ms = item.thaw_checked_ms.unwrap_or(listing::start_of_proposals(links, from_ms));
         // In this order, one that ends meanwhile is seen at least once.
         note(client.proposals_of(committee, false).await?);
-        listing::read(client, committee, listing::start_of_proposals(links, from_ms), |page| {
+        listing::read(client, committee, unread_ms, |page| {
             note(page.proposals);
             gaps.extend(page.gaps);
             anyhow::Ok(())
@@ -121,7 +125,7 @@ impl Session {
             format!("  a revocation may be missing from the history: {}.\n", describe::gap(gap))
         }));
         match bars {
-            none if none.is_empty() => Ok(()),
+            none if none.is_empty() => Ok(Some(began_ms)),
             some => Err(usage(format!(
                 "a thaw of {committee} now could pay what a key signed that is NOT YET REVOKED:\n\
                  {some}If no such key was stolen, pass --thaw-anyway"

@@ -35,9 +35,9 @@ pub struct Signable {
     /// For a vote on a proposal that waits: since when, on the server's word.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub approved_ms: Option<Millis>,
-    /// If it is for a thaw, an approval is checked once more as it is sent.
+    /// For a thaw: the shard's time as its check began. What came since is checked as an approval is sent.
     #[serde(skip)]
-    pub doubts_thaw: bool,
+    pub thaw_checked_ms: Option<Millis>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -81,7 +81,7 @@ impl Signable {
             hindsight: None,
             approve: false,
             approved_ms: None,
-            doubts_thaw: false,
+            thaw_checked_ms: None,
         }
     }
 
@@ -324,7 +324,7 @@ impl Signable {
             Request::Propose(proposal) => Act::VoteOnProposal { choice, proposal: *proposal },
             _ => return None,
         };
-        Some(Self { doubts_thaw: self.doubts_thaw, ..Self::new(judge, act) })
+        Some(Self { thaw_checked_ms: self.thaw_checked_ms, ..Self::new(judge, act) })
     }
 
     fn open(

@@ -36,7 +36,7 @@ impl Session {
             self.refuse_if_answering(&self.client()?.fleet().await?, nodes).await?;
         }
         // A revocation may have begun at the prompt, or been sent beside it.
-        if matches!(item.act, Act::VoteOnProposal { .. }) {
+        if matches!(item.act, Act::VoteOnProposal { .. }) && item.thaw_checked_ms.is_some() {
             self.check_thaw(item).await?;
         }
         let (reply, votes) = match item.requests().as_slice() {
