@@ -179,7 +179,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [G9: A node that is cut off takes twice as long to answer as promised](bug-g9-cut-off-node-answers-late.md)
 - [G9: any user could take the executor's lock](bug-g9-executor-lock-is-open-to-all.md)
 - [G9: Python refused a token file of two lines](bug-g9-python-token-file.md)
-- [G10: the witness's store is never trimmed](bug-g10-witness-store-grows.md)
+- [G10: the witness's store is never trimmed (open)](bug-g10-witness-store-grows.md)
 - [H1: Calls with no token filled a node's memory](bug-h1-calls-without-a-token.md)
 - [H2: One message took a gigabyte](bug-h2-decoded-before-any-bound.md)
 - [H3: Unread refusals passed the memory budget](bug-h3-unread-refusals.md)
@@ -190,7 +190,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [H8: Valid proposals made an entry too large for the log, and nodes exited](bug-h8-large-entries.md)
 - [H9: Guardians were not counted, so parked proposals passed the memory budget](bug-h9-uncounted-guardians.md)
 - [H10: A withdrawn token's stream went on, and its held requests still ran](bug-h10-withdrawn-token.md)
-- [H11: A member could keep out its own removal, by waits or by old proposals](bug-h11-removal-kept-out.md)
+- [H11: A member could keep out its own removal, by waits or by old proposals (partly open)](bug-h11-removal-kept-out.md)
 - [H12: Proofs that repeated a signature stalled other tenants](bug-h12-padded-proofs.md)
 - [H13: Three limits counted the wrong thing](bug-h13-quotas-that-miscount.md)
 - [J1: A frozen fleet committee could not bring the fleet back](bug-j1-frozen-fleet-committee.md)
@@ -215,7 +215,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [K4: a node whose witness could not sync was ready and healthy](bug-k4-hung-witness.md)
 - [K5: a shard was called lost beside its intact old replicas](bug-k5-new-voters-die-mid-move.md)
 - [L1: The mark of an opened store hid a loss of data](bug-l1-the-mark-hides-a-loss.md)
-- [L2: A move could end unseen, and its shard was then lost with no warning](bug-l2-lost-while-shown-mid-move.md)
+- [L2: A move could end unseen, and its shard was then lost with no warning (partly open)](bug-l2-lost-while-shown-mid-move.md)
 - [An executor that lost its pins paid nothing, and was healthy](bug-lead-executor-loses-its-pins.md)
 - [N1: an executor of 0.3.0 stops at a revocation, and its advice drops a payment](bug-n1-old-executor-stops-at-a-revocation.md)
 - [N2: A pager of 0.3.0 missed a takeover after a revocation](bug-n2-old-pager-is-blind.md)
@@ -302,7 +302,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P4: A genesis that was only passed on made its committee one to pay for](bug-p4-a-relayed-genesis-is-paid.md)
 - [P5: A thaw passed a revocation that had only frozen](bug-p5-a-thaw-passes-a-bare-freeze.md)
 - [P6: `key revoke` missed a thaw that the stolen key could finish](bug-p6-an-open-thaw-and-a-stolen-key.md)
-- [P7: After a restore, an old release excused a key that was revoked later](bug-p7-a-release-outlives-its-epoch.md)
+- [P7: After a restore, an old release excused a key that was revoked later (partly open)](bug-p7-a-release-outlives-its-epoch.md)
 - [P8: A Python signer approved in a freeze when a decision came again](bug-p8-python-approves-the-second-time.md)
 - [P9: Adjoining exports left out the outcome of what was open between them](bug-p9-exports-miss-an-outcome.md)
 - [P10: On a restored fleet, Python took ten seconds for each certificate](bug-p10-python-waits-for-a-stand-in.md)
@@ -339,3 +339,14 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [R10: A proved chain lifted the hold on a fleet that 0.3.0 restored](bug-r10-a-proof-lifts-a-hold.md)
 - [S8: Under a full list, a revoked key could be seated again (partly open)](bug-s8-a-full-list-lets-a-key-return.md)
 - [T28: After a restore, a watch missed a proposal that made a lost epoch again](bug-t28-a-watch-misses-a-repeated-takeover.md)
+- [H20: marks that were pending together overfilled the pool for good](bug-h20-pending-marks-overfill-the-pool.md)
+- [H21: a withdrawn proposal kept its place (partly open)](bug-h21-a-withdrawn-proposal-keeps-its-place.md)
+- [H22: one tenant's backed proposals used up every tenant's reserve](bug-h22-backed-proposals-use-up-the-reserve.md)
+- [H23: a second credential stopped the old committees from revoking keys](bug-h23-committees-with-no-founder-cannot-revoke.md)
+- [P15: A thaw misses a revocation that was lost before the freeze (open)](bug-p15-a-gap-before-the-freeze.md)
+- [P16: A guardian cannot sign a file of `rotation propose --approve --out` (open)](bug-p16-a-guardian-and-an-approving-file.md)
+- [P17: After a restore, an approval that was waiting was paid twice](bug-p17-a-waiting-approval-is-paid-twice.md)
+- [P18: A revocation that began after a thaw's check was passed](bug-p18-a-thaw-is-checked-too-early.md)
+- [P19: `key revoke --freeze` approved a thief's freeze that accused an honest member](bug-p19-a-freeze-that-accuses-another.md)
+- [P20: A thaw whose check outlasted its terms was refused as too late](bug-p20-a-thaw-outlasts-its-terms.md)
+- [P21: Under a rate, a signer with a backlog in one committee became six times slower](bug-p21-a-signer-retries-in-a-crowd.md)

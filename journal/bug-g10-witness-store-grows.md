@@ -1,4 +1,4 @@
-# G10: the witness's store is never trimmed
+# G10: the witness's store is never trimmed (open)
 
 **Open.**
 

@@ -1,4 +1,4 @@
-# P7: After a restore, an old release excused a key that was revoked later
+# P7: After a restore, an old release excused a key that was revoked later (partly open)
 
 **Found by** a model tester of this release, which did not write the code.
 
