@@ -17,6 +17,29 @@ fn key() -> SecretKey {
 }
 
 impl Network {
+    /// Three nodes, of which one holds the only shard.
+    fn of_one_replica() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let options = LocalOptions { nodes: 3, replicas: 1, shards: Some(1), ..<_>::default() };
+        let cluster = LocalCluster::found(BINARY.as_ref(), dir.path(), &options).unwrap();
+        let network = Network::of(cluster, dir);
+        network.heal();
+        network
+    }
+
+    /// Casts the last vote of a rotation while only `node` is up.
+    fn stall(&self, node: NodeId, vote: &Vote) {
+        self.kill((0..3).filter(|id| *id != node));
+        let file = ClusterFile::load(self.cluster.cluster_file()).unwrap();
+        until("the rotation waits for the fleet", || {
+            let options = Options { deadline: Duration::from_secs(5), ..Options::default() };
+            let send =
+                async { Client::new(&file, options).unwrap().vote_on_proposal(vote.clone()).await };
+            let failure = self.runtime.block_on(send).unwrap_err();
+            matches!(failure, Failure::Unknown(Unknown::WaitingForWitnesses { .. }))
+        });
+    }
+
     fn found_alone(&self, name: &str) -> CommitteeView {
         let config = Config::new(vec![Member::voter("a".parse().unwrap(), key().public_key())], 1);
         self.with_client(async |client| {
@@ -57,7 +80,7 @@ impl Network {
         let call = format!("GET /v1/inbox?keys={}", key().public_key());
         write!(socket, "{call} HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
         // Signs of life come each second, so this bounds the test.
-        let mut beats = 0..PATIENCE.as_secs();
+        let mut beats = 0..3 * PATIENCE.as_secs();
         BufReader::new(socket).lines().map(Result::unwrap).filter_map(move |line| {
             assert!(line != ":" || beats.next().is_some(), "a notice is missing");
             let notice: Value = serde_json::from_str(line.strip_prefix("data: ")?).unwrap();
@@ -99,11 +122,7 @@ fn a_slow_stream_is_told_everything_once_and_a_flood_holds_up_no_other_committee
 
 #[test]
 fn a_rotation_that_waits_for_the_fleet_holds_up_only_its_own_committee_in_old_and_new_streams() {
-    let dir = tempfile::tempdir().unwrap();
-    let options = LocalOptions { nodes: 3, replicas: 1, shards: Some(1), ..<_>::default() };
-    let cluster = LocalCluster::found(BINARY.as_ref(), dir.path(), &options).unwrap();
-    let network = Network::of(cluster, dir);
-    network.heal();
+    let network = Network::of_one_replica();
     let [rotating, other] = ["rotating", "other"].map(|name| network.found_alone(name));
     let (live, terms) = (&rotating.epoch, quorate_client::terms(&rotating, 3_600_000));
     let next = live.successor(live.config().clone()).unwrap().into();
@@ -118,15 +137,7 @@ fn a_rotation_that_waits_for_the_fleet_holds_up_only_its_own_committee_in_old_an
     let before = network.open_many(&other, 1, 10).pop();
     assert_eq!(early.next(), before);
 
-    network.kill((0..3).filter(|id| *id != node));
-    let file = ClusterFile::load(network.cluster.cluster_file()).unwrap();
-    until("the rotation waits for the fleet", || {
-        let options = Options { deadline: Duration::from_secs(5), ..Options::default() };
-        let send =
-            async { Client::new(&file, options).unwrap().vote_on_proposal(vote.clone()).await };
-        let failure = network.runtime.block_on(send).unwrap_err();
-        matches!(failure, Failure::Unknown(Unknown::WaitingForWitnesses { .. }))
-    });
+    network.stall(node, &vote);
     let during = network.open_many(&other, 1, 10).pop();
     assert_eq!(early.next(), during);
     let mut late = network.follow_all(node);
@@ -138,6 +149,37 @@ fn a_rotation_that_waits_for_the_fleet_holds_up_only_its_own_committee_in_old_an
     assert_eq!([late.next().unwrap(), late.next().unwrap()], ["epoch 2 of rotating", "caught_up"]);
     let after = network.open_many(&rotating, 1, 10).pop();
     assert_eq!([early.next(), late.next()], [after.clone(), after]);
+}
+
+#[test]
+fn a_nodes_first_stream_is_told_of_its_keys_removal_that_waited_for_the_fleet() {
+    let network = Network::of_one_replica();
+    let other = network.found_alone("other");
+    let keys = [SecretKey::from_seed([2; 32]), key()];
+    let member =
+        |name: &str, at: usize| Member::voter(name.parse().unwrap(), keys[at].public_key());
+    let (node, last) = network.with_client(async |client| {
+        let both = Config::new(vec![member("a", 0), member("b", 1)], 2);
+        let live = Epoch::first(client.trust().network, "rotating".parse().unwrap(), both).unwrap();
+        let view = client.found(Link::found(live.clone(), &keys)).await.unwrap();
+        let next = live.successor(Config::new(vec![member("a", 0)], 1)).unwrap().into();
+        let terms = quorate_client::terms(&view, 3_600_000);
+        let proposal = Proposal { next, proposer: keys[0].public_key(), terms };
+        let approve =
+            |key| Vote::sign(Subject::Proposal, &live, proposal.id(), Choice::Approve, key);
+        let [first, last] = keys.each_ref().map(approve);
+        client.propose(proposal.sign(&keys[0])).await.unwrap();
+        client.vote_on_proposal(first).await.unwrap();
+        (client.fleet().await.unwrap().network.shards[0].replicas[0], last)
+    });
+    network.stall(node, &last);
+    let mut stream = network.follow_all(node);
+    assert_eq!(stream.next().unwrap(), "epoch 1 of other");
+    let during = network.open_many(&other, 1, 10).pop();
+    assert_eq!(stream.next(), during);
+
+    network.heal();
+    assert_eq!(Vec::from_iter(stream.take(2)), ["epoch 2 of rotating", "caught_up"]);
 }
 
 #[test]

@@ -1,10 +1,12 @@
-//! The feed assumes no more of the archive's parts than the store promises.
+//! The feed assumes no more of the archive's parts than the store promises, and inboxes miss no rotation.
 
-use crate::shard::{LIFE_MS, Shard};
-use quorate_protocol::reply::GapCause;
-use quorate_protocol::stream::{Bookmark, FeedQuery};
-use quorate_protocol::{Answer, Choice, Id, Reply, Request, Unknown};
-use quorate_shard::state::Command;
+use crate::shard::{LIFE_MS, Shard, config, key};
+use quorate_protocol::reply::{GapCause, Outcome};
+use quorate_protocol::stream::{Bookmark, FeedQuery, Notices, Owed, Subscription};
+use quorate_protocol::{
+    Answer, Choice, Config, Id, Limits, Member, Prefixes, Reply, Request, Unknown,
+};
+use quorate_shard::state::{Answering, Clocks, Command, Room};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -110,4 +112,72 @@ fn a_retention_excuses_no_outcome_that_follows_one_which_it_keeps() {
         assert_eq!(page(&shard, Some(missing - 1)), Err(Unknown::Busy.into()));
         assert_eq!(shard.disk.lacked.get(), Some(missing));
     }
+}
+
+/// The first page for a new inbox stream of `who`, and how much of the ledger it waits for.
+fn join(shard: &Shard, who: char) -> (Box<Notices>, u64) {
+    let asked = Subscription { joining: vec![key(who).public_key()], ..<_>::default() };
+    let request = Request::Notices(asked.into());
+    let answering = shard.state.answer(&request, &Prefixes::ALL, Clocks::at(shard.now));
+    let Answering::Done(gated) = answering else { panic!("it needs no reader") };
+    let Ok(Reply::Notices(page)) = gated.answer else { panic!("no page") };
+    (page, gated.reveals)
+}
+
+/// With the length of the ledger before the rotation, which is unwitnessed.
+fn removing_b() -> (Shard, u64) {
+    let mut shard = Shard::new("ab", 2);
+    let removal = shard.propose('a', config("a", 1)).unwrap();
+    shard.approve(&removal, "a");
+    let before = shard.state.ledger().head().length;
+    assert_eq!(shard.approve(&removal, "b"), Outcome::Executed);
+    (shard, before)
+}
+
+#[test]
+fn a_page_that_leaves_out_a_removed_key_waits_until_the_removal_is_witnessed() {
+    let (shard, before) = removing_b();
+    assert!(join(&shard, 'b').1 > before);
+    assert!(join(&shard, 'c').1 <= before);
+}
+
+#[test]
+fn while_its_removal_waits_for_the_fleet_a_key_is_owed_the_epoch() {
+    let (mut shard, before) = removing_b();
+    shard.state.set_stalled_at(Some(before));
+    let (page, reveals) = join(&shard, 'b');
+    assert!(reveals <= before && page.standing.iter().all(|it| it.notice.is_none()));
+    assert_eq!(Vec::from_iter(page.standing.iter().map(|it| it.owed)), [Owed::EPOCH]);
+    assert_eq!(join(&shard, 'c').0.standing, []);
+
+    // A later rotation does not concern it.
+    let before = shard.state.ledger().head().length;
+    shard.rotate(config("a", 1));
+    shard.state.set_stalled_at(Some(before));
+    assert_eq!(join(&shard, 'b').0.standing, []);
+}
+
+#[test]
+fn a_rotation_with_many_rivals_expires_no_recent_cursor_on_a_small_node() {
+    let member =
+        |who| Member::voter(format!("m{}", who as u8).parse().unwrap(), key(who).public_key());
+    let all = Config::new(('A'..='z').map(member).collect(), 1);
+    let mut shard = Shard::with(Limits::default(), all.clone());
+    let rivals = Vec::from_iter(('A'..='z').map(|by| shard.propose(by, all.clone()).unwrap()));
+    shard.state.set_room(Room { witnessed_bytes: 1 << 20, ..Room::default() });
+    let cursor = shard.state.cursor();
+    assert!(('A'..='z').any(|by| shard.approve(&rivals[0], &by.to_string()) == Outcome::Executed));
+    assert!(shard.state.events_after(cursor).is_ok(), "its own entry has expired the cursor");
+
+    let checkpoint = |shard: &mut Shard| {
+        let mut draft = shard.draft([].into_iter());
+        draft.ask_for_checkpoint(shard.state.outcomes());
+        shard.log(draft).expect("the entry asks for one");
+    };
+    checkpoint(&mut shard);
+    assert!(shard.state.events_after(cursor).is_ok(), "a checkpoint just after it has");
+    shard.open('a').unwrap();
+    assert!(shard.state.events_after(cursor).is_ok(), "the next event has");
+    checkpoint(&mut shard);
+    assert!(shard.state.events_after(cursor).is_err(), "the rivals' epochs are kept for good");
 }
