@@ -111,7 +111,7 @@ impl Drop for OpenStream {
 impl Tenant {
     pub fn new(shared: Arc<Shared>, Grant { account, terms, .. }: &Grant) -> Arc<Self> {
         let scoped = Credential { read: terms.read.clone(), ..Credential::full(Vec::new()) };
-        let grant = Grant::new(scoped, shared.account.clone());
+        let grant = Grant::own(scoped, shared.account.clone());
         let (account, terms) = (account.clone(), terms.clone());
         let (state, has_mail, has_new_shards) = Default::default();
         Arc::new(Self { shared, account, terms, grant, state, has_mail, has_new_shards })

@@ -10,6 +10,7 @@ use super::{ShardState, Slot};
 use epochs::HeldEpochs;
 use foldhash::HashMap;
 use quorate_crypto::PublicKey;
+use quorate_protocol::ledger::EntryId;
 use quorate_protocol::reply::{Change, Event, Events, Outcome};
 use quorate_protocol::{
     Alarm, Cursor, Epoch, EpochNumber, Id, MAX_PAGE, Prefixes, Refusal, Subject, Topic,
@@ -22,10 +23,11 @@ const MOST_KEPT: usize = 1 << 15;
 /// A follower's serve only the watchers who were behind when it took over.
 const MOST_KEPT_BY_FOLLOWER: usize = 1 << 13;
 const LEAST_KEPT: usize = 1 << 12;
-/// Fewer are kept once the epochs that they hold pass this part of the shard's memory, since nobody is
-/// charged for those. It is more than the epochs of one founder's proposals, which can all end at once.
+/// A checkpoint keeps fewer if the epochs that they hold pass this part of the shard's memory, since
+/// nobody is charged for those. Until then the proposals hold the same epochs, and are charged.
 const PART_OF_MEMORY: u64 = 5;
-/// The bounds of that part. The least holds both sides of a rotation of 1,000 members.
+/// The bounds of that part. The least holds both sides of a rotation of 1,000 members, and the
+/// most applies between checkpoints too.
 const EPOCH_BYTES: (u64, u64) = (256 << 10, 8 << 20);
 
 #[derive(Default)]
@@ -36,6 +38,13 @@ pub(super) struct EventRing {
     /// What that checkpoint's [`tail`] took.
     tail_bytes: u64,
     epochs: HeldEpochs,
+    /// What they took at the last checkpoint.
+    uncharged_bytes: u64,
+    /// The shard's memory at the last event.
+    memory_bytes: u64,
+    /// The last entry that had events, and how many. Nobody may have read them yet.
+    last_entry: Option<EntryId>,
+    fresh: usize,
     /// Epochs that the state has let go, each with the number of events at that time.
     freed_epochs: HashMap<(Slot, EpochNumber), (u64, Arc<Epoch>)>,
 }
@@ -71,7 +80,8 @@ impl EventRing {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.epochs.bytes() + (self.records.len() * size_of::<EventRecord>()) as u64
+        self.epochs.bytes().min(self.uncharged_bytes)
+            + (self.records.len() * size_of::<EventRecord>()) as u64
     }
 
     pub fn clear(&mut self) {
@@ -92,11 +102,21 @@ impl EventRing {
         record.epochs().for_each(|epoch| self.epochs.remove(epoch));
     }
 
+    fn drop_epochs_past(&mut self, bytes: u64) {
+        while self.len() > self.fresh && self.epochs.bytes() > bytes {
+            self.drop_oldest();
+        }
+    }
+
     pub fn forget_unused_epochs(&mut self, events: u64) {
         let recent = events.saturating_sub(std::mem::replace(&mut self.checkpointed, events));
         while self.len() > LEAST_KEPT.max(recent as usize) {
             self.drop_oldest();
         }
+        self.drop_epochs_past(
+            (self.memory_bytes / PART_OF_MEMORY).clamp(EPOCH_BYTES.0, EPOCH_BYTES.1),
+        );
+        (self.uncharged_bytes, self.fresh) = (self.epochs.bytes(), 0);
         let kept = LEAST_KEPT.max(self.records.len());
         // A ring that shrank at every checkpoint would fault its pages in again each time.
         if self.records.capacity() >= 4 * kept {
@@ -169,11 +189,10 @@ impl ShardState {
             ring.drop_oldest();
         }
         ring.push(record);
-        let bytes =
-            (self.room.witnessed_bytes / PART_OF_MEMORY).clamp(EPOCH_BYTES.0, EPOCH_BYTES.1);
-        while ring.len() > 1 && ring.epochs.bytes() > bytes {
-            ring.drop_oldest();
-        }
+        let entry = self.saved.ledger.marks.as_ref().map(|marks| marks.entry);
+        ring.fresh = if entry.is_some() && entry == ring.last_entry { ring.fresh + 1 } else { 1 };
+        (ring.last_entry, ring.memory_bytes) = (entry, self.room.witnessed_bytes);
+        ring.drop_epochs_past(EPOCH_BYTES.1);
         self.saved.events += 1;
     }
 

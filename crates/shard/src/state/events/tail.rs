@@ -108,6 +108,7 @@ impl ShardState {
             };
             self.events.push(record);
         }
+        self.events.uncharged_bytes = self.events.epochs.bytes();
         Ok(())
     }
 }

@@ -6,8 +6,9 @@ use super::{BYTES_PER_WEIGHT, Line, PAGE_WEIGHT, What, Withholding, keys_of};
 use crate::state::decision::Decision;
 use crate::state::votes::SeatVote;
 use crate::state::{Novelty, ProposalState, Serial, ShardState, Slot};
-use foldhash::HashSet;
-use quorate_crypto::PublicKey;
+use foldhash::{HashMap, HashSet};
+use quorate_crypto::{Hash, PublicKey};
+use quorate_protocol::ledger::Record;
 use quorate_protocol::reply::{Change, Outcome};
 use quorate_protocol::stream::{BacklogQuery, Owed, Place};
 use quorate_protocol::{Choice, Cursor, Name, Prefixes, Refusal};
@@ -40,6 +41,8 @@ pub(super) struct Lists<'a> {
     looks: usize,
     /// The list that is being made ends at this many.
     most_looks: usize,
+    /// How much of the ledger the lists reveal by what they leave out.
+    reveals: u64,
 }
 
 impl<'a> Lists<'a> {
@@ -48,7 +51,11 @@ impl<'a> Lists<'a> {
         scope: &'a Prefixes,
         withholding: &'a mut Withholding,
     ) -> Self {
-        Self { state, scope, withholding, looks: 0, most_looks: 0 }
+        Self { state, scope, withholding, looks: 0, most_looks: 0, reveals: 0 }
+    }
+
+    pub fn reveals(&self) -> u64 {
+        self.reveals
     }
 
     pub fn looks(&self) -> usize {
@@ -85,15 +92,49 @@ impl<'a> Lists<'a> {
                 serial
             }
         };
+        let unwitnessed = self.unwitnessed_epochs();
         for (serial, proposal) in self.state.saved.proposals.range(Serial(first)..) {
             if self.is_full() {
                 return Ok((lines, Some(Place::Proposals { serial: serial.0 })));
             }
             let (committee, to) = (proposal.parent.committee(), self.concerned(&keys, proposal));
             lines.extend(self.debt(committee, Owed::proposals_from(serial.0), to));
+            if let Some(&position) = unwitnessed.get(&proposal.next().hash()) {
+                lines.extend(self.unwitnessed_rotation(&keys, proposal, position));
+            }
         }
         self.withheld_rotations(&keys, &mut lines)?;
         Ok((lines, None))
+    }
+
+    /// Each with its position in the ledger. Their proposals stay in the state for as long.
+    fn unwitnessed_epochs(&self) -> HashMap<Hash, u64> {
+        let epochs =
+            self.state.saved.ledger.tail.iter().filter_map(|(head, record)| match record {
+                Record::Link(link) => Some((link.epoch().hash(), head.length)),
+                _ => None,
+            });
+        epochs.collect()
+    }
+
+    /// A key that it removes has no line in the list, which would reveal the rotation.
+    /// So the page waits for the fleet, or in a stall the key is owed the live epoch.
+    fn unwitnessed_rotation(
+        &mut self,
+        keys: &Keys,
+        proposal: &ProposalState,
+        position: u64,
+    ) -> Option<Line> {
+        let (committee, to) =
+            (proposal.parent.committee(), self.among(keys, proposal.parent.keys()));
+        if to.is_empty() || !self.scope.covers(&committee) {
+            None
+        } else if self.withholding.lets_list(committee, position) {
+            self.reveals = self.reveals.max(position);
+            None
+        } else {
+            self.debt(committee, Owed::EPOCH, to)
+        }
     }
 
     /// These will come as news, and may be older than the streams. So those are owed the live epoch instead.
