@@ -47,7 +47,8 @@ impl Inbox {
         }
     }
 
-    /// Takes the answer to any request for its shard. It polls again unless the run `is_calm`.
+    /// Takes the answer to any request for its shard. It polls again unless the run `is_calm` and
+    /// nothing is withheld, so a run cannot end while anything is.
     ///
     /// # Panics
     /// If the news goes back, repeats a decision or skips one.
@@ -79,7 +80,7 @@ impl Inbox {
             }
             _ => {}
         }
-        if matches!(request, Request::Notices(_)) && !is_calm {
+        if matches!(request, Request::Notices(_)) && !(is_calm && self.withheld.is_empty()) {
             self.poll(world, client);
         }
     }
