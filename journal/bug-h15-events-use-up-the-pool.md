@@ -6,7 +6,7 @@
 
 **Cause.** Each shard's events could hold 8 MiB of epochs, whatever the budget, and nobody was charged for them. An epoch also counted once for each event that shared it, three times a rotation.
 
-**Fix.** An epoch counts once. Together they may hold a fifth of the shard's even part of the memory, from 256 KiB to 8 MiB.
+**Fix.** An epoch counts once. Together they may hold a fifth of the shard's even part of the memory, from 256 KiB to 8 MiB. Since J18 that bound applies at checkpoints.
 
 **Test.** `shares::the_events_of_past_rotations_hold_only_a_part_of_the_memory` failed before. The tester's script passes too, though the fix of H14 now refuses most of its rotations.
 
