@@ -350,3 +350,6 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P19: `key revoke --freeze` approved a thief's freeze that accused an honest member](bug-p19-a-freeze-that-accuses-another.md)
 - [P20: A thaw whose check outlasted its terms was refused as too late](bug-p20-a-thaw-outlasts-its-terms.md)
 - [P21: Under a rate, a signer with a backlog in one committee became six times slower](bug-p21-a-signer-retries-in-a-crowd.md)
+- [J17: a new stream was never told of a removal that waited for the fleet](bug-j17-removal-untold.md)
+- [J18: on a small node, one rotation ended other tenants' inbox streams](bug-j18-rotation-ends-inboxes.md)
+- [J19: under a small `reply_bytes`, prompt inbox readers never got what waited for them](bug-j19-pages-are-shed.md)
