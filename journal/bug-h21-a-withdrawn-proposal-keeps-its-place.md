@@ -14,3 +14,6 @@
 
 **What is left.** Two members who each get a file signed can still hold the place, as can two honest files that both fail. `shares::two_members_who_take_places_and_withdraw_keep_out_no_removal` is expected to fail.
 Freeing the place at every ending would let a quorum fill the memory. The whole fix is to keep only the id of a proposal that has ended. That changes what a checkpoint stores, and was not tried.
+
+The next tester needed only one member. She gets a file signed that replaces her own key, and never sends the new key's consent, so it stays open until its deadline.
+`shares::a_member_whose_new_key_never_consents_keeps_out_no_removal` is expected to fail. Letting an open holder give way too was not tried.

@@ -45,3 +45,6 @@ It is an ordinary handover, so no rule of consensus changed. Undoing the detour 
 **Test.** `cuts::two_replicas_that_kept_running_serve_without_the_third_once_their_link_is_mended` failed before. The tester's script on real processes now holds, 3 times of 3.
 
 **Cost.** One more handover, and at most one in 5 s from each node if it does not help. If C dies between the election and B's catching up, the shard still waits for C, as after any election by all that a voter has not heard the end of.
+
+**A handover that does not help.** The next tester found a relay that reaches too few replicas to win. The healthy leader then stopped for a second every five, for as long as the links were broken.
+The rest now doubles, up to ten minutes. `cuts::handovers_that_do_not_help_a_cut_voter_become_rare` failed before. Each such handover still costs that second.

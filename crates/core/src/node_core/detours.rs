@@ -22,7 +22,9 @@ use std::collections::BTreeMap;
 /// Several elections can fail in this time.
 const PATIENCE_MS: u64 = 3000;
 /// The least time between two handovers for a voter's sake. One that fails holds up every write.
+/// So it doubles for as long as they are still called for.
 const HANDOVER_REST_MS: u64 = 5000;
+const LONGEST_REST_MS: u64 = 10 * 60_000;
 
 /// The replicas here that have no leader.
 #[derive(Default)]
@@ -31,8 +33,8 @@ pub(crate) struct Detours {
     /// For those that have run out of patience.
     ways: BTreeMap<Group, Ways>,
     turn: usize,
-    /// When the replicas here that have lately made way for a relay may do so again.
-    rests_until: BTreeMap<Group, u64>,
+    /// When the replicas here that have lately made way for a relay may do so again, and after what rest.
+    rests: BTreeMap<Group, (u64, u64)>,
 }
 
 struct Ways {
@@ -45,7 +47,7 @@ impl Detours {
     pub fn tick(&mut self, host: &Host, shards: &Shards) {
         let (now, before) = (host.clock(), std::mem::take(&mut self.since));
         self.ways.clear();
-        self.rests_until.retain(|_, until| now < *until);
+        self.rests.retain(|_, (until, rest_ms)| now < *until + *rest_ms);
         self.turn = self.turn.wrapping_add(1);
         let is_heard = |id| host.peers.heard_within(now, id, 2 * GREET_EVERY_MS);
         for shard in shards.values().filter(|it| it.raft().leader().is_none()) {
@@ -73,11 +75,10 @@ impl Detours {
         let (now, peers) = (host.clock(), &host.peers);
         // A replica with a full disk would take no entries from the relay either.
         let would_help = peers.would_lead(relay) && !peers.disk_is_low(origin);
-        if would_help
-            && !self.rests_until.contains_key(&shard.group())
-            && shard.hand_over_to_reach(now, origin, relay)
-        {
-            self.rests_until.insert(shard.group(), now + HANDOVER_REST_MS);
+        let (until, last_ms) = self.rests.get(&shard.group()).copied().unwrap_or_default();
+        if would_help && now >= until && shard.hand_over_to_reach(now, origin, relay) {
+            let rest_ms = (2 * last_ms).clamp(HANDOVER_REST_MS, LONGEST_REST_MS);
+            self.rests.insert(shard.group(), (now + rest_ms, rest_ms));
         }
     }
 

@@ -122,6 +122,7 @@ pub async fn submit(session: &Session, args: Submit) -> Result<()> {
         terminal::note(format!("leaving out {} that nobody has signed", count(unsigned, "item")));
         items.retain(|item| !item.signatures.is_empty());
     }
+    args.thaw.check_beside(&items)?;
     for item in &mut items {
         args.thaw.check(session, item).await?;
     }

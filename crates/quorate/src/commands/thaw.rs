@@ -13,7 +13,7 @@ use crate::verified::timeline::bounds;
 use anyhow::Result;
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Cast, Gap, Outcome, ProposalView};
-use quorate_protocol::{Choice, Link, Millis, Name, Proposal};
+use quorate_protocol::{Choice, Epoch, Link, Millis, Name, Proposal};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -36,19 +36,46 @@ impl Thaw {
         }
         Ok(())
     }
+
+    /// The service may refuse a revocation that is sent along, and its history would then not show it.
+    pub fn check_beside(&self, items: &[Signable]) -> Result<()> {
+        let thaws = items.iter().filter_map(thawed_by).filter(|_| !self.thaw_anyway);
+        for next in thaws {
+            for item in items.iter().filter(|it| it.epoch.committee() == next.committee()) {
+                let Some(other) = backed_by(item) else { continue };
+                let keys = item.epoch.keys().chain(&other.config().revoked);
+                let mut left_out = keys.filter(|it| other.has_revoked(it) && !next.has_revoked(it));
+                if let Some(key) = left_out.next() {
+                    return Err(usage(format!(
+                        "nothing is sent: one item thaws {}, and another {REVOKES} {}. Submit the \
+                         revocation alone first, or if no such key was stolen, pass --thaw-anyway",
+                        next.committee(),
+                        holder(key, [&*item.epoch])
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The epoch that this proposes or approves.
+fn backed_by(item: &Signable) -> Option<&Epoch> {
+    match &item.act {
+        Act::Propose { next, .. } => Some(next),
+        Act::VoteOnProposal { choice: Choice::Approve, proposal } => Some(&proposal.body.next),
+        _ => None,
+    }
+}
+
+fn thawed_by(item: &Signable) -> Option<&Epoch> {
+    backed_by(item).filter(|next| item.epoch.config().frozen && !next.config().frozen)
 }
 
 impl Session {
     /// Passes anything but a proposal of a thaw, or its approval. For those, returns the shard's time as it began.
     pub async fn check_thaw(&self, item: &Signable) -> Result<Option<Millis>> {
-        let is_for = matches!(
-            item.act,
-            Act::Propose { .. } | Act::VoteOnProposal { choice: Choice::Approve, .. }
-        );
-        let is_doubtful = is_for && item.epoch.config().frozen;
-        let Some(next) = item.next().filter(|next| is_doubtful && !next.config().frozen) else {
-            return Ok(None);
-        };
+        let Some(next) = thawed_by(item) else { return Ok(None) };
         let (client, committee) = (self.client()?, next.committee());
         let began_ms = self.shard_time(committee).await?;
         let chain = self.whole_chain(committee, true).await?;

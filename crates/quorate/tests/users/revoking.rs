@@ -344,3 +344,15 @@ fn a_guardian_signs_a_recovery_from_a_file_that_also_approves() {
     assert!(!said.contains("has no vote"), "open bug P16: {said}");
     assert_eq!(code, 0, "{said}");
 }
+
+#[test]
+fn a_thaw_is_refused_beside_a_revocation_that_the_freeze_has_made_stale() {
+    let desk = desk();
+    desk.ok("quorate key revoke carol.pub --out revoke.json");
+    desk.json(&format!("quorate rotation propose vault --freeze --approve {ALL}"));
+    desk.ok("quorate rotation propose vault --unfreeze --approve --out thaw.json");
+    desk.ok("for it in revoke thaw; do quorate sign $it.json -k alice.key -k bob.key -y; done");
+    let said = desk.run("quorate submit revoke.json thaw.json").1;
+    assert_eq!(approvals_of_the_thaw(&desk), 0, "{said}");
+    assert!(said.contains("would revoke carol"), "{said}");
+}

@@ -775,3 +775,47 @@ fn the_largest_rotation_costs_a_replica_one_check_of_each_signature() {
     assert_eq!(shard.live().number(), 2);
     assert!(shard.state.cost(&votes[0]) > 16 << 10, "only a few share an entry");
 }
+
+#[test]
+#[should_panic(expected = "open bug H21: ")]
+fn a_member_whose_new_key_never_consents_keeps_out_no_removal() {
+    let mut it = Littered::new(100, Room::default());
+    it.shard.now += 1;
+    let (mut next, honest) = (it.live.config().clone(), it.hostile..it.keys.len());
+    let own = next.members.iter_mut().find(|member| member.key == it.keys[0].public_key());
+    own.unwrap().key = key('z').public_key();
+    let file = it.proposal(0, next);
+    it.approve(&file, honest.clone()).unwrap_err();
+    assert!(it.is_taken(&file));
+    it.approve(&file, honest).unwrap();
+    assert!(it.remove_first(), "open bug H21: a proposal that stays open keeps out the removal");
+}
+
+#[test]
+fn an_approval_by_a_key_that_has_voted_hides_no_other_in_flight() {
+    let executed = |voters: &str| {
+        let mut shard = Shard::new("ab", 2);
+        shard.state.set_room(Room { witnessed_bytes: 256 << 10, ..Room::default() });
+        let name = |number| format!("greedy-{number}").parse().unwrap();
+        let mut numbers = 0..;
+        let (count, _) = until_refused(|| {
+            shard.name = name(numbers.next().unwrap());
+            shard.found_as("greedy", config("abc", 2))
+        });
+        let mut approvals = Vec::new();
+        for number in 0..count {
+            shard.name = name(number);
+            let item = shard.propose('a', revoking("stuvwxyz", config("abc", 2))).unwrap();
+            shard.vote(&item, 'c', Choice::Reject).unwrap();
+            shard.vote(&item, 'a', Choice::Approve).unwrap();
+            approvals.extend(voters.chars().map(|by| item.vote(by, Choice::Approve)));
+        }
+        shard.log_in_flight(&approvals);
+        let has_rotated = |number: &_| {
+            shard.name = name(*number);
+            shard.live().number() == 2
+        };
+        (0..count).filter(has_rotated).count()
+    };
+    assert_eq!(executed("bc"), executed("b"));
+}

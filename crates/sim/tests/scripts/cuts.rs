@@ -233,3 +233,25 @@ fn a_gate_gets_past_deaf_nodes_that_the_leader_still_hears() {
     }
     assert_eq!(script.winner(), leader);
 }
+
+/// The replica that brings the unsure one's polls reaches too few others to win.
+#[test]
+fn handovers_that_do_not_help_a_cut_voter_become_rare() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let [a, b, c, d, e] = script.replicas(0)[..] else { unreachable!() };
+    script.cut_power(&[d]);
+    script.world.cuts.extend([(a, b), (b, a), (c, e), (e, c)]);
+    script.approved(a);
+    script.cut_power(&[b]);
+    script.start(&[b]);
+    script.world.sleep(100_000);
+    let is_led =
+        |it: &Script| [a, b, c, e].iter().any(|id| it.world.metrics(*id).unwrap().leading == 1);
+    let mut stalls = 0;
+    for _ in 0..1000 {
+        let was_led = is_led(&script);
+        script.world.sleep(100);
+        stalls += u32::from(was_led && !is_led(&script));
+    }
+    assert!(stalls <= 2, "it lost its leader {stalls} times in 100 s");
+}

@@ -5,13 +5,13 @@
 
 use crate::state::usage::epoch_bytes;
 use crate::state::{ProposalState, Serial, ShardState, Slot};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Choice, Refusal, Subject, Vote};
 
-/// By growing proposal, the last voter whose approval this leader has logged.
-pub(super) type Approving = HashMap<Serial, PublicKey>;
+/// Growing proposals, with each voter whose approval this leader has logged.
+pub(super) type Approving = HashSet<(Serial, PublicKey)>;
 
 impl ProposalState {
     fn growth(&self) -> u64 {
@@ -40,13 +40,13 @@ impl ShardState {
     pub(in crate::state) fn note_approval(&self, vote: &Vote) {
         if let Some(proposal) = self.grown_by(vote) {
             let serial = self.proposal_serials[&proposal.id];
-            self.sightings.approving.borrow_mut().insert(serial, vote.voter);
+            self.sightings.approving.borrow_mut().insert((serial, vote.voter));
         }
     }
 
     pub(super) fn forget_applied_approvals(&mut self) {
         let proposals = &self.saved.proposals;
-        self.sightings.approving.get_mut().retain(|serial, voter| {
+        self.sightings.approving.get_mut().retain(|(serial, voter)| {
             proposals.get(serial).is_some_and(|it| it.lacks_vote_of(voter))
         });
     }
