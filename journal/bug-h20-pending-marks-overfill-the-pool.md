@@ -18,4 +18,4 @@ There each such approval also costs the leader a pass over the shard's proposals
 **What I dropped.** Counting pending marks as they are proposed brings H16 back, since a thief can propose marks.
 
 **What that missed.** Only the last approver of a proposal was noted. The next tester followed each true approval with one by a key that had rejected, which wiped the note, and passed the ceiling again.
-Every approver is now noted. `shares::an_approval_by_a_key_that_has_voted_hides_no_other_in_flight` failed before. By reading, the approval of a key that has cast a veto is still not counted while it is in flight.
+Every approver is now noted. `shares::an_approval_by_a_key_that_has_voted_hides_no_other_in_flight` failed before. The approval of a key that had cast a veto was not counted either. The same test has that case.

@@ -84,3 +84,6 @@ So it raises no fence that the same order, given again, would not. Two fences ma
 
 Other nodes could raise it when they learn of the write-off. That was not tried: one that learns late may find the ballot of a leader that is already going back, and the fence's argument needs a ballot with no leader.
 By reading, an order that is given just as the shard goes back can find such a ballot too. Harm would also take a witness that loses its disk during that fence. No test has shown it.
+
+**An untrue write-off.** The next tester paused the new voters, wrote two off and woke them. They had elected a leader, whose sweep outranks the fence, and the shard was `LOST` with no disk gone, 6 times of 6. No fork was seen.
+That is past the bounds, since nodes that are written off count as lost disks. A witness that knows the write-offs could refuse such an end; that was not tried.

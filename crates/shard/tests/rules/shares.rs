@@ -793,29 +793,34 @@ fn a_member_whose_new_key_never_consents_keeps_out_no_removal() {
 
 #[test]
 fn an_approval_by_a_key_that_has_voted_hides_no_other_in_flight() {
-    let executed = |voters: &str| {
+    let lock = Safeguards { rotation_delay_ms: 60_000, veto_threshold: 2, recovery: None };
+    let first = Config { safeguards: Some(lock), ..config("abc", 2) };
+    let executed = |earlier: Choice, voters: &str| {
         let mut shard = Shard::new("ab", 2);
         shard.state.set_room(Room { witnessed_bytes: 256 << 10, ..Room::default() });
         let name = |number| format!("greedy-{number}").parse().unwrap();
         let mut numbers = 0..;
         let (count, _) = until_refused(|| {
             shard.name = name(numbers.next().unwrap());
-            shard.found_as("greedy", config("abc", 2))
+            shard.found_as("greedy", first.clone())
         });
         let mut approvals = Vec::new();
         for number in 0..count {
             shard.name = name(number);
-            let item = shard.propose('a', revoking("stuvwxyz", config("abc", 2))).unwrap();
-            shard.vote(&item, 'c', Choice::Reject).unwrap();
+            let item = shard.propose('a', revoking("stuvwxyz", first.clone())).unwrap();
+            shard.vote(&item, 'c', earlier).unwrap();
             shard.vote(&item, 'a', Choice::Approve).unwrap();
             approvals.extend(voters.chars().map(|by| item.vote(by, Choice::Approve)));
         }
         shard.log_in_flight(&approvals);
+        shard.serve(120_000);
         let has_rotated = |number: &_| {
             shard.name = name(*number);
             shard.live().number() == 2
         };
         (0..count).filter(has_rotated).count()
     };
-    assert_eq!(executed("bc"), executed("b"));
+    let that_fit = executed(Choice::Reject, "b");
+    assert!(that_fit > 0);
+    assert_eq!([executed(Choice::Reject, "bc"), executed(Choice::Veto, "c")], [that_fit; 2]);
 }

@@ -19,7 +19,9 @@ impl ProposalState {
     }
 
     fn lacks_vote_of(&self, voter: &PublicKey) -> bool {
-        self.outcome == Outcome::Open && self.votes.choices_of(voter).is_empty()
+        // A key may still approve after its veto.
+        let cast = self.votes.choices_of(voter);
+        self.outcome == Outcome::Open && cast.iter().all(|choice| *choice == Choice::Veto)
     }
 }
 
