@@ -30,7 +30,7 @@ pub struct Recorded {
     /// Each shard's outcomes. Version 1 has none.
     #[serde(default)]
     pub feeds: Vec<Vec<Value>>,
-    /// The committees whose references were held. Only version 4 has any.
+    /// The committees whose references were held. Versions before 4 have none.
     #[serde(default)]
     pub held: Vec<Name>,
     pub key_owners: BTreeMap<NodeId, String>,

@@ -3,9 +3,9 @@
 //! The four nodes of each hold sealed segments, a full archive file, a trimmed log, two rebuilt shards,
 //! and a roster that grew, shrank and was rekeyed. Items of every outcome lie in the archive, in the last
 //! checkpoint and in the log after it. Version 2 adds time locks, recoveries, the feed and the new orders,
-//! version 3 references, and version 4 the hold on them.
+//! version 3 references, version 4 the hold on them, and version 5 the last events.
 //!
-//! `examples/fleet_fixture.rs` made version 4 on commit 1b36d3dd, version 3 on release 0.3.0, and version 2 on 0.2.0. Version 1 is by the same program as it stood at commit
+//! `examples/fleet_fixture.rs` made versions 2 to 5 on releases 0.2.0 to 0.5.0. Version 1 is by the same program as it stood at commit
 //! 573e66b, in `fixtures/v1-fleet/made-by.rs`, on release 0.1.0.
 
 mod fleet;
@@ -24,7 +24,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use std::sync::Arc;
 
-const VERSIONS: [u32; 4] = [1, 2, 3, 4];
+const VERSIONS: [u32; 5] = [1, 2, 3, 4, 5];
 
 /// What has become of the items that were open when the fixture was made.
 #[derive(Clone, Copy, PartialEq)]
@@ -391,16 +391,17 @@ fn every_disk_in_turn_is_wiped_and_refilled_from_the_others() {
 
 /// The others on the rebuilt shards have rotated or were founded since, some before the last restart.
 #[test]
-fn references_stay_held_for_just_those_committees_that_version_4_held() {
-    let mut fleet = Fleet::unpack(4);
-    let held = fleet.recorded.held.clone();
-    let others = fleet.recorded.committees.iter().map(|it| parse(&it["name"]));
-    let all = Vec::from_iter(others.chain(held.clone()));
-    assert_eq!(held.len(), 2);
-    for _ in 0..2 {
-        fleet.restart_all();
-        assert_eq!(fleet.holding_references(&all), held);
-        fleet.decide_anew();
+fn references_stay_held_for_just_those_committees_that_were_held() {
+    for mut fleet in [4, 5].map(Fleet::unpack) {
+        let held = fleet.recorded.held.clone();
+        let others = fleet.recorded.committees.iter().map(|it| parse(&it["name"]));
+        let all = Vec::from_iter(others.chain(held.clone()));
+        assert_eq!(held.len(), 2);
+        for _ in 0..2 {
+            fleet.restart_all();
+            assert_eq!(fleet.holding_references(&all), held);
+            fleet.decide_anew();
+        }
     }
 }
 

@@ -1,6 +1,7 @@
-//! A fleet that was restored under version 4, with its backup, a home and an executor's state.
+//! Fleets that were restored under versions 4 and 5, each with its backup, a home and an executor's state.
 //!
-//! Its orders name no restore, and its log notes no hold.
+//! The orders of version 4 name no restore, and its log notes no hold. Version 5 has both, a checkpoint
+//! with the hold, a freeze that names a key, and an executor that has paid and was rewound.
 
 use crate::desk::Desk;
 use crate::{FIXTURE, Node, exported, key, name};
@@ -8,11 +9,12 @@ use quorate_client::ClusterFile;
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::{Millis, Nonce, Open, Reply, Request, Terms};
 
+const VERSIONS: [u32; 2] = [4, 5];
 const DAY_MS: Millis = 86_400_000;
 
-fn unpack() -> Desk {
+fn unpack(version: u32) -> Desk {
     let desk = Desk::new();
-    desk.ok(&format!("tar xJf '{FIXTURE}/../v4-restored/files.tar.xz' --no-same-owner"));
+    desk.ok(&format!("tar xJf '{FIXTURE}/../v{version}-restored/files.tar.xz' --no-same-owner"));
     desk
 }
 
@@ -22,7 +24,10 @@ fn time(desk: &Desk, of: &str) -> Millis {
 
 #[test]
 fn its_node_keeps_its_orders_and_decisions_and_is_not_held_again() {
-    let desk = unpack();
+    VERSIONS.map(unpack).into_iter().for_each(check_node);
+}
+
+fn check_node(desk: Desk) {
     let mut node = Node::start_at(&desk, time(&desk, "stopped") + DAY_MS / 2);
     let Reply::Roster(history) = node.ask(Request::Roster) else { panic!() };
     ClusterFile::load(desk.path("cluster.toml")).unwrap().trust().extended(&history).unwrap();
@@ -59,7 +64,10 @@ fn its_node_keeps_its_orders_and_decisions_and_is_not_held_again() {
 
 #[test]
 fn the_time_of_its_hold_becomes_a_gap_and_the_time_since_does_not() {
-    let desk = unpack();
+    VERSIONS.map(unpack).into_iter().for_each(check_gap);
+}
+
+fn check_gap(desk: Desk) {
     let mut node = Node::start_at(&desk, time(&desk, "stopped") + DAY_MS);
     for _ in 0..2 {
         let history = Request::History { committee: name("treasury"), after: None, limit: 1 };
@@ -74,13 +82,13 @@ fn the_time_of_its_hold_becomes_a_gap_and_the_time_since_does_not() {
 
 #[test]
 fn its_backup_its_home_and_its_executors_state_keep_their_meaning() {
-    let desk = unpack();
+    VERSIONS.map(unpack).into_iter().for_each(check_files);
+}
+
+fn check_files(desk: Desk) {
     desk.exits(0, "quorate fleet backup --verify backup", "is whole");
     desk.exits(0, "quorate verify -c cluster.toml audit.jsonl", "verified treasury: 2 epochs");
-    desk.ok("quorate cluster restore --from backup --dir net && quorate cluster up --dir net");
-    let quorate = "QUORATE_HOME=home QUORATE_CLUSTER=net/cluster.toml quorate";
-    desk.json(&format!("{quorate} fleet close-proving -k operator.key --timeout 60s"));
-    desk.ok(&format!("{quorate} fleet status --healthy --wait 120s"));
+    let quorate = restore(&desk);
 
     let show_at = |when| {
         let at = format!("$(date -u -d @{:.3} +%FT%T.%3NZ)", time(&desk, when) as f64 / 1000.0);
@@ -104,4 +112,22 @@ fn its_backup_its_home_and_its_executors_state_keep_their_meaning() {
     desk.exits(6, &open, "may have gone through");
     desk.exits(6, &format!("{quorate} submit home/unsettled/*.json"), "interrupted");
     desk.ok(&open);
+}
+
+/// Returns the command for the new fleet, in the old home.
+fn restore(desk: &Desk) -> &'static str {
+    desk.ok("quorate cluster restore --from backup --dir net && quorate cluster up --dir net");
+    let quorate = "QUORATE_HOME=home QUORATE_CLUSTER=net/cluster.toml quorate";
+    desk.json(&format!("{quorate} fleet close-proving -k operator.key --timeout 60s"));
+    desk.ok(&format!("{quorate} fleet status --healthy --wait 120s"));
+    quorate
+}
+
+#[test]
+fn a_freeze_of_version_5_still_names_the_key_that_bars_a_thaw() {
+    let desk = unpack(5);
+    let quorate = restore(&desk);
+    let thaw =
+        format!("{quorate} rotation propose vault --unfreeze --approve -k alice.key -k bob.key -y");
+    desk.exits(2, &thaw, "dana");
 }
