@@ -121,11 +121,14 @@ impl ShardState {
         }
         let holding = self.totals.holdings.all.iter().find(|(name, _)| *name == founder);
         let held = holding.map_or(0, |(_, usage)| lasting_bytes(usage));
-        let free = self.committee_pool().saturating_sub(self.totals.all.committee_bytes);
-        if held + epoch_bytes(genesis) > free {
-            return Err(Refusal::limit("committee_bytes", held.max(free), credential(founder)));
-        }
-        Ok(())
+        self.check_beside_promised(|promised| {
+            let used = self.totals.all.committee_bytes + promised;
+            let free = self.committee_pool().saturating_sub(used);
+            if held + epoch_bytes(genesis) > free {
+                return Err(Refusal::limit("committee_bytes", held.max(free), credential(founder)));
+            }
+            Ok(())
+        })
     }
 
     /// A committee adds seats at its founder's cost. One that can found no more can still add a few.

@@ -274,7 +274,7 @@ fn a_minority_of_a_large_committee_keeps_out_no_removal_from_an_overdrawn_pool()
 }
 
 #[test]
-fn whoever_holds_all_the_keys_gets_only_one_more_place_in_an_overdrawn_pool() {
+fn whoever_holds_all_the_keys_gets_only_two_more_places_in_an_overdrawn_pool() {
     let mut it = Littered::new(100, Room::default());
     let short = it.proposal(99, it.live.config().clone());
     it.approve(&short, 34..100).unwrap_err();
@@ -285,7 +285,7 @@ fn whoever_holds_all_the_keys_gets_only_one_more_place_in_an_overdrawn_pool() {
         it.approve(&proposal, 0..100).unwrap_err();
         it.is_taken(&proposal)
     };
-    assert_eq!((50..70).filter(is_taken).count(), 1);
+    assert_eq!((50..70).filter(is_taken).count(), 2);
 }
 
 impl Littered {
@@ -777,7 +777,6 @@ fn the_largest_rotation_costs_a_replica_one_check_of_each_signature() {
 }
 
 #[test]
-#[should_panic(expected = "open bug H21: ")]
 fn a_member_whose_new_key_never_consents_keeps_out_no_removal() {
     let mut it = Littered::new(100, Room::default());
     it.shard.now += 1;
@@ -788,7 +787,7 @@ fn a_member_whose_new_key_never_consents_keeps_out_no_removal() {
     it.approve(&file, honest.clone()).unwrap_err();
     assert!(it.is_taken(&file));
     it.approve(&file, honest).unwrap();
-    assert!(it.remove_first(), "open bug H21: a proposal that stays open keeps out the removal");
+    assert!(it.remove_first(), "a proposal that stays open keeps out the removal");
 }
 
 #[test]
@@ -823,4 +822,63 @@ fn an_approval_by_a_key_that_has_voted_hides_no_other_in_flight() {
     let that_fit = executed(Choice::Reject, "b");
     assert!(that_fit > 0);
     assert_eq!([executed(Choice::Reject, "bc"), executed(Choice::Veto, "c")], [that_fit; 2]);
+}
+
+#[test]
+fn approvals_that_were_logged_and_refused_keep_out_no_revocation() {
+    let lock = Safeguards { rotation_delay_ms: 60_000, veto_threshold: 2, recovery: None };
+    let first = Config { safeguards: Some(lock), ..config("abm", 2) };
+    let room = Room { witnessed_bytes: 256 << 10, ..Room::default() };
+    let mut shard = Shard::new("ab", 2);
+    shard.state.set_room(room);
+    let name = |number| format!("acme-{number}").parse().unwrap();
+    let mut numbers = 0..;
+    let (count, _) = until_refused(|| {
+        shard.name = name(numbers.next().unwrap());
+        shard.found_as("acme", first.clone())
+    });
+    let misdirected = Vec::from_iter((1..count).map(|number| {
+        shard.name = name(number);
+        let item = shard.propose('m', revoking("stuvwxyz", first.clone())).unwrap();
+        shard.vote(&item, 'm', Choice::Veto).unwrap();
+        let epoch = item.epoch.successor(first.clone()).unwrap().into();
+        Item { epoch, ..item }.vote('m', Choice::Approve)
+    }));
+    // The vetoes are now unaudited, so whatever their key sends is logged.
+    shard.restart();
+    shard.state.set_room(room);
+    misdirected.into_iter().for_each(|vote| drop(shard.run(vote).unwrap_err()));
+    shard.name = name(0);
+    let item = shard.propose('a', revoking("stuvwxyz", first)).unwrap();
+    shard.approve(&item, "ab");
+}
+
+#[test]
+fn foundings_do_not_take_the_room_of_marks_that_wait() {
+    const POOL: u64 = 256 << 10;
+    let lock = Safeguards { rotation_delay_ms: 60_000, veto_threshold: 1, recovery: None };
+    let first = Config { safeguards: Some(lock), ..config("a", 1) };
+    let founded_beside_marks = |have_run: bool| {
+        let (mut shard, mut number) = (Shard::new("ab", 2), 0);
+        shard.state.set_room(Room { witnessed_bytes: POOL, ..Room::default() });
+        let names = (0..100).map(|number| format!("greedy-{number}").parse().unwrap());
+        for name in names.clone() {
+            shard.name = name;
+            shard.found_as("greedy", first.clone()).unwrap();
+        }
+        for name in names {
+            shard.name = name;
+            let item = shard.propose('a', revoking("stuvwxyz", first.clone())).unwrap();
+            shard.approve(&item, "a");
+        }
+        have_run.then(|| shard.serve(120_000));
+        let (of_founder, _) = until_refused(|| found_next(&mut shard, "modest", &mut number));
+        let (of_none, _) = until_refused(|| {
+            number += 1;
+            shard.name = format!("plain-{number}").parse().unwrap();
+            shard.run(shard.founding(config("ab", 2)))
+        });
+        (of_founder, of_none)
+    };
+    assert_eq!(founded_beside_marks(false), founded_beside_marks(true));
 }

@@ -8,12 +8,11 @@
 use crate::state::ShardState;
 use foldhash::HashMap;
 use quorate_crypto::{Hash, PublicKey};
-use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Choice, Epoch, Id, Name, Proposal, Subject, Succession, Vote};
 
 /// Those with the latest `submit_by_ms` are kept, so that no replay of older ones displaces them.
 const BACKED_PER_KEY: usize = 2;
-/// One that has ended stays in memory, and its proposer may have ended it to keep the place.
+/// A proposer can keep a place, by ending its proposal, which stays in memory, or by leaving it open.
 const HOLDERS_PER_PLACE: usize = 2;
 
 /// By committee.
@@ -75,7 +74,7 @@ impl ShardState {
         }
     }
 
-    /// Whether the proposal has a place for its backing. Once it has ended, another proposer may follow it.
+    /// Whether the proposal has a place for its backing. Another proposer may follow it.
     pub(super) fn place_if_backed(&self, live: &Epoch, proposal: &Proposal) -> bool {
         let mut all = self.sightings.backings.borrow_mut();
         let Some(backing) = all.get_mut(&live.committee()).map(|it| it.under(live)) else {
@@ -94,9 +93,7 @@ impl ShardState {
             return true;
         }
         let gives_way = |(holder, _): &(Id, Hash)| {
-            in_memory(holder).is_some_and(|it| {
-                it.outcome != Outcome::Open && it.proposal.body.proposer != proposal.proposer
-            })
+            in_memory(holder).is_some_and(|it| it.proposal.body.proposer != proposal.proposer)
         };
         let has_place = tally.old_weight >= tally.old_needed
             && holders.len() < HOLDERS_PER_PLACE

@@ -4,24 +4,22 @@
 //! allowed the same room. So room is taken only by an approval, and each approval must find it free.
 
 use crate::state::usage::epoch_bytes;
-use crate::state::{ProposalState, Serial, ShardState, Slot};
-use foldhash::{HashMap, HashSet};
-use quorate_crypto::PublicKey;
+use crate::state::{LogIndex, ProposalState, Serial, ShardState, Slot};
+use foldhash::HashMap;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Choice, Refusal, Subject, Vote};
 
-/// Growing proposals, with each voter whose approval this leader has logged.
-pub(super) type Approving = HashSet<(Serial, PublicKey)>;
+/// The growing proposals that have an approval in flight.
+#[derive(Default)]
+pub(super) struct Approving {
+    drafted: Vec<Serial>,
+    /// Each with the entry of its last.
+    logged: HashMap<Serial, LogIndex>,
+}
 
 impl ProposalState {
     fn growth(&self) -> u64 {
         epoch_bytes(self.next()).saturating_sub(epoch_bytes(&self.parent))
-    }
-
-    fn lacks_vote_of(&self, voter: &PublicKey) -> bool {
-        // A key may still approve after its veto.
-        let cast = self.votes.choices_of(voter);
-        self.outcome == Outcome::Open && cast.iter().all(|choice| *choice == Choice::Veto)
     }
 }
 
@@ -38,32 +36,29 @@ impl ShardState {
         self.grown_by(vote).map_or(Ok(()), |it| self.check_ceiling(it.slot, it.growth()))
     }
 
-    /// For a vote that is about to be logged.
+    /// For a vote that goes into a draft.
     pub(in crate::state) fn note_approval(&self, vote: &Vote) {
         if let Some(proposal) = self.grown_by(vote) {
-            let serial = self.proposal_serials[&proposal.id];
-            self.sightings.approving.borrow_mut().insert((serial, vote.voter));
+            self.sightings.approving.borrow_mut().drafted.push(self.proposal_serials[&proposal.id]);
         }
     }
 
-    pub(super) fn forget_applied_approvals(&mut self) {
-        let proposals = &self.saved.proposals;
-        self.sightings.approving.get_mut().retain(|(serial, voter)| {
-            proposals.get(serial).is_some_and(|it| it.lacks_vote_of(voter))
-        });
+    /// Must follow [`Self::prepare`], with the entry that the draft became. It may have become none.
+    pub fn note_logged(&mut self, entry: Option<LogIndex>) {
+        let Approving { drafted, logged } = self.sightings.approving.get_mut();
+        logged.extend(drafted.drain(..).filter_map(|serial| Some((serial, entry?))));
     }
 
-    /// What an earlier leader logged is by now applied or lost.
-    pub(in crate::state) fn forget_approvals(&mut self) {
-        self.sightings.approving.get_mut().clear();
+    /// What was logged up to `entry` is applied or lost.
+    pub(in crate::state) fn forget_approvals(&mut self, entry: LogIndex) {
+        self.sightings.approving.get_mut().logged.retain(|_, last| *last > entry);
     }
 
     /// By committee, the growth that may come with no further vote. Only one of its rivals can execute.
     fn promised_growth(&self) -> HashMap<Slot, u64> {
         let (approving, proposals) = (self.sightings.approving.borrow(), &self.saved.proposals);
-        let in_flight = approving.iter().filter_map(|(serial, voter)| {
-            proposals.get(serial).filter(|it| it.lacks_vote_of(voter))
-        });
+        let in_flight = (approving.drafted.iter().chain(approving.logged.keys()))
+            .filter_map(|serial| proposals.get(serial).filter(|it| it.outcome == Outcome::Open));
         let may_wait = self.next_step_ms().map(|_| proposals.values()).into_iter().flatten();
         let mut promised = HashMap::<Slot, u64>::default();
         for proposal in in_flight.chain(may_wait.filter(|it| it.is_waiting())) {
@@ -73,10 +68,25 @@ impl ShardState {
         promised
     }
 
+    /// Whether a founding passes `check`, which is given the growth that is promised.
+    pub(in crate::state) fn check_beside_promised(
+        &self,
+        check: impl Fn(u64) -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
+        check(self.most_promised()).or_else(|_| {
+            check(0)?;
+            check(self.promised_growth().values().sum())
+        })
+    }
+
+    /// Most requests are far from any limit, and this spares them the search.
+    fn most_promised(&self) -> u64 {
+        self.totals.all.proposal_bytes / 2
+    }
+
     /// Whether a committee may grow by `more`, on top of what is promised to others.
     pub(super) fn check_ceiling(&self, slot: Slot, more: u64) -> Result<(), Refusal> {
-        // Most are far from it, and this spares them the search.
-        let at_most = self.totals.all.proposal_bytes / 2;
+        let at_most = self.most_promised();
         self.check_ceiling_of_founder(slot, more, at_most, at_most).or_else(|_| {
             let (mut own, mut all) = (0, 0);
             for (other, bytes) in self.promised_growth().into_iter().filter(|it| it.0 != slot) {
