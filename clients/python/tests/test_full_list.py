@@ -3,7 +3,7 @@
 import pytest
 from test_restores import propose
 
-from quorate import Invalid, Member, PrivateKey
+from quorate import Invalid, Member, PrivateKey, Refused
 from quorate.epochs import MAX_REVOKED
 
 
@@ -22,8 +22,6 @@ def test_a_key_that_a_full_list_stands_for_gets_no_seat_again(
         committee.propose(adding(carol), bob)
     with monkeypatch.context() as careless:
         careless.setattr(committee, "check_added_keys", lambda _: None, raising=False)
-        rotation = committee.propose(adding(carol), bob)
-    with pytest.raises(Invalid, match="never have a seat again"):
-        rotation.approve(alice)
-    rotation.reject(alice)
+        with pytest.raises(Refused, match="never have a seat again"):
+            committee.propose(adding(carol), bob)
     committee.propose(adding(PrivateKey.generate()), bob).approve(alice)

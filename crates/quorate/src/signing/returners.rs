@@ -1,5 +1,5 @@
-//! A full list of revoked keys stands for every key without a seat. The service holds only the live
-//! epoch, so it cannot tell a new key from one that comes back, and would clear what that had signed.
+//! A full list of revoked keys stands for every key without a seat. The service refuses to seat such
+//! a key again, but a node of release 0.5.0 does not, and nobody should sign a file that is of no use.
 
 use super::{Act, Signable};
 use crate::exit::usage;

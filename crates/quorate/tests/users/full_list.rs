@@ -37,18 +37,15 @@ fn propose_her_return(desk: &Desk) -> Result<Id, Failure> {
 }
 
 #[test]
-fn no_command_proposes_or_approves_the_return_of_a_key_that_a_full_list_stands_for() {
+fn no_command_proposes_the_return_of_a_key_that_a_full_list_stands_for() {
     let desk = without_carol();
     let add = |key| format!("quorate rotation propose treasury --add newcomer={key} --yes");
     desk.exits(2, &format!("{} {BOTH}", add("carol.pub")), "never have a seat again");
-    let id = propose_her_return(&desk).unwrap();
-    let approve = format!("quorate rotation approve treasury {id} -k alice.key --yes");
-    desk.exits(2, &approve, "never have a seat again");
     desk.ok(&format!("quorate key generate fresh.key && {} {BOTH}", add("fresh.pub")));
 }
 
 #[test]
-#[should_panic(expected = "open bug S8: the service takes it")]
 fn the_service_refuses_the_return_of_a_key_that_a_full_list_stands_for() {
-    assert!(propose_her_return(&without_carol()).is_err(), "open bug S8: the service takes it");
+    let refusal = propose_her_return(&without_carol()).expect_err("the service takes it");
+    assert!(refusal.to_string().contains("never have a seat again"), "{refusal}");
 }

@@ -28,7 +28,8 @@ pub struct Read {
 /// What became of a [`Read`].
 pub struct ReadDone {
     pending: Pending,
-    gated: Gated,
+    /// None if the request has to be prepared again.
+    gated: Option<Gated>,
     basis: Option<Basis>,
 }
 
@@ -80,7 +81,7 @@ impl ReadDone {
     }
 
     pub(crate) fn into_parts(self) -> (Pending, Answer) {
-        (self.pending, self.gated.answer)
+        (self.pending, self.gated.map_or(Err(Unknown::Busy.into()), |it| it.answer))
     }
 
     /// For a host whose replica has gone: the request starts again.
@@ -147,7 +148,7 @@ impl Reads {
         let ReadDone { pending, gated, basis } = done;
         let is_own = basis.is_some_and(|it| (it.term, it.ballot) == (now.term, now.ballot));
         self.out -= usize::from(is_own && self.out > 0);
-        (pending, (basis == Some(now)).then_some(gated))
+        (pending, gated.filter(|_| basis == Some(now)))
     }
 
     pub fn expire(&mut self, now: u64, out: &mut Output) {

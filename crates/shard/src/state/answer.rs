@@ -128,7 +128,12 @@ impl ShardState {
             }
         };
         match answering {
-            Ok(Answering::NotYet) => self.done(request, self.check_share(request).map(|()| None)),
+            Ok(Answering::NotYet) => match request.committee().zip(self.vetting_for(request)) {
+                Some((name, search)) => self
+                    .lookup(name, search, self.reveals(Some(name)))
+                    .expect("its committee was found"),
+                None => self.done(request, self.check_share(request).map(|()| None)),
+            },
             Ok(answering) => answering,
             Err(refusal) => self.done(request, Err(refusal.into())),
         }

@@ -10,6 +10,7 @@ use super::lists::HistoryPage;
 use super::proving::rival;
 use super::references::{Digest, Referenced};
 use super::retention::{Archived, Recall};
+use super::returners::Vetting;
 use super::streams::Unfinished;
 use super::{Gated, LogIndex, ProposalState, Slot};
 use bytes::Bytes;
@@ -166,6 +167,7 @@ pub(super) enum Search {
     Referenced(Referenced),
     History(HistoryPage),
     Stream(Unfinished),
+    Vetting(Vetting),
 }
 
 impl Lookup {
@@ -181,8 +183,8 @@ impl Lookup {
         !matches!(&self.search, Search::Stream(page) if !page.needs_archive())
     }
 
-    /// Finishes the answer to the request for which this was made.
-    pub fn run(self, request: &Request, archive: &impl ArchiveReader) -> Gated {
+    /// Finishes the answer to the request for which this was made. With none, prepare it again.
+    pub fn run(self, request: &Request, archive: &impl ArchiveReader) -> Option<Gated> {
         let mut links = ReadAhead::new(archive, self.committee);
         let mut reveals = self.reveals;
         let answer = match &self.search {
@@ -210,10 +212,7 @@ impl Lookup {
                 self.answer_proposal(request, id, otherwise, &mut links)
             }
             Search::Chain { from, limit, times, at_the_gate } => {
-                let link = |number| {
-                    let gated = at_the_gate.iter().find(|link| link.epoch().number() == number);
-                    gated.cloned().map_or_else(|| links.link(number), Ok)
-                };
+                let link = |number| links.link_or_gated(number, at_the_gate);
                 let chain = Chain::page(*from, *limit, *times, self.live.number(), link, |it| {
                     archive.receipt(it)
                 });
@@ -225,8 +224,9 @@ impl Lookup {
             Search::Referenced(search) => search.finish(&self, request, &mut links),
             Search::Stream(page) => page.finish(archive),
             Search::History(page) => page.finish(&self, &mut links),
+            Search::Vetting(vetting) => Err(vetting.advance(&self.live, &mut links).err()?),
         };
-        Gated { answer, reveals }
+        Some(Gated { answer, reveals })
     }
 
     pub(super) fn archived(
@@ -390,6 +390,16 @@ impl<'a, A: ArchiveReader> ReadAhead<'a, A> {
             self.first = number;
         }
         Ok(self.run.get((number - self.first) as usize).ok_or(Unknown::Busy)?.clone())
+    }
+
+    /// `at_the_gate` are those of its committee that the fleet may not have witnessed.
+    pub fn link_or_gated(
+        &mut self,
+        number: EpochNumber,
+        at_the_gate: &[Arc<Link>],
+    ) -> Result<Arc<Link>, Failure> {
+        let gated = at_the_gate.iter().find(|link| link.epoch().number() == number);
+        gated.cloned().map_or_else(|| self.link(number), Ok)
     }
 
     pub fn epoch(&mut self, number: EpochNumber) -> Result<Arc<Epoch>, Failure> {

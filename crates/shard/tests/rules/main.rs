@@ -9,6 +9,7 @@ mod proofs;
 mod public_bugs;
 mod reconciling;
 mod restores;
+mod returners;
 mod roster;
 mod shard;
 mod shares;

@@ -114,7 +114,7 @@ fn a_new_term_shows_itself_to_the_witnesses_before_it_says_too_late() {
     let entry = shard.draft([].into_iter()).encode();
     shard.state.apply(EntryId { term: 2, index: 100 }, &entry, None).unwrap();
     let reveals = match shard.state.answer(&open, &Prefixes::ALL, Clocks::at(shard.now)) {
-        Answering::Lookup(lookup) => lookup.run(&open, &shard.disk).reveals,
+        Answering::Lookup(lookup) => lookup.run(&open, &shard.disk).unwrap().reveals,
         _ => panic!("only the archive can tell that it never ran"),
     };
     assert!(reveals > shard.state.ledger().head().length);

@@ -1,0 +1,125 @@
+//! Keeps a key that has left from coming back, once the list of revoked keys is full.
+//!
+//! A full list stands for every key without a seat, so a seat would clear all that such a key had
+//! signed. Only the chain tells it from a new key. A leader therefore *vets* the keys that a proposal
+//! adds, by reading the chain, before it logs that proposal or an approval of it. It reads a stretch at
+//! a time, and keeps its place for a retry, so a long chain holds up nobody else and still ends.
+
+use super::lookup::{ReadAhead, Search};
+use super::{ArchiveReader, ShardState};
+use foldhash::{HashMap, HashSet};
+use quorate_crypto::{Hash, PublicKey};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{
+    Choice, Epoch, Failure, Link, MAX_REVOKED, Proposal, Refusal, Request, Subject,
+};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// A stretch ends once its links have named this many keys.
+const KEYS_PER_STRETCH: usize = 16_000;
+const LINKS_PER_STRETCH: u64 = 64;
+/// The latest are kept. Each proposer has its own, so no member can make another start again.
+const VETTINGS_PER_PROPOSER: usize = 4;
+
+/// The first epoch that has yet to be searched.
+type Place = Arc<AtomicU64>;
+
+/// Under one live epoch, whose hash stands for the whole chain.
+#[derive(Default)]
+pub(super) struct Vettings {
+    live: Option<Hash>,
+    /// Each with the hash of the epoch that is proposed.
+    by_proposer: HashMap<PublicKey, VecDeque<(Hash, Place)>>,
+}
+
+/// What is left of the search for one proposal's new keys.
+pub(super) struct Vetting {
+    next: Arc<Epoch>,
+    place: Place,
+    at_the_gate: Vec<Arc<Link>>,
+}
+
+impl Vettings {
+    fn place_of(&mut self, proposal: &Proposal) -> Place {
+        let (live, next) = (proposal.next.parent(), proposal.next.hash());
+        if self.live.replace(live) != Some(live) {
+            self.by_proposer = HashMap::default();
+        }
+        let own = self.by_proposer.entry(proposal.proposer).or_default();
+        if let Some((_, place)) = own.iter().find(|(hash, _)| *hash == next) {
+            return place.clone();
+        }
+        own.truncate(VETTINGS_PER_PROPOSER - 1);
+        own.push_front((next, Place::new(1.into())));
+        own[0].1.clone()
+    }
+}
+
+fn added<'a>(live: &'a Epoch, next: &'a Epoch) -> impl Iterator<Item = &'a PublicKey> {
+    let held = HashSet::from_iter(live.keys());
+    next.keys().filter(move |key| !held.contains(key))
+}
+
+impl ShardState {
+    /// The proposal that `request` brings nearer to executing.
+    fn furthered_by<'a>(&'a self, request: &'a Request) -> Option<&'a Proposal> {
+        match request {
+            Request::Propose(proposal) => Some(&proposal.body),
+            Request::Vote(it)
+                if (it.subject, it.choice) == (Subject::Proposal, Choice::Approve) =>
+            {
+                let proposal = self.proposal_of(it.committee, &it.id)?;
+                (proposal.outcome == Outcome::Open).then_some(&proposal.proposal.body)
+            }
+            _ => None,
+        }
+    }
+
+    /// For a request that the rules allow: the search that must come before it is logged, if any must.
+    pub(super) fn vetting_for(&self, request: &Request) -> Option<Search> {
+        let proposal = self.furthered_by(request)?;
+        let (next, name) = (&proposal.next, proposal.next.committee());
+        let slot = self.slot_of(name).ok()?;
+        let live = self.live_in(slot);
+        if live.config().revoked.len() < MAX_REVOKED || added(live, next).next().is_none() {
+            return None;
+        }
+        let place =
+            self.sightings.vettings.borrow_mut().entry(slot).or_default().place_of(proposal);
+        (place.load(Relaxed) < live.number()).then(|| {
+            let links = self.saved.ledger.links().filter(|it| it.epoch().committee() == name);
+            let at_the_gate = links.cloned().collect();
+            Search::Vetting(Vetting { next: next.clone(), place, at_the_gate })
+        })
+    }
+}
+
+impl Vetting {
+    /// Searches one stretch. Unless it fails, the request goes on: to the next stretch, or to the log.
+    pub fn advance(
+        &self,
+        live: &Epoch,
+        links: &mut ReadAhead<'_, impl ArchiveReader>,
+    ) -> Result<(), Failure> {
+        let added = HashSet::from_iter(added(live, &self.next));
+        let (first, mut keys) = (self.place.load(Relaxed), 0);
+        for number in first..live.number().min(first + LINKS_PER_STRETCH) {
+            let link = links.link_or_gated(number, &self.at_the_gate)?;
+            if let Some(key) = link.epoch().keys().find(|key| added.contains(key)) {
+                let name = self.next.name_of(key).expect("it adds that key");
+                Err(Refusal::invalid(format!(
+                    "the key of {name} has left, and counts as revoked since the list of those is \
+                     full; it can never have a seat again"
+                )))?;
+            }
+            self.place.fetch_max(number + 1, Relaxed);
+            keys += link.epoch().size();
+            if keys >= KEYS_PER_STRETCH {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

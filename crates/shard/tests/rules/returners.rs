@@ -1,0 +1,74 @@
+//! A full list of revoked keys stands for every key without a seat, so none of those gets one again.
+
+use crate::shard::*;
+use quorate_crypto::{Hash, SecretKey};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::*;
+use quorate_shard::state::Command;
+
+/// `r` left before the list was full, and `m` after it, with `routine` rotations before each.
+fn with_full_list(routine: usize) -> Shard {
+    let mut shard = Shard::new("ab", 2);
+    let stranger = |nth: usize| SecretKey::from_seed(Hash::of(&nth.to_le_bytes()).0).public_key();
+    shard.rotate(config("abr", 2));
+    shard.rotate(config("ab", 2));
+    shard.rotate(Config { revoked: (0..MAX_REVOKED).map(stranger).collect(), ..config("ab", 2) });
+    (0..routine).for_each(|_| shard.rotate(config("ab", 2)));
+    shard.rotate(config("abm", 2));
+    shard.rotate(config("ab", 2));
+    shard
+}
+
+fn is_for_returning(refusal: Refusal) -> bool {
+    refusal.to_string().contains("never have a seat again")
+}
+
+#[test]
+fn a_key_that_has_left_gets_no_seat_under_a_full_list_and_a_new_key_does() {
+    let mut shard = with_full_list(70);
+    for _ in 0..2 {
+        for members in ["abr", "abm", "abcm"] {
+            assert!(is_for_returning(shard.propose('a', config(members, 2)).unwrap_err()));
+        }
+        shard.restart();
+    }
+    shard.rotate(config("abc", 2));
+    shard.rotate(config("bc", 2));
+    assert!(is_for_returning(shard.propose('b', config("abc", 2)).unwrap_err()));
+}
+
+#[test]
+fn nor_does_it_return_as_a_guardian() {
+    let mut shard = with_full_list(0);
+    let guardians = vec![Guardian { name: "g".parse().unwrap(), key: key('m').public_key() }];
+    let recovery = Some(RecoveryQuorum { guardians, threshold: 1, delay_ms: 60_000 });
+    let safeguards = Some(Safeguards { rotation_delay_ms: 0, veto_threshold: 1, recovery });
+    let next = Config { safeguards, ..config("ab", 2) };
+    assert!(is_for_returning(shard.propose('a', next).unwrap_err()));
+}
+
+#[test]
+fn a_return_that_an_older_leader_logged_takes_no_approval() {
+    let mut shard = with_full_list(0);
+    let live = shard.live();
+    let (Request::Propose(proposal), item) = shard.proposing(&live, 'a', config("abm", 2)) else {
+        unreachable!()
+    };
+    shard.command(Command::Propose(proposal));
+    assert_eq!(shard.outcome(&item), Outcome::Open, "replay is as it was");
+    assert!(is_for_returning(shard.vote(&item, 'a', Choice::Approve).unwrap_err()));
+    assert_eq!(shard.vote(&item, 'a', Choice::Withdraw), Ok(Outcome::Withdrawn));
+}
+
+#[test]
+fn a_chain_that_cannot_be_read_stops_only_the_adding_of_keys() {
+    let mut shard = with_full_list(0);
+    let second = shard.disk.links.remove(&(shard.name, 2)).unwrap();
+    let live = shard.live();
+    let (request, _) = shard.proposing(&live, 'a', config("abr", 2));
+    let answer = (0..10).find_map(|_| shard.run_unchecked(&request));
+    assert_eq!(answer, Some(Err(Unknown::Busy.into())));
+    shard.rotate(config("a", 1));
+    shard.disk.links.insert((shard.name, 2), second);
+    shard.rotate(config("ac", 1));
+}
