@@ -40,5 +40,6 @@ also with 1,000 members and on low disks. It fails without the fix. `sizes::a_fi
 **Cost.** Hostile seats can still force the others to collect their approvals in a file, and to submit it twice. A guardians' recovery can do so only through the API.
 
 **What is left.** The removal is not taken as it is first sent. `shares::a_removal_is_taken_as_it_is_sent_though_a_minority_has_overdrawn_the_pool` keeps that claim, and is expected to fail.
+As it is first sent it has one signature, like each hostile proposal. To take it the leader must have room for every seat's, or drop one that it has acknowledged, which D forbids. The cure is a request that carries its approvals, which is a new feature.
 
 **What I dropped.** Counting the members who propose the same epoch needs no file, but a hostile seat can propose that epoch too, take the place, and withdraw. Freeing the place of a rejected proposal only starts a race.

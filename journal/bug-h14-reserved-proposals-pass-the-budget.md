@@ -19,5 +19,6 @@ up to 50 no longer has a place for each seat.
 `shares::one_key_in_many_committees_leaves_some_of_their_reserve_to_the_other_members` failed then.
 
 **What is left.** Three places for each committee come on top of the budget, for whoever holds a quorum's keys. Each holds up to [two proposals](bug-h21-a-withdrawn-proposal-keeps-its-place.md), each charged about three times what its committee is, and a new leader gives them anew.
-`shares::backed_proposals_stay_within_the_memory_however_often_the_leader_changes` is expected to fail. A mark in the stored proposal would carry a place across leaders, and was not tried.
+`shares::backed_proposals_stay_within_the_memory_however_often_the_leader_changes` is expected to fail. A mark in the stored proposal would carry a place across leaders. That needs a new format, and was not tried.
+A new leader cannot work it out from what is stored: a holder whose approvals were never sent again looks like a minority's proposal, and to count those would let a minority take the places.
 Without any such place, other committees could keep a removal out. Committees with no founder can together use up the reserve, as they can the other pools.

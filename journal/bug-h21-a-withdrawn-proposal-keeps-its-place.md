@@ -6,14 +6,16 @@
 
 **Cause.** A place was held for as long as its proposal was in memory, and one that has ended stays there while it could be sent again.
 
-**Fix.** Once the holder has ended, one proposal by another member may follow it.
+**Fix.** One proposal by another member may follow the holder.
 
 **Test.** `shares::a_member_who_takes_places_and_withdraws_keeps_out_no_removal` failed before. `shares::withdrawals_get_whoever_holds_all_the_keys_only_a_spare_place` bounds the memory. The tester's script passes.
 
 **Cost.** Whoever holds a quorum's keys can keep six proposals in a committee on top of the budget, where [it was three](bug-h14-reserved-proposals-pass-the-budget.md).
 
-**What is left.** Two members who each get a file signed can still hold the place, as can two honest files that both fail. `shares::two_members_who_take_places_and_withdraw_keep_out_no_removal` is expected to fail.
-Freeing the place at every ending would let a quorum fill the memory. The whole fix is to keep only the id of a proposal that has ended. That changes what a checkpoint stores, and was not tried.
+**What that missed.** At first only a holder that had ended gave way. The next tester got a file signed that replaced her own key, and never sent the new key's consent, so it stayed open until its deadline.
+An open holder now gives way too, within the same bound. `shares::a_member_whose_new_key_never_consents_keeps_out_no_removal` failed before, and that tester's script passes.
 
-The next tester needed only one member. She gets a file signed that replaces her own key, and never sends the new key's consent, so it stays open until its deadline.
-`shares::a_member_whose_new_key_never_consents_keeps_out_no_removal` is expected to fail. Letting an open holder give way too was not tried.
+**What is left.** Two members who each get a file signed can still hold the place, as can two honest files that both fail. `shares::two_members_who_take_places_and_withdraw_keep_out_no_removal` is expected to fail.
+
+No rule of admission cures that. With room for any fixed number of holders, that many members can fill it, and with no bound a quorum can fill the memory. A further place for a proposal that removes the holders' proposers only asks for a third member.
+The whole fix is to keep only the id of a proposal that has ended, and to let a quorum end one that is open. That changes what a checkpoint stores and what an entry does, and was not tried.

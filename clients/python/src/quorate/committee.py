@@ -183,7 +183,7 @@ class Committee:
     def check_added_keys(self, next: Epoch) -> None:
         """Raises `Invalid` if it seats a key that a full list of revoked keys stands for.
 
-        The service holds only the live epoch, so it cannot tell such a key from a new one.
+        The service refuses that too, but a node of release 0.5.0 does not.
         """
         if len(next.config.revoked) < MAX_REVOKED:
             return
