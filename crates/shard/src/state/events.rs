@@ -26,8 +26,7 @@ const LEAST_KEPT: usize = 1 << 12;
 /// A checkpoint keeps fewer if the epochs that they hold pass this part of the shard's memory, since
 /// nobody is charged for those. Until then the proposals hold the same epochs, and are charged.
 const PART_OF_MEMORY: u64 = 5;
-/// The bounds of that part. The least holds both sides of a rotation of 1,000 members, and the
-/// most applies between checkpoints too.
+/// The bounds of that part. The least holds both sides of a rotation of 1,000 members.
 const EPOCH_BYTES: (u64, u64) = (256 << 10, 8 << 20);
 
 #[derive(Default)]
@@ -192,7 +191,6 @@ impl ShardState {
         let entry = self.saved.ledger.marks.as_ref().map(|marks| marks.entry);
         ring.fresh = if entry.is_some() && entry == ring.last_entry { ring.fresh + 1 } else { 1 };
         (ring.last_entry, ring.memory_bytes) = (entry, self.room.witnessed_bytes);
-        ring.drop_epochs_past(EPOCH_BYTES.1);
         self.saved.events += 1;
     }
 

@@ -1,10 +1,11 @@
 //! The feed assumes no more of the archive's parts than the store promises, and inboxes miss no rotation.
 
 use crate::shard::{LIFE_MS, Shard, config, key};
+use quorate_crypto::{Hash, SecretKey};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, FeedQuery, Notices, Owed, Subscription};
 use quorate_protocol::{
-    Answer, Choice, Config, Id, Limits, Member, Prefixes, Reply, Request, Unknown,
+    Answer, Choice, Config, Id, Limits, Member, Prefixes, Proposal, Reply, Request, Unknown,
 };
 use quorate_shard::state::{Answering, Clocks, Command, Room};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -155,6 +156,28 @@ fn while_its_removal_waits_for_the_fleet_a_key_is_owed_the_epoch() {
     shard.rotate(config("a", 1));
     shard.state.set_stalled_at(Some(before));
     assert_eq!(join(&shard, 'b').0.standing, []);
+}
+
+#[test]
+fn a_rotation_whose_rivals_hold_many_megabytes_expires_no_cursor_that_is_a_few_events_behind() {
+    let stranger = |nth: u16| {
+        let key = SecretKey::from_seed(Hash::of(&nth.to_le_bytes()).0).public_key();
+        Member::voter(format!("s{nth}").parse().unwrap(), key)
+    };
+    let members = String::from_iter('a'..='z');
+    let (mut shard, mut large) = (Shard::new(&members, 14), config(&members, 14));
+    large.members.extend((0..974).map(stranger));
+    let large = Config::new(large.members, 501);
+    for by in members.repeat(3).chars() {
+        let (live, proposer) = (shard.live(), key(by));
+        let (next, terms) = (live.successor(large.clone()).unwrap().into(), shard.terms());
+        let rival = Proposal { next, proposer: proposer.public_key(), terms }.sign(proposer);
+        shard.run_unchecked(&Request::Propose(rival.into())).unwrap().unwrap();
+    }
+    let cursor = shard.state.cursor();
+    shard.rotate(config("a", 1));
+    shard.open('a').unwrap();
+    assert!(shard.state.events_after(cursor).is_ok(), "the rotation has expired the cursor");
 }
 
 #[test]
