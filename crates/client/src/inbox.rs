@@ -28,6 +28,7 @@ pub struct InboxStream {
     open: Option<Streaming<pb::NoticeBatch>>,
     heard: Arc<Notify>,
     connections: u64,
+    last_break: Option<String>,
 }
 
 impl Client {
@@ -49,6 +50,7 @@ impl Client {
             open: None,
             heard: Arc::default(),
             connections: 0,
+            last_break: None,
         }
     }
 }
@@ -63,6 +65,11 @@ impl InboxStream {
     /// How many times it has begun. Epochs that it told of before the last may be out of date.
     pub fn connections(&self) -> u64 {
         self.connections
+    }
+
+    /// Why the connection before this one ended.
+    pub fn last_break(&self) -> Option<&str> {
+        self.last_break.as_deref()
     }
 
     /// The next notices. At least once a second, a node that has none says so with an empty batch.
@@ -82,9 +89,11 @@ impl InboxStream {
                 },
                 () = silence => "the node is silent".into(),
             };
-            self.open = None;
             let reason =
                 why.downcast_ref::<Status>().map_or(why.to_string(), |it| it.message().into());
+            if self.open.take().is_some() {
+                self.last_break = Some(reason.clone());
+            }
             match why.downcast_ref::<Status>().map(Status::code) {
                 Some(Code::InvalidArgument) => return Err(Refusal::Invalid { reason }.into()),
                 // While a token is being changed, other nodes may take it.

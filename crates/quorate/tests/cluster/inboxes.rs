@@ -70,17 +70,22 @@ impl Network {
 
     /// The id of each decision, and `caught_up`.
     fn follow(&self, node: NodeId) -> impl Iterator<Item = String> + use<> {
-        self.follow_all(node).filter(|it| !it.starts_with("epoch"))
+        self.notices(node, PATIENCE).filter(|it| !it.starts_with("epoch"))
     }
 
-    /// With the epochs. Nothing is read until it is asked for.
+    /// With the epochs, and for long enough to outlast a stall and a healing.
     fn follow_all(&self, node: NodeId) -> impl Iterator<Item = String> + use<> {
+        self.notices(node, 3 * PATIENCE)
+    }
+
+    /// Nothing is read until it is asked for.
+    fn notices(&self, node: NodeId, patience: Duration) -> impl Iterator<Item = String> + use<> {
         let url = self.cluster.node(node).unwrap().http;
         let mut socket = TcpStream::connect(&url["http://".len()..]).unwrap();
         let call = format!("GET /v1/inbox?keys={}", key().public_key());
         write!(socket, "{call} HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
         // Signs of life come each second, so this bounds the test.
-        let mut beats = 0..3 * PATIENCE.as_secs();
+        let mut beats = 0..patience.as_secs();
         BufReader::new(socket).lines().map(Result::unwrap).filter_map(move |line| {
             assert!(line != ":" || beats.next().is_some(), "a notice is missing");
             let notice: Value = serde_json::from_str(line.strip_prefix("data: ")?).unwrap();
@@ -205,4 +210,64 @@ fn committees_take_turns_at_a_signers_policy() {
     signer.kill().and_then(|()| signer.wait()).unwrap();
     let place = asked().lines().position(|line| line.contains(&urgent)).unwrap();
     assert!(place < 100, "it came after {place} others");
+}
+
+#[test]
+fn a_signer_whose_streams_end_before_they_catch_up_says_so_and_is_not_healthy() {
+    let network = Network::of_one_replica();
+    let (dir, port) = (network.dir.path(), quorate_cluster::reserve_ports(1).unwrap()[0]);
+    let map = network.with_client(async |client| client.fleet().await.unwrap().network);
+    network.kill([map.shards[0].replicas[0]]);
+    quorate_keys::write_secret_key(dir.join("a.key"), &key(), None).unwrap();
+    let line = format!("signer -c cluster.toml -k a.key --listen 127.0.0.1:{port} -- echo approve");
+    let mut signer = Command::new(BINARY)
+        .args(line.split(' '))
+        .env("QUORATE_HOME", "home")
+        .current_dir(dir)
+        .stderr(std::fs::File::create(dir.join("said")).unwrap())
+        .spawn()
+        .unwrap();
+    let has_said = |what| std::fs::read_to_string(dir.join("said")).unwrap().contains(what);
+    let is_healthy = || {
+        let mut socket = TcpStream::connect(("127.0.0.1", port)).unwrap();
+        write!(socket, "GET /healthz HTTP/1.0\r\n\r\n").unwrap();
+        BufReader::new(socket).lines().next().unwrap().unwrap().contains("200")
+    };
+    let checked = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        until("it says why", || has_said("ended before it had caught up") && has_said(" shard"));
+        assert!(!is_healthy());
+        network.heal();
+        until("it says that this is over", || has_said("its inbox has caught up") && is_healthy());
+    }));
+    signer.kill().and_then(|()| signer.wait()).unwrap();
+    checked.unwrap();
+}
+
+#[test]
+fn the_largest_requests_and_pages_get_through_under_the_least_limits_that_a_node_accepts() {
+    let dir = tempfile::tempdir().unwrap();
+    let options = LocalOptions { nodes: 1, replicas: 1, shards: Some(1), ..<_>::default() };
+    let cluster = LocalCluster::found(BINARY.as_ref(), dir.path(), &options).unwrap();
+    let path = dir.path().join("nodes/0/node.toml");
+    let limits = "[limits]\nbody_bytes = 65536\nreply_bytes = 65536\nbuffer_bytes = 65536";
+    let sound = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(path, format!("{sound}\n{limits}\n")).unwrap();
+    let network = Network::of(cluster, dir);
+    network.heal();
+    let view = network.found_alone("pay");
+    let ids = network.open_many(&view, 10, MAX_PAYLOAD_BYTES);
+    network.with_client(async |client| {
+        for id in ids.iter().map(|id| id.parse().unwrap()) {
+            let vote = Vote::sign(Subject::Decision, &view.epoch, id, Choice::Approve, &key());
+            client.vote(vote).await.unwrap();
+        }
+    });
+    let page = network.get(0, "/v1/outcomes/0?proofs=true");
+    assert!(page.starts_with("HTTP/1.1 200") && page.len() > 1 << 20, "{page:.300}");
+    let genesis = view.epoch.genesis();
+    network.quorate(&format!(
+        "executor --committee pay --genesis {genesis} --state x.db --once -- dd of=paid oflag=append conv=notrunc"
+    ));
+    let paid = std::fs::read_to_string(network.dir.path().join("paid")).unwrap();
+    assert!(ids.iter().all(|id| paid.contains(id)));
 }

@@ -76,7 +76,16 @@ impl Mailbox {
     }
 
     pub fn bytes(&self) -> usize {
-        self.letter_bytes + LANE_BYTES * self.lanes.len()
+        self.letter_bytes + self.debt_bytes()
+    }
+
+    /// What it takes to know which committees it is behind in.
+    pub fn debt_bytes(&self) -> usize {
+        LANE_BYTES * self.lanes.len()
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.start == Start::Told
     }
 
     pub fn has_mail(&self) -> bool {
@@ -237,6 +246,12 @@ impl Mailbox {
                 self.start.count_lane();
             }
             self.lanes.remove(&committee);
+            // Only the lanes that it has are counted, so it must not keep the room for all that it had.
+            if self.lanes.capacity() > 4 * self.lanes.len().max(LANES_PER_QUERY) {
+                self.lanes.shrink_to_fit();
+                self.turns.shrink_to_fit();
+                self.arrears.values_mut().for_each(|it| it.owed.shrink_to_fit());
+            }
         }
     }
 }

@@ -13,6 +13,8 @@ use tokio::{sync::Notify, sync::Semaphore, time::Instant};
 
 /// A stream that has been sent nothing for this long gets an empty batch.
 const BEAT: Duration = Duration::from_secs(1);
+/// A stream stands still once it is this late for a batch, or its debts have not changed for so long.
+const PATIENCE: Duration = Duration::from_secs(4);
 /// What a stream asks of one shard at a time.
 const QUERY_BYTES: (usize, usize) = (16 << 10, 512 << 10);
 const QUERIES_PER_REQUEST: usize = 128;
@@ -79,6 +81,9 @@ pub(super) struct Mailboxes {
     last_id: StreamId,
     /// Counts notices, so that a stream which follows several of one's keys gets it once.
     last_post: u64,
+    /// The one stream whose debts do not count. Anyone can name a key in any number of committees,
+    /// and a new stream is behind in them all, so no limit on that could be met.
+    spared: Option<StreamId>,
     books: Books,
 }
 
@@ -108,6 +113,9 @@ struct Stream {
     waker: Option<Waker>,
     reader: Reader,
     beat_at: Instant,
+    /// Its debts at the last tick, and when they last differed.
+    noted_debts: usize,
+    moved_at: Instant,
     last_post: u64,
     /// Why it gets nothing more.
     ended: Option<&'static str>,
@@ -159,7 +167,7 @@ impl Stream {
     }
 
     fn end(&mut self, reason: &'static str, books: &mut Books) {
-        self.ended = Some(reason);
+        self.ended.get_or_insert(reason);
         self.change(books, |mailbox| *mailbox = Mailbox::new(Form::Protobuf, &[]));
     }
 }
@@ -175,6 +183,12 @@ impl Mailboxes {
 
     pub fn bytes(&self) -> usize {
         self.books.bytes
+    }
+
+    /// What counts against the credential's part.
+    pub fn counted_bytes(&self) -> usize {
+        let spared = self.spared.and_then(|id| self.by_id.get(&id));
+        self.books.bytes - spared.map_or(0, |it| it.mailbox.debt_bytes())
     }
 
     pub fn set_most_bytes(&mut self, bytes: usize) {
@@ -203,6 +217,8 @@ impl Mailboxes {
             waker: None,
             reader: Reader::Busy,
             beat_at: Instant::now(),
+            noted_debts: 0,
+            moved_at: Instant::now(),
             last_post: 0,
             ended: None,
         };
@@ -288,12 +304,13 @@ impl Mailboxes {
     }
 
     /// Brings them back within their memory, which loses no notice. A stream is ended only if the
-    /// mere names of the committees that owe it do not fit.
+    /// mere names of the committees that owe it do not fit, and it is not the one that is spared.
     pub fn shed(&mut self) {
-        let (books, streams) = (&mut self.books, &mut self.by_id);
-        if books.bytes <= books.most_bytes {
+        if self.books.bytes <= self.books.most_bytes {
             return;
         }
+        self.spared = self.choose_spared();
+        let (books, streams, spared) = (&mut self.books, &mut self.by_id, self.spared);
         let window = books.window;
         let is_hoarding =
             |it: &&mut Stream| it.reader == Reader::Busy && it.mailbox.letter_bytes() > window;
@@ -301,14 +318,30 @@ impl Mailboxes {
             stream.change(books, Mailbox::drop_letters);
             stream.reader = Reader::Stalled;
         }
-        let debts = |it: &Stream| it.mailbox.bytes() - it.mailbox.letter_bytes();
-        let mut all: usize = streams.values().map(debts).sum();
+        let debts = |id: &StreamId, it: &Stream| {
+            if Some(*id) == spared { 0 } else { it.mailbox.debt_bytes() }
+        };
+        let mut all: usize = streams.iter().map(|(id, it)| debts(id, it)).sum();
         while all > books.most_bytes
-            && let Some(most) = streams.values_mut().max_by_key(|it| debts(it))
+            && let Some((id, most)) = streams.iter_mut().max_by_key(|(id, it)| debts(id, it))
         {
-            all -= debts(most);
+            all -= debts(id, most);
             most.end("this credential's streams are behind in too many committees", books);
         }
+    }
+
+    /// One of the streams that need most of the memory. It keeps its turn until it has caught up or
+    /// stands still, so that such streams get there one after another.
+    fn choose_spared(&self) -> Option<StreamId> {
+        let now = Instant::now();
+        let ranks = self.by_id.iter().filter_map(|(id, it)| {
+            let has_turn = Some(*id) == self.spared && !it.mailbox.is_caught_up();
+            let (is_moving, debts) =
+                (now < it.beat_at.min(it.moved_at) + PATIENCE, it.mailbox.debt_bytes());
+            (has_turn || debts > self.books.most_bytes / 2)
+                .then_some((is_moving, has_turn, debts, *id))
+        });
+        ranks.max().map(|(.., id)| id)
     }
 
     /// With a shard, only the streams that follow it.
@@ -319,8 +352,13 @@ impl Mailboxes {
     }
 
     pub fn tick(&mut self, now: Instant) {
-        let quiet = self.by_id.values_mut().filter(|stream| stream.beat_at <= now);
-        self.books.wakers.extend(quiet.filter_map(|stream| stream.waker.take()));
+        for stream in self.by_id.values_mut() {
+            let debts = stream.mailbox.debt_bytes();
+            if std::mem::replace(&mut stream.noted_debts, debts) != debts {
+                stream.moved_at = now;
+            }
+            self.books.wakers.extend(stream.waker.take_if(|_| stream.beat_at <= now));
+        }
     }
 
     pub fn take_wakers(&mut self) -> Vec<Waker> {

@@ -269,8 +269,8 @@ impl Tenant {
             mailboxes.tick(now);
             mailboxes.set_most_bytes(self.most_bytes());
             mailboxes.shed();
-            let charged = std::mem::replace(charged_bytes, mailboxes.bytes());
-            self.account.change(Pool::Unread, charged, mailboxes.bytes());
+            let charged = std::mem::replace(charged_bytes, mailboxes.counted_bytes());
+            self.account.change(Pool::Unread, charged, *charged_bytes);
             // A client does better on another node.
             if is_stopping || subscribers.iter().all(Subscriber::is_idle_or_failing) {
                 mailboxes.end_all(None, "the node is stopping, or reaches no shard");

@@ -226,6 +226,7 @@ impl Daemon<'_> {
         let followed = self.args.committees.iter().map(|name| name.shard(shards)).collect();
         let inbox = self.session.client()?.follow_inbox(&[self.signer.public_key()]);
         let (mut inbox, monitor) = (inbox.on_shards(followed), &self.monitor);
+        let mut complaints = HashSet::new();
         loop {
             let notices = match inbox.next().await {
                 Err(
@@ -238,7 +239,13 @@ impl Daemon<'_> {
             };
             monitor.heard_ms.store(now_ms(), Relaxed);
             if monitor.connections.swap(inbox.connections(), Relaxed) != inbox.connections() {
-                monitor.is_caught_up.store(false, Relaxed);
+                // Each stream may bring a sign of life and then end, which is no failure of `next`.
+                if !monitor.is_caught_up.swap(false, Relaxed)
+                    && let Some(why) = inbox.last_break()
+                    && complaints.insert(why.to_string())
+                {
+                    terminal::note(format!("its inbox ended before it had caught up: {why}"));
+                }
                 self.live.take();
             }
             for notice in notices {
@@ -257,7 +264,12 @@ impl Daemon<'_> {
                             rotated.send(committee)?;
                         }
                     }
-                    Notice::CaughtUp {} => monitor.is_caught_up.store(true, Relaxed),
+                    Notice::CaughtUp {} => {
+                        monitor.is_caught_up.store(true, Relaxed);
+                        if !std::mem::take(&mut complaints).is_empty() {
+                            terminal::note("its inbox has caught up");
+                        }
+                    }
                     Notice::Unrecognized { committee: Some(committee) } => {
                         // It may have been an epoch, so each decision is read before the policy sees it.
                         self.live.borrow_mut().remove(&committee);
