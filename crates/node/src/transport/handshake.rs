@@ -474,4 +474,15 @@ mod tests {
         let (_, answered) = meet([0, 1], [SPOKEN.oldest, SPOKEN.newest]).await;
         assert!(answered.unwrap_err().contains("release 0.1.0"));
     }
+
+    /// Its frames and checkpoints differ, so a fleet of both would look healthy until it compared states.
+    #[tokio::test]
+    async fn a_node_of_release_0_4_0_is_refused_whichever_end_calls() {
+        let (old, own) = ([4, 4], [SPOKEN.oldest, SPOKEN.newest]);
+        for (calling, called) in [(old, own), (own, old)] {
+            let (dialled, answered) = meet(calling, called).await;
+            assert!(dialled.unwrap_err().contains("version 4"));
+            assert!(answered.unwrap_err().contains("version 4"));
+        }
+    }
 }
