@@ -35,7 +35,10 @@ impl Repairs {
             wants.map(|(_, want)| (self.errands.lack_of(leaver, &(group, want.clone())), want)),
         );
         let needs = wants.iter().map(|(lack, want)| need(want, *lack));
-        let most = needs.chain(host.disk.store.is_inspecting().then_some(Need::Kept)).max();
+        // A start forgets the damage that was found before it.
+        let may_want_more =
+            host.disk.store.is_inspecting() || host.disk.store.health().scrub_passes == 0;
+        let most = needs.chain(may_want_more.then_some(Need::Kept)).max();
         // Those that it has not answered come first.
         wants.sort();
         for (_, want) in wants.into_iter().take(MAX_ASKED) {

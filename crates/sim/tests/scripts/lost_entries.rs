@@ -7,7 +7,7 @@ use quorate_core::{LOG_DIR, give_up};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Selection};
 use quorate_protocol::*;
-use quorate_sim::Scenario;
+use quorate_sim::{Lane, Scenario};
 use quorate_store::{Disk, Options, Scrub, Store};
 use std::sync::Arc;
 
@@ -245,7 +245,10 @@ fn a_leader_that_loses_the_segment_of_an_entry_with_no_good_copy_serves_the_rest
 
 /// The shard leaves a node that is cut off. Then the approval is damaged on all of its replicas.
 fn with_a_leaver() -> (Script, NodeId, Item) {
-    let mut scenario = Scenario::calm(4, 3, 1);
+    leave(Scenario::calm(4, 3, 1))
+}
+
+fn leave(mut scenario: Scenario) -> (Script, NodeId, Item) {
     (scenario.tuning.checkpoint_ms, scenario.tuning.consensus.tail_bytes) = (1000, 0);
     let mut script = Script::new(scenario);
     let [item] = archived(&mut script);
@@ -276,6 +279,29 @@ fn a_replica_that_the_shard_has_left_lends_the_last_good_copy_before_it_is_dropp
     scrub(&mut script);
     assert_eq!(script.certify(leaver, &item), Ok(Outcome::Approved));
     assert!((0..4).all(|node| script.world.metrics(node).unwrap().health.damaged == 0));
+}
+
+/// A start forgets what was found, and their scrubbers take long to find it again.
+#[test]
+fn voters_that_have_restarted_keep_the_last_good_copy_until_they_have_read_their_own() {
+    let mut scenario = Scenario::calm(4, 3, 1);
+    // A start reads only the open segment.
+    scenario.tuning.segment_bytes = 4096;
+    let (mut script, leaver, item) = leave(scenario);
+    let voters = script.others(&[leaver]);
+    for _ in 0..30 {
+        script.approved(voters[0]);
+    }
+    script.restart(&voters);
+    for node in &voters {
+        script.world.machine(*node).slow_lanes_ms.insert(Lane::Background, 20_000);
+    }
+    script.world.cuts.clear();
+    script.world.sleep(15_000);
+    script.world.machines.iter_mut().for_each(|it| it.slow_lanes_ms.clear());
+    await_the_drop(&mut script, leaver);
+    scrub(&mut script);
+    assert_eq!(script.certify(leaver, &item), Ok(Outcome::Approved));
 }
 
 #[test]
