@@ -13,7 +13,7 @@ use quorate_crypto::SecretKey;
 use quorate_node::config::{Config, contacts_text, read_contacts, read_toml};
 use quorate_protocol::fleet::{Node, Order, RosterHistory, SignedOrder};
 use quorate_protocol::reply::{FleetView, NetworkView};
-use quorate_protocol::{Endorsement, Name, NodeId};
+use quorate_protocol::{Endorsement, Failure, Name, NodeId};
 use rustix::process::Signal;
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -120,15 +120,42 @@ impl LocalCluster {
         Ok(keys)
     }
 
-    /// Adds `count` nodes, and returns when the shards have spread over them.
+    /// Adds `count` nodes, and returns when the shards have spread over them. If they are refused, it deletes them.
     pub fn grow(&self, count: u32) -> Result<Vec<NodeId>> {
         self.fleet_keys()?;
         // Numbers are admitted in order, so a second growth must wait for the vote too.
         let _alone = lock(&self.dir)?;
         let joining = self.write_newcomers(count)?;
-        let ids = joining.iter().map(|node| node.id).collect();
-        self.admit(joining)?;
-        Ok(ids)
+        let ids = Vec::from_iter(joining.iter().map(|node| node.id));
+        let admitted = self.admit(joining);
+        // After any other failure the order may yet run.
+        let is_refusal =
+            |it: &anyhow::Error| matches!(it.downcast_ref(), Some(Failure::Refused(_)));
+        if admitted.as_ref().is_err_and(is_refusal) && self.has_admitted_none_of(&ids)? {
+            self.discard(&ids)?;
+        }
+        admitted.map(|()| ids)
+    }
+
+    /// The refusal may be of a read that followed the order.
+    fn has_admitted_none_of(&self, ids: &[NodeId]) -> Result<bool> {
+        let network = ask(&self.dir, PATIENCE, async |client| client.fleet().await)??.network;
+        Ok(ids.iter().all(|id| *id >= network.next_node))
+    }
+
+    /// Undoes [`Self::write_newcomers`]. Clients would trust their keys, and nodes wait for them after a power cut.
+    fn discard(&self, ids: &[NodeId]) -> Result<()> {
+        self.end(ids, Signal::KILL)?;
+        for id in ids {
+            self.nodes.write().expect("no holder panics").remove(id);
+            std::fs::remove_dir_all(self.process(*id).dir)?;
+        }
+        let path = self.dir.join(CLUSTER_FILE);
+        let mut clients = ClusterFile::load(&path)?;
+        clients.nodes.retain(|node| !ids.contains(&node.id));
+        files::write(&path, &clients.to_toml())?;
+        std::fs::remove_file(self.dir.join(JOINING))?;
+        self.drop_contacts(ids)
     }
 
     /// Writes the files of `count` new nodes, configured like the newest one.
@@ -180,6 +207,10 @@ impl LocalCluster {
             // Someone may have started it again meanwhile, and `down` would no longer find it.
             Process { dir }.signal(Signal::KILL)?;
         }
+        self.drop_contacts(ids)
+    }
+
+    fn drop_contacts(&self, ids: &[NodeId]) -> Result<()> {
         let mut contacts = read_contacts(&self.dir.join(CONTACTS))?;
         contacts.retain(|node| !ids.contains(&node.id));
         files::write(&self.dir.join(CONTACTS), &contacts_text(&contacts))

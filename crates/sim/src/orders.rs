@@ -105,18 +105,19 @@ impl Orders {
         added.into_iter().collect()
     }
 
-    /// Whether the order only adds nodes, and would be the first to give a zone half of some shard.
+    /// Whether the order only adds nodes, and would give a zone half of a shard of which none has half.
     fn crowds_a_zone(&self, world: &World, order: &Order) -> bool {
-        let is_crowded = |roster: &Roster| {
-            (0..world.scenario.shards).map(|shard| roster.planned(shard)).any(|planned| {
-                let beside =
-                    |id| planned.iter().filter(|it| node(**it).zone == node(id).zone).count();
-                planned.iter().any(|id| 2 * beside(*id) >= planned.len())
-            })
+        let is_crowded = |roster: &Roster, shard| {
+            let planned = roster.planned(shard);
+            let beside = |id| planned.iter().filter(|it| node(**it).zone == node(id).zone).count();
+            planned.iter().any(|id| 2 * beside(*id) >= planned.len())
+        };
+        let newly = |new: Roster| {
+            (0..world.scenario.shards)
+                .any(|it| is_crowded(&new, it) && !is_crowded(&self.roster, it))
         };
         matches!(order, Order::ChangeRoster { remove, .. } if remove.is_empty())
-            && !is_crowded(&self.roster)
-            && self.roster.apply(order).is_ok_and(|it| is_crowded(&it))
+            && self.roster.apply(order).is_ok_and(newly)
     }
 
     /// Of rival orders exactly one is done, and it says so every time.

@@ -73,7 +73,10 @@ fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<(), Failure> 
     };
     let were_serving = Vec::from_iter(old.nodes().iter().map(real));
     let comes_to_crowd = |domain| {
-        new.crowded(&serving, domain).filter(|_| old.crowded(&were_serving, domain).is_none())
+        let were = Vec::from_iter(old.all_crowded(&were_serving, domain).map(|(shard, ..)| shard));
+        // In a fleet that is crowded already, a new key must not have to wait for more machines.
+        let is_judged = were.is_empty() || new.next_id() > old.next_id();
+        new.all_crowded(&serving, domain).find(|(shard, ..)| is_judged && !were.contains(shard))
     };
     // A fleet that has lost a zone must be able to replace its nodes in the others, and to drop them.
     let is_at_leisure =

@@ -2,7 +2,7 @@
 
 use crate::harness::{BINARY, Network, fleet_file, run, until};
 use quorate_cluster::{Health, LocalCluster, reserve_ports};
-use quorate_protocol::fleet::{Node, Order, SignedOrder};
+use quorate_protocol::fleet::{Node, Order, Roster, SignedOrder};
 use quorate_protocol::{Endorsement, MAX_EXACT_NUMBER};
 use std::fs;
 use std::time::Duration;
@@ -108,6 +108,47 @@ fn a_fleet_that_outlives_any_zone_refuses_to_grow_so_unevenly_that_it_would_not(
     let order = Order::ChangeRoster { from_version: 0, put, remove: vec![] };
     let refusal = network.cluster.order(order).unwrap_err().to_string();
     assert!(refusal.contains(&format!("the zone {zone} would hold most")), "{refusal}");
+}
+
+#[test]
+fn a_shard_that_one_zone_has_most_of_does_not_let_a_growth_crowd_the_others() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = "cluster up --dir . --nodes 9 --replicas 3 --shards 6 --zones 3 --threads 1";
+    run(BINARY, &Vec::from_iter(up.split(' ')), dir.path());
+    let network = Network::of(LocalCluster::open(BINARY.as_ref(), dir.path()).unwrap(), dir);
+    network.heal();
+    network.cluster.remove(&[5, 8]).unwrap();
+    let removal = Order::ChangeRoster { from_version: 0, put: vec![], remove: vec![5, 8] };
+    let old = network.cluster.charter().roster().apply(&removal).unwrap();
+    let (zone, joining) = (&old.nodes()[0].zone, network.cluster.prepare(3).unwrap());
+    let put = Vec::from_iter(joining.iter().map(|it| Node { zone: zone.clone(), ..it.clone() }));
+    let order = Order::ChangeRoster { from_version: 1, put, remove: vec![] };
+    let crowded = |roster: &Roster| roster.all_crowded(roster.nodes(), Node::zone).count();
+    assert!((1..crowded(&old.apply(&order).unwrap())).contains(&crowded(&old)));
+    let refusal = network.cluster.order(order).unwrap_err().to_string();
+    assert!(refusal.contains("would hold most of shard"), "{refusal}");
+
+    // The smallest zone can still catch up.
+    let small = &old.node(2).unwrap().zone;
+    let put = Vec::from_iter(joining.iter().map(|it| Node { zone: small.clone(), ..it.clone() }));
+    network.cluster.order(Order::ChangeRoster { from_version: 1, put, remove: vec![] }).unwrap();
+}
+
+#[test]
+fn a_growth_that_is_refused_leaves_no_node_behind() {
+    let network = Network::up(3, 3);
+    network.quorate("key generate ann.key");
+    network.quorate("rotation propose fleet --remove operator --add ann.pub --approve --key fleet/operator.key --key ann.key --yes");
+    let path = |name| network.dir.path().join(name);
+    let read = |name| fs::read_to_string(path(name)).unwrap();
+    let before = read("cluster.toml");
+    network.cluster.grow(2).unwrap_err();
+    assert_eq!(read("cluster.toml"), before);
+    assert_eq!(read("contacts.json").matches("ed25519:").count(), 3);
+    assert_eq!((network.cluster.ids(), path("nodes/3").exists()), (vec![0, 1, 2], false));
+
+    fs::rename(path("ann.key"), path("fleet/operator.key")).unwrap();
+    assert_eq!(network.cluster.grow(1).unwrap(), [3]);
 }
 
 #[test]
