@@ -81,6 +81,11 @@ impl ShardState {
         !self.saved.lost_periods.is_empty()
     }
 
+    /// While proving is open, whether the lost fleet may have decided under this epoch. Anyone can submit a genesis again.
+    pub(super) fn may_be_lost_fleets(&self, live: &KeptEpoch) -> bool {
+        self.saved.lost_periods.iter().any(|it| live.number == 1 || it.may_have_ended(live))
+    }
+
     /// Call this before the restore ends what is open.
     pub(super) fn open_proving(&mut self, lost: Range<Millis>) {
         let saved = &mut self.saved;

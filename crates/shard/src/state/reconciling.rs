@@ -25,7 +25,12 @@ pub(super) struct Reconciling {
 impl ShardState {
     /// For a leader, of an open whose reference seems free.
     pub(super) fn check_not_lost(&self, open: &Open, slot: Slot) -> Result<(), Refusal> {
-        if open.reference.is_none() || !self.saved.reconciling.held.contains(&slot) {
+        // A fleet that a release before 0.4.0 restored is never on hold as a whole.
+        let awaits_word =
+            || !self.has_open_hold() && self.may_be_lost_fleets(self.committee(slot).live());
+        if open.reference.is_none()
+            || !(self.saved.reconciling.held.contains(&slot) || awaits_word())
+        {
             return Ok(());
         }
         let reason = "its shard has lost decisions, and one may have had this reference; check what was \
@@ -57,7 +62,7 @@ impl ShardState {
         let (saved, continuity) = (&self.saved, &self.saved.recovery.continuity);
         // Only version 4 lists a generation as spent, and its restores waited for the fleet committee.
         let was_restored = continuity.follows_restore() && !saved.has_v4_entry
-            || continuity.restored_generations().any(|it| !saved.spent_generations.contains(&it));
+            || continuity.restores().any(|(it, _)| !saved.spent_generations.contains(&it));
         let position = match saved.salvaged_at {
             None if !self.has_lost_some() => return,
             None if was_restored => u64::MAX,

@@ -106,10 +106,54 @@ fn a_restore_under_format_3_holds_references_from_the_upgrade_on() {
             shard.format = format;
             shard.lose_power();
         }
+        shard.command(Command::CloseProving);
         assert_eq!(is_held(&mut shard, "17"), must_hold, "{formats:?}");
         rotate(&mut shard);
         assert!(!is_held(&mut shard, "18"));
     }
+}
+
+/// It looks like a restore of format 4, but its fleet is not on hold.
+#[test]
+fn a_restore_of_format_3_that_format_4_started_holds_references_while_proving_is_open() {
+    let close: fn(&mut Shard) = |shard| shard.command(Command::CloseProving);
+    for give_word in [close, rotate] {
+        let mut shard = Shard::of_format(3, Limits::default(), config("a", 1));
+        rotate(&mut shard);
+        restore(&mut shard);
+        for format in [4, FORMAT] {
+            shard.format = format;
+            shard.lose_power();
+        }
+        assert!(is_held(&mut shard, "17"));
+        give_word(&mut shard);
+        shard.lose_power();
+        assert!(!is_held(&mut shard, "18"));
+    }
+}
+
+#[test]
+fn a_genesis_that_is_submitted_again_after_a_restore_of_format_3_has_its_references_held() {
+    let mut shard = Shard::of_format(3, Limits::default(), config("a", 1));
+    restore(&mut shard);
+    shard.format = FORMAT;
+    shard.lose_power();
+    shard.name = "later".parse().unwrap();
+    let genesis = Epoch::first(shard.charter.network(), shard.name, config("a", 1)).unwrap();
+    shard.run(Request::Found(Link::found(genesis, [key('a')]).into())).unwrap();
+    assert!(is_held(&mut shard, "17"));
+    rotate(&mut shard);
+    assert!(!is_held(&mut shard, "18"));
+}
+
+/// The fleet's own hold covers it, and the shard hears a moment late that this is over.
+#[test]
+fn a_restore_that_has_put_the_fleet_on_hold_holds_no_references() {
+    let mut shard = Shard::new("a", 1);
+    restore(&mut shard);
+    shard.lose_power();
+    shard.command(Command::Hold { closed_by_ms: None });
+    assert!(!is_held(&mut shard, "17"));
 }
 
 #[test]

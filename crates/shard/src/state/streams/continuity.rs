@@ -60,9 +60,10 @@ impl Continuity {
         self.found.is_some_and(|it| it.is_restored)
     }
 
-    /// The generations that a restore has ended.
-    pub fn restored_generations(&self) -> impl Iterator<Item = Generation> {
-        self.past.iter().filter(|(_, extent)| extent.is_restored).map(|(generation, _)| *generation)
+    /// The generations that a restore has ended, each with the time of the restored shard's first start.
+    pub fn restores(&self) -> impl Iterator<Item = (Generation, Millis)> {
+        let restored = self.past.iter().filter(|(_, extent)| extent.is_restored);
+        restored.map(|(generation, extent)| (*generation, extent.until_ms))
     }
 
     pub fn has_salvaged(&self) -> bool {
