@@ -161,7 +161,10 @@ impl Pins {
         let own = own.max_by_key(RosterHistory::version);
         let is_of_this_fleet = |it: &RosterHistory| {
             let (listed, givers) = (it.entries().map(|it| it.key), it.receipts.iter());
-            file.restore.is_none() && has_any(file, listed.chain(givers.map(|it| it.receipt.key)))
+            let (stand_ins, trusted) = (stand_ins_of(it), file.trust().nodes);
+            file.restore.is_none()
+                && has_any(file, listed.chain(givers.map(|it| it.receipt.key)))
+                && (stand_ins.is_empty() || stand_ins.iter().any(|key| trusted.contains(key)))
         };
         let goes_further = |it: &RosterHistory| {
             let follows = |own: &RosterHistory| it.hashes().starts_with(&own.hashes());
@@ -176,7 +179,8 @@ impl Pins {
         // A restored fleet's roster names lost nodes, until an order that is signed for that restore.
         let is_restored = file.restore.is_some()
             || history.orders.iter().any(|order| order.restore.is_some())
-            || history.nodes().iter().any(|node| file.retired_keys.contains(&node.key));
+            || history.nodes().iter().any(|node| file.retired_keys.contains(&node.key))
+            || !stand_ins_of(history).is_empty();
         let (shared, bytes) =
             ((!is_restored).then(|| self.shared_roster_path(file)), serde_json::to_vec(history)?);
         shared.into_iter().chain([own]).try_for_each(|path| files::write(&path, &bytes))
@@ -192,6 +196,15 @@ impl Pins {
     }
 }
 
+/// The nodes outside the roster on whose word alone it has changed. Only a restored fleet has any.
+fn stand_ins_of(history: &RosterHistory) -> Vec<PublicKey> {
+    let listed = Vec::from_iter(history.entries().map(|node| node.key));
+    if listed.last().is_none_or(|newest| history.vouches_for(newest)) {
+        return Vec::new();
+    }
+    history.receipts.iter().map(|it| it.receipt.key).filter(|key| !listed.contains(key)).collect()
+}
+
 fn has_any(file: &ClusterFile, mut keys: impl Iterator<Item = PublicKey>) -> bool {
     let own = BTreeSet::from_iter(file.nodes.iter().map(|node| node.key));
     keys.any(|key| own.contains(&key))
@@ -201,6 +214,7 @@ fn has_any(file: &ClusterFile, mut keys: impl Iterator<Item = PublicKey>) -> boo
 mod tests {
     use super::*;
     use quorate_crypto::{Algorithm, SecretKey};
+    use quorate_protocol::fleet::{Node, Order};
     use quorate_protocol::proof::Chain;
 
     #[test]
@@ -244,6 +258,49 @@ mod tests {
         other.nodes.truncate(1);
         let read = [&lost, &other, &restored].map(|file| pins.roster(file));
         assert_eq!(read, [Some(later.clone()), Some(later), Some(grown)]);
+    }
+
+    /// Its roster is like that of a founded fleet, but no founder has vouched for it.
+    #[test]
+    fn a_drill_whose_nodes_were_all_replaced_does_not_pass_for_the_fleet_that_it_came_from() {
+        let vectors: serde_json::Value =
+            serde_json::from_str(include_str!("../../../vectors/rosters.json")).unwrap();
+        let histories = vectors["cases"].as_array().unwrap().iter();
+        let mut histories =
+            histories.filter_map(|it| RosterHistory::deserialize(&it["history"]).ok());
+        let mut history = histories.find(|it| it.version() > 0 && !it.receipts.is_empty()).unwrap();
+        let new_key = || SecretKey::generate(Algorithm::Ed25519).public_key();
+        let (founders, stand_in) = (history.charter.nodes.clone(), new_key());
+        let put = Vec::from_iter(founders.iter().map(|it| Node { key: new_key(), ..it.clone() }));
+        let live = ClusterFile::new(&history.charter);
+        let mut drill = live.clone();
+        drill.add_nodes(&put);
+        drill.retire([stand_in]);
+        history.orders.truncate(1);
+        Arc::make_mut(&mut history.orders[0]).order =
+            Order::ChangeRoster { from_version: 0, put, remove: vec![] };
+        history.receipts.truncate(1);
+        (history.receipts[0].version, history.receipts[0].receipt.key) = (1, stand_in);
+
+        let home = tempfile::tempdir().unwrap();
+        let pins = Pins { folder: home.path().join("pins"), demanded: None };
+        pins.keep_roster(&drill, &history).unwrap();
+        assert_eq!([&live, &drill].map(|it| pins.roster(it)), [None, Some(history.clone())]);
+        assert!(!pins.shared_roster_path(&live).exists());
+
+        // As an earlier release kept it.
+        std::fs::remove_dir_all(&pins.folder).unwrap();
+        let share =
+            |it| files::write(&pins.shared_roster_path(&live), serde_json::to_vec(it).unwrap());
+        share(&history).unwrap();
+        assert_eq!([&live, &drill].map(|it| pins.roster(it)), [None, Some(history.clone())]);
+
+        // Such a release may also have merged a drill's receipt into the live fleet's own history.
+        let mut own = history.clone();
+        own.receipts.push(own.receipts[0]);
+        own.receipts[1].receipt.key = founders[0].key;
+        share(&own).unwrap();
+        assert_eq!(pins.roster(&live).as_ref(), Some(&own));
     }
 
     #[test]
