@@ -8,7 +8,7 @@ use crate::desk::{BINARY, Desk, ONE_NODE, treasury};
 use crate::restores::{fleet_file, lose_and_restore, signed_for, with_a_vote_added};
 use quorate_client::ClusterFile;
 use quorate_cluster::LocalCluster;
-use quorate_protocol::fleet::Order;
+use quorate_protocol::fleet::{Order, RosterHistory};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Name, NodeId};
 use serde_json::Value;
@@ -31,11 +31,38 @@ fn manifest(desk: &Desk, backup: &str) -> Value {
     serde_json::from_str(&desk.read(&format!("{backup}/backup.json"))).unwrap()
 }
 
-/// Starts the restored nodes but one, whose disk is lost before it ever ran.
-fn start_without(desk: &Desk, lost: NodeId) {
+/// Starts the restored nodes but some, whose disks are lost before they ever ran.
+fn start_without(desk: &Desk, lost: &[NodeId]) {
     let cluster = LocalCluster::open(BINARY.as_ref(), &desk.path("restored")).unwrap();
-    desk.ok(&format!("rm -r restored/nodes/{lost}/data"));
-    cluster.ids().into_iter().filter(|id| *id != lost).for_each(|id| cluster.start(id).unwrap());
+    for id in cluster.ids() {
+        match lost.contains(&id) {
+            true => drop(desk.ok(&format!("rm -r restored/nodes/{id}/data"))),
+            false => cluster.start(id).unwrap(),
+        }
+    }
+}
+
+/// Every node of a backup, in groups that can be lost together: a minority, with no shard in common.
+/// That takes fewer restores than one for each node, and asks more.
+fn bearable_losses(desk: &Desk, backup: &str) -> Vec<Vec<NodeId>> {
+    let history: RosterHistory =
+        serde_json::from_value(manifest(desk, backup)["roster"].take()).unwrap();
+    let orders = history.orders.iter();
+    let roster = orders.fold(history.charter.roster(), |it, next| it.apply(&next.order).unwrap());
+    let mut groups: Vec<Vec<NodeId>> = Vec::new();
+    for id in roster.nodes().iter().map(|node| node.id) {
+        let shards = (0..history.charter.shards).map(|shard| roster.planned(shard));
+        let beside = Vec::from_iter(shards.filter(|it| it.contains(&id)).flatten());
+        let fits = |group: &&mut Vec<NodeId>| {
+            2 * (group.len() + 1) < roster.nodes().len()
+                && group.iter().all(|it| !beside.contains(&it))
+        };
+        match groups.iter_mut().find(fits) {
+            Some(group) => group.push(id),
+            None => groups.push(vec![id]),
+        }
+    }
+    groups
 }
 
 /// Backs up again and again from when `change` begins, until a backup has that many nodes.
@@ -52,7 +79,7 @@ fn back_up_during(desk: &Desk, change: &str, backup: &str, nodes: usize) {
 }
 
 #[test]
-fn backups_of_a_fleet_in_motion_restore_whole_and_outlast_the_node_that_they_came_from() {
+fn backups_of_a_fleet_in_motion_restore_whole_and_outlast_the_loss_of_any_node() {
     const SHARDS: u32 = 4;
     let options = format!("--nodes 5 --replicas 3 --shards {SHARDS} --threads 1");
     let desk = Desk::with_cluster(&options, &["alice", "bob"]);
@@ -91,21 +118,27 @@ fn backups_of_a_fleet_in_motion_restore_whole_and_outlast_the_node_that_they_cam
     desk.cluster().down().unwrap();
 
     for stage in 0..changes.len() {
-        let (backup, _stopper) = (format!("backup-{stage}"), Stopper(&desk, "restored"));
-        desk.ok(&format!("quorate fleet backup --verify {backup} && rm -rf restored elsewhere"));
-        desk.ok(&format!("quorate cluster restore --from {backup} --dir restored --chain *.chain"));
-        let source = manifest(&desk, &backup)["logs"][0]["node"].as_u64().unwrap();
-        start_without(&desk, source as NodeId);
-        insist(&desk, &format!("{UNPINNED} fleet write-off {source} {OPERATOR}"));
-        Runtime::new().unwrap().block_on(async {
-            let client = connect(&desk, "restored");
-            for &(name, id) in &approved[..names.len() * (stage + 1)] {
-                let outcome = client.certificate(name, id).await.map(|it| it.outcome);
-                assert_eq!(outcome, Ok(Outcome::Approved), "{name} in {backup}");
-                let epoch = client.committee(name).await.unwrap().epoch;
-                assert_eq!(epoch.number(), 2, "{name} in {backup}");
-            }
-        });
+        let backup = format!("backup-{stage}");
+        desk.ok(&format!("quorate fleet backup --verify {backup}"));
+        for lost in bearable_losses(&desk, &backup) {
+            let _stopper = Stopper(&desk, "restored");
+            desk.ok("rm -rf restored elsewhere");
+            desk.ok(&format!(
+                "quorate cluster restore --from {backup} --dir restored --chain *.chain"
+            ));
+            start_without(&desk, &lost);
+            let lost = Vec::from_iter(lost.iter().map(NodeId::to_string)).join(",");
+            insist(&desk, &format!("{UNPINNED} fleet write-off {lost} {OPERATOR}"));
+            Runtime::new().unwrap().block_on(async {
+                let client = connect(&desk, "restored");
+                for &(name, id) in &approved[..names.len() * (stage + 1)] {
+                    let outcome = client.certificate(name, id).await.map(|it| it.outcome);
+                    assert_eq!(outcome, Ok(Outcome::Approved), "{name} in {backup} without {lost}");
+                    let epoch = client.committee(name).await.unwrap().epoch;
+                    assert_eq!(epoch.number(), 2, "{name} in {backup} without {lost}");
+                }
+            });
+        }
     }
 }
 
@@ -139,7 +172,7 @@ fn a_restored_fleet_takes_its_first_order_from_the_fleet_committee_of_its_chain(
     hand_the_fleet_to_dana(&desk);
     desk.ok("quorate committee history fleet --out fleet.json && quorate cluster down --dir net");
     desk.ok("quorate cluster restore --from backup --dir restored --chain fleet.json");
-    start_without(&desk, 2);
+    start_without(&desk, &[2]);
 
     let epoch = || {
         let fleet = async { connect(&desk, "restored").fleet().await.unwrap() };
