@@ -77,6 +77,7 @@ impl Crossing {
         assert_eq!(script.outcome(asked, &self.takeover.0), Ok(Outcome::Interrupted));
         assert_eq!(script.given(asked, &lost), Err(Refusal::Interrupted));
         assert_eq!(script.latest(asked, "lost"), Err(Refusal::Interrupted));
+        script.order(asked, Order::CloseProving {}).unwrap();
         self.takeover = begin_takeover(script);
         let page = self.page(self.read.1);
         assert_eq!((page.gap, page.endings.len()), (Some(GapCause::Loss), 0));
