@@ -6,6 +6,7 @@
 //! that log has it. To the nodes, that is a power cut. An entry behind the cut says that it was not.
 
 use super::Group;
+use super::closing::Closing;
 use super::log::{self, Log};
 use crate::fleet::readiness;
 use crate::host::Host;
@@ -207,7 +208,10 @@ impl BackedUp {
         lost: Range<Millis>,
     ) -> Result<(), Stop> {
         if self.replay.reached().0.lacks_hold_of_version_4() {
-            self.command(store, Command::Hold { closed_by_ms: self.closed_by_ms })?;
+            let log = Log { store, group: Group::from_id(self.extent.cut.group()) };
+            let closed_by_ms =
+                Closing::default().by_ms(&log, self.replay.reached().0, self.closed_by_ms);
+            self.command(store, Command::Hold { closed_by_ms })?;
         }
         self.command(store, Command::Restored { taken_ms: lost.start, until_ms: lost.end })?;
         let (state, summary) = self.replay.reached();

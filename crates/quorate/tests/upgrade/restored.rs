@@ -18,6 +18,11 @@ fn unpack(version: u32) -> Desk {
     desk
 }
 
+/// The command that closed proving had returned by then. Version 4's order had its deadline later.
+fn closed_ms(desk: &Desk, version: u32) -> Millis {
+    time(desk, "closed") - if version == 4 { 4000 } else { 1000 }
+}
+
 fn time(desk: &Desk, of: &str) -> Millis {
     desk.read(&format!("{of}.ms")).trim().parse().unwrap()
 }
@@ -64,16 +69,17 @@ fn check_node(desk: Desk) {
 
 #[test]
 fn the_time_of_its_hold_becomes_a_gap_and_the_time_since_does_not() {
-    VERSIONS.map(unpack).into_iter().for_each(check_gap);
+    VERSIONS.into_iter().for_each(check_gap);
 }
 
-fn check_gap(desk: Desk) {
+fn check_gap(version: u32) {
+    let desk = unpack(version);
     let mut node = Node::start_at(&desk, time(&desk, "stopped") + DAY_MS);
     for _ in 0..2 {
         let history = Request::History { committee: name("treasury"), after: None, limit: 1 };
         let Reply::Items(page) = node.ask(history) else { panic!() };
         let losses = Vec::from_iter(page.gaps.iter().filter(|it| it.cause == GapCause::Loss));
-        let (on_hold, closed) = (time(&desk, "on-hold"), time(&desk, "closed"));
+        let (on_hold, closed) = (time(&desk, "on-hold"), closed_ms(&desk, version));
         assert!(losses.iter().any(|it| (it.from_ms..it.until_ms).contains(&on_hold)), "{losses:?}");
         assert!(losses.iter().all(|it| it.until_ms < closed), "{losses:?}");
         node = node.restart(&desk);
@@ -82,20 +88,21 @@ fn check_gap(desk: Desk) {
 
 #[test]
 fn its_backup_its_home_and_its_executors_state_keep_their_meaning() {
-    VERSIONS.map(unpack).into_iter().for_each(check_files);
+    VERSIONS.into_iter().for_each(check_files);
 }
 
-fn check_files(desk: Desk) {
+fn check_files(version: u32) {
+    let desk = unpack(version);
     desk.exits(0, "quorate fleet backup --verify backup", "is whole");
     desk.exits(0, "quorate verify -c cluster.toml audit.jsonl", "verified treasury: 2 epochs");
     let quorate = restore(&desk);
 
-    let show_at = |when| {
-        let at = format!("$(date -u -d @{:.3} +%FT%T.%3NZ)", time(&desk, when) as f64 / 1000.0);
+    let show_at = |ms: Millis| {
+        let at = format!("$(date -u -d @{:.3} +%FT%T.%3NZ)", ms as f64 / 1000.0);
         format!("{quorate} committee show treasury --at {at}")
     };
-    desk.exits(6, &show_at("on-hold"), "may have lost");
-    desk.ok(&show_at("closed"));
+    desk.exits(6, &show_at(time(&desk, "on-hold")), "may have lost");
+    desk.ok(&show_at(closed_ms(&desk, version) + 500));
 
     let id = |payment: &str| desk.read(&format!("{payment}.id")).trim().to_owned();
     let pay = format!(

@@ -66,6 +66,10 @@ impl Continuity {
         restored.map(|(generation, extent)| (*generation, extent.until_ms))
     }
 
+    pub fn term_of_last_backup(&self) -> Option<u64> {
+        self.past.iter().rfind(|(_, extent)| extent.is_restored).map(|(_, extent)| extent.term)
+    }
+
     pub fn has_salvaged(&self) -> bool {
         !self.holes.is_empty()
     }
