@@ -7,7 +7,7 @@
 **Cause.** A plan keeps its cells, and makes a new one of the newcomers. What puts that right looked only at machines.
 
 **Fix.** It looks at zones too, if no zone need then hold over twice its share. Without that bound, the first node of a third zone would be given every shard.
-Past it, the node where an order enters refuses a growth that would crowd a zone, if none was crowded before. It refuses no removal, and nothing while a node of the roster is written off,
+Past it, the node where an order enters refuses a growth that would crowd a zone, [shard by shard](bug-a11-a-crowded-shard-lifts-the-guard.md). It refuses no removal, and nothing while a node of the roster is written off,
 so that a fleet which has lost a zone can mend itself in the others.
 
 **Tests.** `roster::no_growth_gives_one_zone_most_of_a_shard_where_the_others_can_bear_it`, `roster::the_first_node_of_a_third_zone_is_not_given_every_shard`, and

@@ -6,15 +6,18 @@
 
 **Cause.** That commit noted no [hold](bug-r2-gap-ends-before-the-old-fleet.md). The first new leader began one and ended it at once, by its own clock.
 
-**Fix.** Such a hold ends at the deadline of the order that closed proving, since it was given no later.
+**Fix.** Such a hold ends at the time of the entry that closed proving. The leader, or a restore, finds it in the old log: by halving up to the backup's last term, and then forward through the hold,
+in which a fleet logs next to nothing (`core/shard/closing.rs`). The time goes into the command that 0.5.0 already had, so no format changes.
 
 | Option | Verdict |
 |---|---|
 | Note the time as the old entry is replayed | Checkpoints of that commit lack it, and replicas would differ |
-| The time of that entry, or of the first open after it | Only the old log has them, which a retention deletes. A leader would have to search all of it before it served. We did not try that |
 | No gap if proving was closed | The time in which the old fleet may have run would stay "complete" |
-| **The order's deadline** | Chosen |
+| The deadline of the order that closed proving | Release 0.5.0 took it, and so called up to six hours lost. We wrongly thought that the whole log would have to be searched |
+| **The time of that entry** | Chosen. The deadline stands in if that part of the log is damaged or past the retention |
 
-**Test.** `formats::restored::the_time_of_its_hold_becomes_a_gap_and_the_time_since_does_not` fails without it.
+**Tests.** `formats::restored::the_time_of_its_hold_becomes_a_gap_and_the_time_since_does_not` and `its_backup_its_home_and_its_executors_state_keep_their_meaning` now ask about the time between the closing
+and the deadline. Both failed before. The tester's script now holds, unchanged.
 
-**Cost.** The gap lasts for the order's `--life` after the closing: six hours by default. The tester's script asks about the first seconds, so it passes only with a short `--life`.
+**Cost.** One blocking read of the log at the upgrade, of at most 64 MiB. A fleet that 0.5.0 has already upgraded keeps its longer gap: that is in its log, and readers rely on gaps never shrinking.
+It says that the fleet cannot know, so no answer in it is wrong.

@@ -12,4 +12,4 @@
 
 **Cost.** That of F4.
 
-**Left.** If that commit itself restored twice, the first hold stays unnoted: its order is gone.
+If that commit itself restored twice, see [F6](bug-f6-two-restores-by-0-4-0.md).

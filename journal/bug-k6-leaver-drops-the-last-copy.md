@@ -22,4 +22,4 @@ No test reaches the second row. The tester's script failed before the fix, and p
 
 **Not taken.** Counting leavers among the holders. One that is behind, or has a log that the shard lost, would keep a rewrite from passing a dead entry, and a refill from ever calling a history lost.
 
-**Left.** A voter answers by the damage that it has found since its start. Damage that most voters have not yet read is like damage just after the drop: no copy is left. Reading the whole log first would only narrow that window.
+Damage that the voters had found before a restart was [K7](bug-k7-a-restart-forgets-the-damage.md).

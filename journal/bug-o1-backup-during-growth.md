@@ -13,8 +13,8 @@ and gives each of those nodes the log. It fails if a copy lacks history that its
 So a backup no longer needs most of a shard's voters in the roster, and that check is gone.
 
 **Tests.** `a_shard_that_named_a_removed_node_is_restored_onto_as_many_nodes_as_it_has_replicas` failed before: with two disks of five lost, no shard served.
-`backups_of_a_fleet_in_motion_restore_whole_and_outlast_the_node_that_they_came_from` makes backups through a change of leader, growth, removals and healing,
-restores them on 5, 6, 7, 8 and 11 nodes, and loses the node that each was copied from. Where a cut falls in a move is left to chance there, and it passed once on the code before this fix, which had the earlier change.
+`backups_of_a_fleet_in_motion_restore_whole_and_outlast_the_loss_of_any_node` makes backups through a change of leader, growth, removals and healing,
+restores them on 5, 6, 7, 8 and 11 nodes, and loses each node in turn, before its first start. Nodes that share no shard go together, which takes fewer restores and asks more. Where a cut falls in a move is left to chance there, and it passed once on the code before this fix, which had the earlier change.
 The simulator's `a_shard_that_was_backed_up_from_a_learner_is_restored_whole` fixes the moment. No test reaches the new check of the copy.
 
 **Cost.** Two more entries in each restored log. A shard that was healed away from its plan is put back on it.

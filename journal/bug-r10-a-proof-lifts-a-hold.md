@@ -13,4 +13,4 @@ The tester's script now passes.
 
 **Cost.** Each committee of such a fleet must rotate after the upgrade before it uses a new reference, unless the retention has passed the restore.
 
-**Left.** A committee that the backup lacked, and whose genesis is simply submitted again after the upgrade, looks new and is not held.
+A genesis that is simply submitted again was [R11](bug-r11-an-old-restore-frees-references.md).

@@ -23,4 +23,4 @@ Among the shard's rules, `reconciling::a_salvage_under_format_3_holds_references
 so the upgrade holds every committee that has not rotated since the shard's last new generation, also if the salvage was under 0.2.0, which had no references.
 
 **Fleets that 0.3.0 restored** never waited for the fleet committee's word, so the upgrade holds the references of all their committees, [proved ones too](bug-r10-a-proof-lifts-a-hold.md). A restore under format 4 did wait, and shows by
-its last generation being listed as spent. One that 0.3.0 wrote and commit 1b36d3dd first started looks the same, and gets no hold. `a_restore_under_format_3_holds_references_from_the_upgrade_on` fails without it.
+its last generation being listed as spent. One that 0.3.0 wrote and commit 1b36d3dd first started looks the same, which was [R11](bug-r11-an-old-restore-frees-references.md). `a_restore_under_format_3_holds_references_from_the_upgrade_on` fails without it.

@@ -14,4 +14,13 @@ through one cluster file no longer reached a command that used the founding one.
 
 **Test.** `pins::tests::a_fleet_that_was_restored_without_an_id_is_not_judged_by_the_lost_ones_roster` has the case. The tester's script failed before, and passes.
 
-**Cost.** One more small file. A drill of 0.3.0 whose every node has been replaced still passes for the founded fleet, on a machine that has kept nothing else.
+**Cost.** One more small file.
+
+## A drill whose every node was replaced
+
+Its roster then names no retired key, so its history still went to the shared file. Earlier releases put it there too, where it passed for the founded fleet's on a machine that had kept nothing else.
+
+**Fix.** The receipts tell. A founder vouches for a founded fleet's first order. A drill's has the receipt of a stand-in, which its roster never lists. A history that only such nodes vouch for
+is not shared, and a shared one counts only for a cluster file that trusts one of them. An unlisted receipt alone is not enough, since an earlier release may have merged a drill's into the live fleet's history.
+
+**Test.** `pins::tests::a_drill_whose_nodes_were_all_replaced_does_not_pass_for_the_fleet_that_it_came_from` failed before. On real processes, a look at such a drill of 0.3.0 wrote the shared file with 0.5.0, and now does not.

@@ -36,3 +36,8 @@ The ledger's digest hashes a record's stored bytes, so reordering a field of an 
 The program that made the first fleet was a file that no build compiled, so it went stale. It is now the example `fleet_fixture`,
 and made `v2-fleet` with the same story plus safeguards, the new orders and the feed. The same tests run on both fleets. Retention now counts time
 that a shard has run, so a clock that jumps by days cannot trim it: the fleet orders a retention of 20 s, and then one of 16 days.
+
+## Version 5
+
+`v5-fleet` is the same story, told by release 0.5.0. `v5-restored` has what only a restore stores: a hold in a checkpoint, orders that name the restore, and an executor that has paid and was rewound.
+No fixture holds a lost history.

@@ -25,17 +25,22 @@ pub(super) struct Reconciling {
 impl ShardState {
     /// For a leader, of an open whose reference seems free.
     pub(super) fn check_not_lost(&self, open: &Open, slot: Slot) -> Result<(), Refusal> {
-        // A fleet that a release before 0.4.0 restored is never on hold as a whole.
-        let awaits_word =
-            || !self.has_open_hold() && self.may_be_lost_fleets(self.committee(slot).live());
-        if open.reference.is_none()
-            || !(self.saved.reconciling.held.contains(&slot) || awaits_word())
-        {
+        if open.reference.is_none() || !self.holds_references_of(slot) {
             return Ok(());
         }
         let reason = "its shard has lost decisions, and one may have had this reference; check what was \
             paid, and then rotate the committee, as `quorate rotation propose --drill` does";
         Err(Refusal::OnHold { reason: reason.into() })
+    }
+
+    /// A fleet that a release before 0.4.0 restored is never on hold as a whole. And a committee that its
+    /// backup lacked looks new, once anyone has submitted its genesis again.
+    fn holds_references_of(&self, slot: Slot) -> bool {
+        let (Reconciling { held, holds_proved, .. }, live) =
+            (&self.saved.reconciling, self.committee(slot).live());
+        held.contains(&slot)
+            || !self.has_open_hold() && self.may_be_lost_fleets(live)
+            || *holds_proved && live.number == 1 && self.has_lost_some()
     }
 
     /// Holds the references of each committee whose live epoch is in the ledger up to `position`.

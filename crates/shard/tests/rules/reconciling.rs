@@ -134,16 +134,24 @@ fn a_restore_of_format_3_that_format_4_started_holds_references_while_proving_is
 
 #[test]
 fn a_genesis_that_is_submitted_again_after_a_restore_of_format_3_has_its_references_held() {
-    let mut shard = Shard::of_format(3, Limits::default(), config("a", 1));
-    restore(&mut shard);
-    shard.format = FORMAT;
-    shard.lose_power();
-    shard.name = "later".parse().unwrap();
-    let genesis = Epoch::first(shard.charter.network(), shard.name, config("a", 1)).unwrap();
-    shard.run(Request::Found(Link::found(genesis, [key('a')]).into())).unwrap();
-    assert!(is_held(&mut shard, "17"));
-    rotate(&mut shard);
-    assert!(!is_held(&mut shard, "18"));
+    // The format of its first start, and whether that closed proving.
+    for (format, is_closed) in [(3, false), (3, true), (4, false)] {
+        let mut shard = Shard::of_format(3, Limits::default(), config("a", 1));
+        restore(&mut shard);
+        shard.format = format;
+        shard.lose_power();
+        if is_closed {
+            shard.command(Command::CloseProving);
+        }
+        shard.format = FORMAT;
+        shard.lose_power();
+        shard.name = "later".parse().unwrap();
+        let genesis = Epoch::first(shard.charter.network(), shard.name, config("a", 1)).unwrap();
+        shard.run(Request::Found(Link::found(genesis, [key('a')]).into())).unwrap();
+        assert!(is_held(&mut shard, "17"));
+        rotate(&mut shard);
+        assert!(!is_held(&mut shard, "18"));
+    }
 }
 
 /// The fleet's own hold covers it, and the shard hears a moment late that this is over.
