@@ -204,7 +204,6 @@ fn write_offs_at_once_void_an_end_that_only_an_absent_replica_holds() {
 
 /// The node that takes the order dies as soon as it has told the others.
 #[test]
-#[should_panic(expected = "open bug L2: ")]
 fn a_write_off_whose_taker_dies_voids_an_end_that_only_an_absent_replica_holds() {
     let (mut it, leader, dead) = Move::ended_by_the_absent(1);
     it.script.world.cuts.clear();
@@ -222,8 +221,31 @@ fn a_write_off_whose_taker_dies_voids_an_end_that_only_an_absent_replica_holds()
     it.script.world.sleep(10_000);
     it.script.start(&[leader]);
     it.script.world.sleep(5000);
-    assert!(!it.is_called_lost(), "open bug L2: it is lost beside its intact old replicas");
+    assert!(!it.is_called_lost(), "it is lost beside its intact old replicas");
     it.assert_has_kept_all(&dead);
+}
+
+/// The new voters are only cut off, and have a leader that has not heard of the order. It is one of
+/// them, or the old leader, which has yet to end the move.
+#[test]
+fn voters_that_are_written_off_while_they_run_cannot_end_their_move() {
+    for (seed, has_ended) in (0..8).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let mut it = Move::begin(17, 3, &[0, 1, 2], seed);
+        let (gone, old) = (it.new[seed as usize % 2..][..2].to_vec(), it.old.clone());
+        if has_ended {
+            it.await_end();
+        }
+        it.script.world.isolate(&[&it.new[..], &old].concat());
+        it.script.world.drop_frames();
+        it.script.world.sleep(5000);
+        assert!(it.script.replicas(it.bystander).contains(&old[1]), "it has not ended for them");
+        it.script.order(it.bystander, Order::WriteOff { nodes: gone.clone() }).unwrap();
+        it.script.world.sleep(3000);
+        it.script.world.cuts.clear();
+        it.script.world.sleep(10_000);
+        assert!(!it.is_called_lost(), "seed {seed}, ended: {has_ended}");
+        it.assert_has_kept_all(&gone);
+    }
 }
 
 /// The old voters went on without the leader that logged the joint step, and approved. Then they died.

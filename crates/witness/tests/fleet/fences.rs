@@ -54,7 +54,8 @@ fn an_end_that_the_fence_missed_leaves_its_last_holder() {
     let end = end(&mut world);
     write_off(&mut world);
     assert_eq!(held(&world)[..2], [end, joint]);
-    let next = Ballot { tiebreak: ballot.tiebreak + 1, ..ballot };
+    let next = Ballot { tiebreak: ballot.tiebreak | u64::from(u32::MAX), ..ballot };
+    assert_eq!(ballot.tiebreak as u32, 0, "a sweep leaves those bits clear");
     assert_eq!(world.witness(FENCER).witnessed_ballot(0), next, "no sweep can come between");
 
     world.stop(0);
@@ -130,4 +131,82 @@ fn a_fence_from_a_node_that_lags_leaves_a_living_shard_its_ballot() {
     write_off(&mut world);
     assert!(!world.witness(FENCER).is_fencing());
     assert!((0..7).all(|node| world.witness(node).witnessed_ballot(0) == ballot));
+}
+
+/// Says whether the sweep wins its ballot.
+fn sweep(world: &mut World, node: u32, under: Record) -> bool {
+    let (now, Record::Placement(placement)) = (world.now, under) else { unreachable!() };
+    world.events.clear();
+    world.call(node).sweep(now, 0, placement, 0);
+    world.run(1_000);
+    has_swept(world)
+}
+
+fn has_swept(world: &World) -> bool {
+    world.events.iter().any(|(_, it)| matches!(it, Event::Swept { .. }))
+}
+
+/// The new voters elected one of their own, which died with its promises.
+#[test]
+fn a_fence_gets_past_the_promise_to_a_leader_of_the_lost_voters() {
+    for under in [step(1, &[0, 7, 8], &[0, 1, 2]), step(2, &[0, 7, 8], &[])] {
+        let (mut world, joint) = joint();
+        world.isolate([0]);
+        end(&mut world);
+        world.lose_records(0, u64::MAX);
+        assert!(sweep(&mut world, 7, under));
+        write_off(&mut world);
+        world.stop(0);
+        world.heal();
+        world.start(0);
+        world.run(10_000);
+        assert_eq!(held(&world), [joint; 7]);
+    }
+}
+
+/// That leader lives, and could make a forgetful witness sure.
+#[test]
+fn no_fence_outbids_a_leader_that_goes_back() {
+    let (mut world, _) = joint();
+    world.lose_records(0, u64::MAX);
+    [7, 8].into_iter().for_each(|node| world.stop(node));
+    let (now, round) = (world.now, world.witness(1).witnessed_ballot(0).round);
+    world.call(1).add_order(now, order());
+    assert!(sweep(&mut world, 1, step(1, &[0, 7, 8], &[0, 1, 2])));
+    world.run(20_000);
+    assert!((0..7).all(|node| world.witness(node).witnessed_ballot(0).round == round));
+}
+
+/// A deposed leader's higher bid has reached only its own witness.
+#[test]
+fn no_fence_follows_a_stray_promise_past_a_leader_that_goes_back() {
+    let (mut world, _) = joint();
+    world.lose_records(0, u64::MAX);
+    [7, 8].into_iter().for_each(|node| world.stop(node));
+    world.isolate([2]);
+    // Each try raises its round.
+    (0..3).for_each(|_| assert!(!sweep(&mut world, 2, step(2, &[0, 7, 8], &[]))));
+    world.call(2).stop_leading(0);
+    let (now, round) = (world.now, world.witness(1).witnessed_ballot(0).round);
+    world.call(1).add_order(now, order());
+    assert!(sweep(&mut world, 1, step(1, &[0, 7, 8], &[0, 1, 2])));
+    world.heal();
+    world.run(20_000);
+    assert!((0..7).all(|node| world.witness(node).witnessed_ballot(0).round == round));
+}
+
+/// The order is untrue, and the leader that it deposes has not heard of it.
+#[test]
+fn no_sweep_under_the_lost_voters_outbids_a_fence() {
+    for under in [step(1, &[0, 7, 8], &[0, 1, 2]), step(2, &[0, 7, 8], &[])] {
+        let (mut world, _) = joint();
+        world.isolate([2]);
+        write_off(&mut world);
+        assert!(!sweep(&mut world, 2, under));
+        world.heal();
+        world.run(20_000);
+        let news = world.events.iter().position(|it| matches!(it, (2, Event::OrdersChanged)));
+        world.events.truncate(news.expect("it hears of the order"));
+        assert!(!has_swept(&world));
+    }
 }
