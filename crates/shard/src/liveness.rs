@@ -67,6 +67,8 @@ pub(crate) struct Liveness {
     /// When the frame before that came.
     pub heard_before: u64,
     sent_at: u32,
+    /// When this node sent the last frame that the peer has echoed.
+    pub reached_at: Option<u64>,
     /// Its frames may be old, until one answers what this node has sent at this time or later.
     doubted_at: Option<u64>,
     /// The last two. One alone may have been held up by a pause, or be an echo of another start.
@@ -91,6 +93,7 @@ impl Liveness {
         if let Some((sent_at, held_ms)) = postmark.echo {
             let age_ms = u64::from((now as u32).wrapping_sub(sent_at));
             self.doubted_at.take_if(|at| *at + age_ms <= now);
+            self.reached_at = now.checked_sub(age_ms);
             let echo = sent_at.wrapping_add(held_ms);
             // Both clocks are cut to milliseconds, so an echo can be a little in the future.
             let round_trip = ((now as u32).wrapping_sub(echo) as i32).max(0) as u32;

@@ -9,6 +9,7 @@
 //!
 //! A voter that never hears the winner would stay unsure, and be of no use when another replica fails.
 //! Its polls keep coming round, so the leader hands the shard to the replica that brings them.
+//! An heir that loses stops the shard for a second. So one with too few links brings none, and tells its peers.
 
 use crate::host::Host;
 use crate::rewind::GREET_EVERY_MS;
@@ -24,7 +25,8 @@ const PATIENCE_MS: u64 = 3000;
 /// The least time between two handovers for a voter's sake. One that fails holds up every write.
 /// So it doubles for as long as they are still called for.
 const HANDOVER_REST_MS: u64 = 5000;
-const LONGEST_REST_MS: u64 = 10 * 60_000;
+/// It also holds back a handover that would help by now.
+const LONGEST_REST_MS: u64 = 20_000;
 
 /// The replicas here that have no leader.
 #[derive(Default)]
@@ -35,6 +37,8 @@ pub(crate) struct Detours {
     turn: usize,
     /// When the replicas here that have lately made way for a relay may do so again, and after what rest.
     rests: BTreeMap<Group, (u64, u64)>,
+    /// Since when some follower here has had too few links to win.
+    would_lose_since: Option<u64>,
 }
 
 struct Ways {
@@ -43,9 +47,34 @@ struct Ways {
     is_sure: bool,
 }
 
+/// Whether it is linked with a quorum, if the `unsure` one does not count.
+fn could_win(host: &Host, shard: &Replica, unsure: Option<NodeId>) -> bool {
+    let votes =
+        |id| id == host.id() || Some(id) != unsure && host.peers.is_linked(host.clock(), id);
+    shard.raft().membership().is_none_or(|it| it.is_quorum(votes))
+}
+
+/// Whether passing on this copy could only make its receiver hand the shard to a replica that loses.
+pub(super) fn is_in_vain(
+    host: &Host,
+    shard: &Replica,
+    origin: NodeId,
+    to: NodeId,
+    copy: &Message,
+) -> bool {
+    matches!(copy.body, Body::Poll { sure: false, .. })
+        && shard.raft().leader() == Some(to)
+        && !could_win(host, shard, Some(origin))
+}
+
 impl Detours {
-    pub fn tick(&mut self, host: &Host, shards: &Shards) {
+    pub fn tick(&mut self, host: &mut Host, shards: &Shards) {
         let (now, before) = (host.clock(), std::mem::take(&mut self.since));
+        let follows = |it: &Replica| it.raft().leader().is_some() && !it.leads();
+        let would_lose = shards.values().any(|it| follows(it) && !could_win(host, it, None));
+        self.would_lose_since = would_lose.then(|| self.would_lose_since.unwrap_or(now));
+        // New members have yet to greet each other.
+        host.would_lose = self.would_lose_since.is_some_and(|at| now >= at + GREET_EVERY_MS);
         self.ways.clear();
         self.rests.retain(|_, (until, rest_ms)| now < *until + *rest_ms);
         self.turn = self.turn.wrapping_add(1);

@@ -10,6 +10,18 @@ impl Script {
         self.world.cuts.extend(others.iter().flat_map(|id| [(*id, node), (node, *id)]));
     }
 
+    /// How often the shard comes to have no leader in so many seconds.
+    fn stalls_in(&mut self, seconds: u32) -> usize {
+        let leads = |it: &Self, id| it.world.metrics(id).is_some_and(|it| it.leading > 0);
+        let is_led = |it: &Self| it.world.ids().any(|id| leads(it, id));
+        let stalls = (0..10 * seconds).filter(|_| {
+            let was_led = is_led(self);
+            self.world.sleep(100);
+            was_led && !is_led(self)
+        });
+        stalls.count()
+    }
+
     /// The one replica that has been elected, whether or not it serves.
     pub fn winner(&self) -> NodeId {
         let leads = |id: &NodeId| self.world.metrics(*id).is_some_and(|it| it.leading > 0);
@@ -234,24 +246,52 @@ fn a_gate_gets_past_deaf_nodes_that_the_leader_still_hears() {
     assert_eq!(script.winner(), leader);
 }
 
-/// The replica that brings the unsure one's polls reaches too few others to win.
+/// The replica that brings the unsure one's polls reaches too few others to win, until a link is mended.
 #[test]
-fn handovers_that_do_not_help_a_cut_voter_become_rare() {
-    let mut script = Script::new(Scenario::calm(5, 5, 1));
-    let [a, b, c, d, e] = script.replicas(0)[..] else { unreachable!() };
-    script.cut_power(&[d]);
-    script.world.cuts.extend([(a, b), (b, a), (c, e), (e, c)]);
-    script.approved(a);
-    script.cut_power(&[b]);
-    script.start(&[b]);
-    script.world.sleep(100_000);
-    let is_led =
-        |it: &Script| [a, b, c, e].iter().any(|id| it.world.metrics(*id).unwrap().leading == 1);
-    let mut stalls = 0;
-    for _ in 0..1000 {
-        let was_led = is_led(&script);
-        script.world.sleep(100);
-        stalls += u32::from(was_led && !is_led(&script));
+fn a_shard_is_handed_over_for_a_cut_voter_only_when_that_helps() {
+    for ways in [0..2, 0..1, 1..2] {
+        let mut script = Script::new(Scenario::calm(5, 5, 1));
+        let [a, b, c, d, e] = script.replicas(0)[..] else { unreachable!() };
+        script.cut_power(&[d]);
+        script.cut_between(a, &[b]);
+        script.world.cuts.extend(&[(c, e), (e, c)][ways.clone()]);
+        script.approved(a);
+        script.restart(&[b]);
+        assert_eq!(script.stalls_in(200), 0, "cut in the ways {ways:?}");
+        script.world.cuts.retain(|(from, to)| [*from, *to].contains(&a));
+        script.world.sleep(8000);
+        script.cut_power(&[e]);
+        script.approved(c);
     }
+}
+
+#[test]
+fn a_shard_is_not_handed_back_to_a_preferred_leader_that_reaches_no_majority() {
+    for ways in [0..2, 0..1, 1..2] {
+        let mut script = Script::new(Scenario::calm(5, 5, 1));
+        let [a, b, c, d, e] = script.replicas(0)[..] else { unreachable!() };
+        script.approved(a);
+        script.cut_power(&[d, e]);
+        script.world.cuts.extend(&[(a, b), (b, a)][ways.clone()]);
+        script.world.sleep(8000);
+        assert_eq!((script.stalls_in(100), script.winner()), (0, c), "cut in the ways {ways:?}");
+        script.world.cuts.clear();
+        script.world.sleep(8000);
+        assert_eq!(script.winner(), a);
+    }
+}
+
+/// It reaches a majority, but one of those has a disk that hangs.
+#[test]
+fn handovers_to_a_preferred_leader_that_loses_become_rare() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let [a, b, _, d, e] = script.replicas(0)[..] else { unreachable!() };
+    script.approved(a);
+    script.cut_power(&[d]);
+    script.cut_between(a, &[e]);
+    script.world.machine(b).slow_lanes_ms.insert(Lane::Log, 1_000_000);
+    script.restart(&[b]);
+    script.world.sleep(100_000);
+    let stalls = script.stalls_in(100);
     assert!(stalls <= 2, "it lost its leader {stalls} times in 100 s");
 }
