@@ -47,4 +47,4 @@ It is an ordinary handover, so no rule of consensus changed. Undoing the detour 
 **Cost.** One more handover, and at most one in 5 s from each node if it does not help. If C dies between the election and B's catching up, the shard still waits for C, as after any election by all that a voter has not heard the end of.
 
 **A handover that does not help.** The next tester found a relay that reaches too few replicas to win. The healthy leader then stopped for a second every five, for as long as the links were broken.
-The rest now doubles, up to ten minutes. `cuts::handovers_that_do_not_help_a_cut_voter_become_rare` failed before. Each such handover still costs that second.
+A rest that doubled up to ten minutes then held back the handover that would have helped. [N9](bug-n9-handover-to-a-loser.md) has the fix of both.

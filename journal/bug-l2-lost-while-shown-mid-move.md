@@ -1,4 +1,4 @@
-# L2: A move could end unseen, and its shard was then lost with no warning (partly open)
+# L2: A move could end unseen, and its shard was then lost with no warning
 
 **Found by** a tester of this release's fixes, a model that did not write them. It is what was left of [K5](bug-k5-new-voters-die-mid-move.md).
 
@@ -79,11 +79,32 @@ So it raises no fence that the same order, given again, would not. Two fences ma
 
 **Test.** `write_offs_at_once_void_an_end_that_only_an_absent_replica_holds` failed before. The tester's script on real processes now holds 9 times of 9, and in 4 of those the orders were taken within 50 ms.
 
-**Open.** The fence lives only in the memory of the nodes that took the orders. If they die before it stands, the write-off has spread without it, and the returning replica still makes the shard `LOST`.
-`a_write_off_whose_taker_dies_voids_an_end_that_only_an_absent_replica_holds` shows that, and is expected to fail. Giving the order again raises the fence. Orders that are given at once are also confirmed before their fence stands.
+## The node that takes the write-off dies
 
-Other nodes could raise it when they learn of the write-off. That was not tried: one that learns late may find the ballot of a leader that is already going back, and the fence's argument needs a ballot with no leader.
-By reading, an order that is given just as the shard goes back can find such a ballot too. Harm would also take a witness that loses its disk during that fence. No test has shown it.
+**How it showed.** The fence lived only in the memory of the nodes that took the orders. If they died before it stood, the write-off had spread without it, and the returning replica made the shard `LOST`.
 
-**An untrue write-off.** The next tester paused the new voters, wrote two off and woke them. They had elected a leader, whose sweep outranks the fence, and the shard was `LOST` with no disk gone, 6 times of 6. No fork was seen.
-That is past the bounds, since nodes that are written off count as lost disks. A witness that knows the write-offs could refuse such an end; that was not tried.
+**Fix.** Every sure witness looks for broken moves, soon after it learns of a write-off and then now and again, and raises the fence if it knows of none that stands. That replaces the takers' memory of what they had found.
+
+| Doubt | Answer |
+|---|---|
+| Each node would fence the last one's fence | A fence sets the low 32 bits of the tiebreak, and a sweep leaves them clear. So all fences after one ballot are the same |
+| A node that learns late may find the ballot of a leader that is going back | That leader's first stamp already names the old voters. Until then it holds only promises, and its bid claims the old voters. A witness that has promised such a bid answers no fence |
+| A fence gave up at any higher promise, even one to a leader of the lost voters | It now follows a promise, if all above the accepted ballot went to bids that claimed those voters |
+| A large fleet would send a wave from every node | The looks are spread over half a second for each node, a fence is given up after 10 s, and one that stands is announced |
+| A node that was down lags, and its promise would outbid a living leader | Only sure witnesses look by themselves |
+
+**A mistake on the way.** The first version followed the last promise alone. A deposed leader's stray bid could then lift a fence above a leader that had won a lower ballot and was going back.
+
+**Tests.** `a_write_off_whose_taker_dies_voids_an_end_that_only_an_absent_replica_holds` and `a_fence_gets_past_the_promise_to_a_leader_of_the_lost_voters` failed before.
+`no_fence_follows_a_stray_promise_past_a_leader_that_goes_back` has the mistake. On 15 real processes, with the taker killed 100 ms after it took the order, 0.5.0 lost the shard in its one run, and the fix kept it in 2 of 2.
+
+**Cost.** No format changed. A sweep's tiebreak has 32 random bits where it had 64. See also [L3](bug-l3-an-untrue-write-off-overrides-the-fence.md).
+
+## What no fix can reach
+
+In both cases the end counts, so the shard has lost most of its voters, which is past D's bounds.
+
+| Case | Why the end must count |
+|---|---|
+| The holder returns before a fence stands. Orders that are given at once can be confirmed a few round trips before that | A moment earlier it would have returned before the order, and the end might have been witnessed and followed by approvals |
+| No sure majority is left. In a fleet of 7, two are written off, the holder is away, and one witness restarts | Those four are a majority. They may have witnessed the end and a rotation, and the restarted one may be on an old disk. Three lost disks are a minority, so P1 holds, and the holder has the last copy |

@@ -202,8 +202,9 @@ fn no_sweep_under_the_lost_voters_outbids_a_fence() {
         let (mut world, _) = joint();
         world.isolate([2]);
         write_off(&mut world);
-        assert!(!sweep(&mut world, 2, under));
         world.heal();
+        assert!(world.witness(2).written_off().is_empty());
+        sweep(&mut world, 2, under);
         world.run(20_000);
         let news = world.events.iter().position(|it| matches!(it, (2, Event::OrdersChanged)));
         world.events.truncate(news.expect("it hears of the order"));
