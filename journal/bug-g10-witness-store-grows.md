@@ -15,4 +15,12 @@ this bug loses nothing and gives no wrong answer. Twins make each mark cost more
 A fix would add a record that stands for a run of witnessed marks and carries its last digest. A prefix that ends inside such a run could then be neither proved nor refuted, so a shard that comes back from that time would have to count as lost.
 The store would also have to drop entries from the middle of a log. Rarer marks would only slow the growth, and delay each withdrawal.
 
+**Smaller fixes,** also by reading. None is both small and safe.
+
+| Option | Why not |
+|---|---|
+| Leave out the mark under a retention | The mark is what shows that a withdrawal was lost. Until the retention has passed, a rollback could approve a withdrawn decision |
+| Let a later mark overwrite the last | A witnessed prefix would change, and a witness reads that as a contradiction and stops |
+| Store a run of marks as one entry, and compute their digests | The entry for position N is the store's entry N, in reads, repairs, truncation and backups. It needs a new data format, and a new disk would still fetch and hash every mark |
+
 **Test.** `a_witness_keeps_nothing_of_decisions_that_are_past_the_retention` is expected to fail.

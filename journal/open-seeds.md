@@ -74,6 +74,11 @@ Of 100,000 more at `ea2da43`, three fail:
 | 42700326 | An inbox was never told of an item, beside rot and a wipe. Not traced, and it may be a wrong answer |
 | 43802919 | A follower's damage is never repaired, in a fleet that has lost disks. Not traced |
 
+Both of the last two pass at `0a2ef924`. That shows little: seeds shift, and `ea2da43` is no longer in the history, so their schedules cannot be replayed.
+
+Of 5,000 at `0a2ef924` with the fixes of L2, L3 and N9, one fails, as it does without them. In 82002086 a restored fleet loses 5% of its frames and delays 20%. A sweep needs everyone, and nine tries in a row miss the node that started last.
+The tenth hears it, and then starts again because that start is news, so the shard serves nothing for over 10 s. Why each try missed that node was not traced.
+
 Of 19,000 from 7006000, at two commits near `d36b6602`, none fails.
 
 The rest come from reading.
