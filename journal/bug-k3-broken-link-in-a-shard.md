@@ -15,7 +15,7 @@ The shard served nothing until the link was mended. Nothing was lost, and no ans
 | The receiver might take the link for whole | A duplicate is no sign of life |
 | A replica that few can hear might win ordinary elections that it cannot use | See below |
 
-**What stays.** Entries take no detour, so the winner must reach most voters directly.
+**What stays.** Entries take no detour, so the winner must reach most voters directly. That, and the wait for C below, cost only time, and the promises list both.
 
 **Test.** `cuts::a_shard_comes_back_from_a_power_cut_with_a_link_of_its_best_log_broken` failed before. It now also cuts each way alone, and in a shard of three.
 No test shows that the receiver's check is needed: the relay has nearly always refused that start already.
