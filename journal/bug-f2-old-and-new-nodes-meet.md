@@ -8,7 +8,7 @@
 
 **Fix.** The protocol has version 5.
 
-**Test.** `a_node_of_release_0_4_0_is_refused_whichever_end_calls` fails if version 4 is spoken again. No test notices a frame that changes under one version. In the tester's script the first new node and its peers
+**Test.** `a_node_of_an_earlier_release_is_refused_whichever_end_calls` fails if version 4 is spoken again. No test notices a frame that changes under one version. In the tester's script the first new node and its peers
 now refuse each other, name both versions, and stay up. The script then waits for that node, so we stopped it there.
 
 **Cost.** The upgrade takes an outage.

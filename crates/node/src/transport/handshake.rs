@@ -475,14 +475,15 @@ mod tests {
         assert!(answered.unwrap_err().contains("release 0.1.0"));
     }
 
-    /// Its frames and checkpoints differ, so a fleet of both would look healthy until it compared states.
+    /// A mixed fleet would look healthy. But 0.4.0 has other checkpoints, and 0.5.0 sweeps a broken move otherwise.
     #[tokio::test]
-    async fn a_node_of_release_0_4_0_is_refused_whichever_end_calls() {
-        let (old, own) = ([4, 4], [SPOKEN.oldest, SPOKEN.newest]);
-        for (calling, called) in [(old, own), (own, old)] {
+    async fn a_node_of_an_earlier_release_is_refused_whichever_end_calls() {
+        let own = [SPOKEN.oldest, SPOKEN.newest];
+        for (old, is_calling) in [(4, true), (4, false), (5, true), (5, false)] {
+            let (calling, called) = if is_calling { ([old; 2], own) } else { (own, [old; 2]) };
             let (dialled, answered) = meet(calling, called).await;
-            assert!(dialled.unwrap_err().contains("version 4"));
-            assert!(answered.unwrap_err().contains("version 4"));
+            assert!(dialled.unwrap_err().contains(&format!("version {old}")));
+            assert!(answered.unwrap_err().contains(&format!("version {old}")));
         }
     }
 }
