@@ -15,4 +15,4 @@
 **Left.** The check and the vote are two requests, so a revocation can still begin between them. That is the [thaw that was approved first](thaws.md#what-is-left).
 
 **What that missed.** The next tester submitted a thaw beside a revocation that the freeze had made stale. The service refused that, so the history never showed it, and the thief was paid.
-`submit` now compares its own items before it sends any. `revoking::a_thaw_is_refused_beside_a_revocation_that_the_freeze_has_made_stale` failed before. The cost is that such a revocation must be submitted alone.
+`submit` now compares its own items before it sends any. `revoking::a_thaw_is_refused_beside_a_revocation_that_the_freeze_has_made_stale` failed before. [P22](bug-p22-a-stale-accusation-beside-a-thaw.md) has what that missed in turn.

@@ -8,4 +8,4 @@
 
 **Fix.** They are made again after it. The tester's script still failed while the [second check](bug-p18-a-thaw-is-checked-too-early.md) read the whole history too, so that reads only what is new.
 
-**Test.** None in the suite, since the history takes minutes to make. The tester's script now passes.
+**Test.** `executor::rates::a_thaws_life_begins_after_its_check` slows the check by a rate, and fails without the fix. The tester's script now passes.

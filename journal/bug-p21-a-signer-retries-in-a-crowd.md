@@ -8,6 +8,7 @@
 
 **Fix.** They go again one at a time, and the one whose turn it is waits for room in the client's line. The tester's script now gives 245.
 
-**Test.** None in the suite. The tester's script has three nodes. A test on one node counted about as many refusals without the fix as with it, and no test may assert a speed.
+**Test.** `executor::rates::each_approval_that_a_rate_has_refused_goes_again_alone` lets 200 approvals go at once, and counts the looks at the committee that the node answered.
+There were about 230 with the fix. Without it there were 52 to 129 in four runs, each under the test's bound. To count refusals does not tell the two apart.
 
 **Cost.** None.

@@ -12,6 +12,8 @@
 
 **Cost.** A machine that only submits a founding must be given its genesis before it pays. So must one whose `committee found` had no answer, and was settled by `submit`.
 
+The pins that 0.4.0 wrote are [P26](bug-p26-pins-that-submit-chose.md).
+
 **A bug in the fix.** `committee found --out` at first pinned its draft. The next tester left one unsigned, and that machine then refused the true committee of that name, even to `key revoke`.
 A draft is now only noted, by its hash, and makes that genesis a choice if it is ever pinned. `a_draft_that_nobody_signed_does_not_hide_the_true_committee` failed before.
 That note at first lasted for ever, so an abandoned draft was paid once a stranger had founded it. The next draft of that name now replaces it, and `forget` removes it: `a_draft_that_was_replaced_or_forgotten_is_no_choice`.

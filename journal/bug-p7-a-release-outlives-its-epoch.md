@@ -1,4 +1,4 @@
-# P7: After a restore, an old release excused a key that was revoked later (partly open)
+# P7: After a restore, an old release excused a key that was revoked later
 
 **Found by** a model tester of this release, which did not write the code.
 
@@ -21,7 +21,10 @@ The seeds' `no_release_excuses_a_key_that_is_revoked_after_a_restore` loses epoc
 
 **Cost.** One read for each epoch that holds an approval. If a restored committee revokes the same key again, its approvals must be released again.
 
-**Left.** An earlier program's release has the time of its operator's clock. If that was ahead by more than the time from the release to the restored epoch, a release of 0.3.0 can still excuse an unmarked incident,
-and one of commit 1b36d3dd a revocation. Those orders hold nothing else to judge by.
-`nor_does_one_from_a_fast_clock` is expected to fail. To date such a release no later than the upgrade does not help, since the upgrade reads the same clock and may follow the restore.
-To void every earlier release would be safe, and would change what a stored order means.
+**What that missed.** A release that a fast clock had dated passed for one from after the restore. That was the operator's clock in 0.3.0 and 0.4.0, and the shard's in 0.5.0.
+To date it no later than the upgrade does not help, since the upgrade reads the same clock and may follow the restore.
+
+**Second fix.** A release stores the hashes of the epochs that it answers, and a hold the hash of its own. A release without hashes counts only while its shard's history lists no loss at all, so no clock decides.
+`nor_does_one_from_a_fast_clock` and `nor_does_one_that_a_fast_shard_dated` failed before.
+
+**Its cost.** The executor's state has format 6, and there is one more read for each epoch that holds an approval. On a shard that was ever restored, an unpaid release of 0.5.0 or earlier must be given again, even if it came after that restore.

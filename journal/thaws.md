@@ -17,7 +17,7 @@ Two testers, both models, played the guide's bad days from the manual alone. Eac
 | The command line refuses while a revocation is open | Misses the restart, and a revocation that any rival made stale |
 | **The same, and for one that ended without anyone deciding against it** | Chosen |
 
-The check runs when a thaw is proposed, approved or submitted from a file, and again as an approval is sent. It reads the history since the last thaw, and refuses if part of that since the freeze is missing.
+The check runs when a thaw is proposed, approved or submitted from a file, and again as an approval is sent. It reads the history since the last thaw, and refuses if [part of that is missing](bug-p15-a-gap-before-the-freeze.md).
 
 A proposal by a key that is revoked is ignored, or a thief's parting shots would block every thaw. `--thaw-anyway` is for the rest: a revocation that was a mistake cannot be withdrawn once it has ended.
 
@@ -38,7 +38,6 @@ Eight bytes of a key's hash are enough: a collision can only bar a thaw.
 ## What is left
 
 - A thaw that was approved before anyone proposed the revocation still executes. `key revoke` names it and exits with 10, and the members must veto it.
-- A revocation that never executed is not seen if the retention or a restore dropped it, and the gap ended before the freeze began: [P15](bug-p15-a-gap-before-the-freeze.md).
 - The libraries and release 0.3.0 do not check, and the console does not show an accusation.
 
 ## The pin

@@ -20,6 +20,7 @@ pub mod record;
 mod shell;
 pub mod store;
 
+pub use past::Past;
 pub use shell::{Executor, Host, Options, Progress};
 
 /// The errors that a script can tell apart.

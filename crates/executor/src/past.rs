@@ -1,7 +1,7 @@
 //! The end of a committee's chain, and the hold that it puts on an approval.
 
 use crate::record::Hold;
-use quorate_crypto::PublicKey;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::{Clearance, Epoch, EpochNumber};
 use std::sync::Arc;
@@ -27,6 +27,14 @@ impl Deed {
     }
 }
 
+fn revokes(parent: &Epoch, child: &Epoch, _: Deed, key: &PublicKey) -> bool {
+    child.has_revoked(key) && !parent.has_revoked(key)
+}
+
+fn removes(parent: &Epoch, child: &Epoch, deed: Deed, key: &PublicKey) -> bool {
+    deed.is_allowed(parent, key) && !deed.is_allowed(child, key)
+}
+
 /// Newest first, from the live epoch.
 #[derive(Clone)]
 pub struct Past(pub Vec<Arc<Epoch>>);
@@ -49,9 +57,6 @@ impl Past {
         if certificate.clearance(self.live()) != Some(Clearance::Revoked) {
             return None;
         }
-        let revokes = |parent: &Epoch, child: &Epoch, _, key: &PublicKey| {
-            child.has_revoked(key) && !parent.has_revoked(key)
-        };
         let hold = self.last_step(self.steps(certificate), certificate, "revoked", revokes);
         Some(hold.expect("the captured epoch has revoked none of its own keys"))
     }
@@ -63,13 +68,20 @@ impl Past {
     /// `is_inherited` from it, or an incident that spans the upgrade would pay its thief at the thaw.
     pub fn unmarked_incident(&self, certificate: &Certificate, is_inherited: bool) -> Option<Hold> {
         let is_calm = |step: &&[Arc<Epoch>]| step.iter().all(|epoch| !epoch.config().frozen);
-        let removes = |parent: &Epoch, child: &Epoch, deed: Deed, key: &PublicKey| {
-            deed.is_allowed(parent, key) && !deed.is_allowed(child, key)
-        };
         let steps = self.steps(certificate).skip_while(is_calm);
         let steps =
             steps.filter(|it| is_inherited || !is_calm(it) && it[0].config().revoked.is_empty());
         self.last_step(steps, certificate, "retired in an incident", removes)
+    }
+
+    /// Every epoch that could be the one of its hold.
+    pub fn grounds_for_holding(&self, certificate: &Certificate) -> Vec<Hash> {
+        let strikes = |step: &&[Arc<Epoch>]| {
+            Deed::all_in(certificate).any(|(deed, key)| {
+                revokes(&step[1], &step[0], deed, &key) || removes(&step[1], &step[0], deed, &key)
+            })
+        };
+        self.steps(certificate).filter(strikes).map(|step| step[0].hash()).collect()
     }
 
     /// Each epoch since the one that the certificate captured, with its parent.
@@ -94,12 +106,13 @@ impl Past {
             let whose = name.map_or(String::new(), |name| format!("{name}'s "));
             Some(Hold {
                 since,
-                since_ms: 0,
+                since_hash: Some(step[0].hash()),
                 revoked: Deed::all_in(certificate)
                     .map(|it| it.1)
                     .filter(|it| self.live().has_revoked(it))
                     .collect(),
                 why: format!("{deed} by a key that epoch {since} {fate}: {whose}{key}"),
+                ..Hold::default()
             })
         })
     }

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, stream};
 use quorate_client::ChainError;
 use quorate_crypto::{BulkVerifier, Hash};
 use quorate_protocol::proof::{Certificate, ProofError, Trust};
-use quorate_protocol::reply::Outcome;
+use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::Ending;
 use quorate_protocol::{Epoch, EpochNumber, Failure, Id, Millis, Name, Refusal};
 use serde_json::json;
@@ -38,8 +38,8 @@ pub struct Prover<'a, H> {
     /// Each from the last live epoch that was tied to its committee's pin.
     pasts: RefCell<HashMap<Name, Arc<Past>>>,
     epochs: Cell<usize>,
-    /// When each epoch that holds an approval was activated.
-    times: RefCell<HashMap<Hash, Millis>>,
+    /// When each epoch that holds an approval was activated, and whether its shard has lost data.
+    times: RefCell<HashMap<Hash, (Millis, bool)>>,
     pool: Arc<Pool<Claim, Result<Proven, ProofError>>>,
 }
 
@@ -163,13 +163,23 @@ impl<'a, H: Host> Prover<'a, H> {
         if let Some(hold) = &mut proven.hold {
             let epoch = past.epoch(hold.since).expect("the hold was found there");
             let known = self.times.borrow().get(&epoch.hash()).copied();
-            hold.since_ms = match known {
-                Some(time_ms) => time_ms,
-                None => Box::pin(self.host.activated_ms(epoch)).await?,
+            (hold.since_ms, hold.follows_loss) = match known {
+                Some(known) => known,
+                None => (
+                    Box::pin(self.host.activated_ms(epoch)).await?,
+                    Box::pin(self.has_lost_data(epoch.committee())).await?,
+                ),
             };
-            self.times.borrow_mut().insert(epoch.hash(), hold.since_ms);
+            self.times.borrow_mut().insert(epoch.hash(), (hold.since_ms, hold.follows_loss));
         }
         Ok(proven)
+    }
+
+    /// Every page of a history lists all its gaps, also the empty one past its end.
+    async fn has_lost_data(&self, committee: Name) -> Result<bool> {
+        let end = Id::from_parts(Hash::ZERO, u64::MAX);
+        let page = self.host.client().history(committee, Some(end), 1).await?;
+        Ok(page.gaps.iter().any(|gap| gap.cause == GapCause::Loss))
     }
 
     async fn fetch(&self, committee: Name, id: Id) -> Result<Evidence> {

@@ -97,7 +97,7 @@ pub struct Approval {
 }
 
 /// Why an approval waits for an operator.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Hold {
     /// The last epoch that revoked one of its keys. Only a release that knew of it counts.
@@ -109,6 +109,12 @@ pub struct Hold {
     /// Those of its keys that are revoked.
     #[serde(default)]
     pub revoked: Vec<PublicKey>,
+    /// That epoch's hash. Formats before 6 lack it.
+    #[serde(default)]
+    pub since_hash: Option<Hash>,
+    /// Its shard has lost data at some time, so that epoch's number may have been given out twice.
+    #[serde(default)]
+    pub follows_loss: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -123,6 +129,10 @@ pub struct Order {
     /// The first builds of 0.4.0 did not record them.
     #[serde(default)]
     pub excused: Option<Vec<PublicKey>>,
+    /// The epochs that a release knew to have revoked or retired one of the approval's keys. Formats
+    /// before 6 lack them, and nothing else tells for sure whether such a release came before a restore.
+    #[serde(default)]
+    pub answered: Option<Vec<Hash>>,
 }
 
 impl Order {
@@ -132,6 +142,7 @@ impl Order {
         if let Ruling::ReleasedIn(epoch) = &mut self.ruling {
             (*epoch, self.at_ms) = (hold.since.max(*epoch), hold.since_ms.max(self.at_ms));
             self.excused.iter_mut().for_each(|keys| keys.extend(&hold.revoked));
+            self.answered.iter_mut().for_each(|epochs| epochs.extend(hold.since_hash));
         }
         self
     }
@@ -161,6 +172,11 @@ impl Rulings {
             matches!(it.ruling, Ruling::ReleasedIn(epoch) if epoch >= hold.since)
                 && it.at_ms >= hold.since_ms
                 && it.excused.as_ref().is_none_or(covers)
+                && match &it.answered {
+                    // A hold without a hash is made anew before anything is paid.
+                    Some(epochs) => hold.since_hash.is_none_or(|hash| epochs.contains(&hash)),
+                    None => !hold.follows_loss,
+                }
         })
     }
 }

@@ -5,7 +5,7 @@
 //! means nothing to the service or to an older client. `journal/thaws.md` has the other options.
 
 use quorate_crypto::{Hash, PublicKey};
-use quorate_protocol::{Epoch, Nonce, Terms};
+use quorate_protocol::{Epoch, MAX_REVOKED, Nonce, Terms};
 
 const TAG: &[u8; 8] = b"accuses:";
 
@@ -24,6 +24,16 @@ fn is_made(terms: &Terms) -> bool {
 
 pub fn names(terms: &Terms, key: &PublicKey) -> bool {
     is_made(terms) && terms.nonce == nonce(key)
+}
+
+/// Whether it accuses a key that `epoch` has not revoked.
+pub fn stands(terms: &Terms, epoch: &Epoch) -> bool {
+    let listed = &epoch.config().revoked;
+    match listed.len() {
+        // Once the list is full, every key without a seat is revoked.
+        MAX_REVOKED => epoch.keys().any(|key| names(terms, key)),
+        _ => is_made(terms) && !listed.iter().any(|key| names(terms, key)),
+    }
 }
 
 pub fn names_another(terms: &Terms, key: &PublicKey) -> bool {

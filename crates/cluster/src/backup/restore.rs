@@ -46,14 +46,14 @@ pub fn restore(
     let is_vacant = fs::read_dir(out).map_or(!out.exists(), |mut it| it.next().is_none());
     ensure!(is_vacant, "{} is not empty", out.display());
     let (_lock, folder) = (lock_for_reading(from)?, Folder::new(from));
-    let manifest = Manifest::load(from)?;
+    let mut manifest = Manifest::load(from)?;
     let Contents { mut shards, ledgers } = Contents::read(&folder, &manifest)?;
     let stored = shards.iter().find_map(BackedUp::roster).context("no shard holds the roster")?;
     // Only a roster that is made from its orders plans as the nodes' own do.
     let first = manifest.roster.charter.roster();
     let roster = manifest.roster.orders.iter().try_fold(first, |it, next| it.apply(&next.order))?;
     ensure!(stored.version() == roster.version(), "its shards have another roster");
-    let successors = keys_of_successors(&manifest, after)?;
+    let successors = learn_of_successors(&mut manifest, after)?;
     let trust = Trust {
         nodes: [&manifest.trust.nodes[..], &successors].concat(),
         ..manifest.trust.clone()
@@ -171,8 +171,9 @@ fn open_log(data: PathBuf) -> Result<Store> {
     Ok(Store::open(Arc::new(RealDisk::open(data)?), LOG_DIR, options)?.0)
 }
 
-/// The nodes of fleets that were restored from this backup before. Nothing in the backup vouches for them.
-fn keys_of_successors(manifest: &Manifest, files: &[PathBuf]) -> Result<Vec<PublicKey>> {
+/// Returns the nodes of fleets that were restored from this backup before, for which nothing in the
+/// backup vouches. A key that one of their files distrusts stays distrusted.
+fn learn_of_successors(manifest: &mut Manifest, files: &[PathBuf]) -> Result<Vec<PublicKey>> {
     let mut keys = Vec::new();
     for path in files {
         let file = ClusterFile::load(path)?;
@@ -185,9 +186,14 @@ fn keys_of_successors(manifest: &Manifest, files: &[PathBuf]) -> Result<Vec<Publ
             path.display()
         );
         let retired = file.retired_keys.iter().filter(|key| !manifest.trust.nodes.contains(key));
-        let own = file.nodes.iter().map(|node| &node.key).chain(retired);
-        keys.extend(own.filter(|key| !file.distrusted_keys.contains(key)));
+        keys.extend(file.nodes.iter().map(|node| &node.key).chain(retired));
+        for key in file.distrusted_keys {
+            if !manifest.trust.distrusted.contains(&key) {
+                manifest.trust.distrusted.push(key);
+            }
+        }
     }
+    keys.retain(|key| !manifest.trust.distrusted.contains(key));
     Ok(keys)
 }
 

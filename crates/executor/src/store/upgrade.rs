@@ -86,7 +86,7 @@ pub fn read(location: &Location) -> Result<Option<Vec<Record>>> {
         };
         // Those releases did not record what they had started.
         records.extend(held.into_iter().map(|Held { id, removed_in, why }| {
-            let hold = Hold { since: removed_in, since_ms: 0, why, revoked: Vec::new() };
+            let hold = Hold { since: removed_in, why, ..Hold::default() };
             Record::Held(approval(id, true), hold)
         }));
         records.extend(queue.into_iter().map(|id| Record::Waiting(approval(id, true))));
@@ -111,6 +111,7 @@ pub fn orders(location: &Location) -> Result<impl Iterator<Item = Record> + use<
             at_ms,
             // Those releases could read no epoch that revokes a key.
             excused: Some(Vec::new()),
+            answered: None,
         }));
     }
     Ok((1..).zip(all).map(|(number, order)| Record::Order(number, order)))

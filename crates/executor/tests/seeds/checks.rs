@@ -108,7 +108,8 @@ impl World {
         let ruling = Ruling::ReleasedIn(self.service.committees[&committee].epoch);
         let excused =
             has_keys.then(|| Vec::from_iter(standing.map(|_| self.service.public_key(id))));
-        let mut order = Order { committee, id, ruling, at_ms: self.now + ahead, excused };
+        let mut order =
+            Order { committee, id, ruling, at_ms: self.now + ahead, excused, answered: None };
         let mut known = Vec::from_iter(standing);
         if let Some(Record::Held(_, hold)) = self.disk.get(&Key::Held(id)).filter(|_| has_keys) {
             assert!(self.service.is_true(id, hold), "{id} is held for a revocation that never was");
@@ -149,6 +150,7 @@ impl World {
             ruling: Ruling::Skipped,
             at_ms: self.now,
             excused: None,
+            answered: None,
         });
         self.account.skipped_at.entry(id).or_insert(self.now);
         let found = self.disk.values().find_map(|record| match record {

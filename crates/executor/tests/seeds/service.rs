@@ -244,8 +244,8 @@ impl Service {
             let hold = revoked.map(|(since, since_ms)| Hold {
                 since,
                 since_ms,
-                why: String::new(),
                 revoked: vec![self.public_key(*id)],
+                ..Hold::default()
             });
             (*has_proof || !self.approvals[id].is_gone)
                 .then_some(Proven { line: String::new(), hold })

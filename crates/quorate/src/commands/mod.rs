@@ -15,7 +15,7 @@ pub mod profile;
 mod prove;
 pub mod rotation;
 pub mod signer;
-mod thaw;
+pub mod thaw;
 pub mod verify;
 pub mod watch;
 

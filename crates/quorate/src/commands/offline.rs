@@ -1,6 +1,6 @@
 //! `quorate sign` and `quorate submit`: the two halves of signing by file.
 
-use super::thaw::Thaw;
+use super::thaw::{Thaw, warn_if_revocation};
 use crate::describe::{count, holder, list};
 use crate::exit::{failure, usage};
 use crate::pins::Pin;
@@ -117,12 +117,12 @@ pub async fn submit(session: &Session, args: Submit) -> Result<()> {
             }
         }
     }
+    args.thaw.check_beside(&items)?;
     let unsigned = items.iter().filter(|item| item.signatures.is_empty()).count();
     if (1..items.len()).contains(&unsigned) {
         terminal::note(format!("leaving out {} that nobody has signed", count(unsigned, "item")));
         items.retain(|item| !item.signatures.is_empty());
     }
-    args.thaw.check_beside(&items)?;
     for item in &mut items {
         args.thaw.check(session, item).await?;
     }
@@ -153,7 +153,7 @@ fn is_rival_open(one: &Signable, other: &Signable) -> bool {
 fn qualify(result: Result<Done>, item: &Signable) -> Result<Done> {
     const ELSEWHERE: &str =
         "refused for now; a copy that anyone else submits may still take effect";
-    result.map_err(|error| match error.downcast_ref() {
+    let result = result.map_err(|error| match error.downcast_ref() {
         Some(Failure::Refused(why)) if item.requests().iter().any(|it| why.can_clear(it)) => {
             match item.item() {
                 // Whoever believed a refusal would sign it anew, and both could run.
@@ -163,6 +163,10 @@ fn qualify(result: Result<Done>, item: &Signable) -> Result<Done> {
                 None => error.context(ELSEWHERE),
             }
         }
+        _ => error,
+    });
+    result.map_err(|error| match error.downcast_ref() {
+        Some(Failure::Refused(_)) => warn_if_revocation(item, error),
         _ => error,
     })
 }

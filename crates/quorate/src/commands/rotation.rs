@@ -179,13 +179,15 @@ async fn propose(session: &Session, args: &Propose) -> Result<()> {
     let warnings = lingering_votes(session, &view.epoch, &next).await?;
     let fresh_terms = || args.offline.terms(session, &view, args.life, USUAL_LIFE_MS);
     let by_file = args.approve && args.offline.out.is_some();
-    let item =
+    let mut item =
         Signable::new(view.epoch.clone(), Act::Propose { terms: fresh_terms().await?, next });
-    let mut item = Signable { approve: by_file, ..item };
     args.thaw.check(session, &mut item).await?;
     // The check of a thaw may have outlasted them.
     if let Act::Propose { terms, .. } = &mut item.act {
         *terms = fresh_terms().await?;
+    }
+    if by_file {
+        item.ask_any_proposer_to_approve();
     }
     print_done(
         session,

@@ -12,12 +12,13 @@ use crate::terminal;
 use crate::verified::timeline::bounds;
 use anyhow::Result;
 use quorate_crypto::PublicKey;
-use quorate_protocol::reply::{Cast, Gap, Outcome, ProposalView};
-use quorate_protocol::{Choice, Epoch, Link, Millis, Name, Proposal};
+use quorate_protocol::reply::{Cast, Gap, GapCause, Outcome, ProposalView};
+use quorate_protocol::{Choice, Epoch, EpochNumber, Link, Millis, Name, Proposal, Terms};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 const REVOKES: &str = "would revoke";
+const REVOKE_AGAIN: &str = "`quorate key revoke` again";
 
 #[derive(clap::Args, Default)]
 pub struct Thaw {
@@ -26,55 +27,102 @@ pub struct Thaw {
     // and would otherwise keep a committee frozen. See journal/thaws.md.
     #[arg(long)]
     thaw_anyway: bool,
+    /// Thaw although the retention has dropped history from before the freeze; no revocation in it is unfinished
+    // Under a retention this may be passed by habit, so it lifts no other bar.
+    #[arg(long)]
+    past_retention: bool,
+}
+
+/// What a thaw's check leaves for the one that runs as an approval is sent.
+#[derive(Clone, Copy)]
+pub struct Checked {
+    /// The shard's time as it began.
+    began_ms: Millis,
+    past_retention: bool,
 }
 
 impl Thaw {
     /// Checks `item` now, and has it checked again when its approval is sent.
     pub async fn check(&self, session: &Session, item: &mut Signable) -> Result<()> {
         if !self.thaw_anyway {
-            item.thaw_checked_ms = session.check_thaw(item).await?;
+            item.thaw_checked = session.check_thaw(item, None, self.past_retention).await?;
         }
         Ok(())
     }
 
     /// The service may refuse a revocation that is sent along, and its history would then not show it.
     pub fn check_beside(&self, items: &[Signable]) -> Result<()> {
-        let thaws = items.iter().filter_map(thawed_by).filter(|_| !self.thaw_anyway);
-        for next in thaws {
-            for item in items.iter().filter(|it| it.epoch.committee() == next.committee()) {
-                let Some(other) = backed_by(item) else { continue };
-                let keys = item.epoch.keys().chain(&other.config().revoked);
-                let mut left_out = keys.filter(|it| other.has_revoked(it) && !next.has_revoked(it));
-                if let Some(key) = left_out.next() {
-                    return Err(usage(format!(
-                        "nothing is sent: one item thaws {}, and another {REVOKES} {}. Submit the \
-                         revocation alone first, or if no such key was stolen, pass --thaw-anyway",
-                        next.committee(),
-                        holder(key, [&*item.epoch])
-                    )));
-                }
+        let signed = items.iter().filter(|it| !it.signatures.is_empty() && !self.thaw_anyway);
+        for next in signed.filter_map(thawed_by) {
+            let own = items.iter().filter(|it| it.epoch.committee() == next.committee());
+            if let Some(deed) = own.filter_map(|it| unfinished(it, next)).next() {
+                return Err(usage(format!(
+                    "nothing is sent: one item thaws {}, and another {deed}. Run {REVOKE_AGAIN}, \
+                     or if no such key was stolen, pass --thaw-anyway",
+                    next.committee()
+                )));
             }
         }
         Ok(())
     }
 }
 
-/// The epoch that this proposes or approves.
-fn backed_by(item: &Signable) -> Option<&Epoch> {
+/// A request that fails leaves nothing in the history for a thaw to find.
+pub fn warn_if_revocation(item: &Signable, error: anyhow::Error) -> anyhow::Error {
+    match unfinished(item, &item.epoch) {
+        Some(deed) => error.context(format!(
+            "it {deed}, but a refused request bars no thaw. Run {REVOKE_AGAIN} if that key is NOT YET REVOKED"
+        )),
+        None => error,
+    }
+}
+
+/// What `item` does to a key that `epoch` has not revoked.
+fn unfinished(item: &Signable, epoch: &Epoch) -> Option<String> {
+    let (next, terms) = backed_by(item)?;
+    let name = |key| holder(key, [&*item.epoch]);
+    let mut keys = item.epoch.keys().chain(&next.config().revoked);
+    if let Some(key) = keys.find(|it| next.has_revoked(it) && !epoch.has_revoked(it)) {
+        return Some(format!("{REVOKES} {}", name(key)));
+    }
+    accusation::stands(terms, epoch).then(|| {
+        let key = item.epoch.keys().find(|it| accusation::names(terms, it));
+        format!("accuses {}", key.map_or("a key with no seat".into(), name))
+    })
+}
+
+/// The epoch that this proposes or approves, and that proposal's terms.
+fn backed_by(item: &Signable) -> Option<(&Epoch, &Terms)> {
     match &item.act {
-        Act::Propose { next, .. } => Some(next),
-        Act::VoteOnProposal { choice: Choice::Approve, proposal } => Some(&proposal.body.next),
+        Act::Propose { next, terms } => Some((next, terms)),
+        Act::VoteOnProposal { choice: Choice::Approve, proposal } => {
+            Some((&proposal.body.next, &proposal.body.terms))
+        }
         _ => None,
     }
 }
 
 fn thawed_by(item: &Signable) -> Option<&Epoch> {
-    backed_by(item).filter(|next| item.epoch.config().frozen && !next.config().frozen)
+    let (next, _) = backed_by(item)?;
+    (item.epoch.config().frozen && !next.config().frozen).then_some(next)
 }
 
 impl Session {
-    /// Passes anything but a proposal of a thaw, or its approval. For those, returns the shard's time as it began.
-    pub async fn check_thaw(&self, item: &Signable) -> Result<Option<Millis>> {
+    /// A revocation may have begun since a thaw was checked: at the prompt, or in the same `submit`.
+    pub async fn check_thaw_again(&self, item: &Signable) -> Result<()> {
+        if let Some(Checked { began_ms, past_retention }) = item.thaw_checked {
+            self.check_thaw(item, Some(began_ms), past_retention).await?;
+        }
+        Ok(())
+    }
+
+    /// Passes anything but a proposal of a thaw, or its approval.
+    async fn check_thaw(
+        &self,
+        item: &Signable,
+        read_until_ms: Option<Millis>,
+        past_retention: bool,
+    ) -> Result<Option<Checked>> {
         let Some(next) = thawed_by(item) else { return Ok(None) };
         let (client, committee) = (self.client()?, next.committee());
         let began_ms = self.shard_time(committee).await?;
@@ -85,22 +133,22 @@ impl Session {
         }
         let (links, _progress) =
             (&chain.links[..], terminal::progress("reading the history", None));
-        let (thawed_ms, frozen_ms) = last_thaw_and_freeze(links);
+        let [(thawed_in, thawed_ms), (_, frozen_ms)] = last_thaw_and_freeze(links);
         // That thaw may itself have outrun a revocation, so the days before the freeze count in any case.
         let from_ms = thawed_ms.min(frozen_ms.saturating_sub(USUAL_LIFE_MS));
-        let (mut proposals, mut gaps) = (BTreeMap::new(), Vec::new());
-        let mut note = |views: Vec<ProposalView>| {
-            proposals.extend(views.into_iter().map(|view| (view.id, view)));
-        };
-        let unread_ms = item.thaw_checked_ms.unwrap_or(listing::start_of_proposals(links, from_ms));
+        let unread_ms = read_until_ms.unwrap_or(listing::start_of_proposals(links, from_ms));
         // In this order, one that ends meanwhile is seen at least once.
-        note(client.proposals_of(committee, false).await?);
-        listing::read(client, committee, unread_ms, |page| {
-            note(page.proposals);
-            gaps.extend(page.gaps);
-            anyhow::Ok(())
-        })
-        .await?;
+        let open = client.proposals_of(committee, false).await?;
+        let (ended, gaps) = self.proposals_since(committee, unread_ms, thawed_in).await?;
+        let mut proposals =
+            BTreeMap::from_iter(open.into_iter().chain(ended).map(|it| (it.id, it)));
+        let has_replaced_live = |it: &ProposalView| {
+            it.outcome == Outcome::Executed && it.proposal.body.next.follows(&item.epoch)
+        };
+        if proposals.values().any(has_replaced_live) {
+            // As above, since the chain was read.
+            return Ok(None);
+        }
 
         let seated = BTreeSet::from_iter(links.iter().flat_map(|it| it.epoch().keys()));
         let bar = |body: &Proposal,
@@ -112,7 +160,7 @@ impl Session {
             let id = short(body.id());
             let advice = match view.filter(|it| it.outcome == Outcome::Open && verb == REVOKES) {
                 Some(_) => format!("`quorate rotation wait {committee} {id}`"),
-                None => "`quorate key revoke` again".into(),
+                None => REVOKE_AGAIN.into(),
             };
             let standing = view.map_or("executed".into(), describe::standing);
             (!keys.is_empty()).then(|| {
@@ -124,7 +172,9 @@ impl Session {
         };
         let mut bars = String::new();
         // The chain outlasts the history. What has executed counts whoever proposed it.
-        for link in links.iter().filter(|it| *bounds(it).end() >= from_ms) {
+        let is_recent =
+            |it: &&Arc<Link>| it.epoch().number() > thawed_in || *bounds(it).end() >= from_ms;
+        for link in links.iter().filter(is_recent) {
             if let Link::Rotation { proposal, .. } = &**link {
                 proposals.remove(&proposal.body.id());
                 bars.extend(bar(&proposal.body, "accuses", accused(&proposal.body), None));
@@ -145,29 +195,75 @@ impl Session {
             }
         }
         // The fleet committee pays nothing, and thaws in the course of a restore.
+        let since_ms = earliest_after(thawed_ms, &gaps).min(frozen_ms);
         let hides = |it: &&Gap| {
-            describe::is_certain(it) && it.until_ms >= frozen_ms && committee != Name::fleet()
+            describe::is_certain(it) && it.until_ms >= since_ms && committee != Name::fleet()
         };
-        bars.extend(gaps.iter().find(hides).map(|gap| {
+        let (aged, lost): (Vec<_>, Vec<_>) = gaps
+            .iter()
+            .filter(hides)
+            .partition(|it| it.cause == GapCause::Retention && it.until_ms < frozen_ms);
+        let flag =
+            if bars.is_empty() && lost.is_empty() { "past-retention" } else { "thaw-anyway" };
+        bars.extend(lost.first().or(aged.first().filter(|_| !past_retention)).map(|gap| {
             format!("  a revocation may be missing from the history: {}.\n", describe::gap(gap))
         }));
         match bars {
-            none if none.is_empty() => Ok(Some(began_ms)),
+            none if none.is_empty() => Ok(Some(Checked { began_ms, past_retention })),
             some => Err(usage(format!(
                 "a thaw of {committee} now could pay what a key signed that is NOT YET REVOKED:\n\
-                 {some}If no such key was stolen, pass --thaw-anyway"
+                 {some}If no such key was stolen, pass --{flag}"
             ))),
         }
     }
+
+    /// Those that opened at `since_ms` or later. If the time has been set back since, they bear earlier
+    /// times, and are told by following the epoch `thawed_in`.
+    async fn proposals_since(
+        &self,
+        committee: Name,
+        since_ms: Millis,
+        thawed_in: EpochNumber,
+    ) -> Result<(Vec<ProposalView>, Vec<Gap>)> {
+        let read = async |since_ms| {
+            let (mut proposals, mut gaps) = (Vec::new(), Vec::new());
+            listing::read(self.client()?, committee, since_ms, |page| {
+                proposals.extend(page.proposals);
+                gaps.extend(page.gaps);
+                anyhow::Ok(())
+            })
+            .await?;
+            anyhow::Ok((proposals, gaps))
+        };
+        let (mut proposals, mut gaps) = read(since_ms).await?;
+        let earliest_ms = earliest_after(since_ms, &gaps);
+        if earliest_ms < since_ms {
+            let (all, more) = read(earliest_ms).await?;
+            proposals
+                .extend(all.into_iter().filter(|it| it.proposal.body.next.number() > thawed_in));
+            gaps.extend(more);
+        }
+        Ok((proposals, gaps))
+    }
 }
 
-/// The times of both, in a chain that ends frozen. The founding counts as a thaw.
-fn last_thaw_and_freeze(links: &[Arc<Link>]) -> (Millis, Millis) {
+/// The earliest time that a shard can have shown after `time_ms`. One that sets its time back lists
+/// the span as a restart, and restarts are listed in the order in which they came.
+fn earliest_after(time_ms: Millis, gaps: &[Gap]) -> Millis {
+    let is_dated_restart =
+        |it: &&Gap| !describe::is_certain(it) && it.until_ms < Gap::END_UNKNOWN_MS;
+    let restarts = gaps.iter().filter(is_dated_restart);
+    restarts.fold(time_ms, |ms, gap| if ms <= gap.until_ms { ms.min(gap.from_ms) } else { ms })
+}
+
+/// The epochs and times of both, in a chain that ends frozen. The founding counts as a thaw.
+fn last_thaw_and_freeze(links: &[Arc<Link>]) -> [(EpochNumber, Millis); 2] {
     let is_frozen = |link: &Arc<Link>| link.epoch().config().frozen;
     let mut spells = links.chunk_by(|a, b| is_frozen(a) == is_frozen(b)).rev();
-    let mut began = || spells.next().map_or(0, |spell| *bounds(&spell[0]).start());
-    let frozen_ms = began();
-    (began(), frozen_ms)
+    let start = |spell: &[Arc<Link>]| (spell[0].epoch().number(), *bounds(&spell[0]).start());
+    let mut began = || spells.next().map_or((0, 0), start);
+    let freeze = began();
+    [began(), freeze]
 }
 
 /// Whether the committee has decided against a revocation.

@@ -44,7 +44,7 @@ fn title_and_details(item: &Signable) -> (String, String) {
             let title = format!("PROPOSE{also} epoch {} of {committee}", next.number());
             let mut body = describe::rotation(epoch, next)
                 + &describe::wait(Succession::by_vote(epoch, next), None);
-            if let Some(recovery) = epoch.config().recovery().filter(|_| !item.approve) {
+            if let Some(recovery) = epoch.config().recovery().filter(|_| item.may_be_recovery()) {
                 body += &format!(
                     "If a guardian proposes it, it is a RECOVERY, and waits {}.\n",
                     describe::life(recovery.delay_ms)

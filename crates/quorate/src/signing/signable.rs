@@ -4,6 +4,7 @@
 //! was shown, so a signature over a false epoch or payload is of no use for the true one.
 
 use super::foreseen;
+use crate::commands::thaw;
 use crate::describe;
 use crate::exit::{unverified, usage};
 use crate::hindsight::Hindsight;
@@ -19,6 +20,9 @@ use quorate_protocol::{
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+/// The start of a nonce. A field would make the file unreadable on a signer's machine with an earlier release.
+const ANY_PROPOSER: &[u8] = b"anyone:";
+
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Signable {
@@ -29,15 +33,15 @@ pub struct Signable {
     /// For a vote on a decision, if the committee has rotated since it opened.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hindsight: Option<Hindsight>,
-    /// For a proposal by a voter: whoever signs it in a file also approves it.
+    /// For a proposal: whoever signs it in a file also approves it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub approve: bool,
     /// For a vote on a proposal that waits: since when, on the server's word.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub approved_ms: Option<Millis>,
-    /// For a thaw: the shard's time as its check began. What came since is checked as an approval is sent.
+    /// For a thaw that has been checked. What came since is checked as an approval is sent.
     #[serde(skip)]
-    pub thaw_checked_ms: Option<Millis>,
+    pub thaw_checked: Option<thaw::Checked>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -81,7 +85,7 @@ impl Signable {
             hindsight: None,
             approve: false,
             approved_ms: None,
-            thaw_checked_ms: None,
+            thaw_checked: None,
         }
     }
 
@@ -157,7 +161,7 @@ impl Signable {
             Act::VoteOnProposal { choice: Choice::Withdraw, proposal } => {
                 (proposal.body.proposer == *key, Refusal::NotTheAuthor)
             }
-            Act::Propose { .. } if !self.approve => {
+            Act::Propose { .. } if self.may_be_recovery() => {
                 (self.epoch.may_propose(key), Refusal::NotAVoter { epoch })
             }
             Act::VoteOnProposal { choice: Choice::Approve | Choice::Reject, proposal } => (
@@ -167,6 +171,21 @@ impl Signable {
             _ => (self.epoch.weight_of(key) > 0, Refusal::NotAVoter { epoch }),
         };
         if allowed { Ok(()) } else { Err(refusal) }
+    }
+
+    /// Has whoever signs this proposal in a file approve it too, and lets that be a guardian.
+    pub fn ask_any_proposer_to_approve(&mut self) {
+        if let Act::Propose { terms, .. } = &mut self.act {
+            terms.nonce.0[..ANY_PROPOSER.len()].copy_from_slice(ANY_PROPOSER);
+            self.approve = true;
+        }
+    }
+
+    /// Whether a guardian may be its proposer. Not in a file that retires a key, where that would
+    /// turn an urgent change into one that waits.
+    pub(super) fn may_be_recovery(&self) -> bool {
+        let is_marked = |terms: &Terms| terms.nonce.0.starts_with(ANY_PROPOSER);
+        matches!(&self.act, Act::Propose { terms, .. } if !self.approve || is_marked(terms))
     }
 
     fn has_one_author(&self) -> bool {
@@ -324,7 +343,7 @@ impl Signable {
             Request::Propose(proposal) => Act::VoteOnProposal { choice, proposal: *proposal },
             _ => return None,
         };
-        Some(Self { thaw_checked_ms: self.thaw_checked_ms, ..Self::new(judge, act) })
+        Some(Self { thaw_checked: self.thaw_checked, ..Self::new(judge, act) })
     }
 
     fn open(

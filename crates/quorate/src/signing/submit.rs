@@ -35,9 +35,8 @@ impl Session {
         if let Act::Order { order: Order::WriteOff { nodes }, .. } = &item.act {
             self.refuse_if_answering(&self.client()?.fleet().await?, nodes).await?;
         }
-        // A revocation may have begun at the prompt, or been sent beside it.
-        if matches!(item.act, Act::VoteOnProposal { .. }) && item.thaw_checked_ms.is_some() {
-            self.check_thaw(item).await?;
+        if matches!(item.act, Act::VoteOnProposal { .. }) {
+            self.check_thaw_again(item).await?;
         }
         let (reply, votes) = match item.requests().as_slice() {
             [vote @ Request::Vote(_)] => self.send(vote).await.map(|it| (it, Votes::default())),

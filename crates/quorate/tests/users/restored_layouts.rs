@@ -111,6 +111,15 @@ fn a_second_restore_from_one_backup_takes_the_chains_that_were_saved_after_the_f
     desk.exits(1, &format!("{restore} --dir second --chain treasury.json"), "--after");
     desk.exits(1, &format!("{restore} --dir third --after net/cluster.toml"), "no restored fleet");
     desk.ok(&format!("{restore} --dir third --chain treasury.json --after rekeyed.toml"));
+
+    // So it stands once that node, and one of the lost fleet, have been distrusted.
+    let lost = ClusterFile::load(desk.path("net/cluster.toml")).unwrap().nodes[0].key;
+    (file.retired_keys, file.distrusted_keys) = (Vec::new(), vec![old, lost]);
+    desk.write("pruned.toml", file.to_toml());
+    desk.ok(&format!("{restore} --dir wary --after pruned.toml"));
+    let wary = ClusterFile::load(desk.path("wary/cluster.toml")).unwrap();
+    assert!(!wary.trust().accepts(&lost) && wary.distrusted_keys.contains(&old));
+
     let restore = format!("{restore} --after first/cluster.toml");
     let said = desk.ok(&format!("{restore} --dir second --chain treasury.json"));
     assert!(said.contains("treasury is brought up to epoch 2"), "{said}");

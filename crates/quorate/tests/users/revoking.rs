@@ -1,8 +1,10 @@
 //! Retiring a key covers the seats that it is about to get.
 
+pub mod thaws;
+
 use crate::desk::{Desk, ONE_NODE, treasury};
 use quorate_crypto::{Hash, SecretKey};
-use quorate_protocol::MAX_REVOKED;
+use quorate_protocol::{MAX_REVOKED, reply::ProposalView};
 use serde_json::{Value, json};
 
 const ALL: &str = "-k alice.key -k bob.key -k carol.key";
@@ -265,8 +267,7 @@ fn frozen_by_hand() -> Desk {
 
 fn approvals_of_the_thaw(desk: &Desk) -> usize {
     let mut list = desk.json("quorate rotation list vault");
-    let proposals: Vec<quorate_protocol::reply::ProposalView> =
-        serde_json::from_value(list["proposals"].take()).unwrap();
+    let proposals: Vec<ProposalView> = serde_json::from_value(list["proposals"].take()).unwrap();
     let thaws = proposals.iter().filter(|it| !it.proposal.body.next.config().frozen);
     thaws.map(|it| it.votes.len()).sum()
 }
@@ -315,7 +316,6 @@ fn a_revocation_approves_no_freeze_that_accuses_another_key() {
 }
 
 #[test]
-#[should_panic(expected = "open bug P15: ")]
 fn a_thaw_is_refused_although_a_restore_before_the_freeze_lost_the_revocation() {
     let desk = desk();
     desk.json("quorate fleet backup --out backup");
@@ -327,22 +327,32 @@ fn a_thaw_is_refused_although_a_restore_before_the_freeze_lost_the_revocation() 
     // A gap that ends as the freeze begins does bar the thaw.
     desk.ok("sleep 2");
     desk.json(&format!("quorate rotation propose vault --freeze --approve {both} {restored}"));
-    let (code, said) = desk.run(&format!("{THAW} {restored}"));
-    assert!(code != 0, "open bug P15: the thaw passes");
-    assert!(code == 2 && said.contains("NOT YET REVOKED"), "{said}");
+    desk.exits(2, &format!("{THAW} {restored}"), "NOT YET REVOKED");
+    desk.exits(2, &format!("{THAW} {restored} --past-retention"), "NOT YET REVOKED");
+
+    // Only a committee's first thaw after the loss needs the flag.
+    let rotate = format!("quorate rotation propose treasury --approve {both} {restored} -y");
+    desk.ok(&format!("{rotate} --freeze && {rotate} --unfreeze --thaw-anyway"));
+    desk.ok(&format!("{rotate} --freeze && {rotate} --unfreeze"));
 }
 
 #[test]
-#[should_panic(expected = "open bug P16: ")]
 fn a_guardian_signs_a_recovery_from_a_file_that_also_approves() {
     let desk = treasury(ONE_NODE);
     desk.json(&format!(
         "quorate committee found vault alice.pub bob.pub carol.pub --threshold 2 --guardian dana.pub {ALL} -k dana.key"
     ));
     desk.ok("quorate rotation propose vault --remove carol --approve --out recovery.json");
-    let (code, said) = desk.run("quorate sign recovery.json -k dana.key -y");
-    assert!(!said.contains("has no vote"), "open bug P16: {said}");
-    assert_eq!(code, 0, "{said}");
+    desk.exits(0, "quorate sign recovery.json -k dana.key -y", "it is a RECOVERY");
+    desk.ok("quorate submit recovery.json");
+    let listed = desk.json("quorate rotation list vault")["proposals"][0].take();
+    let view: ProposalView = serde_json::from_value(listed).unwrap();
+    let voters = Vec::from_iter(view.votes.iter().map(|it| it.voter.to_string()));
+    assert!(view.lock.is_some() && voters == ["dana"], "{view:?}");
+
+    // A guardian would turn this freeze into a recovery, which waits.
+    desk.ok("quorate key revoke bob.pub --freeze --out revoke.json");
+    desk.exits(3, "quorate sign revoke.json -k dana.key -y", "has no vote");
 }
 
 #[test]

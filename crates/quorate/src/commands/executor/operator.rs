@@ -9,6 +9,7 @@ use crate::session::Session;
 use crate::verified::IdPrefix;
 use crate::{edits, terminal};
 use anyhow::{Result, ensure};
+use quorate_executor::Past;
 use quorate_executor::record::{Approval, Obstacle, Order, Record, Ruling};
 use quorate_executor::store::{Location, Overview};
 use quorate_protocol::{Id, Name, Subject};
@@ -177,13 +178,16 @@ async fn release(session: &Session, choice: Choice) -> Result<()> {
     let (ruling, at_ms) = (Ruling::ReleasedIn(live.number()), session.shard_time(committee).await?);
     let held = overview.committees.get(&committee).into_iter().flat_map(|it| &it.held);
     let held = BTreeMap::from_iter(held.map(|(it, hold)| (it.id, hold)));
-    let mut orders = Vec::new();
+    let (mut orders, mut past) = (Vec::new(), Past(vec![live.clone()]));
     for id in ids {
         ensure!(!overview.skips(id), usage(format!("{id} has been skipped, and that is final")));
         let certificate = session.decision(committee, id).await?;
         terminal::note(decision::show(&certificate, &Hindsight::of(&certificate, live.clone())));
         let excused = Some(Vec::from_iter(certificate.revoked_keys(&live)));
-        let order = Order { committee, id, ruling, at_ms, excused };
+        let (oldest, captured) = (past.oldest().clone(), certificate.epoch.number());
+        session.walk_back(oldest, captured, |it| past.0.push(it.clone())).await?;
+        let answered = Some(past.grounds_for_holding(&certificate));
+        let order = Order { committee, id, ruling, at_ms, excused, answered };
         orders.push(held.get(&id).into_iter().fold(order, |order, hold| order.answering(hold)));
     }
     choice.order(session, &state, &orders)
@@ -193,7 +197,7 @@ async fn skip(session: &Session, choice: Choice) -> Result<()> {
     let state = Location::of(&choice.which.state)?;
     let ids = choice.ids(session, &Overview::of(&state)?).await?;
     let (committee, ruling, at_ms) = (choice.committee, Ruling::Skipped, now_ms());
-    let order = |id| Order { committee, id, ruling, at_ms, excused: None };
+    let order = |id| Order { committee, id, ruling, at_ms, excused: None, answered: None };
     choice.order(session, &state, &Vec::from_iter(ids.into_iter().map(order)))
 }
 

@@ -88,13 +88,13 @@ impl Planner<'_> {
         }
         if let Some(next) = self.choose_next(&mut plan) {
             self.add_votes(&mut plan, &view, Arc::new(next), &pending.proposals).await?;
-        } else if self.goal.revoke && live.config().frozen {
+        } else if self.goal.revoke {
             plan.votes.extend(self.bare_accusation(&view, &pending.proposals).await?);
         }
         Ok(plan)
     }
 
-    /// For a frozen committee that cannot drop the key. It changes nothing, and is there for a thaw to find.
+    /// For a committee that cannot drop the key. It changes nothing, and is there for a thaw to find.
     async fn bare_accusation(
         &self,
         view: &CommitteeView,
@@ -105,7 +105,7 @@ impl Planner<'_> {
             pending.iter().any(|it| is_ours(&it.proposal.body.proposer) && self.accuses(it));
         let may_propose = self.keys.is_none()
             || view.epoch.members().iter().any(|it| it.weight > 0 && is_ours(&it.key));
-        match only_frozen(&view.epoch).filter(|_| may_propose && !is_made) {
+        match unchanged(&view.epoch).filter(|_| may_propose && !is_made) {
             Some(next) => self.proposal(view, next.into()).await.map(Some),
             None => Ok(None),
         }
@@ -137,7 +137,9 @@ impl Planner<'_> {
     pub fn would_propose(&self, parent: &Epoch, view: &ProposalView) -> bool {
         let next = &*view.proposal.body.next;
         let freeze = only_frozen(parent).filter(|_| view.lock.is_none());
-        self.retired(parent, next.config().frozen).iter().chain(&freeze).any(|it| it == next)
+        let accusation = unchanged(parent).filter(|_| view.lock.is_none() && self.accuses(view));
+        let retired = self.retired(parent, next.config().frozen);
+        retired.iter().chain(&freeze).chain(&accusation).any(|it| it == next)
     }
 
     /// What follows `live`, once the old key is retired.
@@ -326,7 +328,19 @@ fn only_frozen(live: &Epoch) -> Option<Epoch> {
     live.successor(Config { frozen: true, ..live.config().clone() }).ok()
 }
 
+fn unchanged(live: &Epoch) -> Option<Epoch> {
+    live.successor(live.config().clone()).ok()
+}
+
 impl Plan {
+    /// Its one proposal changes nothing.
+    pub fn only_accuses(&self) -> bool {
+        self.votes
+            .last()
+            .and_then(Signable::next)
+            .is_some_and(|it| it.config() == self.live.config())
+    }
+
     pub fn code(&self) -> u8 {
         self.obstacle.as_ref().map_or(0, exit::code)
     }

@@ -383,7 +383,7 @@ impl Report {
     fn code(&self) -> Option<u8> {
         let code = |it: &Result<Done>| it.as_ref().map_or_else(exit::code, Done::code);
         // A bare accusation changes nothing, so it is no part of a success.
-        let only_accuses = self.plan.obstacle.is_some() && self.plan.live.config().frozen;
+        let only_accuses = self.plan.only_accuses();
         let rotation = self.rotation.iter().map(code).filter(|it| *it != 0 || !only_accuses);
         let codes = rotation.chain(self.rejections.iter().map(code));
         let codes: Vec<_> = codes.chain(self.plan.obstacle.as_ref().map(exit::code)).collect();

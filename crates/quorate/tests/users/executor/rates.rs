@@ -23,8 +23,12 @@ fn limit_rate(desk: &Desk, requests_per_s: u32) -> impl std::fmt::Display + use<
 }
 
 fn refusals(desk: &Desk) -> usize {
+    counter(desk, "over_quota")
+}
+
+fn counter(desk: &Desk, name: &str) -> usize {
     let metrics = format!(
-        "curl -s -u :all-0123456789abcdef {}/metrics | sed -n 's/^quorate_credential_over_quota_total.*all.* //p'",
+        "curl -s -u :all-0123456789abcdef {}/metrics | sed -n 's/^quorate_credential_{name}_total.*all.* //p'",
         desk.cluster().node(0).unwrap().http
     );
     desk.ok(&metrics).trim().parse().unwrap()
@@ -182,4 +186,44 @@ fn an_executor_outlives_a_rate_limit() {
     desk.ok(&format!("kill -HUP {pid}"));
     until("it pays", || desk.paid().len() == 2 || desk.read("notes").contains("error: "));
     assert_eq!(desk.paid(), ["first", "second"], "{}", desk.read("notes"));
+}
+
+#[test]
+fn a_thaws_life_begins_after_its_check() {
+    let desk = treasury(ONE_NODE);
+    desk.rotate("--freeze");
+    limit_rate(&desk, 1);
+    let began_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    desk.ok("quorate rotation propose treasury --unfreeze --life 1h --out thaw.json");
+    let file = quorate_protocol::checked::open::<Value>(&desk.read("thaw.json")).unwrap().value;
+    let deadline_ms = file["items"][0]["act"]["propose"]["terms"]["deadline_ms"].as_u64().unwrap();
+    // The check makes four reads after two others, and the rate lets only the first two go at once.
+    let waited_ms = deadline_ms - 3_600_000 - began_ms;
+    assert!(waited_ms >= 3_500, "its terms were made after {waited_ms} ms");
+}
+
+/// Approvals that shared a look would vote together, and be refused together again.
+#[test]
+fn each_approval_that_a_rate_has_refused_goes_again_alone() {
+    const CROWD: usize = 200;
+    let desk = treasury(ONE_NODE);
+    (0..CROWD).for_each(|nth| _ = desk.json(&format!("quorate decision open treasury n{nth}")));
+    limit_rate(&desk, 40);
+    let policy = format!(
+        r#"head -n {CROWD} > asked; touch ready
+           timeout 300 sh -c 'until test -e go; do sleep 0.1; done'
+           sed 's/.*"id":"\([0-9a-f]*\)".*/\1 approve/' asked; cat > /dev/null"#
+    );
+    desk.write("policy", policy);
+    let signer = "quorate signer -p bob --json --long-lived --policy-timeout 5min -- sh policy";
+    let mut signer = Running::start(&desk, signer);
+    until("it has asked about all", || desk.path("ready").exists());
+    let counts = || (counter(&desk, "requests"), refusals(&desk));
+    let before = counts();
+    desk.write("go", "");
+    (0..CROWD).for_each(|_| assert_eq!(signer.next()["action"], "approve"));
+    let after = counts();
+    let refused = after.1 - before.1;
+    let looks = after.0 - before.0 - refused - CROWD;
+    assert!(4 * looks >= 3 * refused.min(CROWD), "{looks} looks, for {refused} refusals");
 }

@@ -273,6 +273,19 @@ fn a_draft_that_nobody_signed_does_not_hide_the_true_committee() {
 }
 
 #[test]
+#[should_panic(expected = "open bug P26: ")]
+fn nor_is_one_that_the_submit_of_an_earlier_release_pinned() {
+    let desk = treasury(ONE_NODE);
+    let other = "QUORATE_HOME=other QUORATE_CLUSTER=net/cluster.toml quorate";
+    desk.json(&format!("{other} committee found vault dana.pub --threshold 1 -k dana.key"));
+    desk.json(&format!("{other} decision open vault theirs --approve -k dana.key"));
+    // The `submit` of 0.4.0 wrote the very pin that a founder's machine has.
+    desk.ok("for pin in other/pins/*/vault.pin; do cp $pin home/${pin#other/}; done");
+    desk.run(&format!("{EXECUTOR} --once -- touch paid"));
+    assert!(!desk.path("paid").exists(), "open bug P26: a stranger's committee is paid");
+}
+
+#[test]
 fn a_draft_that_was_replaced_or_forgotten_is_no_choice() {
     let desk = treasury(ONE_NODE);
     let other = "QUORATE_HOME=other QUORATE_CLUSTER=net/cluster.toml quorate";
@@ -358,7 +371,7 @@ fn release_and_lose_its_epoch(release: impl Fn(&Desk, &str), change: &str, if_pa
     desk.ok("quorate committee forget treasury");
     desk.ok(&format!("quorate committee show treasury --genesis {genesis} {RESTORED}"));
     desk.rotate(&format!("--freeze {change} {RESTORED}"));
-    desk.rotate(&format!("--unfreeze {RESTORED}"));
+    desk.rotate(&format!("--unfreeze --thaw-anyway {RESTORED}"));
     let options = format!("{RESTORED} --allow-gaps");
     desk.run(&format!("{EXECUTOR} --once {options} -- touch paid"));
     assert!(!desk.path("paid").exists(), "{if_paid}");
@@ -384,10 +397,21 @@ fn a_release_of_an_earlier_program_excuses_nothing_that_came_after_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "open bug P7: ")]
 fn nor_does_one_from_a_fast_clock() {
-    let if_paid = "open bug P7: it excuses the later incident";
+    let if_paid = "it excuses the later incident";
     release_and_lose_its_epoch(old_release(86_400_000), "--remove carol --routine", if_paid);
+}
+
+#[test]
+fn nor_does_one_that_a_fast_shard_dated() {
+    let release = |desk: &Desk, id: &str| {
+        assert_eq!(desk.execute(HELD, "", "frozen"), NOTHING);
+        let clock = crate::revoking::thaws::set_clock_ahead(desk, "1d");
+        let both = "-k alice.key -k bob.key";
+        desk.json(&format!("{clock} quorate rotation propose treasury --drill --approve {both}"));
+        desk.order(&format!("release treasury {id}"));
+    };
+    release_and_lose_its_epoch(release, "--remove carol --routine", "it is paid");
 }
 
 #[test]
