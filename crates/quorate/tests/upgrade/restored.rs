@@ -108,8 +108,14 @@ fn check_files(version: u32) {
     let pay = format!(
         "{quorate} executor --committee treasury --state executor.db --once --allow-gaps -- tee -a paid"
     );
-    let (_, said) = desk.run(&pay);
-    assert!(said.contains("approvals are held"), "{said}");
+    // Such a release names no epoch by its hash, so after a restore it must be given again.
+    desk.exits(11, &pay, "approvals are held");
+    assert!(!desk.path("paid").exists());
+    desk.json(&format!(
+        "{quorate} executor release treasury {} --state executor.db",
+        id("released")
+    ));
+    desk.exits(11, &pay, "approvals are held");
     let paid = desk.read("paid");
     assert!(paid.lines().count() == 1 && paid.contains(&id("released")), "{paid}");
     let status = desk.run(&format!("{quorate} executor status --state executor.db --json")).1;
