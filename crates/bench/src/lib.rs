@@ -32,6 +32,7 @@ mod wheel;
 mod workload;
 
 pub use command::{Args, parse_part, run};
+pub use faults::LIBFAKETIME;
 pub use workload::Workload;
 
 use quorate_check::record::Micros;

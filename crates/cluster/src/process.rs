@@ -2,13 +2,14 @@
 //!
 //! The pid file is locked before the node starts, and handed to it as its standard input. The lock
 //! then lasts exactly as long as the process, so a pid is ours if and only if its file is locked.
+//! The starter and the node both write the pid, since either may be killed first.
 
 use crate::files::{NODE_CONFIG, NODE_LOG, NODE_PID};
 use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use std::ffi::OsString;
 use std::fs::{File, TryLockError};
-use std::io::{Read, Write};
+use std::io::Read;
 use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -29,12 +30,17 @@ impl Process {
     /// Does nothing if the node is running. It calls nobody while `gate` is locked.
     pub fn start(&self, binary: &Path, gate: &Path, extra: Option<&Environment>) -> Result<()> {
         let path = self.dir.join(NODE_PID);
-        let open = |path: &Path| {
-            let opened =
-                File::options().read(true).append(true).create(true).mode(0o600).open(path);
+        let open = |path: &Path, append| {
+            let opened = File::options()
+                .read(true)
+                .write(true)
+                .append(append)
+                .create(true)
+                .mode(0o600)
+                .open(path);
             opened.with_context(|| path.display().to_string())
         };
-        let mut pid_file = open(&path)?;
+        let pid_file = open(&path, false)?;
         let deadline = Instant::now() + LOCK_PATIENCE;
         while !claim(&pid_file)? {
             if self.pid().is_some() {
@@ -44,12 +50,13 @@ impl Process {
             }
             std::thread::sleep(POLL);
         }
-        let log = open(&self.dir.join(NODE_LOG))?;
+        let log = open(&self.dir.join(NODE_LOG), true)?;
         let child = Command::new(binary)
             .args(["node", "--config"])
             .arg(self.dir.join(NODE_CONFIG))
             .arg("--wait-for")
             .arg(gate)
+            .env("QUORATE_PID_FILE", &path)
             // A node outlives the operator's shell, and has no use for their credentials.
             .env_remove("QUORATE_KEY")
             .env_remove("QUORATE_PASSPHRASE_FILE")
@@ -62,7 +69,7 @@ impl Process {
             .process_group(0)
             .spawn()
             .with_context(|| format!("cannot run {}", binary.display()))?;
-        Ok(pid_file.write_all(format!("{}\n", child.id()).as_bytes())?)
+        Ok(quorate_node::write_pid(&path, child.id())?)
     }
 
     pub fn pid(&self) -> Option<Pid> {
@@ -95,6 +102,19 @@ impl Process {
         true
     }
 
+    /// Whether something that we did not start, such as a service, goes on using the node's data.
+    pub fn runs_elsewhere(&self, data_dir: &Path) -> bool {
+        // A node that is ending lets go of its pid file before its data.
+        let deadline = Instant::now() + LOCK_PATIENCE;
+        while self.pid().is_none() && is_locked(data_dir) {
+            if Instant::now() > deadline {
+                return true;
+            }
+            std::thread::sleep(POLL);
+        }
+        false
+    }
+
     /// The end of the log, which says why a node stopped.
     pub fn last_words(&self) -> String {
         const LINES: usize = 4;
@@ -103,6 +123,14 @@ impl Process {
         let lines: Vec<_> = log.lines().filter(|line| !line.is_empty()).collect();
         lines[lines.len().saturating_sub(LINES)..].join("\n")
     }
+}
+
+fn is_locked(path: &Path) -> bool {
+    let Ok(file) = File::open(path) else { return false };
+    let tried = file.try_lock_shared();
+    // Closing is not enough: a child that another thread is starting has a copy of the handle.
+    _ = file.unlock();
+    matches!(tried, Err(TryLockError::WouldBlock))
 }
 
 /// Empties the file before it locks it, so that nobody takes the old pid for a running node's.

@@ -16,6 +16,7 @@ mod scout;
 mod script;
 mod upsets;
 
+pub use clocks::LIBFAKETIME;
 pub use random::FaultKind;
 pub use script::Scripted;
 

@@ -276,8 +276,8 @@ fn a_thaw_is_refused_if_the_freeze_came_days_and_a_rotation_after_the_revocation
     let desk = treasury(ONE_NODE);
     desk.json("quorate key revoke carol.pub --freeze");
     // The first rotation is a day later, so that the history is not read from the genesis by chance.
-    let library = desk.ok("faketime -m -f +0 printenv LD_PRELOAD");
-    let library = format!("LD_PRELOAD='{}' FAKETIME_DONT_FAKE_MONOTONIC=1", library.trim());
+    let library = quorate_bench::LIBFAKETIME;
+    let library = format!("LD_PRELOAD='{library}' FAKETIME_DONT_FAKE_MONOTONIC=1");
     let days = ["1", "9"].map(|it| format!("{library} FAKETIME=+{it}d"));
     for (clock, change) in days.iter().zip(["--drill", "--freeze"]) {
         desk.ok("quorate cluster down --dir net");

@@ -226,7 +226,9 @@ fn a_signer_keeps_no_approval_in_hand_that_it_holds_back() {
 #[test]
 fn a_machine_whose_clock_is_minutes_slow_can_still_freeze() {
     let desk = treasury(ONE_NODE);
-    let slow = "FAKETIME_DONT_FAKE_MONOTONIC=1 faketime -f -180s quorate";
+    let library = quorate_bench::LIBFAKETIME;
+    let slow =
+        format!("LD_PRELOAD='{library}' FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME=-180s quorate");
     desk.json(&format!("{slow} decision open treasury pay"));
     desk.json(&format!("{slow} key revoke carol.pub --freeze -k alice.key -k bob.key"));
     assert_eq!(desk.json("quorate committee show treasury")["frozen"], true);
