@@ -53,7 +53,7 @@ impl StandIns {
     }
 
     /// Who does the work of this entry of a roster.
-    pub(crate) fn resolve<'a>(&'a self, entry: &'a Node) -> &'a Node {
+    pub fn resolve<'a>(&'a self, entry: &'a Node) -> &'a Node {
         let stand_in = self.nodes.get(&entry.id).filter(|it| it.replaces.contains(entry));
         stand_in.map_or(entry, |it| &it.node)
     }

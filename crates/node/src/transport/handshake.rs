@@ -13,15 +13,17 @@
 use super::socket::Socket;
 use super::version::{SPOKEN, Versions};
 use crate::known_peers::{Admitted, Peer, PeerList};
+use quorate_core::StandIns;
 use quorate_crypto::{Hash, PublicKey, SecretKey, Signature};
 use quorate_protocol::NodeId;
-use quorate_protocol::fleet::{RosterHistory, RosterNews};
+use quorate_protocol::fleet::{Node, RosterHistory, RosterNews};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme};
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::{error::Error, io, sync::Arc, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -240,9 +242,21 @@ impl Caller {
     }
 
     /// Lets it prove that the roster has changed since `admitted`. Its fleet must have been checked.
-    pub async fn ask_for_news(mut self, admitted: Admitted) -> io::Result<Self> {
-        let shown = self.hear_news(admitted.roster_version, admitted.peers).await?;
-        self.shown = Some(shown.map(|(_, version, nodes)| (version, nodes)).unwrap_or_default());
+    ///
+    /// Orders from before a restore name lost nodes. Their stand-ins answer for them, and sign the later receipts.
+    pub async fn ask_for_news(
+        mut self,
+        admitted: Admitted,
+        stand_ins: Arc<StandIns>,
+    ) -> io::Result<Self> {
+        let later = stand_ins.nodes.range(admitted.next_node..).map(|(_, it)| it.node.key);
+        let trusted = admitted.peers.keys().chain(later).collect();
+        let shown = self.hear_news(admitted.roster_version, trusted).await?;
+        let serving = |nodes: Vec<Node>| {
+            PeerList::new(nodes.iter().map(|it| stand_ins.resolve(it).clone()).collect())
+        };
+        self.shown =
+            Some(shown.map(|(_, version, nodes)| (version, serving(nodes))).unwrap_or_default());
         Ok(self)
     }
 
@@ -252,19 +266,19 @@ impl Caller {
         peers: PeerList,
         own: impl Future<Output = Option<RosterHistory>>,
     ) -> io::Result<bool> {
-        let Some((news, version, nodes)) = self.hear_news(0, peers).await? else {
+        let Some((news, version, nodes)) = self.hear_news(0, peers.keys().collect()).await? else {
             return Ok(false);
         };
-        let has_joined = nodes.get(self.id).is_some_and(|it| it.key == self.key);
+        let has_joined = nodes.iter().any(|it| (it.id, it.key) == (self.id, self.key));
         Ok(has_joined && own.await.is_some_and(|own| news.departs_from(&own, version)))
     }
 
-    /// The news after `roster_version`, if `peers` vouch for any, with its last version and new nodes.
+    /// The news after `roster_version`, if `trusted` keys vouch for any, with its last version and new nodes.
     async fn hear_news(
         &mut self,
         roster_version: u64,
-        peers: PeerList,
-    ) -> io::Result<Option<(RosterNews, u64, PeerList)>> {
+        trusted: BTreeSet<PublicKey>,
+    ) -> io::Result<Option<(RosterNews, u64, Vec<Node>)>> {
         let (stream, network, mut bytes) = (&mut self.stream, self.network, Vec::new());
         timeout(HANDSHAKE_TIMEOUT, async {
             send(stream, &[&[SHOW_NEWS][..], &roster_version.to_be_bytes()].concat()).await?;
@@ -274,8 +288,8 @@ impl Caller {
         .await??;
         let verify = move || {
             let news = postcard::from_bytes::<RosterNews>(&bytes).ok()?;
-            let (version, nodes) = news.verify(network, roster_version, peers.keys().collect())?;
-            Some((news, version, PeerList::new(nodes)))
+            let (version, nodes) = news.verify(network, roster_version, trusted)?;
+            Some((news, version, nodes))
         };
         Ok(tokio::task::spawn_blocking(verify).await?)
     }

@@ -592,3 +592,25 @@ fn no_two_restored_nodes_go_on_with_one_segment() {
     let newest = std::collections::BTreeSet::from([0, 1, 2].map(newest));
     assert_eq!(newest.len(), 3, "{newest:?}");
 }
+
+/// Its contacts have the old key, so only the caller can tell it who is in the fleet.
+#[test]
+fn a_reinstalled_node_of_a_restored_fleet_finds_the_stand_ins_of_nodes_that_had_joined() {
+    // With so many, another node than 0 leads the fleet committee's shard, and signs the receipts of its orders.
+    let desk = treasury("--nodes 3 --replicas 3 --shards 4 --threads 1");
+    desk.ok("quorate cluster grow --dir net --nodes 2 && quorate cluster remove --dir net 1 2");
+    insist(&desk, "quorate fleet backup --out backup");
+    let _stopper = lose_and_restore(&desk);
+    let healthy = format!("{HEALTHY} {RESTORED}");
+    for id in [3, 4] {
+        desk.ok(&format!("quorate key generate n{id}.key && {healthy}"));
+        desk.ok(&format!("{UNPINNED} fleet rekey {id} n{id}.pub {OPERATOR} --timeout 60s"));
+        desk.ok(&format!(
+            "quorate cluster stop --dir restored {id} && cp n{id}.key restored/nodes/{id}/node.key"
+        ));
+        desk.ok(&format!("quorate cluster start --dir restored {id}"));
+    }
+    desk.ok(&format!("{healthy} && quorate cluster stop --dir restored 0"));
+    desk.ok("rm -r restored/nodes/0/data restored/nodes/0/node.peers.json");
+    desk.ok(&format!("quorate cluster start --dir restored 0 && {healthy}"));
+}
