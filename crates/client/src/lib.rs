@@ -32,6 +32,7 @@ mod clock;
 mod cluster_file;
 mod dispatch;
 mod feed;
+mod fleet;
 mod inbox;
 mod limits;
 mod lists;

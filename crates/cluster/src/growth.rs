@@ -44,8 +44,9 @@ pub fn lock(dir: &Path) -> Result<File> {
 
 impl Contacts {
     pub fn fetch(dir: &Path) -> Result<Self> {
-        let read =
-            ask(dir, PATIENCE, async |client| Ok((client.fleet().await?, client.roster().await)))?;
+        let read = ask(dir, PATIENCE, async |client| {
+            Ok((client.confirmed_fleet().await?, client.roster().await))
+        })?;
         let (fleet, history) = read.context("cannot read the roster")?;
         let (network, mut admitted) = (fleet.network.clone(), fleet.network.clone());
         admitted.nodes.extend(still_needed(&fleet, &history?.0));
@@ -139,7 +140,8 @@ impl LocalCluster {
 
     /// The refusal may be of a read that followed the order.
     fn has_admitted_none_of(&self, ids: &[NodeId]) -> Result<bool> {
-        let network = ask(&self.dir, PATIENCE, async |client| client.fleet().await)??.network;
+        let network =
+            ask(&self.dir, PATIENCE, async |client| client.confirmed_fleet().await)??.network;
         Ok(ids.iter().all(|id| *id >= network.next_node))
     }
 
@@ -234,7 +236,8 @@ impl LocalCluster {
 
     /// Returns once the change is complete, and every node that runs here and stays is ready.
     fn change_roster(&self, mut put: Vec<Node>, mut remove: Vec<NodeId>) -> Result<()> {
-        let network = ask(&self.dir, PATIENCE, async |client| client.fleet().await)??.network;
+        let network =
+            ask(&self.dir, PATIENCE, async |client| client.confirmed_fleet().await)??.network;
         let joining = put.iter().map(|node| node.id);
         let mut staying = Vec::from_iter(self.running().into_iter().chain(joining));
         staying.retain(|id| !remove.contains(id) && !network.written_off.contains(id));

@@ -5,7 +5,8 @@
 mod proxy;
 
 use crate::backup::{Stopper, UNPINNED, approve, remove_carol};
-use crate::desk::treasury;
+use crate::desk::{Desk, treasury};
+use crate::restored_fleets::{HEALTHY, OPERATOR, insist};
 use proxy::{Cut, Proxies};
 use quorate_client::ClusterFile;
 use quorate_protocol::NodeId;
@@ -62,7 +63,68 @@ fn no_key_is_distrusted_on_the_word_of_a_node_that_missed_an_order() {
     desk.ok("quorate cluster stop --dir net 2 && quorate cluster grow --dir net --nodes 1");
     let (cluster, before) = (desk.cluster(), desk.read("net/cluster.toml"));
     cluster.down().and_then(|()| cluster.start(2)).unwrap();
-    desk.ok("timeout 60 sh -c 'until quorate fleet nodes; do sleep 0.1; done'");
+    desk.ok("timeout 60 sh -c 'until quorate fleet status; do sleep 0.1; done'");
     desk.exits(6, "quorate fleet trust --prune --yes", "most nodes must confirm");
     assert_eq!(desk.read("net/cluster.toml"), before);
+}
+
+/// Leaves node 2 running alone, with the roster from before `orders`.
+fn strand(desk: &Desk, orders: &[&str]) {
+    desk.ok("quorate cluster stop --dir net 2");
+    orders.iter().for_each(|order| insist(desk, order));
+    let cluster = desk.cluster();
+    cluster.down().and_then(|()| cluster.start(2)).unwrap();
+    insist(desk, "quorate fleet status");
+}
+
+#[test]
+fn no_setting_is_shown_or_ordered_on_the_word_of_a_node_that_missed_an_order() {
+    let desk = treasury("--nodes 3 --shards 1 --threads 1 --retention 90days");
+    strand(&desk, &[&format!("quorate fleet retention 30days {OPERATOR}")]);
+    for command in
+        ["retention", "limits", "nodes", "rebuild --lost", "remove 1 --out order.json -y"]
+    {
+        desk.exits(6, &format!("quorate fleet {command} --timeout 3s"), "");
+    }
+}
+
+#[test]
+fn no_node_is_stopped_as_removed_on_the_word_of_one_that_never_heard_of_it() {
+    let desk = treasury("--nodes 3 --replicas 3 --shards 1 --threads 1");
+    strand(&desk, &["quorate cluster grow --dir net --nodes 1"]);
+    let mut removal = desk.shell("quorate cluster remove --dir net 3").spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(8));
+    [0, 1, 3].into_iter().for_each(|id| drop(desk.cluster().start(id)));
+    assert!(removal.wait().unwrap().success());
+    desk.ok("quorate fleet status --wait 120s");
+    assert_eq!(desk.json("quorate fleet nodes")["roster_version"], 2, "no order was given");
+}
+
+#[test]
+fn a_node_that_is_cut_off_is_passed_over_for_one_that_has_todays_roster() {
+    let desk = treasury("--nodes 3 --shards 1 --threads 1 --retention 90days");
+    let (cluster, runtime) = (desk.cluster(), tokio::runtime::Runtime::new().unwrap());
+    let proxies = Proxies::start(&runtime, &cluster).unwrap();
+    cluster.down().unwrap();
+    cluster.ids().into_iter().for_each(|id| cluster.set_dial(id, proxies.dial_table(id)).unwrap());
+    desk.ok(&format!("quorate cluster up --dir net && {HEALTHY}"));
+    let mut file = ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
+    file.nodes.retain(|node| node.id == 0);
+    desk.write("stale.toml", file.to_toml());
+    proxies.set(Cut { side: vec![0], mute: true, deaf: true, resets: true });
+    insist(&desk, &format!("quorate fleet retention 30days {OPERATOR} --via 1"));
+
+    for _ in 0..5 {
+        let shown = desk.ok("quorate fleet retention --cluster stale.toml --timeout 60s");
+        assert_eq!(shown, "retention: 30 days\n");
+    }
+}
+
+/// Its newest roster has no majority, and only another order can mend that.
+#[test]
+fn nodes_that_were_added_and_never_started_can_be_removed() {
+    let desk = treasury("--nodes 3 --shards 1 --threads 1");
+    desk.ok("quorate cluster prepare --dir net --nodes 3");
+    desk.ok(&format!("quorate fleet add net/joining.json {OPERATOR} --timeout 60s"));
+    desk.ok(&format!("quorate fleet remove 3-5 {OPERATOR} --timeout 60s && {HEALTHY}"));
 }

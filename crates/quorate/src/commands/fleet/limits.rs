@@ -1,6 +1,6 @@
 //! `quorate fleet limits`: what any one member, committee or shard may use.
 
-use super::{How, give};
+use super::{How, confirmed, give};
 use crate::describe::fields;
 use crate::exit::usage;
 use crate::session::Session;
@@ -28,8 +28,7 @@ fn setting(text: &str) -> Result<(String, u64), String> {
 }
 
 pub async fn run(session: &Session, Args { changes, how }: Args) -> Result<()> {
-    // Unlike the map, this is never the word of a node with an old roster.
-    let network = session.client()?.fleet().await?.network;
+    let network = confirmed(session).await?.network;
     if changes.is_empty() {
         let rows = network.limits.named().map(|(name, value)| (name, value.to_string()));
         return session.print(&network.limits, || fields(rows));

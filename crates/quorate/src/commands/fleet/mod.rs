@@ -14,7 +14,7 @@ use crate::exit::{failure, usage};
 use crate::session::{IN_FLIGHT, Session};
 use crate::signing::{Act, Offline, Signable};
 use crate::{edits, files, terminal};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::{MAX_NODES, Node, Order};
@@ -130,7 +130,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         Command::CanStop(args) => can_stop::run(session, args).await,
         Command::Retention(args) => retention::run(session, args).await,
         Command::Limits(args) => limits::run(session, args).await,
-        Command::Nodes => nodes(session, &client.fleet().await?),
+        Command::Nodes => nodes(session, &confirmed(session).await?),
         Command::Add { files, how } => {
             let lists: Vec<Vec<Node>> =
                 files.iter().map(|path| files::read_json(path)).collect::<Result<_>>()?;
@@ -165,7 +165,8 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         Command::Rebuild { shards, how, .. } => {
             let fleet = client.fleet().await?;
             let orders = rebuild::plan(&fleet, &Vec::from_iter(shards.into_iter().flatten()))?;
-            if orders.is_empty() {
+            // Only a majority finds a shard lost.
+            if orders.is_empty() && 2 * fleet.reports.len() > fleet.network.nodes.len() {
                 return session
                     .print(&serde_json::json!({"results": []}), || "no shard is lost".into());
             }
@@ -193,13 +194,18 @@ fn nodes(session: &Session, FleetView { network, reports, .. }: &FleetView) -> R
     session.print(&json, || terminal::listing(headings, network.nodes.iter().map(row), ""))
 }
 
-/// A node's map may lag behind the last order, so it will do only if there is no status. A fleet of one
-/// gives none while that node holds the wrong key.
+async fn confirmed(session: &Session) -> Result<FleetView> {
+    let fleet = session.client()?.confirmed_fleet().await;
+    fleet.context("the roster cannot be confirmed; see `quorate fleet status`")
+}
+
+/// A fleet of one gives no status while its node holds the wrong key. That node has missed no order.
 async fn current_network(session: &Session) -> Result<NetworkView> {
-    let client = session.client()?;
-    match client.fleet().await {
+    match confirmed(session).await {
         Ok(fleet) => Ok(fleet.network),
-        Err(_) => Ok(client.network().await?),
+        Err(why) => {
+            Some(session.client()?.network().await?).filter(|it| it.nodes.len() == 1).ok_or(why)
+        }
     }
 }
 

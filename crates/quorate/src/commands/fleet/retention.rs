@@ -1,6 +1,6 @@
 //! `quorate fleet retention`: how long the whole network keeps what has ended.
 
-use super::{How, give};
+use super::{How, confirmed, give};
 use crate::session::Session;
 use anyhow::Result;
 use quorate_cluster::Retention;
@@ -17,8 +17,7 @@ pub struct Args {
 }
 
 pub async fn run(session: &Session, Args { new, how }: Args) -> Result<()> {
-    // Unlike the map, this is never the word of a node with an old roster.
-    let network = session.client()?.fleet().await?.network;
+    let network = confirmed(session).await?.network;
     let old = Retention(network.retention_ms);
     let Some(new) = new else {
         let shown = serde_json::json!({"retention_ms": old.0});

@@ -7,7 +7,7 @@ use crate::exit::failure;
 use crate::session::Session;
 use crate::verified::chain_error;
 use crate::{files, terminal};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use quorate_client::{ClusterFile, NodeEntry};
 use quorate_protocol::reply::{FleetView, NetworkView};
 use quorate_protocol::{Name, Unknown, fleet::Node};
@@ -23,9 +23,9 @@ pub async fn run(session: &Session, prune: bool) -> Result<()> {
         Err(failure(Unknown::WaitingForWitnesses { shard }).context(what))
     };
     let map = if prune {
-        let FleetView { network, reports, .. } = client.fleet().await?;
-        if 2 * reports.len() <= network.nodes.len() || network.roster_version > history.version() {
-            let what = "most nodes must confirm the roster before any key is distrusted";
+        let what = "most nodes must confirm the roster before any key is distrusted";
+        let FleetView { network, .. } = client.confirmed_fleet().await.context(what)?;
+        if network.roster_version > history.version() {
             return unconfirmed(&network, what);
         }
         network
