@@ -89,9 +89,10 @@ impl<'a, H: Host> Prover<'a, H> {
         self.pasts.borrow().get(&committee).cloned()
     }
 
-    /// It leaves the pin alone unless the committee has rotated.
+    /// It verifies nothing anew unless the committee has rotated, by the service's word or by the pin.
     async fn read_live(&self, committee: Name) -> Result<Arc<Past>> {
         if let Some(known) = self.known(committee)
+            && self.host.pinned(committee)?.is_none_or(|pinned| pinned == *known.live())
             && self.host.client().committee(committee).await?.epoch == *known.live()
         {
             return Ok(known);

@@ -1,8 +1,8 @@
 //! What an executor stores: small records, each under a key of its own.
 
 use quorate_crypto::{Hash, PublicKey};
-use quorate_protocol::stream::{Bookmark, Selection};
-use quorate_protocol::{EpochNumber, Id, Millis, Name, ShardId};
+use quorate_protocol::stream::{Bookmark, Ending, Selection};
+use quorate_protocol::{EpochNumber, Generation, Id, Millis, Name, ShardId};
 use serde::{Deserialize, Serialize};
 use std::{collections::HashMap, fmt};
 
@@ -18,6 +18,8 @@ pub enum Record {
     Origin(Origin),
     /// Each approval before it is done, has a record, or lies after its committee's `more_after`.
     Bookmark(ShardId, Bookmark),
+    /// What lay before it was passed over on purpose, by `--from-now` or a rescope, and so has no record.
+    Floor(ShardId, Floor),
     Backlog(Name, Backlog),
     Waiting(Approval),
     Held(Approval, Hold),
@@ -35,6 +37,7 @@ pub enum Record {
 pub enum Key {
     Origin,
     Bookmark(ShardId),
+    Floor(ShardId),
     Backlog(Name),
     Waiting(u64),
     Held(Id),
@@ -64,6 +67,33 @@ pub struct Followed {
     pub prefix: Option<Name>,
     /// It takes the shards that leave the first as their remainder by the second.
     pub part: (u32, u32),
+}
+
+/// A place in a shard's feed that a restore may send its reader back behind.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Floor {
+    number: u64,
+    time_ms: Millis,
+}
+
+impl Floor {
+    /// At a shard's `bookmark`, or lower where a committee has left approvals `unread`.
+    pub fn new(shard: ShardId, bookmark: Bookmark, unread: &[Bookmark]) -> Self {
+        let places = || unread.iter().filter(|it| it.is_of(shard));
+        Self {
+            number: places().map(|it| it.number).fold(bookmark.number, u64::min),
+            time_ms: places().map(|it| it.time_ms).fold(bookmark.time_ms, Millis::min),
+        }
+    }
+
+    /// A restore gives out numbers again, and slow clocks give out times again. But what is opened
+    /// after it is signed for a new generation, such as the `present` one.
+    pub fn is_above(&self, ending: &Ending, present: Generation) -> bool {
+        ending.number <= self.number
+            && ending.opened_ms <= self.time_ms
+            && ending.id.generation() != present
+    }
 }
 
 /// A committee that has fallen behind. One that keeps up has no such record.
@@ -209,6 +239,7 @@ impl Record {
         match self {
             Self::Origin(_) => Key::Origin,
             Self::Bookmark(shard, _) => Key::Bookmark(*shard),
+            Self::Floor(shard, _) => Key::Floor(*shard),
             Self::Backlog(committee, _) => Key::Backlog(*committee),
             Self::Waiting(approval) => Key::Waiting(approval.number),
             Self::Held(approval, _) => Key::Held(approval.id),
@@ -226,6 +257,7 @@ impl fmt::Display for Key {
         match self {
             Self::Origin => f.write_str("origin"),
             Self::Bookmark(shard) => write!(f, "bookmark {shard}"),
+            Self::Floor(shard) => write!(f, "floor {shard}"),
             Self::Backlog(committee) => write!(f, "backlog {committee}"),
             Self::Waiting(number) => write!(f, "waiting {number:016x}"),
             Self::Held(id) => write!(f, "held {id}"),

@@ -44,6 +44,8 @@ pub trait Host {
     fn verifier(&self) -> Arc<BulkVerifier>;
     /// Whether somebody gave it this committee's genesis. Anyone may be able to found one.
     fn is_chosen(&self, committee: Name) -> Result<bool>;
+    /// The last epoch that any command has verified on this machine.
+    fn pinned(&self, committee: Name) -> Result<Option<Arc<Epoch>>>;
     /// The live epoch, read now and verified.
     async fn live(&self, committee: Name) -> Result<Arc<Epoch>>;
     /// Those of a verified epoch, newest first, back to the one with this number.
@@ -161,6 +163,9 @@ impl Executor {
         let from_now = self.origin.from_now || self.options.from_now;
         if from_now && self.is_new {
             self.start_from_now(host, &selection).await?;
+        }
+        if from_now {
+            self.machine.handle_from_now();
         }
         let count =
             persist(host, once, async || Ok(client.network().await?.shards.len() as u32)).await?;

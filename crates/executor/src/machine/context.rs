@@ -107,6 +107,15 @@ impl Context {
         let shard = page.shard;
         let is_due = |id| !self.ledger.skips(id) && !self.ledger.has_paid(id);
         page.endings.retain(|it| it.tally.outcome == Outcome::Approved && is_due(it.id));
+        if let Some(floor) = self.ledger.floor(shard) {
+            let present = page.bookmark.generation;
+            if let old @ 1.. = page.endings.extract_if(.., |it| floor.is_above(it, present)).count()
+            {
+                self.note(format!(
+                    "shard {shard} has gone back; passing over {old} of its approvals from before --from-now or a rescope"
+                ));
+            }
+        }
         let unproven = page.endings.extract_if(.., |it| wants_proofs && it.proof.is_none()).count();
         let what = match page.gap {
             Some(GapCause::Loss) => "has lost outcomes, which may include approvals",

@@ -129,6 +129,10 @@ impl Lane {
         self.backlog.obstacle.as_ref()
     }
 
+    pub fn unread_after(&self) -> Option<Bookmark> {
+        self.backlog.more_after
+    }
+
     pub fn length(&self) -> usize {
         self.queue.len()
     }
@@ -302,6 +306,8 @@ impl Lane {
                     let entry = Entry { is_marked: false, ..self.remove(at, cx) };
                     cx.ledger.put(Record::Held(entry.approval(committee), hold));
                 }
+                // A restore has brought it again, and lost what it is held for.
+                Ok(_) if cx.ledger.is_held(id) => drop(self.remove(at, cx)),
                 Ok(Proven { line, .. }) => {
                     self.queue[at].stage = Stage::Proven(line, cx.lines.clone());
                 }

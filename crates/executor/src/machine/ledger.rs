@@ -1,6 +1,6 @@
 //! The machine's memory of bookmarks, holds, payments and orders, and the changes that it has yet to save.
 
-use crate::record::{Approval, Changes, Hold, Key, Order, Record, Rulings};
+use crate::record::{Approval, Changes, Floor, Hold, Key, Order, Record, Rulings};
 use quorate_client::Bookmarks;
 use quorate_protocol::stream::Bookmark;
 use quorate_protocol::{Id, Millis, Name, ShardId};
@@ -10,6 +10,7 @@ use std::collections::{HashMap, HashSet};
 pub struct Ledger {
     changes: Changes,
     bookmarks: Bookmarks,
+    floors: HashMap<ShardId, Floor>,
     /// Each with whether it may have started.
     holds: HashMap<Id, (Hold, bool)>,
     rulings: Rulings,
@@ -26,6 +27,7 @@ impl Ledger {
     pub fn load(&mut self, record: &Record) {
         match record {
             Record::Bookmark(shard, bookmark) => drop(self.bookmarks.insert(*shard, *bookmark)),
+            Record::Floor(shard, floor) => drop(self.floors.insert(*shard, *floor)),
             Record::Held(approval, hold) => {
                 self.holds.insert(approval.id, (hold.clone(), approval.may_have_started));
             }
@@ -71,6 +73,10 @@ impl Ledger {
         self.put(Record::Bookmark(shard, bookmark));
     }
 
+    pub fn floor(&self, shard: ShardId) -> Option<Floor> {
+        self.floors.get(&shard).copied()
+    }
+
     /// Call it at a loss, before the shard's bookmark moves on.
     pub fn rewind(&mut self, shard: ShardId) {
         let read_ms = self.bookmarks.get(&shard).map(|it| it.time_ms);
@@ -95,6 +101,10 @@ impl Ledger {
 
     pub fn held(&self) -> usize {
         self.holds.len()
+    }
+
+    pub fn is_held(&self, id: Id) -> bool {
+        self.holds.contains_key(&id)
     }
 
     pub fn drop_hold(&mut self, id: Id) {

@@ -19,14 +19,14 @@ mod lane;
 mod ledger;
 mod places;
 
-use crate::record::{Changes, Hold, Obstacle, Order, Record};
+use crate::record::{Changes, Floor, Hold, Obstacle, Order, Record};
 use context::{Context, Intake};
 use lane::Lane;
 use quorate_client::Bookmarks;
 use quorate_crypto::Hash;
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, Ending, Outcomes};
-use quorate_protocol::{EpochNumber, Id, Millis, Name};
+use quorate_protocol::{EpochNumber, Id, Millis, Name, ShardId};
 use std::collections::{BTreeSet, HashMap};
 
 /// How long anything may keep others waiting, and the age at which a live epoch is read again.
@@ -148,6 +148,7 @@ pub struct Machine {
     /// Since when the feed has waited for room.
     full_since: Option<Millis>,
     stored_orders: Vec<Order>,
+    is_from_now: bool,
 }
 
 impl Machine {
@@ -155,7 +156,15 @@ impl Machine {
     pub fn new(rules: Rules) -> Self {
         let (lanes, stored_orders) = Default::default();
         let cx = Context::new(rules);
-        Self { lanes, cx, saving: None, next_save: 0, full_since: None, stored_orders }
+        Self {
+            lanes,
+            cx,
+            saving: None,
+            next_save: 0,
+            full_since: None,
+            stored_orders,
+            is_from_now: false,
+        }
     }
 
     pub fn load(&mut self, record: Record) {
@@ -168,6 +177,7 @@ impl Machine {
             Record::Order(_, order) => self.stored_orders.push(order),
             Record::Origin(_)
             | Record::Bookmark(..)
+            | Record::Floor(..)
             | Record::Held(..)
             | Record::Served(_)
             | Record::Rewound(..)
@@ -179,6 +189,22 @@ impl Machine {
     pub fn handle_lost_hold(&mut self, committee: Name, id: Id) {
         if self.cx.pass_gone(committee, id) {
             self.cx.ledger.drop_hold(id);
+        }
+    }
+
+    /// Before the start: what lies before the bookmarks was passed over, and no loss may bring it back.
+    /// A state of format 5 or earlier has not kept its first bookmarks, so the present ones stand in.
+    pub fn handle_from_now(&mut self) {
+        self.is_from_now = true;
+        let unread = Vec::from_iter(self.lanes.values().filter_map(Lane::unread_after));
+        for (shard, bookmark) in self.bookmarks().clone() {
+            self.lay_floor(shard, bookmark, &unread);
+        }
+    }
+
+    fn lay_floor(&mut self, shard: ShardId, bookmark: Bookmark, unread: &[Bookmark]) {
+        if self.is_from_now && self.cx.ledger.floor(shard).is_none() {
+            self.cx.ledger.put(Record::Floor(shard, Floor::new(shard, bookmark, unread)));
         }
     }
 
@@ -224,6 +250,7 @@ impl Machine {
             lane(&mut self.lanes, committee).admit(ending, place, is_stranger, &mut self.cx);
             committees.insert(committee);
         }
+        self.lay_floor(page.shard, page.bookmark, &[]);
         self.cx.ledger.advance(page.shard, page.bookmark);
         committees.into_iter().for_each(|it| self.in_lane(it, Lane::begin));
     }

@@ -27,7 +27,11 @@ impl Overview {
         let Self { follows, committees, rulings } = &mut overview;
         state.read(|record| match record {
             Record::Origin(origin) => *follows = Some(origin.follows),
-            Record::Bookmark(..) | Record::Served(_) | Record::Rewound(..) | Record::Paid(..) => {}
+            Record::Bookmark(..)
+            | Record::Floor(..)
+            | Record::Served(_)
+            | Record::Rewound(..)
+            | Record::Paid(..) => {}
             Record::Backlog(name, backlog) => committees.entry(name).or_default().backlog = backlog,
             Record::Waiting(it) => committees.entry(it.committee).or_default().waiting.push(it),
             Record::Held(it, hold) => {

@@ -2,6 +2,7 @@
 
 mod programs;
 mod rates;
+mod restores;
 mod state;
 
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
@@ -331,4 +332,34 @@ fn a_changed_scope_or_another_shards_bookmark_is_refused_and_skips_nothing() {
     assert_eq!(desk.execute(3, "", "another scope"), NOTHING);
     desk.ok("rm state.json");
     desk.execute(3, "-c narrow.toml --prefix oth", "no committee that starts with `oth`");
+}
+
+#[test]
+fn an_order_takes_no_digits_that_fit_two_decisions() {
+    let desk = treasury(ONE_NODE);
+    desk.flood(["t-one".into()], &["bad".into()]);
+    desk.execute(1, "--prefix t- --trust-prefix", "");
+    let [[waiting, _]] = &desk.waiting()[..] else { panic!() };
+    let (digits, key) = (&waiting[..4], SecretKey::from_seed([7; 32]));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = crate::backup::connect(&desk, "net");
+        let view = client.committee("t-one".parse().unwrap()).await.unwrap();
+        let open = || Open {
+            committee: view.epoch.committee(),
+            genesis: view.epoch.genesis(),
+            opener: key.public_key(),
+            terms: quorate_client::terms(&view, 600_000),
+            payload: Payload(b"twin".to_vec().into()),
+            reference: None,
+        };
+        let twin = std::iter::repeat_with(open).find(|it| it.id().to_string().starts_with(digits));
+        client.open(twin.unwrap().sign(&key)).await.unwrap();
+    });
+    let skip = "quorate executor skip t-one --state state.json -y";
+    desk.exits(2, &format!("{skip} {digits}"), "2 ids start with");
+
+    // A whole id needs no service.
+    desk.ok("quorate cluster down --dir net");
+    desk.exits(6, &format!("{skip} {digits} --timeout 1s"), waiting);
+    desk.ok(&format!("{skip} {waiting}"));
 }

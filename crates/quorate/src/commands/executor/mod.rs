@@ -172,6 +172,11 @@ impl Host for Chains<'_> {
             || self.session.pins.is_chosen(self.client.trust().network, committee)?)
     }
 
+    fn pinned(&self, committee: Name) -> Result<Option<Arc<Epoch>>> {
+        let pin = self.session.pins.get(self.client.trust().network, committee)?;
+        Ok(pin.and_then(|it| it.verified))
+    }
+
     async fn live(&self, committee: Name) -> Result<Arc<Epoch>> {
         Ok(self.session.live(committee).await?.epoch)
     }

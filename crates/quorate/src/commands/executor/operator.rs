@@ -10,9 +10,9 @@ use crate::verified::IdPrefix;
 use crate::{edits, terminal};
 use anyhow::{Result, ensure};
 use quorate_executor::Past;
-use quorate_executor::record::{Approval, Obstacle, Order, Record, Ruling};
+use quorate_executor::record::{Approval, Floor, Obstacle, Order, Record, Ruling};
 use quorate_executor::store::{Location, Overview};
-use quorate_protocol::{Id, Name, Subject};
+use quorate_protocol::{Failure, Id, Name, Refusal, Subject};
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -103,7 +103,8 @@ fn status(session: &Session, path: &Path) -> Result<()> {
 }
 
 impl Choice {
-    /// The state is asked first, since the service may have lost what the executor still holds.
+    /// The state is asked first, since the service may have lost what the executor still holds. An opener
+    /// can make two ids with the digits that are shown, so those must fit nothing else in the history.
     async fn ids(&self, session: &Session, overview: &Overview) -> Result<Vec<Id>> {
         let network = session.cluster()?.network;
         let follows = overview.follows.filter(|it| it.network == network);
@@ -116,7 +117,16 @@ impl Choice {
         };
         let known = held.into_iter().chain(own.iter().flat_map(|it| &it.waiting).map(|it| it.id));
         match Vec::from_iter(known.filter(|id| prefix.starts(*id)))[..] {
-            [id] => Ok(vec![id]),
+            [id] => {
+                let whole = || format!("to mean the one in this state, give its whole id, {id}");
+                match session.resolve_among(committee, Subject::Decision, prefix, true).await {
+                    Ok(found) if found != id => {
+                        Err(usage(format!("another id starts so too; {}", whole())))
+                    }
+                    Err(why) if !is_absent(&why) => Err(why.context(whole())),
+                    _ => Ok(vec![id]),
+                }
+            }
             _ => {
                 // A wrong state or a mistyped id must not look like a payment that was stopped.
                 let shard = committee.shard(session.client()?.network().await?.shards.len() as u32);
@@ -127,7 +137,7 @@ impl Choice {
                     follows.selection().covers(&committee) && follows.takes(shard),
                     usage(other)
                 );
-                let id = session.resolve(committee, Subject::Decision, prefix).await?;
+                let id = session.resolve_among(committee, Subject::Decision, prefix, true).await?;
                 session.client()?.decision(committee, id).await?;
                 Ok(vec![id])
             }
@@ -169,6 +179,14 @@ impl Choice {
     }
 }
 
+fn is_absent(why: &anyhow::Error) -> bool {
+    use Refusal::{Interrupted, NoSuchCommittee, NoSuchItem, PastRetention};
+    matches!(
+        why.downcast_ref(),
+        Some(Failure::Refused(Interrupted | NoSuchCommittee | NoSuchItem | PastRetention))
+    )
+}
+
 async fn release(session: &Session, choice: Choice) -> Result<()> {
     let state = Location::of(&choice.which.state)?;
     let overview = Overview::of(&state)?;
@@ -205,11 +223,17 @@ fn rescope(session: &Session, path: &Path) -> Result<()> {
     let state = Location::of(path)?;
     let (mut store, _lock, mut changes) = (state.open()?, state.lock()?, Vec::new());
     session.confirm("Pass over whatever the old scope hid, and the new one hides?")?;
-    store.read(|record| {
-        if let Record::Bookmark(shard, bookmark) = record {
-            changes.push((record.key(), Some(Record::Bookmark(shard, bookmark.unnamed()))));
-        }
+    let (mut bookmarks, mut unread) = (Vec::new(), Vec::new());
+    store.read(|record| match record {
+        Record::Bookmark(shard, bookmark) => bookmarks.push((shard, bookmark)),
+        Record::Backlog(_, backlog) => unread.extend(backlog.more_after),
+        _ => {}
     })?;
+    for (shard, bookmark) in bookmarks {
+        let floor = Record::Floor(shard, Floor::new(shard, bookmark, &unread));
+        let records = [Record::Bookmark(shard, bookmark.unnamed()), floor];
+        changes.extend(records.map(|it| (it.key(), Some(it))));
+    }
     store.save(changes)?;
     session.print(&json!({"state": path}), || {
         format!("{} now suits any scope, until its next run", path.display())

@@ -1,0 +1,129 @@
+//! What the executor must not pay when its feed, or its committee's chain, goes back.
+
+use super::{EXECUTOR, HELD, NOTHING, until};
+use crate::backup::{RESTORED, close_proving, connect};
+use crate::desk::{Desk, Running, treasury};
+use crate::restores::lose_and_restore;
+use quorate_client::{Bookmarks, FeedOptions};
+use quorate_protocol::stream::Selection;
+
+const ONE_SHARD: &str = "--nodes 1 --shards 1";
+
+/// The restored fleet never had the generation of a later bookmark, so its feed goes back to the start.
+fn back_up_and_restart(desk: &Desk) {
+    desk.json("quorate fleet backup --out backup");
+    desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+}
+
+#[test]
+fn what_came_before_from_now_or_a_rescope_is_not_paid_after_a_restore() {
+    for (how, begins_before_the_backup) in [("now", true), ("now", false), ("rescope", false)] {
+        let desk = treasury(ONE_SHARD);
+        desk.approve("treasury", "by-hand", "alice bob");
+        let begin = || match how {
+            "now" => assert_eq!(desk.execute(0, "--from-now", ""), NOTHING),
+            _ => {
+                // A state that has passed it and has no record of it, as if its scope had hidden it.
+                assert_eq!(desk.execute(0, "", ""), ["by-hand"]);
+                let state = quorate_executor::store::Location::of(&desk.path("state.json"));
+                let paid = quorate_executor::record::Key::Paid(0);
+                state.unwrap().open().unwrap().save(vec![(paid, None)]).unwrap();
+                desk.order("rescope");
+            }
+        };
+        let mut due = vec!["new"];
+        if begins_before_the_backup {
+            begin();
+            desk.approve("treasury", "due", "alice bob");
+            desk.json("quorate fleet backup --out backup");
+            due.insert(0, "due");
+            desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+            desk.run(&format!("{EXECUTOR} --once -- false"));
+        } else {
+            back_up_and_restart(&desk);
+            begin();
+            // The restored fleet gives out this one's number again.
+            desk.approve("treasury", "lost", "alice bob");
+            desk.ok(&format!("{EXECUTOR} --once -- true"));
+        }
+        let _stopper = lose_and_restore(&desk);
+        close_proving(&desk, "restored");
+        let both = "-k alice.key -k bob.key";
+        desk.json(&format!("quorate decision open treasury new --approve {both} {RESTORED}"));
+        assert_eq!(desk.execute(0, &format!("{RESTORED} --allow-gaps"), "GAP"), due, "{how}");
+    }
+}
+
+#[test]
+fn a_restored_fleets_own_approval_is_paid_although_its_number_is_from_before_from_now() {
+    let desk = treasury(ONE_SHARD);
+    back_up_and_restart(&desk);
+    (0..3).for_each(|nth| _ = desk.approve("treasury", &format!("lost{nth}"), "alice bob"));
+    assert_eq!(desk.execute(0, "--from-now", ""), NOTHING);
+    let _stopper = lose_and_restore(&desk);
+    close_proving(&desk, "restored");
+    let both = "-k alice.key -k bob.key";
+    desk.json(&format!("quorate decision open treasury new --approve {both} {RESTORED}"));
+    desk.ok("quorate cluster down --dir restored && quorate cluster up --dir restored");
+    assert_eq!(desk.execute(0, &format!("{RESTORED} --allow-gaps"), "GAP"), ["new"]);
+}
+
+#[test]
+#[should_panic(expected = "open bug P32: ")]
+fn a_librarys_feed_from_now_gives_nothing_older_after_a_restore() {
+    let desk = treasury(ONE_SHARD);
+    desk.approve("treasury", "by-hand", "alice bob");
+    back_up_and_restart(&desk);
+    let first_page = |dir, after| {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let options =
+                FeedOptions { after, from_now: true, ..FeedOptions::new(Selection::default()) };
+            connect(&desk, dir).feed(options).await.unwrap().next().await.unwrap()
+        })
+    };
+    let now = first_page("net", Bookmarks::new());
+    let _stopper = lose_and_restore(&desk);
+    close_proving(&desk, "restored");
+    let page = first_page("restored", [(now.shard, now.bookmark)].into());
+    assert!(page.endings.is_empty(), "open bug P32: it gives what came before it began");
+}
+
+#[test]
+fn a_hold_outlasts_a_restore_that_has_lost_its_revocation() {
+    let desk = treasury(ONE_SHARD);
+    let genesis = desk.json("quorate committee show treasury")["genesis"].take();
+    let id = desk.approve("treasury", "stolen", "carol bob");
+    back_up_and_restart(&desk);
+    desk.json("quorate key revoke carol.pub -k alice.key -k bob.key");
+    assert_eq!(desk.execute(HELD, "", "are held"), NOTHING);
+
+    let _stopper = lose_and_restore(&desk);
+    close_proving(&desk, "restored");
+    desk.ok("quorate committee forget treasury");
+    desk.ok(&format!("quorate committee show treasury --genesis {genesis} {RESTORED}"));
+    let options = format!("{RESTORED} --allow-gaps");
+    assert_eq!(desk.execute(HELD, &options, "are held"), NOTHING);
+    assert_eq!(desk.waiting(), [[&*id, "held"]]);
+    desk.order(&format!("release treasury --all-held {RESTORED}"));
+    assert_eq!(desk.execute(0, &options, ""), ["stolen"]);
+}
+
+#[test]
+fn a_running_executor_heeds_a_pin_that_is_ahead_of_a_fleet_on_old_disks() {
+    let desk = treasury(ONE_SHARD);
+    desk.write("pay", super::PAY);
+    desk.write("given", "");
+    let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
+    desk.approve("treasury", "honest", "alice bob");
+    until("it pays", || desk.paid() == ["honest"]);
+    let pid = desk.cluster().node(0).unwrap().pid.unwrap();
+    desk.ok(&format!("kill -STOP {pid}; sleep 0.5; cp -a net/nodes/0/data old; kill -CONT {pid}"));
+    desk.json("quorate key revoke carol.pub -k alice.key -k bob.key");
+    desk.ok("quorate cluster down --dir net && rm -r net/nodes/0/data && mv old net/nodes/0/data");
+    desk.ok("quorate cluster up --dir net");
+    let other = "QUORATE_HOME=other QUORATE_CLUSTER=net/cluster.toml quorate";
+    desk.json(&format!("{other} decision open treasury stolen --approve -k carol.key -k bob.key"));
+    let has_stopped = || desk.read("notes").contains("rewind");
+    until("it pays or stops", || has_stopped() || desk.paid().len() > 1);
+    assert_eq!(desk.paid(), ["honest"], "{}", desk.read("notes"));
+}
