@@ -57,10 +57,7 @@ fn the_advice_for_a_stale_revocation_bars_the_thaw() {
 
 /// Restarts the node with a clock that is so far ahead. Returns what gives a command that clock.
 pub fn set_clock_ahead(desk: &Desk, span: &str) -> String {
-    // The `faketime` command fails if an earlier process with its id has left a semaphore behind.
-    let library =
-        desk.ok("find /usr/lib -maxdepth 3 -name libfaketimeMT.so.1 -print -quit 2> /dev/null");
-    let library = library.trim();
+    let library = quorate_bench::LIBFAKETIME;
     let clock = format!("LD_PRELOAD='{library}' FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME=+{span}");
     desk.ok(&format!("quorate cluster down --dir net && {clock} quorate cluster up --dir net"));
     clock
