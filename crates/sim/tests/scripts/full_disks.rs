@@ -1,5 +1,6 @@
 //! A disk that fills under a retention frees itself.
 
+use crate::refills::with_history;
 use crate::script::Script;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::FeedQuery;
@@ -273,4 +274,30 @@ fn missing_twins_wait_until_there_is_room_for_them() {
     for disk in &disks {
         assert_eq!(files(disk, ".twin").len(), files(disk, ".log").len());
     }
+}
+
+#[test]
+fn a_leader_with_a_low_disk_keeps_its_shard_from_a_replica_that_lacks_the_history() {
+    let (mut script, oldest) = with_history(5, 5, 300);
+    let [ref old @ .., new] = script.replicas(0)[..] else { unreachable!() };
+    let old = old.to_vec();
+    script.world.scenario.tuning.disk_reserve_bytes = 64 * MIB;
+    for &node in &old {
+        script.restart(&[node]);
+        script.world.sleep(3000);
+    }
+    for &node in &old {
+        let used = script.used_bytes(node);
+        script.world.machine(node).disk.set_capacity(used + 32 * MIB);
+    }
+    script.world.sleep(3000);
+    script.replace_disk(new);
+    script.await_standing(new, Some("copying_history"));
+    while script.world.metrics(new).unwrap().unready == Some("copying_history") {
+        assert_eq!(script.world.metrics(new).unwrap().leading, 0);
+        script.world.sleep(5);
+    }
+    script.world.sleep(5000);
+    assert_eq!(script.winner(), new, "it has room, and now the history");
+    assert_eq!(script.certify(new, &oldest), Ok(Outcome::Approved));
 }
