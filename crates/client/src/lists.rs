@@ -162,7 +162,13 @@ impl Client {
         let other = heard.choose(&mut rand::rng()).unwrap_or(missed);
         let client = self.via(other).with_deadline(SECOND_OPINION.min(self.deadline));
         if let Ok(Reply::Fleet(second)) = client.call(Request::Fleet).await.answer {
-            let FleetView { reports, order_epoch, .. } = *second;
+            // The first may be cut off, and its old map must not borrow the others' reports.
+            let standing = |it: &FleetView| (it.network.roster_version, it.reports.len());
+            let mut second = *second;
+            if standing(&second) > standing(&view) {
+                std::mem::swap(&mut view, &mut second);
+            }
+            let FleetView { reports, order_epoch, .. } = second;
             view.reports.extend(reports.into_iter().filter(|it| view.down.contains(&it.node)));
             view.reports.sort_by_key(|it| it.node);
             view.down.retain(|node| view.reports.binary_search_by_key(node, |it| it.node).is_err());
@@ -231,7 +237,10 @@ impl Client {
         Ok(lists)
     }
 
-    async fn all_items(&self, request: impl Fn(Option<Id>) -> Request) -> Result<Items, Failure> {
+    async fn all_items(
+        &self,
+        request: impl Fn(Option<Id>) -> Request,
+    ) -> Result<Items, Failure> {
         let mut all = ask!(self, request(None), Reply::Items(page) => *page)?;
         while all.next.is_some() {
             let page = ask!(self, request(all.next), Reply::Items(page) => *page)?;
