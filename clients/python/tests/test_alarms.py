@@ -1,11 +1,14 @@
 """Waits, recoveries and vetoes, in watches, streams and lists."""
 
+import time
+from contextlib import suppress
 from datetime import timedelta
 
 import pytest
 from msgspec.structs import replace
+from proxy import BUSY, script
 
-from quorate import Guardian, PrivateKey, RecoveryQuorum
+from quorate import Config, Guardian, Member, PrivateKey, RecoveryQuorum, Unknown
 
 
 @pytest.fixture
@@ -77,3 +80,55 @@ def test_a_new_watch_first_gives_what_is_waiting_and_only_once(
     assert [told(watch, 1) for watch in watches] == [["waiting"]] * 2
     takeover.veto(carol)
     assert [told(client.watch(watch.position), 1) for watch in watches] == [["veto"]] * 2
+
+
+def next_alarm(watch):
+    deadline = time.monotonic() + 60
+    while time.monotonic() < deadline:
+        with suppress(Unknown):
+            if (event := watch.poll(1)) and event.alarm:
+                return event.alarm.cause
+    return None
+
+
+def test_a_watch_gives_alarms_once_while_the_history_cannot_be_read(
+    client, proxy, vault, eviction, alice, bob, carol
+):
+    positions = [vault.pending().position, client.inbox(carol.public_key).position]
+    takeover = vault.propose(eviction, alice)
+    takeover.approve(alice)
+    takeover.approve(bob)
+    script(proxy, "/history", BUSY)
+    new = proxy.client.committee(vault.name, trusted=vault.epoch).watch()
+    assert next_alarm(new) == "waiting"
+
+    saved = []
+    for old in positions:
+        expired = tuple(replace(cursor, sequence=10**9) for cursor in old.cursors)
+        watch = proxy.client.watch(replace(old, cursors=expired, checksum=None))
+        assert next_alarm(watch) == "waiting"
+        saved.append(watch.position)
+    takeover.veto(carol)
+    assert [next_alarm(client.watch(position)) for position in saved] == ["veto"] * 2
+
+
+def test_a_strangers_invitations_keep_no_alarm_of_the_keys_own_committee_waiting(
+    client, vault, eviction, alice, bob, carol, notary
+):
+    stranger, day = PrivateKey.generate(), timedelta(days=1)
+    own = Config.of([Member("stranger", stranger.public_key, 1, True)], threshold=1)
+    guardians = RecoveryQuorum.of([Guardian("notary", notary.public_key)], threshold=1, delay=day)
+    own = own.safeguarded(rotation_delay=day, recovery=guardians)
+    lure = client.found(f"{vault.name}-lure", own, [stranger, notary])
+    watch = client.watch(client.inbox(carol.public_key).position)
+    invitation = lure.epoch.successor(own.changed(add=[Member("carol", carol.public_key, 1, True)]))
+    flood = len([lure.propose(invitation, notary) for _ in range(200)])
+    assert next_alarm(watch) == "recovery"
+    takeover = vault.propose(eviction, alice)
+    takeover.approve(alice)
+    takeover.approve(bob)
+    causes = []
+    while causes[-1:] != ["waiting"] and len(causes) < flood:
+        causes.append(next_alarm(watch))
+        time.sleep(0.3)  # Its user pages someone.
+    assert causes[-1] == "waiting" and len(causes) < flood

@@ -237,7 +237,7 @@ impl Client {
         Ok(lists)
     }
 
-    async fn all_items(
+    pub(crate) async fn all_items(
         &self,
         request: impl Fn(Option<Id>) -> Request,
     ) -> Result<Items, Failure> {

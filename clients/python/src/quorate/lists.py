@@ -52,9 +52,11 @@ def all_committees(transport: Transport, key: str | None, partial: bool) -> List
     return Listing([epoch for page in pages for epoch in page.epochs], tuple(sorted(unreachable)))
 
 
-def all_proposals(transport: Transport, key: str | None, alarming: bool) -> list[ProposalView]:
+def all_proposals(
+    transport: Transport, key: str | None, alarming: bool, partial: bool = False
+) -> list[ProposalView]:
     query = {"key": key, "alarming": "true" if alarming else None}
-    pages = _pages_of_all_shards(transport, "/proposals", ProposalPage, False, **query)
+    pages = _pages_of_all_shards(transport, "/proposals", ProposalPage, partial, **query)
     return [view for page in pages for view in page.proposals]
 
 

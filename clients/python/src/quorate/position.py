@@ -23,6 +23,20 @@ Stage = Literal["due", "open", "ended"]
 """How much of an item the watcher has heard. Of one that is `due`, not even that it opened."""
 
 
+Heard = tuple[tuple[str, int], ...]
+"""The cause of each alarm that was heard, with the weight if it was a veto."""
+
+
+def _with(heard: Heard, alarm: Alarm) -> Heard | None:
+    """Nothing, unless the alarm is news."""
+    levels = dict(heard)
+    level = alarm.lock.veto_weight if alarm.cause == "veto" else 1
+    if level <= levels.get(alarm.cause, 0):
+        return None
+    levels[alarm.cause] = level
+    return tuple(levels.items())
+
+
 class Item(Struct, frozen=True, array_like=True):
     committee: Name
     subject: Subject
@@ -31,8 +45,7 @@ class Item(Struct, frozen=True, array_like=True):
     stage: Stage
     keep_until_ms: int = 0
     """Until then, an item that has ended could be taken for a new one."""
-    alarms: tuple[tuple[str, int], ...] = ()
-    """The cause of each alarm that was heard, with the weight if it was a veto."""
+    alarms: Heard = ()
 
     @classmethod
     def of(cls, view: ItemView, stage: Stage) -> Item:
@@ -80,6 +93,8 @@ class Memory(Struct, forbid_unknown_fields=True):
     """That of its pages, which must not change."""
     hashes: dict[Name, Hash] | UnsetType = UNSET
     """Of `epochs`, since a restore can give a number to another. Release 0.3.0 saved none."""
+    early: dict[Id, Heard] | UnsetType = UNSET
+    """Alarms that were heard ahead of their turn. It is replaced, and never changed in place."""
 
     def copy(self) -> Memory:
         hashes = dict(self.hashes or {})
@@ -122,13 +137,19 @@ class Memory(Struct, forbid_unknown_fields=True):
 
     def _admit_alarm(self, id: str, if_unknown: Item, alarm: Alarm) -> bool:
         item = self.items.get(id, if_unknown)
-        heard = dict(item.alarms)
-        level = alarm.lock.veto_weight if alarm.cause == "veto" else 1
-        if item.stage == "ended" or level <= heard.get(alarm.cause, 0):
+        if item.stage == "ended" or not (heard := _with(item.alarms, alarm)):
             return False
-        heard[alarm.cause] = level
-        self.items[id] = replace(item, alarms=tuple(heard.items()))
-        return True
+        self.items[id] = replace(item, alarms=heard)
+        return bool(_with((self.early or {}).get(id, ()), alarm))
+
+    def admit_early(self, id: str, alarm: Alarm) -> bool:
+        """Remembers an alarm of a proposal that is open now, and says whether it is new."""
+        item, early = self.items.get(id), self.early or {}
+        if item and item.stage != "ended" and not _with(item.alarms, alarm):
+            return False
+        if heard := _with(early.get(id, ()), alarm):
+            self.early = early | {id: heard}
+        return bool(heard)
 
     def advance(self, since_ms: int) -> None:
         self.since_ms = since_ms
@@ -137,6 +158,12 @@ class Memory(Struct, forbid_unknown_fields=True):
             for id, item in self.items.items()
             if item.stage != "ended" or item.keep_until_ms >= since_ms
         }
+
+        def may_come(id: str) -> bool:
+            item = self.items.get(id)
+            return item.stage != "ended" if item else submit_by_ms(id) >= since_ms
+
+        self.early = {id: it for id, it in (self.early or {}).items() if may_come(id)} or UNSET
 
 
 class Position(Struct, frozen=True, forbid_unknown_fields=True):

@@ -93,7 +93,11 @@ class Stream:
         hashes = {name: hash for name, (_, hash) in live.items()}
         views = self.open_items(concerned)
         items = {view.id: Item.of(view, "open") for view in views}
-        gaps = self.gaps(epochs)
+        try:
+            gaps = self.gaps(epochs)
+        except Unknown:
+            # The leader may lack the history. At worst, a recovery takes an old gap for news.
+            gaps = ()
         # The lists are newer than the cursor, so undo what the watcher has yet to hear.
         while True:
             page = self.events(cursor)

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from .encoding import shard_of
 from .errors import (
     CursorExpired,
     Interrupted,
@@ -23,7 +24,8 @@ from .errors import (
     Unknown,
     Unrecognized,
 )
-from .position import Memory, Position
+from .lookout import Lookout
+from .position import Item, Memory, Position
 from .recovery import Recovered, Recovery
 from .streams import FULL_PAGE, Directory, InboxStream, Stream
 from .transport import LONG_POLL_S, patience_with_limits_s
@@ -34,6 +36,8 @@ if TYPE_CHECKING:
 
 PATIENCE_WITH_LIMITS_S = 60.0
 """A survey that takes more reads than the credential's rate allows could otherwise never end."""
+TENDING_S = 0.5
+"""How often a watch that waits sees to its lookout."""
 
 
 @dataclass(frozen=True)
@@ -60,6 +64,8 @@ class _Follower:
     restarts: int = 0
     has_resumed: bool = False
     """Whether it has told the alarms that stood when the watch started."""
+    is_behind: bool = True
+    """Whether it has more to read than the next page."""
 
     def __post_init__(self) -> None:
         self.stream.scope = self.memory.scope
@@ -73,6 +79,7 @@ class _Follower:
                 self.stream.events(self.cursor, LONG_POLL_S) if self.has_resumed else self._resume()
             )
         except CursorExpired:
+            self.is_behind = True
             return Recovery(self.stream, self.cursor, self.memory).run()
 
     def _resume(self) -> EventPage:
@@ -104,6 +111,7 @@ class _Follower:
         else:
             yield from self._take_recovered(answer)
         self.has_resumed = True
+        self.is_behind = isinstance(answer, EventPage) and len(answer.events) >= FULL_PAGE
 
     def _take_recovered(self, found: Recovered) -> Iterator[Event]:
         # The expired cursor stands until the end, so that a watch resumed midway recovers again.
@@ -131,7 +139,8 @@ def _gist(event: Event) -> tuple[object, ...]:
 class Watch:
     """An endless iterator of events, in order within each committee. Use it from one thread.
 
-    It first gives the alarms of open proposals that its position has not told.
+    It first gives the alarms of open proposals that its position has not told. While it is behind,
+    those of its committee, or of committees in which its key has a seat, come ahead of their turn.
 
     Each stream has at most one read under way, on a thread that ends with it, and the next starts
     only when all events in hand were taken. So a dropped watch needs no closing.
@@ -153,6 +162,7 @@ class Watch:
             )
             for shard, (cursor, memory) in enumerate(zip(position.cursors, memories, strict=True))
         ]
+        self._lookout = Lookout(client.transport, position)
         self._idle = set(range(len(self._followers)))
         self._answers: queue.SimpleQueue[tuple[int, _Answer | Exception]] = queue.SimpleQueue()
         self._in_hand: deque[Iterator[Event]] = deque()
@@ -193,24 +203,39 @@ class Watch:
         """The next event, or `None` after `timeout` seconds. After `Unknown`, just call again."""
         deadline = time.monotonic() + timeout
         while True:
+            if event := self._early_alarm():
+                return event
             while self._in_hand and not self._surveying:
                 if event := next(self._in_hand[0], None):
+                    self._lookout.tend(is_behind=True)
                     return event
                 self._in_hand.popleft()
+            self._lookout.tend(any(follower.is_behind for follower in self._followers))
             while self._idle and not self._in_hand:
                 threading.Thread(target=self._ask, args=[self._idle.pop()], daemon=True).start()
             try:
-                at, answer = self._answers.get(timeout=max(deadline - time.monotonic(), 0))
+                left_s = max(deadline - time.monotonic(), 0)
+                at, answer = self._answers.get(timeout=min(left_s, TENDING_S))
             except queue.Empty:
+                if left_s > TENDING_S:
+                    continue
                 return None
             self._idle.add(at)
             self._surveying.discard(at)
             if isinstance(answer, Exception):
                 raise answer
             if isinstance(answer, Memory):
-                self._followers[at].memory = answer
+                self._followers[at].memory = replace(answer, early=self._followers[at].memory.early)
             else:
                 self._in_hand.append(self._followers[at].take(answer))
+
+    def _early_alarm(self) -> Event | None:
+        while self._lookout.found:
+            view, alarm = self._lookout.found.popleft()
+            follower = self._followers[shard_of(view.committee, len(self._followers))]
+            if follower.memory.admit_early(view.id, alarm):
+                return Item.of(view, "open").alarm(view.id, alarm, follower.cursor)
+        return None
 
     def _ask(self, at: int) -> None:
         answer: _Answer | Exception

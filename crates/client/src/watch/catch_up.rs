@@ -128,6 +128,23 @@ fn sightings(items: Items) -> impl Iterator<Item = Sighting> {
     items.decisions.into_iter().map(Into::into).chain(items.proposals.into_iter().map(Into::into))
 }
 
+/// The alarms of a topic's open proposals, which a shard gives from memory. `at` is the watch's cursor.
+pub(super) async fn open_alarms(
+    client: &Client,
+    topic: Topic,
+    at: Option<Cursor>,
+) -> Result<Vec<Event>, Failure> {
+    let (shard, committee, key) = match topic {
+        Topic::Committee(name) => (0, Some(name), None),
+        Topic::Inbox { key, shard } => (shard, None, Some(key)),
+    };
+    let (alarming, limit) = (true, MAX_PAGE);
+    let request = |after| Request::Proposals { shard, committee, key, alarming, after, limit };
+    let items = client.all_items(request).await?;
+    let cursor = at.unwrap_or(items.cursor);
+    Ok(sightings(items).flat_map(|it| Vec::from_iter(it.alarm_events(cursor))).collect())
+}
+
 /// Every committee of the network. The topics of an inbox all need it at once, so they share it.
 #[derive(Clone, Default)]
 pub(super) struct Listing(Arc<Mutex<Option<Listed>>>);
@@ -174,7 +191,11 @@ impl Reader {
         }
         // In this order, no epoch or gap that follows the page counts as told, and no item is lacking.
         let live = self.live_epochs(asked).await?;
-        let gaps = self.gaps(&live).await?;
+        let gaps = match self.gaps(&live).await {
+            // The leader may lack the history. At worst, a later recovery takes an old gap for news.
+            Err(Failure::Unknown(_)) => Vec::new(),
+            gaps => gaps?,
+        };
         let page = self.events(after, 0).await?;
         if page.events.len() >= MAX_PAGE as usize {
             return Ok(page.into());

@@ -33,6 +33,9 @@ pub(super) struct Memory {
     /// That of its pages, which must not change.
     #[serde(default)]
     pub scope: Option<u32>,
+    /// Alarms that were told ahead of their turn. They say nothing of what else was told.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    early: BTreeMap<Id, Alarms>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,10 +154,24 @@ impl Memory {
         if self.is_whole && !is_full {
             self.since_ms = page.time_ms;
             self.items.retain(|_, it| !it.has_ended() || it.keep_until_ms >= page.time_ms);
+            self.early.retain(|id, _| match self.items.get(id) {
+                Some(item) => !item.has_ended(),
+                None => id.submit_by_ms() >= page.time_ms,
+            });
             self.gaps.retain(|gap| gap.from_ms.max(gap.until_ms) >= page.time_ms);
         }
         events.splice(..0, standing);
         Progress { events, recovered, missing, restarted: false }
+    }
+
+    /// Takes an alarm of a proposal that is open now. Returns whether it is news.
+    pub fn take_early(&mut self, event: &Event) -> bool {
+        let (Change::Item { id, .. }, Some(alarm)) = (event.change, event.alarm) else {
+            return false;
+        };
+        let open = self.items.get(&id).filter(|item| !item.has_ended());
+        let mut told = open.map(|item| item.alarms).unwrap_or_default();
+        told.add(alarm) && self.early.entry(id).or_default().add(alarm)
     }
 
     /// Returns whether it is news.
@@ -177,7 +194,8 @@ impl Memory {
         };
         let item = self.items.entry(id).or_insert(Item::new(committee, subject, epoch, epoch_hash));
         if let Some(alarm) = event.alarm {
-            return !item.has_ended() && item.alarms.add(alarm);
+            let mut early = self.early.get(&id).copied().unwrap_or_default();
+            return !item.has_ended() && item.alarms.add(alarm) && early.add(alarm);
         }
         // Only a rollback opens an item again, and only the history can show that.
         if item.told == Some(outcome)

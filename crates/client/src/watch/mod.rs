@@ -5,24 +5,28 @@
 //! the watch works out from the history what it missed ([`catch_up`]).
 //!
 //! An alarm stands until it has been told. A watch begins with those that open proposals raised before
-//! its cursor, and a recovery also gives those of proposals that have ended.
+//! its cursor, and a recovery also gives those of proposals that have ended. Catching up may take
+//! hours, if the leader lacks the history. So a *lookout* meanwhile gives those of open proposals.
 
 mod catch_up;
 mod memory;
 
 use crate::Client;
 use catch_up::{Finding, Listing, Reader};
+use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::stream::{self, AbortHandle, Abortable, BoxStream, FuturesUnordered, SelectAll};
 use memory::Memory;
 use quorate_protocol::reply::{Event, Gap, GapCause};
 use quorate_protocol::{Cursor, Failure, Id, Millis, Name, Refusal, Subject, Topic};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// How far our clock may run ahead of a shard that has yet to tell us its time.
 const CLOCK_MARGIN_MS: Millis = 5 * 60_000;
+/// Before each read of a lookout. Most topics catch up sooner, and keep their events in order.
+const LOOKOUT_PAUSE: Duration = Duration::from_secs(5);
 
 /// How far a watch has come in each of its topics.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +43,12 @@ enum Start {
     After(Cursor),
     /// The topic could not be listed, so no cursor covers what is pending in it.
     Unlisted,
+}
+
+impl Start {
+    fn cursor(self) -> Option<Cursor> {
+        if let Self::After(cursor) = self { Some(cursor) } else { None }
+    }
 }
 
 impl Position {
@@ -64,7 +74,7 @@ impl Position {
 /// One step of a watch, in one topic.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Progress {
-    /// What has happened, in order.
+    /// What has happened, in order. While the watch is catching up, an alarm may come ahead of its turn.
     pub events: Vec<Event>,
     /// The events were worked out from the history. They share one cursor, and are in the order
     /// of their epochs and openings, since the history does not say when an item ended.
@@ -94,20 +104,29 @@ pub struct Watch {
     listing: Listing,
     /// One for each topic, with its place in `position`.
     polls: FuturesUnordered<BoxFuture<'static, (usize, Result<Finding, Failure>)>>,
+    lookouts: SelectAll<Abortable<BoxStream<'static, (usize, Vec<Event>)>>>,
     /// Its gaps have been reported as an error, and the position has yet to pass them.
-    held: Option<(usize, Finding)>,
-    /// For each topic, whether this watch has looked for the alarms that stood when it started.
-    has_resumed: Vec<bool>,
+    held: Option<(usize, Box<Finding>)>,
+    /// For each topic that is catching up, what ends its lookout. At the start they all are.
+    behind: Vec<Option<AbortHandle>>,
+}
+
+enum Step {
+    Found(usize, Box<Finding>),
+    /// Alarms from a lookout, which count as told.
+    Early(Vec<Event>),
 }
 
 impl Client {
     /// Starts or resumes a watch. It first gives the alarms of open proposals that `position` has not told.
     pub fn watch(&self, position: Position) -> Watch {
-        let ((listing, polls, held), has_resumed) =
-            (Default::default(), vec![false; position.0.len()]);
-        let watch =
-            Watch { client: self.outlasting_limits(), position, listing, polls, held, has_resumed };
-        (0..watch.position.0.len()).for_each(|place| watch.poll(place));
+        let (client, behind) = (self.outlasting_limits(), vec![None; position.0.len()]);
+        let (listing, polls, lookouts, held) = Default::default();
+        let mut watch = Watch { client, position, listing, polls, lookouts, held, behind };
+        for place in 0..watch.behind.len() {
+            watch.fall_behind(place);
+            watch.poll(place);
+        }
         watch
     }
 }
@@ -126,7 +145,10 @@ impl Watch {
     pub async fn next(&mut self) -> Result<Vec<Event>, Failure> {
         loop {
             if self.held.is_none() {
-                let (place, finding) = self.find().await?;
+                let (place, finding) = match self.find().await? {
+                    Step::Found(place, finding) => (place, finding),
+                    Step::Early(events) => return Ok(events),
+                };
                 let refusal = finding.missing.first().map(|missing| match missing {
                     Missing::Period(Gap { cause: GapCause::Loss, .. }) => Refusal::Interrupted,
                     _ => Refusal::PastRetention,
@@ -141,47 +163,86 @@ impl Watch {
         }
     }
 
-    /// Waits until the position moves, which it may do with no event.
+    /// Waits until the position changes, which it may do with no event.
     pub async fn advance(&mut self) -> Result<Progress, Failure> {
         let (place, finding) = match self.held.take() {
             Some(held) => held,
-            None => self.find().await?,
+            None => match self.find().await? {
+                Step::Found(place, finding) => (place, finding),
+                Step::Early(events) => return Ok(Progress { events, ..Progress::default() }),
+            },
         };
         let Lane(_, start, memory) = &mut self.position.0[place];
         let cursor = finding.page.cursor;
-        self.has_resumed[place] |= finding.standing.is_some();
+        if let Some(lookout) = self.behind[place].take_if(|_| finding.standing.is_some()) {
+            lookout.abort();
+        }
         let before = std::mem::replace(start, Start::After(cursor));
         let restarted = matches!(before, Start::After(old) if old.generation != cursor.generation);
-        let progress = Progress { restarted, ..Arc::make_mut(memory).take(finding) };
+        let progress = Progress { restarted, ..Arc::make_mut(memory).take(*finding) };
         self.poll(place);
         Ok(progress)
     }
 
-    async fn find(&mut self) -> Result<(usize, Finding), Failure> {
-        let Some((place, result)) = self.polls.next().await else {
-            return Err(Refusal::invalid("the position has no topic to watch").into());
-        };
-        result.map(|finding| (place, finding)).inspect_err(|_| self.poll(place))
+    async fn find(&mut self) -> Result<Step, Failure> {
+        loop {
+            let polled = tokio::select! {
+                biased;
+                polled = self.polls.next() => polled,
+                Some((place, mut alarms)) = self.lookouts.next() => {
+                    let memory = Arc::make_mut(&mut self.position.0[place].2);
+                    alarms.retain(|alarm| memory.take_early(alarm));
+                    if alarms.is_empty() {
+                        continue;
+                    }
+                    return Ok(Step::Early(alarms));
+                }
+            };
+            match polled {
+                None => return Err(Refusal::invalid("the position has no topic to watch").into()),
+                Some((place, Ok(finding))) => return Ok(Step::Found(place, finding.into())),
+                Some((place, Err(Failure::Refused(Refusal::CursorExpired)))) => {
+                    self.fall_behind(place);
+                    let (reader, old) = (self.reader(place), self.position.0[place].1.cursor());
+                    self.polls.push(Box::pin(async move { (place, reader.recover(old).await) }));
+                }
+                Some((place, Err(why))) => {
+                    self.poll(place);
+                    return Err(why);
+                }
+            }
+        }
+    }
+
+    fn fall_behind(&mut self, place: usize) {
+        if self.behind[place].is_some() {
+            return;
+        }
+        let (client, Lane(topic, start, _)) = (self.client.clone(), &self.position.0[place]);
+        let looks = stream::repeat((client, *topic, start.cursor()));
+        let looks = looks.then(move |(client, topic, cursor)| async move {
+            tokio::time::sleep(LOOKOUT_PAUSE).await;
+            // If the shard does not answer, the topic's own read says so.
+            (place, catch_up::open_alarms(&client, topic, cursor).await.unwrap_or_default())
+        });
+        let (lookout, end) = stream::abortable(looks.boxed());
+        self.lookouts.push(lookout);
+        self.behind[place] = Some(end);
+    }
+
+    fn reader(&self, place: usize) -> Reader {
+        let Lane(topic, _, memory) = self.position.0[place].clone();
+        Reader { client: self.client.clone(), listing: self.listing.clone(), topic, memory }
     }
 
     fn poll(&self, place: usize) {
-        let Lane(topic, start, memory) = self.position.0[place].clone();
-        let (client, listing) = (self.client.clone(), self.listing.clone());
-        let must_resume = memory.is_whole && !self.has_resumed[place];
-        let (reader, asked) = (Reader { client, listing, topic, memory }, Instant::now());
+        let (reader, start, asked) = (self.reader(place), self.position.0[place].1, Instant::now());
+        let must_resume = reader.memory.is_whole && self.behind[place].is_some();
         let find = async move {
-            let after = match start {
-                Start::Now => None,
-                Start::After(cursor) => Some(cursor),
-                Start::Unlisted => return reader.recover(None).await,
-            };
-            let found = match after {
-                Some(cursor) if must_resume => reader.resume(cursor).await,
-                _ => reader.follow(after, asked).await,
-            };
-            match found {
-                Err(Failure::Refused(Refusal::CursorExpired)) => reader.recover(after).await,
-                found => found,
+            match start {
+                Start::Unlisted => reader.recover(None).await,
+                Start::After(cursor) if must_resume => reader.resume(cursor).await,
+                _ => reader.follow(start.cursor(), asked).await,
             }
         };
         self.polls.push(Box::pin(async move { (place, find.await) }));

@@ -2,8 +2,9 @@
 
 use crate::backup::RESTORED;
 use crate::desk::{Desk, ONE_NODE, Running};
+use crate::new_values::serve_relay;
 use crate::restores::lose_and_restore;
-use quorate_protocol::checked;
+use quorate_protocol::{Request, checked};
 use serde_json::{Value, json};
 
 const MEMBERS: [&str; 5] = ["alice", "bob", "carol", "dana", "erin"];
@@ -88,12 +89,65 @@ fn a_watch_whose_cursor_has_expired_tells_just_the_alarms_that_it_missed() {
     approve(&desk, "vault", &id);
     assert_eq!(watch(&desk, 2), ["open", "waiting"]);
     desk.json(&format!("quorate rotation veto vault {id} -p bob"));
-    let mut state: Value = checked::open(&desk.read("watch.json")).unwrap().value;
+    expire(&desk, "watch.json");
+    assert_eq!(watch(&desk, 1), ["veto"]);
+}
+
+fn expire(desk: &Desk, file: &str) {
+    let mut state: Value = checked::open(&desk.read(file)).unwrap().value;
     for lane in state["position"].as_array_mut().unwrap() {
         lane[1]["after"]["sequence"] = 99_999.into();
     }
-    desk.write("watch.json", checked::seal(&state));
-    assert_eq!(watch(&desk, 1), ["veto"]);
+    desk.write(file, checked::seal(&state));
+}
+
+/// Stands for a leader that is still copying the history, at the address in `copying.toml`.
+fn serve_no_history(desk: &Desk) -> tokio::runtime::Runtime {
+    let passes = |it: &Request| !matches!(it, Request::History { .. });
+    serve_relay(desk, "copying.toml", passes, |_| ())
+}
+
+#[test]
+fn a_new_watch_starts_and_gives_alarms_while_the_history_cannot_be_read() {
+    let desk = vault("--nodes 1 --shards 1");
+    let _relay = serve_no_history(&desk);
+    approve(&desk, "vault", &propose_takeover(&desk, "vault"));
+    for about in WATCHES {
+        let alarms = paged(&desk, &format!("{about} -c copying.toml"), 1);
+        assert_eq!(gist(&alarms), [["waiting", "open"]]);
+    }
+}
+
+#[test]
+fn a_watch_that_cannot_recover_without_the_history_gives_alarms_meanwhile_and_only_once() {
+    let desk = vault("--nodes 1 --shards 1");
+    let _relay = serve_no_history(&desk);
+    watch(&desk, 0);
+    expire(&desk, "watch.json");
+    let id = propose_takeover(&desk, "vault");
+    approve(&desk, "vault", &id);
+    let hindered = "timeout 60 quorate watch -p alice --state watch.json -c copying.toml";
+    desk.exits(0, &format!("{hindered} --count 1"), "APPROVED rotation");
+    desk.json(&format!("quorate rotation veto vault {id} -p bob"));
+    desk.exits(0, &format!("{hindered} --count 1"), "new VETO");
+    assert_eq!(watch(&desk, 1), ["open"]);
+}
+
+#[test]
+fn a_strangers_invitations_keep_no_alarm_of_the_keys_own_committee_waiting() {
+    let desk = vault("--nodes 1 --shards 1");
+    desk.json(
+        "quorate committee found lure erin.pub -k erin.key --threshold 1 --rotation-delay 1h --guardian notary.pub -k notary.key",
+    );
+    paged(&desk, "-p alice", 0);
+    for nth in 0..12 {
+        desk.id(&format!("quorate rotation propose lure --add a{nth}=alice.pub -p notary"));
+    }
+    approve(&desk, "vault", &propose_takeover(&desk, "vault"));
+    let alarms = paged(&desk, "-p alice", 26);
+    let committees = Vec::from_iter(alarms.iter().map(|it| it["committee"].as_str().unwrap()));
+    assert_eq!(committees, [&["vault"][..], &["lure"; 12]].concat());
+    assert!(alarms.iter().all(|it| (it["invited"] == true) == (it["committee"] == "lure")));
 }
 
 #[test]

@@ -15,8 +15,13 @@ const NEW_VALUE: i32 = 99;
 /// A message whose one field has a number that no message here has.
 const NEW_NOTICE: &[u8] = &[0xfa, 0x7f, 0];
 
-/// Passes requests to a real node, and makes each answer newer.
-struct Newer(QuorateClient<Channel>);
+/// Stands before a real node.
+struct Relay {
+    node: QuorateClient<Channel>,
+    /// Any other request is never answered.
+    passes: fn(&quorate_protocol::Request) -> bool,
+    alter: fn(&mut pb::Response),
+}
 
 /// A hash that covers a field which the reader lacks.
 fn add_safeguard(epoch: &mut pb::Epoch) {
@@ -83,7 +88,7 @@ fn make_newer(response: &mut pb::Response) {
 type Rpc<T> = Result<Response<BoxStream<'static, Result<T, Status>>>, Status>;
 
 #[tonic::async_trait]
-impl Quorate for Newer {
+impl Quorate for Relay {
     type ExchangeStream = BoxStream<'static, Result<pb::ResponseBatch, Status>>;
     type InboxStream = BoxStream<'static, Result<pb::NoticeBatch, Status>>;
 
@@ -93,30 +98,47 @@ impl Quorate for Newer {
 
     async fn exchange(&self, call: Request<Streaming<pb::RequestBatch>>) -> Rpc<pb::ResponseBatch> {
         let requests = call.into_inner().filter_map(|batch| std::future::ready(batch.ok()));
-        let batches = self.0.clone().exchange(requests).await?.into_inner().map_ok(|mut batch| {
-            batch.responses.iter_mut().for_each(make_newer);
+        let Self { passes, alter, .. } = *self;
+        let requests = requests.map(move |mut batch| {
+            batch
+                .requests
+                .retain(|it| passes(&quorate_api::decode_request(it.request.clone()).unwrap()));
+            batch
+        });
+        let batches = self.node.clone().exchange(requests).await?.into_inner();
+        let batches = batches.map_ok(move |mut batch| {
+            batch.responses.iter_mut().for_each(alter);
             batch
         });
         Ok(batches.boxed().into())
     }
 
     async fn inbox(&self, call: Request<pb::InboxQuery>) -> Rpc<pb::NoticeBatch> {
-        let batches = self.0.clone().inbox(call.into_inner()).await?.into_inner();
+        let batches = self.node.clone().inbox(call.into_inner()).await?.into_inner();
         let first = pb::NoticeBatch { notices: vec![NEW_NOTICE.into()] };
         Ok(stream::iter([Ok(first)]).chain(batches).boxed().into())
     }
 }
 
-/// Serves for as long as the result lives, at the address in `newer.toml`.
 fn serve_newer(desk: &Desk) -> tokio::runtime::Runtime {
+    serve_relay(desk, "newer.toml", |_| true, make_newer)
+}
+
+/// Serves for as long as the result lives, at the address in the cluster file `name`.
+pub fn serve_relay(
+    desk: &Desk,
+    name: &str,
+    passes: fn(&quorate_protocol::Request) -> bool,
+    alter: fn(&mut pb::Response),
+) -> tokio::runtime::Runtime {
     let (runtime, url) =
         (tokio::runtime::Runtime::new().unwrap(), desk.cluster().node(0).unwrap().http);
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let (real, own) = (&url["http://".len()..], listener.local_addr().unwrap().to_string());
-    desk.write("newer.toml", desk.read("net/cluster.toml").replace(real, &own));
+    desk.write(name, desk.read("net/cluster.toml").replace(real, &own));
     runtime.spawn(async move {
         let node = QuorateClient::new(Endpoint::from_shared(url).unwrap().connect_lazy());
-        let service = TowerToHyperService::new(QuorateServer::new(Newer(node)));
+        let service = TowerToHyperService::new(QuorateServer::new(Relay { node, passes, alter }));
         while let Ok((socket, _)) = listener.accept().await {
             let (builder, service) = (Builder::new(TokioExecutor::new()), service.clone());
             tokio::spawn(

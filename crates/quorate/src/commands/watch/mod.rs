@@ -3,6 +3,7 @@
 mod news;
 mod pager;
 mod pinner;
+mod seats;
 
 use crate::exit::{self, Stop, usage};
 use crate::files::{self, Version};
@@ -13,7 +14,7 @@ use news::News;
 use pager::Pager;
 use pinner::{Contradiction, Pinner};
 use quorate_client::{Position, Progress};
-use quorate_crypto::Hash;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{Change, Event};
 use quorate_protocol::{Failure, Name, Refusal};
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,8 @@ use tokio::time::{Instant, timeout_at};
 
 /// Events wait so long for their epochs to be pinned. After that it goes on beside them.
 const PATIENCE_FOR_PINS: Duration = Duration::from_secs(5);
+/// In one batch, so many alarms of invitations have their proposal read.
+const DETAILED_INVITATIONS: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -90,7 +93,8 @@ async fn follow(session: &Session, args: Args) -> Result<()> {
         }
     }
     let (pager, pinner) = (Pager::new(args.program, owed), Pinner::new(session));
-    let mut teller = Teller { session, pager, pinner };
+    let key = args.committee.is_none().then(|| session.public_key()).transpose()?;
+    let mut teller = Teller { session, key, pager, pinner };
     unpinned.into_iter().for_each(|committee| teller.pinner.add(committee));
     // Only here has nothing answered yet, so a wrong address is not retried for ever.
     let is_untried = old_state.is_none() && args.committee.is_some();
@@ -156,6 +160,8 @@ async fn follow(session: &Session, args: Args) -> Result<()> {
 
 struct Teller<'a> {
     session: &'a Session,
+    /// For a watch by key.
+    key: Option<PublicKey>,
     pager: Pager,
     pinner: Pinner<'a>,
 }
@@ -171,9 +177,18 @@ impl Teller<'_> {
             terminal::note("catching up from the history, since the events are no longer held");
         }
         let contradictions = self.pin(&progress.events).await;
+        let (client, mut invitations) = (self.session.client()?, 0);
+        let unseated = match &self.key {
+            Some(key) => seats::without(client, key, &progress.events).await,
+            None => BTreeSet::new(),
+        };
         for event in &progress.events {
-            let news = News::of_event(self.session.client()?, event, progress.recovered).await;
-            self.say_all([news]).await?;
+            let invites =
+                event.alarm.is_some() && unseated.contains(&(event.committee, event.epoch));
+            invitations += usize::from(invites);
+            let reader = (!invites || invitations <= DETAILED_INVITATIONS).then_some(client);
+            let news = News::of_event(reader, event, progress.recovered).await;
+            self.say_all([if invites { news.of_invitation() } else { news }]).await?;
         }
         self.say_all(progress.missing.iter().map(News::of_gap)).await?;
         self.say_all(contradictions.into_iter().map(News::of_contradiction)).await

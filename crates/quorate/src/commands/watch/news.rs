@@ -1,5 +1,6 @@
 //! What a watch says, in words and as JSON. All of it is the server's word.
 
+use super::pager::INVITED;
 use super::pinner::Contradiction;
 use crate::describe::{self, short};
 use anyhow::{Context, Result};
@@ -50,7 +51,14 @@ impl News {
         Self { text: json["text"].as_str().unwrap_or_default().into(), json, is_urgent: true }
     }
 
-    pub async fn of_event(client: &Client, event: &Event, is_recovered: bool) -> Self {
+    /// The same, of a committee that merely invites the watched key.
+    pub fn of_invitation(mut self) -> Self {
+        self.json[INVITED] = true.into();
+        Self::new(self.json, format!("{} [Your key is only invited there.]", self.text), true)
+    }
+
+    /// With no `client`, an alarm goes without its proposal.
+    pub async fn of_event(client: Option<&Client>, event: &Event, is_recovered: bool) -> Self {
         let (&Event { committee, epoch, change, alarm, .. }, mut json) = (event, json!(event));
         if is_recovered {
             json["recovered"] = true.into();
@@ -93,13 +101,14 @@ fn headline(Alarm { cause, lock }: Alarm) -> &'static str {
 
 /// Adds who proposed what, and how it stands by now. Returns the same in words.
 async fn add_details(
-    client: &Client,
+    client: Option<&Client>,
     committee: Name,
     id: Id,
     Alarm { cause, lock }: Alarm,
     json: &mut Value,
 ) -> String {
-    let found = timeout(PATIENCE_FOR_DETAILS, read(client, committee, id)).await;
+    let read = async { read(client.context("too many came at once")?, committee, id).await };
+    let found = timeout(PATIENCE_FOR_DETAILS, read).await;
     let (view, parent) = match found.context("no answer came in time").flatten() {
         Ok(found) => found,
         Err(why) => {

@@ -2,10 +2,11 @@
 //!
 //! The program runs for one alarm at a time. One that it does not take is owed, and is tried again
 //! between later ones: a stranger can raise an alarm, so none may keep another waiting.
+//! For the same reason an invitation's is owed from the start, and is offered when nothing else is due.
 
 use crate::{daemon, terminal};
 use anyhow::{Context, Result};
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::io::{self, Read};
 use std::{ffi::OsString, process::Stdio, time::Duration};
 use tokio::task::JoinSet;
@@ -16,6 +17,10 @@ use tokio::{io::AsyncWriteExt, process::Command};
 const PATIENCE: Duration = Duration::from_secs(60);
 /// They are all in the state file. With so many, it is the program that is out of order.
 const MOST_OWED: usize = 10_000;
+/// Far fewer, so that a stranger cannot fill the pager. One notice stands for those beyond.
+const MOST_INVITATIONS: usize = 1000;
+/// The field that marks an alarm of a committee which merely invites the watched key.
+pub const INVITED: &str = "invited";
 
 pub struct Pager {
     program: Vec<OsString>,
@@ -35,6 +40,10 @@ impl Owed {
     fn new(body: Value) -> Self {
         Self { body, due: Instant::now() + daemon::FIRST_PAUSE, pause: daemon::FIRST_PAUSE }
     }
+}
+
+fn is_invitation(body: &Value) -> bool {
+    body[INVITED] == true
 }
 
 impl Pager {
@@ -61,6 +70,10 @@ impl Pager {
 
     /// Returns once the program has taken it, or it is owed.
     pub async fn deliver(&mut self, body: Value) -> Result<()> {
+        if is_invitation(&body) {
+            self.owe_invitation(body);
+            return Ok(());
+        }
         self.end_retry().await?;
         if !offer(&self.program, &body).await? {
             self.owed.push(Owed::new(body));
@@ -68,10 +81,24 @@ impl Pager {
         Ok(())
     }
 
+    fn owe_invitation(&mut self, mut body: Value) {
+        if self.owed.iter().filter(|it| is_invitation(&it.body)).count() >= MOST_INVITATIONS {
+            let text = "ALARM: more committees invite your key than can be paged. \
+                        The watch prints them all, and `quorate rotation alarms` lists the open ones";
+            body = json!({INVITED: true, "text": text});
+            if self.owed.iter().any(|it| it.body == body) {
+                return;
+            }
+        }
+        self.owed.push(Owed { due: Instant::now(), ..Owed::new(body) });
+    }
+
     /// Returns once something that is owed has been tried again. Dropping the future loses nothing.
     pub async fn retry(&mut self) -> Result<()> {
         if self.retry.is_empty() {
-            let next = self.owed.iter().enumerate().min_by_key(|(_, it)| it.due);
+            let now = Instant::now();
+            let turn = |it: &Owed| (it.due.max(now), is_invitation(&it.body), it.due);
+            let next = self.owed.iter().enumerate().min_by_key(|(_, it)| turn(it));
             let Some((place, next)) = next else { return std::future::pending().await };
             sleep_until(next.due).await;
             let (program, body) = (self.program.clone(), next.body.clone());
@@ -133,4 +160,20 @@ fn relay() -> io::Result<io::PipeWriter> {
         }
     })?;
     Ok(writer)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn invitations_never_fill_the_pager_and_one_notice_stands_for_those_left_out() {
+        let mut pager = Pager::new(vec!["false".into()], Vec::new());
+        for nth in 0..MOST_OWED {
+            pager.deliver(json!({INVITED: true, "nth": nth})).await.unwrap();
+        }
+        let owed = pager.owed();
+        assert!(!pager.is_full() && owed.len() == MOST_INVITATIONS + 1);
+        assert!(owed[MOST_INVITATIONS]["text"].as_str().unwrap().contains("more committees"));
+    }
 }
