@@ -15,4 +15,4 @@ The tester proposed a queue for each committee. That is not enough, since a host
 **Tests.** `an_alarm_is_short_however_much_its_proposal_changes` and `an_alarm_that_the_program_refuses_keeps_no_other_waiting_and_is_owed_after_a_crash`, in `users/alarms.rs`.
 
 **Cost.** After a failure, alarms may arrive out of order. Release 0.3.0 cannot read a state while it owes something. At 10,000 owed alarms the watch stops reading until one is taken; no test reaches that.
-A flood of alarms that a slow program does take still delays later ones.
+A flood of alarms that a slow program does take still delays later ones, [unless they are invitations](bug-w2-invitations-delay-an-alarm.md).
