@@ -104,12 +104,15 @@ pub struct Watch {
     listing: Listing,
     /// One for each topic, with its place in `position`.
     polls: FuturesUnordered<BoxFuture<'static, (usize, Result<Finding, Failure>)>>,
-    lookouts: SelectAll<Abortable<BoxStream<'static, (usize, Vec<Event>)>>>,
+    lookouts: SelectAll<Lookout>,
     /// Its gaps have been reported as an error, and the position has yet to pass them.
     held: Option<(usize, Box<Finding>)>,
     /// For each topic that is catching up, what ends its lookout. At the start they all are.
     behind: Vec<Option<AbortHandle>>,
 }
+
+/// Gives its topic's place, and the alarms that stand there.
+type Lookout = Abortable<BoxStream<'static, (usize, Vec<Event>)>>;
 
 enum Step {
     Found(usize, Box<Finding>),
