@@ -61,7 +61,9 @@ impl ShardState {
                 self.answer_decision(request, open.body.committee, open.body.id(), now, screened)
             }
             Request::Referenced { committee, ref reference } => {
-                self.answer_by_reference(committee, reference, None, Refusal::NoSuchItem.into())
+                let absence =
+                    if self.has_hidden_loss() { Refusal::Interrupted } else { Refusal::NoSuchItem };
+                self.answer_by_reference(committee, reference, None, absence.into())
             }
             Request::Vote(Vote { committee, id, .. }) | Request::Item { committee, id, .. } => {
                 self.answer_proposal_item(request, committee, id, Refusal::NoSuchItem)
@@ -163,7 +165,7 @@ impl ShardState {
             _ => None,
         };
         let unspent = sought.filter(|id| self.would_be_spent(id) && !self.spent.contains(id));
-        let recall = self.recall().knowing_unspent(unspent.copied());
+        let recall = self.recall().knowing(self.forgotten_as_told(), unspent.copied());
         let refusal = match &search {
             Search::Archived { otherwise, .. }
             | Search::Referenced(Referenced { otherwise, .. }) => self.gate_of_failure(otherwise),

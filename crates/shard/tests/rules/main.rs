@@ -4,6 +4,7 @@ mod audits;
 mod bounds;
 mod effects;
 mod feed;
+mod horizons;
 mod model;
 mod proofs;
 mod public_bugs;

@@ -169,3 +169,21 @@ fn one_fast_clock_of_two_holds_no_lock_shut() {
     script.world.sleep(3000);
     assert_eq!(script.outcome(leader, &waiting), Ok(Outcome::Executed));
 }
+
+#[test]
+#[should_panic(expected = "open bug C11: ")]
+fn one_slow_clock_beside_two_stopped_nodes_backdates_no_decision_in_silence() {
+    const LIFE_MS: Millis = 60_000;
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    script.cut_power(&FIVE[3..]);
+    script.skew(&[1], -YEAR_MS);
+    script.world.sleep(600_000);
+    let Request::Open(open) = script.open(0, LIFE_MS).request else { unreachable!() };
+    let (committee, now_ms) = (open.body.committee, open.body.terms.deadline_ms - LIFE_MS);
+    let history = Request::History { committee, after: None, limit: MAX_PAGE };
+    let Ok(Reply::Items(page)) = script.insist(0, history) else { panic!("no page") };
+    let opened_ms = page.decisions.iter().find(|it| it.id == open.body.id()).unwrap().opened_ms;
+    let is_told = page.gaps.iter().any(|it| (it.from_ms..=it.until_ms).contains(&now_ms));
+    let early_ms = now_ms.saturating_sub(opened_ms);
+    assert!(early_ms < LIFE_MS || is_told, "open bug C11: it is dated {early_ms} ms early");
+}

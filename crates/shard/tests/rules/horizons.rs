@@ -1,0 +1,66 @@
+//! What the retention has dropped may have been dated by clocks that ran ahead.
+
+use crate::shard::*;
+use quorate_protocol::reply::GapCause;
+use quorate_protocol::*;
+use quorate_shard::state::{Clocks, Command, Draft};
+
+const DAY_MS: Millis = 86_400_000;
+
+fn age(shard: &mut Shard, lived_ms: Millis, retention_ms: Millis) {
+    shard.wait(lived_ms);
+    shard.command(Command::Age { lived_ms, retention_ms });
+}
+
+/// A decision is made while the clocks are `ahead_ms` fast. They are corrected, and it is dropped.
+/// Also returns when it really opened.
+fn after_fast_clocks(ahead_ms: Millis) -> (Shard, Millis) {
+    let mut shard = Shard::new("ab", 2);
+    let opened_ms = shard.now;
+    shard.now += ahead_ms;
+    let item = shard.open('a').unwrap();
+    shard.approve(&item, "ab");
+    shard.restart();
+    shard.now -= ahead_ms;
+    shard.command(Command::SetTimeBack);
+    (0..4).for_each(|_| age(&mut shard, LIFE_MS, LIFE_MS));
+    assert!(shard.state.forgotten_before() > 0);
+    (shard, opened_ms)
+}
+
+fn dropped_until_ms(shard: &mut Shard) -> Millis {
+    let history = Request::History { committee: shard.name, after: None, limit: 10 };
+    let Ok(Reply::Items(page)) = shard.run(history) else { panic!("no page") };
+    page.gaps.iter().find(|it| it.cause == GapCause::Retention).unwrap().until_ms
+}
+
+#[test]
+fn a_history_does_not_say_that_the_present_is_past_the_retention() {
+    let (mut shard, opened_ms) = after_fast_clocks(400 * DAY_MS);
+    shard.restart();
+    age(&mut shard, LIFE_MS, 90 * DAY_MS);
+    let settled_ms = shard.now;
+    for _ in 0..3 {
+        let until_ms = dropped_until_ms(&mut shard);
+        assert!((opened_ms..=settled_ms).contains(&until_ms), "{until_ms}, at {}", shard.now);
+        age(&mut shard, DAY_MS, 90 * DAY_MS);
+    }
+}
+
+#[test]
+fn a_reference_is_not_denied_after_a_loss_that_fast_clocks_have_put_past_the_retention() {
+    for ahead_ms in [0, DAY_MS, 400 * DAY_MS] {
+        let (mut shard, _) = after_fast_clocks(ahead_ms);
+        let read =
+            Request::Referenced { committee: shard.name, reference: "w-17".parse().unwrap() };
+        assert_eq!(shard.run(read.clone()), Err(Refusal::NoSuchItem));
+        let restored = Command::Restored { taken_ms: shard.now, until_ms: shard.now + 1000 };
+        shard.log(Draft::new(Clocks::default(), vec![restored]));
+        shard.now += 1000;
+        shard.lose_power();
+        for _ in 0..2 {
+            assert_eq!(shard.run(read.clone()), Err(Refusal::Interrupted), "{ahead_ms}");
+            age(&mut shard, 2 * DAY_MS, 90 * DAY_MS);
+        }
+    }
+}

@@ -1,0 +1,17 @@
+# C10: fast clocks left the retention's horizon in the future
+
+**Found by** a tester, a model that did not write the code, on real processes.
+
+**How it showed.** All clocks were 400 days fast while one decision was made. They were corrected, and the retention dropped it. Every history of the shard then named a `retention` gap up to that date, so every export was refused.
+After a loss, a lost approval read `no_such_item` by its reference, where it should be `interrupted`.
+
+**Cause.** The horizon is the latest date among all that has been dropped, and setting the time back left it. A loss that ends before the horizon counts as forgotten, so every new one did.
+
+**Fix.** Answers allow for a horizon that lies in a span which was set back. A history's gap then ends no later than when the oldest part that is kept was archived, reckoned by the shard's age. Any loss since the setting back counts.
+What is stored and replayed is unchanged, so this also mends a shard to which it has already happened.
+
+**Test.** Both tests of `horizons` in the shard's rules failed before. The tester's script passes.
+
+**Cost.** Until the retention has passed the false date, the gap may end later than it need, and after a loss an unused reference reads `interrupted` for longer.
+
+**What I dropped.** To lower the stored horizons as the time is set back would change what an old entry does.
