@@ -1,7 +1,12 @@
 //! Valid requests that are as large as the limits allow.
 
+#[cfg(target_os = "linux")]
+mod extremes;
+
 use crate::harness::{BINARY, Network};
 use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use quorate_api::{Wire, encode_request, pb};
 use quorate_crypto::SecretKey;
 use quorate_protocol::*;
 
@@ -9,6 +14,10 @@ const PROPOSALS: usize = 200;
 
 fn key(seed: usize) -> SecretKey {
     SecretKey::from_seed(quorate_crypto::Hash::of(&seed.to_le_bytes()).0)
+}
+
+fn is_reply(response: &pb::Response) -> bool {
+    matches!(response.answer, Some(pb::response::Answer::Reply(_)))
 }
 
 /// One member, and as many guardians as an epoch may name, each with the longest name.
@@ -25,6 +34,17 @@ fn guarded_by(guardians: &[SecretKey], member: &SecretKey) -> Config {
 
 fn alone(member: &SecretKey) -> Config {
     Config::new(vec![Member::voter("a".parse().unwrap(), member.public_key())], 1)
+}
+
+impl Network {
+    fn restart_with(&self, settings: &str) {
+        for node in self.cluster.status() {
+            let usual = std::fs::read_to_string(&node.config).unwrap();
+            std::fs::write(node.config, format!("{settings}\n{usual}")).unwrap();
+        }
+        self.kill(self.cluster.ids());
+        self.heal();
+    }
 }
 
 /// Together they are more than the log takes in one entry.
@@ -64,11 +84,8 @@ fn proposals_that_name_a_thousand_guardians_stop_no_node_and_are_listed_in_pages
 fn a_file_of_approvals_freezes_a_committee_whose_hostile_seats_have_overdrawn_the_pool() {
     const SEATS: usize = 300;
     let network = Network::up(1, 1);
-    let (dir, config) = (network.dir.path(), network.cluster.node(0).unwrap().config);
-    let usual = std::fs::read_to_string(&config).unwrap();
-    std::fs::write(config, format!("memory_mib = 128\n{usual}")).unwrap();
-    network.kill([0]);
-    network.heal();
+    network.restart_with("memory_mib = 128");
+    let dir = network.dir.path();
     // The first two seats outweigh all the others, but only together.
     let keys = Vec::from_iter((0..SEATS).map(key));
     let member = |(seat, key): (usize, &SecretKey)| Member {
@@ -100,4 +117,96 @@ fn a_file_of_approvals_freezes_a_committee_whose_hostile_seats_have_overdrawn_th
     let first = String::from_utf8(submit.current_dir(dir).output().unwrap().stdout).unwrap();
     assert!(first.contains("send it and them again"), "{first}");
     assert!(network.quorate("submit freeze.json").contains("executed"));
+}
+
+#[test]
+#[should_panic(expected = "open bug H19: ")]
+fn the_history_of_the_roster_can_be_read_however_long_it_is() {
+    let network = Network::up(1, 1);
+    let signers = Vec::from_iter((0..MAX_MEMBERS).map(key));
+    let operator = network.dir.path().join("fleet/operator.key");
+    let operator = quorate_keys::read_secret_key(operator, quorate_keys::no_passphrase).unwrap();
+    let member = |(seat, key): (usize, &SecretKey)| {
+        Member::voter(format!("m{seat}").parse().unwrap(), key.public_key())
+    };
+    // Each order of so large a fleet committee holds 100 KB.
+    let config = Config::new(signers.iter().enumerate().map(member).collect(), 1);
+    network.with_client(async |client| {
+        let live = client.committee(Name::fleet()).await.unwrap();
+        let next = std::sync::Arc::new(live.epoch.successor(config).unwrap());
+        let (epoch_hash, terms) = (next.hash(), quorate_client::terms(&live, 3_600_000));
+        let proposal = Proposal { next, proposer: operator.public_key(), terms }.sign(&operator);
+        let id = client.propose(proposal).await.unwrap().id;
+        for key in signers.iter().chain([&operator]) {
+            let vote = Vote::sign(Subject::Proposal, &live.epoch, id, Choice::Approve, key);
+            client.vote_on_proposal(vote).await.unwrap();
+        }
+        for from_version in 0..100 {
+            let order = fleet::Order::SetRetention { from_version, retention_ms: None };
+            let mut signed = fleet::SignedOrder::unsigned(order, epoch_hash, MAX_EXACT_NUMBER);
+            let message = signed.message();
+            signed.approvals = signers.iter().map(|key| Endorsement::new(key, &message)).collect();
+            client.order(signed).await.unwrap();
+        }
+    });
+    let is_read = || {
+        let node = tonic::transport::Endpoint::new(network.cluster.node(0).unwrap().http).unwrap();
+        let answer = network.runtime.block_on(async {
+            let client = pb::quorate_client::QuorateClient::new(node.connect().await.unwrap());
+            let request = Wire::<pb::Request>::to_wire(&Request::Roster);
+            client.max_decoding_message_size(usize::MAX).call(request).await
+        });
+        answer.is_ok_and(|it| is_reply(it.get_ref()))
+    };
+    assert!(is_read());
+    network.restart_with("memory_mib = 128");
+    let is_read = is_read();
+    drop(network);
+    assert!(is_read, "open bug H19: a history that outgrows `buffer_bytes` cannot be read");
+}
+
+/// A frame that is dropped takes with it whatever else was for that peer, such as a bystander's answer.
+#[test]
+#[should_panic(expected = "open bug H26: ")]
+fn large_answers_that_go_through_another_node_cost_no_frame() {
+    const READS: usize = 1000;
+    let network = Network::up(3, 3);
+    let (member, guardians) = (key(0), Vec::from_iter((1..=MAX_MEMBERS).map(key)));
+    let dropped = || {
+        let of_node = |id| network.metric(id, "quorate_peer_dropped_frames_total").unwrap();
+        (0..3).map(of_node).sum::<f64>()
+    };
+    let has_dropped = network.with_client(async |client| {
+        let (committee, subject) = ("guarded".parse().unwrap(), Subject::Proposal);
+        let first = Epoch::first(client.trust().network, committee, alone(&member)).unwrap();
+        let live = client.found(Link::found(first, [&member])).await.unwrap();
+        let next = live.epoch.successor(guarded_by(&guardians, &member)).unwrap();
+        // Equal answers in a row travel as one, so it reads two proposals by turns.
+        let mut reads = Vec::new();
+        for next in [next.clone().into(), next.into()] {
+            let (proposer, terms) = (member.public_key(), quorate_client::terms(&live, 3_600_000));
+            let proposal = Proposal { next, proposer, terms }.sign(&member);
+            let id = client.propose(proposal).await.unwrap().id;
+            let read = Request::Item { committee, subject, id, wait_ms: 0 };
+            reads.push(encode_request(&read, &mut Default::default()).unwrap());
+        }
+        let tagged =
+            |nth: usize| pb::TaggedRequest { tag: nth as u32, request: reads[nth % 2].clone() };
+        let batch = pb::RequestBatch { requests: (0..READS).map(tagged).collect() };
+        let before = dropped();
+        // Two of every three go through another node.
+        for node in network.cluster.status().iter().cycle().take(30) {
+            let channel = tonic::transport::Endpoint::new(node.http.clone()).unwrap();
+            let mut node = pb::quorate_client::QuorateClient::new(channel.connect_lazy())
+                .max_decoding_message_size(usize::MAX);
+            let mut answers = node.exchange(stream::iter([batch.clone()])).await.unwrap();
+            while dropped() == before && answers.get_mut().next().await.is_some() {}
+            if dropped() > before {
+                break;
+            }
+        }
+        dropped() > before
+    });
+    drop(network);
+    assert!(!has_dropped, "open bug H26: one client's answers fill the link between two nodes");
 }
