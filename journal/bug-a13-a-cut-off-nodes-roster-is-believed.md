@@ -20,4 +20,6 @@ shows a setting, prepares, removes or distrusts goes by that. The second opinion
 **Tests.** In `deposed`, `no_setting_is_shown_or_ordered_on_the_word_of_a_node_that_missed_an_order`, `no_node_is_stopped_as_removed_on_the_word_of_one_that_never_heard_of_it` and
 `a_node_that_is_cut_off_is_passed_over_for_one_that_has_todays_roster` failed before. `nodes_that_were_added_and_never_started_can_be_removed` guards the second row. Both of the tester's scripts now hold.
 
+The tester also suspected that `cluster prepare` took that node's word alone for the fleet's tokens. It did: `no_node_is_prepared_on_one_nodes_word_of_whom_the_fleet_lets_in` failed before.
+
 **Cost.** While the fleet committee's shard or most of the fleet is down, those commands wait for their timeout and fail, also with `--out`. `fleet status` still answers.

@@ -41,7 +41,7 @@ impl Access {
     pub fn of_fleet(dir: &Path) -> Result<Self> {
         let file = ClusterFile::load(dir.join(CLUSTER_FILE))?;
         let (source, fleet) =
-            (Source::new(&file)?, ask(dir, PATIENCE, async |it| it.fleet().await)??);
+            (Source::new(&file)?, ask(dir, PATIENCE, async |it| it.confirmed_fleet().await)??);
         let mut first = None;
         for node in fleet.network.nodes.iter().filter(|node| !fleet.down.contains(&node.id)) {
             let own = match source.access(node) {

@@ -7,6 +7,7 @@ mod proxy;
 use crate::backup::{Stopper, UNPINNED, approve, remove_carol};
 use crate::desk::{Desk, treasury};
 use crate::restored_fleets::{HEALTHY, OPERATOR, insist};
+use crate::restores::use_named_credentials;
 use proxy::{Cut, Proxies};
 use quorate_client::ClusterFile;
 use quorate_protocol::NodeId;
@@ -101,6 +102,23 @@ fn no_node_is_stopped_as_removed_on_the_word_of_one_that_never_heard_of_it() {
 }
 
 #[test]
+fn no_node_is_prepared_on_one_nodes_word_of_whom_the_fleet_lets_in() {
+    let desk = treasury("--nodes 3 --shards 1 --threads 1");
+    desk.cluster().down().unwrap();
+    use_named_credentials(&desk, "net");
+    desk.ok(
+        "sed -i /^credentials_file/d net/nodes/2/node.toml && quorate cluster start --dir net 2",
+    );
+    insist(&desk, "quorate fleet status");
+    let mut preparing =
+        desk.shell("quorate cluster prepare --dir net --nodes 1 2>said").spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(8));
+    desk.ok("quorate cluster start --dir net 0 1");
+    assert!(!preparing.wait().unwrap().success());
+    assert!(desk.read("said").contains("different tokens"), "{}", desk.read("said"));
+}
+
+#[test]
 fn a_node_that_is_cut_off_is_passed_over_for_one_that_has_todays_roster() {
     let desk = treasury("--nodes 3 --shards 1 --threads 1 --retention 90days");
     let (cluster, runtime) = (desk.cluster(), tokio::runtime::Runtime::new().unwrap());
@@ -118,6 +136,8 @@ fn a_node_that_is_cut_off_is_passed_over_for_one_that_has_todays_roster() {
         let shown = desk.ok("quorate fleet retention --cluster stale.toml --timeout 60s");
         assert_eq!(shown, "retention: 30 days\n");
     }
+    let status = desk.json("quorate fleet status --wait 60s --cluster stale.toml");
+    assert_eq!(status["roster_version"], 1, "the others' reports are shown beside its old map");
 }
 
 /// Its newest roster has no majority, and only another order can mend that.

@@ -254,7 +254,7 @@ fn assert_tokens(desk: &Desk, dir: &str, node: usize, [ops, acme, dropped]: [&st
 }
 
 /// Has the nodes in `dir` take two named credentials, and no other token.
-fn use_named_credentials(desk: &Desk, dir: &str) {
+pub fn use_named_credentials(desk: &Desk, dir: &str) {
     let ops = format!("[ops]\ntokens = ['{OPS}']\nread = ['*']\nwrite = ['*']\n");
     let acme = format!("[acme]\ntokens = ['{ACME}']\nread = ['acme-']\nquota.connections = 9\n");
     desk.write(&format!("{dir}/credentials.toml"), ops + &acme);
