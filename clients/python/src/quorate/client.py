@@ -155,6 +155,7 @@ class Client:
         """Batches of what `keys` can vote on: first what is waiting, and then whatever opens.
 
         An item may come twice. An empty batch comes each second in which there is no other.
+        If `pinned` names any committee, the items of all others are passed over.
 
         An approval of such a decision is refused as `held_back`, and not sent, if the committee is
         frozen by then or a revoked key opened or approved it. After a thaw it comes again.

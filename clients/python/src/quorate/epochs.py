@@ -113,6 +113,18 @@ class Safeguards(Signable, frozen=True):
         if not 0 <= self.rotation_delay_ms <= longest:
             raise Invalid("the rotation delay is not from zero to the recovery delay")
 
+    def without(self, keys: set[str]) -> Safeguards | None:
+        """Drops the guardians who have `keys`. A threshold that was a majority stays one."""
+        old = self.recovery
+        if not old or keys.isdisjoint(each.key for each in old.guardians):
+            return self
+        left = tuple(each for each in old.guardians if each.key not in keys)
+        if not left:
+            return replace(self, recovery=None) if self.rotation_delay_ms else None
+        is_majority = old.threshold == len(old.guardians) // 2 + 1
+        threshold = len(left) // 2 + 1 if is_majority else old.threshold
+        return replace(self, recovery=RecoveryQuorum(left, threshold, old.delay_ms))
+
     def encode(self) -> bytes:
         recovery = listed([self.recovery.encode()] if self.recovery else [])
         return u64(self.rotation_delay_ms) + u64(self.veto_threshold) + recovery
@@ -182,26 +194,24 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
     ) -> Config:
         """Removes by name, then adds. A threshold that was the default follows the default.
 
-        `revoke` marks keys as stolen, for good, and removes the members who have them. A key that
-        leaves with or during a freeze is marked too, unless that is `routine`.
+        `revoke` marks keys as stolen, for good, and takes their seats. `routine` says that the
+        members who leave in this call were not robbed, so `Epoch.successor` does not mark them.
         """
         stolen = set(revoke) - set(self.revoked)
         removed = {*remove, *(self.by_key[key].name for key in self.by_key.keys() & stolen)}
         if strangers := removed - {member.name for member in self.members}:
             raise Invalid(f"not members: {sorted(strangers)}")
         members = (*(member for member in self.members if member.name not in removed), *add)
-        if (self.frozen or frozen) and not routine:
-            stolen |= self.by_key.keys() - {member.key for member in members}
         if threshold is None:
             threshold = self.threshold
         if rotation_threshold is None:
             rotation_threshold = self.rotation_threshold
             if rotation_threshold == _least_rotation_threshold(self.members, self.threshold):
                 rotation_threshold = _least_rotation_threshold(members, threshold)
-        safeguards = self.safeguards
+        safeguards = self.safeguards.without(stolen) if self.safeguards else None
         if safeguards and safeguards.veto_threshold == _default_veto_threshold(self.members):
             safeguards = replace(safeguards, veto_threshold=_default_veto_threshold(members))
-        return Config(
+        config = Config(
             members,
             threshold,
             rotation_threshold,
@@ -210,6 +220,7 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
             safeguards,
             (*self.revoked, *sorted(stolen))[:MAX_REVOKED],
         )
+        return config._excusing(self._excused | self.keys if routine else self._excused)
 
     def safeguarded(
         self,
@@ -220,12 +231,21 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
     ) -> Config:
         """Replaces all safeguards. By default, a veto takes more weight than any one member has."""
         if not (rotation_delay or recovery) and veto_threshold is None:
-            return replace(self, safeguards=None)
+            return replace(self, safeguards=None)._excusing(self._excused)
         if veto_threshold is None:
             veto_threshold = _default_veto_threshold(self.members)
         safeguards = Safeguards(rotation_delay // MILLISECOND, veto_threshold, recovery)
         rules = (self.threshold, self.rotation_threshold, self.max_life_ms, self.frozen)
-        return Config(self.members, *rules, safeguards, self.revoked)
+        return Config(self.members, *rules, safeguards, self.revoked)._excusing(self._excused)
+
+    @property
+    def _excused(self) -> frozenset[str]:
+        """The keys that `changed` dropped as `routine`. This is neither signed nor saved."""
+        return frozenset(vars(self).get("excused", ()))
+
+    def _excusing(self, keys: frozenset[str]) -> Config:
+        vars(self)["excused"] = keys - self.keys
+        return self
 
     @property
     def recovery(self) -> RecoveryQuorum | None:
@@ -294,13 +314,19 @@ class Epoch(Signable, frozen=True, dict=True):
     def first(cls, network: str, committee: str, config: Config) -> Epoch:
         return cls(network, committee, ZERO_HASH, 1, ZERO_HASH, config)
 
-    def successor(self, config: Config) -> Epoch:
-        """What is revoked stays so, whether or not `config` lists it."""
+    def successor(self, config: Config, *, routine: bool = False) -> Epoch:
+        """What is revoked stays so, whether or not `config` lists it.
+
+        A member's or guardian's key that leaves with or during a freeze is revoked too, unless
+        that is `routine`: a freeze says that something is wrong.
+        """
         number = self.number + 1
-        if not set(config.revoked).issuperset(self.config.revoked):
-            fields = asdict(config)
-            fields["revoked"] += self.config.revoked
-            config = Config(**fields)
+        revoked = {*config.revoked, *self.config.revoked}
+        if (self.config.frozen or config.frozen) and not routine:
+            leaving = self.config.keys - config.keys - config._excused - revoked
+            revoked.update(sorted(leaving)[: max(MAX_REVOKED - len(revoked), 0)])
+        if len(revoked) > len(config.revoked):
+            config = Config(**{**asdict(config), "revoked": tuple(revoked)})
         return Epoch(self.network, self.committee, self.genesis_hash, number, self.hash, config)
 
     @cached_property

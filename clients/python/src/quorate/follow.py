@@ -65,6 +65,13 @@ class _Notice(Struct):
     decision: _Invitation | None = None
     proposal: ProposalView | None = None
 
+    @property
+    def committee(self) -> str | None:
+        if self.decision:
+            return self.decision.open.body.committee
+        about = self.proposal or self.epoch
+        return about.committee if about else None
+
 
 def follow_inbox(
     client: Client, keys: Iterable[str], pinned: Iterable[Committee]
@@ -72,14 +79,18 @@ def follow_inbox(
     checked = [check_key(key) for key in keys]
     if not 1 <= len(checked) <= MAX_KEYS:
         raise Invalid(f"give from 1 to {MAX_KEYS} keys")
-    chains, guard = Chains(client, pinned), Guard()
+    trusted = {committee.name: committee for committee in pinned}
+    chains, guard = Chains(client, trusted.values()), Guard()
     stream = client.transport.events("/inbox", keys=",".join(checked), references="true")
     with closing(stream) as batches:
         for events in batches:
             items = []
             for event in events:
                 try:
-                    items.append(_item(read(event, _Notice), chains, guard))
+                    notice = read(event, _Notice)
+                    # Anyone can invite a key, and so choose how many chains there are to read.
+                    if not trusted or notice.committee in trusted:
+                        items.append(_item(notice, chains, guard))
                 except Unrecognized as why:
                     warn_of("a notice", why)
             yield [*guard.take_thawed(), *filter(None, items)]

@@ -50,7 +50,8 @@ SILENCE_S = 2.5
 MAX_ANSWER_BYTES = 256 << 20
 
 patience_with_limits_s = ContextVar("patience_with_limits_s", default=0.0)
-"""How long this thread asks again for a read that is refused as `limit_reached`."""
+"""How long this thread asks again for a read that is refused as `limit_reached`, if that is
+longer than the client's timeout."""
 
 _REFUSALS = {
     "no_such_committee": NotFound,
@@ -72,6 +73,7 @@ TURNED_AWAY = {
     "not_json",
     "wrong_network",
 }
+MAY_PASS = {*TURNED_AWAY, "limit_reached"}
 
 
 class Unreached(Unknown):
@@ -130,7 +132,7 @@ class Transport:
         query["wait_ms"] = round(wait * 1000) or None
         given = urlencode({name: value for name, value in query.items() if value is not None})
         target = f"{path}?{given}" if given else path
-        for _ in attempts(time.monotonic() + patience_with_limits_s.get()):
+        for _ in attempts(time.monotonic() + max(patience_with_limits_s.get(), self._timeout)):
             try:
                 return self._call(target, None, kind, self.deadline() + wait, wait)
             except Refused as refusal:
@@ -148,7 +150,7 @@ class Transport:
     def events(self, path: str, **query: str) -> Generator[list[bytes], None, None]:
         """The data of server-sent events, as many at a time as have come, from node after node.
 
-        It raises only if no node has served it for the timeout, or for a refusal.
+        It raises only if no node has served it for the timeout, or for a refusal that lasts.
         """
         target = f"/v1{path}?{urlencode(query)}"
         while True:
@@ -159,7 +161,7 @@ class Transport:
                         was_served = True
                         yield events
                 except Failure as failure:
-                    if isinstance(failure, Refused) and failure.code not in TURNED_AWAY:
+                    if isinstance(failure, Refused) and failure.code not in MAY_PASS:
                         raise
                     last = failure
                 self._nodes.leave(node)

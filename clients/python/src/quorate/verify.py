@@ -150,7 +150,8 @@ def _check_link(link: Link, parent: Epoch | None, trust: Trust) -> None:
         )
     elif link.rotation and parent:
         proposal, old, new = link.rotation.proposal.body, parent.config, epoch.config
-        _require(epoch == parent.successor(new), "it does not follow the epoch before")
+        follows = epoch == parent.successor(new, routine=True)
+        _require(follows, "it does not follow the epoch before")
         guardians = {guardian.key for guardian in old.guardians}
         recovery = old.recovery if proposal.proposer in guardians else None
         _require(bool(recovery or old.weight_of([proposal.proposer])), "its proposer has no vote")
