@@ -82,8 +82,8 @@ pub enum Entry {
 #[serde(deny_unknown_fields)]
 pub struct Coverage {
     complete_from_ms: Millis,
-    /// Not included. It is no later than the opening of any decision that had yet to end, so that
-    /// an export which starts here has its outcome.
+    /// Not included. It is no later than the opening of any decision that had yet to end, or whose
+    /// epoch the export lacks, so that an export which starts here has its outcome.
     complete_until_ms: Millis,
     /// The history's gaps within the period that was asked for.
     pub gaps: Vec<Gap>,
@@ -229,9 +229,27 @@ struct Contents {
     began_ms: Millis,
     /// The history is listed from here, for the proposals that were open as the period began.
     listed_from_ms: Millis,
-    /// A decision under a later epoch opened after the export began.
+    /// The chain may have lacked a later epoch that was already in use as the export began.
     last_epoch: EpochNumber,
     allow_gaps: bool,
+}
+
+/// The decisions of an export's period.
+#[derive(Default)]
+struct Listed {
+    ids: Vec<Id>,
+    /// When the first opened of those whose epoch the export lacks. They are left to the next one.
+    first_left_out_ms: Option<Millis>,
+}
+
+impl Listed {
+    fn add(&mut self, id: Id, opened_ms: Millis, has_epoch: bool) {
+        if has_epoch {
+            self.ids.push(id);
+        } else if self.first_left_out_ms.is_none_or(|first| opened_ms < first) {
+            self.first_left_out_ms = Some(opened_ms);
+        }
+    }
 }
 
 impl Contents {
@@ -240,13 +258,12 @@ impl Contents {
         if self.allow_gaps { Ok(coverage) } else { coverage.check().map(|()| coverage) }
     }
 
-    async fn list(&self) -> Result<(Vec<Id>, Vec<ProposalView>)> {
-        let is_wanted = |view: &&DecisionView| {
-            self.period.contains(&view.opened_ms) && view.tally.epoch <= self.last_epoch
-        };
-        let (mut decisions, mut proposals) = (Vec::new(), Vec::new());
+    async fn list(&self) -> Result<(Listed, Vec<ProposalView>)> {
+        let (mut decisions, mut proposals) = (Listed::default(), Vec::new());
         let visit = |page: Items| {
-            decisions.extend(page.decisions.iter().filter(is_wanted).map(|view| view.id));
+            for view in page.decisions.iter().filter(|it| self.period.contains(&it.opened_ms)) {
+                decisions.add(view.id, view.opened_ms, view.tally.epoch <= self.last_epoch);
+            }
             proposals.extend(page.proposals);
             self.check(&page.gaps).map(drop)
         };
@@ -297,8 +314,8 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     let (written, (listed, views)) = tokio::try_join!(from_feed, async { listing.await? })?;
 
     let (mut certificates, mut unproven, proposals) = (written.len(), 0, views.len());
-    let mut first_open_ms = Millis::MAX;
-    let mut fetched = stream::iter(listed.into_iter().filter(|id| !written.contains(id)))
+    let mut first_lacking_ms = listed.first_left_out_ms.unwrap_or(Millis::MAX);
+    let mut fetched = stream::iter(listed.ids.into_iter().filter(|id| !written.contains(id)))
         .map(async |id| match client.certificate(committee, id).await {
             Err(Failure::Refused(Refusal::PastRetention)) => {
                 client.decision(committee, id).await.map(Err)
@@ -311,7 +328,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             Ok(Ok(certificate)) => {
                 certificates += 1;
                 if certificate.outcome == Outcome::Open {
-                    first_open_ms = first_open_ms.min(certificate.opened_ms);
+                    first_lacking_ms = first_lacking_ms.min(certificate.opened_ms);
                 }
                 export.introduce(session, &certificate.receipt).await?;
                 export.add(&certificate)?;
@@ -328,7 +345,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     }
     views.into_iter().try_for_each(|view| export.add(&Entry::Proposal(view.into())))?;
     let mut coverage = contents.coverage().await?;
-    coverage.complete_until_ms = coverage.complete_until_ms.min(first_open_ms);
+    coverage.complete_until_ms = coverage.complete_until_ms.min(first_lacking_ms);
     export.add(&Entry::End { lines: export.lines, coverage: Some(coverage.clone()) })?;
     export.file.publish()?;
     drop(progress);
@@ -366,6 +383,15 @@ mod tests {
         for text in ["01/02/2027", "2027-01-01T00:00[Europe/Paris]", "2027-02-30"] {
             assert!(time(text).is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn a_decision_whose_epoch_an_export_lacks_is_left_to_the_next() {
+        let (mut listed, id) = (Listed::default(), |at| Id::from_parts(Hash::ZERO, at));
+        for (opened_ms, has_epoch) in [(10, true), (40, false), (20, false), (30, false)] {
+            listed.add(id(opened_ms), opened_ms, has_epoch);
+        }
+        assert_eq!((listed.ids, listed.first_left_out_ms), (vec![id(10)], Some(20)));
     }
 
     #[test]
