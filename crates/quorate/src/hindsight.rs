@@ -83,10 +83,13 @@ pub struct Lingering {
     may_vote: bool,
     #[serde(skip)]
     view: DecisionView,
+    /// On the server's word.
+    #[serde(skip)]
+    pub captured: Arc<Epoch>,
 }
 
 impl Lingering {
-    fn of(view: &DecisionView, captured: &Epoch, key: PublicKey) -> Option<Self> {
+    fn of(view: &DecisionView, captured: &Arc<Epoch>, key: PublicKey) -> Option<Self> {
         let vote = view.votes.iter().find(|cast| cast.key == key).map(|cast| cast.choice);
         let opened = opener(view, captured).is_some_and(|member| member.key == key);
         let approved = vote == Some(Choice::Approve);
@@ -98,6 +101,7 @@ impl Lingering {
             approved,
             may_vote,
             view: view.clone(),
+            captured: captured.clone(),
         })
     }
 

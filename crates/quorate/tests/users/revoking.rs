@@ -1,5 +1,6 @@
 //! Retiring a key covers the seats that it is about to get.
 
+mod floods;
 pub mod thaws;
 
 use crate::desk::{Desk, ONE_NODE, treasury};

@@ -11,7 +11,7 @@ use crate::signing::{Done, Signable};
 use anyhow::{Context, Result};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Outcome, ProposalView};
-use quorate_protocol::{Choice, Epoch, Id, Name, ShardId, Succession};
+use quorate_protocol::{Choice, Epoch, Id, Name, Proposals, ShardId, Succession};
 use serde_json::{Value, json};
 use std::{collections::HashSet, sync::Arc};
 
@@ -46,11 +46,19 @@ pub struct Admissions {
 impl Planner<'_> {
     /// `seatless` are the committees where the key is to be marked though it has left. Their proposals do not name it.
     pub async fn admissions(&self, seatless: &[Name]) -> Result<Admissions> {
-        let client = self.session.client()?;
-        let (mut listed, mut unexamined) =
-            (client.proposals(Some(self.old), false).await?, Vec::new());
+        let listed = self.session.client()?.proposals(Some(self.old), false).await?;
+        self.admissions_among(listed, seatless).await
+    }
+
+    /// Among those that are `listed`, and those of `committees`.
+    pub async fn admissions_among(
+        &self,
+        mut listed: Proposals,
+        committees: &[Name],
+    ) -> Result<Admissions> {
+        let (client, mut unexamined) = (self.session.client()?, Vec::new());
         let list = async |name: &Name| client.proposals_of(*name, false).await.context(*name);
-        for more in each("listing proposals", seatless, list).await {
+        for more in each("listing proposals", committees, list).await {
             listed.proposals.extend(more.map_err(|why| unexamined.push(why)).unwrap_or_default());
         }
         let mut seen = HashSet::new();

@@ -1,6 +1,7 @@
 //! `quorate key`.
 
 mod admissions;
+mod first;
 mod plan;
 mod retire;
 mod scope;

@@ -57,39 +57,44 @@ pub struct Plan {
 
 impl Planner<'_> {
     pub async fn plan(&self, committee: Name) -> Result<Plan> {
-        let view = self.session.live(committee).await?;
-        let live = &view.epoch;
-        let mut plan = Plan {
-            live: live.clone(),
-            votes: Vec::new(),
-            skipped: "it no longer holds the old key".into(),
-            removal_follows: false,
-            obstacle: None,
-            rejections: Vec::new(),
-            lingering: Vec::new(),
-            warnings: String::new(),
-        };
+        let mut plan = self.rotation(committee).await?;
+        self.add_decisions(&mut plan).await?;
+        Ok(plan)
+    }
+
+    /// A thief chooses how long this takes, by how many he opens.
+    pub async fn add_decisions(&self, plan: &mut Plan) -> Result<()> {
+        let live = &plan.live.clone();
         if self.is_done(live) && !self.goal.reject_opened {
-            return Ok(plan);
+            return Ok(());
         }
-        let pending = self.session.client()?.pending(Topic::Committee(committee)).await?;
+        let pending = self.session.client()?.pending(Topic::Committee(live.committee())).await?;
         plan.lingering =
             self.session.lingering_among(live, &pending.decisions, &[self.old]).await?;
         let warning = |name| Lingering::warning(&plan.lingering, name, &self.old);
         plan.warnings.extend(live.name_of(&self.old).and_then(warning));
-        if live.config().frozen {
-            plan.warnings += &format!("WARNING: {committee} is FROZEN, and stays so.\n");
-        }
         if self.goal.reject_opened {
-            plan.rejections = self.rejections(&plan).await?;
+            plan.rejections = self.rejections(plan).await?;
+        }
+        Ok(())
+    }
+
+    /// A plan that leaves out the open decisions.
+    pub async fn rotation(&self, committee: Name) -> Result<Plan> {
+        let view = self.session.live(committee).await?;
+        let live = &view.epoch;
+        let mut plan = Plan::idle(live.clone());
+        if live.config().frozen && (!self.is_done(live) || self.goal.reject_opened) {
+            plan.warnings += &format!("WARNING: {committee} is FROZEN, and stays so.\n");
         }
         if self.is_done(live) {
             return Ok(plan);
         }
+        let pending = self.session.client()?.proposals_of(committee, false).await?;
         if let Some(next) = self.choose_next(&mut plan) {
-            self.add_votes(&mut plan, &view, Arc::new(next), &pending.proposals).await?;
+            self.add_votes(&mut plan, &view, Arc::new(next), &pending).await?;
         } else if self.goal.revoke {
-            plan.votes.extend(self.bare_accusation(&view, &pending.proposals).await?);
+            plan.votes.extend(self.bare_accusation(&view, &pending).await?);
         }
         Ok(plan)
     }
@@ -248,22 +253,19 @@ impl Planner<'_> {
         plan.votes.iter().try_for_each(Signable::check)
     }
 
-    /// The committees in which the old key once had a seat, and is not yet revoked. What it signed
-    /// there may be still unpaid. A whole network's chains are slow to read, so that waits until
-    /// nothing more urgent is left: no seat that it `holds`, and none beside our own keys.
-    pub async fn former_seats(&self, holds: bool) -> Result<Vec<Name>> {
-        if !self.goal.revoke {
-            return Ok(Vec::new());
+    /// Where our keys sit, if the old key is stolen. A seat takes its key's consent, so neither a
+    /// thief nor a stranger can add to these, but for those of the stolen key, which are left out.
+    pub async fn own_committees(&self) -> Result<Vec<Arc<Epoch>>> {
+        let mut own = Vec::new();
+        for key in self.keys.iter().flatten().filter(|key| self.goal.revoke && **key != self.old) {
+            own.extend(self.session.client()?.committees(Some(*key)).await?.epochs);
         }
-        let (client, mut own) = (self.session.client()?, Vec::new());
-        for key in self.keys.iter().flatten() {
-            own.extend(client.committees(Some(*key)).await?.epochs);
-        }
-        let found = self.former_seats_among(&own).await?;
-        if holds || !found.is_empty() {
-            return Ok(found);
-        }
-        let all = client.committees(None).await?;
+        Ok(own)
+    }
+
+    /// A whole network's chains are slow to read, so this is for when nothing more urgent is left.
+    pub async fn former_seats_anywhere(&self) -> Result<Vec<Name>> {
+        let all = self.session.client()?.committees(None).await?;
         all_reached(&all.unreachable)?;
         self.former_seats_among(&all.epochs).await
     }
@@ -283,7 +285,9 @@ impl Planner<'_> {
         Ok(names)
     }
 
-    async fn former_seats_among(&self, lives: &[Arc<Epoch>]) -> Result<Vec<Name>> {
+    /// The committees in which the old key once had a seat, and is not yet revoked. What it signed
+    /// there may be still unpaid.
+    pub async fn former_seats_among(&self, lives: &[Arc<Epoch>]) -> Result<Vec<Name>> {
         let client = self.session.client()?;
         let unmarked = lives.iter().filter(|live| !live.holds(&self.old) && !self.is_done(live));
         let unmarked = BTreeMap::from_iter(unmarked.map(|live| (live.committee(), live.number())));
@@ -305,18 +309,23 @@ impl Planner<'_> {
 
     /// For each open decision that the old key opened, and on which we can still vote.
     async fn rejections(&self, plan: &Plan) -> Result<Vec<Signable>> {
-        let mut items = Vec::new();
-        for opened in plan.lingering.iter().filter(|it| it.opened) {
+        let for_any_of_ours = |can: &dyn Fn(&PublicKey) -> bool| {
+            self.keys.as_ref().is_none_or(|keys| keys.iter().any(can))
+        };
+        let reject = async |opened: &Lingering| -> Result<_> {
             let found = self.session.decision(plan.live.committee(), opened.id).await?;
             let voted =
                 |key| found.approvals.iter().chain(&found.rejections).any(|by| by.key == key);
-            let can_vote = |key: &PublicKey| found.epoch.weight_of(key) > 0 && !voted(*key);
+            let can_vote = for_any_of_ours(&|key| found.epoch.weight_of(key) > 0 && !voted(*key));
             // The list was only the server's word for who opened it.
-            if found.open.body.opener == self.old
-                && self.keys.as_ref().is_none_or(|keys| keys.iter().any(can_vote))
-            {
-                let act = Act::VoteOnDecision { choice: Choice::Reject, open: found.open };
-                items.push(Signable::new(found.epoch, act));
+            let is_wanted = found.open.body.opener == self.old && can_vote;
+            let act = Act::VoteOnDecision { choice: Choice::Reject, open: found.open };
+            Ok(is_wanted.then(|| Signable::new(found.epoch, act)))
+        };
+        let mut items = Vec::new();
+        for it in plan.lingering.iter().filter(|it| it.opened) {
+            if for_any_of_ours(&|key| it.captured.weight_of(key) > 0) {
+                items.extend(reject(it).await?);
             }
         }
         Ok(items)
@@ -333,6 +342,19 @@ fn unchanged(live: &Epoch) -> Option<Epoch> {
 }
 
 impl Plan {
+    pub fn idle(live: Arc<Epoch>) -> Self {
+        Self {
+            live,
+            votes: Vec::new(),
+            skipped: "it no longer holds the old key".into(),
+            removal_follows: false,
+            obstacle: None,
+            rejections: Vec::new(),
+            lingering: Vec::new(),
+            warnings: String::new(),
+        }
+    }
+
     /// Its one proposal changes nothing.
     pub fn only_accuses(&self) -> bool {
         self.votes

@@ -4,6 +4,7 @@
 //! is pending before it proposes, which makes the command safe to run again and the same for everyone.
 
 use super::admissions::{Admission, Admissions};
+use super::first::First;
 use super::plan::{Goal, Plan, Planner};
 use super::{each, scope};
 use crate::commands::{all_reached, nothing};
@@ -18,7 +19,8 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Millis, Name, Reply};
 use serde_json::{Value, json};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::mem;
 
 #[derive(clap::Args)]
 pub struct Replace {
@@ -80,11 +82,11 @@ pub async fn revoke(session: &Session, args: Revoke) -> Result<()> {
 }
 
 /// What became of one committee's plan.
-struct Report {
-    plan: Plan,
+pub struct Report {
+    pub plan: Plan,
     /// Nothing if there was no proposal to sign.
     rotation: Option<Result<Done>>,
-    rejections: Vec<Result<Done>>,
+    pub rejections: Vec<Result<Done>>,
 }
 
 async fn run(
@@ -97,17 +99,24 @@ async fn run(
     let Common { life, within_scope, offline } = common;
     let keys = offline.out.is_none().then(|| session.signing_keys()).transpose()?;
     let planner = Planner { session, old, goal, keys, life: *life, offline };
+    let client = session.client()?;
+    let mut first = First::send(&planner, also_in).await?;
     // In this order, a proposal that executes meanwhile is found as one or the other.
-    let mut admissions = planner.admissions(&[]).await?;
-    let holders = session.client()?.committees(Some(old)).await?;
+    let mut admissions = first.outlast(planner.admissions(&[]).await)?;
+    let holders = client.committees(Some(old)).await.map(|it| (it.epochs, it.unreachable));
+    let (holders, unlisted) = first.outlast(holders.map_err(Into::into))?;
     // No failure of these may keep the key from being retired where it sits.
-    let mut unexamined = Vec::new();
-    let is_scoped = scope::is_limited(session, old, &holders.unreachable).await;
+    let mut unexamined = mem::take(&mut first.unexamined);
+    let is_idle = holders.is_empty() && first.held.is_empty() && first.former.is_empty();
+    let mut former = mem::take(&mut first.former);
+    if goal.revoke && is_idle && unexamined.is_empty() {
+        let found = planner.former_seats_anywhere().await;
+        former = found.map_err(|why| unexamined.push(why)).unwrap_or_default();
+    }
+    let is_scoped = scope::is_limited(session, old, &unlisted).await;
     let is_scoped = is_scoped.map_err(|why| unexamined.push(why)).unwrap_or_default();
-    let former = planner.former_seats(!holders.epochs.is_empty()).await;
-    let former = former.map_err(|why| unexamined.push(why));
     let revoked = planner.left_to_reject().await.map_err(|why| unexamined.push(why));
-    let seatless = [&former.unwrap_or_default(), &revoked.unwrap_or_default(), also_in].concat();
+    let seatless = [&former, &revoked.unwrap_or_default(), also_in].concat();
     // Otherwise they are looked for once everything is signed.
     if offline.out.is_some() && !seatless.is_empty() {
         admissions = planner.admissions(&seatless).await?;
@@ -120,13 +129,16 @@ async fn run(
         }
         false => Ok(()),
     };
-    let mut unreachable =
-        BTreeSet::from_iter(holders.unreachable.into_iter().chain(admissions.unreachable));
+    let mut unreachable = BTreeSet::from_iter(unlisted.into_iter().chain(admissions.unreachable));
+    let tried = HashSet::<_>::from_iter(first.opposed.iter().map(Admission::id));
+    admissions.found.retain(|it| !tried.contains(&it.id()));
     let (opposed, unopposed): (Vec<_>, Vec<_>) =
         admissions.found.into_iter().partition(Admission::has_votes);
-    let names = holders.epochs.iter().map(|epoch| epoch.committee());
+    let names = holders.iter().map(|epoch| epoch.committee());
+    let names = names.chain(first.reports.keys().copied());
     let names = Vec::from_iter(BTreeSet::from_iter(names.chain(seatless.iter().copied())));
-    let plans = each("checking committees", &names, |name| planner.plan(*name)).await;
+    let mut plans =
+        each("checking committees", &names, |name| first.rest_of(&planner, *name)).await;
     let signing = review(&planner, &plans.iter().flatten().collect::<Vec<_>>(), &opposed);
     if let Some(path) = &offline.out {
         let items =
@@ -149,12 +161,23 @@ async fn run(
         let code = |plan: &Result<Plan>| plan.as_ref().map_or_else(exit::code, Plan::code);
         return exit::conclude(plans.iter().map(code)).and_then(|()| all_seen());
     }
-    if signing > 0 {
-        session.confirm(&format!("Sign in {}?", count(signing, "committee")))?;
+    let question = format!("Sign in {}?", count(signing, "committee"));
+    if signing > 0 && !first.is_confirmed {
+        session.confirm(&question)?;
+    } else if plans.iter().flatten().any(|plan| !plan.votes.is_empty())
+        && session.confirm(&question).is_err()
+    {
+        for plan in plans.iter_mut().filter(|it| it.as_ref().is_ok_and(|it| !it.votes.is_empty())) {
+            *plan = Err(Stop::Declined.into());
+        }
     }
     let opposition = each("opposing", &opposed, |it| planner.oppose(it)).await;
     let reports = each("signing", plans, async |plan| Ok(carry_out(&planner, plan?).await)).await;
-    let opposition = opposed.iter().zip(&opposition);
+    let reports =
+        Vec::from_iter(names.iter().zip(reports).map(|(name, it)| first.joined(*name, it)));
+    unexamined.append(&mut first.unexamined);
+    let opposition =
+        first.opposed.iter().zip(&first.opposition).chain(opposed.iter().zip(&opposition));
     let opposition = Vec::from_iter(
         opposition.flat_map(|(it, all)| all.iter().map(|vote| (it.committee(), vote))),
     );
@@ -264,7 +287,7 @@ fn none_left(ways_in: usize) -> Result<()> {
 }
 
 /// Shows what would be signed, and returns in how many committees.
-fn review(planner: &Planner<'_>, plans: &[&Plan], opposed: &[Admission]) -> usize {
+pub fn review(planner: &Planner<'_>, plans: &[&Plan], opposed: &[Admission]) -> usize {
     let row = |plan: &&Plan| {
         let live = &*plan.live;
         [
@@ -295,7 +318,7 @@ fn review(planner: &Planner<'_>, plans: &[&Plan], opposed: &[Admission]) -> usiz
     signing
 }
 
-async fn carry_out(planner: &Planner<'_>, plan: Plan) -> Report {
+pub async fn carry_out(planner: &Planner<'_>, plan: Plan) -> Report {
     // Together, since under a rate a thief's thousand decisions would hold up the freeze for minutes.
     let reject = |item: &Signable| sign_and_submit(planner, item.clone());
     let rejections = stream::iter(&plan.rejections).then(reject).collect();
@@ -314,7 +337,7 @@ async fn rotate(planner: &Planner<'_>, plan: &Plan) -> Option<Result<Done>> {
         return rotation;
     };
     // It names the frozen epoch, so nobody could propose it before.
-    let sequel = match planner.plan(plan.live.committee()).await {
+    let sequel = match planner.rotation(plan.live.committee()).await {
         Ok(next) => vote(planner, &next.votes).await,
         Err(why) => Some(Err(why)),
     };

@@ -1,0 +1,64 @@
+//! Nothing whose size a thief chooses is read before our own committees are frozen.
+
+use crate::desk::{Desk, ONE_NODE, Running, treasury};
+
+const REVOKE: &str = "quorate key revoke carol.pub --freeze --reject-opened";
+
+/// Its pin is a pipe that nobody writes to, so that reading this committee takes for ever.
+fn found_endless(desk: &Desk) {
+    desk.json("quorate committee found zq carol.pub --threshold 1 -k carol.key");
+    desk.ok("cd home/pins/$(ls home/pins | grep -v locks) && rm zq.pin && mkfifo zq.pin");
+}
+
+#[test]
+fn a_freeze_does_not_wait_for_the_thiefs_own_committees() {
+    for also in ["", "-k carol.key"] {
+        let desk = treasury(ONE_NODE);
+        found_endless(&desk);
+        let _revoke =
+            Running::start(&desk, &format!("{REVOKE} -k alice.key -k bob.key {also} --yes"));
+        let show = "QUORATE_HOME=other quorate committee show treasury -c net/cluster.toml --json";
+        desk.ok(&format!(
+            "timeout 120 sh -c 'until {show} | grep -q \"frozen.: *true\"; do sleep 0.1; done'"
+        ));
+    }
+}
+
+#[test]
+fn what_the_key_opened_is_read_after_the_rotation_is_signed_and_rejected_on_the_same_answer() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.id("quorate decision open treasury theft -p carol");
+    let shown = desk.ok(&format!("echo y | {REVOKE} -k alice.key -k bob.key 2>&1"));
+    let (before, after) = shown.split_once("[y/N]").unwrap();
+    assert!(!before.contains(&id[..12]) && after.contains("reject 1 decision"), "{shown}");
+    assert_eq!(desk.json(&format!("quorate decision show treasury {id}"))["outcome"], "rejected");
+}
+
+#[test]
+fn a_rotation_that_the_first_answer_did_not_cover_is_not_signed_on_it() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate committee found zq carol.pub --threshold 1 -k carol.key");
+    let (code, shown) =
+        desk.run(&format!("echo y | {REVOKE} -k alice.key -k bob.key -k carol.key"));
+    let frozen = |name| desk.json(&format!("quorate committee show {name}"))["frozen"].take();
+    assert!(code != 0 && shown.contains("is executed as epoch 2"), "{shown}");
+    assert_eq!([frozen("treasury"), frozen("zq")], [true, false]);
+}
+
+#[test]
+fn a_thaw_is_withdrawn_after_a_removal_that_is_short_of_votes() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate rotation propose treasury --freeze --approve -k alice.key -k bob.key");
+    let thaw = desk.id("quorate rotation propose treasury --unfreeze --approve");
+    desk.exits(0, "quorate key revoke carol.pub --yes", &format!("{thaw:.12} is withdrawn"));
+}
+
+#[test]
+#[should_panic(expected = "open bug P45: the file waits for the thief's committee")]
+fn a_file_does_not_wait_for_the_thiefs_own_committees() {
+    let desk = treasury(ONE_NODE);
+    found_endless(&desk);
+    desk.run(&format!("timeout -s KILL 10 {REVOKE} --out revoke.json"));
+    let is_written = desk.path("revoke.json").exists();
+    assert!(is_written, "open bug P45: the file waits for the thief's committee");
+}

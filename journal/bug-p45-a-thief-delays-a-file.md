@@ -1,0 +1,12 @@
+# P45: A thief can delay the file of `key revoke --out` (open)
+
+**Found by** the fixer of [P41](bug-p41-a-thief-delays-a-revocation.md), of which it is the rest.
+
+**How it shows.** The command writes nothing until it has read every committee of the stolen key, and with `--reject-opened` every decision that it opened. The thief chooses how many there are.
+It costs time only. `rotation propose NAME --freeze --revoke KEY --out FILE` reads one committee.
+
+**Cause.** With `--out` the command does not know whose keys will sign, so it cannot tell their committees from the thief's. The same holds online if the stolen key is the only `--key`.
+
+**Not tried.** It would have to take the signers' public keys, and write the rotations and the rest to separate files.
+
+**Test.** `revoking::floods::a_file_does_not_wait_for_the_thiefs_own_committees`, which is expected to fail.
