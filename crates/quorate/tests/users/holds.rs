@@ -320,7 +320,8 @@ fn a_revocation_stops_a_thaw_that_the_stolen_key_could_finish() {
     let thaw = desk.id("quorate rotation propose treasury --unfreeze --approve");
     // Bob's rejection is not enough, and he lacks a second vote for the removal.
     desk.exits(10, "quorate key revoke carol.pub -p bob --yes", "would THAW");
-    desk.exits(0, "quorate key revoke carol.pub --yes", &format!("{thaw:.12} is withdrawn"));
+    desk.exits(0, "quorate key revoke carol.pub --yes", "is executed as epoch 3");
+    assert_eq!(desk.json(&format!("quorate rotation show treasury {thaw}"))["outcome"], "stale");
 }
 
 #[test]
