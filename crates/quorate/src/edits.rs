@@ -2,6 +2,7 @@
 
 use crate::exit::usage;
 use crate::files::{self, Version};
+use crate::signing::MINUTE_MS;
 use anyhow::{Context, Result};
 use quorate_crypto::PublicKey;
 use quorate_protocol::{
@@ -79,7 +80,7 @@ pub struct Settings {
     /// The weight that approves a rotation [default: the least allowed, unless set higher before]
     #[arg(long, value_name = "N")]
     rotation_threshold: Option<Weight>,
-    /// The longest life of a decision, such as 48h
+    /// The longest life of a decision or proposal, such as 48h; at least 1min
     #[arg(long, value_name = "DURATION", value_parser = millis)]
     max_life: Option<Millis>,
     #[command(flatten)]
@@ -211,6 +212,12 @@ impl Edits {
         }
         config.threshold = settings.threshold.unwrap_or(config.threshold);
         config.max_life_ms = settings.max_life.unwrap_or(config.max_life_ms);
+        // A committee that already has a shorter one must still be able to freeze.
+        if config.max_life_ms < MINUTE_MS && config.max_life_ms != to.max_life_ms {
+            return Err(usage(
+                "the longest life must be at least a minute, since it also bounds the proposal that would raise it",
+            ));
+        }
         config.frozen = (config.frozen || self.freeze) && !self.unfreeze;
         if let Some(threshold) = settings.rotation_threshold {
             config.rotation_threshold = threshold;

@@ -323,3 +323,22 @@ fn the_fleet_grows_rekeys_and_refuses_a_false_write_off() {
     );
     desk.ok("quorate decision open treasury hello --approve --via 0 -y");
 }
+
+#[test]
+fn no_epoch_is_made_whose_lives_are_too_short_to_rotate_again() {
+    let desk = treasury(ONE_NODE);
+    let rotate = "quorate rotation propose treasury --approve -k alice.key -k bob.key -y";
+    let found = "quorate committee found other -y";
+    desk.write(
+        "short.toml",
+        "threshold = 1\nmax_life = '59s'\n[[members]]\nname = 'alice'\nkey = 'alice.pub'",
+    );
+    for command in [
+        format!("{rotate} --max-life 1ms"),
+        format!("{found} alice.pub --threshold 1 --max-life 59s"),
+        format!("{found} --file short.toml"),
+    ] {
+        desk.exits(2, &command, "at least a minute");
+    }
+    desk.ok(&format!("{rotate} --max-life 1min && {rotate} --max-life 7days"));
+}
