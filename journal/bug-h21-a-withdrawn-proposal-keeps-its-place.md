@@ -14,6 +14,8 @@
 
 **What that missed.** At first only a holder that had ended gave way. The next tester got a file signed that replaced her own key, and never sent the new key's consent, so it stayed open until its deadline.
 An open holder now gives way too, within the same bound. `shares::a_member_whose_new_key_never_consents_keeps_out_no_removal` failed before, and that tester's script passes.
+That has a cost, which a later tester showed. Two rivals can now fill the place, and once one has executed, the next proposal waits for the checkpoint that archives them: up to half a minute.
+To free the place at each rotation would let a quorum fill the memory by rotating. The wait that the fix removed lasted weeks, so it stays.
 
 **What is left.** Two members who each get a file signed can still hold the place, as can two honest files that both fail. `shares::two_members_who_take_places_and_withdraw_keep_out_no_removal` is expected to fail.
 

@@ -101,13 +101,14 @@ pub(super) struct Reads {
 impl Reads {
     pub fn push(
         &mut self,
-        pending: Pending,
+        mut pending: Pending,
         mut lookup: Box<Lookup>,
         (shard, ballot): (&Replicated, Ballot),
         witnessed: Head,
         out: &mut Output,
     ) {
         lookup.bring(pending.keeper.as_ref());
+        pending.vetting = lookup.place_of_vetting();
         let (cost, payer) =
             (shard.state.cost(&pending.request), shard.state.payer(&pending.request));
         let waiting = &mut self.waiting[usize::from(lookup.needs_archive())];

@@ -6,7 +6,7 @@
 //! a time, and keeps its place for a retry, so a long chain holds up nobody else and still ends.
 
 use super::lookup::{ReadAhead, Search};
-use super::{ArchiveReader, ShardState};
+use super::{ArchiveReader, Lookup, ShardState};
 use foldhash::{HashMap, HashSet};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::Outcome;
@@ -20,11 +20,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 /// A stretch ends once its links have named this many keys.
 const KEYS_PER_STRETCH: usize = 16_000;
 const LINKS_PER_STRETCH: u64 = 64;
-/// The latest are kept. Each proposer has its own, so no member can make another start again.
+/// The latest that are kept for retries and votes, besides those that a request holds. Each proposer
+/// has its own, so no member can make another start again.
 const VETTINGS_PER_PROPOSER: usize = 4;
 
 /// The first epoch that has yet to be searched.
-type Place = Arc<AtomicU64>;
+pub(crate) type Place = Arc<AtomicU64>;
 
 /// Under one live epoch, whose hash stands for the whole chain.
 #[derive(Default)]
@@ -47,13 +48,29 @@ impl Vettings {
         if self.live.replace(live) != Some(live) {
             self.by_proposer = HashMap::default();
         }
-        let own = self.by_proposer.entry(proposal.proposer).or_default();
-        if let Some((_, place)) = own.iter().find(|(hash, _)| *hash == next) {
+        let mut own = self.by_proposer.get(&proposal.proposer).into_iter().flatten();
+        if let Some((_, place)) = own.find(|(hash, _)| *hash == next) {
             return place.clone();
         }
-        own.truncate(VETTINGS_PER_PROPOSER - 1);
-        own.push_front((next, Place::new(1.into())));
-        own[0].1.clone()
+        let place = Place::new(1.into());
+        self.by_proposer.entry(proposal.proposer).or_default().push_front((next, place.clone()));
+        for places in self.by_proposer.values_mut() {
+            let mut idle = 0;
+            places.retain(|(_, place)| {
+                let is_held = Arc::strong_count(place) > 1;
+                idle += usize::from(!is_held);
+                is_held || idle <= VETTINGS_PER_PROPOSER
+            });
+            places.shrink_to(2 * places.len());
+        }
+        place
+    }
+}
+
+impl Lookup {
+    /// What its request must hold until it is answered, or its search could be forgotten at every turn.
+    pub(crate) fn place_of_vetting(&self) -> Option<Place> {
+        if let Search::Vetting(it) = &self.search { Some(it.place.clone()) } else { None }
     }
 }
 
