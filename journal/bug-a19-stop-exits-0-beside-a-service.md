@@ -1,4 +1,4 @@
-# A13: `cluster stop` exited with 0 beside a node that a service manager ran
+# A19: `cluster stop` exited with 0 beside a node that a service manager ran
 
 **Found by** a tester, a model that did not write the code. It ran three nodes as the shipped unit does, and followed "Replacing a disk" on each in turn.
 Every step exited with 0, the status said `healthy`, and after the next restart all 20 approvals were gone.
