@@ -2,6 +2,7 @@
 
 use super::letter::{Draft, Form};
 use super::mailbox::{Mailbox, WINDOW_BYTES};
+use super::turn::{Ticket, Turn};
 use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_crypto::PublicKey;
@@ -13,8 +14,6 @@ use tokio::{sync::Notify, sync::Semaphore, time::Instant};
 
 /// A stream that has been sent nothing for this long gets an empty batch.
 const BEAT: Duration = Duration::from_secs(1);
-/// A stream stands still once it is this late for a batch, or its debts have not changed for so long.
-const PATIENCE: Duration = Duration::from_secs(4);
 /// What a stream asks of one shard at a time.
 const QUERY_BYTES: (usize, usize) = (16 << 10, 512 << 10);
 const QUERIES_PER_REQUEST: usize = 128;
@@ -81,9 +80,9 @@ pub(super) struct Mailboxes {
     last_id: StreamId,
     /// Counts notices, so that a stream which follows several of one's keys gets it once.
     last_post: u64,
-    /// The one stream whose debts do not count. Anyone can name a key in any number of committees,
-    /// and a new stream is behind in them all, so no limit on that could be met.
-    spared: Option<StreamId>,
+    turn: Turn,
+    /// The stream that has the node's turn, so that its debts do not count.
+    spared: Option<(StreamId, Ticket)>,
     books: Books,
 }
 
@@ -137,6 +136,11 @@ impl Stream {
             && (self.shards.is_empty() || self.shards.binary_search(&shard).is_ok())
     }
 
+    /// It stands still while it is late for a batch, or its debts do not change.
+    fn last_moved(&self) -> Instant {
+        self.beat_at.min(self.moved_at)
+    }
+
     fn change<T>(&mut self, books: &mut Books, change: impl FnOnce(&mut Mailbox) -> T) -> T {
         books.bytes -= self.mailbox.bytes();
         let result = change(&mut self.mailbox);
@@ -173,6 +177,10 @@ impl Stream {
 }
 
 impl Mailboxes {
+    pub fn new(turn: Turn) -> Self {
+        Self { turn, ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.by_id.is_empty()
     }
@@ -187,7 +195,7 @@ impl Mailboxes {
 
     /// What counts against the credential's part.
     pub fn counted_bytes(&self) -> usize {
-        let spared = self.spared.and_then(|id| self.by_id.get(&id));
+        let spared = self.spared.as_ref().and_then(|(id, _)| self.by_id.get(id));
         self.books.bytes - spared.map_or(0, |it| it.mailbox.debt_bytes())
     }
 
@@ -306,11 +314,13 @@ impl Mailboxes {
     /// Brings them back within their memory, which loses no notice. A stream is ended only if the
     /// mere names of the committees that owe it do not fit, and it is not the one that is spared.
     pub fn shed(&mut self) {
+        self.spared = self.spared.take().filter(|(id, ticket)| self.keeps_turn(*id, ticket));
         if self.books.bytes <= self.books.most_bytes {
             return;
         }
-        self.spared = self.choose_spared();
-        let (books, streams, spared) = (&mut self.books, &mut self.by_id, self.spared);
+        self.ask_for_turn();
+        let spared = self.spared.as_ref().map(|(id, _)| *id);
+        let (books, streams) = (&mut self.books, &mut self.by_id);
         let window = books.window;
         let is_hoarding =
             |it: &&mut Stream| it.reader == Reader::Busy && it.mailbox.letter_bytes() > window;
@@ -330,18 +340,29 @@ impl Mailboxes {
         }
     }
 
-    /// One of the streams that need most of the memory. It keeps its turn until it has caught up or
-    /// stands still, so that such streams get there one after another.
-    fn choose_spared(&self) -> Option<StreamId> {
-        let now = Instant::now();
-        let ranks = self.by_id.iter().filter_map(|(id, it)| {
-            let has_turn = Some(*id) == self.spared && !it.mailbox.is_caught_up();
-            let (is_moving, debts) =
-                (now < it.beat_at.min(it.moved_at) + PATIENCE, it.mailbox.debt_bytes());
-            (has_turn || debts > self.books.most_bytes / 2)
-                .then_some((is_moving, has_turn, debts, *id))
-        });
-        ranks.max().map(|(.., id)| id)
+    fn needs_turn(&self, stream: &Stream) -> bool {
+        stream.mailbox.debt_bytes() > self.books.most_bytes / 2
+    }
+
+    /// It does until it has caught up, since it may be the largest of a crowd up to the end.
+    fn keeps_turn(&self, id: StreamId, ticket: &Ticket) -> bool {
+        let Some(stream) = self.by_id.get(&id).filter(|it| it.ended.is_none()) else {
+            return false;
+        };
+        if stream.mailbox.is_caught_up() && !self.needs_turn(stream) {
+            ticket.note_caught_up();
+            return false;
+        }
+        ticket.renew(stream.last_moved())
+    }
+
+    fn ask_for_turn(&mut self) {
+        let needy = self.by_id.iter().filter(|(_, it)| self.needs_turn(it));
+        if let Some((moved_at, id)) = needy.map(|(id, it)| (it.last_moved(), *id)).max()
+            && let Some(ticket) = self.turn.take(moved_at)
+        {
+            self.spared = Some((id, ticket));
+        }
     }
 
     /// With a shard, only the streams that follow it.

@@ -11,6 +11,7 @@ mod subscriber;
 mod tenant;
 #[cfg(test)]
 mod tests;
+mod turn;
 
 pub(crate) use letter::Form;
 
@@ -27,6 +28,7 @@ use quorate_protocol::stream::MAX_INBOX_KEYS;
 use quorate_protocol::{Failure, Name, Refusal, Reply, Request, ShardId, Unknown};
 use std::sync::{Arc, Mutex, atomic::AtomicUsize};
 use tenant::Tenant;
+use turn::Turn;
 
 /// A stream takes one more of the node's places for each so many keys.
 const KEYS_PER_PLACE: usize = 128;
@@ -48,12 +50,14 @@ struct Shared {
     /// The tenants that have streams share this evenly.
     unsent_bytes: usize,
     running: AtomicUsize,
+    turn: Turn,
 }
 
 impl Inboxes {
     pub fn new(intake: Arc<Intake>, places: Arc<Room>, unsent_bytes: usize) -> Arc<Self> {
         let account = Account::new("inboxes".parse().expect("a valid name"), Arc::default());
-        let shared = Arc::new(Shared { intake, account, unsent_bytes, running: 0.into() });
+        let (running, turn) = Default::default();
+        let shared = Arc::new(Shared { intake, account, unsent_bytes, running, turn });
         Arc::new(Self { shared, places, tenants: Mutex::default() })
     }
 

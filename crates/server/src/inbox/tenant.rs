@@ -113,7 +113,9 @@ impl Tenant {
         let scoped = Credential { read: terms.read.clone(), ..Credential::full(Vec::new()) };
         let grant = Grant::own(scoped, shared.account.clone());
         let (account, terms) = (account.clone(), terms.clone());
-        let (state, has_mail, has_new_shards) = Default::default();
+        let mailboxes = Mailboxes::new(shared.turn.clone());
+        let state = Mutex::new(State { mailboxes, ..State::default() });
+        let (has_mail, has_new_shards) = Default::default();
         Arc::new(Self { shared, account, terms, grant, state, has_mail, has_new_shards })
     }
 
