@@ -23,6 +23,8 @@ Both of the tester's scripts pass, also with 200,000 committees. Twenty readers 
 
 **Cost.** For each credential, one stream's 384 bytes a committee lie outside `reply_bytes` and the quota: 77 MB for 200,000, until it has read them. Streams that do not fit together take turns, so one that is read slowly delays others of its own credential on that node.
 
+[J22](bug-j22-a-turn-for-each-credential.md) has since made that one turn for the whole node.
+
 **What failed.** At first a stream lost its turn once it held under half of the memory. It was then the largest of the rest, and the retries of the others ended it just before its goal. Of those twenty readers, none caught up while the rest kept trying.
 
 **What I dropped.** Pausing the list until its debts are paid needs no extra memory. But new streams share one list, so an unread one would hold up the rest, and news that is paid before the list reaches its committee would overtake older decisions.
