@@ -11,6 +11,8 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 const OWNER: &str = "owner";
+/// Written first. It only ever mends the other.
+const OWNER_COPY: &str = "owner.copy";
 const WITNESS_STORE: &str = "witness";
 /// Lies in the witness's store while that has no file of its own, which is until its node has met the others.
 const OPENED: &str = "opened";
@@ -66,15 +68,21 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
         let disk = RealDisk::open(dir)?;
         let owner = |format| format!("quorate/{format} node {id} of network {network}");
         let (ours, path) = (owner(FORMAT), dir.join(OWNER));
+        let text = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).trim().to_owned();
         let found = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
-            found => Some(String::from_utf8_lossy(&found?).trim().to_owned()),
+            found => Some(text(found?)),
         };
+        let has_copy = fs::read(dir.join(OWNER_COPY)).is_ok_and(|it| text(it) == ours);
         if let Some(found) = &found {
-            let is_ours = (1..=FORMAT).any(|format| *found == owner(format));
+            let mut is_ours = (1..=FORMAT).any(|format| *found == owner(format));
+            if !is_ours && has_copy && is_damaged(found, &ours) {
+                tracing::warn!("the file `{OWNER}` is damaged, and is written again from its copy");
+                is_ours = true;
+            }
             ensure!(
                 is_ours,
-                "its file `{OWNER}` says {found:?}, and by node.toml, charter.json and any stand-ins.json this is {ours:?}"
+                "its file `{OWNER}` says {found:?}, and by node.toml, charter.json and any stand-ins.json this is {ours:?}. If it is this node's directory for certain, and that file is damaged, delete that file"
             );
             // An upgrade that was taken back may have left its twins behind.
             if (1..FIRST_FORMAT_WITH_TWINS).any(|format| *found == owner(format)) {
@@ -84,6 +92,10 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
         if lacks_ledgers(dir) {
             private::write(&dir.join(BLANK), "")?;
         }
+        if !has_copy {
+            // A full disk must not keep a node from starting.
+            _ = private::write(&dir.join(OWNER_COPY), &format!("{ours}\n"));
+        }
         if found.as_ref() != Some(&ours) {
             private::write(&path, &(ours + "\n"))?;
         }
@@ -91,6 +103,20 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
         Ok(disk)
     };
     attempt().with_context(|| format!("cannot use the data directory {}", dir.display()))
+}
+
+/// Whether `found` is no claim at all, or is `ours` but for a few digits of the network's id.
+/// Any other may have come with another node's files, or from a later release.
+fn is_damaged(found: &str, ours: &str) -> bool {
+    const MOST_DIGITS: usize = 8;
+    let [words, own] = [found, ours].map(|it| Vec::from_iter(it.split(' ')));
+    match words[..] {
+        [format, "node", _, "of", "network", id] if format.starts_with("quorate/") => {
+            let differing = id.chars().zip(own[5].chars()).filter(|(a, b)| a != b).count();
+            words[..5] == own[..5] && differing <= MOST_DIGITS
+        }
+        _ => true,
+    }
 }
 
 /// Makes `path` and all that is in it private and durable, since a plain copy leaves it neither.
@@ -126,6 +152,32 @@ mod tests {
         assert!(refusal(1, 8).contains("node 7"));
         assert!(refusal(2, 7).contains("network 0101"));
         assert!(open(1, 7).is_ok());
+    }
+
+    #[test]
+    fn a_damaged_claim_is_mended_from_its_copy_and_another_nodes_is_not() {
+        let dir = tempfile::tempdir().unwrap();
+        let (open, path) = (|| open(dir.path(), Hash::ZERO, 7), dir.path().join(OWNER));
+        open().unwrap();
+        let sound = fs::read_to_string(&path).unwrap();
+        let flipped = |at: usize| {
+            let mut bytes = sound.clone().into_bytes();
+            bytes[at] ^= 1;
+            bytes
+        };
+        for damaged in [flipped(2), flipped(50), vec![0; sound.len()], vec![]] {
+            fs::write(&path, damaged).unwrap();
+            open().unwrap();
+            assert_eq!(fs::read_to_string(&path).unwrap(), sound);
+        }
+        // As if a directory that has no copy were copied over this one.
+        let other_network = sound.replace(&Hash::ZERO.to_string(), &Hash([0x11; 32]).to_string());
+        for other in [sound.replace("node 7", "node 6"), other_network] {
+            fs::write(&path, other).unwrap();
+            assert!(open().is_err());
+        }
+        [OWNER, OWNER_COPY].iter().for_each(|it| fs::write(dir.path().join(it), "").unwrap());
+        assert!(format!("{:#}", open().err().unwrap()).contains("delete that file"));
     }
 
     #[test]
