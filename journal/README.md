@@ -215,7 +215,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [K4: a node whose witness could not sync was ready and healthy](bug-k4-hung-witness.md)
 - [K5: a shard was called lost beside its intact old replicas](bug-k5-new-voters-die-mid-move.md)
 - [L1: The mark of an opened store hid a loss of data](bug-l1-the-mark-hides-a-loss.md)
-- [L2: A move could end unseen, and its shard was then lost with no warning (partly open)](bug-l2-lost-while-shown-mid-move.md)
+- [L2: A move could end unseen, and its shard was then lost with no warning](bug-l2-lost-while-shown-mid-move.md)
 - [An executor that lost its pins paid nothing, and was healthy](bug-lead-executor-loses-its-pins.md)
 - [N1: an executor of 0.3.0 stops at a revocation, and its advice drops a payment](bug-n1-old-executor-stops-at-a-revocation.md)
 - [N2: A pager of 0.3.0 missed a takeover after a revocation](bug-n2-old-pager-is-blind.md)
@@ -302,7 +302,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P4: A genesis that was only passed on made its committee one to pay for](bug-p4-a-relayed-genesis-is-paid.md)
 - [P5: A thaw passed a revocation that had only frozen](bug-p5-a-thaw-passes-a-bare-freeze.md)
 - [P6: `key revoke` missed a thaw that the stolen key could finish](bug-p6-an-open-thaw-and-a-stolen-key.md)
-- [P7: After a restore, an old release excused a key that was revoked later (partly open)](bug-p7-a-release-outlives-its-epoch.md)
+- [P7: After a restore, an old release excused a key that was revoked later](bug-p7-a-release-outlives-its-epoch.md)
 - [P8: A Python signer approved in a freeze when a decision came again](bug-p8-python-approves-the-second-time.md)
 - [P9: Adjoining exports left out the outcome of what was open between them](bug-p9-exports-miss-an-outcome.md)
 - [P10: On a restored fleet, Python took ten seconds for each certificate](bug-p10-python-waits-for-a-stand-in.md)
@@ -331,20 +331,20 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [H16: a stolen key's proposals kept out its revocation](bug-h16-proposals-keep-out-a-revocation.md)
 - [H17: unread inbox streams passed the memory budget](bug-h17-stalled-inboxes.md)
 - [H18: unfinished TLS handshakes passed the memory budget, and could stop a node](bug-h18-evicted-sockets.md)
-- [H19: padded orders were kept for ever, until the roster's history could not be read](bug-h19-padded-orders.md)
+- [H19: padded orders were kept for ever, until the roster's history could not be read (partly open)](bug-h19-padded-orders.md)
 - [K6: a replica that its shard had left dropped the last good copy of an entry](bug-k6-leaver-drops-the-last-copy.md)
 - [R7: After a restore and a loss of disks, `--at` named the wrong epoch](bug-r7-a-wiped-shard-hides-a-restore.md)
 - [R8: A second restore from one backup refused the chains that were saved after the first](bug-r8-second-restore-refuses-chains.md)
 - [R9: A drill that had grown overwrote the remembered roster of the fleet that it came from](bug-r9-a-drill-overwrites-the-remembered-roster.md)
 - [R10: A proved chain lifted the hold on a fleet that 0.3.0 restored](bug-r10-a-proof-lifts-a-hold.md)
-- [S8: Under a full list, a revoked key could be seated again (partly open)](bug-s8-a-full-list-lets-a-key-return.md)
+- [S8: Under a full list, a revoked key could be seated again](bug-s8-a-full-list-lets-a-key-return.md)
 - [T28: After a restore, a watch missed a proposal that made a lost epoch again](bug-t28-a-watch-misses-a-repeated-takeover.md)
 - [H20: marks that were pending together overfilled the pool for good](bug-h20-pending-marks-overfill-the-pool.md)
 - [H21: a withdrawn proposal kept its place (partly open)](bug-h21-a-withdrawn-proposal-keeps-its-place.md)
 - [H22: one tenant's backed proposals used up every tenant's reserve](bug-h22-backed-proposals-use-up-the-reserve.md)
 - [H23: a second credential stopped the old committees from revoking keys](bug-h23-committees-with-no-founder-cannot-revoke.md)
-- [P15: A thaw misses a revocation that was lost before the freeze (open)](bug-p15-a-gap-before-the-freeze.md)
-- [P16: A guardian cannot sign a file of `rotation propose --approve --out` (open)](bug-p16-a-guardian-and-an-approving-file.md)
+- [P15: A thaw missed a revocation that was lost before the freeze](bug-p15-a-gap-before-the-freeze.md)
+- [P16: A guardian could not sign a file of `rotation propose --approve --out`](bug-p16-a-guardian-and-an-approving-file.md)
 - [P17: After a restore, an approval that was waiting was paid twice](bug-p17-a-waiting-approval-is-paid-twice.md)
 - [P18: A revocation that began after a thaw's check was passed](bug-p18-a-thaw-is-checked-too-early.md)
 - [P19: `key revoke --freeze` approved a thief's freeze that accused an honest member](bug-p19-a-freeze-that-accuses-another.md)
@@ -353,3 +353,46 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [J17: a new stream was never told of a removal that waited for the fleet](bug-j17-removal-untold.md)
 - [J18: on a small node, one rotation ended other tenants' inbox streams](bug-j18-rotation-ends-inboxes.md)
 - [J19: under a small `reply_bytes`, prompt inbox readers never got what waited for them](bug-j19-pages-are-shed.md)
+- [A11: One crowded shard let a growth crowd all the others](bug-a11-a-crowded-shard-lifts-the-guard.md)
+- [A12: A refused `cluster grow` left its nodes behind](bug-a12-a-refused-growth-leaves-its-nodes.md)
+- [A13: Commands believed the old roster of a node that was cut off](bug-a13-a-cut-off-nodes-roster-is-believed.md)
+- [A14: A killed `cluster up` left a node that no command could find](bug-a14-a-killed-starter-leaves-no-pid.md)
+- [A19: `cluster stop` exited with 0 beside a node that a service manager ran](bug-a19-stop-exits-0-beside-a-service.md)
+- [C10: fast clocks left the retention's horizon in the future](bug-c10-a-horizon-in-the-future.md)
+- [C11: one slow clock beside stopped nodes backdates epochs and decisions (open)](bug-c11-a-slow-clock-backdates.md)
+- [F6: After two restores by 0.4.0, the first one's hold was called complete](bug-f6-two-restores-by-0-4-0.md)
+- [H24: refused approvals counted as in flight, and kept out a revocation](bug-h24-refused-approvals-count-as-in-flight.md)
+- [H25: foundings took the room of marks that were waiting](bug-h25-foundings-ignore-promised-growth.md)
+- [H26: one client's large answers fill the link between two nodes (open)](bug-h26-large-answers-fill-the-link.md)
+- [J20: a key that was named in thousands of committees got no inbox stream](bug-j20-key-in-many-committees.md)
+- [J21: under a small `reply_bytes`, an executor could never read the feed](bug-j21-limits-under-one-message.md)
+- [J22: A turn for each credential took a node past its memory, and slow readers took it from each other](bug-j22-a-turn-for-each-credential.md)
+- [J23: A slow reader keeps another credential's very large inbox from catching up (open)](bug-j23-a-slow-reader-keeps-the-turn.md)
+- [K7: Voters that had restarted let a leaver drop the last good copy](bug-k7-a-restart-forgets-the-damage.md)
+- [K8: One flipped bit in `data/owner` stopped a node for good](bug-k8-a-damaged-owner-file.md)
+- [L3: voters that were written off while they ran overrode the fence](bug-l3-an-untrue-write-off-overrides-the-fence.md)
+- [N9: a shard was handed to a replica that could not win](bug-n9-handover-to-a-loser.md)
+- [P22: `submit` ignored an accusation beside a thaw](bug-p22-a-stale-accusation-beside-a-thaw.md)
+- [P23: A thaw missed a revocation once the shard's time had been set back](bug-p23-a-thaw-and-a-time-set-back.md)
+- [P24: `key revoke` without `--freeze` left no trace where it could not drop the key](bug-p24-an-undroppable-key-is-not-accused.md)
+- [P25: `cluster restore --after` trusted keys that its file distrusted](bug-p25-a-second-restore-forgets-distrust.md)
+- [P26: A genesis that 0.4.0's `submit` pinned is still one to pay for (open)](bug-p26-pins-that-submit-chose.md)
+- [P27: A thaw's refusal called an executed revocation unfinished](bug-p27-an-executed-revocation-is-called-unfinished.md)
+- [P28: After a restore, an executor paid what `--from-now` had passed over](bug-p28-a-restore-goes-behind-from-now.md)
+- [P29: `executor skip` skipped another decision with the same first digits](bug-p29-a-skip-takes-a-twin.md)
+- [P30: After a restore, the executor paid an approval that it listed as held](bug-p30-a-held-approval-comes-again.md)
+- [P31: A running executor ignored its machine's newer pin](bug-p31-an-executor-ignores-a-newer-pin.md)
+- [P32: After a restore, a library's feed gives outcomes from before `from_now` (open)](bug-p32-a-librarys-from-now.md)
+- [P33: `--max-life 1ms` left a committee unable to rotate or freeze](bug-p33-a-life-too-short-to-rotate.md)
+- [P40: Python dropped a key during a freeze without revoking it](bug-p40-a-key-leaves-a-freeze-unmarked.md)
+- [P41: A thief kept `key revoke` from ever getting through](bug-p41-a-thief-delays-a-revocation.md)
+- [P42: An approved decision was in neither of two adjoining exports](bug-p42-an-export-lacks-an-epoch.md)
+- [P43: Under a low rate, Python's feed and inbox never got through](bug-p43-python-under-a-rate.md)
+- [P44: A stranger's invitations stopped a Python signer in spite of `pinned`](bug-p44-invitations-stop-a-python-signer.md)
+- [P45: A thief can delay the file of `key revoke --out` (open)](bug-p45-a-thief-delays-a-file.md)
+- [R11: A fleet that 0.3.0 restored still approved a lost reference again, in two ways](bug-r11-an-old-restore-frees-references.md)
+- [R12: A reinstalled node of a restored fleet dialled the lost fleet](bug-r12-a-reinstalled-node-dials-the-lost-fleet.md)
+- [S9: five proposals of one member made each other start again for ever](bug-s9-vettings-evict-each-other.md)
+- [W1: a takeover executed with no page, under a leader that lacked the history](bug-w1-no-alarm-without-the-history.md)
+- [W2: a stranger's invitations kept a takeover's alarm from a watch by key](bug-w2-invitations-delay-an-alarm.md)
+- [X9: Tests of wrong clocks failed now and then, on a process id that came round again](bug-x9-faketime-fails-on-a-reused-pid.md)
