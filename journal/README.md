@@ -109,6 +109,7 @@ The [docs](../docs) describe the product as it is.
 - [simulator](simulator.md): The shipped code runs under seeded faults, and what that found.
 - [simulator-plots](simulator-plots.md): Plots line up the faults that chance does not.
 - [aimed-draws](aimed-draws.md): Growth, moves, last copies and lost segments, drawn by the seeds.
+- [requests-at-their-limits](requests-at-their-limits.md): Small nodes under every request at its limits.
 - [open-seeds](open-seeds.md): The cause of each rare seed that failed.
 - [rollback-model](rollback-model.md): The rollback protocol has a model that was written apart from the code.
 - [hostile-rounds](hostile-rounds.md): Schedules aimed at restarts and moves, two mechanisms at a time.
@@ -396,3 +397,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [W1: a takeover executed with no page, under a leader that lacked the history](bug-w1-no-alarm-without-the-history.md)
 - [W2: a stranger's invitations kept a takeover's alarm from a watch by key](bug-w2-invitations-delay-an-alarm.md)
 - [X9: Tests of wrong clocks failed now and then, on a process id that came round again](bug-x9-faketime-fails-on-a-reused-pid.md)
+- [A21: A refused growth deleted nodes that a running node waited for](bug-a21-a-refused-growth-deletes-awaited-nodes.md)
+- [H27: Where every key is needed, a copy of one ends each freeze and revocation (open)](bug-h27-a-needed-key-ends-its-own-freeze.md)
+- [P46: A member who replaced her own key in a freeze cancelled her revocation of the thief](bug-p46-a-replaced-key-cancels-its-revocation.md)
+- [P47: The fixes of P15, P16 and P22 each broke an honest use](bug-p47-three-regressions-of-thaws-and-files.md)

@@ -126,13 +126,19 @@ impl LocalCluster {
         self.fleet_keys()?;
         // Numbers are admitted in order, so a second growth must wait for the vote too.
         let _alone = lock(&self.dir)?;
+        let old = Vec::from_iter(self.ids().into_iter().map(|id| (id, self.pid(id))));
         let joining = self.write_newcomers(count)?;
         let ids = Vec::from_iter(joining.iter().map(|node| node.id));
         let admitted = self.admit(joining);
         // After any other failure the order may yet run.
         let is_refusal =
             |it: &anyhow::Error| matches!(it.downcast_ref(), Some(Failure::Refused(_)));
-        if admitted.as_ref().is_err_and(is_refusal) && self.has_admitted_none_of(&ids)? {
+        // A node that started meanwhile has read of them, and would wait for them after a crash.
+        let none_has_started = || old.iter().all(|(id, pid)| self.pid(*id) == *pid);
+        if admitted.as_ref().is_err_and(is_refusal)
+            && self.has_admitted_none_of(&ids)?
+            && none_has_started()
+        {
             self.discard(&ids)?;
         }
         admitted.map(|()| ids)

@@ -54,7 +54,10 @@ impl Thaw {
     pub fn check_beside(&self, items: &[Signable]) -> Result<()> {
         let signed = items.iter().filter(|it| !it.signatures.is_empty() && !self.thaw_anyway);
         for next in signed.filter_map(thawed_by) {
-            let own = items.iter().filter(|it| it.epoch.committee() == next.committee());
+            // One of a later epoch shows that this thaw has run, or is stale.
+            let own = items.iter().filter(|it| {
+                it.epoch.committee() == next.committee() && it.epoch.number() < next.number()
+            });
             if let Some(deed) = own.filter_map(|it| unfinished(it, next)).next() {
                 return Err(usage(format!(
                     "nothing is sent: one item thaws {}, and another {deed}. Run {REVOKE_AGAIN}, \
@@ -180,7 +183,9 @@ impl Session {
                 bars.extend(bar(&proposal.body, "accuses", accused(&proposal.body), None));
             }
         }
-        for view in proposals.values().filter(|it| !next.has_revoked(&it.proposal.body.proposer)) {
+        let replaced = BTreeSet::from_iter(links.windows(2).flat_map(replaced_keys));
+        let is_heeded = |key| !next.has_revoked(key) || replaced.contains(key);
+        for view in proposals.values().filter(|it| is_heeded(&it.proposal.body.proposer)) {
             let body = &view.proposal.body;
             // A vote against a freeze says nothing of the key, so no outcome ends an accusation.
             bars.extend(bar(body, "accuses", accused(body), Some(view)));
@@ -261,9 +266,16 @@ fn last_thaw_and_freeze(links: &[Arc<Link>]) -> [(EpochNumber, Millis); 2] {
     let is_frozen = |link: &Arc<Link>| link.epoch().config().frozen;
     let mut spells = links.chunk_by(|a, b| is_frozen(a) == is_frozen(b)).rev();
     let start = |spell: &[Arc<Link>]| (spell[0].epoch().number(), *bounds(&spell[0]).start());
-    let mut began = || spells.next().map_or((0, 0), start);
-    let freeze = began();
-    [began(), freeze]
+    let freeze = spells.next().map_or((0, 0), start);
+    [spells.next().map_or((0, freeze.1), start), freeze]
+}
+
+/// The keys whose holders go on under others in the later link. A freeze marks such a key as revoked
+/// whether or not it was stolen, so its earlier proposals may well be honest.
+fn replaced_keys(pair: &[Arc<Link>]) -> impl Iterator<Item = &PublicKey> {
+    let after = BTreeMap::from_iter(pair[1].epoch().config().holders());
+    let before = pair[0].epoch().config().holders();
+    before.filter(move |(name, key)| after.get(name).is_some_and(|it| it != key)).map(|it| it.1)
 }
 
 /// Whether the committee has decided against a revocation.

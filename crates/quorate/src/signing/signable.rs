@@ -173,10 +173,17 @@ impl Signable {
         if allowed { Ok(()) } else { Err(refusal) }
     }
 
-    /// Has whoever signs this proposal in a file approve it too, and lets that be a guardian.
+    /// Has whoever signs this proposal in a file approve it too, and lets that be a guardian
+    /// unless it freezes or revokes.
     pub fn ask_any_proposer_to_approve(&mut self) {
-        if let Act::Propose { terms, .. } = &mut self.act {
-            terms.nonce.0[..ANY_PROPOSER.len()].copy_from_slice(ANY_PROPOSER);
+        if let Act::Propose { terms, next } = &mut self.act {
+            let (old, new) = (self.epoch.config(), next.config());
+            let is_urgent = new.frozen && !old.frozen
+                || new.revoked != old.revoked
+                || self.epoch.keys().any(|key| next.has_revoked(key));
+            if !is_urgent {
+                terms.nonce.0[..ANY_PROPOSER.len()].copy_from_slice(ANY_PROPOSER);
+            }
             self.approve = true;
         }
     }

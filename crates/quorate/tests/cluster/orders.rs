@@ -152,6 +152,31 @@ fn a_growth_that_is_refused_leaves_no_node_behind() {
 }
 
 #[test]
+fn a_refused_growth_keeps_its_nodes_if_an_old_one_has_read_of_them() {
+    let network = Network::up(3, 3);
+    network.quorate("key generate ann.key");
+    network.quorate("rotation propose fleet --remove operator --add ann.pub --approve --key fleet/operator.key --key ann.key --yes");
+    let cluster = &network.cluster;
+    cluster.stop(2).unwrap();
+    // This lock keeps the newcomers from starting, and then the pause keeps the order from an answer.
+    let gate = fs::File::open(network.dir.path().join("nodes")).unwrap();
+    gate.lock().unwrap();
+    std::thread::scope(|scope| {
+        let growth = scope.spawn(|| cluster.grow(2));
+        until("the newcomers are listed", || cluster.ids().len() == 5);
+        [0, 1].into_iter().for_each(|id| cluster.pause(id).unwrap());
+        gate.unlock().unwrap();
+        cluster.start(2).unwrap();
+        [0, 1].into_iter().for_each(|id| cluster.resume(id).unwrap());
+        growth.join().unwrap().unwrap_err();
+    });
+    [1, 2].into_iter().for_each(|id| cluster.kill(id).unwrap());
+    [1, 2].into_iter().for_each(|id| cluster.start(id).unwrap());
+    assert_eq!(cluster.ids().len(), 5);
+    network.quorate("fleet status --healthy --wait 90s");
+}
+
+#[test]
 fn two_growths_at_once_take_turns() {
     let network = Network::up(3, 3);
     let grow = || LocalCluster::open(BINARY.as_ref(), network.dir.path())?.grow(1);

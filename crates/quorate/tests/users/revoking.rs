@@ -354,6 +354,10 @@ fn a_guardian_signs_a_recovery_from_a_file_that_also_approves() {
     // A guardian would turn this freeze into a recovery, which waits.
     desk.ok("quorate key revoke bob.pub --freeze --out revoke.json");
     desk.exits(3, "quorate sign revoke.json -k dana.key -y", "has no vote");
+    for (file, change) in [("freeze", "--freeze"), ("drop", "--revoke bob.pub")] {
+        desk.ok(&format!("quorate rotation propose vault {change} --approve --out {file}"));
+        desk.exits(3, &format!("quorate sign {file} -k dana.key -y"), "has no vote");
+    }
 }
 
 #[test]
@@ -366,4 +370,21 @@ fn a_thaw_is_refused_beside_a_revocation_that_the_freeze_has_made_stale() {
     let said = desk.run("quorate submit revoke.json thaw.json").1;
     assert_eq!(approvals_of_the_thaw(&desk), 0, "{said}");
     assert!(said.contains("would revoke carol"), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "open bug H27")]
+fn where_every_key_is_needed_a_copy_of_one_cannot_end_the_freeze() {
+    let desk = treasury(ONE_NODE);
+    desk.json(
+        "quorate committee found pair alice.pub dana.pub --threshold 2 -k alice.key -k dana.key",
+    );
+    desk.exits(10, "quorate key revoke dana.pub --freeze -y", "CANNOT drop this key");
+    let id = desk.json("quorate rotation list pair")["proposals"][0]["id"].take();
+    let id = id.as_str().unwrap();
+    // The thief votes with his copy, and then Dana with her key.
+    desk.run(&format!("quorate rotation reject pair {id} -k dana.key -y"));
+    desk.run(&format!("quorate rotation approve pair {id} -k dana.key -y"));
+    let is_frozen = desk.json("quorate committee show pair")["frozen"] == true;
+    assert!(is_frozen, "open bug H27: the stolen key's rejection ended its own freeze");
 }

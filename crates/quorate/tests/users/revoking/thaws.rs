@@ -182,3 +182,40 @@ fn a_revocation_that_executes_during_the_check_makes_the_thaw_stale() {
     let said = desk.read("notes");
     assert!(code == 5 && !said.contains("NOT YET REVOKED"), "{code}: {said}");
 }
+
+#[test]
+fn a_member_who_replaces_her_own_key_in_the_freeze_does_not_cancel_her_revocation() {
+    let desk = treasury(ONE_NODE);
+    desk.ok(&format!("{ROTATE} --freeze"));
+    desk.json("quorate key revoke carol.pub");
+    desk.json(&format!("quorate key replace alice.pub dana.pub {BOTH} -k dana.key"));
+    assert!(super::revoked(&desk, "treasury", "alice"));
+    let thaw = "quorate rotation propose treasury --unfreeze --approve -k bob.key -k dana.key -y";
+    desk.exits(2, thaw, "would revoke carol");
+}
+
+#[test]
+fn a_thaw_that_has_run_holds_up_no_later_freeze_beside_it() {
+    let desk = treasury(ONE_NODE);
+    desk.ok(&format!("{ROTATE} --freeze"));
+    desk.ok("quorate rotation propose treasury --unfreeze --approve --out thaw.json");
+    desk.ok(&format!("quorate sign thaw.json {BOTH} -y && quorate submit thaw.json"));
+    desk.ok("quorate key revoke carol.pub --freeze --out revoke.json");
+    desk.ok(&format!("quorate sign revoke.json {BOTH} -y && quorate submit revoke.json thaw.json"));
+    assert_eq!(desk.json("quorate committee show treasury")["frozen"], true);
+}
+
+#[test]
+fn a_loss_from_before_its_founding_bars_no_thaw_of_a_committee_that_began_frozen() {
+    let desk = treasury(ONE_NODE);
+    desk.ok("quorate fleet backup --out backup && quorate cluster down --dir net && mv net lost");
+    desk.ok("quorate cluster restore --from backup --dir net --close-proving");
+    desk.ok("quorate cluster up --dir net");
+    // The gap ends at the log's time, so this lets that move on.
+    desk.json("quorate committee found earlier alice.pub --threshold 1");
+    let members = "[[members]]\nname = \"alice\"\nkey = \"alice.pub\"";
+    desk.write("cold.toml", format!("threshold = 1\nfrozen = true\n{members}\n"));
+    desk.json("quorate committee found cold --file cold.toml");
+    desk.json("quorate rotation propose cold --unfreeze --approve");
+    assert_eq!(desk.json("quorate committee show cold")["frozen"], false);
+}
