@@ -9,13 +9,13 @@
 **Fix.** A seat does need consent, so its alarms go first.
 
 - The command line reads whether the proposal's parent epoch holds the key. If it does not, the alarm is marked `invited`, is owed at once, and is offered when nothing else is due. If the epoch cannot be read, the alarm counts as a seat's.
-- At most 1,000 such alarms are owed, or a stranger could fill the pager. One notice stands for the rest, which are still printed. Only ten in a batch have their proposal read.
+- Such alarms do not count towards the pager's limit, or a stranger could fill it. A bound of their own caused [W3](bug-w3-the-pager-drops-an-invitation.md). Only ten in a batch have their proposal read.
 - In Python the user pages, and the watch knows only that its events wait. So after 5 s of that, the lookout of [W1](bug-w1-no-alarm-without-the-history.md) gives the alarms of the key's seats ahead of their turn.
 
 Dropping the alarms of invitations was rejected: a member's new key is invited by the very recovery that she must hear of.
 
-**Tests.** `a_strangers_invitations_keep_no_alarm_of_the_keys_own_committee_waiting`, in `users/alarms.rs` and in Python, failed before. A test in `pager.rs` covers the bound. The tester's script holds.
+**Tests.** `a_strangers_invitations_keep_no_alarm_of_the_keys_own_committee_waiting`, in `users/alarms.rs` and in Python, failed before. A test in `pager.rs` covers the limit. The tester's script holds.
 
-**Cost.** A watch by key reads one epoch for each committee that raises an alarm. Under a flood, an invitation's alarm may lack its details, or reach the program only as that notice.
+**Cost.** A watch by key reads one epoch for each committee that raises an alarm. Under a flood, an invitation's alarm may lack its details.
 
 Alarms of committees in which the key has a seat are still paged in order, so a member of one can delay another's. The Rust library gives whole batches at once, and leaves the order of paging to its user.

@@ -26,6 +26,8 @@ use tokio::time::{Instant, timeout_at};
 const PATIENCE_FOR_PINS: Duration = Duration::from_secs(5);
 /// In one batch, so many alarms of invitations have their proposal read.
 const DETAILED_INVITATIONS: usize = 10;
+/// Under a flood of invitations, the state is large and changes with each page.
+const PAUSE_BETWEEN_SAVES: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -100,9 +102,11 @@ async fn follow(session: &Session, args: Args) -> Result<()> {
     let is_untried = old_state.is_none() && args.committee.is_some();
     let (mut watch, mut saved) = (client.watch(position), String::new());
     let (mut printed, mut has_started, mut is_gapless) = (0, false, true);
+    let mut next_save = Instant::now();
     loop {
+        let can_wait = has_started && Instant::now() < next_save && teller.pager.is_flooded();
         // Saved after printing and delivering, so a crash in between repeats events rather than losing them.
-        if let Some(path) = &args.state {
+        if let Some(path) = args.state.as_ref().filter(|_| !can_wait) {
             let (about, position) = (about.clone(), watch.position().clone());
             let (owed, unpinned) = (teller.pager.owed(), teller.pinner.due());
             let state = State { version: Version, network, about, position, owed, unpinned };
@@ -117,6 +121,7 @@ async fn follow(session: &Session, args: Args) -> Result<()> {
                     Err(why) => return Err(why),
                 }
             }
+            next_save = Instant::now() + PAUSE_BETWEEN_SAVES;
         }
         if !is_gapless && teller.pager.is_done() {
             let summary = "some outcomes cannot be recovered; run this again to go on without them";

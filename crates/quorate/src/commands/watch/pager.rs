@@ -6,7 +6,7 @@
 
 use crate::{daemon, terminal};
 use anyhow::{Context, Result};
-use serde_json::{Value, json};
+use serde_json::Value;
 use std::io::{self, Read};
 use std::{ffi::OsString, process::Stdio, time::Duration};
 use tokio::task::JoinSet;
@@ -17,8 +17,8 @@ use tokio::{io::AsyncWriteExt, process::Command};
 const PATIENCE: Duration = Duration::from_secs(60);
 /// They are all in the state file. With so many, it is the program that is out of order.
 const MOST_OWED: usize = 10_000;
-/// Far fewer, so that a stranger cannot fill the pager. One notice stands for those beyond.
-const MOST_INVITATIONS: usize = 1000;
+/// Up to so many, it costs little to save them all after each page.
+const FLOOD: usize = 20;
 /// The field that marks an alarm of a committee which merely invites the watched key.
 pub const INVITED: &str = "invited";
 
@@ -64,14 +64,21 @@ impl Pager {
         self.owed.is_empty()
     }
 
+    /// Invitations do not count, or a stranger could stop the watch.
     pub fn is_full(&self) -> bool {
-        self.owed.len() >= MOST_OWED
+        self.owed.iter().filter(|it| !is_invitation(&it.body)).count() >= MOST_OWED
+    }
+
+    /// Whether it has many invitations to offer, and no pause before the next.
+    pub fn is_flooded(&self) -> bool {
+        let now = Instant::now();
+        self.owed.iter().filter(|it| is_invitation(&it.body) && it.due <= now).nth(FLOOD).is_some()
     }
 
     /// Returns once the program has taken it, or it is owed.
     pub async fn deliver(&mut self, body: Value) -> Result<()> {
         if is_invitation(&body) {
-            self.owe_invitation(body);
+            self.owed.push(Owed { due: Instant::now(), ..Owed::new(body) });
             return Ok(());
         }
         self.end_retry().await?;
@@ -79,18 +86,6 @@ impl Pager {
             self.owed.push(Owed::new(body));
         }
         Ok(())
-    }
-
-    fn owe_invitation(&mut self, mut body: Value) {
-        if self.owed.iter().filter(|it| is_invitation(&it.body)).count() >= MOST_INVITATIONS {
-            let text = "ALARM: more committees invite your key than can be paged. \
-                        The watch prints them all, and `quorate rotation alarms` lists the open ones";
-            body = json!({INVITED: true, "text": text});
-            if self.owed.iter().any(|it| it.body == body) {
-                return;
-            }
-        }
-        self.owed.push(Owed { due: Instant::now(), ..Owed::new(body) });
     }
 
     /// Returns once something that is owed has been tried again. Dropping the future loses nothing.
@@ -165,15 +160,16 @@ fn relay() -> io::Result<io::PipeWriter> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use serde_json::json;
 
     #[tokio::test]
-    async fn invitations_never_fill_the_pager_and_one_notice_stands_for_those_left_out() {
+    async fn invitations_never_fill_the_pager_and_none_is_dropped() {
         let mut pager = Pager::new(vec!["false".into()], Vec::new());
-        for nth in 0..MOST_OWED {
-            pager.deliver(json!({INVITED: true, "nth": nth})).await.unwrap();
+        let alarms = Vec::from_iter((0..=MOST_OWED).map(|nth| json!({INVITED: true, "nth": nth})));
+        for alarm in &alarms {
+            pager.deliver(alarm.clone()).await.unwrap();
         }
-        let owed = pager.owed();
-        assert!(!pager.is_full() && owed.len() == MOST_INVITATIONS + 1);
-        assert!(owed[MOST_INVITATIONS]["text"].as_str().unwrap().contains("more committees"));
+        assert!(!pager.is_full());
+        assert!(pager.owed() == alarms, "only {} are owed", pager.owed().len());
     }
 }
