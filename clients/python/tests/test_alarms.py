@@ -1,5 +1,6 @@
 """Waits, recoveries and vetoes, in watches, streams and lists."""
 
+import threading
 import time
 from contextlib import suppress
 from datetime import timedelta
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from proxy import BUSY, script
 
 from quorate import Config, Guardian, Member, PrivateKey, RecoveryQuorum, Unknown
+from quorate.lookout import Lookout
 
 
 @pytest.fixture
@@ -132,3 +134,33 @@ def test_a_strangers_invitations_keep_no_alarm_of_the_keys_own_committee_waiting
         causes.append(next_alarm(watch))
         time.sleep(0.3)  # Its user pages someone.
     assert causes[-1] == "waiting" and len(causes) < flood
+
+
+def test_a_slow_look_gives_no_alarm_of_a_proposal_that_has_ended_meanwhile(
+    client, vault, eviction, notary, alice, bob, carol, monkeypatch
+):
+    has_read, may_end = threading.Event(), threading.Event()
+    tend, alarming = Lookout.tend, Lookout._alarming
+
+    def slowly(lookout):
+        if views := alarming(lookout):
+            has_read.set()
+            may_end.wait(60)
+        return views
+
+    # A shard that is down keeps the watch behind, and each look waiting.
+    monkeypatch.setattr(Lookout, "tend", lambda lookout, is_behind: tend(lookout, True))
+    monkeypatch.setattr(Lookout, "_alarming", slowly)
+    watch = client.watch(vault.pending().position)
+    takeover = vault.propose(eviction, notary)
+    assert next_alarm(watch) == "recovery"
+    while not has_read.is_set():
+        assert watch.poll(0.1) is None
+    for member in (alice, bob, carol):
+        if takeover.veto(member).outcome == "vetoed":
+            break
+    while next(watch).item.outcome != "vetoed":
+        pass
+    may_end.set()
+    watch._lookout._thread.join()
+    assert watch.poll(0.5) is None

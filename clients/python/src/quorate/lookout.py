@@ -15,7 +15,7 @@ from .errors import QuorateError
 from .lists import all_committees, all_proposals, item_pages
 from .position import Position
 from .transport import Transport
-from .views import Alarm, ProposalView
+from .views import Alarm, Event, ProposalView
 
 PAUSE_S = 5.0
 """Before each look. Most watches catch up sooner, and keep their events in order."""
@@ -28,17 +28,30 @@ class Lookout:
         self._transport, self._topic = transport, topic
         self._due: float | None = None
         self._thread: threading.Thread | None = None
-        self.found: deque[tuple[ProposalView, Alarm]] = deque()
+        self._found: deque[tuple[ProposalView, Alarm]] = deque()
+        self._ended: set[str] = set()
+        """Since the look began. It may wait long for one shard, while the watch reads another."""
+
+    def take(self) -> tuple[ProposalView, Alarm] | None:
+        while self._found:
+            view, alarm = self._found.popleft()
+            if view.id not in self._ended:
+                return view, alarm
+        return None
+
+    def note_told(self, event: Event) -> None:
+        if event.item and event.item.outcome != "open":
+            self._ended.add(event.item.id)
 
     def tend(self, is_behind: bool) -> None:
         if not is_behind:
             # What is under way is older than what the watch has told, so it goes to the old queue.
-            self._due, self.found = None, deque()
+            self._due, self._found, self._ended = None, deque(), set()
         elif self._due is None or (self._thread and self._thread.is_alive()):
             self._due = time.monotonic() + PAUSE_S
         elif time.monotonic() >= self._due:
-            self._due = None
-            self._thread = threading.Thread(target=self._look, args=[self.found], daemon=True)
+            self._due, self._found, self._ended = None, deque(), set()
+            self._thread = threading.Thread(target=self._look, args=[self._found], daemon=True)
             self._thread.start()
 
     def _look(self, found: deque[tuple[ProposalView, Alarm]]) -> None:

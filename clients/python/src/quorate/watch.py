@@ -207,6 +207,7 @@ class Watch:
                 return event
             while self._in_hand and not self._surveying:
                 if event := next(self._in_hand[0], None):
+                    self._lookout.note_told(event)
                     self._lookout.tend(is_behind=True)
                     return event
                 self._in_hand.popleft()
@@ -230,8 +231,8 @@ class Watch:
                 self._in_hand.append(self._followers[at].take(answer))
 
     def _early_alarm(self) -> Event | None:
-        while self._lookout.found:
-            view, alarm = self._lookout.found.popleft()
+        while found := self._lookout.take():
+            view, alarm = found
             follower = self._followers[shard_of(view.committee, len(self._followers))]
             if follower.memory.admit_early(view.id, alarm):
                 return Item.of(view, "open").alarm(view.id, alarm, follower.cursor)
