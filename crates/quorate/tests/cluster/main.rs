@@ -1,5 +1,6 @@
 //! Clusters of real node processes, on real disks and sockets.
 
+mod certificates;
 mod commands;
 mod cutoffs;
 mod damage;
