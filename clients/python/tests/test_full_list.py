@@ -24,4 +24,9 @@ def test_a_key_that_a_full_list_stands_for_gets_no_seat_again(
         careless.setattr(committee, "check_added_keys", lambda _: None, raising=False)
         with pytest.raises(Refused, match="never have a seat again"):
             committee.propose(adding(carol), bob)
+        # As if a node of release 0.5.0 had taken it.
+        careless.setattr(committee.client, "submit", lambda _: None)
+        rotation = committee.propose(adding(carol), bob)
+    with pytest.raises(Invalid, match="never have a seat again"):
+        rotation.approve(alice)
     committee.propose(adding(PrivateKey.generate()), bob).approve(alice)

@@ -2,11 +2,14 @@
 
 use crate::backup::connect;
 use crate::desk::{Desk, ONE_NODE, treasury};
+use crate::new_values::serve_relay;
 use futures_util::future::try_join_all;
+use quorate_api::{Wire, pb};
 use quorate_crypto::{Algorithm, PublicKey, SecretKey};
 use quorate_keys::{no_passphrase, read_secret_key};
 use quorate_protocol::reply::CommitteeView;
 use quorate_protocol::*;
+use std::sync::OnceLock;
 use tokio::runtime::Runtime;
 
 const BOTH: &str = "--approve -k alice.key -k bob.key";
@@ -47,6 +50,32 @@ fn no_command_proposes_the_return_of_a_key_that_a_full_list_stands_for() {
     let add = |key| format!("quorate rotation propose treasury --add newcomer={key} --yes");
     desk.exits(2, &format!("{} {BOTH}", add("carol.pub")), "never have a seat again");
     desk.ok(&format!("quorate key generate fresh.key && {} {BOTH}", add("fresh.pub")));
+}
+
+/// The relay stands for a node of release 0.5.0, which took such a proposal.
+#[test]
+fn no_command_approves_the_return_of_a_key_that_a_full_list_stands_for() {
+    static SHOWN: OnceLock<pb::Reply> = OnceLock::new();
+    let desk = without_carol();
+    let key = |file| read_secret_key(desk.path(file), no_passphrase).unwrap();
+    let view = Runtime::new().unwrap().block_on(async {
+        let (client, bob) = (connect(&desk, "net"), key("bob.key"));
+        let live = client.committee("treasury".parse().unwrap()).await.unwrap();
+        let mut view =
+            client.propose(adding(&live, key("dana.key").public_key(), &bob)).await.unwrap();
+        let her_return = adding(&live, key("carol.key").public_key(), &bob);
+        (view.id, view.proposal) = (her_return.body.id(), her_return);
+        view
+    });
+    let approve = format!("quorate rotation approve treasury {} -k alice.key --yes", view.id);
+    SHOWN.set(Reply::Proposal(view.into()).to_wire()).unwrap();
+    let show_it = |response: &mut pb::Response| {
+        if !matches!(response.answer, Some(pb::response::Answer::Reply(_))) {
+            response.answer = SHOWN.get().cloned().map(pb::response::Answer::Reply);
+        }
+    };
+    let _relay = serve_relay(&desk, "older.toml", |_| true, show_it);
+    desk.exits(2, &format!("{approve} -c older.toml"), "never have a seat again");
 }
 
 #[test]
