@@ -1,4 +1,4 @@
-# K8: One flipped bit in `data/owner` stopped a node for good
+# K8: One flipped bit in `data/owner` stopped a node for good (partly open)
 
 **Found by** a tester, a model that did not write the code.
 
@@ -10,6 +10,7 @@
 
 **What it does not mend.** A claim that reads as another node's or another format's, as after a flip in one of those digits. A directory without a copy may have been copied over this one, and to take it
 would make two replicas of one. Nor a file that the disk cannot read. The node stops, and for a wrong claim it now says what to do. Nothing is lost. The scrubber reads neither file, so nothing warns earlier.
+`data_dir::tests::a_flipped_bit_in_the_nodes_number_stops_no_node` is expected to fail.
 
 **Test.** `data_dir::tests::a_damaged_claim_is_mended_from_its_copy_and_another_nodes_is_not` failed before. The tester's script now holds.
 

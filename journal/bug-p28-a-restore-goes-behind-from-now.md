@@ -1,4 +1,4 @@
-# P28: After a restore, an executor paid what `--from-now` had passed over
+# P28: After a restore, an executor paid what `--from-now` had passed over (partly open)
 
 **Found by** a model tester of 0.5.0, which did not write the code.
 
@@ -12,4 +12,5 @@ The number alone would not do, since a restore gives numbers out again. A state 
 **Test.** `executor::restores::what_came_before_from_now_or_a_rescope_is_not_paid_after_a_restore` failed before. The test after it checks that a number which is given out again is paid. The tester's script now passes.
 
 **Cost.** A record for each shard, in format 6. If most of a fleet goes back to disks from before the floor, a decision that was open on them and is then approved may be passed over too. It may have been approved before the floor.
+`executor::restores::a_decision_that_was_open_on_old_disks_is_paid_when_it_is_approved_after_from_now` is expected to fail.
 A rescope by 0.5.0 or earlier left no trace, so run it again. The libraries keep no floor: [P32](bug-p32-a-librarys-from-now.md).

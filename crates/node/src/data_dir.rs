@@ -181,6 +181,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "open bug K8: ")]
+    fn a_flipped_bit_in_the_nodes_number_stops_no_node() {
+        let dir = tempfile::tempdir().unwrap();
+        let (open, path) = (|| open(dir.path(), Hash::ZERO, 7), dir.path().join(OWNER));
+        open().unwrap();
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace("node 7", "node 6")).unwrap();
+        assert!(open().is_ok(), "open bug K8: the damage reads as another node's claim");
+    }
+
+    #[test]
     fn only_a_directory_of_an_older_format_loses_its_twins() {
         for (found, keeps_them) in [(3, false), (4, true), (FORMAT, true)] {
             let dir = tempfile::tempdir().unwrap();

@@ -151,6 +151,21 @@ fn a_strangers_invitations_keep_no_alarm_of_the_keys_own_committee_waiting() {
 }
 
 #[test]
+#[should_panic(expected = "open bug W2: ")]
+fn the_alarms_of_one_of_the_keys_committees_keep_none_of_another_waiting() {
+    let desk = vault("--nodes 1 --shards 1");
+    found(&desk, "noisy");
+    paged(&desk, "-p alice", 0);
+    for nth in 0..12 {
+        desk.id(&format!("quorate rotation propose noisy --max-life {}h -p notary", nth + 1));
+    }
+    approve(&desk, "vault", &propose_takeover(&desk, "vault"));
+    let alarms = paged(&desk, "-p alice", 26);
+    let place = alarms.iter().position(|it| it["committee"] == "vault").unwrap();
+    assert!(place < 12, "open bug W2: it is paged after all {place} of the other committee's");
+}
+
+#[test]
 fn a_stream_repeats_a_proposal_at_each_alarm_to_members_and_guardians() {
     let desk = vault(ONE_NODE);
     let id = propose_takeover(&desk, "vault");

@@ -69,6 +69,23 @@ fn a_restored_fleets_own_approval_is_paid_although_its_number_is_from_before_fro
 }
 
 #[test]
+#[should_panic(expected = "open bug P28: ")]
+fn a_decision_that_was_open_on_old_disks_is_paid_when_it_is_approved_after_from_now() {
+    let desk = treasury(ONE_SHARD);
+    let id = desk.approve("treasury", "open", "alice");
+    desk.ok("quorate cluster down --dir net && cp -a net/nodes/0/data old");
+    desk.ok("quorate cluster up --dir net");
+    (0..3).for_each(|nth| _ = desk.approve("treasury", &format!("lost{nth}"), "alice bob"));
+    assert_eq!(desk.execute(0, "--from-now", ""), NOTHING);
+    desk.ok("quorate cluster down --dir net && rm -r net/nodes/0/data && mv old net/nodes/0/data");
+    desk.ok("quorate cluster up --dir net");
+    desk.json(&format!("quorate decision approve treasury {id} -k bob.key"));
+    assert_eq!(desk.json(&format!("quorate decision show treasury {id}"))["outcome"], "approved");
+    let paid = desk.execute(0, "--allow-gaps", "");
+    assert!(paid == ["open"], "open bug P28: an approval from after --from-now is passed over");
+}
+
+#[test]
 #[should_panic(expected = "open bug P32: ")]
 fn a_librarys_feed_from_now_gives_nothing_older_after_a_restore() {
     let desk = treasury(ONE_SHARD);
