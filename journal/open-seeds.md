@@ -81,6 +81,8 @@ The tenth hears it, and then starts again because that start is news, so the sha
 
 Of 19,000 from 7006000, at two commits near `d36b6602`, none fails.
 
+At `0a2ef924`, 52019826 gives a wrong answer: a history omits what was trimmed by an entry that was then lost. That is the open bug [C12](bug-c12-a-trim-outlives-its-entry.md).
+
 The rest come from reading.
 
 - **A stand-in that wins, beside logs that end at its base with no record of that commit.** They still wait for each other. Within the bounds, both followers must crash

@@ -86,33 +86,69 @@ fn decisions_are_refused_before_a_disk_fills_that_the_quorum_needs() {
     script.approved(leader);
 }
 
-/// The node that trimmed has the best log that is left, and that log knows nothing of the trim.
+impl Script {
+    /// The node that trimmed then has the best log that is left, and that log knows nothing of the trim.
+    fn trim_and_roll_back(&mut self, [leader, other, small]: [NodeId; 3]) {
+        self.load_for(leader, 8);
+        let backups = self.back_up(&[leader, other]);
+        self.load_for(leader, 4);
+        let used = self.used_bytes(small);
+        self.world.machine(small).disk.set_capacity(used + MIB / 2);
+        self.add_history(leader, 20);
+        let files = |it: &mut Self| it.world.machine(small).disk.files();
+        let oldest = files(self).into_iter().find(|it| it.0.ends_with(".archive")).unwrap().0;
+        let deadline = self.world.now() + 30_000;
+        while files(self).iter().any(|it| it.0 == oldest) {
+            assert!(self.world.now() < deadline, "it never trimmed");
+            self.world.sleep(10);
+        }
+        self.cut_power(&[small]);
+        self.world.machine(small).disk.set_capacity(1000 * MIB);
+        self.restore(&backups);
+        self.start(&[small]);
+    }
+}
+
 #[test]
 fn what_was_trimmed_on_a_leaders_word_is_not_denied_after_most_of_the_shard_is_rolled_back() {
     let (mut script, [leader, other, small]) = keeping(20_000);
     let feed = |after| Request::Outcomes(FeedQuery { after, ..FeedQuery::default() }.into());
     let Ok(Reply::Outcomes(start)) = script.insist(leader, feed(None)) else { panic!() };
     let first = script.approved(leader);
-    script.load_for(leader, 8);
-    let backups = script.back_up(&[leader, other]);
-    script.load_for(leader, 4);
-    let used = script.used_bytes(small);
-    script.world.machine(small).disk.set_capacity(used + MIB / 2);
-    script.add_history(leader, 20);
-    let files = |script: &mut Script| script.world.machine(small).disk.files();
-    let oldest = files(&mut script).into_iter().find(|it| it.0.ends_with(".archive")).unwrap().0;
-    let deadline = script.world.now() + 30_000;
-    while files(&mut script).iter().any(|it| it.0 == oldest) {
-        assert!(script.world.now() < deadline, "it never trimmed");
-        script.world.sleep(10);
-    }
-    script.cut_power(&[small]);
-    script.world.machine(small).disk.set_capacity(1000 * MIB);
-    script.restore(&backups);
-    script.start(&[small]);
+    script.trim_and_roll_back([leader, other, small]);
     assert_eq!(script.outcome(small, &first), Err(Refusal::Interrupted));
     let page = script.insist(small, feed(Some(start.bookmark)));
     assert!(matches!(page, Ok(Reply::Outcomes(it)) if it.gap == Some(GapCause::Retention)));
+}
+
+fn assert_history_owns_up(mut script: Script, [leader, other, small]: [NodeId; 3]) {
+    let first = script.ended(leader, "first", Choice::Approve);
+    let history = Request::History { committee: script.name, after: None, limit: MAX_PAGE };
+    let Ok(Reply::Items(page)) = script.insist(leader, history.clone()) else { panic!() };
+    let opened_ms = page.decisions.iter().find(|it| it.id == first.id).unwrap().opened_ms;
+    script.trim_and_roll_back([leader, other, small]);
+    let Ok(Reply::Items(page)) = script.insist(small, history) else { panic!() };
+    let is_listed = page.decisions.iter().any(|it| it.id == first.id);
+    let is_told = page.gaps.iter().any(|it| (it.from_ms..=it.until_ms).contains(&opened_ms));
+    assert!(is_listed || is_told, "open bug C12: a history omits a decision, with no gap for it");
+}
+
+#[test]
+#[should_panic(expected = "open bug C12: a history omits")]
+fn a_history_owns_up_to_a_trim_that_the_log_has_lost() {
+    let (script, replicas) = keeping(20_000);
+    assert_history_owns_up(script, replicas);
+}
+
+/// That the log no longer begins at its first entry does not show this one.
+#[test]
+#[should_panic(expected = "open bug C12: a history omits")]
+fn a_history_owns_up_to_a_second_trim_that_the_log_has_lost() {
+    let (mut script, replicas) = keeping(20_000);
+    script.load_for(replicas[0], 3);
+    script.world.sleep(60_000);
+    assert!(!script.gaps(replicas[0]).is_empty());
+    assert_history_owns_up(script, replicas);
 }
 
 #[test]
