@@ -168,6 +168,7 @@ fn a_unanimous_voter_cannot_complete_an_outsiders_campaign() {
     });
     group.await_role(B, Role::Leader);
     group.commit(B, "x");
+    assert!(!group.raft(C).is_sure(), "it has not heard from the winner");
 
     group.release();
     group.resume(A);

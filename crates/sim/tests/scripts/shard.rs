@@ -27,6 +27,23 @@ fn a_paused_leader_neither_reads_nor_captures_its_old_epoch() {
     }
 }
 
+/// As on a suspended machine, nothing tells it that time has passed.
+#[test]
+fn a_paused_leader_whose_clocks_stood_still_does_not_read_its_old_epoch() {
+    let mut script = five();
+    let (leader, other) = (script.replicas(0)[0], script.replicas(0)[1]);
+    script.read(leader);
+    script.world.isolate(&[leader]);
+    let until = script.world.now() + 20_000;
+    let machine = script.world.machine(leader);
+    machine.paused_until = until;
+    machine.clock_error_ms -= 20_000;
+    machine.monotonic_error_ms -= 20_000;
+    script.rotate(other);
+    let answer = script.world.call(leader, script.reading());
+    assert!(matches!(answer, Err(Failure::Unknown(_))), "{answer:?}");
+}
+
 /// etcd 18424.
 #[test]
 fn a_retry_after_a_lost_reply_and_a_new_leader_gives_the_first_result() {
