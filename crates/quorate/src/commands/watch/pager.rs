@@ -2,7 +2,8 @@
 //!
 //! The program runs for one alarm at a time. One that it does not take is owed, and is tried again
 //! between later ones: a stranger can raise an alarm, so none may keep another waiting.
-//! For the same reason an invitation's is owed from the start, and is offered when nothing else is due.
+//! For the same reason an invitation's is owed from the start, and is offered when nothing else is due,
+//! or a retry of another has just failed.
 
 use crate::{daemon, terminal};
 use anyhow::{Context, Result};
@@ -28,6 +29,8 @@ pub struct Pager {
     owed: Vec<Owed>,
     /// At most one. It gives its place in `owed`, and whether the program took it.
     retry: JoinSet<(usize, Result<bool>)>,
+    /// The last try was of a seat's alarm, and failed. Such alarms may always be due.
+    is_invitations_turn: bool,
 }
 
 struct Owed {
@@ -49,7 +52,8 @@ fn is_invitation(body: &Value) -> bool {
 impl Pager {
     /// With no program, it takes everything.
     pub fn new(program: Vec<OsString>, owed: Vec<Value>) -> Self {
-        Self { program, owed: owed.into_iter().map(Owed::new).collect(), retry: JoinSet::new() }
+        let owed = owed.into_iter().map(Owed::new).collect();
+        Self { program, owed, retry: JoinSet::new(), is_invitations_turn: false }
     }
 
     pub fn has_program(&self) -> bool {
@@ -92,7 +96,8 @@ impl Pager {
     pub async fn retry(&mut self) -> Result<()> {
         if self.retry.is_empty() {
             let now = Instant::now();
-            let turn = |it: &Owed| (it.due.max(now), is_invitation(&it.body), it.due);
+            let yields = |it: &Owed| is_invitation(&it.body) != self.is_invitations_turn;
+            let turn = |it: &Owed| (it.due.max(now), yields(it), it.due);
             let next = self.owed.iter().enumerate().min_by_key(|(_, it)| turn(it));
             let Some((place, next)) = next else { return std::future::pending().await };
             sleep_until(next.due).await;
@@ -105,7 +110,9 @@ impl Pager {
     async fn end_retry(&mut self) -> Result<()> {
         let Some(ended) = self.retry.join_next().await else { return Ok(()) };
         let (place, is_taken) = ended?;
-        if is_taken? {
+        let is_taken = is_taken?;
+        self.is_invitations_turn = !is_taken && !is_invitation(&self.owed[place].body);
+        if is_taken {
             self.owed.remove(place);
         } else {
             let Owed { due, pause, .. } = &mut self.owed[place];
@@ -161,6 +168,17 @@ fn relay() -> io::Result<io::PipeWriter> {
 mod tests {
     use super::*;
     use serde_json::json;
+
+    #[tokio::test]
+    async fn an_invitation_passes_alarms_that_are_refused_and_always_due() {
+        let program = ["grep", "-q", INVITED].map(OsString::from).into();
+        let mut pager = Pager::new(program, vec![json!({}), json!({INVITED: true})]);
+        for _ in 0..2 {
+            pager.owed.iter_mut().for_each(|it| it.due = Instant::now());
+            pager.retry().await.unwrap();
+        }
+        assert_eq!(pager.owed(), [json!({})]);
+    }
 
     #[tokio::test]
     async fn invitations_never_fill_the_pager_and_none_is_dropped() {
