@@ -164,3 +164,15 @@ def test_a_slow_look_gives_no_alarm_of_a_proposal_that_has_ended_meanwhile(
     may_end.set()
     watch._lookout._thread.join()
     assert watch.poll(0.5) is None
+
+
+def test_an_invited_key_gets_its_alarm_while_the_history_cannot_be_read(
+    client, proxy, vault, config, notary
+):
+    key = PrivateKey.generate().public_key
+    old = client.inbox(key).position
+    vault.propose(vault.epoch.successor(config.changed(add=[Member("new", key, 1, True)])), notary)
+    script(proxy, "/history", BUSY)
+    expired = tuple(replace(cursor, sequence=10**9) for cursor in old.cursors)
+    watch = proxy.client.watch(replace(old, cursors=expired, checksum=None))
+    assert next_alarm(watch) == "recovery"

@@ -10,6 +10,7 @@ import threading
 import time
 from collections import deque
 from contextlib import suppress
+from dataclasses import dataclass, field
 
 from .errors import QuorateError
 from .lists import all_committees, all_proposals, item_pages
@@ -21,6 +22,15 @@ PAUSE_S = 5.0
 """Before each look. Most watches catch up sooner, and keep their events in order."""
 
 
+@dataclass
+class _Look:
+    seats: deque[tuple[ProposalView, Alarm]] = field(default_factory=deque)
+    invitations: deque[tuple[ProposalView, Alarm]] = field(default_factory=deque)
+    """Of committees in which the key has no seat. A seat takes its consent."""
+    ended: set[str] = field(default_factory=set)
+    """Since it began. It may wait long for one shard, while the watch reads another."""
+
+
 class Lookout:
     """Has at most one look under way, on a thread that ends with it."""
 
@@ -28,43 +38,48 @@ class Lookout:
         self._transport, self._topic = transport, topic
         self._due: float | None = None
         self._thread: threading.Thread | None = None
-        self._found: deque[tuple[ProposalView, Alarm]] = deque()
-        self._ended: set[str] = set()
-        """Since the look began. It may wait long for one shard, while the watch reads another."""
+        self._look = _Look()
 
-    def take(self) -> tuple[ProposalView, Alarm] | None:
-        while self._found:
-            view, alarm = self._found.popleft()
-            if view.id not in self._ended:
+    def take(self, invitations: bool) -> tuple[ProposalView, Alarm] | None:
+        found = self._look.invitations if invitations else self._look.seats
+        while found:
+            view, alarm = found.popleft()
+            if view.id not in self._look.ended:
                 return view, alarm
         return None
 
     def note_told(self, event: Event) -> None:
         if event.item and event.item.outcome != "open":
-            self._ended.add(event.item.id)
+            self._look.ended.add(event.item.id)
 
     def tend(self, is_behind: bool) -> None:
         if not is_behind:
-            # What is under way is older than what the watch has told, so it goes to the old queue.
-            self._due, self._found, self._ended = None, deque(), set()
+            # What is under way is older than what the watch has told, so it goes to the old look.
+            self._due, self._look = None, _Look()
         elif self._due is None or (self._thread and self._thread.is_alive()):
             self._due = time.monotonic() + PAUSE_S
         elif time.monotonic() >= self._due:
-            self._due, self._found, self._ended = None, deque(), set()
-            self._thread = threading.Thread(target=self._look, args=[self._found], daemon=True)
+            self._due, self._look = None, _Look()
+            self._thread = threading.Thread(target=self._fill, args=[self._look], daemon=True)
             self._thread.start()
 
-    def _look(self, found: deque[tuple[ProposalView, Alarm]]) -> None:
+    def _fill(self, look: _Look) -> None:
         # If a shard does not answer, the watch's own read says so.
         with suppress(QuorateError):
-            found.extend([(view, alarm) for view in self._alarming() for alarm in view.alarms])
+            seats = self._seats()
+            for view in self._alarming():
+                found = look.seats if view.committee in seats else look.invitations
+                found.extend([(view, alarm) for alarm in view.alarms])
+
+    def _seats(self) -> set[str]:
+        if not (key := self._topic.key):
+            return {str(self._topic.committee)}
+        return {it.committee for it in all_committees(self._transport, key, partial=True).epochs}
 
     def _alarming(self) -> list[ProposalView]:
-        """From the shards' memory, and only where a key has a seat, which takes its consent."""
+        """From the shards' memory."""
         transport, key = self._transport, self._topic.key
         if not key:
             pages = item_pages(transport, f"/committees/{self._topic.committee}/proposals")
             return [view for page in pages for view in page.proposals]
-        seats = {epoch.committee for epoch in all_committees(transport, key, partial=True).epochs}
-        views = all_proposals(transport, key, alarming=True, partial=True)
-        return [view for view in views if view.committee in seats]
+        return all_proposals(transport, key, alarming=True, partial=True)

@@ -141,6 +141,7 @@ class Watch:
 
     It first gives the alarms of open proposals that its position has not told. While it is behind,
     those of its committee, or of committees in which its key has a seat, come ahead of their turn.
+    Those of committees that merely invite its key do so when it has nothing else to give.
 
     Each stream has at most one read under way, on a thread that ends with it, and the next starts
     only when all events in hand were taken. So a dropped watch needs no closing.
@@ -203,7 +204,7 @@ class Watch:
         """The next event, or `None` after `timeout` seconds. After `Unknown`, just call again."""
         deadline = time.monotonic() + timeout
         while True:
-            if event := self._early_alarm():
+            if event := self._early_alarm(invitations=False):
                 return event
             while self._in_hand and not self._surveying:
                 if event := next(self._in_hand[0], None):
@@ -214,6 +215,8 @@ class Watch:
             self._lookout.tend(any(follower.is_behind for follower in self._followers))
             while self._idle and not self._in_hand:
                 threading.Thread(target=self._ask, args=[self._idle.pop()], daemon=True).start()
+            if self._answers.empty() and (event := self._early_alarm(invitations=True)):
+                return event
             try:
                 left_s = max(deadline - time.monotonic(), 0)
                 at, answer = self._answers.get(timeout=min(left_s, TENDING_S))
@@ -230,8 +233,8 @@ class Watch:
             else:
                 self._in_hand.append(self._followers[at].take(answer))
 
-    def _early_alarm(self) -> Event | None:
-        while found := self._lookout.take():
+    def _early_alarm(self, invitations: bool) -> Event | None:
+        while found := self._lookout.take(invitations):
             view, alarm = found
             follower = self._followers[shard_of(view.committee, len(self._followers))]
             if follower.memory.admit_early(view.id, alarm):
