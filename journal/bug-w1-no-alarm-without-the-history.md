@@ -26,3 +26,6 @@ A watch that began without the gaps may later report one that is older than itse
 A leader whose disk is low refuses new decisions until a replica with room has the history.
 
 A replica without the history that wins an election still keeps the shard from whole ones whose disks are low. Reads of the history then wait, and alarms do not.
+
+**Found later.** Python's lookout gave only the alarms of a key's seats, so a key that a recovery invites heard nothing until the history was back. It now gives those of invitations too, when the watch has nothing else to give.
+`test_an_invited_key_gets_its_alarm_while_the_history_cannot_be_read` failed before, and the tester's script holds.

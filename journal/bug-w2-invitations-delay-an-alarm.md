@@ -19,3 +19,6 @@ Dropping the alarms of invitations was rejected: a member's new key is invited b
 **Cost.** A watch by key reads one epoch for each committee that raises an alarm. Under a flood, an invitation's alarm may lack its details.
 
 Alarms of committees in which the key has a seat are still paged in order, so a member of one can delay another's. The Rust library gives whole batches at once, and leaves the order of paging to its user.
+
+**Open under a low rate.** A tester gave Alice 10 requests a second, and the stranger 60 committees. The reads of their epochs were refused, so his alarms counted as seats', and a takeover with a lock of 60 s executed with no page.
+`invitations::an_invitation_is_known_with_no_read_of_each_committee` is expected to fail. One list of the key's seats could replace those reads. That was not tried: it must outlast the limit, and it lacks a seat that a takeover has just ended.

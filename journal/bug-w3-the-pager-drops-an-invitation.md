@@ -14,3 +14,6 @@ A bound for each committee was rejected, since a stranger can found many. So was
 
 **Cost.** If a stranger invites faster than the program pages, the state and the watch's memory grow, by about 1 kB of state for each alarm. Invitations are paged in order, so a real one waits behind his, as in 0.5.0.
 Under a flood, a restart repeats the last 5 s of pages.
+
+**A second way.** The same tester had the program hang on a few alarms of a seat. One of their retries was then always due, and went before every invitation. Now an invitation has the turn after each such retry that fails.
+Putting every new invitation first would let a flood delay a seat's retry. `an_invitation_passes_alarms_that_are_refused_and_always_due` failed before.
