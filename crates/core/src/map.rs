@@ -7,7 +7,7 @@ use quorate_protocol::fleet::Node;
 use quorate_protocol::ledger::Placement;
 use quorate_protocol::reply::{NetworkView, ShardView};
 use quorate_protocol::{NodeId, ShardId};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub(crate) fn network(host: &Host, shards: &Shards, losses: &Losses) -> NetworkView {
     let (charter, roster) = (&host.settings.charter, host.witness.roster());
@@ -50,9 +50,18 @@ pub(crate) fn latest_placement(host: &Host, shard: ShardId) -> Placement {
 pub(crate) struct AllowedPeers {
     /// The newest roster, the oldest one that witnesses a shard, and removed nodes that hold a replica.
     basis: Option<(u64, u64, BTreeSet<NodeId>)>,
+    /// The last two of those, each time that they changed, with the witness's batch that stores the
+    /// reason. Only the first is known to be synced. A node that is shut out stays so, while a power
+    /// cut may bring back any of these needs.
+    needs: VecDeque<(u64, (u64, BTreeSet<NodeId>))>,
 }
 
 impl AllowedPeers {
+    /// Whether a sync of the witness may let a node go.
+    pub fn awaits_sync(&self) -> bool {
+        self.needs.len() > 1
+    }
+
     /// Tells the caller who may connect, if that has changed.
     pub fn update(&mut self, host: &mut Host, hosted: &Shards) {
         let (witness, shards) = (&host.witness, 0..host.settings.charter.shards);
@@ -66,7 +75,16 @@ impl AllowedPeers {
             .filter_map(|local| local.raft().membership())
             .flat_map(|it| it.members());
         let is_removed = |id: &NodeId| *id < roster.next_id() && roster.node(*id).is_none();
-        let lingering: BTreeSet<_> = placed.chain(members).filter(is_removed).collect();
+        let need = (oldest, placed.chain(members).filter(is_removed).collect());
+        if self.needs.back().is_none_or(|(_, last)| *last != need) {
+            self.needs.push_back((witness.store().staged(), need));
+        }
+        while self.needs.get(1).is_some_and(|(batch, _)| *batch <= witness.store().durable()) {
+            self.needs.pop_front();
+        }
+        let needs = || self.needs.iter().map(|(_, need)| need);
+        let oldest = needs().fold(oldest, |oldest, need| oldest.min(need.0));
+        let lingering = BTreeSet::from_iter(needs().flat_map(|need| &need.1).copied());
         let basis = Some((roster.version(), oldest, lingering.clone()));
         if std::mem::replace(&mut self.basis, basis) == self.basis {
             return;
