@@ -1,4 +1,4 @@
-# R11: A fleet that 0.3.0 restored still approved a lost reference again, in two ways
+# R11: A fleet that 0.3.0 restored still approved a lost reference again, in two ways (partly open)
 
 **Found by** the fixers of [R3](bug-r3-lost-history-frees-references.md) and [R10](bug-r10-a-proof-lifts-a-hold.md), who left both. A later one showed the first on real processes.
 
@@ -21,3 +21,5 @@ A genesis names no time and no generation, so nothing tells an old one from a ne
 With the three releases' own programs, 0.5.0 approves the reference again and this one refuses it. The simulator restores as 0.3.0 did, so its `crossings` now close proving before they use references.
 
 **Cost.** On such a fleet a new committee must rotate once before its first reference.
+
+**Left.** A tester showed a third way on real processes. If 0.4.0 first started such a fleet, a routine rotation there passes for the committee's word, though nothing had asked it to check. The log does not say under which release an epoch began. `a_rotation_under_format_4_frees_no_reference…` is expected to fail.

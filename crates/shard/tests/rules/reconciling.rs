@@ -199,3 +199,16 @@ fn a_history_that_is_lost_up_to_before_the_first_reference_holds_nothing() {
     shard.command(Command::HistoryLost { through });
     assert!(!is_held(&mut shard, "18"));
 }
+
+#[test]
+#[should_panic(expected = "open bug R11")]
+fn a_rotation_under_format_4_frees_no_reference_that_a_restore_of_format_3_lost() {
+    let mut shard = Shard::of_format(3, Limits::default(), config("a", 1));
+    restore(&mut shard);
+    shard.format = 4;
+    shard.lose_power();
+    rotate(&mut shard);
+    shard.format = FORMAT;
+    shard.lose_power();
+    assert!(is_held(&mut shard, "17"), "open bug R11: a rotation from before any hold ended it");
+}

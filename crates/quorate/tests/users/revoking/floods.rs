@@ -62,3 +62,16 @@ fn a_file_does_not_wait_for_the_thiefs_own_committees() {
     let is_written = desk.path("revoke.json").exists();
     assert!(is_written, "open bug P45: the file waits for the thief's committee");
 }
+
+#[test]
+fn nothing_is_signed_after_a_no_to_the_second_question() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate committee found other carol.pub bob.pub dana.pub --threshold 2 -k carol.key -k bob.key -k dana.key");
+    desk.json("quorate committee found third carol.pub bob.pub dana.pub --threshold 2 -k carol.key -k bob.key -k dana.key");
+    let id = desk.id("quorate decision open treasury payroll -k carol.key");
+    let revoke = "quorate key revoke carol.pub --reject-opened -k alice.key -k carol.key";
+    let said = desk.run(&format!("printf 'y\\nn\\n' | {revoke}")).1;
+    assert_eq!(said.matches("[y/N]").count(), 2, "{said}");
+    let shown = desk.json(&format!("quorate decision show treasury {id}"));
+    assert_eq!(shown["rejections"], 0, "{said}");
+}
