@@ -370,7 +370,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [J22: A turn for each credential took a node past its memory, and slow readers took it from each other](bug-j22-a-turn-for-each-credential.md)
 - [J23: A slow reader keeps another credential's very large inbox from catching up (open)](bug-j23-a-slow-reader-keeps-the-turn.md)
 - [K7: Voters that had restarted let a leaver drop the last good copy](bug-k7-a-restart-forgets-the-damage.md)
-- [K8: One flipped bit in `data/owner` stopped a node for good](bug-k8-a-damaged-owner-file.md)
+- [K8: One flipped bit in `data/owner` stopped a node for good (partly open)](bug-k8-a-damaged-owner-file.md)
 - [L3: voters that were written off while they ran overrode the fence](bug-l3-an-untrue-write-off-overrides-the-fence.md)
 - [N9: a shard was handed to a replica that could not win](bug-n9-handover-to-a-loser.md)
 - [P22: `submit` ignored an accusation beside a thaw](bug-p22-a-stale-accusation-beside-a-thaw.md)
@@ -379,7 +379,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P25: `cluster restore --after` trusted keys that its file distrusted](bug-p25-a-second-restore-forgets-distrust.md)
 - [P26: A genesis that 0.4.0's `submit` pinned is still one to pay for (open)](bug-p26-pins-that-submit-chose.md)
 - [P27: A thaw's refusal called an executed revocation unfinished](bug-p27-an-executed-revocation-is-called-unfinished.md)
-- [P28: After a restore, an executor paid what `--from-now` had passed over](bug-p28-a-restore-goes-behind-from-now.md)
+- [P28: After a restore, an executor paid what `--from-now` had passed over (partly open)](bug-p28-a-restore-goes-behind-from-now.md)
 - [P29: `executor skip` skipped another decision with the same first digits](bug-p29-a-skip-takes-a-twin.md)
 - [P30: After a restore, the executor paid an approval that it listed as held](bug-p30-a-held-approval-comes-again.md)
 - [P31: A running executor ignored its machine's newer pin](bug-p31-an-executor-ignores-a-newer-pin.md)
@@ -391,7 +391,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P43: Under a low rate, Python's feed and inbox never got through](bug-p43-python-under-a-rate.md)
 - [P44: A stranger's invitations stopped a Python signer in spite of `pinned`](bug-p44-invitations-stop-a-python-signer.md)
 - [P45: A thief can delay the file of `key revoke --out` (open)](bug-p45-a-thief-delays-a-file.md)
-- [R11: A fleet that 0.3.0 restored still approved a lost reference again, in two ways](bug-r11-an-old-restore-frees-references.md)
+- [R11: A fleet that 0.3.0 restored still approved a lost reference again, in two ways (partly open)](bug-r11-an-old-restore-frees-references.md)
 - [R12: A reinstalled node of a restored fleet dialled the lost fleet](bug-r12-a-reinstalled-node-dials-the-lost-fleet.md)
 - [S9: five proposals of one member made each other start again for ever](bug-s9-vettings-evict-each-other.md)
 - [W1: a takeover executed with no page, under a leader that lacked the history](bug-w1-no-alarm-without-the-history.md)
@@ -401,3 +401,10 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [H27: Where every key is needed, a copy of one ends each freeze and revocation (open)](bug-h27-a-needed-key-ends-its-own-freeze.md)
 - [P46: A member who replaced her own key in a freeze cancelled her revocation of the thief](bug-p46-a-replaced-key-cancels-its-revocation.md)
 - [P47: The fixes of P15, P16 and P22 each broke an honest use](bug-p47-three-regressions-of-thaws-and-files.md)
+- [A20: the status passes certificates that clients refuse (open)](bug-a20-certificates-that-clients-refuse.md)
+- [C12: a trim outlives the entry that allowed it, and a history omits items with no gap (open)](bug-c12-a-trim-outlives-its-entry.md)
+- [F7: once the time is set back, the hold of a restore by 0.4.0 is called complete again (open)](bug-f7-a-time-set-back-forgets-a-hold.md)
+- [K9: A power cut at the end of a removal left shards waiting for nodes that their peers refused](bug-k9-a-removed-node-is-shut-out-too-soon.md)
+- [P48: `key revoke` signed rejections after a no to its second question](bug-p48-a-no-that-still-signs.md)
+- [W3: a stranger's invitations made the pager drop a real recovery's alarm](bug-w3-the-pager-drops-an-invitation.md)
+- [W4: Python's watch repeated an alarm after its proposal had ended](bug-w4-a-stale-look-repeats-an-alarm.md)

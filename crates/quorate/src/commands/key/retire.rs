@@ -132,7 +132,7 @@ async fn run(
     let mut unreachable = BTreeSet::from_iter(unlisted.into_iter().chain(admissions.unreachable));
     let tried = HashSet::<_>::from_iter(first.opposed.iter().map(Admission::id));
     admissions.found.retain(|it| !tried.contains(&it.id()));
-    let (opposed, unopposed): (Vec<_>, Vec<_>) =
+    let (mut opposed, unopposed): (Vec<_>, Vec<_>) =
         admissions.found.into_iter().partition(Admission::has_votes);
     let names = holders.iter().map(|epoch| epoch.committee());
     let names = names.chain(first.reports.keys().copied());
@@ -167,9 +167,11 @@ async fn run(
     } else if plans.iter().flatten().any(|plan| !plan.votes.is_empty())
         && session.confirm(&question).is_err()
     {
-        for plan in plans.iter_mut().filter(|it| it.as_ref().is_ok_and(|it| !it.votes.is_empty())) {
+        let signs = |plan: &Plan| !plan.votes.is_empty() || !plan.rejections.is_empty();
+        for plan in plans.iter_mut().filter(|it| it.as_ref().is_ok_and(signs)) {
             *plan = Err(Stop::Declined.into());
         }
+        opposed.clear();
     }
     let opposition = each("opposing", &opposed, |it| planner.oppose(it)).await;
     let reports = each("signing", plans, async |plan| Ok(carry_out(&planner, plan?).await)).await;
