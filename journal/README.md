@@ -395,7 +395,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [R12: A reinstalled node of a restored fleet dialled the lost fleet](bug-r12-a-reinstalled-node-dials-the-lost-fleet.md)
 - [S9: five proposals of one member made each other start again for ever](bug-s9-vettings-evict-each-other.md)
 - [W1: a takeover executed with no page, under a leader that lacked the history](bug-w1-no-alarm-without-the-history.md)
-- [W2: a stranger's invitations kept a takeover's alarm from a watch by key](bug-w2-invitations-delay-an-alarm.md)
+- [W2: a stranger's invitations kept a takeover's alarm from a watch by key (partly open)](bug-w2-invitations-delay-an-alarm.md)
 - [X9: Tests of wrong clocks failed now and then, on a process id that came round again](bug-x9-faketime-fails-on-a-reused-pid.md)
 - [A21: A refused growth deleted nodes that a running node waited for](bug-a21-a-refused-growth-deletes-awaited-nodes.md)
 - [H27: Where every key is needed, a copy of one ends each freeze and revocation (open)](bug-h27-a-needed-key-ends-its-own-freeze.md)

@@ -14,3 +14,6 @@ The number alone would not do, since a restore gives numbers out again. A state 
 **Cost.** A record for each shard, in format 6. If most of a fleet goes back to disks from before the floor, a decision that was open on them and is then approved may be passed over too. It may have been approved before the floor.
 `executor::restores::a_decision_that_was_open_on_old_disks_is_paid_when_it_is_approved_after_from_now` is expected to fail.
 A rescope by 0.5.0 or earlier left no trace, so run it again. The libraries keep no floor: [P32](bug-p32-a-librarys-from-now.md).
+
+**What a tester then showed.** Most of a *shard* on old disks is enough for that skip, and 0.5.0 pays in the same steps, so this fix brought it. I kept the fix, since the old bug paid a whole history by the guide's own steps. Holding such approvals, in place of passing over them, would cure both; I had no time to test that.
+It also showed that one approval of a committee that is not paid lowers a rescope's floor for the whole shard, as `Floor::new` takes the least of all lanes. The first bug then shows again. That form has no test of its own.

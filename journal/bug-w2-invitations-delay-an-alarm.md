@@ -1,4 +1,4 @@
-# W2: a stranger's invitations kept a takeover's alarm from a watch by key
+# W2: a stranger's invitations kept a takeover's alarm from a watch by key (partly open)
 
 **Found by** a tester, a model that did not write the code, on real processes.
 
@@ -22,3 +22,5 @@ Alarms of committees in which the key has a seat are still paged in order, so a 
 
 **Open under a low rate.** A tester gave Alice 10 requests a second, and the stranger 60 committees. The reads of their epochs were refused, so his alarms counted as seats', and a takeover with a lock of 60 s executed with no page.
 `invitations::an_invitation_is_known_with_no_read_of_each_committee` is expected to fail. One list of the key's seats could replace those reads. That was not tried: it must outlast the limit, and it lacks a seat that a takeover has just ended.
+
+`alarms::the_alarms_of_one_of_the_keys_committees_keep_none_of_another_waiting` is expected to fail too.
