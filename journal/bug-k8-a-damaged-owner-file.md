@@ -15,3 +15,5 @@ would make two replicas of one. Nor a file that the disk cannot read. The node s
 **Test.** `data_dir::tests::a_damaged_claim_is_mended_from_its_copy_and_another_nodes_is_not` failed before. The tester's script now holds.
 
 **Cost.** One more small file.
+
+A tester then flipped 105 bits, one at a time, and 99 were mended. The rest were in the numbers or the id's tail, which `is_damaged` does not parse.

@@ -10,3 +10,5 @@ It costs time only. `rotation propose NAME --freeze --revoke KEY --out FILE` rea
 **Not tried.** It would have to take the signers' public keys, and write the rotations and the rest to separate files.
 
 **Test.** `revoking::floods::a_file_does_not_wait_for_the_thiefs_own_committees`, which is expected to fail.
+
+**A second form,** found by another tester: the veto of a proposal that would seat the key in one of our committees came after 7 to 9 s behind a flood of 20 s, and after 0.1 s without. The first step examines only the committees in which the key already sits.

@@ -205,7 +205,7 @@ impl Shard {
         match self.book.answer(request, &Prefixes::ALL, Clocks::at(NOW)) {
             Answering::Done(gated) => Some(gated.answer),
             Answering::NotYet => None,
-            Answering::Lookup(lookup) => Some(lookup.run(request, self).answer),
+            Answering::Lookup(lookup) => lookup.run(request, self).map(|it| it.answer),
         }
     }
 
