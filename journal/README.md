@@ -359,7 +359,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [A13: Commands believed the old roster of a node that was cut off](bug-a13-a-cut-off-nodes-roster-is-believed.md)
 - [A14: A killed `cluster up` left a node that no command could find](bug-a14-a-killed-starter-leaves-no-pid.md)
 - [A19: `cluster stop` exited with 0 beside a node that a service manager ran](bug-a19-stop-exits-0-beside-a-service.md)
-- [C10: fast clocks left the retention's horizon in the future](bug-c10-a-horizon-in-the-future.md)
+- [C10: fast clocks left the retention's horizon in the future (partly open)](bug-c10-a-horizon-in-the-future.md)
 - [C11: one slow clock beside stopped nodes backdates epochs and decisions (open)](bug-c11-a-slow-clock-backdates.md)
 - [F6: After two restores by 0.4.0, the first one's hold was called complete](bug-f6-two-restores-by-0-4-0.md)
 - [H24: refused approvals counted as in flight, and kept out a revocation](bug-h24-refused-approvals-count-as-in-flight.md)
@@ -408,3 +408,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P48: `key revoke` signed rejections after a no to its second question](bug-p48-a-no-that-still-signs.md)
 - [W3: a stranger's invitations made the pager drop a real recovery's alarm](bug-w3-the-pager-drops-an-invitation.md)
 - [W4: Python's watch repeated an alarm after its proposal had ended](bug-w4-a-stale-look-repeats-an-alarm.md)
+- [C13: A loss that fast clocks have dated refuses later exports (open)](bug-c13-a-loss-dated-by-fast-clocks.md)
+- [P49: A skip by a short id is stored only after the whole history is read (open)](bug-p49-a-short-id-delays-a-skip.md)
+- [P50: `key revoke` withdraws the accusation that it has just made (open)](bug-p50-a-revocation-withdraws-its-accusation.md)
+- [P51: The example of a Python signer lost its votes in silence](bug-p51-the-example-signer-loses-votes.md)

@@ -388,3 +388,14 @@ fn where_every_key_is_needed_a_copy_of_one_cannot_end_the_freeze() {
     let is_frozen = desk.json("quorate committee show pair")["frozen"] == true;
     assert!(is_frozen, "open bug H27: the stolen key's rejection ended its own freeze");
 }
+
+#[test]
+#[should_panic(expected = "open bug P50")]
+fn a_revocation_does_not_withdraw_its_own_accusation() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate committee found pair bob.pub dana.pub --threshold 2 --guardian alice.pub --rotation-delay 1h -k alice.key -k bob.key -k dana.key");
+    desk.run("quorate key revoke dana.pub -k dana.key -k alice.key -y");
+    let history = desk.ok("quorate rotation list pair --all --json");
+    assert!(history.contains("\"outcome\""), "{history}");
+    assert!(!history.contains("withdrawn"), "open bug P50: it withdrew what it had proposed");
+}

@@ -64,3 +64,49 @@ fn a_reference_is_not_denied_after_a_loss_that_fast_clocks_have_put_past_the_ret
         }
     }
 }
+
+fn restore_now(shard: &mut Shard, taken_ms: Millis) {
+    let restored = Command::Restored { taken_ms, until_ms: shard.now + 1000 };
+    shard.log(Draft::new(Clocks::default(), vec![restored]));
+    shard.now += 1000;
+    shard.lose_power();
+}
+
+#[test]
+#[should_panic(expected = "open bug C10")]
+fn a_reference_is_not_denied_after_fast_clocks_were_corrected_in_two_steps() {
+    let mut shard = Shard::new("ab", 2);
+    shard.now += 400 * DAY_MS;
+    let item = shard.open('a').unwrap();
+    shard.approve(&item, "ab");
+    shard.restart();
+    for back_ms in [399 * DAY_MS, DAY_MS] {
+        shard.now -= back_ms;
+        shard.command(Command::SetTimeBack);
+    }
+    (0..4).for_each(|_| age(&mut shard, LIFE_MS, LIFE_MS));
+    let now = shard.now;
+    restore_now(&mut shard, now);
+    let read = Request::Referenced { committee: shard.name, reference: "w-17".parse().unwrap() };
+    assert_eq!(shard.run(read), Err(Refusal::Interrupted), "open bug C10: a loss is overlooked");
+}
+
+#[test]
+#[should_panic(expected = "open bug C13")]
+fn no_loss_reaches_into_the_future_after_a_backup_under_fast_clocks() {
+    let mut shard = Shard::new("ab", 2);
+    shard.now += 400 * DAY_MS;
+    shard.open('a').unwrap();
+    let taken_ms = shard.now;
+    shard.now -= 400 * DAY_MS;
+    restore_now(&mut shard, taken_ms);
+    shard.command(Command::SetTimeBack);
+    shard.command(Command::CloseProving);
+    shard.wait(DAY_MS);
+    let history = Request::History { committee: shard.name, after: None, limit: 10 };
+    let Ok(Reply::Items(page)) = shard.run(history) else { panic!("no page") };
+    let losses = page.gaps.iter().filter(|it| it.cause == GapCause::Loss);
+    let until_ms = losses.map(|it| it.until_ms).max().unwrap();
+    assert!(until_ms < reply::Gap::END_UNKNOWN_MS);
+    assert!(until_ms <= shard.now, "open bug C13: the loss ends at a false date");
+}
