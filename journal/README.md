@@ -412,3 +412,4 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P49: A skip by a short id is stored only after the whole history is read (open)](bug-p49-a-short-id-delays-a-skip.md)
 - [P50: `key revoke` withdraws the accusation that it has just made (open)](bug-p50-a-revocation-withdraws-its-accusation.md)
 - [P51: The example of a Python signer lost its votes in silence](bug-p51-the-example-signer-loses-votes.md)
+- [X10: A Python test passed only before the cluster's first restart](bug-x10-a-test-needs-the-first-generation.md)

@@ -109,11 +109,13 @@ def test_a_request_is_void_after_submit_within(cluster, committee, alice):
         late.committee(committee.name).open(b"slow", alice)
 
 
-def test_what_is_missing_or_pinned_otherwise_is_an_error(client, committee):
+def test_what_is_missing_or_pinned_otherwise_is_an_error(client, committee, alice):
     with pytest.raises(NotFound):
         client.committee("nobody")
+    # An id ends in its generation, and one of an earlier generation would be `Interrupted`.
+    unknown = "0" * 64 + committee.open(b"pay", alice).id[64:]
     with pytest.raises(NotFound):
-        committee.decision("0" * 80)
+        committee.decision(unknown)
     with pytest.raises(Invalid, match="another genesis"):
         client.committee(committee.name, genesis="1" * 64)
     with pytest.raises(Invalid, match="not a name"):
