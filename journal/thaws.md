@@ -19,7 +19,7 @@ Two testers, both models, played the guide's bad days from the manual alone. Eac
 
 The check runs when a thaw is proposed, approved or submitted from a file, and again as an approval is sent. It reads the history since the last thaw, and refuses if [part of that is missing](bug-p15-a-gap-before-the-freeze.md).
 
-A proposal by a key that is revoked is ignored, or a thief's parting shots would block every thaw. `--thaw-anyway` is for the rest: a revocation that was a mistake cannot be withdrawn once it has ended.
+A thief's parting shots bar a thaw too, until `--ignore-proposer` names his revoked key: [the chain cannot tell him from an honest leaver](bug-p46-a-replaced-key-cancels-its-revocation.md). `--thaw-anyway` is for the rest: a revocation that was a mistake cannot be withdrawn once it has ended.
 
 ## A freeze that names its key
 

@@ -117,14 +117,11 @@ pub async fn submit(session: &Session, args: Submit) -> Result<()> {
             }
         }
     }
-    args.thaw.check_beside(&items)?;
+    args.thaw.check_all(session, &mut items).await?;
     let unsigned = items.iter().filter(|item| item.signatures.is_empty()).count();
     if (1..items.len()).contains(&unsigned) {
         terminal::note(format!("leaving out {} that nobody has signed", count(unsigned, "item")));
         items.retain(|item| !item.signatures.is_empty());
-    }
-    for item in &mut items {
-        args.thaw.check(session, item).await?;
     }
     match items.as_slice() {
         [item] => qualify(session.submit_one(item).await, item)?.print(session),

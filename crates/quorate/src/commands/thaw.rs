@@ -5,12 +5,12 @@ use super::audit::listing;
 use super::rotation::USUAL_LIFE_MS;
 use crate::accusation;
 use crate::describe::{self, holder, list, short};
-use crate::exit::usage;
+use crate::exit::{self, usage};
 use crate::session::Session;
 use crate::signing::{Act, Signable};
 use crate::terminal;
 use crate::verified::timeline::bounds;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Cast, Gap, GapCause, Outcome, ProposalView};
 use quorate_protocol::{Choice, Epoch, EpochNumber, Link, Millis, Name, Proposal, Terms};
@@ -20,7 +20,7 @@ use std::sync::Arc;
 const REVOKES: &str = "would revoke";
 const REVOKE_AGAIN: &str = "`quorate key revoke` again";
 
-#[derive(clap::Args, Default)]
+#[derive(clap::Args, Clone, Default)]
 pub struct Thaw {
     /// Thaw although a key was to be revoked and is not; what that key signed is then paid
     // Off, since that pays a thief. It is for a revocation that was a mistake, or is itself hostile,
@@ -31,42 +31,63 @@ pub struct Thaw {
     // Under a retention this may be passed by habit, so it lifts no other bar.
     #[arg(long)]
     past_retention: bool,
+    /// Thaw although this revoked key began to revoke others, since a thief did that; may be repeated
+    // Only people can tell: an honest key that leaves in a freeze is marked as revoked too. With no
+    // flag of its own, each thief could make them pass --thaw-anyway.
+    #[arg(long, value_name = "KEY", value_parser = quorate_keys::read_public_key)]
+    ignore_proposer: Vec<PublicKey>,
 }
 
 /// What a thaw's check leaves for the one that runs as an approval is sent.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Checked {
     /// The shard's time as it began.
     began_ms: Millis,
-    past_retention: bool,
+    flags: Thaw,
 }
 
 impl Thaw {
     /// Checks `item` now, and has it checked again when its approval is sent.
     pub async fn check(&self, session: &Session, item: &mut Signable) -> Result<()> {
         if !self.thaw_anyway {
-            item.thaw_checked = session.check_thaw(item, None, self.past_retention).await?;
+            item.thaw_checked = session.check_thaw(item, None, self).await?;
         }
         Ok(())
     }
 
+    /// Checks items that are sent together. The refusal lists the bars of all, since a flag lifts them all.
+    pub async fn check_all(&self, session: &Session, items: &mut [Signable]) -> Result<()> {
+        let mut refusals = self.refusals_beside(items);
+        for item in items.iter_mut().filter(|it| !it.signatures.is_empty()) {
+            match self.check(session, item).await {
+                Err(why) if exit::code(&why) == exit::USAGE => {
+                    refusals.extend([format!("{why:#}")])
+                }
+                other => other?,
+            }
+        }
+        ensure!(refusals.is_empty(), usage(Vec::from_iter(refusals).join("\n")));
+        Ok(())
+    }
+
     /// The service may refuse a revocation that is sent along, and its history would then not show it.
-    pub fn check_beside(&self, items: &[Signable]) -> Result<()> {
+    fn refusals_beside(&self, items: &[Signable]) -> BTreeSet<String> {
+        let mut refusals = BTreeSet::new();
         let signed = items.iter().filter(|it| !it.signatures.is_empty() && !self.thaw_anyway);
         for next in signed.filter_map(thawed_by) {
             // One of a later epoch shows that this thaw has run, or is stale.
             let own = items.iter().filter(|it| {
                 it.epoch.committee() == next.committee() && it.epoch.number() < next.number()
             });
-            if let Some(deed) = own.filter_map(|it| unfinished(it, next)).next() {
-                return Err(usage(format!(
+            refusals.extend(own.filter_map(|it| unfinished(it, next)).map(|deed| {
+                format!(
                     "nothing is sent: one item thaws {}, and another {deed}. Run {REVOKE_AGAIN}, \
                      or if no such key was stolen, pass --thaw-anyway",
                     next.committee()
-                )));
-            }
+                )
+            }));
         }
-        Ok(())
+        refusals
     }
 }
 
@@ -84,14 +105,15 @@ pub fn warn_if_revocation(item: &Signable, error: anyhow::Error) -> anyhow::Erro
 fn unfinished(item: &Signable, epoch: &Epoch) -> Option<String> {
     let (next, terms) = backed_by(item)?;
     let name = |key| holder(key, [&*item.epoch]);
-    let mut keys = item.epoch.keys().chain(&next.config().revoked);
-    if let Some(key) = keys.find(|it| next.has_revoked(it) && !epoch.has_revoked(it)) {
-        return Some(format!("{REVOKES} {}", name(key)));
-    }
-    accusation::stands(terms, epoch).then(|| {
+    let keys = BTreeSet::from_iter(item.epoch.keys().chain(&next.config().revoked));
+    let keys = keys.into_iter().filter(|it| next.has_revoked(it) && !epoch.has_revoked(it));
+    let keys = Vec::from_iter(keys.map(name));
+    let revokes = (!keys.is_empty()).then(|| format!("{REVOKES} {}", list(keys)));
+    let accuses = accusation::stands(terms, epoch).then(|| {
         let key = item.epoch.keys().find(|it| accusation::names(terms, it));
         format!("accuses {}", key.map_or("a key with no seat".into(), name))
-    })
+    });
+    revokes.into_iter().chain(accuses).reduce(|one, other| format!("{one} and {other}"))
 }
 
 /// The epoch that this proposes or approves, and that proposal's terms.
@@ -113,8 +135,8 @@ fn thawed_by(item: &Signable) -> Option<&Epoch> {
 impl Session {
     /// A revocation may have begun since a thaw was checked: at the prompt, or in the same `submit`.
     pub async fn check_thaw_again(&self, item: &Signable) -> Result<()> {
-        if let Some(Checked { began_ms, past_retention }) = item.thaw_checked {
-            self.check_thaw(item, Some(began_ms), past_retention).await?;
+        if let Some(Checked { began_ms, flags }) = &item.thaw_checked {
+            self.check_thaw(item, Some(*began_ms), flags).await?;
         }
         Ok(())
     }
@@ -124,7 +146,7 @@ impl Session {
         &self,
         item: &Signable,
         read_until_ms: Option<Millis>,
-        past_retention: bool,
+        flags: &Thaw,
     ) -> Result<Option<Checked>> {
         let Some(next) = thawed_by(item) else { return Ok(None) };
         let (client, committee) = (self.client()?, next.committee());
@@ -183,10 +205,13 @@ impl Session {
                 bars.extend(bar(&proposal.body, "accuses", accused(&proposal.body), None));
             }
         }
-        let replaced = BTreeSet::from_iter(links.windows(2).flat_map(replaced_keys));
-        let is_heeded = |key| !next.has_revoked(key) || replaced.contains(key);
-        for view in proposals.values().filter(|it| is_heeded(&it.proposal.body.proposer)) {
+        let mut by_revoked = BTreeMap::<_, String>::new();
+        for view in proposals.values() {
             let body = &view.proposal.body;
+            let bars = match next.has_revoked(&body.proposer) {
+                true => by_revoked.entry(body.proposer).or_default(),
+                false => &mut bars,
+            };
             // A vote against a freeze says nothing of the key, so no outcome ends an accusation.
             bars.extend(bar(body, "accuses", accused(body), Some(view)));
             let parent =
@@ -199,6 +224,7 @@ impl Session {
                 bars.extend(bar(body, REVOKES, Vec::from_iter(revoked), Some(view)));
             }
         }
+        by_revoked.retain(|key, bars| !bars.is_empty() && !flags.ignore_proposer.contains(key));
         // The fleet committee pays nothing, and thaws in the course of a restore.
         let since_ms = earliest_after(thawed_ms, &gaps).min(frozen_ms);
         let hides = |it: &&Gap| {
@@ -208,18 +234,40 @@ impl Session {
             .iter()
             .filter(hides)
             .partition(|it| it.cause == GapCause::Retention && it.until_ms < frozen_ms);
-        let flag =
-            if bars.is_empty() && lost.is_empty() { "past-retention" } else { "thaw-anyway" };
-        bars.extend(lost.first().or(aged.first().filter(|_| !past_retention)).map(|gap| {
-            format!("  a revocation may be missing from the history: {}.\n", describe::gap(gap))
+        let aged = aged.first().filter(|_| !flags.past_retention);
+        let needed = if bars.is_empty() && lost.is_empty() {
+            let ignored = by_revoked.keys().map(|key| format!("--ignore-proposer {key}"));
+            Vec::from_iter(ignored.chain(aged.map(|_| "--past-retention".into()))).join(" ")
+        } else {
+            "--thaw-anyway".into()
+        };
+        bars.extend(
+            lost.into_iter()
+                .chain(aged.copied())
+                .map(|gap| {
+                    format!(
+                        "  a revocation may be missing from the history: {}.\n",
+                        describe::gap(gap)
+                    )
+                })
+                .collect::<BTreeSet<_>>(),
+        );
+        // A thief can make these many. They come first, so that the rest stays on the screen.
+        let doubtful = String::from_iter(by_revoked.iter().map(|(key, bars)| {
+            let whose = holder(key, links.iter().rev().map(|it| &**it.epoch()));
+            format!(
+                "  by {whose}, whose key is revoked, stolen or not:\n{}",
+                terminal::indent(bars)
+            )
         }));
-        match bars {
-            none if none.is_empty() => Ok(Some(Checked { began_ms, past_retention })),
-            some => Err(usage(format!(
+        ensure!(
+            needed.is_empty(),
+            usage(format!(
                 "a thaw of {committee} now could pay what a key signed that is NOT YET REVOKED:\n\
-                 {some}If no such key was stolen, pass --{flag}"
-            ))),
-        }
+                 {doubtful}{bars}If no such key was stolen, pass {needed}"
+            ))
+        );
+        Ok(Some(Checked { began_ms, flags: flags.clone() }))
     }
 
     /// Those that opened at `since_ms` or later. If the time has been set back since, they bear earlier
@@ -268,14 +316,6 @@ fn last_thaw_and_freeze(links: &[Arc<Link>]) -> [(EpochNumber, Millis); 2] {
     let start = |spell: &[Arc<Link>]| (spell[0].epoch().number(), *bounds(&spell[0]).start());
     let freeze = spells.next().map_or((0, 0), start);
     [spells.next().map_or((0, freeze.1), start), freeze]
-}
-
-/// The keys whose holders go on under others in the later link. A freeze marks such a key as revoked
-/// whether or not it was stolen, so its earlier proposals may well be honest.
-fn replaced_keys(pair: &[Arc<Link>]) -> impl Iterator<Item = &PublicKey> {
-    let after = BTreeMap::from_iter(pair[1].epoch().config().holders());
-    let before = pair[0].epoch().config().holders();
-    before.filter(move |(name, key)| after.get(name).is_some_and(|it| it != key)).map(|it| it.1)
 }
 
 /// Whether the committee has decided against a revocation.

@@ -350,7 +350,7 @@ impl Signable {
             Request::Propose(proposal) => Act::VoteOnProposal { choice, proposal: *proposal },
             _ => return None,
         };
-        Some(Self { thaw_checked: self.thaw_checked, ..Self::new(judge, act) })
+        Some(Self { thaw_checked: self.thaw_checked.clone(), ..Self::new(judge, act) })
     }
 
     fn open(

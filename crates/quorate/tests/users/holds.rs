@@ -158,7 +158,8 @@ fn a_thaw_is_refused_after_a_rival_has_made_a_revocation_stale_unless_it_was_the
     rotate(&desk, "--drill");
     desk.exits(2, THAW, "would revoke carol. It is stale");
     rotate(&desk, "--revoke carol.pub");
-    rotate(&desk, "--unfreeze");
+    desk.exits(2, THAW, "would revoke alice. It is stale");
+    rotate(&desk, "--unfreeze --ignore-proposer carol.pub");
 }
 
 #[test]

@@ -195,6 +195,49 @@ fn a_member_who_replaces_her_own_key_in_the_freeze_does_not_cancel_her_revocatio
 }
 
 #[test]
+fn a_member_who_leaves_in_the_freeze_does_not_cancel_her_revocation() {
+    let desk = treasury(ONE_NODE);
+    desk.ok(&format!("{ROTATE} --freeze"));
+    desk.json("quorate key revoke carol.pub");
+    desk.ok(&format!("{ROTATE} --remove alice --add dana.pub -k dana.key"));
+    assert!(super::revoked(&desk, "treasury", "alice"));
+    let thaw = "quorate rotation propose treasury --unfreeze --approve -k bob.key -k dana.key -y";
+    desk.exits(2, thaw, "would revoke carol");
+}
+
+#[test]
+fn what_waives_a_thiefs_parting_shot_lifts_no_other_bar() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate key revoke bob.pub -p carol");
+    desk.json(&format!("quorate key revoke carol.pub --freeze {BOTH}"));
+    let flag = format!("--ignore-proposer {}", desk.read("carol.pub").trim());
+    let said = desk.exits(2, &format!("{ROTATE} --unfreeze"), &flag);
+    assert!(!said.contains("--thaw-anyway"), "{said}");
+
+    let thaw = format!("{ROTATE} --unfreeze {flag}");
+    let id = desk.id("quorate rotation propose treasury --revoke bob.pub --threshold 1");
+    // Alice is not revoked, so she could add to what would be waived.
+    let bar = format!("{id:.12} would revoke bob");
+    desk.exits(2, &format!("{thaw} --ignore-proposer alice.pub"), &bar);
+    desk.json(&format!("quorate rotation withdraw treasury {id}"));
+    desk.ok(&thaw);
+}
+
+#[test]
+fn a_refused_submit_lists_every_bar_that_its_flag_would_waive() {
+    let desk = stale_revocation("");
+    desk.ok(&format!("{ROTATE} --freeze"));
+    desk.ok("quorate rotation propose treasury --unfreeze --out other.json");
+    desk.ok("quorate sign other.json -y");
+    desk.json("quorate rotation propose vault --revoke bob.pub");
+    desk.json("quorate rotation propose treasury --revoke alice.pub -p bob");
+    let said = desk.exits(2, "quorate submit revoke.json thaw.json other.json", "--thaw-anyway");
+    for who in ["alice", "bob", "carol"] {
+        assert!(said.contains(&format!("would revoke {who}")), "{said}");
+    }
+}
+
+#[test]
 fn a_thaw_that_has_run_holds_up_no_later_freeze_beside_it() {
     let desk = treasury(ONE_NODE);
     desk.ok(&format!("{ROTATE} --freeze"));
