@@ -11,4 +11,5 @@ It costs time only. `rotation propose NAME --freeze --revoke KEY --out FILE` rea
 
 **Test.** `revoking::floods::a_file_does_not_wait_for_the_thiefs_own_committees`, which is expected to fail.
 
-**A second form,** found by another tester: the veto of a proposal that would seat the key in one of our committees came after 7 to 9 s behind a flood of 20 s, and after 0.1 s without. The first step examines only the committees in which the key already sits.
+**A second form,** found by another tester: the veto of a proposal that would seat the key in one of our committees came after 7 to 9 s behind a flood of 20 s, and after 0.1 s without. The first step examined only the committees in which the key already sat.
+That is fixed: it now lists the proposals of all our own committees, at one more read for each. `the_veto_of_a_seat_for_the_key_does_not_wait_for_the_thiefs_own_committees` failed before, on real processes.

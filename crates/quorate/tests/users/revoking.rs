@@ -390,12 +390,23 @@ fn where_every_key_is_needed_a_copy_of_one_cannot_end_the_freeze() {
 }
 
 #[test]
-#[should_panic(expected = "open bug P50")]
 fn a_revocation_does_not_withdraw_its_own_accusation() {
     let desk = treasury(ONE_NODE);
     desk.json("quorate committee found pair bob.pub dana.pub --threshold 2 --guardian alice.pub --rotation-delay 1h -k alice.key -k bob.key -k dana.key");
     desk.run("quorate key revoke dana.pub -k dana.key -k alice.key -y");
     let history = desk.ok("quorate rotation list pair --all --json");
     assert!(history.contains("\"outcome\""), "{history}");
-    assert!(!history.contains("withdrawn"), "open bug P50: it withdrew what it had proposed");
+    assert!(!history.contains("withdrawn"), "it withdrew what it had proposed");
+}
+
+#[test]
+fn an_accusation_of_itself_that_the_key_is_getting_passed_under_a_lock_is_opposed() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate committee found pair bob.pub dana.pub --threshold 2 --rotation-delay 1h -k bob.key -k dana.key");
+    desk.run("quorate key revoke dana.pub -p dana -y");
+    let id = desk.json("quorate rotation list pair")["proposals"][0]["id"].take();
+    let id = id.as_str().unwrap();
+    desk.json(&format!("quorate rotation approve pair {id} -p dana"));
+    desk.run("quorate key revoke dana.pub -p bob -y");
+    assert_eq!(outcome(&desk, "pair", id), "rejected");
 }

@@ -11,7 +11,7 @@ use crate::describe::count;
 use crate::signing::Done;
 use crate::terminal;
 use anyhow::Result;
-use quorate_protocol::Name;
+use quorate_protocol::{Name, Proposals};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -49,7 +49,9 @@ impl First {
         first.reports = reports.into_iter().map(|it| (it.plan.live.committee(), it)).collect();
 
         // A veto has a deadline, so it does not wait for the search either.
-        first.opposed = planner.admissions_among(<_>::default(), &first.held).await?.found;
+        let others = own.iter().filter(|it| !it.holds(&planner.old) && !planner.is_done(it));
+        let offers = offers_of_a_seat(planner, others.map(|it| it.committee()).collect()).await?;
+        first.opposed = planner.admissions_among(offers, &first.held).await?.found;
         first.opposed.retain(Admission::has_votes);
         first.confirm(planner, review(planner, &[], &first.opposed))?;
         first.opposition = each("opposing", &first.opposed, |it| planner.oppose(it)).await;
@@ -96,4 +98,14 @@ impl First {
         }
         Ok(report)
     }
+}
+
+/// The open proposals of `committees` that would seat the key.
+async fn offers_of_a_seat(planner: &Planner<'_>, committees: BTreeSet<Name>) -> Result<Proposals> {
+    let client = planner.session.client()?;
+    let lists =
+        each("listing proposals", committees, |name| client.proposals_of(name, false)).await;
+    let open = lists.into_iter().flatten().flatten();
+    let proposals = open.filter(|it| it.proposal.body.next.holds(&planner.old)).collect();
+    Ok(Proposals { proposals, ..Proposals::default() })
 }

@@ -142,7 +142,9 @@ impl Planner<'_> {
     pub fn would_propose(&self, parent: &Epoch, view: &ProposalView) -> bool {
         let next = &*view.proposal.body.next;
         let freeze = only_frozen(parent).filter(|_| view.lock.is_none());
-        let accusation = unchanged(parent).filter(|_| view.lock.is_none() && self.accuses(view));
+        // Under a lock, one that is being passed could make the removal stale. Ours gets no vote.
+        let is_idle = view.lock.is_none_or(|lock| !lock.recovery && view.votes.is_empty());
+        let accusation = unchanged(parent).filter(|_| is_idle && self.accuses(view));
         let retired = self.retired(parent, next.config().frozen);
         retired.iter().chain(&freeze).chain(&accusation).any(|it| it == next)
     }

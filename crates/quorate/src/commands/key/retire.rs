@@ -13,7 +13,7 @@ use crate::exit::{self, Stop, usage};
 use crate::session::Session;
 use crate::signing::{Act, Done, Offline, Signable};
 use crate::{edits, terminal};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, future, stream};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::Outcome;
@@ -137,8 +137,7 @@ async fn run(
     let names = holders.iter().map(|epoch| epoch.committee());
     let names = names.chain(first.reports.keys().copied());
     let names = Vec::from_iter(BTreeSet::from_iter(names.chain(seatless.iter().copied())));
-    let mut plans =
-        each("checking committees", &names, |name| first.rest_of(&planner, *name)).await;
+    let plans = each("checking committees", &names, |name| first.rest_of(&planner, *name)).await;
     let signing = review(&planner, &plans.iter().flatten().collect::<Vec<_>>(), &opposed);
     if let Some(path) = &offline.out {
         let items =
@@ -162,19 +161,21 @@ async fn run(
         return exit::conclude(plans.iter().map(code)).and_then(|()| all_seen());
     }
     let question = format!("Sign in {}?", count(signing, "committee"));
+    let mut is_declined = false;
     if signing > 0 && !first.is_confirmed {
         session.confirm(&question)?;
     } else if plans.iter().flatten().any(|plan| !plan.votes.is_empty())
         && session.confirm(&question).is_err()
     {
-        let signs = |plan: &Plan| !plan.votes.is_empty() || !plan.rejections.is_empty();
-        for plan in plans.iter_mut().filter(|it| it.as_ref().is_ok_and(signs)) {
-            *plan = Err(Stop::Declined.into());
-        }
+        is_declined = true;
         opposed.clear();
     }
     let opposition = each("opposing", &opposed, |it| planner.oppose(it)).await;
-    let reports = each("signing", plans, async |plan| Ok(carry_out(&planner, plan?).await)).await;
+    let reports = each("signing", plans, async |plan| match is_declined {
+        true => Ok(Report::declined(plan?)),
+        false => Ok(carry_out(&planner, plan?).await),
+    })
+    .await;
     let reports =
         Vec::from_iter(names.iter().zip(reports).map(|(name, it)| first.joined(*name, it)));
     unexamined.append(&mut first.unexamined);
@@ -400,6 +401,14 @@ fn result_text(committee: Name, result: &Result<Done>) -> String {
 }
 
 impl Report {
+    fn declined(plan: Plan) -> Self {
+        let rotation = (!plan.votes.is_empty()).then(|| Err(Stop::Declined.into()));
+        let left = count(plan.rejections.len(), "decision");
+        let left = format!("you have NOT REJECTED {left} that the key opened");
+        let rejections = plan.rejections.first().map(|_| Err(Stop::Declined).context(left));
+        Self { plan, rotation, rejections: Vec::from_iter(rejections) }
+    }
+
     fn results(&self) -> impl Iterator<Item = &Result<Done>> {
         self.rotation.iter().chain(&self.rejections)
     }

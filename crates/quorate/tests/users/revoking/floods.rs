@@ -25,6 +25,25 @@ fn a_freeze_does_not_wait_for_the_thiefs_own_committees() {
 }
 
 #[test]
+fn the_veto_of_a_seat_for_the_key_does_not_wait_for_the_thiefs_own_committees() {
+    let desk = Desk::with_cluster(ONE_NODE, &["alice", "bob", "carol"]);
+    let both = "-k alice.key -k bob.key";
+    desk.json(&format!(
+        "quorate committee found vault alice.pub bob.pub --threshold 2 --rotation-delay 1h {both}"
+    ));
+    let propose = format!("quorate rotation propose vault --approve {both}");
+    let unrelated = desk.id(&format!("{propose} --drill"));
+    let id = desk.id(&format!("{propose} --add carol.pub -k carol.key"));
+    found_endless(&desk);
+    let _revoke = Running::start(&desk, &format!("{REVOKE} {both} --yes"));
+    let show = "QUORATE_HOME=other quorate rotation show -c net/cluster.toml --json vault";
+    desk.ok(&format!(
+        "timeout 120 sh -c 'until {show} {id} | grep -q \"outcome.: *.vetoed\"; do sleep 0.1; done'"
+    ));
+    assert!(!desk.ok(&format!("{show} {unrelated}")).contains("\"veto\""));
+}
+
+#[test]
 fn what_the_key_opened_is_read_after_the_rotation_is_signed_and_rejected_on_the_same_answer() {
     let desk = treasury(ONE_NODE);
     let id = desk.id("quorate decision open treasury theft -p carol");
@@ -70,7 +89,9 @@ fn nothing_is_signed_after_a_no_to_the_second_question() {
     desk.json("quorate committee found third carol.pub bob.pub dana.pub --threshold 2 -k carol.key -k bob.key -k dana.key");
     let id = desk.id("quorate decision open treasury payroll -k carol.key");
     let revoke = "quorate key revoke carol.pub --reject-opened -k alice.key -k carol.key";
-    let said = desk.run(&format!("printf 'y\\nn\\n' | {revoke}")).1;
+    let (code, said) = desk.run(&format!("printf 'y\\nn\\n' | {revoke}"));
+    assert!(code == 10 && !said.contains("could not be read"), "{code}: {said}");
+    assert!(said.contains("treasury FAILED: you have NOT REJECTED 1 decision"), "{said}");
     assert_eq!(said.matches("[y/N]").count(), 2, "{said}");
     let shown = desk.json(&format!("quorate decision show treasury {id}"));
     assert_eq!(shown["rejections"], 0, "{said}");
