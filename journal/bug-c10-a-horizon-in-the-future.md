@@ -1,4 +1,4 @@
-# C10: fast clocks left the retention's horizon in the future (partly open)
+# C10: fast clocks left the retention's horizon in the future
 
 **Found by** a tester, a model that did not write the code, on real processes.
 
@@ -16,4 +16,4 @@ What is stored and replayed is unchanged, so this also mends a shard to which it
 
 **What I dropped.** To lower the stored horizons as the time is set back would change what an old entry does.
 
-**Left.** A tester corrected the clocks in two steps, and a lost approval read `no_such_item` again. `set_back_before_horizon` takes only the restarts that contain the false date, and not those that follow. Taking the later ones too may mend it, and has not been tried. `a_reference_is_not_denied_after_fast_clocks_were_corrected_in_two_steps` is expected to fail.
+**A second way.** A tester corrected the clocks in two steps, and a lost approval read `no_such_item` again. The fix took only the step that spanned the false date, so the loss seemed to precede the correction. It now takes every later step too. `a_reference_is_not_denied_after_fast_clocks_were_corrected_in_two_steps` failed before.

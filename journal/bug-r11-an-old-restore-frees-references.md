@@ -1,4 +1,4 @@
-# R11: A fleet that 0.3.0 restored still approved a lost reference again, in two ways (partly open)
+# R11: A fleet that 0.3.0 restored still approved a lost reference again, in three ways
 
 **Found by** the fixers of [R3](bug-r3-lost-history-frees-references.md) and [R10](bug-r10-a-proof-lifts-a-hold.md), who left both. A later one showed the first on real processes.
 
@@ -22,4 +22,6 @@ With the three releases' own programs, 0.5.0 approves the reference again and th
 
 **Cost.** On such a fleet a new committee must rotate once before its first reference.
 
-**Left.** A tester showed a third way on real processes. If 0.4.0 first started such a fleet, a routine rotation there passes for the committee's word, though nothing had asked it to check. The log does not say under which release an epoch began. `a_rotation_under_format_4_frees_no_reference…` is expected to fail.
+**A third way.** A tester showed it on real processes. If 0.4.0 first started such a fleet, a routine rotation there passed for the committee's word, though nothing had asked it to check. The log does not say under which release an epoch began. But an upgrade begins a generation, so an epoch of the present generation is no older than the upgrade. While proving is open on such a fleet, only that frees references. `a_rotation_under_format_4_frees_no_reference_that_a_restore_of_format_3_lost` failed before.
+
+**Its cost.** On such a fleet each new generation, as after a power cut, holds references again until the next rotation. Closing proving ends that for good. The first test above had asserted that a rotation outlasts a power cut. That state is the same as the one in the third way, so it now asserts the hold.

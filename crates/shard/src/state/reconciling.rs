@@ -4,6 +4,7 @@
 //! them. Only a committee can know which it had approved, so its free references open nothing until it
 //! rotates. That is taken for its word that it has reconciled.
 
+use super::committee::KeptEpoch;
 use super::{LogIndex, Serial, ShardState, Slot};
 use quorate_protocol::{Open, Refusal};
 use serde::{Deserialize, Serialize};
@@ -39,8 +40,17 @@ impl ShardState {
         let (Reconciling { held, holds_proved, .. }, live) =
             (&self.saved.reconciling, self.committee(slot).live());
         held.contains(&slot)
-            || !self.has_open_hold() && self.may_be_lost_fleets(live)
+            || !self.has_open_hold() && (self.may_be_lost_fleets(live) || self.may_be_unasked(live))
             || *holds_proved && live.number == 1 && self.has_lost_some()
+    }
+
+    /// Whether 0.4.0 may have activated this epoch after such a restore. It held nothing, so a rotation
+    /// there is no word of a check. The upgrade began a generation, but the log does not say which.
+    fn may_be_unasked(&self, live: &KeptEpoch) -> bool {
+        self.takes_proofs()
+            && !self.saved.reconciling.holds_proved
+            && live.ledger_position <= self.saved.recovery.position
+            && (self.has_lost_some() || self.has_hidden_loss())
     }
 
     /// Holds the references of each committee whose live epoch is in the ledger up to `position`.

@@ -73,7 +73,6 @@ fn restore_now(shard: &mut Shard, taken_ms: Millis) {
 }
 
 #[test]
-#[should_panic(expected = "open bug C10")]
 fn a_reference_is_not_denied_after_fast_clocks_were_corrected_in_two_steps() {
     let mut shard = Shard::new("ab", 2);
     shard.now += 400 * DAY_MS;
@@ -88,7 +87,7 @@ fn a_reference_is_not_denied_after_fast_clocks_were_corrected_in_two_steps() {
     let now = shard.now;
     restore_now(&mut shard, now);
     let read = Request::Referenced { committee: shard.name, reference: "w-17".parse().unwrap() };
-    assert_eq!(shard.run(read), Err(Refusal::Interrupted), "open bug C10: a loss is overlooked");
+    assert_eq!(shard.run(read), Err(Refusal::Interrupted), "a loss is overlooked");
 }
 
 #[test]

@@ -117,7 +117,7 @@ fn a_restore_under_format_3_holds_references_from_the_upgrade_on() {
 #[test]
 fn a_restore_of_format_3_that_format_4_started_holds_references_while_proving_is_open() {
     let close: fn(&mut Shard) = |shard| shard.command(Command::CloseProving);
-    for give_word in [close, rotate] {
+    for (give_word, lasts) in [(close, true), (rotate, false)] {
         let mut shard = Shard::of_format(3, Limits::default(), config("a", 1));
         rotate(&mut shard);
         restore(&mut shard);
@@ -127,8 +127,11 @@ fn a_restore_of_format_3_that_format_4_started_holds_references_while_proving_is
         }
         assert!(is_held(&mut shard, "17"));
         give_word(&mut shard);
-        shard.lose_power();
+        shard.restart();
         assert!(!is_held(&mut shard, "18"));
+        // A rotation before this looks just like one before the upgrade.
+        shard.lose_power();
+        assert_eq!(is_held(&mut shard, "19"), !lasts);
     }
 }
 
@@ -201,7 +204,6 @@ fn a_history_that_is_lost_up_to_before_the_first_reference_holds_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "open bug R11")]
 fn a_rotation_under_format_4_frees_no_reference_that_a_restore_of_format_3_lost() {
     let mut shard = Shard::of_format(3, Limits::default(), config("a", 1));
     restore(&mut shard);
@@ -210,5 +212,7 @@ fn a_rotation_under_format_4_frees_no_reference_that_a_restore_of_format_3_lost(
     rotate(&mut shard);
     shard.format = FORMAT;
     shard.lose_power();
-    assert!(is_held(&mut shard, "17"), "open bug R11: a rotation from before any hold ended it");
+    assert!(is_held(&mut shard, "17"), "a rotation from before any hold ended it");
+    rotate(&mut shard);
+    assert!(!is_held(&mut shard, "18"));
 }
