@@ -1,4 +1,4 @@
-# P28: After a restore, an executor paid what `--from-now` had passed over (partly open)
+# P28: After a restore, an executor paid what `--from-now` had passed over
 
 **Found by** a model tester of 0.5.0, which did not write the code.
 
@@ -6,14 +6,26 @@
 
 **Cause.** A restore can send a reader back to the shard's last checkpoint. The executor knew its own payments and skips, but not where it had begun. `executor rescope` had the same fault.
 
-**Fix.** The state keeps that place as a floor for each shard. An approval is passed over, with a note, if its number and its opening are not after the floor, and it was signed for an earlier generation.
-The number alone would not do, since a restore gives numbers out again. A state of 0.5.0 or earlier that began with `--from-now` gets its floor at its present bookmark, at its first start.
+**A first fix, with two bugs.** 0.6.0 kept that place as a floor for each shard, and passed over what lay below it. Another tester showed both.
 
-**Test.** `executor::restores::what_came_before_from_now_or_a_rescope_is_not_paid_after_a_restore` failed before. The test after it checks that a number which is given out again is paid. The tester's script now passes.
+- On old disks a decision is open again. If it was then approved, it got a low number and was never paid.
+- The floor was the least of all committees' places, so one committee that was not paid lowered it for the whole shard.
 
-**Cost.** A record for each shard, in format 6. If most of a fleet goes back to disks from before the floor, a decision that was open on them and is then approved may be passed over too. It may have been approved before the floor.
-`executor::restores::a_decision_that_was_open_on_old_disks_is_paid_when_it_is_approved_after_from_now` is expected to fail.
-A rescope by 0.5.0 or earlier left no trace, so run it again. The libraries keep no floor: [P32](bug-p32-a-librarys-from-now.md).
+**Fix.** The executor cannot tell an approval that it passed over from one that was only open then. So it holds both: `status` lists them, and `release` or `skip` frees them.
+That goes for each approval that was opened by the floor's time, in an earlier generation, and of which it has no record. Its number no longer clears it, since a decision that was passed over can end again under a higher one.
+The floor is the shard's own bookmark, and a later rescope never lowers it. It counts only once the shard has gone back, so what a committee had left in the feed is still paid.
+A stranger's approvals stay in the feed. The release of such a hold excuses no revoked key, since the hold named none.
 
-**What a tester then showed.** Most of a *shard* on old disks is enough for that skip, and 0.5.0 pays in the same steps, so this fix brought it. I kept the fix, since the old bug paid a whole history by the guide's own steps. Holding such approvals, in place of passing over them, would cure both; I had no time to test that.
-It also showed that one approval of a committee that is not paid lowers a rescope's floor for the whole shard, as `Floor::new` takes the least of all lanes. The first bug then shows again. That form has no test of its own.
+**Tests.** In `executor::restores`, these failed before:
+
+- `what_came_before_from_now_or_a_rescope_is_not_paid_after_a_restore`
+- `a_decision_that_was_open_on_old_disks_is_held_when_it_is_approved_after_from_now`
+- `a_committee_that_is_not_paid_does_not_lower_the_floor_of_a_rescope`
+- `a_strangers_approval_from_before_from_now_is_held_only_once_its_committee_is_chosen`
+
+**Cost.** After such a loss, a run with `--once` exits with 11, and an operator must rule on the holds of each committee. The format is still 6.
+
+**Limits.** A rescope by 0.5.0 or earlier left no floor, and one by 0.6.0 may have left a low one, so run it again.
+The floor goes by the shard's time. So it misses an approval that was opened under clocks which ran ahead, if the time was set back before the floor was laid.
+
+**A wrong guess.** A restore ends every open decision, so it seemed safe to go on passing over what a restore brings back. But the shard may have been on old disks before that backup.

@@ -78,21 +78,17 @@ pub struct Floor {
 }
 
 impl Floor {
-    /// At a shard's `bookmark`, or lower where a committee has left approvals `unread`.
-    pub fn new(shard: ShardId, bookmark: Bookmark, unread: &[Bookmark]) -> Self {
-        let places = || unread.iter().filter(|it| it.is_of(shard));
-        Self {
-            number: places().map(|it| it.number).fold(bookmark.number, u64::min),
-            time_ms: places().map(|it| it.time_ms).fold(bookmark.time_ms, Millis::min),
-        }
+    /// At a shard's `bookmark`. A loss may have sent that back behind an `earlier` floor, which still counts.
+    pub fn new(Bookmark { number, time_ms, .. }: Bookmark, earlier: Option<Self>) -> Self {
+        let earlier = earlier.unwrap_or(Self { number, time_ms });
+        Self { number: number.max(earlier.number), time_ms: time_ms.max(earlier.time_ms) }
     }
 
-    /// A restore gives out numbers again, and slow clocks give out times again. But what is opened
-    /// after it is signed for a new generation, such as the `present` one.
-    pub fn is_above(&self, ending: &Ending, present: Generation) -> bool {
-        ending.number <= self.number
-            && ending.opened_ms <= self.time_ms
-            && ending.id.generation() != present
+    /// Whether it may have been passed over, if its shard last went back after being read at `rewound_ms`.
+    /// A loss since the floor leaves numbers no meaning: on old disks a decision can end a second time.
+    pub fn may_cover(&self, ending: &Ending, present: Generation, rewound_ms: Millis) -> bool {
+        ending.was_opened_by(self.time_ms, present)
+            && (rewound_ms >= self.time_ms || ending.number <= self.number)
     }
 }
 
@@ -147,6 +143,18 @@ pub struct Hold {
     pub follows_loss: bool,
 }
 
+impl Hold {
+    /// For an approval that a [`Floor`] may cover. It names no epoch, so any release answers it.
+    pub fn at_floor() -> Self {
+        let why = "its shard has gone back, and it may be from before --from-now or a rescope";
+        Self { why: why.into(), ..Self::default() }
+    }
+
+    fn is_at_floor(&self) -> bool {
+        self.since == 0
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Order {
@@ -173,6 +181,10 @@ impl Order {
             (*epoch, self.at_ms) = (hold.since.max(*epoch), hold.since_ms.max(self.at_ms));
             self.excused.iter_mut().for_each(|keys| keys.extend(&hold.revoked));
             self.answered.iter_mut().for_each(|epochs| epochs.extend(hold.since_hash));
+            // That hold spoke of no revoked key, so its release excuses none.
+            if hold.is_at_floor() {
+                *epoch = hold.since;
+            }
         }
         self
     }

@@ -3,7 +3,7 @@
 use super::ledger::Ledger;
 use super::places::Places;
 use super::{Census, Effect, Probes, Rules};
-use crate::record::Obstacle;
+use crate::record::{Approval, Hold, Obstacle, Record};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, Outcomes};
 use quorate_protocol::{Id, Millis, Name, ShardId};
@@ -107,15 +107,6 @@ impl Context {
         let shard = page.shard;
         let is_due = |id| !self.ledger.skips(id) && !self.ledger.has_paid(id);
         page.endings.retain(|it| it.tally.outcome == Outcome::Approved && is_due(it.id));
-        if let Some(floor) = self.ledger.floor(shard) {
-            let present = page.bookmark.generation;
-            if let old @ 1.. = page.endings.extract_if(.., |it| floor.is_above(it, present)).count()
-            {
-                self.note(format!(
-                    "shard {shard} has gone back; passing over {old} of its approvals from before --from-now or a rescope"
-                ));
-            }
-        }
         let unproven = page.endings.extract_if(.., |it| wants_proofs && it.proof.is_none()).count();
         let what = match page.gap {
             Some(GapCause::Loss) => "has lost outcomes, which may include approvals",
@@ -141,6 +132,12 @@ impl Context {
             self.gap.get_or_insert(what);
         }
         self.rules.allow_gaps
+    }
+
+    pub fn hold(&mut self, approval: Approval, hold: Hold) {
+        let Approval { committee, id, .. } = approval;
+        self.note(format!("HELD: {committee} {:.12}, {}", id.to_string(), hold.why));
+        self.ledger.put(Record::Held(approval, hold));
     }
 
     pub fn note(&mut self, text: String) {

@@ -2,10 +2,10 @@
 
 use super::context::{Context, Counter, Intake};
 use super::{Answer, Effect, PATIENCE, Probes, Proofs, Proven, Rules, Trouble, Word};
-use crate::record::{Approval, Backlog, Key, Obstacle, Record};
+use crate::record::{Approval, Backlog, Hold, Key, Obstacle, Record};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, Ending, Outcomes};
-use quorate_protocol::{Id, Millis, Name, ShardId};
+use quorate_protocol::{Generation, Id, Millis, Name, ShardId};
 use std::collections::{HashSet, VecDeque};
 use std::mem;
 
@@ -129,10 +129,6 @@ impl Lane {
         self.backlog.obstacle.as_ref()
     }
 
-    pub fn unread_after(&self) -> Option<Bookmark> {
-        self.backlog.more_after
-    }
-
     pub fn length(&self) -> usize {
         self.queue.len()
     }
@@ -152,9 +148,15 @@ impl Lane {
                 cx.note(format!("{committee} is not pinned, so its approvals are left alone"));
             }
             self.set_obstacle(Some(Obstacle::Unpinned), cx);
+            // No operator need rule on it, unless its committee is chosen.
+            if let Some(number) = ending.number.checked_sub(1)
+                && cx.ledger.doubts(self.shard(cx), &ending, place.generation)
+            {
+                return self.set_more_after(Some(Bookmark { number, ..place }), cx);
+            }
         }
         let is_stuck = self.obstacle().is_some();
-        self.push(ending, !is_stuck, cx);
+        self.push(ending, place.generation, !is_stuck, cx);
         if is_stranger || is_stuck && self.queue.len() >= cx.rules.long_queue {
             self.set_more_after(Some(place), cx);
         }
@@ -256,7 +258,10 @@ impl Lane {
         if !cx.keep_approvals(&mut page, false) {
             return self.fail(Trouble::Gone, cx);
         }
-        page.endings.into_iter().for_each(|ending| self.push(ending, true, cx));
+        if page.gap == Some(GapCause::Loss) {
+            cx.ledger.rewind(self.shard(cx));
+        }
+        page.endings.into_iter().for_each(|ending| self.push(ending, reader.generation, true, cx));
         self.set_more_after(Some(page.bookmark).filter(|it| !it.has_passed(reader.number)), cx);
         self.go_on(cx);
     }
@@ -302,9 +307,8 @@ impl Lane {
                 Ok(Proven { hold: Some(hold), .. })
                     if !cx.ledger.excuses(id, &hold) && !cx.ledger.has_paid(id) =>
                 {
-                    cx.note(format!("HELD: {committee} {:.12}, {}", id.to_string(), hold.why));
                     let entry = Entry { is_marked: false, ..self.remove(at, cx) };
-                    cx.ledger.put(Record::Held(entry.approval(committee), hold));
+                    cx.hold(entry.approval(committee), hold);
                 }
                 // A restore has brought it again, and lost what it is held for.
                 Ok(_) if cx.ledger.is_held(id) => drop(self.remove(at, cx)),
@@ -534,10 +538,18 @@ impl Lane {
         cx.timers.extend(self.due.map(|due| (due, self.committee)));
     }
 
-    fn push(&mut self, ending: Ending, keeps_proof: bool, cx: &mut Context) {
+    fn push(&mut self, ending: Ending, present: Generation, keeps_proof: bool, cx: &mut Context) {
         let (number, committee) = (cx.ledger.next_number(), self.committee);
         let may_have_started = cx.ledger.may_repeat(self.shard(cx), ending.opened_ms);
-        self.take_back(Approval { number, committee, id: ending.id, may_have_started }, cx);
+        let approval = Approval { number, committee, id: ending.id, may_have_started };
+        if cx.ledger.doubts(self.shard(cx), &ending, present) {
+            // One that has a record was not passed over, and is only repeated.
+            if !cx.ledger.is_held(ending.id) && self.queue.iter().all(|it| it.id != ending.id) {
+                cx.hold(approval, Hold::at_floor());
+            }
+            return;
+        }
+        self.take_back(approval, cx);
         if let Some(entry) = self.queue.back_mut().filter(|_| keeps_proof && ending.proof.is_some())
         {
             entry.stage = Stage::Read(ending.into(), cx.endings.clone());

@@ -2,8 +2,8 @@
 
 use crate::record::{Approval, Changes, Floor, Hold, Key, Order, Record, Rulings};
 use quorate_client::Bookmarks;
-use quorate_protocol::stream::Bookmark;
-use quorate_protocol::{Id, Millis, Name, ShardId};
+use quorate_protocol::stream::{Bookmark, Ending};
+use quorate_protocol::{Generation, Id, Millis, Name, ShardId};
 use std::collections::{HashMap, HashSet};
 
 #[derive(Default)]
@@ -75,6 +75,13 @@ impl Ledger {
 
     pub fn floor(&self, shard: ShardId) -> Option<Floor> {
         self.floors.get(&shard).copied()
+    }
+
+    /// Whether a loss may have brought back an approval that was passed over on purpose. It may as well be new.
+    pub fn doubts(&self, shard: ShardId, ending: &Ending, present: Generation) -> bool {
+        let both = self.floor(shard).zip(self.rewound.get(&shard));
+        both.is_some_and(|(floor, rewound_ms)| floor.may_cover(ending, present, *rewound_ms))
+            && !self.excuses(ending.id, &Hold::at_floor())
     }
 
     /// Call it at a loss, before the shard's bookmark moves on.

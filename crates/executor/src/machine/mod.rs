@@ -192,19 +192,18 @@ impl Machine {
         }
     }
 
-    /// Before the start: what lies before the bookmarks was passed over, and no loss may bring it back.
+    /// Before the start: what lies before the bookmarks was passed over, and no loss may have it paid.
     /// A state of format 5 or earlier has not kept its first bookmarks, so the present ones stand in.
     pub fn handle_from_now(&mut self) {
         self.is_from_now = true;
-        let unread = Vec::from_iter(self.lanes.values().filter_map(Lane::unread_after));
         for (shard, bookmark) in self.bookmarks().clone() {
-            self.lay_floor(shard, bookmark, &unread);
+            self.lay_floor(shard, bookmark);
         }
     }
 
-    fn lay_floor(&mut self, shard: ShardId, bookmark: Bookmark, unread: &[Bookmark]) {
+    fn lay_floor(&mut self, shard: ShardId, bookmark: Bookmark) {
         if self.is_from_now && self.cx.ledger.floor(shard).is_none() {
-            self.cx.ledger.put(Record::Floor(shard, Floor::new(shard, bookmark, unread)));
+            self.cx.ledger.put(Record::Floor(shard, Floor::new(bookmark, None)));
         }
     }
 
@@ -250,7 +249,7 @@ impl Machine {
             lane(&mut self.lanes, committee).admit(ending, place, is_stranger, &mut self.cx);
             committees.insert(committee);
         }
-        self.lay_floor(page.shard, page.bookmark, &[]);
+        self.lay_floor(page.shard, page.bookmark);
         self.cx.ledger.advance(page.shard, page.bookmark);
         committees.into_iter().for_each(|it| self.in_lane(it, Lane::begin));
     }

@@ -25,7 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub enum Command {
     /// List the approvals that are held, and the committees that cannot go on
     Status(Which),
-    /// Have an approval paid although it rests on a key that was revoked
+    /// Have an approval paid although it is held, as for a key that was revoked
     Release(Choice),
     /// Never give an approval to the program, whether it is held, failing or yet to come
     Skip(Choice),
@@ -223,14 +223,14 @@ fn rescope(session: &Session, path: &Path) -> Result<()> {
     let state = Location::of(path)?;
     let (mut store, _lock, mut changes) = (state.open()?, state.lock()?, Vec::new());
     session.confirm("Pass over whatever the old scope hid, and the new one hides?")?;
-    let (mut bookmarks, mut unread) = (Vec::new(), Vec::new());
+    let (mut bookmarks, mut floors) = (Vec::new(), BTreeMap::new());
     store.read(|record| match record {
         Record::Bookmark(shard, bookmark) => bookmarks.push((shard, bookmark)),
-        Record::Backlog(_, backlog) => unread.extend(backlog.more_after),
+        Record::Floor(shard, floor) => drop(floors.insert(shard, floor)),
         _ => {}
     })?;
     for (shard, bookmark) in bookmarks {
-        let floor = Record::Floor(shard, Floor::new(shard, bookmark, &unread));
+        let floor = Record::Floor(shard, Floor::new(bookmark, floors.remove(&shard)));
         let records = [Record::Bookmark(shard, bookmark.unnamed()), floor];
         changes.extend(records.map(|it| (it.key(), Some(it))));
     }

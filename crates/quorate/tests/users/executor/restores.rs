@@ -5,9 +5,11 @@ use crate::backup::{RESTORED, close_proving, connect};
 use crate::desk::{Desk, Running, treasury};
 use crate::restores::lose_and_restore;
 use quorate_client::{Bookmarks, FeedOptions};
+use quorate_executor::{record::Key, store::Location};
 use quorate_protocol::stream::Selection;
 
 const ONE_SHARD: &str = "--nodes 1 --shards 1";
+const OTHER: &str = "QUORATE_HOME=other QUORATE_CLUSTER=net/cluster.toml quorate";
 
 /// The restored fleet never had the generation of a later bookmark, so its feed goes back to the start.
 fn back_up_and_restart(desk: &Desk) {
@@ -15,19 +17,39 @@ fn back_up_and_restart(desk: &Desk) {
     desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
 }
 
+fn copy_disks(desk: &Desk) {
+    desk.ok("quorate cluster down --dir net && cp -a net/nodes/0/data old");
+    desk.ok("quorate cluster up --dir net");
+}
+
+fn go_back_to_old_disks(desk: &Desk) {
+    desk.ok("quorate cluster down --dir net && rm -r net/nodes/0/data && mv old net/nodes/0/data");
+    desk.ok("quorate cluster up --dir net");
+}
+
+/// The state has then passed it and has no record of it, as if its scope had hidden it.
+fn forget_first_payment(desk: &Desk) {
+    let state = Location::of(&desk.path("state.json")).unwrap();
+    state.open().unwrap().save(vec![(Key::Paid(0), None)]).unwrap();
+}
+
+/// Founds `vault` from another machine, and returns the command that has this one pay for it.
+fn found_vault_elsewhere(desk: &Desk) -> String {
+    desk.json(&format!("{OTHER} committee found vault dana.pub --threshold 1 -k dana.key"));
+    let genesis = desk.json(&format!("{OTHER} committee show vault"))["genesis"].take();
+    format!("quorate committee show vault --genesis {genesis}")
+}
+
 #[test]
 fn what_came_before_from_now_or_a_rescope_is_not_paid_after_a_restore() {
     for (how, begins_before_the_backup) in [("now", true), ("now", false), ("rescope", false)] {
         let desk = treasury(ONE_SHARD);
-        desk.approve("treasury", "by-hand", "alice bob");
+        let by_hand = desk.approve("treasury", "by-hand", "alice bob");
         let begin = || match how {
             "now" => assert_eq!(desk.execute(0, "--from-now", ""), NOTHING),
             _ => {
-                // A state that has passed it and has no record of it, as if its scope had hidden it.
                 assert_eq!(desk.execute(0, "", ""), ["by-hand"]);
-                let state = quorate_executor::store::Location::of(&desk.path("state.json"));
-                let paid = quorate_executor::record::Key::Paid(0);
-                state.unwrap().open().unwrap().save(vec![(paid, None)]).unwrap();
+                forget_first_payment(&desk);
                 desk.order("rescope");
             }
         };
@@ -50,7 +72,10 @@ fn what_came_before_from_now_or_a_rescope_is_not_paid_after_a_restore() {
         close_proving(&desk, "restored");
         let both = "-k alice.key -k bob.key";
         desk.json(&format!("quorate decision open treasury new --approve {both} {RESTORED}"));
-        assert_eq!(desk.execute(0, &format!("{RESTORED} --allow-gaps"), "GAP"), due, "{how}");
+        assert_eq!(desk.execute(HELD, &format!("{RESTORED} --allow-gaps"), "GAP"), due, "{how}");
+        assert_eq!(desk.waiting(), [[&*by_hand, "held"]]);
+        desk.order(&format!("skip treasury --all-held {RESTORED}"));
+        assert_eq!(desk.execute(0, RESTORED, ""), NOTHING);
     }
 }
 
@@ -69,20 +94,77 @@ fn a_restored_fleets_own_approval_is_paid_although_its_number_is_from_before_fro
 }
 
 #[test]
-#[should_panic(expected = "open bug P28: ")]
-fn a_decision_that_was_open_on_old_disks_is_paid_when_it_is_approved_after_from_now() {
+fn a_decision_that_was_open_on_old_disks_is_held_when_it_is_approved_after_from_now() {
     let desk = treasury(ONE_SHARD);
-    let id = desk.approve("treasury", "open", "alice");
-    desk.ok("quorate cluster down --dir net && cp -a net/nodes/0/data old");
-    desk.ok("quorate cluster up --dir net");
-    (0..3).for_each(|nth| _ = desk.approve("treasury", &format!("lost{nth}"), "alice bob"));
+    let [open, stolen, twice] = [("open", "alice"), ("stolen", "carol"), ("twice", "alice")]
+        .map(|(payload, key)| desk.approve("treasury", payload, key));
+    let finish = |id| desk.json(&format!("quorate decision approve treasury {id} -k bob.key"));
+    copy_disks(&desk);
+    finish(&twice);
+    desk.approve("treasury", "lost", "alice bob");
     assert_eq!(desk.execute(0, "--from-now", ""), NOTHING);
-    desk.ok("quorate cluster down --dir net && rm -r net/nodes/0/data && mv old net/nodes/0/data");
-    desk.ok("quorate cluster up --dir net");
-    desk.json(&format!("quorate decision approve treasury {id} -k bob.key"));
-    assert_eq!(desk.json(&format!("quorate decision show treasury {id}"))["outcome"], "approved");
-    let paid = desk.execute(0, "--allow-gaps", "");
-    assert!(paid == ["open"], "open bug P28: an approval from after --from-now is passed over");
+    go_back_to_old_disks(&desk);
+    finish(&open);
+    assert_eq!(desk.execute(HELD, "--allow-gaps", "before --from-now"), NOTHING);
+    finish(&stolen);
+    // It was passed over, and now has a number from after that.
+    finish(&twice);
+    desk.approve("treasury", "new", "alice bob");
+    desk.json("quorate key revoke carol.pub -k alice.key -k bob.key");
+    assert_eq!(desk.execute(HELD, "", "before --from-now"), ["new"]);
+    assert_eq!(desk.waiting(), [[&*open, "held"], [&stolen, "held"], [&twice, "held"]]);
+
+    desk.order(&format!("skip treasury {twice}"));
+    desk.order("release treasury --all-held");
+    assert_eq!(desk.execute(HELD, "", "revoked"), ["open"]);
+    assert_eq!(desk.waiting(), [[&*stolen, "held"]]);
+    desk.order("release treasury --all-held");
+    assert_eq!(desk.execute(0, "", ""), ["stolen"]);
+}
+
+#[test]
+fn a_committee_that_is_not_paid_does_not_lower_the_floor_of_a_rescope() {
+    let desk = treasury(ONE_SHARD);
+    found_vault_elsewhere(&desk);
+    desk.approve("vault", "theirs", "dana");
+    let hidden = desk.approve("treasury", "hidden", "alice bob");
+    back_up_and_restart(&desk);
+    assert_eq!(desk.execute(0, "", "left alone"), ["hidden"]);
+    forget_first_payment(&desk);
+    desk.order("rescope");
+    let _stopper = lose_and_restore(&desk);
+    close_proving(&desk, "restored");
+    assert_eq!(desk.execute(HELD, &format!("{RESTORED} --allow-gaps"), "GAP"), NOTHING);
+    assert_eq!(desk.waiting()[0], [&*hidden, "held"]);
+}
+
+#[test]
+fn what_a_committee_had_left_in_the_feed_at_a_rescope_is_still_paid() {
+    let desk = treasury(ONE_SHARD);
+    let choose = found_vault_elsewhere(&desk);
+    let all = ["first", "second"];
+    all.iter().for_each(|it| _ = desk.approve("vault", it, "dana"));
+    assert_eq!(desk.execute(0, "", "left alone"), NOTHING);
+    desk.order("rescope");
+    back_up_and_restart(&desk);
+    desk.ok(&choose);
+    assert_eq!(desk.execute(0, "", ""), all);
+}
+
+#[test]
+fn a_strangers_approval_from_before_from_now_is_held_only_once_its_committee_is_chosen() {
+    let desk = treasury(ONE_SHARD);
+    let choose = found_vault_elsewhere(&desk);
+    let old = desk.approve("vault", "old", "dana");
+    back_up_and_restart(&desk);
+    assert_eq!(desk.execute(0, "--from-now", ""), NOTHING);
+    let _stopper = lose_and_restore(&desk);
+    close_proving(&desk, "restored");
+    desk.json(&format!("quorate decision open vault new --approve -k dana.key {RESTORED}"));
+    assert_eq!(desk.execute(0, &format!("{RESTORED} --allow-gaps"), "left alone"), NOTHING);
+    desk.ok(&format!("{choose} {RESTORED}"));
+    assert_eq!(desk.execute(HELD, RESTORED, "before --from-now"), ["new"]);
+    assert_eq!(desk.waiting(), [[&*old, "held"]]);
 }
 
 #[test]
@@ -136,10 +218,8 @@ fn a_running_executor_heeds_a_pin_that_is_ahead_of_a_fleet_on_old_disks() {
     let pid = desk.cluster().node(0).unwrap().pid.unwrap();
     desk.ok(&format!("kill -STOP {pid}; sleep 0.5; cp -a net/nodes/0/data old; kill -CONT {pid}"));
     desk.json("quorate key revoke carol.pub -k alice.key -k bob.key");
-    desk.ok("quorate cluster down --dir net && rm -r net/nodes/0/data && mv old net/nodes/0/data");
-    desk.ok("quorate cluster up --dir net");
-    let other = "QUORATE_HOME=other QUORATE_CLUSTER=net/cluster.toml quorate";
-    desk.json(&format!("{other} decision open treasury stolen --approve -k carol.key -k bob.key"));
+    go_back_to_old_disks(&desk);
+    desk.json(&format!("{OTHER} decision open treasury stolen --approve -k carol.key -k bob.key"));
     let has_stopped = || desk.read("notes").contains("rewind");
     until("it pays or stops", || has_stopped() || desk.paid().len() > 1);
     assert_eq!(desk.paid(), ["honest"], "{}", desk.read("notes"));
