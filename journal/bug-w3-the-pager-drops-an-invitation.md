@@ -10,7 +10,7 @@
 
 A bound for each committee was rejected, since a stranger can found many. So was counting invitations towards the pager's limit: 10,000 of them would bring W2 back.
 
-**Test.** `invitations_never_fill_the_pager_and_none_is_dropped`, in `pager.rs`, failed before. It replaces the test of the bound. The tester's script holds, and it alone measures the writes.
+**Test.** `no_flood_fills_the_pager_and_none_of_it_is_dropped`, in `pager.rs`, failed before. It replaces the test of the bound. The tester's script holds, and it alone measures the writes.
 
 **Cost.** If a stranger invites faster than the program pages, the state and the watch's memory grow, by about 1 kB of state for each alarm. Invitations are paged in order, so a real one waits behind his, as in 0.5.0.
 Under a flood, a restart repeats the last 5 s of pages.

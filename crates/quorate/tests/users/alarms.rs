@@ -4,8 +4,10 @@ use crate::backup::RESTORED;
 use crate::desk::{Desk, ONE_NODE, Running};
 use crate::new_values::serve_relay;
 use crate::restores::lose_and_restore;
+use quorate_api::pb::{self, reply::Kind, response::Answer};
 use quorate_protocol::{Request, checked};
 use serde_json::{Value, json};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const MEMBERS: [&str; 5] = ["alice", "bob", "carol", "dana", "erin"];
 
@@ -151,7 +153,6 @@ fn a_strangers_invitations_keep_no_alarm_of_the_keys_own_committee_waiting() {
 }
 
 #[test]
-#[should_panic(expected = "open bug W2: ")]
 fn the_alarms_of_one_of_the_keys_committees_keep_none_of_another_waiting() {
     let desk = vault("--nodes 1 --shards 1");
     found(&desk, "noisy");
@@ -162,7 +163,8 @@ fn the_alarms_of_one_of_the_keys_committees_keep_none_of_another_waiting() {
     approve(&desk, "vault", &propose_takeover(&desk, "vault"));
     let alarms = paged(&desk, "-p alice", 26);
     let place = alarms.iter().position(|it| it["committee"] == "vault").unwrap();
-    assert!(place < 12, "open bug W2: it is paged after all {place} of the other committee's");
+    assert!(place < 2, "it is paged after {place} of the other committee's");
+    assert!(alarms.len() == 13 && alarms.iter().all(|it| it["proposal"].is_object()), "{alarms:?}");
 }
 
 #[test]
@@ -358,6 +360,28 @@ fn a_locked_proposal_that_a_restart_interrupts_or_a_rollback_loses_is_an_alarm()
     restart("rm -r net/nodes/0/data && mv backup net/nodes/0/data");
     let alarms = paged(&desk, "vault", 1);
     assert_eq!(gist(&alarms), [[&json!("interrupted"), &Value::Null]]);
+}
+
+#[test]
+fn an_alarm_is_paged_although_the_watchs_next_read_is_refused() {
+    let desk = vault("--nodes 1 --shards 1");
+    paged(&desk, "vault", 0);
+    let id = propose_recovery(&desk, "vault");
+    let refuse_the_second_page = |it: &mut pb::Response| {
+        static PAGES: AtomicUsize = AtomicUsize::new(0);
+        if matches!(it.answer, Some(Answer::Reply(pb::Reply { kind: Some(Kind::Events(_)) })))
+            && PAGES.fetch_add(1, Relaxed) > 0
+        {
+            let kind = Some(pb::refusal::Kind::NoSuchCommittee(<_>::default()));
+            it.answer = Some(Answer::Refused(pb::Refusal { kind }));
+        }
+    };
+    let _relay = serve_relay(&desk, "refusing.toml", |_| true, refuse_the_second_page);
+    // The program itself brings that page about.
+    let program = "quorate decision open vault more -y; sleep 2; cat > paged";
+    let watch = "timeout 60 quorate watch vault --state 'pager vault' -c refusing.toml";
+    desk.exits(4, &format!("{watch} -- sh -c '{program}'"), "");
+    assert!(desk.read("paged").contains(&id));
 }
 
 #[test]

@@ -10,23 +10,28 @@ use crate::files::{self, Version};
 use crate::session::Session;
 use crate::{daemon, edits, terminal};
 use anyhow::Result;
-use news::News;
+use news::{News, Unread};
 use pager::Pager;
 use pinner::{Contradiction, Pinner};
 use quorate_client::{Position, Progress};
-use quorate_crypto::{Hash, PublicKey};
+use quorate_crypto::Hash;
 use quorate_protocol::reply::{Change, Event};
 use quorate_protocol::{Failure, Name, Refusal};
+use seats::Seats;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use std::{collections::BTreeSet, ffi::OsString, path::PathBuf, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{ffi::OsString, path::PathBuf, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
 /// Events wait so long for their epochs to be pinned. After that it goes on beside them.
 const PATIENCE_FOR_PINS: Duration = Duration::from_secs(5);
-/// In one batch, so many alarms of invitations have their proposal read.
-const DETAILED_INVITATIONS: usize = 10;
-/// Under a flood of invitations, the state is large and changes with each page.
+/// In one batch, so many alarms of invitations have their proposal read. With a program, so many of
+/// seats have it read at once, and the rest as they are paged.
+const DETAILED: usize = 10;
+/// With a program, a batch begins no such read after so long.
+const TIME_FOR_DETAILS: Duration = Duration::from_secs(1);
+/// Under a flood of alarms, the state is large and changes with each page.
 const PAUSE_BETWEEN_SAVES: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -94,61 +99,71 @@ async fn follow(session: &Session, args: Args) -> Result<()> {
             session.print(&json, || text)?;
         }
     }
-    let (pager, pinner) = (Pager::new(args.program, owed), Pinner::new(session));
+    let (mut pager, pinner) = (Pager::new(args.program, owed), Pinner::new(session));
     let key = args.committee.is_none().then(|| session.public_key()).transpose()?;
-    let mut teller = Teller { session, key, pager, pinner };
+    let seats = key.map(|key| Seats::new(client, key));
+    let mut teller = Teller { session, seats, pinner, has_program: pager.has_program() };
     unpinned.into_iter().for_each(|committee| teller.pinner.add(committee));
     // Only here has nothing answered yet, so a wrong address is not retried for ever.
     let is_untried = old_state.is_none() && args.committee.is_some();
     let (mut watch, mut saved) = (client.watch(position), String::new());
     let (mut printed, mut has_started, mut is_gapless) = (0, false, true);
-    let mut next_save = Instant::now();
+    let (mut busy_since, mut failure) = (None, None::<Failure>);
     loop {
-        let can_wait = has_started && Instant::now() < next_save && teller.pager.is_flooded();
-        // Saved after printing and delivering, so a crash in between repeats events rather than losing them.
+        let can_wait = has_started
+            && pager.is_busy()
+            && busy_since.get_or_insert_with(Instant::now).elapsed() < PAUSE_BETWEEN_SAVES;
+        // The position is saved with what is owed, so a crash before that repeats events rather than losing them.
         if let Some(path) = args.state.as_ref().filter(|_| !can_wait) {
             let (about, position) = (about.clone(), watch.position().clone());
-            let (owed, unpinned) = (teller.pager.owed(), teller.pinner.due());
+            let (owed, unpinned) = (pager.owed(), teller.pinner.due());
             let state = State { version: Version, network, about, position, owed, unpinned };
             let text = serde_json::to_string(&state)?;
             if text != saved {
                 match files::write_checked(path, &state) {
                     Ok(()) => saved = text,
                     // An older state repeats alarms, which is better than to stop paging.
-                    Err(why) if teller.pager.has_program() && path.exists() => {
+                    Err(why) if pager.has_program() && path.exists() => {
                         terminal::note(format!("{why:#}"));
                     }
                     Err(why) => return Err(why),
                 }
             }
-            next_save = Instant::now() + PAUSE_BETWEEN_SAVES;
+            busy_since = None;
         }
-        if !is_gapless && teller.pager.is_done() {
+        if !is_gapless && pager.is_done() {
             let summary = "some outcomes cannot be recovered; run this again to go on without them";
             return Err(Stop::Partly { code: exit::UNKNOWN, summary: summary.into() }.into());
+        }
+        // It may come again at each start, so what was read before it is paged first.
+        if let Some(why) = failure.take_if(|_| !pager.has_news()) {
+            return Err(why.into());
         }
         if !has_started && watch.position().has_started() {
             has_started = true;
             terminal::note(format!("watching {about}"));
         }
         let has_enough = has_started && args.count.is_some_and(|count| printed >= count);
-        if has_enough && teller.pager.is_done() {
+        if has_enough && pager.is_done() {
             return Ok(());
         }
         let step = tokio::select! {
-            step = watch.advance(), if !has_enough && !teller.pager.is_full() => step,
-            tried = teller.pager.retry() => {
+            step = watch.advance(), if !has_enough && failure.is_none() && !pager.is_full() => step,
+            tried = pager.page() => {
                 tried?;
                 continue;
             }
             found = teller.pinner.next() => {
-                teller.say_all(found.map(News::of_contradiction)).await?;
+                if let Some(news) = found.map(News::of_contradiction) {
+                    owe(&mut pager, teller.say(news)?);
+                }
                 continue;
             }
         };
         match step {
             Ok(progress) => {
-                teller.tell(&progress).await?;
+                let urgent = pager.page_during(teller.tell(&progress)).await?;
+                owe(&mut pager, urgent);
                 printed += progress.events.len();
                 is_gapless &= progress.missing.is_empty();
             }
@@ -158,21 +173,26 @@ async fn follow(session: &Session, args: Args) -> Result<()> {
             Err(Failure::Refused(why @ Refusal::LimitReached { .. })) => {
                 terminal::note(format!("still trying: {why}"));
             }
-            Err(why) => return Err(why.into()),
+            Err(why) => failure = Some(why),
         }
     }
+}
+
+fn owe(pager: &mut Pager, news: impl IntoIterator<Item = News>) {
+    news.into_iter().for_each(|it| pager.owe(it.json, it.unread));
 }
 
 struct Teller<'a> {
     session: &'a Session,
     /// For a watch by key.
-    key: Option<PublicKey>,
-    pager: Pager,
+    seats: Option<Seats>,
     pinner: Pinner<'a>,
+    has_program: bool,
 }
 
 impl Teller<'_> {
-    async fn tell(&mut self, progress: &Progress) -> Result<()> {
+    /// Prints all of it, and returns what is for the program.
+    async fn tell(&mut self, progress: &Progress) -> Result<Vec<News>> {
         if progress.restarted {
             terminal::note(
                 "most of a shard has restarted; nothing is missing unless its disks were rolled back too",
@@ -182,21 +202,39 @@ impl Teller<'_> {
             terminal::note("catching up from the history, since the events are no longer held");
         }
         let contradictions = self.pin(&progress.events).await;
-        let (client, mut invitations) = (self.session.client()?, 0);
-        let unseated = match &self.key {
-            Some(key) => seats::without(client, key, &progress.events).await,
-            None => BTreeSet::new(),
+        let (client, is_recovered) = (self.session.client()?, progress.recovered);
+        let (unseated, reader) = match &mut self.seats {
+            Some(seats) => {
+                let reader = seats.reader_for(&progress.events);
+                (seats.without(&reader, &progress.events).await, reader)
+            }
+            None => (BTreeMap::new(), client.clone()),
+        };
+        let (began, mut urgent) = (Instant::now(), Vec::new());
+        let (mut invitations, mut own) = (0, 0);
+        let has_room = |so_far: &mut usize| {
+            *so_far += 1;
+            *so_far <= DETAILED && (!self.has_program || began.elapsed() < TIME_FOR_DETAILS)
         };
         for event in &progress.events {
-            let invites =
-                event.alarm.is_some() && unseated.contains(&(event.committee, event.epoch));
-            invitations += usize::from(invites);
-            let reader = (!invites || invitations <= DETAILED_INVITATIONS).then_some(client);
-            let news = News::of_event(reader, event, progress.recovered).await;
-            self.say_all([if invites { news.of_invitation() } else { news }]).await?;
+            let news = match event.alarm.map(|_| unseated.get(&(event.committee, event.epoch))) {
+                Some(Some(known)) => {
+                    let reader = has_room(&mut invitations).then_some(&reader);
+                    News::of_event(reader, event, is_recovered).await.of_invitation(*known)
+                }
+                Some(None) if self.has_program && !has_room(&mut own) => {
+                    let (client, event) = (client.clone(), event.clone());
+                    Unread { client, event, is_recovered }.put_off().await
+                }
+                _ => News::of_event(Some(client), event, is_recovered).await,
+            };
+            urgent.extend(self.say(news)?);
         }
-        self.say_all(progress.missing.iter().map(News::of_gap)).await?;
-        self.say_all(contradictions.into_iter().map(News::of_contradiction)).await
+        let gaps = progress.missing.iter().map(News::of_gap);
+        for news in gaps.chain(contradictions.into_iter().map(News::of_contradiction)) {
+            urgent.extend(self.say(news)?);
+        }
+        Ok(urgent)
     }
 
     /// Before the epochs among `events` are reported, unless that would hold the rest back for long.
@@ -215,16 +253,13 @@ impl Teller<'_> {
         found
     }
 
-    async fn say_all(&mut self, news: impl IntoIterator<Item = News>) -> Result<()> {
-        for News { json, text, is_urgent } in news {
-            let printed = self.session.print(&json, || text);
+    /// Gives it back if it is for the program.
+    fn say(&self, news: News) -> Result<Option<News>> {
+        let printed = self.session.print(&news.json, || news.text.clone());
+        match self.has_program {
             // A pager outlives its terminal, and the disk of its log.
-            if !self.pager.has_program() {
-                printed?;
-            } else if is_urgent {
-                self.pager.deliver(json).await?;
-            }
+            true => Ok(news.is_urgent.then_some(news)),
+            false => printed.map(|()| None),
         }
-        Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! What a watch says, in words and as JSON. All of it is the server's word.
 
-use super::pager::INVITED;
 use super::pinner::Contradiction;
+use super::seats::Seatless;
 use crate::describe::{self, short};
 use anyhow::{Context, Result};
 use quorate_client::{Client, Missing};
@@ -15,12 +15,37 @@ use tokio::time::timeout;
 const PATIENCE_FOR_DETAILS: Duration = Duration::from_secs(5);
 /// A proposal can change a thousand members, and a pager's service takes only so much.
 const LONGEST_CHANGES: usize = 500;
+/// The field that marks an alarm of a committee which merely invites the watched key.
+pub const INVITED: &str = "invited";
+/// The same, if all that is known is that the committee is not among the key's seats.
+pub const UNLISTED: &str = "unlisted";
 
 pub struct News {
     pub json: Value,
     pub text: String,
     /// It is an alarm, or may stand in the place of one. Its JSON then has the `text` too.
     pub is_urgent: bool,
+    /// Present if the program is to get more than is printed.
+    pub unread: Option<Box<Unread>>,
+}
+
+/// An alarm whose proposal has yet to be read.
+#[derive(Clone)]
+pub struct Unread {
+    pub client: Client,
+    pub event: Event,
+    pub is_recovered: bool,
+}
+
+impl Unread {
+    pub async fn read(&self) -> News {
+        News::of_event(Some(&self.client), &self.event, self.is_recovered).await
+    }
+
+    pub async fn put_off(self) -> News {
+        let news = News::of_event(None, &self.event, self.is_recovered).await;
+        News { unread: Some(self.into()), ..news }
+    }
 }
 
 impl News {
@@ -28,7 +53,7 @@ impl News {
         if is_urgent {
             json["text"] = text.as_str().into();
         }
-        Self { json, text, is_urgent }
+        Self { json, text, is_urgent, unread: None }
     }
 
     pub fn of_gap(missing: &Missing) -> Self {
@@ -48,13 +73,18 @@ impl News {
 
     /// What an earlier run's program did not take.
     pub fn of_owed(json: Value) -> Self {
-        Self { text: json["text"].as_str().unwrap_or_default().into(), json, is_urgent: true }
+        let text = json["text"].as_str().unwrap_or_default().into();
+        Self::new(json, text, true)
     }
 
-    /// The same, of a committee that merely invites the watched key.
-    pub fn of_invitation(mut self) -> Self {
-        self.json[INVITED] = true.into();
-        Self::new(self.json, format!("{} [Your key is only invited there.]", self.text), true)
+    /// The same, of a committee in which the watched key has no seat.
+    pub fn of_invitation(mut self, known: Seatless) -> Self {
+        let (field, remark) = match known {
+            Seatless::Invited => (INVITED, " [Your key is only invited there.]"),
+            Seatless::Unlisted => (UNLISTED, ""),
+        };
+        self.json[field] = true.into();
+        Self::new(self.json, self.text + remark, true)
     }
 
     /// With no `client`, an alarm goes without its proposal.

@@ -1,13 +1,14 @@
 //! Hands news to the program that tells a person.
 //!
-//! The program runs for one alarm at a time. One that it does not take is owed, and is tried again
-//! between later ones: a stranger can raise an alarm, so none may keep another waiting.
-//! For the same reason an invitation's is owed from the start, and is offered when nothing else is due,
-//! or a retry of another has just failed.
+//! The program runs for one alarm at a time, and each is owed until the program has taken it. A member
+//! or a stranger can raise any number, so they do not go in order: the committees take turns, and
+//! those in which the key has a seat come first.
 
+use super::news::{INVITED, UNLISTED, Unread};
 use crate::{daemon, terminal};
 use anyhow::{Context, Result};
 use serde_json::Value;
+use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::{ffi::OsString, process::Stdio, time::Duration};
 use tokio::task::JoinSet;
@@ -16,110 +17,184 @@ use tokio::{io::AsyncWriteExt, process::Command};
 
 /// A program that hangs would silence every later alarm.
 const PATIENCE: Duration = Duration::from_secs(60);
-/// They are all in the state file. With so many, it is the program that is out of order.
-const MOST_OWED: usize = 10_000;
+/// Once it has refused so many, it is the program that is out of order.
+const MOST_REFUSED: usize = 10_000;
 /// Up to so many, it costs little to save them all after each page.
 const FLOOD: usize = 20;
-/// The field that marks an alarm of a committee which merely invites the watched key.
-pub const INVITED: &str = "invited";
+/// So many new alarms may pass a retry, on which the program may hang again.
+const MOST_AHEAD_OF_A_RETRY: usize = 10;
 
 pub struct Pager {
     program: Vec<OsString>,
-    /// The oldest first.
-    owed: Vec<Owed>,
-    /// At most one. It gives its place in `owed`, and whether the program took it.
-    retry: JoinSet<(usize, Result<bool>)>,
-    /// The last try was of a seat's alarm, and failed. Such alarms may always be due.
+    /// None is empty.
+    lanes: BTreeMap<LaneId, Lane>,
+    /// At most one. It gives its lane and place, and whether the program took it.
+    running: JoinSet<(LaneId, Place, Result<bool>)>,
+    /// Numbers the alarms and the turns.
+    count: u64,
+    /// First tries of seats' alarms since the last retry of one.
+    ahead_of_a_retry: usize,
+    /// The last try was a retry of a seat's alarm, and failed. Such alarms may always be due.
     is_invitations_turn: bool,
 }
 
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct LaneId {
+    /// Empty for news that is no proposal's.
+    committee: String,
+    is_invitation: bool,
+    is_retry: bool,
+}
+
+struct Lane {
+    turn: u64,
+    owed: BTreeMap<Place, Owed>,
+}
+
+/// When an alarm is due, and its number.
+type Place = (Instant, u64);
+
 struct Owed {
     body: Value,
-    due: Instant,
+    unread: Option<Box<Unread>>,
+    /// Zero until the program has refused it in this run.
     pause: Duration,
-}
-
-impl Owed {
-    fn new(body: Value) -> Self {
-        Self { body, due: Instant::now() + daemon::FIRST_PAUSE, pause: daemon::FIRST_PAUSE }
-    }
-}
-
-fn is_invitation(body: &Value) -> bool {
-    body[INVITED] == true
 }
 
 impl Pager {
     /// With no program, it takes everything.
     pub fn new(program: Vec<OsString>, owed: Vec<Value>) -> Self {
-        let owed = owed.into_iter().map(Owed::new).collect();
-        Self { program, owed, retry: JoinSet::new(), is_invitations_turn: false }
+        let mut pager = Self {
+            program,
+            lanes: BTreeMap::new(),
+            running: JoinSet::new(),
+            count: 0,
+            ahead_of_a_retry: 0,
+            is_invitations_turn: false,
+        };
+        owed.into_iter().for_each(|body| pager.admit(body, None, true));
+        pager
     }
 
     pub fn has_program(&self) -> bool {
         !self.program.is_empty()
     }
 
+    /// The oldest first.
     pub fn owed(&self) -> Vec<Value> {
-        self.owed.iter().map(|it| it.body.clone()).collect()
+        let all = self.owed_in(|_| true).map(|((_, number), it)| (number, it.body.clone()));
+        BTreeMap::from_iter(all).into_values().collect()
+    }
+
+    fn owed_in(&self, lanes: fn(&LaneId) -> bool) -> impl Iterator<Item = (&Place, &Owed)> {
+        self.lanes.iter().filter(move |(id, _)| lanes(id)).flat_map(|(_, lane)| &lane.owed)
     }
 
     pub fn is_done(&self) -> bool {
-        self.owed.is_empty()
+        self.lanes.is_empty()
     }
 
-    /// Invitations do not count, or a stranger could stop the watch.
+    /// Invitations and untried alarms do not count, or a flood could stop the watch.
     pub fn is_full(&self) -> bool {
-        self.owed.iter().filter(|it| !is_invitation(&it.body)).count() >= MOST_OWED
+        let retries = self.owed_in(|id| id.is_retry && !id.is_invitation);
+        retries.filter(|(_, it)| !it.pause.is_zero()).count() >= MOST_REFUSED
     }
 
-    /// Whether it has many invitations to offer, and no pause before the next.
-    pub fn is_flooded(&self) -> bool {
+    /// Whether it has yet to try something that is no invitation.
+    pub fn has_news(&self) -> bool {
+        self.owed_in(|id| !id.is_retry && !id.is_invitation).next().is_some()
+    }
+
+    /// The same, or it has many others to offer with no pause before them.
+    pub fn is_busy(&self) -> bool {
         let now = Instant::now();
-        self.owed.iter().filter(|it| is_invitation(&it.body) && it.due <= now).nth(FLOOD).is_some()
+        self.has_news()
+            || self.owed_in(|_| true).filter(|((due, _), _)| *due <= now).nth(FLOOD).is_some()
     }
 
-    /// Returns once the program has taken it, or it is owed.
-    pub async fn deliver(&mut self, body: Value) -> Result<()> {
-        if is_invitation(&body) {
-            self.owed.push(Owed { due: Instant::now(), ..Owed::new(body) });
-            return Ok(());
+    /// If it is `unread`, its proposal is read when its turn comes.
+    pub fn owe(&mut self, body: Value, unread: Option<Box<Unread>>) {
+        self.admit(body, unread, false);
+    }
+
+    fn admit(&mut self, body: Value, unread: Option<Box<Unread>>, is_retry: bool) {
+        let committee = body["committee"].as_str().unwrap_or_default().into();
+        let is_invitation = body[INVITED] == true || body[UNLISTED] == true;
+        let due = Instant::now() + if is_retry { daemon::FIRST_PAUSE } else { Duration::ZERO };
+        self.count += 1;
+        let owed = Owed { body, unread, pause: Duration::ZERO };
+        self.put(LaneId { committee, is_invitation, is_retry }, (due, self.count), owed);
+    }
+
+    fn put(&mut self, id: LaneId, place: Place, owed: Owed) {
+        let new = Lane { turn: self.count, owed: BTreeMap::new() };
+        self.lanes.entry(id).or_insert(new).owed.insert(place, owed);
+    }
+
+    /// Returns once something that is owed has been tried. Dropping the future loses nothing.
+    pub async fn page(&mut self) -> Result<()> {
+        if self.running.is_empty() {
+            let Some((id, place, next)) = self.next() else { return std::future::pending().await };
+            if place.0 > Instant::now() {
+                sleep_until(place.0).await;
+            }
+            let (program, id) = (self.program.clone(), id.clone());
+            let (mut body, unread) = (next.body.clone(), next.unread.clone());
+            self.running.spawn(async move {
+                if let Some(unread) = unread {
+                    body = unread.read().await.json;
+                }
+                (id, place, offer(&program, &body).await)
+            });
         }
-        self.end_retry().await?;
-        if !offer(&self.program, &body).await? {
-            self.owed.push(Owed::new(body));
-        }
+        let (id, place, is_taken) = self.running.join_next().await.expect("one is running")?;
+        self.settle(id, place, is_taken?);
         Ok(())
     }
 
-    /// Returns once something that is owed has been tried again. Dropping the future loses nothing.
-    pub async fn retry(&mut self) -> Result<()> {
-        if self.retry.is_empty() {
-            let now = Instant::now();
-            let yields = |it: &Owed| is_invitation(&it.body) != self.is_invitations_turn;
-            let turn = |it: &Owed| (it.due.max(now), yields(it), it.due);
-            let next = self.owed.iter().enumerate().min_by_key(|(_, it)| turn(it));
-            let Some((place, next)) = next else { return std::future::pending().await };
-            sleep_until(next.due).await;
-            let (program, body) = (self.program.clone(), next.body.clone());
-            self.retry.spawn(async move { (place, offer(&program, &body).await) });
+    /// Pages for as long as `work` takes.
+    pub async fn page_during<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            tokio::select! {
+                done = &mut work => return done,
+                tried = self.page() => tried?,
+            }
         }
-        self.end_retry().await
     }
 
-    async fn end_retry(&mut self) -> Result<()> {
-        let Some(ended) = self.retry.join_next().await else { return Ok(()) };
-        let (place, is_taken) = ended?;
-        let is_taken = is_taken?;
-        self.is_invitations_turn = !is_taken && !is_invitation(&self.owed[place].body);
-        if is_taken {
-            self.owed.remove(place);
-        } else {
-            let Owed { due, pause, .. } = &mut self.owed[place];
-            *pause = daemon::LONGEST_PAUSE.min(*pause * 2);
-            *due = Instant::now() + *pause;
+    fn next(&self) -> Option<(&LaneId, Place, &Owed)> {
+        let now = Instant::now();
+        let rank = |id: &LaneId| match (id.is_invitation, id.is_retry) {
+            (false, true) if self.ahead_of_a_retry >= MOST_AHEAD_OF_A_RETRY => 0,
+            (false, false) => 1,
+            (true, _) if self.is_invitations_turn => 2,
+            (false, true) => 3,
+            (true, _) => 4,
+        };
+        let heads = self.lanes.iter().filter_map(|(id, lane)| {
+            let (place, owed) = lane.owed.first_key_value()?;
+            Some(((place.0.max(now), rank(id), lane.turn), (id, *place, owed)))
+        });
+        heads.min_by_key(|(order, _)| *order).map(|(_, head)| head)
+    }
+
+    fn settle(&mut self, id: LaneId, place: Place, is_taken: bool) {
+        self.count += 1;
+        let lane = self.lanes.get_mut(&id).expect("an alarm is owed while it is offered");
+        let mut owed = lane.owed.remove(&place).expect("an alarm is owed while it is offered");
+        lane.turn = self.count;
+        if lane.owed.is_empty() {
+            self.lanes.remove(&id);
         }
-        Ok(())
+        self.is_invitations_turn = !is_taken && id.is_retry && !id.is_invitation;
+        if !id.is_invitation {
+            self.ahead_of_a_retry = if id.is_retry { 0 } else { self.ahead_of_a_retry + 1 };
+        }
+        if !is_taken {
+            owed.pause = (owed.pause * 2).clamp(daemon::FIRST_PAUSE, daemon::LONGEST_PAUSE);
+            self.put(LaneId { is_retry: true, ..id }, (Instant::now() + owed.pause, place.1), owed);
+        }
     }
 }
 
@@ -169,25 +244,58 @@ mod tests {
     use super::*;
     use serde_json::json;
 
+    fn make_all_due(pager: &mut Pager) {
+        let now = Instant::now();
+        for Lane { owed, .. } in pager.lanes.values_mut() {
+            *owed = std::mem::take(owed).into_iter().map(|(at, it)| ((now, at.1), it)).collect();
+        }
+    }
+
     #[tokio::test]
     async fn an_invitation_passes_alarms_that_are_refused_and_always_due() {
         let program = ["grep", "-q", INVITED].map(OsString::from).into();
         let mut pager = Pager::new(program, vec![json!({}), json!({INVITED: true})]);
         for _ in 0..2 {
-            pager.owed.iter_mut().for_each(|it| it.due = Instant::now());
-            pager.retry().await.unwrap();
+            make_all_due(&mut pager);
+            pager.page().await.unwrap();
         }
         assert_eq!(pager.owed(), [json!({})]);
     }
 
-    #[tokio::test]
-    async fn invitations_never_fill_the_pager_and_none_is_dropped() {
-        let mut pager = Pager::new(vec!["false".into()], Vec::new());
-        let alarms = Vec::from_iter((0..=MOST_OWED).map(|nth| json!({INVITED: true, "nth": nth})));
-        for alarm in &alarms {
-            pager.deliver(alarm.clone()).await.unwrap();
+    #[test]
+    fn no_flood_fills_the_pager_and_none_of_it_is_dropped() {
+        for invited in [true, false] {
+            let mut pager = Pager::new(vec!["false".into()], Vec::new());
+            let alarm =
+                |nth| json!({INVITED: invited, "nth": nth, "committee": format!("c{}", nth % 3)});
+            let alarms = Vec::from_iter((0..=MOST_REFUSED).map(alarm));
+            alarms.iter().for_each(|it| pager.owe(it.clone(), None));
+            assert!(!pager.is_full() && !Pager::new(Vec::new(), pager.owed()).is_full());
+            assert!(pager.owed() == alarms, "only {} are owed", pager.owed().len());
         }
-        assert!(!pager.is_full());
-        assert!(pager.owed() == alarms, "only {} are owed", pager.owed().len());
+    }
+
+    #[test]
+    fn a_program_that_refuses_everything_fills_the_pager() {
+        let mut pager = Pager::new(Vec::new(), Vec::new());
+        (0..MOST_REFUSED).for_each(|_| pager.owe(json!({}), None));
+        for _ in 0..2 * MOST_REFUSED {
+            let (id, place, _) = pager.next().unwrap();
+            pager.settle(id.clone(), place, false);
+        }
+        assert!(pager.is_full());
+    }
+
+    #[tokio::test]
+    async fn a_flood_of_new_alarms_leaves_room_for_a_retry() {
+        let refused = json!({"committee": "vault"});
+        let mut pager = Pager::new(Vec::new(), vec![refused.clone()]);
+        (0..100).for_each(|_| pager.owe(json!({"committee": "noisy"}), None));
+        make_all_due(&mut pager);
+        for _ in 0..=MOST_AHEAD_OF_A_RETRY {
+            assert!(pager.owed().contains(&refused));
+            pager.page().await.unwrap();
+        }
+        assert!(!pager.owed().contains(&refused));
     }
 }
