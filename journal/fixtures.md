@@ -41,3 +41,4 @@ that a shard has run, so a clock that jumps by days cannot trim it: the fleet or
 
 `v5-fleet` is the same story, told by release 0.5.0. `v5-restored` has what only a restore stores: a hold in a checkpoint, orders that name the restore, and an executor that has paid and was rewound.
 No fixture holds a lost history.
+`v5-floor` has what release 0.6.0 was the first to store: `owner.copy`, an executor's state of format 6, and an invited alarm that a watch owes.

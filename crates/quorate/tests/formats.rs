@@ -8,6 +8,8 @@
 //! record, a write-off and a rebuild. What it must answer is what was exported before it stopped.
 
 mod desk;
+#[path = "upgrade/floor.rs"]
+mod floor;
 mod ledger;
 #[path = "upgrade/restored.rs"]
 mod restored;
@@ -90,7 +92,7 @@ impl Node {
         }
         assert!(node.core.metrics().ready);
         // With no peer to refill it, a store that was set aside would just look empty.
-        assert_eq!(desk.ok("LC_ALL=C ls data"), "log\nowner\nwitness\n");
+        assert_eq!(desk.ok("LC_ALL=C ls -I owner.copy data"), "log\nowner\nwitness\n");
         node
     }
 
@@ -215,7 +217,10 @@ fn the_open_decision_is_still_judged_by_the_epoch_that_it_captured() {
 
 #[test]
 fn a_node_accepts_the_directory_as_its_own() {
-    let desk = copy_of_fixture();
+    assert!(opens_its_directory(&copy_of_fixture()));
+}
+
+fn opens_its_directory(desk: &Desk) -> bool {
     desk.write(
         "node.toml",
         "id = 0\nkey = 'node.key'\ncharter = 'charter.json'\ndata_dir = 'data'\n\
@@ -228,7 +233,7 @@ fn a_node_accepts_the_directory_as_its_own() {
     let opened = log.inspect(|line| println!("{line}")).any(|it| it.contains("opened the data"));
     node.kill().unwrap();
     node.wait().unwrap();
-    assert!(opened);
+    opened
 }
 
 #[test]

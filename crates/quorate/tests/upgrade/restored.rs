@@ -23,7 +23,7 @@ fn closed_ms(desk: &Desk, version: u32) -> Millis {
     time(desk, "closed") - if version == 4 { 4000 } else { 1000 }
 }
 
-fn time(desk: &Desk, of: &str) -> Millis {
+pub fn time(desk: &Desk, of: &str) -> Millis {
     desk.read(&format!("{of}.ms")).trim().parse().unwrap()
 }
 
@@ -128,7 +128,7 @@ fn check_files(version: u32) {
 }
 
 /// Returns the command for the new fleet, in the old home.
-fn restore(desk: &Desk) -> &'static str {
+pub fn restore(desk: &Desk) -> &'static str {
     desk.ok("quorate cluster restore --from backup --dir net && quorate cluster up --dir net");
     let quorate = "QUORATE_HOME=home QUORATE_CLUSTER=net/cluster.toml quorate";
     desk.json(&format!("{quorate} fleet close-proving -k operator.key --timeout 60s"));
