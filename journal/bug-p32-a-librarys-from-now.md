@@ -1,11 +1,20 @@
-# P32: After a restore, a library's feed gives outcomes from before `from_now` (open)
+# P32: After a restore, a library's feed gives outcomes from before `from_now`
 
 **Found by** the tester of [P28](bug-p28-a-restore-goes-behind-from-now.md).
 
-**How it shows.** A Python or Rust reader began with `from_now`. After a restore it is told of a loss. If it goes on, it may be given approvals from before it began, which its own record does not hold.
+**How it showed.** A Python or Rust reader began with `from_now`. After a restore it is told of a loss. If it goes on, it may be given approvals from before it began, which its own record does not hold.
 
-**Cause.** All that such a reader keeps is a bookmark, which does not say where it began.
+**Cause.** All that such a reader keeps is a bookmark, which did not say where it began.
 
-**Why it is open.** The floor would have to be part of each bookmark, which changes a format that users store and that every node reads. It was not tried.
+**Fix.** Both libraries add the shard's time at `from_now` to each bookmark, under its checksum, and whether they have met a loss since. After a loss they withhold what was opened by then in an earlier generation.
+Such a decision may only have been open at the start, so it is not dropped in silence: it is named in `withheld`, and for an approval the page has the gap `loss`.
+An earlier bookmark still works. If it is passed with `from_now`, its own time stands in for the start.
 
-**Test.** `executor::restores::a_librarys_feed_from_now_gives_nothing_older_after_a_restore` is expected to fail.
+**A wrong guess.** It seemed that every node would have to read the new part. The libraries take it off before they ask.
+
+**Tests.** `executor::restores::a_librarys_feed_from_now_gives_nothing_older_after_a_restore` and Python's `test_a_feed_from_now_withholds_what_a_restore_brings_from_before_it_began` failed before.
+
+**Cost.** Such a bookmark is 13 characters longer, and a library of 0.6.0 or earlier must not be given it. After a loss, a person must rule on decisions that were open at the start.
+
+**Limits.** A reader of the bare HTTP or gRPC feed gets no start, since earlier Rust clients would refuse a node's bookmark that had one. It is told of the loss, and has each `opened_ms`.
+The start goes by the shard's time, as the executor's floor does.

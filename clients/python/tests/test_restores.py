@@ -8,7 +8,7 @@ import pytest
 from conftest import Cli
 from test_restarts import EXPIRED, approve, told
 
-from quorate import Client, CursorExpired, Invalid, Position, from_json, to_json
+from quorate import Client, CursorExpired, Invalid, Position, Refused, from_json, to_json
 
 LIMITED = {"error": "refused", "code": "limit_reached", "message": "", "details": {}}
 
@@ -135,3 +135,42 @@ def test_a_watch_outlasts_a_limit_that_refuses_every_other_read(proxy, committee
     proxy.alter = limited
     decision = committee.open(b"pay", alice)
     assert told(next(proxy.client.watch(position))) == (decision.id, "open")
+
+
+@pytest.mark.parametrize("is_of_an_earlier_release", [False, True])
+def test_a_feed_from_now_withholds_what_a_restore_brings_from_before_it_began(
+    fleet, config, alice, bob, carol, is_of_an_earlier_release
+):
+    def pay(committee, payload):
+        decision = committee.open(payload, alice)
+        decision.approve(alice)
+        decision.approve(bob)
+        return decision.id
+
+    def next_page(client, bookmark, **options):
+        with client.feed(after={0: bookmark}, **options) as feed:
+            return next(feed)
+
+    with Client(fleet.cluster, timeout=30) as client:
+        vault = client.found("vault", config, [alice, bob, carol])
+        # More than a page.
+        old = vault.open_many([b"%d" % nth for nth in range(300)], alice)
+        client.batch(each.sign_vote("approve", key) for each in old for key in (alice, bob))
+        fleet("fleet", "backup", "--out", "backup")
+        fleet("cluster", "down", "--dir", "net")
+        fleet("cluster", "up", "--dir", "net")
+        with client.feed(from_now=True) as feed:
+            bookmark = next(feed).bookmark
+        if is_of_an_earlier_release:
+            bookmark = client.transport.get("/outcomes/0", dict, 0, from_now="true")["bookmark"]
+        with pytest.raises((Invalid, Refused), match="damaged"):
+            next_page(client, "1" + bookmark)
+    with restore(fleet) as client:
+        new = [pay(client.committee("vault"), payload) for payload in (b"first", b"second")]
+        pages = [next_page(client, bookmark, allow_gaps=True, from_now=is_of_an_earlier_release)]
+        while not pages[-1].caught_up:
+            pages.append(next_page(client, pages[-1].bookmark, allow_gaps=True))
+        assert [each.id for page in pages for each in page.certificates] == new
+        withheld = {each for page in pages if page.gap == "loss" for each in page.withheld}
+        assert withheld == {("vault", each.id) for each in old}
+        assert next_page(client, pages[-1].bookmark).gap is None

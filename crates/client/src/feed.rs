@@ -7,7 +7,7 @@ use futures_util::future::{BoxFuture, join_all, try_join_all};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{GapCause, Outcome};
-use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes, Proof, Selection};
+use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes, Proof, Selection, Start};
 use quorate_protocol::{Failure, Refusal, Reply, Request, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,7 +30,7 @@ pub struct FeedOptions {
     pub after: Bookmarks,
     /// A shard with no bookmark starts after its newest outcome, and not with its oldest. That is a
     /// later "now" if other shards have bookmarks, or its first request fails, so its first page then
-    /// has the gap `Loss`.
+    /// has the gap `Loss`. The bookmarks keep that start: see [`Feed::withheld`].
     pub from_now: bool,
     /// Only these, so that several consumers can share the work.
     pub shards: Option<Vec<ShardId>>,
@@ -54,6 +54,9 @@ pub struct Feed {
     newest: BTreeMap<ShardId, u64>,
     /// Those that will start from a later "now" than the reader did, unless that is allowed.
     late: Option<BTreeSet<ShardId>>,
+    /// False if its reader sees to what a loss brings from before `from_now`.
+    withholds: bool,
+    withheld: Vec<Ending>,
     asked: FuturesUnordered<BoxFuture<'static, Answered>>,
 }
 
@@ -73,8 +76,10 @@ impl Client {
     /// Sends it now. A proof that the service has fenced off is taken from its certificate.
     fn start_page(
         &self,
-        query: FeedQuery,
+        mut query: FeedQuery,
     ) -> impl Future<Output = Result<Outcomes, Failure>> + use<> {
+        // A node of 0.6.0 or earlier would take a start for damage.
+        query.after = query.after.map(|it| Bookmark { start: None, ..it });
         let (client, wants_proofs) = (self.clone(), query.selection.proofs);
         let response = self.start_call(Request::Outcomes(query.into()));
         async move {
@@ -118,6 +123,8 @@ impl Client {
             late: Some(shards.iter().copied().filter(is_late).collect()),
             shards,
             newest: BTreeMap::new(),
+            withholds: true,
+            withheld: Vec::new(),
             asked: FuturesUnordered::new(),
         };
         for &shard in &feed.shards {
@@ -138,6 +145,18 @@ impl Feed {
     /// For a reader that has accepted a late start of [`FeedOptions::from_now`], and wants no gap for it.
     pub fn allowing_late_starts(self) -> Self {
         Self { late: None, ..self }
+    }
+
+    /// For a reader that must see all that a loss brings, also from before [`FeedOptions::from_now`].
+    pub fn withholding_nothing(self) -> Self {
+        Self { withholds: false, ..self }
+    }
+
+    /// What was kept out of the last page, since a loss may have brought it from before
+    /// [`FeedOptions::from_now`]. It may instead have been open then, so let a person decide.
+    /// If one is an approval, that page has the gap `Loss`.
+    pub fn withheld(&self) -> &[Ending] {
+        &self.withheld
     }
 
     /// Also asks for the pages that follow each of the numbers `ahead`.
@@ -169,6 +188,7 @@ impl Feed {
             Some(_) => self.ask(&self.client.outlasting_limits(), query.clone(), Vec::new()),
             None => self.ask(&self.client, query.clone(), Vec::new()),
         })?;
+        let start = start_as_of(&query, &page).filter(|_| self.withholds);
         if self.late.as_mut().is_some_and(|late| late.remove(&query.shard)) {
             page.gap = Some(GapCause::Loss);
         }
@@ -176,6 +196,7 @@ impl Feed {
         for (after, later) in ahead {
             later.into_iter().for_each(|later| join(&mut page, after, later));
         }
+        page.bookmark.start = start;
         let known = self.newest.get(&query.shard).filter(|_| page.gap.is_none());
         page.newest = page.newest.max(known.copied().unwrap_or(0));
         self.newest.insert(query.shard, page.newest);
@@ -185,8 +206,28 @@ impl Feed {
         } else {
             self.ask(&self.client, query, starts_ahead(&page, span));
         }
+        self.withheld = withhold(&mut page);
         Ok(page)
     }
+}
+
+/// An earlier release's bookmark has not kept the start, so its own time stands in.
+fn start_as_of(query: &FeedQuery, page: &Outcomes) -> Option<Start> {
+    let Bookmark { start, time_ms, .. } = query.after.unwrap_or(page.bookmark);
+    let mut start = start.or(query.from_now.then_some(Start { time_ms, has_met_loss: false }))?;
+    start.has_met_loss |= page.gap == Some(GapCause::Loss);
+    Some(start)
+}
+
+fn withhold(page: &mut Outcomes) -> Vec<Ending> {
+    let Bookmark { start, generation, .. } = page.bookmark;
+    let Some(Start { time_ms, has_met_loss: true }) = start else { return Vec::new() };
+    let older =
+        Vec::from_iter(page.endings.extract_if(.., |it| it.was_opened_by(time_ms, generation)));
+    if older.iter().any(|it| it.tally.outcome == Outcome::Approved) {
+        page.gap = Some(GapCause::Loss);
+    }
+    older
 }
 
 /// Where the pages after the next will start, if each passes about `span` outcomes. They overlap a

@@ -188,7 +188,7 @@ impl Executor {
         // A daemon's reader waits out a limit itself, and says so.
         let reader = if once { client.clone() } else { client.stopping_at_limits() };
         let feed = persist(host, once, async || Ok(reader.feed(options.clone()).await?)).await?;
-        Ok((feed.allowing_late_starts(), count))
+        Ok((feed.allowing_late_starts().withholding_nothing(), count))
     }
 
     async fn drop_lost_holds(&mut self, client: &Client) -> Result<()> {

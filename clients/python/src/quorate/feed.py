@@ -18,8 +18,9 @@ from typing import TYPE_CHECKING, Literal
 
 from msgspec import Raw, Struct
 
+from .bookmarks import Start, sealed
 from .committee import Committee
-from .encoding import Id, Name, check_id, check_name, digest, shard_of
+from .encoding import Id, Name, check_id, check_name, shard_of
 from .errors import CursorExpired, Held, Interrupted, Invalid, NotFound, PastRetention, Unrecognized
 from .follow import Chains
 from .messages import Endorsement, SignedOpen
@@ -68,11 +69,9 @@ class _Outcomes(Struct):
         return self.bookmark.startswith(f"{self.newest}.")
 
     def bookmark_after(self, ending: _Ending) -> str:
-        """`[~committee~id~]number.rest-checksum`. The first part is for what 0.1.0 archived."""
         rest = self.bookmark.rpartition("~")[2].partition(".")[2].rpartition("-")[0]
         inherited = "" if ending.number else f"~{ending.committee}~{ending.id}~"
-        named = f"{inherited}{ending.number}.{rest}"
-        return f"{named}-{int.from_bytes(digest(named.encode())[:4], 'big'):x}"
+        return sealed(f"{inherited}{ending.number}.{rest}")
 
 
 @dataclass(frozen=True)
@@ -96,6 +95,11 @@ class FeedPage:
     """Approvals that must not be acted on. One that is `frozen` comes again after the thaw."""
     unpinned: tuple[str, ...] = ()
     """The ids of decisions that are passed over, since `pinned` lacks their committees."""
+    withheld: tuple[tuple[str, str], ...] = ()
+    """The committee and id of each outcome that a loss may have brought from before `from_now`.
+
+    It may instead have been open then. If one of them is approved, the `gap` is `loss`.
+    """
 
 
 @dataclass
@@ -108,6 +112,7 @@ class _Verified:
     unrecognized: tuple[str, ...] = ()
     left: deque[tuple[_Ending, Certificate]] = field(default_factory=deque)
     unpinned: tuple[str, ...] = ()
+    withheld: tuple[tuple[str, str], ...] = ()
 
 
 def _by_shard(after: Mapping[int, str] | Mapping[str, str], count: int) -> dict[int, str]:
@@ -141,7 +146,7 @@ class Feed:
         if self._pinned == set() or (committee and not self._is_trusted(committee)):
             raise Invalid("`pinned` has no committee of this feed, so it would give nothing")
         self._client, self._chains = client, Chains(client, committees)
-        self._allow_gaps = allow_gaps
+        self._allow_gaps, self._from_now = allow_gaps, from_now
         self._approvals_per_page = max(approvals_per_page, 1)
         self._query = {"committee": committee, "prefix": prefix, "proofs": "true"}
         self._query["references"] = "true"
@@ -152,11 +157,13 @@ class Feed:
         """The service's part of each shard's last bookmark."""
         self._owed: dict[int, dict[str, deque[str]]] = {shard: {} for shard in chosen}
         """The rest of it: by committee, the approvals that wait for a thaw."""
+        self._starts: dict[int, Start | None] = dict.fromkeys(chosen)
         bookmarks = _by_shard(after, count)
         for shard in chosen & bookmarks.keys():
             if not bookmarks[shard].strip():
                 raise Invalid(f"the bookmark of shard {shard} is empty")
-            self._places[shard], *owed = bookmarks[shard].split()
+            place, *owed = bookmarks[shard].split()
+            self._places[shard], self._starts[shard] = Start.split_from(place)
             for name, *ids in (each.split(",") for each in owed):
                 self._owed[shard][check_name(name)] = deque(map(check_id, ids))
         self._may_have_thawed: deque[tuple[int, str]] = deque()
@@ -260,6 +267,7 @@ class Feed:
             rest.unrecognized,
             tuple(held),
             rest.unpinned,
+            rest.withheld,
         )
 
     def _next_thawed(self) -> FeedPage | None:
@@ -302,13 +310,29 @@ class Feed:
 
     def _bookmark(self, shard: int) -> str:
         owed = (",".join([name, *ids]) for name, ids in self._owed[shard].items())
-        return " ".join([self._places[shard], *owed])
+        place, start = self._places[shard], self._starts[shard]
+        return " ".join([start.added_to(place) if start else place, *owed])
+
+    def _start_as_of(self, shard: int, page: _Outcomes) -> Start | None:
+        """An earlier release's bookmark has not kept the start, so its own time stands in."""
+        if self._from_now and not self._starts[shard]:
+            self._starts[shard] = Start.at(self._places[shard])
+        start = self._starts[shard]
+        # The gap of a late start leaves the reader where it is.
+        if start and page.gap == "loss" and page.bookmark != self._places[shard]:
+            start.has_met_loss = True
+        return start
 
     def _verified(self, shard: int, page: _Outcomes) -> _Verified:
-        rest = _Verified(shard, page, page.gap)
+        rest, start = _Verified(shard, page, page.gap), self._start_as_of(shard, page)
         for ending in page.endings:
             if not self._is_trusted(ending.committee):
                 rest.unpinned += (ending.id,)
+                continue
+            if start and start.may_follow(ending.id, ending.opened_ms, page.bookmark):
+                rest.withheld += ((ending.committee, ending.id),)
+                if ending.tally.outcome == "approved":
+                    rest.gap = "loss"
                 continue
             try:
                 found = self._certificate(ending)

@@ -74,7 +74,7 @@ impl<'a> Executor<'a> {
         let shards = Some(self.followers.shards.clone());
         let options =
             FeedOptions { from_now: true, shards, ..FeedOptions::new(self.selection(true)) };
-        let mut feed = self.client.feed(options).await?;
+        let mut feed = self.client.feed(options).await?.withholding_nothing();
         loop {
             let is_behind = self.seen.len() < feed.shards().len();
             match feed.next().await {

@@ -28,6 +28,17 @@ pub struct Bookmark {
     pub inherited: Option<(Name, Id)>,
     /// What it is a place in. Release 0.2.0 did not say, and such a bookmark is taken on trust.
     pub feed: Option<FeedName>,
+    /// A client's feed adds it, if that began with `from_now`. No node gives or heeds it.
+    pub start: Option<Start>,
+}
+
+/// When a reader began, so that no loss gives it what came before.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Start {
+    /// By the shard's time.
+    pub time_ms: Millis,
+    /// It has been told of a loss since, which may have sent it back behind that time.
+    pub has_met_loss: bool,
 }
 
 /// A selection of one shard's feed, as one credential sees it.
@@ -90,7 +101,7 @@ impl Bookmark {
 
     /// The bare place, which any feed accepts.
     pub fn unnamed(self) -> Self {
-        Self { feed: None, ..self }
+        Self { feed: None, start: None, ..self }
     }
 }
 
@@ -102,7 +113,7 @@ impl Bookmark {
     /// Each must be [of its shard](Self::is_of).
     pub fn pack(all: &BTreeMap<ShardId, Self>) -> Vec<u8> {
         let mut runs = Vec::<Run>::new();
-        for (&shard, &Self { number, generation, term, time_ms, inherited, feed }) in all {
+        for (&shard, &Self { number, generation, term, time_ms, inherited, feed, .. }) in all {
             let place = (shard, number, generation, term, time_ms, inherited);
             let name = feed.map(|it| (it.network, it.scope));
             match runs.last_mut().filter(|run| run.0 == name) {
@@ -121,7 +132,8 @@ impl Bookmark {
         for (name, places) in postcard::from_bytes::<Vec<Run>>(bytes).ok()? {
             for (shard, number, generation, term, time_ms, inherited) in places {
                 let feed = name.map(|(network, scope)| FeedName { network, shard, scope });
-                let bookmark = Self { number, generation, term, time_ms, inherited, feed };
+                let bookmark =
+                    Self { number, generation, term, time_ms, inherited, feed, start: None };
                 all.insert(shard, bookmark.is_in_range().then_some(bookmark)?);
             }
         }
@@ -141,11 +153,14 @@ impl Bookmark {
 
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { number, generation, term, time_ms, inherited, feed } = self;
+        let Self { number, generation, term, time_ms, inherited, feed, start } = self;
         let inherited = inherited.map_or(String::new(), |(name, id)| format!("~{name}~{id}~"));
         let place = format!("{inherited}{number}.{generation}.{term}.{time_ms}");
         let Some(FeedName { network, shard, scope }) = feed else { return f.write_str(&place) };
-        let named = format!("{place}.{network:x}-{shard:x}-{scope:x}");
+        let start = start.map_or(String::new(), |Start { time_ms, has_met_loss }| {
+            format!("-{}{time_ms:x}", if has_met_loss { 'l' } else { 's' })
+        });
+        let named = format!("{place}.{network:x}-{shard:x}-{scope:x}{start}");
         write!(f, "{named}-{:x}", fingerprint(Hash::of(named.as_bytes())))
     }
 }
@@ -159,6 +174,11 @@ impl FromStr for Bookmark {
             let mut next = || parts.next()?;
             Some(FeedName { network: next()?, shard: next()?, scope: next()? })
         };
+        let parse_start = |text: &str| {
+            let part = text.split('-').nth(3)?;
+            let time_ms = Millis::from_str_radix(part.strip_prefix(['s', 'l'])?, 16).ok()?;
+            Some(Start { time_ms, has_met_loss: part.starts_with('l') })
+        };
         let parse = || {
             let (inherited, numbers) = match Vec::from_iter(text.splitn(4, '~'))[..] {
                 [numbers] => (None, numbers),
@@ -169,8 +189,10 @@ impl FromStr for Bookmark {
             let mut next = || parts.next()?.parse::<u64>().ok();
             let (number, generation) = (next()?, next()?.try_into().ok()?);
             let (term, time_ms) = (next()?, next()?);
-            let feed = parts.next().map_or(Some(None), |name| parse_feed(name).map(Some))?;
-            Some(Self { number, generation, term, time_ms, inherited, feed })
+            let name = parts.next();
+            let start = name.and_then(parse_start);
+            let feed = name.map_or(Some(None), |name| parse_feed(name).map(Some))?;
+            Some(Self { number, generation, term, time_ms, inherited, feed, start })
                 .filter(Self::is_in_range)
         };
         let bookmark = parse().ok_or("it is not a bookmark that a feed gave")?;
@@ -208,7 +230,13 @@ mod tests {
     #[test]
     fn every_flipped_bit_of_a_bookmark_is_refused() {
         let inherited = Some(("a.b".parse().unwrap(), Id::ZERO));
-        for bookmark in [bookmark(), Bookmark { number: 0, inherited, ..bookmark() }] {
+        let [begun, sent_back] = [false, true].map(|has_met_loss| Bookmark {
+            start: Some(Start { time_ms: 1 << 40, has_met_loss }),
+            ..bookmark()
+        });
+        for bookmark in
+            [bookmark(), Bookmark { number: 0, inherited, ..bookmark() }, begun, sent_back]
+        {
             let text = bookmark.to_string();
             assert_eq!(format!(" {text}\r\n").parse(), Ok(bookmark));
             for bit in 0..text.len() * 8 {
@@ -243,7 +271,7 @@ mod tests {
         let (number, generation, term, time_ms) = (1 << 41, u16::MAX, 1 << 55, 1 << 42);
         let old = |shard| {
             let feed = Some(feed("ours", shard, Some("acme-")));
-            (shard, Bookmark { number, generation, term, time_ms, inherited: None, feed })
+            (shard, Bookmark { number, generation, term, time_ms, feed, ..Bookmark::default() })
         };
         assert!(Bookmark::pack(&(3968..4096).map(old).collect()).len() * 4 / 3 < 5000);
     }

@@ -6,7 +6,8 @@ use crate::desk::{Desk, Running, treasury};
 use crate::restores::lose_and_restore;
 use quorate_client::{Bookmarks, FeedOptions};
 use quorate_executor::{record::Key, store::Location};
-use quorate_protocol::stream::Selection;
+use quorate_protocol::reply::GapCause;
+use quorate_protocol::stream::{Bookmark, Ending, Outcomes, Selection};
 
 const ONE_SHARD: &str = "--nodes 1 --shards 1";
 const OTHER: &str = "QUORATE_HOME=other QUORATE_CLUSTER=net/cluster.toml quorate";
@@ -168,23 +169,59 @@ fn a_strangers_approval_from_before_from_now_is_held_only_once_its_committee_is_
 }
 
 #[test]
-#[should_panic(expected = "open bug P32: ")]
 fn a_librarys_feed_from_now_gives_nothing_older_after_a_restore() {
     let desk = treasury(ONE_SHARD);
-    desk.approve("treasury", "by-hand", "alice bob");
+    let by_hand = desk.approve("treasury", "by-hand", "alice bob");
     back_up_and_restart(&desk);
-    let first_page = |dir, after| {
-        tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let options =
-                FeedOptions { after, from_now: true, ..FeedOptions::new(Selection::default()) };
-            connect(&desk, dir).feed(options).await.unwrap().next().await.unwrap()
-        })
-    };
-    let now = first_page("net", Bookmarks::new());
+    let now = next_page(&desk, "net", None, true).0.bookmark;
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
-    let page = first_page("restored", [(now.shard, now.bookmark)].into());
-    assert!(page.endings.is_empty(), "open bug P32: it gives what came before it began");
+    let both = "-k alice.key -k bob.key";
+    let new = desk.id(&format!("quorate decision open treasury new --approve {both} {RESTORED}"));
+    let of_earlier_release = Bookmark { start: None, ..now };
+    for (after, from_now) in [(now, true), (now, false), (of_earlier_release, true)] {
+        let (page, withheld) = next_page(&desk, "restored", Some(after), from_now);
+        assert_eq!([ids(&page.endings), withheld], [[&*new], [&by_hand]]);
+    }
+}
+
+#[test]
+fn a_librarys_feed_names_an_approval_that_was_open_on_old_disks_and_gives_one_across_a_restart() {
+    let desk = treasury(ONE_SHARD);
+    let [twice, open] = ["twice", "open"].map(|it| desk.approve("treasury", it, "alice"));
+    let finish = |id| desk.json(&format!("quorate decision approve treasury {id} -k bob.key"));
+    copy_disks(&desk);
+    finish(&twice);
+    let (page, _) = next_page(&desk, "net", None, true);
+    back_up_and_restart(&desk);
+    finish(&open);
+    let (page, _) = next_page(&desk, "net", Some(page.bookmark), false);
+    assert_eq!(ids(&page.endings), [&*open]);
+
+    go_back_to_old_disks(&desk);
+    let (page, _) = next_page(&desk, "net", Some(page.bookmark), false);
+    finish(&twice);
+    let (page, withheld) = next_page(&desk, "net", Some(page.bookmark), false);
+    assert_eq!((page.gap, page.endings, withheld), (Some(GapCause::Loss), vec![], vec![twice]));
+}
+
+/// The first page of a reader that has stored its bookmark as text, and the ids that are withheld.
+fn next_page(
+    desk: &Desk,
+    dir: &str,
+    after: Option<Bookmark>,
+    from_now: bool,
+) -> (Outcomes, Vec<String>) {
+    let after = Bookmarks::from_iter(after.map(|it| (0, it.to_string().parse().unwrap())));
+    let options = FeedOptions { after, from_now, ..FeedOptions::new(Selection::default()) };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut feed = connect(desk, dir).feed(options).await.unwrap();
+        (feed.next().await.unwrap(), ids(feed.withheld()))
+    })
+}
+
+fn ids(endings: &[Ending]) -> Vec<String> {
+    endings.iter().map(|it| it.id.to_string()).collect()
 }
 
 #[test]

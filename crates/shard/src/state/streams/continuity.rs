@@ -151,7 +151,7 @@ impl ShardState {
     pub fn bookmark(&self) -> Bookmark {
         let (generation, time_ms) = (self.saved.generation, self.saved.time_ms);
         let Extent { term, outcomes: number, .. } = self.extent();
-        Bookmark { number, generation, term, time_ms, inherited: None, feed: None }
+        Bookmark { number, generation, term, time_ms, ..Bookmark::default() }
     }
 
     /// The number after which the holder of `bookmark` goes on, and what it must be told.
