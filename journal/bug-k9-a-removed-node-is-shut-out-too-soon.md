@@ -14,4 +14,26 @@
 
 **Cost.** A removed node may connect for one more sync of the witness, and for as long as that disk is stuck.
 
-**Left.** A replaced key still stops working at once. After the same cut in a `rekey`, a shard waits for that node until it is given its new key, which the rekey's own steps do.
+## The status let them go too soon, and advised a fatal order
+
+**Found by** another tester, also a model, in that fix.
+
+**How it showed.** On the same disks, `fleet status --healthy` passed, and the removed nodes were destroyed. After a power cut, shards waited for them, and the advised write-off stopped those shards for good. `can-stop --wipe` said yes as early, and `cluster remove` used the same judgement.
+
+**Causes.** Reports also went by the witness's memory. And a node that is written off stays in the size of each roster, so a roster with half of its nodes written off never has a majority again, not even to hand a shard over to the next.
+Orders checked that only for the fleet committee's shard. This needs no slow disk: it is enough that another shard is down during the removal.
+
+**Fix.** A replica reports the roster that its witness has synced. A shard is moving until all its sure replicas report the newest, and `can-stop` refuses removed nodes while one reports a roster that the status no longer lists.
+The service refuses a write-off that takes the majority of a roster which still witnesses a shard, and the status advises none. The way on is to start some of those nodes, empty if need be.
+
+**Not chosen.** `AllowedPeers::awaits_sync` speaks for a whole node, and is false on one that has not heard the news yet. Taking written-off nodes out of a roster's size would let a sweep miss a confirmed epoch.
+
+**Tests.** The two `removal::no_power_cut_brings_back_*` run the tester's case on processes. Before the fix, 6 of their 22 runs failed. `no_write_off_strands_a_shard_that_an_older_roster_witnesses` and
+`no_write_off_takes_the_majority_of_a_roster_that_still_witnesses_a_shard` failed before, and follow the way on to its end.
+
+**Cost.** After an order, `healthy` comes one sync later. If half of such a roster is gone with its keys, only a backup helps, as before.
+
+## Left
+
+The node that takes a write-off judges by its own copy of the ledgers, so two orders given at once through different nodes could still add up to half.
+A replaced key still stops working at once. After the same cut in a `rekey`, a shard waits for that node until it is given its new key, which the rekey's own steps do.

@@ -68,6 +68,9 @@ pub struct Health {
     roster: BTreeSet<NodeId>,
     #[serde(skip)]
     older_rosters: Vec<BTreeSet<NodeId>>,
+    /// A power cut could give a say back to a roster that is not among those.
+    #[serde(skip)]
+    may_relapse: bool,
     /// Nodes of any roster that report a sure witness, and are not stopping.
     #[serde(skip)]
     witnesses: BTreeSet<NodeId>,
@@ -100,6 +103,9 @@ pub struct ShardHealth {
     pub unheard: Vec<NodeId>,
     /// It is not yet on the nodes, or witnessed by the roster, that the last order asks for.
     pub moving: bool,
+    /// The versions of the rosters that its replicas would take for its witnesses after a power cut.
+    #[serde(skip)]
+    rosters: BTreeSet<u64>,
     /// Nodes that report a replica which the map lacks. The map may lag, so they may be voters.
     #[serde(skip)]
     unplaced: Vec<NodeId>,
@@ -180,6 +186,11 @@ impl Health {
         let written_off: Vec<_> = nodes.roster.intersection(&nodes.gone).copied().collect();
         let size = nodes.roster.len();
         let awaited = BTreeSet::from_iter(shards.iter().flat_map(|it| it.waiting_for.clone()));
+        let would_strand =
+            older_rosters.iter().any(|it| it.would_end(&nodes.gone, &(&awaited - &nodes.up)));
+        let may_relapse = shards.iter().flat_map(|it| &it.rosters).any(|&version| {
+            version < network.roster_version && older_rosters.iter().all(|it| it.version != version)
+        });
         let older_rosters: Vec<BTreeSet<_>> =
             older_rosters.iter().map(|it| it.nodes.iter().copied().collect()).collect();
         let removed = BTreeSet::from_iter(older_rosters.iter().flat_map(|it| it - &nodes.roster));
@@ -190,7 +201,7 @@ impl Health {
         let mut health = Self {
             serving: shards.iter().all(|shard| shard.state == ShardState::Serving),
             healthy: false,
-            takes_orders: fleet.order_epoch.is_some(),
+            takes_orders: fleet.order_epoch.is_some() && !would_strand,
             roster_version: network.roster_version,
             retention_ms: network.retention_ms,
             replicas: network.replicas,
@@ -220,6 +231,7 @@ impl Health {
             shards,
             roster: nodes.roster,
             older_rosters,
+            may_relapse,
             witnesses: witnesses.map(|it| it.node).filter(|it| !nodes.gone.contains(it)).collect(),
             next_node: network.next_node,
         };
@@ -349,7 +361,9 @@ impl ShardHealth {
             |node: &NodeId| replicas.contains(node) || state == ShardState::AwaitingWitnesses;
         let unheard = awaited.intersection(up).copied().filter(matters).collect();
         let leaving = among(&|node| !roster.contains(node));
-        let is_behind = |it: &ReplicaReport| it.moving || it.roster_version < nodes.roster_version;
+        let placed = reports.iter().filter(|(by, it)| it.leads || it.sure && replicas.contains(by));
+        let rosters = BTreeSet::from_iter(placed.map(|(_, it)| it.roster_version));
+        let is_old = |version: &u64| *version < nodes.roster_version;
         Self {
             shard,
             state,
@@ -359,7 +373,9 @@ impl ShardHealth {
             copying,
             waiting_for: waiting_for.into_iter().collect(),
             unheard,
-            moving: !leaving.is_empty() || leader.is_some_and(|(_, report)| is_behind(report)),
+            moving: !leaving.is_empty()
+                || leader.is_some_and(|(_, it)| it.moving || rosters.iter().any(is_old)),
+            rosters,
             leaving,
             unplaced: reports
                 .iter()

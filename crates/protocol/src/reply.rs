@@ -10,6 +10,7 @@ use crate::{
 use quorate_crypto::{Hash, PublicKey};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::{fmt, sync::Arc};
 
 /// Done, refused or unknown.
@@ -405,6 +406,16 @@ pub struct OlderRoster {
     pub version: u64,
     /// Its nodes, removed ones included.
     pub nodes: Vec<NodeId>,
+}
+
+impl OlderRoster {
+    /// Whether a write-off of `named`, after that of `gone`, would take its majority for good.
+    pub fn would_end(&self, gone: &BTreeSet<NodeId>, named: &BTreeSet<NodeId>) -> bool {
+        let standing = self.nodes.iter().filter(|node| !gone.contains(node));
+        let are_most = |count: usize| 2 * count > self.nodes.len();
+        are_most(standing.clone().count())
+            && !are_most(standing.filter(|node| !named.contains(node)).count())
+    }
 }
 
 /// What one node says of itself.

@@ -31,7 +31,8 @@ impl Health {
             nodes.iter().any(|node| roster.contains(node))
                 && 2 * roster.iter().filter(stays).count() <= roster.len()
         };
-        let are_few = self.older_rosters.iter().chain([&self.roster]).any(loses_majority);
+        let are_few = self.older_rosters.iter().chain([&self.roster]).any(loses_majority)
+            || self.may_relapse && nodes.iter().any(|node| self.is_removed(*node));
         let is_refused = |node: &NodeId| self.bad_certificate.contains(node);
         let shuts_out =
             !nodes.iter().all(is_refused) && self.roster.iter().filter(stays).all(is_refused);

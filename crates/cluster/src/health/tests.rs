@@ -2,6 +2,7 @@ use super::*;
 use quorate_crypto::{Hash, SecretKey};
 use quorate_protocol::fleet::Node;
 use quorate_protocol::reply::{NetworkView, OlderRoster};
+use quorate_protocol::{Config, Epoch, Member, Name};
 
 const ALL: [NodeId; 5] = [0, 1, 2, 3, 4];
 
@@ -194,6 +195,31 @@ fn removed_nodes_may_not_stop_while_their_roster_needs_them_for_its_majority() {
     assert_eq!(health.obstacles_to_stopping(&[5, 7], true), []);
     assert_eq!(health.obstacles_to_stopping(&[5, 6], true), [Obstacle::FewWitnesses]);
     assert_eq!(health.obstacles_to_stopping(&[3, 4], false), [Obstacle::FewWitnesses]);
+}
+
+#[test]
+fn removed_nodes_are_needed_until_every_replica_has_synced_the_change_of_roster() {
+    let health = health_after(|it| it.reports[2].replicas[0].roster_version = 0);
+    assert!(!health.healthy && health.check_moved(1).is_err());
+    assert_eq!(health.obstacles_to_stopping(&[5], false), [Obstacle::FewWitnesses]);
+    assert_eq!(health.obstacles_to_stopping(&[2], true), []);
+}
+
+#[test]
+fn no_write_off_is_advised_that_would_end_an_older_roster() {
+    for (awaited, is_advised) in [(vec![5, 6], true), (vec![5, 6, 7], false)] {
+        let health = health_after(|it| {
+            add_older_roster(it);
+            it.reports.truncate(5);
+            let member = Member::voter("a".parse().unwrap(), it.network.nodes[0].key);
+            let epoch = Epoch::first(Hash::ZERO, Name::fleet(), Config::new(vec![member], 1));
+            it.order_epoch = Some(epoch.unwrap().into());
+            it.reports.iter_mut().for_each(|it| it.witness_sure = false);
+            let leader = &mut it.reports[0].replicas[0];
+            (leader.serving, leader.waiting_for) = (false, awaited.clone());
+        });
+        assert_eq!((Vec::from_iter(health.awaited()), health.takes_orders), (awaited, is_advised));
+    }
 }
 
 #[test]

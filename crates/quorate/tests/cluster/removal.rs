@@ -2,7 +2,7 @@
 
 use crate::damage::spoil_ledger;
 use crate::harness::{BINARY, Network, PATIENCE, run, until};
-use quorate_cluster::Health;
+use quorate_cluster::{Health, LocalCluster, LocalOptions};
 use quorate_protocol::NodeId;
 use std::fs;
 
@@ -201,4 +201,65 @@ fn one_node_that_takes_the_others_for_removed_removes_nobody() {
     fs::remove_file(&path).unwrap();
     network.heal();
     network.check(&committees);
+}
+
+#[test]
+fn no_power_cut_brings_back_the_need_for_removed_nodes_once_the_fleet_is_healthy() {
+    cut_power_after("fleet status --healthy --wait 180s");
+}
+
+#[test]
+fn no_power_cut_brings_back_the_need_for_removed_nodes_that_could_be_wiped() {
+    cut_power_after("fleet can-stop --wipe 0-2 --wait 180s");
+}
+
+/// Half of the nodes are removed, and never run again once `leave` has passed.
+fn cut_power_after(leave: &str) {
+    let dir = tempfile::tempdir().unwrap();
+    let options = LocalOptions { nodes: 6, replicas: 3, shards: Some(8), ..Default::default() };
+    let cluster = LocalCluster::found(BINARY.as_ref(), dir.path(), &options).unwrap();
+    fs::write(dir.path().join("slow.c"), include_str!("slow_witness.c")).unwrap();
+    run("cc", &["-shared", "-fPIC", "-o", "slow.so", "slow.c"], dir.path());
+    let slow = vec![("LD_PRELOAD", dir.path().join("slow.so").into())];
+    (0..6).for_each(|id| cluster.set_environment(id, slow.clone()));
+    let network = Network::of(cluster, dir);
+    network.heal();
+    network.quorate("fleet remove 0-2 --key fleet/operator.key --yes");
+    network.quorate(leave);
+
+    (0..6).for_each(|id| network.cluster.pause(id).unwrap());
+    network.kill((0..6).rev());
+    for id in 3..6 {
+        network.cluster.set_environment(id, Vec::new());
+        network.cluster.start(id).unwrap();
+    }
+    network.cluster.wait_until_serving(PATIENCE).unwrap();
+}
+
+#[test]
+fn no_write_off_takes_the_majority_of_a_roster_that_still_witnesses_a_shard() {
+    let network = Network::up(6, 3);
+    let signed = |command: &str| format!("{command} --key fleet/operator.key --yes");
+    let fleet = || network.with_client(async |client| client.fleet().await.unwrap());
+    let shards = fleet().network.shards;
+    let own = quorate_protocol::Name::fleet().shard(shards.len() as u32) as usize;
+    let is_apart = |id: &NodeId| !shards[own].replicas.contains(id);
+    let other = shards.iter().find(|it| it.replicas.iter().all(is_apart)).expect("two cells");
+    let [a, b, c] = other.replicas[..] else { panic!("three replicas") };
+    network.kill([a, b]);
+    network.quorate(&signed(&format!("fleet remove {a},{b},{c}")));
+    until("the fleet committee's shard follows", || Health::of(&fleet()).shards[own].is_sound());
+    network.kill([c]);
+    fs::remove_dir_all(network.data_dir(c)).unwrap();
+
+    let order = signed(&format!("fleet write-off {a},{b},{c}"));
+    let refused = format!("! QUORATE_HOME=home '{BINARY}' {order} --cluster cluster.toml 2>&1");
+    let said = run("sh", &["-c", &refused], network.dir.path());
+    assert!(said.contains("no majority of roster version 0"), "{said}");
+
+    network.cluster.start(c).unwrap();
+    network.quorate(&signed(&format!("fleet write-off {a},{b}")));
+    until("status advises it", || network.quorate("fleet status").contains("fleet rebuild"));
+    network.quorate(&signed("fleet rebuild --lost"));
+    network.quorate("fleet status --healthy --wait 90s");
 }

@@ -156,7 +156,9 @@ fn trouble(health: &Health, shard: &ShardHealth) -> String {
         ShardState::Waiting => {
             let nodes = numbered("node", &shard.waiting_for);
             let any_of = |nodes: &[_]| shard.waiting_for.iter().any(|node| nodes.contains(node));
-            let goal = match (any_of(&health.mute), any_of(&health.later)) {
+            let must_start =
+                any_of(&health.later) || !health.takes_orders && any_of(&health.missing_witnesses);
+            let goal = match (any_of(&health.mute), must_start) {
                 (true, _) => "answer",
                 (_, true) => "be started",
                 _ => "be started or written off",
