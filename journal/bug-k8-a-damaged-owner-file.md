@@ -1,4 +1,4 @@
-# K8: One flipped bit in `data/owner` stopped a node for good (partly open)
+# K8: One flipped bit in `data/owner` stopped a node for good
 
 **Found by** a tester, a model that did not write the code.
 
@@ -8,12 +8,14 @@
 
 **Fix.** A start writes `owner.copy` too. If that names this node, a claim that is illegible, or differs in a few digits of the network's id, is written again. Earlier releases ignore the copy.
 
-**What it does not mend.** A claim that reads as another node's or another format's, as after a flip in one of those digits. A directory without a copy may have been copied over this one, and to take it
-would make two replicas of one. Nor a file that the disk cannot read. The node stops, and for a wrong claim it now says what to do. Nothing is lost. The scrubber reads neither file, so nothing warns earlier.
-`data_dir::tests::a_flipped_bit_in_the_nodes_number_stops_no_node` is expected to fail.
+**What that missed.** A tester flipped 105 bits, one at a time, and 99 were mended. A flip in the node's number or the format reads as another's claim, which may have been copied over this directory without its copy.
+To take that would make two replicas of one. A flip of the format from 5 to 1 also deleted the twins, and a file that the disk could not read stopped the node.
 
-**Test.** `data_dir::tests::a_damaged_claim_is_mended_from_its_copy_and_another_nodes_is_not` failed before. The tester's script now holds.
+**Second fix.** The claim ends in its own checksum, so one that carries this node's was this node's. The checksum is written in spaces and tabs, which 0.6.0 trims, so the data format stays. An I/O error counts as an illegible claim.
 
-**Cost.** One more small file.
+**Tests.** In `data_dir::tests`: `a_damaged_claim_is_mended_from_its_copy_and_another_nodes_is_not`, `a_claim_that_the_disk_cannot_read_is_mended_only_from_its_copy`, and
+`no_flipped_bit_in_the_claim_stops_a_node_or_costs_its_twins`, which replaces the test that was expected to fail.
 
-A tester then flipped 105 bits, one at a time, and 99 were mended. The rest were in the numbers or the id's tail, which `is_damaged` does not parse.
+**Cost.** One more small file. A directory has the checksum from its first start under this release.
+
+**Left.** Only a start reads the two files. If both are damaged by then, the node stops, and says what to do.

@@ -6,6 +6,7 @@ use quorate_core::LOG_DIR;
 use quorate_crypto::Hash;
 use quorate_protocol::NodeId;
 use quorate_store::{FileName, RealDisk, remove_twins};
+use rustix::io::Errno;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::Path;
@@ -69,14 +70,20 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
         let owner = |format| format!("quorate/{format} node {id} of network {network}");
         let (ours, path) = (owner(FORMAT), dir.join(OWNER));
         let text = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).trim().to_owned();
+        let has_copy = fs::read(dir.join(OWNER_COPY)).is_ok_and(|it| text(it) == ours);
         let found = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
-            found => Some(text(found?)),
+            Err(error) if has_copy && Errno::from_io_error(&error) == Some(Errno::IO) => {
+                Some(Vec::new())
+            }
+            found => Some(found?),
         };
-        let has_copy = fs::read(dir.join(OWNER_COPY)).is_ok_and(|it| text(it) == ours);
+        let seal = seal(&ours);
+        let is_sealed = found.as_ref().is_some_and(|it| it.ends_with(seal.as_bytes()));
+        let found = found.map(text);
         if let Some(found) = &found {
             let mut is_ours = (1..=FORMAT).any(|format| *found == owner(format));
-            if !is_ours && has_copy && is_damaged(found, &ours) {
+            if !is_ours && has_copy && (is_sealed || is_damaged(found, &ours)) {
                 tracing::warn!("the file `{OWNER}` is damaged, and is written again from its copy");
                 is_ours = true;
             }
@@ -85,7 +92,7 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
                 "its file `{OWNER}` says {found:?}, and by node.toml, charter.json and any stand-ins.json this is {ours:?}. If it is this node's directory for certain, and that file is damaged, delete that file"
             );
             // An upgrade that was taken back may have left its twins behind.
-            if (1..FIRST_FORMAT_WITH_TWINS).any(|format| *found == owner(format)) {
+            if !is_sealed && (1..FIRST_FORMAT_WITH_TWINS).any(|format| *found == owner(format)) {
                 [LOG_DIR, WITNESS_STORE].iter().try_for_each(|it| remove_twins(&disk, it))?;
             }
         }
@@ -97,12 +104,22 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
             _ = private::write(&dir.join(OWNER_COPY), &format!("{ours}\n"));
         }
         if found.as_ref() != Some(&ours) {
-            private::write(&path, &(ours + "\n"))?;
+            private::write(&path, &(ours + &seal))?;
+        } else if !is_sealed {
+            _ = private::write(&path, &(ours + &seal));
         }
         take_over(dir)?;
         Ok(disk)
     };
     attempt().with_context(|| format!("cannot use the data directory {}", dir.display()))
+}
+
+/// A checksum that follows the claim, and tells damage to it from another node's claim.
+/// It is written in blanks, which earlier releases trim.
+fn seal(claim: &str) -> String {
+    let Hash(hash) = Hash::of(claim.as_bytes());
+    let blank = |bit: usize| if (hash[bit / 8] >> (bit % 8)) & 1 == 0 { ' ' } else { '\t' };
+    format!("\n{}\n", String::from_iter((0..64).map(blank)))
 }
 
 /// Whether `found` is no claim at all, or is `ours` but for a few digits of the network's id.
@@ -171,6 +188,7 @@ mod tests {
             assert_eq!(fs::read_to_string(&path).unwrap(), sound);
         }
         // As if a directory that has no copy were copied over this one.
+        let sound = sound.trim();
         let other_network = sound.replace(&Hash::ZERO.to_string(), &Hash([0x11; 32]).to_string());
         for other in [sound.replace("node 7", "node 6"), other_network] {
             fs::write(&path, other).unwrap();
@@ -181,13 +199,50 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "open bug K8: ")]
-    fn a_flipped_bit_in_the_nodes_number_stops_no_node() {
+    fn no_flipped_bit_in_the_claim_stops_a_node_or_costs_its_twins() {
         let dir = tempfile::tempdir().unwrap();
         let (open, path) = (|| open(dir.path(), Hash::ZERO, 7), dir.path().join(OWNER));
+        let unsealed = format!("quorate/{FORMAT} node 7 of network {}\n", Hash::ZERO);
+        fs::write(&path, &unsealed).unwrap();
         open().unwrap();
-        fs::write(&path, fs::read_to_string(&path).unwrap().replace("node 7", "node 6")).unwrap();
-        assert!(open().is_ok(), "open bug K8: the damage reads as another node's claim");
+        let sound = fs::read_to_string(&path).unwrap();
+        assert_eq!(sound.trim(), unsealed.trim(), "release 0.6.0 would refuse it");
+        let twin = dir.path().join("log/000000000000.twin");
+        fs::create_dir(dir.path().join("log")).unwrap();
+        fs::write(&twin, "").unwrap();
+        // Each bit of the numbers, and one of each later byte.
+        let numbers = 8 * sound.find(" of ").unwrap();
+        for bit in (0..numbers).chain((numbers..8 * sound.len()).step_by(7)) {
+            let mut damaged = sound.clone().into_bytes();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&path, damaged).unwrap();
+            assert!(open().is_ok() && twin.exists(), "bit {bit}");
+            assert_eq!(fs::read_to_string(&path).unwrap(), sound);
+        }
+    }
+
+    #[test]
+    fn another_nodes_sealed_claim_is_refused_beside_this_nodes_copy() {
+        let [own, other] = [7, 6].map(|id| {
+            let dir = tempfile::tempdir().unwrap();
+            open(dir.path(), Hash::ZERO, id).unwrap();
+            dir
+        });
+        fs::copy(other.path().join(OWNER), own.path().join(OWNER)).unwrap();
+        assert!(open(own.path(), Hash::ZERO, 7).is_err());
+    }
+
+    #[test]
+    fn a_claim_that_the_disk_cannot_read_is_mended_only_from_its_copy() {
+        let dir = tempfile::tempdir().unwrap();
+        let (open, path) = (|id| open(dir.path(), Hash::ZERO, id), dir.path().join(OWNER));
+        open(7).unwrap();
+        fs::remove_file(&path).unwrap();
+        // Nothing is mapped at address 0, so a read fails as on a bad sector.
+        std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+        assert!(open(6).is_err());
+        open(7).unwrap();
+        assert!(fs::read_to_string(&path).unwrap().contains("node 7"));
     }
 
     #[test]
@@ -235,7 +290,10 @@ mod tests {
             let owner = |format| format!("quorate/{format} node 7 of network {}\n", Hash::ZERO);
             fs::write(dir.path().join(OWNER), owner(found)).unwrap();
             assert_eq!(open(dir.path(), Hash::ZERO, 7).is_ok(), opens);
-            assert_eq!(fs::read_to_string(dir.path().join(OWNER)).unwrap(), owner(left));
+            assert_eq!(
+                fs::read_to_string(dir.path().join(OWNER)).unwrap().trim(),
+                owner(left).trim()
+            );
         }
     }
 }
