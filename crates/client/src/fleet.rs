@@ -5,15 +5,51 @@
 
 use crate::Client;
 use crate::client::of_kind;
-use quorate_protocol::reply::FleetView;
+use futures_util::{StreamExt, stream};
+use quorate_protocol::fleet::Node;
+use quorate_protocol::reply::{FleetView, NodeReport};
 use quorate_protocol::{Failure, Name, NodeId, Reply, Request, ShardId, Unknown};
 use rand::seq::IndexedRandom;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
+use tokio::time::timeout;
 
 const PAUSE: Duration = Duration::from_millis(100);
+/// For each handshake. No further one is begun after as long.
+const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
+const HANDSHAKES_AT_ONCE: usize = 128;
 
 impl Client {
+    /// The status, in which a certificate is also bad if this client refuses it. A node can judge only
+    /// the dates of its own. For one that is out of this client's reach, that word stands.
+    pub async fn fleet_with_handshakes(&self) -> Result<FleetView, Failure> {
+        let mut view = self.fleet().await?;
+        let (nodes, started) = (&view.network.nodes, Instant::now());
+        let reports = view.reports.iter_mut().take_while(|_| started.elapsed() < HANDSHAKE_TIME);
+        let judge = async |report: &mut NodeReport| {
+            if let Some(node) = nodes.iter().find(|it| it.id == report.node) {
+                report.bad_certificate |= self.refuses_certificate(node).await;
+            }
+        };
+        stream::iter(reports).for_each_concurrent(HANDSHAKES_AT_ONCE, judge).await;
+        Ok(view)
+    }
+
+    /// Requests try the cluster file's address and the roster's, so either will do.
+    async fn refuses_certificate(&self, node: &Node) -> bool {
+        let filed = self.dialer.listed().iter().find(|it| it.id == node.id).map(|it| &it.address);
+        let listed = Some(&node.client_address).filter(|it| Some(*it) != filed);
+        let mut is_refused = false;
+        for address in filed.into_iter().chain(listed) {
+            match timeout(HANDSHAKE_TIME, self.dialer.accepts_certificate(address)).await {
+                Ok(Some(true)) => return false,
+                Ok(Some(false)) => is_refused = true,
+                Ok(None) | Err(_) => {}
+            }
+        }
+        is_refused
+    }
+
     /// A status with today's roster. It asks one node after another until its deadline, and needs
     /// most of the fleet, and the fleet committee's shard.
     pub async fn confirmed_fleet(&self) -> Result<FleetView, Failure> {

@@ -15,7 +15,7 @@ use std::{convert::Infallible, error::Error, sync::Arc, time::Duration};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
-use tokio_rustls::TlsConnector;
+use tokio_rustls::{TlsConnector, client::TlsStream};
 use tonic::metadata::MetadataMap;
 use tonic::transport::{Channel, Endpoint, Uri};
 use tonic::{Code, Extensions, Status, Streaming};
@@ -97,6 +97,16 @@ impl Dialer {
         connect(address, self.file.read_tls()?.map(connector)).await
     }
 
+    /// Whether the certificate at `address` is accepted, unless no handshake gets that far.
+    pub async fn accepts_certificate(&self, address: &str) -> Option<bool> {
+        let tls = connector(self.file.read_tls().ok()??);
+        let Err(error) = shake_hands(tls, format!("http://{address}").parse().ok()?).await else {
+            return Some(true);
+        };
+        let cause = error.downcast_ref::<std::io::Error>()?.get_ref()?.downcast_ref()?;
+        matches!(cause, rustls::Error::InvalidCertificate(_)).then_some(false)
+    }
+
     /// Runs one stream until it breaks. `is_arriving` is set at each piece of a batch, and cleared at its end.
     pub(super) async fn run(
         self,
@@ -172,17 +182,18 @@ async fn connect(address: &str, tls: Option<TlsConnector>) -> Result<Channel, Bo
         .http2_keep_alive_interval(KEEP_ALIVE)
         .keep_alive_while_idle(true);
     let Some(tls) = tls else { return Ok(endpoint.connect().await?) };
-    let secure = service_fn(move |uri: Uri| {
-        let tls = tls.clone();
-        async move {
-            let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
-            let socket = TcpStream::connect((host, uri.port_u16().unwrap_or_default())).await?;
-            socket.set_nodelay(true)?;
-            let socket = tls.connect(ServerName::try_from(host)?.to_owned(), socket).await?;
-            Ok::<_, BoxError>(TokioIo::new(socket))
-        }
-    });
+    let secure = service_fn(move |uri| shake_hands(tls.clone(), uri));
     Ok(endpoint.connect_with_connector(secure).await?)
+}
+
+async fn shake_hands(
+    tls: TlsConnector,
+    uri: Uri,
+) -> Result<TokioIo<TlsStream<TcpStream>>, BoxError> {
+    let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+    let socket = TcpStream::connect((host, uri.port_u16().unwrap_or_default())).await?;
+    socket.set_nodelay(true)?;
+    Ok(TokioIo::new(tls.connect(ServerName::try_from(host)?.to_owned(), socket).await?))
 }
 
 fn root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a (dyn Error + 'static) {

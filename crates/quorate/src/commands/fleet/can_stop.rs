@@ -39,7 +39,7 @@ pub async fn run(session: &Session, Args { nodes, wipe, wait }: Args) -> Result<
     let nodes = Vec::from_iter(BTreeSet::from_iter(nodes.into_iter().flatten()));
     let progress = terminal::progress("asking every node", None);
     let obstacles = loop {
-        let fleet = client.fleet().await;
+        let fleet = client.fleet_with_handshakes().await;
         let unknown =
             |node: &&NodeId| fleet.as_ref().is_ok_and(|it| **node >= it.network.next_node);
         if let Some(node) = nodes.iter().find(unknown) {

@@ -28,7 +28,7 @@ pub async fn run(session: &Session, Args { wait, healthy }: Args) -> Result<()> 
     let shortfall = if healthy { "the fleet is not healthy" } else { "not every shard serves" };
     let progress = terminal::progress("asking every node", None);
     let mut health = loop {
-        let health = client.fleet().await.map(|fleet| Health::of(&fleet));
+        let health = client.fleet_with_handshakes().await.map(|fleet| Health::of(&fleet));
         if health.as_ref().is_ok_and(will_do) || wait.is_none_or(|wait| started.elapsed() >= wait) {
             break health?;
         }
