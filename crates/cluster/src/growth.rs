@@ -134,7 +134,9 @@ impl LocalCluster {
         let is_refusal =
             |it: &anyhow::Error| matches!(it.downcast_ref(), Some(Failure::Refused(_)));
         // A node that started meanwhile has read of them, and would wait for them after a crash.
-        let none_has_started = || old.iter().all(|(id, pid)| self.pid(*id) == *pid);
+        // One without a pid may have been started by a service manager.
+        let none_has_started =
+            || old.iter().all(|(id, pid)| pid.is_some() && self.pid(*id) == *pid);
         if admitted.as_ref().is_err_and(is_refusal)
             && self.has_admitted_none_of(&ids)?
             && none_has_started()

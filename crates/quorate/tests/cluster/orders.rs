@@ -1,10 +1,12 @@
 //! Orders to the fleet, and the status that advises them.
 
 use crate::harness::{BINARY, Network, fleet_file, run, until};
+use crate::starts::Copy;
 use quorate_cluster::{Health, LocalCluster, reserve_ports};
 use quorate_protocol::fleet::{Node, Order, Roster, SignedOrder};
 use quorate_protocol::{Endorsement, MAX_EXACT_NUMBER};
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 /// Three nodes of five hold the rotation. One loses its disk, and the order names the others.
@@ -153,6 +155,18 @@ fn a_growth_that_is_refused_leaves_no_node_behind() {
 
 #[test]
 fn a_refused_growth_keeps_its_nodes_if_an_old_one_has_read_of_them() {
+    refuse_a_growth_while_node_2_starts(|cluster| cluster.start(2).unwrap());
+}
+
+#[test]
+fn a_refused_growth_keeps_its_nodes_if_one_under_a_service_manager_has_read_of_them() {
+    refuse_a_growth_while_node_2_starts(|cluster| {
+        let config = cluster.node(2).unwrap().config;
+        Copy(Command::new(BINARY).args(["node", "--config"]).arg(config).spawn().unwrap())
+    });
+}
+
+fn refuse_a_growth_while_node_2_starts<T>(start: impl FnOnce(&LocalCluster) -> T) {
     let network = Network::up(3, 3);
     network.quorate("key generate ann.key");
     network.quorate("rotation propose fleet --remove operator --add ann.pub --approve --key fleet/operator.key --key ann.key --yes");
@@ -161,18 +175,23 @@ fn a_refused_growth_keeps_its_nodes_if_an_old_one_has_read_of_them() {
     // This lock keeps the newcomers from starting, and then the pause keeps the order from an answer.
     let gate = fs::File::open(network.dir.path().join("nodes")).unwrap();
     gate.lock().unwrap();
-    std::thread::scope(|scope| {
+    let service = std::thread::scope(|scope| {
         let growth = scope.spawn(|| cluster.grow(2));
         until("the newcomers are listed", || cluster.ids().len() == 5);
         [0, 1].into_iter().for_each(|id| cluster.pause(id).unwrap());
         gate.unlock().unwrap();
-        cluster.start(2).unwrap();
+        let service = start(cluster);
         [0, 1].into_iter().for_each(|id| cluster.resume(id).unwrap());
         growth.join().unwrap().unwrap_err();
+        service
     });
+    assert_eq!(cluster.ids().len(), 5);
+    [0, 1].into_iter().for_each(|id| cluster.kill(id).unwrap());
+    [0, 1].into_iter().for_each(|id| cluster.start(id).unwrap());
+    network.quorate("fleet status --healthy --wait 90s");
+    drop(service);
     [1, 2].into_iter().for_each(|id| cluster.kill(id).unwrap());
     [1, 2].into_iter().for_each(|id| cluster.start(id).unwrap());
-    assert_eq!(cluster.ids().len(), 5);
     network.quorate("fleet status --healthy --wait 90s");
 }
 

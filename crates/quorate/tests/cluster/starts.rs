@@ -102,7 +102,7 @@ fn founders_that_began_again_and_changed_their_roster_stop_once_a_later_node_cal
     network.check_epochs(&committees);
 }
 
-struct Copy(Child);
+pub struct Copy(pub Child);
 
 impl Drop for Copy {
     fn drop(&mut self) {
