@@ -1,5 +1,8 @@
 //! What an auditor can learn from an export, and what not.
 
+#[cfg(feature = "outside-tools")]
+mod clocks;
+
 use crate::backup::{Stopper, UNPINNED};
 use crate::desk::{Desk, ONE_NODE, treasury};
 use serde_json::{Value, json};

@@ -170,20 +170,96 @@ fn one_fast_clock_of_two_holds_no_lock_shut() {
     assert_eq!(script.outcome(leader, &waiting), Ok(Outcome::Executed));
 }
 
-#[test]
-#[should_panic(expected = "open bug C11: ")]
-fn one_slow_clock_beside_two_stopped_nodes_backdates_no_decision_in_silence() {
+/// Opens a decision. Returns by how much its date is early, unless a gap owns up to that.
+fn backdated_ms(script: &mut Script, node: NodeId) -> i64 {
     const LIFE_MS: Millis = 60_000;
+    let Request::Open(open) = script.open(node, LIFE_MS).request else { unreachable!() };
+    let (committee, now_ms) = (open.body.committee, script.world.time_of_day());
+    let history = Request::History { committee, after: None, limit: MAX_PAGE };
+    let Ok(Reply::Items(page)) = script.insist(node, history) else { panic!("no page") };
+    let opened_ms = page.decisions.iter().find(|it| it.id == open.body.id()).unwrap().opened_ms;
+    let is_told = page.gaps.iter().any(|it| (it.from_ms..=it.until_ms).contains(&now_ms));
+    if is_told { 0 } else { now_ms as i64 - opened_ms as i64 }
+}
+
+#[test]
+fn one_slow_clock_beside_two_stopped_nodes_backdates_no_decision_in_silence() {
     let mut script = Script::new(Scenario::calm(5, 5, 1));
     script.cut_power(&FIVE[3..]);
     script.skew(&[1], -YEAR_MS);
     script.world.sleep(600_000);
-    let Request::Open(open) = script.open(0, LIFE_MS).request else { unreachable!() };
-    let (committee, now_ms) = (open.body.committee, open.body.terms.deadline_ms - LIFE_MS);
-    let history = Request::History { committee, after: None, limit: MAX_PAGE };
-    let Ok(Reply::Items(page)) = script.insist(0, history) else { panic!("no page") };
-    let opened_ms = page.decisions.iter().find(|it| it.id == open.body.id()).unwrap().opened_ms;
-    let is_told = page.gaps.iter().any(|it| (it.from_ms..=it.until_ms).contains(&now_ms));
-    let early_ms = now_ms.saturating_sub(opened_ms);
-    assert!(early_ms < LIFE_MS || is_told, "open bug C11: it is dated {early_ms} ms early");
+    let early_ms = backdated_ms(&mut script, 0);
+    assert!((0..2000).contains(&early_ms), "it is dated {early_ms} ms early");
+}
+
+#[test]
+fn a_minority_of_slow_clocks_backdates_nothing_whoever_leads_and_whenever_they_fell_behind() {
+    // By their places among the replicas, where the leader is first.
+    for (nodes, slow, down) in [
+        (3, 0..1, 2..3),
+        (3, 1..2, 2..3),
+        (3, 1..2, 0..1),
+        (3, 2..3, 0..1),
+        (5, 0..2, 3..5),
+        (5, 1..3, 4..5),
+        (5, 2..3, 0..2),
+        (5, 3..5, 0..2),
+    ] {
+        for was_slow_before in [true, false] {
+            let mut script = Script::new(Scenario::calm(nodes, nodes, 1));
+            let shard = script.replicas(0);
+            let (slow, down) = (&shard[slow.clone()], &shard[down.clone()]);
+            script.skew(slow, if was_slow_before { -3_600_000 } else { 0 });
+            script.world.sleep(5000);
+            script.cut_power(down);
+            script.world.sleep(5000);
+            script.skew(slow, -3_600_000);
+            script.world.sleep(30_000);
+            let early_ms = backdated_ms(&mut script, slow[0]);
+            assert!((0..2000).contains(&early_ms), "{slow:?} slow, {down:?} down: {early_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_fast_clock_beside_a_slow_one_and_two_stopped_nodes_postdates_nothing() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let shard = script.replicas(0);
+    script.cut_power(&shard[3..]);
+    for round in 1..4 {
+        script.skew(&shard[1..2], -YEAR_MS);
+        script.world.sleep(3000);
+        script.skew(&shard[1..2], 0);
+        let machine = script.world.machine(shard[0]);
+        (machine.clock_error_ms, machine.monotonic_error_ms) = (YEAR_MS, round * 3_600_000);
+        script.world.sleep(3000);
+        assert!((0..2000).contains(&backdated_ms(&mut script, shard[0])));
+    }
+}
+
+/// Its clock then seems to fall behind and to catch up.
+#[test]
+fn a_link_that_is_slow_by_turns_does_not_let_a_fast_clock_pull_the_time_ahead() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let shard = script.replicas(0);
+    script.cut_power(&shard[2..]);
+    script.skew(&shard[..1], YEAR_MS);
+    for slow_link_ms in [300, 0, 1500, 0, 3000, 0, 1500, 0] {
+        script.world.machine(shard[1]).slow_link_ms = slow_link_ms;
+        script.world.sleep(15_000);
+    }
+    assert!((0..2000).contains(&backdated_ms(&mut script, shard[0])));
+}
+
+#[test]
+#[should_panic(expected = "open bug C11: ")]
+fn a_clock_that_runs_slowly_beside_two_stopped_nodes_backdates_no_decision_in_silence() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    script.cut_power(&FIVE[3..]);
+    for _ in 0..1200 {
+        script.world.sleep(100);
+        script.world.machine(1).clock_error_ms -= 60;
+    }
+    let early_ms = backdated_ms(&mut script, 0);
+    assert!(early_ms < 60_000, "open bug C11: it is dated {early_ms} ms early");
 }
