@@ -6,6 +6,13 @@
 
 **Cause.** A key's first vote is final, and nothing tells the thief's from the owner's. A proposal and its approvals are separate requests, so he can come between them.
 
-**What would mend it.** A request that carries a proposal with its approvals, and is applied as one entry. That is a new data format, and it has not been tried.
+**What would mend it.** For members who sign in turn, nothing: the service cannot tell the copy's vote from the owner's, and to let an approval undo a rejection would change what every past vote means.
+For a file, a request that carries a proposal with its approvals, and is applied as one. That is a new request and a new format. These ways round one were read against the code, and none was coded:
+
+| Way | Why not |
+|---|---|
+| `submit` sends the approvals right behind the proposal | The leader judges a vote by what it has applied, so it logs none until the thief too can see the proposal |
+| The leader also logs votes on a proposal of the same entry | Nothing keeps two requests in one entry, so it is still a race. Those votes would also pass the leader's checks of the voter and of room, which need the applied proposal |
+| The leader keeps approvals that came first, and logs them behind their proposal | A vote that was answered `no_such_item` would count later without being sent again, and a new leader would lack it |
 
 **Test.** `where_every_key_is_needed_a_copy_of_one_cannot_end_the_freeze` is expected to fail.

@@ -8,6 +8,7 @@ It costs time only. `rotation propose NAME --freeze --revoke KEY --out FILE` rea
 **Cause.** With `--out` the command does not know whose keys will sign, so it cannot tell their committees from the thief's. The same holds online if the stolen key is the only `--key`.
 
 **Not tried.** It would have to take the signers' public keys, and write the rotations and the rest to separate files.
+Writing the one file early and again at the end is no cure: people would sign the first, and the second would overwrite their signatures.
 
 **Test.** `revoking::floods::a_file_does_not_wait_for_the_thiefs_own_committees`, which is expected to fail.
 

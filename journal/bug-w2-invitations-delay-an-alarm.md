@@ -32,7 +32,9 @@ Model testers found both on real processes, and 0.6.0 has them.
 Turns alone would not do for the second: the stranger gets one for each committee that he founds. Nor can the list mark an alarm as `invited`, as the earlier test of the open bug asked.
 It lacks a seat that a takeover ended while the watch was off, and a program may drop what has that mark.
 
-Once the watch read ahead, a refused read could end it before an alarm was paged, and again at each start. So it first tries what it has read.
+Python had the first form too: one look could hold hundreds of a committee's alarms, and no other began until they were given. Its looks now go on meanwhile, and the committees take turns in each. Its test of the same name failed before.
+
+Once the command line's watch read ahead, a refused read could end it before an alarm was paged, and again at each start. So it first tries what it has read.
 
 **Tests.** `the_alarms_of_one_of_the_keys_committees_keep_none_of_another_waiting` and `a_seats_alarm_comes_first_with_no_read_of_each_committee` failed before. `an_alarm_is_paged_although_the_watchs_next_read_is_refused` keeps the last rule.
 On real processes, with 10 requests a second and pages of 0.2 s, the alarm behind 250 of another committee took 42 s in 0.6.0 and takes 3 s. Behind 200 committees of a stranger it took 39 s, and takes 3 s.

@@ -136,6 +136,24 @@ def test_a_strangers_invitations_keep_no_alarm_of_the_keys_own_committee_waiting
     assert causes[-1] == "waiting" and len(causes) < flood
 
 
+def test_the_alarms_of_one_of_the_keys_committees_keep_none_of_another_waiting(
+    client, vault, eviction, config, alice, bob, carol, notary
+):
+    noisy = client.found(f"{vault.name}-noisy", vault.epoch.config, [alice, bob, carol, notary])
+    watch = client.watch(client.inbox(carol.public_key).position)
+    noise = noisy.epoch.successor(config.changed(remove=["bob"]))
+    flood = len([noisy.propose(noise, notary) for _ in range(250)])
+    causes = []
+    while causes[-1:] != ["waiting"] and len(causes) < flood:
+        causes.append(next_alarm(watch))
+        time.sleep(0.3)  # Its user pages someone.
+        if len(causes) == 25:  # By now the lookout holds the flood too.
+            takeover = vault.propose(eviction, alice)
+            takeover.approve(alice)
+            takeover.approve(bob)
+    assert causes[-1] == "waiting" and len(causes) < flood
+
+
 def test_a_slow_look_gives_no_alarm_of_a_proposal_that_has_ended_meanwhile(
     client, vault, eviction, notary, alice, bob, carol, monkeypatch
 ):

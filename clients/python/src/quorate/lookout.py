@@ -11,6 +11,7 @@ import time
 from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import chain, zip_longest
 
 from .errors import QuorateError
 from .lists import all_committees, all_proposals, item_pages
@@ -67,9 +68,12 @@ class Lookout:
         # If a shard does not answer, the watch's own read says so.
         with suppress(QuorateError):
             seats = self._seats()
+            lanes: dict[str, list[tuple[ProposalView, Alarm]]] = {}
             for view in self._alarming():
-                found = look.seats if view.committee in seats else look.invitations
-                found.extend([(view, alarm) for alarm in view.alarms])
+                lanes.setdefault(view.committee, []).extend((view, it) for it in view.alarms)
+            # The committees take turns, so that a flood in one keeps no other waiting.
+            for view, alarm in filter(None, chain.from_iterable(zip_longest(*lanes.values()))):
+                (look.seats if view.committee in seats else look.invitations).append((view, alarm))
 
     def _seats(self) -> set[str]:
         if not (key := self._topic.key):

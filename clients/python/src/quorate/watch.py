@@ -205,6 +205,8 @@ class Watch:
         deadline = time.monotonic() + timeout
         while True:
             if event := self._early_alarm(invitations=False):
+                # One look can hold a flood, and the next must not wait for the end of that.
+                self._lookout.tend(is_behind=True)
                 return event
             while self._in_hand and not self._surveying:
                 if event := next(self._in_hand[0], None):
