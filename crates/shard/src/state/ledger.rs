@@ -190,6 +190,11 @@ impl Ledger {
         first.unwrap_or(self.head().length + 1)
     }
 
+    /// Whether no record shows the term of the last entry.
+    pub fn lacks_mark_of_term(&self) -> bool {
+        self.mark_of_term() > self.head().length
+    }
+
     pub(super) fn owe_mark_of_term(&mut self) -> u64 {
         self.marks_mut().first_of_term.unwrap_or_else(|| self.owe_mark())
     }

@@ -1,6 +1,7 @@
 //! Entries are matched by term and index, so no two lives of a log may share a term.
 
 use crate::script::Script;
+use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
 use quorate_sim::Scenario;
 
@@ -22,4 +23,39 @@ fn a_shard_that_lost_every_disk_goes_on_in_a_later_term() {
         script.start(&shard);
     }
     assert!(terms.is_sorted_by(|earlier, later| earlier < later), "{terms:?}");
+}
+
+/// The shard loses every disk and begins again by slow clocks. Much later one old disk comes back, in
+/// a power cut. Returns what has become of an approval from in between.
+fn outcome_beside_an_old_disk(script: &mut Script, shard: ShardId) -> Result<Outcome, Refusal> {
+    let replicas = script.fleet(0).network.shards[shard as usize].replicas.clone();
+    let old = script.back_up(&replicas[1..2]);
+    script.wipe_disks(&replicas);
+    script.skew(&replicas, -3_600_000);
+    script.start(&replicas);
+    script.world.sleep(10_000);
+    script.skew(&replicas, 0);
+    script.world.sleep(5000);
+    script.turn_to(shard);
+    let item = script.approved(replicas[0]);
+    script.world.sleep(5000);
+    script.cut_power(&replicas);
+    script.restore(&old);
+    script.start(&[replicas[0], replicas[2]]);
+    script.outcome(replicas[0], &item)
+}
+
+#[test]
+fn one_old_disk_does_not_outrank_a_shard_that_began_again_by_slow_clocks() {
+    for seed in 0..5 {
+        let mut script = Script::seeded(Scenario::calm(7, 3, 1), seed);
+        assert_eq!(outcome_beside_an_old_disk(&mut script, 0), Ok(Outcome::Approved));
+    }
+}
+
+#[test]
+fn nor_does_one_from_before_its_shard_had_a_committee() {
+    let mut script = Script::new(Scenario::calm(7, 3, 2));
+    let outcome = outcome_beside_an_old_disk(&mut script, 1 - Name::fleet().shard(2));
+    assert_eq!(outcome, Ok(Outcome::Approved));
 }
