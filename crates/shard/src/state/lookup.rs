@@ -12,7 +12,7 @@ use super::references::{Digest, Referenced};
 use super::retention::{Archived, Recall};
 use super::returners::Vetting;
 use super::streams::Unfinished;
-use super::{Gated, LogIndex, ProposalState, Slot};
+use super::{Gated, LogIndex, ProposalState, Slot, Trimmed};
 use bytes::Bytes;
 use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::reply::Outcome;
@@ -83,6 +83,10 @@ pub trait ArchiveReader {
     /// Whether it has all that release 0.1.0 archived. There, each node dropped history by itself.
     fn has_all_inherited(&self) -> Result<bool, Failure> {
         Ok(self.is_whole())
+    }
+    /// How far it has been trimmed, which may be further than the state knows.
+    fn trimmed(&self) -> Trimmed {
+        Trimmed::default()
     }
     /// What is missing, if no replica has the older history any more.
     fn lost(&self) -> Option<LostHistory> {

@@ -88,7 +88,7 @@ fn decisions_are_refused_before_a_disk_fills_that_the_quorum_needs() {
 
 impl Script {
     /// The node that trimmed then has the best log that is left, and that log knows nothing of the trim.
-    fn trim_and_roll_back(&mut self, [leader, other, small]: [NodeId; 3]) {
+    fn trim_and_roll_back(&mut self, [leader, other, small]: [NodeId; 3], clock_error_ms: i64) {
         self.load_for(leader, 8);
         let backups = self.back_up(&[leader, other]);
         self.load_for(leader, 4);
@@ -104,6 +104,7 @@ impl Script {
         }
         self.cut_power(&[small]);
         self.world.machine(small).disk.set_capacity(1000 * MIB);
+        self.skew(&[leader, other, small], clock_error_ms);
         self.restore(&backups);
         self.start(&[small]);
     }
@@ -115,40 +116,76 @@ fn what_was_trimmed_on_a_leaders_word_is_not_denied_after_most_of_the_shard_is_r
     let feed = |after| Request::Outcomes(FeedQuery { after, ..FeedQuery::default() }.into());
     let Ok(Reply::Outcomes(start)) = script.insist(leader, feed(None)) else { panic!() };
     let first = script.approved(leader);
-    script.trim_and_roll_back([leader, other, small]);
+    script.trim_and_roll_back([leader, other, small], 0);
     assert_eq!(script.outcome(small, &first), Err(Refusal::Interrupted));
     let page = script.insist(small, feed(Some(start.bookmark)));
     assert!(matches!(page, Ok(Reply::Outcomes(it)) if it.gap == Some(GapCause::Retention)));
 }
 
-fn assert_history_owns_up(mut script: Script, [leader, other, small]: [NodeId; 3]) {
+/// Whether a decision that such a trim has taken is listed, or has a gap.
+fn history_owns_up(
+    mut script: Script,
+    [leader, other, small]: [NodeId; 3],
+    clock_error_ms: i64,
+) -> bool {
     let first = script.ended(leader, "first", Choice::Approve);
     let history = Request::History { committee: script.name, after: None, limit: MAX_PAGE };
     let Ok(Reply::Items(page)) = script.insist(leader, history.clone()) else { panic!() };
     let opened_ms = page.decisions.iter().find(|it| it.id == first.id).unwrap().opened_ms;
-    script.trim_and_roll_back([leader, other, small]);
+    script.trim_and_roll_back([leader, other, small], clock_error_ms);
     let Ok(Reply::Items(page)) = script.insist(small, history) else { panic!() };
     let is_listed = page.decisions.iter().any(|it| it.id == first.id);
     let is_told = page.gaps.iter().any(|it| (it.from_ms..=it.until_ms).contains(&opened_ms));
-    assert!(is_listed || is_told, "open bug C12: a history omits a decision, with no gap for it");
+    is_listed || is_told
 }
 
 #[test]
-#[should_panic(expected = "open bug C12: a history omits")]
 fn a_history_owns_up_to_a_trim_that_the_log_has_lost() {
     let (script, replicas) = keeping(20_000);
-    assert_history_owns_up(script, replicas);
+    assert!(history_owns_up(script, replicas, 0));
 }
 
 /// That the log no longer begins at its first entry does not show this one.
 #[test]
-#[should_panic(expected = "open bug C12: a history omits")]
 fn a_history_owns_up_to_a_second_trim_that_the_log_has_lost() {
     let (mut script, replicas) = keeping(20_000);
     script.load_for(replicas[0], 3);
     script.world.sleep(60_000);
     assert!(!script.gaps(replicas[0]).is_empty());
-    assert_history_owns_up(script, replicas);
+    assert!(history_owns_up(script, replicas, 0));
+}
+
+#[test]
+fn a_history_owns_up_to_a_lost_trim_though_an_open_decision_has_kept_the_log_whole() {
+    let (mut script, replicas) = keeping(20_000);
+    script.open(replicas[0], 3_600_000);
+    assert!(history_owns_up(script, replicas, 0));
+}
+
+#[test]
+fn a_history_owns_up_to_a_lost_trim_though_the_clocks_go_back() {
+    let (script, replicas) = keeping(20_000);
+    assert!(history_owns_up(script, replicas, -60_000));
+}
+
+#[test]
+#[should_panic(expected = "open bug C12: a history omits")]
+fn a_history_owns_up_to_a_lost_trim_though_the_log_is_whole_and_the_clocks_go_back() {
+    let (mut script, replicas) = keeping(20_000);
+    script.open(replicas[0], 3_600_000);
+    let owns_up = history_owns_up(script, replicas, -60_000);
+    assert!(owns_up, "open bug C12: a history omits a decision, with no gap for it");
+}
+
+#[test]
+fn a_power_cut_puts_nothing_young_past_the_retention() {
+    let (mut script, replicas) = keeping(600_000);
+    script.world.sleep(90_000);
+    script.approved(replicas[0]);
+    script.world.sleep(90_000);
+    script.restart(&replicas);
+    let gaps = script.gaps(replicas[0]);
+    assert!(gaps.iter().all(|gap| gap.cause == GapCause::Restart), "{gaps:?}");
 }
 
 #[test]
