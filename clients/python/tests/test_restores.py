@@ -174,3 +174,23 @@ def test_a_feed_from_now_withholds_what_a_restore_brings_from_before_it_began(
         withheld = {each for page in pages if page.gap == "loss" for each in page.withheld}
         assert withheld == {("vault", each.id) for each in old}
         assert next_page(client, pages[-1].bookmark).gap is None
+
+
+def test_a_feed_stops_at_the_gap_of_a_restore_before_it_gives_what_a_lost_freeze_held(
+    fleet, config, alice, bob, carol
+):
+    with Client(fleet.cluster, timeout=30) as client:
+        vault = client.found("vault", config, [alice, bob, carol])
+        stolen = approve(vault.open(b"stolen", carol), bob, carol)
+        fleet("fleet", "backup", "--out", "backup")
+        propose(vault, alice, bob, frozen=True).wait(30)
+        with client.feed(committee="vault") as feed:
+            page = next(page for page in feed if page.held)
+    with restore(fleet) as client:
+        resumed = {"committee": "vault", "after": {0: page.bookmark}}
+        with client.feed(**resumed) as feed:
+            for _ in range(2):
+                with pytest.raises(CursorExpired):
+                    next(feed)
+        with client.feed(**resumed, allow_gaps=True) as feed:
+            assert next(each.id for page in feed for each in page.certificates) == stolen.id

@@ -40,6 +40,7 @@ pub enum Turn {
 pub struct Approvals {
     client: Client,
     feed: Feed,
+    shards: u32,
     owing: Owing,
     look_at: Instant,
 }
@@ -49,7 +50,8 @@ impl Client {
     pub async fn approvals(&self, selection: Selection, from: Owing) -> Result<Approvals, Failure> {
         let options = FeedOptions::new(Selection { proofs: false, ..selection });
         let feed = self.feed(FeedOptions { after: from.after.clone(), ..options }).await?;
-        Ok(Approvals { client: self.clone(), feed, owing: from, look_at: Instant::now() })
+        let shards = self.network().await?.shards.len() as u32;
+        Ok(Approvals { client: self.clone(), feed, shards, owing: from, look_at: Instant::now() })
     }
 }
 
@@ -69,7 +71,11 @@ impl Approvals {
                 Some(&(committee, id)) if self.owing.waiting.contains_key(&committee) => {
                     self.defer(committee, id)
                 }
-                Some(&(committee, id)) => return self.take_turn(committee, id).await,
+                Some(&(committee, id)) => {
+                    if let Some(turn) = self.take_turn(committee, id).await? {
+                        return Ok(turn);
+                    }
+                }
                 None => {
                     let Ok(page) = timeout_at(self.look_at, self.feed.next()).await else {
                         continue;
@@ -87,13 +93,23 @@ impl Approvals {
         }
     }
 
-    async fn take_turn(&mut self, committee: Name, id: Id) -> Result<Turn, Failure> {
+    /// It has none in a generation that the feed has yet to reach. The shard may have lost a freeze, so the gap comes first.
+    async fn take_turn(&mut self, committee: Name, id: Id) -> Result<Option<Turn>, Failure> {
+        let reached = self.owing.after.get(&committee.shard(self.shards)).map(|it| it.generation);
+        let mut is_early = false;
         let read = async {
             let certificate = self.client.certificate(committee, id).await?;
-            let live = self.client.committee(committee).await?.epoch;
-            Ok((certificate.clearance(&live), Box::new(certificate)))
+            let live = self.client.committee(committee).await?;
+            is_early = reached.is_some_and(|it| it != live.generation);
+            Ok((certificate.clearance(&live.epoch), Box::new(certificate)))
         };
         let turn = match read.await {
+            Ok(_) if is_early => {
+                self.defer(committee, id);
+                // Time for the feed, even if these reads were slow.
+                self.look_at = Instant::now() + LOOK_EVERY;
+                return Ok(None);
+            }
             Ok((Some(Clearance::Clear), certificate)) => Turn::Act(certificate),
             Ok((Some(clearance), certificate)) => Turn::Held(certificate, clearance),
             Err(Failure::Refused(Refusal::PastRetention)) => Turn::Gap(GapCause::Retention),
@@ -109,7 +125,7 @@ impl Approvals {
             Turn::Held(_, Clearance::Frozen) => self.defer(committee, id),
             _ => drop(self.owing.due.pop_front()),
         }
-        Ok(turn)
+        Ok(Some(turn))
     }
 
     /// Moves the first that is due behind its committee's others.

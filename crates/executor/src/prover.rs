@@ -13,7 +13,7 @@ use quorate_crypto::{BulkVerifier, Hash};
 use quorate_protocol::proof::{Certificate, ProofError, Trust};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::Ending;
-use quorate_protocol::{Epoch, EpochNumber, Failure, Id, Millis, Name, Refusal};
+use quorate_protocol::{Epoch, EpochNumber, Failure, Generation, Id, Millis, Name, Refusal};
 use serde_json::json;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap};
@@ -38,6 +38,8 @@ pub struct Prover<'a, H> {
     /// Each from the last live epoch that was tied to its committee's pin.
     pasts: RefCell<HashMap<Name, Arc<Past>>>,
     epochs: Cell<usize>,
+    /// In which each of those was last read.
+    generations: RefCell<HashMap<Name, Generation>>,
     /// When each epoch that holds an approval was activated, and whether its shard has lost data.
     times: RefCell<HashMap<Hash, (Millis, bool)>>,
     pool: Arc<Pool<Claim, Result<Proven, ProofError>>>,
@@ -70,6 +72,7 @@ impl<'a, H: Host> Prover<'a, H> {
             host,
             pasts: RefCell::default(),
             epochs: Cell::new(0),
+            generations: RefCell::default(),
             times: RefCell::default(),
             pool: Pool::new(threads, verify),
         }
@@ -82,7 +85,7 @@ impl<'a, H: Host> Prover<'a, H> {
 
     /// The live epoch, read now.
     pub async fn word(&self, committee: Name) -> Result<Word> {
-        self.read_live(committee).await.map(|past| word_of(&past))
+        self.read_live(committee).await.map(|past| self.word_of(&past))
     }
 
     fn known(&self, committee: Name) -> Option<Arc<Past>> {
@@ -91,14 +94,25 @@ impl<'a, H: Host> Prover<'a, H> {
 
     /// It verifies nothing anew unless the committee has rotated, by the service's word or by the pin.
     async fn read_live(&self, committee: Name) -> Result<Arc<Past>> {
-        if let Some(known) = self.known(committee)
-            && self.host.pinned(committee)?.is_none_or(|pinned| pinned == *known.live())
-            && self.host.client().committee(committee).await?.epoch == *known.live()
-        {
-            return Ok(known);
-        }
         ensure!(self.host.is_chosen(committee)?, Unpinned);
-        Ok(self.keep(Past(vec![Box::pin(self.host.live(committee)).await?])))
+        let (past, generation) = if let Some(known) = self.known(committee)
+            && self.host.pinned(committee)?.as_ref() == Some(known.live())
+            && let view = self.host.client().committee(committee).await?
+            && view.epoch == *known.live()
+        {
+            (known, view.generation)
+        } else {
+            let view = Box::pin(self.host.live(committee)).await?;
+            (self.keep(Past(vec![view.epoch])), view.generation)
+        };
+        self.generations.borrow_mut().insert(committee, generation);
+        Ok(past)
+    }
+
+    fn word_of(&self, past: &Past) -> Word {
+        let live = past.live();
+        let (number, generation) = (live.number(), self.generations.borrow()[&live.committee()]);
+        Word { number, hash: live.hash(), is_frozen: live.config().frozen, generation }
     }
 
     fn keep(&self, past: Past) -> Arc<Past> {
@@ -122,14 +136,14 @@ impl<'a, H: Host> Prover<'a, H> {
     ) -> Result<(Word, Vec<Result<Proven>>)> {
         let is_enough = |past: &Arc<Past>| {
             let is_covered = |it: &Ending| it.tally.epoch <= past.live().number();
-            !word_of(past).is_frozen
+            !self.word_of(past).is_frozen
                 && approvals.iter().all(|it| it.1.as_deref().is_some_and(is_covered))
         };
         let mut past = match self.known(committee).filter(is_enough) {
             Some(known) => known,
             None => self.read_live(committee).await?,
         };
-        let (word, mut claims) = (word_of(&past), Vec::with_capacity(approvals.len()));
+        let (word, mut claims) = (self.word_of(&past), Vec::with_capacity(approvals.len()));
         if word.is_frozen {
             return Ok((word, Vec::new()));
         }
@@ -235,11 +249,6 @@ impl<'a, H: Host> Prover<'a, H> {
 enum Evidence {
     Read(Box<Ending>),
     Fetched(Box<Certificate>),
-}
-
-fn word_of(past: &Past) -> Word {
-    let live = past.live();
-    Word { number: live.number(), hash: live.hash(), is_frozen: live.config().frozen }
 }
 
 impl Claim {

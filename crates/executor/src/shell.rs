@@ -12,7 +12,7 @@ use futures_util::{FutureExt, StreamExt, stream, stream::FuturesUnordered};
 use quorate_client::{Client, Feed, FeedOptions};
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::proof::{Certificate, ProofError};
-use quorate_protocol::reply::Outcome;
+use quorate_protocol::reply::{CommitteeView, GapCause, Outcome};
 use quorate_protocol::stream::{FeedQuery, Outcomes, Selection};
 use quorate_protocol::{Epoch, EpochNumber, Failure, Id, Millis, Name, Refusal, ShardId};
 use std::collections::BTreeMap;
@@ -47,7 +47,7 @@ pub trait Host {
     /// The last epoch that any command has verified on this machine.
     fn pinned(&self, committee: Name) -> Result<Option<Arc<Epoch>>>;
     /// The live epoch, read now and verified.
-    async fn live(&self, committee: Name) -> Result<Arc<Epoch>>;
+    async fn live(&self, committee: Name) -> Result<CommitteeView>;
     /// Those of a verified epoch, newest first, back to the one with this number.
     async fn ancestors(&self, child: Arc<Epoch>, number: EpochNumber) -> Result<Vec<Arc<Epoch>>>;
     /// The earliest that a verified epoch can have been activated.
@@ -198,7 +198,7 @@ impl Executor {
             let is_lost = match certificate.map_err(Error::from) {
                 Ok(certificate) => certificate.outcome != Outcome::Approved,
                 Err(why) if is_unanswered(&why) => return Err(why),
-                Err(why) => is_gone(&why),
+                Err(why) => why_gone(&why).is_some(),
             };
             if is_lost {
                 self.machine.handle_lost_hold(committee, id);
@@ -389,11 +389,13 @@ impl<'a, H: Host> Shell<'a, H> {
             Event::Proofs(committee, ids, proofs) => {
                 let proofs =
                     proofs.map_err(|why| self.trouble(committee, why)).map(|(word, proofs)| {
-                        let judge = |(proof, id): (Result<Proven>, Id)| match proof {
-                            Err(why) if is_gone(&why) => Err(Trouble::Gone),
-                            proof => proof.map_err(|why| {
-                                self.trouble(committee, why.context(format!("decision {id}")))
-                            }),
+                        let judge = |(proof, id): (Result<Proven>, Id)| {
+                            proof.map_err(|why| match why_gone(&why) {
+                                Some(cause) => Trouble::Gone(cause),
+                                None => {
+                                    self.trouble(committee, why.context(format!("decision {id}")))
+                                }
+                            })
                         };
                         // Backwards, so that the error which is kept is the earliest.
                         let mut proofs =
@@ -529,7 +531,11 @@ pub fn is_unanswered(why: &Error) -> bool {
     )
 }
 
-fn is_gone(why: &Error) -> bool {
+fn why_gone(why: &Error) -> Option<GapCause> {
     use Refusal::{Interrupted, NoSuchItem, PastRetention};
-    matches!(why.downcast_ref(), Some(Failure::Refused(Interrupted | PastRetention | NoSuchItem)))
+    match why.downcast_ref()? {
+        Failure::Refused(PastRetention) => Some(GapCause::Retention),
+        Failure::Refused(Interrupted | NoSuchItem) => Some(GapCause::Loss),
+        _ => None,
+    }
 }

@@ -9,6 +9,7 @@ import re
 from dataclasses import dataclass
 
 from .encoding import digest
+from .errors import Invalid
 from .position import generation_of
 
 
@@ -17,7 +18,14 @@ def sealed(text: str) -> str:
 
 
 def _numbers(bookmark: str) -> list[str]:
-    return bookmark.rpartition("~")[2].split(".")
+    found = re.match(r"(\d+)\.(\d+)\.(\d+)\.(\d+)", bookmark.rpartition("~")[2])
+    if not found:
+        raise Invalid("it is not a bookmark that a feed gave")
+    return list(found.groups())
+
+
+def generation_at(bookmark: str) -> int:
+    return int(_numbers(bookmark)[1])
 
 
 @dataclass
@@ -42,7 +50,7 @@ class Start:
     def may_follow(self, id: str, opened_ms: int, present: str) -> bool:
         """Slow clocks give out times again, but what opens after a loss has a new generation."""
         is_older = opened_ms <= self.time_ms
-        return self.has_met_loss and is_older and generation_of(id) != int(_numbers(present)[1])
+        return self.has_met_loss and is_older and generation_of(id) != generation_at(present)
 
     def added_to(self, bookmark: str) -> str:
         mark = "l" if self.has_met_loss else "s"

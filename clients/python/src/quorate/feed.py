@@ -18,7 +18,7 @@ from typing import TYPE_CHECKING, Literal
 
 from msgspec import Raw, Struct
 
-from .bookmarks import Start, sealed
+from .bookmarks import Start, generation_at, sealed
 from .committee import Committee
 from .encoding import Id, Name, check_id, check_name, shard_of
 from .errors import CursorExpired, Held, Interrupted, Invalid, NotFound, PastRetention, Unrecognized
@@ -197,6 +197,14 @@ class Feed:
             message = f"outcomes of shard {shard} may be missing ({gap}); allow_gaps=True goes on"
             raise CursorExpired("cursor_expired", message, {"shard": shard, "gap": gap})
 
+    def _refresh(self, committee: Committee, shard: int, place: str) -> None:
+        """A new generation may have lost a freeze, so a loss since `place` must come first."""
+        if committee._read_live().generation != generation_at(place) and not self._allow_gaps:
+            query = self._query | {"proofs": "false", "after": place}
+            page = self._client.transport.get(f"/outcomes/{shard}", _Outcomes, 0, **query)
+            if page.gap == "loss":
+                self._pass(shard, page.gap)
+
     def __enter__(self) -> Feed:
         return self
 
@@ -242,7 +250,7 @@ class Feed:
                 to_read.append(ending.committee)
             taken.append((ending, certificate))
         for name in set(to_read):
-            self._chains.committee(name).refresh()
+            self._refresh(self._chains.committee(name), rest.shard, rest.page.bookmark)
 
         certificates, held = [], []
         for ending, certificate in taken:
@@ -296,7 +304,8 @@ class Feed:
         self._pass(shard, gap)
         certificates, held = [], []
         if isinstance(found, Certificate):
-            clearance = found.clearance(committee.refresh())
+            self._refresh(committee, shard, self._places[shard])
+            clearance = found.clearance(committee.epoch)
             if clearance == "frozen":
                 return None
             if clearance == "revoked":

@@ -6,7 +6,7 @@ use super::{Census, Effect, Probes, Rules};
 use crate::record::{Approval, Hold, Obstacle, Record};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, Outcomes};
-use quorate_protocol::{Id, Millis, Name, ShardId};
+use quorate_protocol::{Generation, Id, Millis, Name, ShardId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
@@ -119,6 +119,11 @@ impl Context {
             _ => "has dropped outcomes that this executor had not reached",
         };
         self.pass_gap(format!("shard {shard} {what}"))
+    }
+
+    /// Whether the feed's reader is in this generation of the shard, and so has passed any loss before it.
+    pub fn has_read(&self, shard: ShardId, generation: Generation) -> bool {
+        self.ledger.bookmarks().get(&shard).is_none_or(|it| it.generation == generation)
     }
 
     pub fn pass_gone(&mut self, committee: Name, id: Id) -> bool {

@@ -31,6 +31,8 @@ pub struct Lane {
     pause: Millis,
     /// It woke after the executor had begun to close.
     is_last_try: bool,
+    /// The service still had one of its approvals in this run.
+    has_proven: bool,
 }
 
 struct Entry {
@@ -108,6 +110,7 @@ impl Lane {
             due: None,
             pause: FIRST_PAUSE,
             is_last_try: false,
+            has_proven: false,
         }
     }
 
@@ -250,13 +253,13 @@ impl Lane {
         let Some(reader) =
             reader.filter(|it| it.generation == page.bookmark.generation && it.inherited.is_none())
         else {
-            let why = "the feed has yet to reach this committee's place";
-            return self.fail(Trouble::Unanswered(why.into()), cx);
+            return self.wait_for_reader(cx);
         };
         page.endings.retain(|it| it.number <= reader.number);
         page.gap.take_if(|gap| *gap == GapCause::Restart);
+        page.gap.into_iter().for_each(|cause| self.check_leave(cause, cx));
         if !cx.keep_approvals(&mut page, false) {
-            return self.fail(Trouble::Gone, cx);
+            return self.fail(Trouble::Gone(page.gap.unwrap_or(GapCause::Retention)), cx);
         }
         if page.gap == Some(GapCause::Loss) {
             cx.ledger.rewind(self.shard(cx));
@@ -303,6 +306,9 @@ impl Lane {
         for (number, proof) in numbers.into_iter().zip(proofs) {
             let Ok(at) = self.queue.binary_search_by_key(&number, |it| it.number) else { continue };
             let id = self.queue[at].id;
+            if let (0, Err(Trouble::Gone(cause))) = (at, &proof) {
+                self.check_leave(*cause, cx);
+            }
             match proof {
                 Ok(Proven { hold: Some(hold), .. })
                     if !cx.ledger.excuses(id, &hold) && !cx.ledger.has_paid(id) =>
@@ -313,6 +319,7 @@ impl Lane {
                 // A restore has brought it again, and lost what it is held for.
                 Ok(_) if cx.ledger.is_held(id) => drop(self.remove(at, cx)),
                 Ok(Proven { line, .. }) => {
+                    self.has_proven = true;
                     self.queue[at].stage = Stage::Proven(line, cx.lines.clone());
                 }
                 // It comes up again once those before it are paid.
@@ -320,13 +327,30 @@ impl Lane {
                     self.drop_stages(|stage| matches!(stage, Stage::Proving(_)));
                     break;
                 }
-                Err(Trouble::Gone) if cx.pass_gone(committee, id) => {
+                Err(Trouble::Gone(_)) if cx.pass_gone(committee, id) => {
                     self.remove(at, cx);
                 }
                 Err(trouble) => return self.fail(trouble, cx),
             }
         }
         self.go_on(cx);
+    }
+
+    /// An operator's leave is for what was missing when the run began. The retention takes the oldest
+    /// first, so what follows an approval that was still there may have gone since. So may anything, in a
+    /// generation that began after the feed was read.
+    fn check_leave(&self, cause: GapCause, cx: &mut Context) {
+        let is_unread = |word: Word| !cx.has_read(self.shard(cx), word.generation);
+        if cause == GapCause::Retention && self.has_proven
+            || cx.is_closing && self.judge.is_some_and(is_unread)
+        {
+            cx.rules.allow_gaps = false;
+        }
+    }
+
+    fn wait_for_reader(&mut self, cx: &mut Context) {
+        let why = "the feed has yet to reach this committee's place";
+        self.fail(Trouble::Unanswered(why.into()), cx);
     }
 
     fn mark(&mut self, cx: &mut Context) {
@@ -370,6 +394,10 @@ impl Lane {
         cx.silent.remove(&self.shard(cx));
         if word.is_frozen {
             return self.meet(Obstacle::Frozen(word.number), cx);
+        }
+        // The shard may have lost a freeze or a revocation, and only its feed tells of a loss.
+        if !cx.has_read(self.shard(cx), word.generation) {
+            return self.wait_for_reader(cx);
         }
         if matches!(self.obstacle(), Some(Obstacle::Unpinned | Obstacle::Frozen(_))) {
             self.set_obstacle(None, cx);
@@ -480,7 +508,7 @@ impl Lane {
                 let pause = (!self.is_last_try).then_some(FIRST_PAUSE);
                 return self.rest(Obstacle::Failing(why), pause, cx);
             }
-            Trouble::Gone => {
+            Trouble::Gone(_) => {
                 let why = "the service no longer holds its next approval".into();
                 return self.rest(Obstacle::Failing(why), None, cx);
             }

@@ -26,7 +26,7 @@ use quorate_client::Bookmarks;
 use quorate_crypto::Hash;
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, Ending, Outcomes};
-use quorate_protocol::{EpochNumber, Id, Millis, Name, ShardId};
+use quorate_protocol::{EpochNumber, Generation, Id, Millis, Name, ShardId};
 use std::collections::{BTreeSet, HashMap};
 
 /// How long anything may keep others waiting, and the age at which a live epoch is read again.
@@ -93,6 +93,8 @@ pub struct Word {
     pub number: EpochNumber,
     pub hash: Hash,
     pub is_frozen: bool,
+    /// Its shard's, when it was read.
+    pub generation: Generation,
 }
 
 /// Why a request has no result.
@@ -102,8 +104,8 @@ pub enum Trouble {
     Unpinned,
     Unanswered(String),
     Failed(String),
-    /// The service no longer holds the approval.
-    Gone,
+    /// The service no longer holds the approval, through a loss or the retention.
+    Gone(GapCause),
 }
 
 /// A verified approval, as one epoch sees it.

@@ -233,6 +233,7 @@ impl Service {
             number: it.epoch,
             hash: Hash([it.restores; 32]),
             is_frozen: it.frozen_since.is_some(),
+            generation: self.shards[self.shard_of(committee) as usize].cuts.len() as _,
         };
         it.is_pinned.then_some(word).ok_or(Trouble::Unpinned)
     }
@@ -249,7 +250,7 @@ impl Service {
             });
             (*has_proof || !self.approvals[id].is_gone)
                 .then_some(Proven { line: String::new(), hold })
-                .ok_or(Trouble::Gone)
+                .ok_or(Trouble::Gone(GapCause::Loss))
         };
         (word, claims.iter().map(prove).collect())
     }

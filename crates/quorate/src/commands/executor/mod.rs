@@ -16,6 +16,7 @@ use quorate_crypto::BulkVerifier;
 use quorate_executor::record::{Followed, Obstacle};
 use quorate_executor::{Executor, Halt, Host, Options, Progress, machine::Rules, store::Location};
 use quorate_protocol::proof::{Certificate, ProofError};
+use quorate_protocol::reply::CommitteeView;
 use quorate_protocol::{Epoch, EpochNumber, Millis, Name, Reply, Request};
 use std::{ffi::OsString, net::SocketAddr, path::PathBuf, sync::Arc};
 use tokio::process::Command;
@@ -137,6 +138,8 @@ async fn execute(session: &Session, args: Args) -> Result<()> {
         let committees = count(left.unpinned, "committee");
         terminal::note(format!("left alone: {committees} {}", Obstacle::Unpinned));
     }
+    let summary = "a shard has restarted, and approvals still wait; run it again".into();
+    ensure!(left.failing == 0, Stop::Partly { code: exit::UNKNOWN, summary });
     let summary = "approvals are held; `quorate executor status` lists them".into();
     ensure!(left.frozen + left.held == 0, Stop::Partly { code: exit::HELD, summary });
     Ok(())
@@ -177,8 +180,8 @@ impl Host for Chains<'_> {
         Ok(pin.and_then(|it| it.verified))
     }
 
-    async fn live(&self, committee: Name) -> Result<Arc<Epoch>> {
-        Ok(self.session.live(committee).await?.epoch)
+    async fn live(&self, committee: Name) -> Result<CommitteeView> {
+        self.session.live(committee).await
     }
 
     async fn ancestors(&self, child: Arc<Epoch>, number: EpochNumber) -> Result<Vec<Arc<Epoch>>> {

@@ -4,7 +4,7 @@ use super::{EXECUTOR, HELD, NOTHING, until};
 use crate::backup::{RESTORED, close_proving, connect};
 use crate::desk::{Desk, Running, treasury};
 use crate::restores::lose_and_restore;
-use quorate_client::{Bookmarks, FeedOptions};
+use quorate_client::{Bookmarks, FeedOptions, Owing, Turn};
 use quorate_executor::{record::Key, store::Location};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, Ending, Outcomes, Selection};
@@ -260,4 +260,86 @@ fn a_running_executor_heeds_a_pin_that_is_ahead_of_a_fleet_on_old_disks() {
     let has_stopped = || desk.read("notes").contains("rewind");
     until("it pays or stops", || has_stopped() || desk.paid().len() > 1);
     assert_eq!(desk.paid(), ["honest"], "{}", desk.read("notes"));
+}
+
+#[test]
+fn a_single_run_that_a_restart_cuts_from_its_backlog_does_not_say_that_it_is_done() {
+    let desk = treasury(ONE_SHARD);
+    let choose = found_vault_elsewhere(&desk);
+    ["first", "second"].iter().for_each(|it| _ = desk.approve("vault", it, "dana"));
+    assert_eq!(desk.execute(0, "", "left alone"), NOTHING);
+    desk.ok(&choose);
+    desk.write("slow", "touch started; until [ -e restarted ]; do sleep 0.05; done");
+    let run = format!("sh -c '{EXECUTOR} --once -- sh slow; echo $? > code'");
+    let _executor = Running::start(&desk, &run);
+    until("it pays", || desk.path("started").exists());
+    back_up_and_restart(&desk);
+    desk.write("restarted", "");
+    until("it exits", || desk.run("test -s code").0 == 0);
+    assert_eq!(desk.read("code"), "6\n");
+    assert_eq!(desk.execute(0, "", ""), ["second"]);
+}
+
+/// The backup has the approval `stolen`, and lacks the freeze. This machine has not pinned that.
+fn freeze_after_a_backup(desk: &Desk) {
+    desk.json("quorate fleet backup --out backup");
+    let both = "-k alice.key -k bob.key";
+    desk.json(&format!("{OTHER} rotation propose treasury --freeze --approve {both}"));
+}
+
+#[test]
+fn nothing_that_was_queued_is_paid_before_the_gap_of_a_restore_is_passed() {
+    let desk = treasury(ONE_SHARD);
+    desk.approve("treasury", "stolen", "carol bob");
+    desk.exits(1, &format!("{EXECUTOR} --once -- false"), "");
+    freeze_after_a_backup(&desk);
+    let _stopper = lose_and_restore(&desk);
+    assert_eq!(desk.execute(6, RESTORED, "has lost outcomes"), NOTHING);
+    assert_eq!(desk.execute(0, &format!("{RESTORED} --allow-gaps"), "GAP"), ["stolen"]);
+}
+
+#[test]
+fn a_library_tells_the_gap_of_a_restore_before_it_gives_what_a_lost_freeze_held() {
+    let desk = treasury(ONE_SHARD);
+    desk.approve("treasury", "stolen", "carol bob");
+    freeze_after_a_backup(&desk);
+    let next_turn = |dir, from| {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let mut all = connect(&desk, dir).approvals(Selection::default(), from).await.unwrap();
+            (all.next().await.unwrap(), all.position().clone())
+        })
+    };
+    let (turn, position) = next_turn("net", Owing::default());
+    assert!(matches!(turn, Turn::Held(..)));
+    let _stopper = lose_and_restore(&desk);
+    let (turn, position) = next_turn("restored", position);
+    assert!(turn == Turn::Gap(GapCause::Loss), "the gap does not come first");
+    assert!(matches!(next_turn("restored", position).0, Turn::Act(_)));
+}
+
+#[test]
+fn a_leave_to_pass_gaps_does_not_cover_a_backlog_that_passes_the_retention_during_the_run() {
+    let desk = treasury(ONE_SHARD);
+    let choose = found_vault_elsewhere(&desk);
+    let open =
+        |it| desk.id(&format!("quorate decision open vault {it} --life 10s --approve -k dana.key"));
+    let [_, second] = ["first", "second"].map(open);
+    assert_eq!(desk.execute(0, "--prefix vault", "left alone"), NOTHING);
+    desk.ok(&choose);
+    desk.write("slow", "touch started; until [ -e dropped ]; do sleep 0.05; done");
+    let run =
+        format!("sh -c '{EXECUTOR} --prefix vault --once --allow-gaps -- sh slow; echo $? > code'");
+    let _executor = Running::start(&desk, &run);
+    until("it pays", || desk.path("started").exists());
+    desk.json("quorate fleet retention 5s -k net/fleet/operator.key");
+    until("it is dropped", || {
+        desk.run("quorate decision open treasury filler --life 2s -y");
+        desk.run(&format!("quorate decision show vault {second} --json"))
+            .1
+            .contains("past_retention")
+    });
+    desk.write("dropped", "");
+    until("it exits", || desk.run("test -s code").0 == 0);
+    assert_eq!(desk.read("code"), "6\n");
+    assert_eq!(desk.execute(0, "--prefix vault --allow-gaps", "GAP"), NOTHING);
 }

@@ -496,3 +496,26 @@ fn a_release_of_an_earlier_program_from_a_slow_clock_must_be_given_again() {
     desk.order(&format!("release treasury {id}"));
     assert_eq!(desk.execute(0, "", ""), ["released"]);
 }
+
+#[test]
+fn a_running_executor_pays_no_committee_that_is_forgotten() {
+    for look in ["true", "quorate committee show treasury"] {
+        let desk = treasury(ONE_NODE);
+        let genesis = desk.json("quorate committee show treasury")["genesis"].take();
+        desk.write("pay", super::PAY);
+        desk.write("given", "");
+        let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay 2> notes"));
+        desk.approve("treasury", "before", "alice bob");
+        until("it pays", || desk.paid() == ["before"]);
+        desk.ok(&format!("quorate committee forget treasury && {look}"));
+        let other = "QUORATE_HOME=other QUORATE_CLUSTER=net/cluster.toml quorate";
+        desk.json(&format!(
+            "{other} decision open treasury after --approve -k alice.key -k bob.key"
+        ));
+        let has_stopped = || desk.read("notes").contains("its pin is lost");
+        until("it pays or stops", || has_stopped() || desk.paid().len() > 1);
+        assert_eq!(desk.paid(), ["before"]);
+        desk.ok(&format!("quorate committee show treasury --genesis {genesis}"));
+        until("it pays again", || desk.paid() == ["before", "after"]);
+    }
+}
