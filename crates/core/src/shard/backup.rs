@@ -19,7 +19,7 @@ use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::reply::Progress;
 use quorate_protocol::{Epoch, Link, Millis, Name, Refusal, ShardId};
 use quorate_shard::Replay;
-use quorate_shard::state::{Clocks, Command, Draft, ShardState};
+use quorate_shard::state::{Clocks, Command, Draft, MAX_TIME_AHEAD_MS, ShardState};
 use quorate_store::{Error, FileSet, GroupId, Store};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
@@ -214,6 +214,10 @@ impl BackedUp {
             self.command(store, Command::Hold { closed_by_ms })?;
         }
         self.command(store, Command::Restored { taken_ms: lost.start, until_ms: lost.end })?;
+        // The shard's time may have been ahead, and then set back. This begins the loss with the backup.
+        if lost.start.saturating_add(MAX_TIME_AHEAD_MS) <= self.replay.reached().0.time_ms() {
+            self.command(store, Command::Restored { taken_ms: lost.start, until_ms: lost.start })?;
+        }
         let (state, summary) = self.replay.reached();
         let version = summary.membership.as_ref().map_or(0, |it| it.version);
         let version = 1 + version.max(state.ledger().placement().version);

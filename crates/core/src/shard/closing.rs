@@ -1,4 +1,4 @@
-//! When a fleet that version 4 restored closed proving. Only its log says so.
+//! When a restored fleet closed proving, where only its log says so.
 
 use super::log::Log;
 use crate::Stop;
@@ -51,7 +51,7 @@ fn search(log: &Log<'_>, state: &ShardState, term: u64) -> Result<Option<Millis>
         for entry in entries.iter().take_while(|entry| entry.index < end) {
             (next, bytes) = (entry.index + 1, bytes + entry.size());
             let Payload::Data(data) = &entry.payload else { continue };
-            let Some((time_ms, closes)) = ShardState::entry_of_version_4(data) else { continue };
+            let Some((time_ms, closes)) = ShardState::time_and_closing(data) else { continue };
             latest_ms = time_ms.max(latest_ms);
             if closes {
                 return Ok(Some(latest_ms));

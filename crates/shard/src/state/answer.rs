@@ -165,7 +165,7 @@ impl ShardState {
             _ => None,
         };
         let unspent = sought.filter(|id| self.would_be_spent(id) && !self.spent.contains(id));
-        let recall = self.recall().knowing(self.forgotten_as_told(), unspent.copied());
+        let recall = self.recall().knowing(unspent.copied());
         let refusal = match &search {
             Search::Archived { otherwise, .. }
             | Search::Referenced(Referenced { otherwise, .. }) => self.gate_of_failure(otherwise),

@@ -196,6 +196,8 @@ impl ShardState {
         for (at, period) in saved.lost_periods.iter().enumerate().skip(among.start) {
             match period.check(parent, &proposal.body, is_known) {
                 Ok(()) => return Ok(at),
+                // A restore may log an empty period after its own.
+                Err(_) if period.length_ms == 0 && !why.is_empty() => {}
                 Err(flaw) => why = flaw,
             }
         }

@@ -4,7 +4,9 @@ use crate::items::Item;
 use crate::refills::with_history;
 use crate::script::Script;
 use quorate_core::{BackedUp, Cut, Extent, LOG_DIR};
-use quorate_protocol::{NodeId, Reply, Request, reply::GapCause, reply::Outcome};
+use quorate_protocol::{
+    NodeId, Reply, Request, reply::GapCause, reply::Outcome, stream::FeedQuery,
+};
 use quorate_sim::{Backup, Scenario};
 use quorate_store::{Options, SimDisk, Store};
 use std::sync::Arc;
@@ -199,4 +201,49 @@ fn the_gap_of_a_restore_lasts_until_its_fleet_starts_by_the_nodes_own_clocks() {
         gaps.iter().any(|it| it.cause == GapCause::Loss && it.until_ms >= started_ms),
         "{gaps:?}"
     );
+}
+
+#[test]
+fn a_loss_that_goes_back_into_a_spell_of_fast_clocks_covers_what_followed_their_correction() {
+    const AHEAD_MS: u64 = 60_000;
+    for (is_restore, wait_ms) in [(true, 0), (true, AHEAD_MS), (false, 0), (false, AHEAD_MS)] {
+        let mut script = Script::new(Scenario::calm(7, 3, 1));
+        let shard = script.replicas(0);
+        script.skew(&shard, AHEAD_MS as i64);
+        for _ in 0..2 {
+            script.world.sleep(2000);
+            script
+                .insist(
+                    0,
+                    Request::Outcomes(FeedQuery { from_now: true, ..Default::default() }.into()),
+                )
+                .unwrap();
+        }
+        script.world.sleep(1000);
+        let backup = Backup::take(&mut script.world, 0).unwrap();
+        let disks =
+            Vec::from_iter(shard.iter().map(|it| script.world.machine(*it).disk.snapshot()));
+        script.skew(&shard, 0);
+        script.world.sleep(5000);
+        let opened_ms = script.world.time_of_day();
+        script.approved(0);
+        script.world.sleep(2000 + wait_ms);
+        if is_restore {
+            restore(&mut script, backup);
+            script.start(&Vec::from_iter(script.world.ids()));
+        } else {
+            script.cut_power(&shard);
+            for (node, disk) in shard.iter().zip(&disks) {
+                script.world.machine(*node).disk.restore(disk);
+            }
+            script.start(&shard);
+        }
+        script.world.sleep(10_000);
+        let (gaps, now_ms) = (script.gaps(0), script.world.time_of_day());
+        let losses = || gaps.iter().filter(|it| it.cause == GapCause::Loss);
+        let is_told = losses().any(|it| (it.from_ms..it.until_ms).contains(&opened_ms));
+        assert!(is_told, "{is_restore} {wait_ms}: {gaps:?}");
+        // These restores have no hold, whose closing would end their loss.
+        assert!(is_restore || losses().all(|it| it.until_ms < now_ms), "{gaps:?}");
+    }
 }

@@ -1,0 +1,89 @@
+//! The gaps of a history, where a loss goes back to a log whose time may have been ahead.
+//!
+//! A loss is stored as beginning at that log's time. But the lost part may have set the time back, and
+//! dated its items anywhere before. And a gap that ends at a false date would bar every export until then.
+//! A replay must go on storing the same, so only answers allow for this.
+
+use super::ShardState;
+use quorate_protocol::Millis;
+use quorate_protocol::reply::{Gap, GapCause};
+
+/// Not 0, by which readers know a shard that has lost its disks, and whose chain is whole.
+const START_UNKNOWN_MS: Millis = 1;
+
+impl ShardState {
+    pub(in crate::state) fn gaps_as_told(&self) -> Vec<Gap> {
+        let mut told = Vec::new();
+        let has_lost_generation = self.has_lost_generation();
+        for gap in self.gaps() {
+            if let Some(at) = self.found_ahead_in(&gap) {
+                told.push(Gap {
+                    from_ms: gap.from_ms.min(START_UNKNOWN_MS),
+                    until_ms: self.true_end_ms(&gap, at).unwrap_or(Millis::MAX).min(gap.until_ms),
+                    ..gap
+                });
+                // The clocks may have been slow instead. So its own dates count too, once they have come.
+                let backup_ms = self.is_held(&gap).then(|| self.saved.recovery.gaps[at].from_ms);
+                let from_ms = backup_ms.unwrap_or(gap.from_ms);
+                let has_come = from_ms <= self.saved.time_ms.max(self.room.time_of_day_ms);
+                told.extend(has_come.then_some(Gap { from_ms, ..gap }));
+            } else if has_lost_generation && self.may_be_salvage(&gap) {
+                told.push(Gap { from_ms: START_UNKNOWN_MS, ..gap });
+            } else {
+                told.push(gap);
+            }
+        }
+        // A restore and its hold come to the same.
+        let firsts = told.iter().enumerate().filter(|(at, gap)| !told[..*at].contains(gap));
+        firsts.map(|(_, gap)| *gap).collect()
+    }
+
+    /// If the recovery from this loss found the clocks behind the log, the place of the gap that says so.
+    fn found_ahead_in(&self, gap: &Gap) -> Option<usize> {
+        if gap.cause != GapCause::Loss || gap.until_ms == Gap::END_UNKNOWN_MS {
+            return None;
+        }
+        let gaps = &self.saved.recovery.gaps;
+        // A hold begins where the loss of its restore ends.
+        let is_hold = gap.from_ms == gap.until_ms && self.saved.holds.contains(gap);
+        let is_own = |it: &Gap| it == gap || is_hold && it.until_ms == gap.until_ms;
+        (gaps.iter().position(is_own)?..gaps.len()).find(|at| {
+            let Gap { from_ms, until_ms, cause } = gaps[*at];
+            (cause, until_ms) == (GapCause::Restart, Gap::END_UNKNOWN_MS)
+                && (gap.from_ms..=gap.until_ms).contains(&from_ms)
+        })
+    }
+
+    fn is_held(&self, loss: &Gap) -> bool {
+        self.saved.holds.iter().any(|hold| hold.from_ms == loss.until_ms)
+    }
+
+    /// By the corrected clocks. `at` is from [`Self::found_ahead_in`].
+    fn true_end_ms(&self, loss: &Gap, at: usize) -> Option<Millis> {
+        let recovery = &self.saved.recovery;
+        let false_ms = recovery.gaps[at].from_ms;
+        let set_back = recovery
+            .gaps
+            .get(at + 1)
+            .filter(|it| (it.cause, it.until_ms) == (GapCause::Restart, false_ms));
+        let closed_ms = match self.is_held(loss) {
+            true => self.room.closed_by_ms.filter(|_| !self.has_open_hold())?,
+            false => 0,
+        };
+        Some(set_back?.from_ms.max(closed_ms))
+    }
+
+    /// Whether the witnesses told a salvage of a generation that this log never had. Nothing says
+    /// whether it began by setting the time back. A rebuilt shard never had any, and owns up to all.
+    fn has_lost_generation(&self) -> bool {
+        let recovery = &self.saved.recovery;
+        let is_lost = |it| it != 0 && recovery.continuity.successions().all(|(own, _)| own != it);
+        recovery.continuity.has_salvaged()
+            && !recovery.gaps.iter().any(|it| (it.cause, it.from_ms) == (GapCause::Loss, 0))
+            && recovery.used.iter().copied().any(is_lost)
+    }
+
+    fn may_be_salvage(&self, gap: &Gap) -> bool {
+        gap.cause == GapCause::Loss && self.saved.recovery.gaps.contains(gap) && !self.is_held(gap)
+    }
+}
