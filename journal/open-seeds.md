@@ -81,7 +81,17 @@ The tenth hears it, and then starts again because that start is news, so the sha
 
 Of 19,000 from 7006000, at two commits near `d36b6602`, none fails.
 
-At `0a2ef924`, 52019826 gives a wrong answer: a history omits what was trimmed by an entry that was then lost. That is the open bug [C12](bug-c12-a-trim-outlives-its-entry.md).
+At `0a2ef924`, 52019826 gives a wrong answer: a history omits what was trimmed by an entry that was then lost. That is [C12](bug-c12-a-trim-outlives-its-entry.md).
+
+These fail at `4e320eb5`:
+
+| Seed | What happens |
+|---|---|
+| 53013930 | A loss, which is [C14](bug-c14-an-old-disk-outranks-its-shard.md) |
+| 53022150 | C12 |
+| 61005404 | The judge's fault, as in 31601743. A node waited for entry 22, which nobody had, and its entry 14 rotted meanwhile |
+| 52028833 | A stall, traced in part and not mended. Founder 2 is cut from founders 0 and 1, and nodes 3 and 4 join. A shard moves to 2, 3 and 4 and is handed to 2, and serves nothing for 15 s. The end of its move probably waits at the gate |
+| 61000807 | A slow answer, traced in part and not mended. A leader notices its slow link after 2.2 s and hands over 0.4 s later. A read from before then has waited 1.8 s when the judge stops it |
 
 The rest come from reading.
 

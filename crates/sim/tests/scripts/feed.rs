@@ -70,6 +70,31 @@ fn a_follower_leaves_a_gap_to_its_leader() {
 }
 
 #[test]
+fn a_reader_who_passes_over_what_the_retention_took_is_still_told_of_a_later_loss() {
+    let mut scenario = Scenario { retention_ms: Some(60_000), ..Scenario::calm(7, 3, 1) };
+    scenario.tuning.checkpoint_ms = 1000;
+    let mut script = Script::new(scenario);
+    let (shard, start) = (script.replicas(0), now(&mut script, 0));
+    script.decide(0);
+    script.world.sleep(200_000);
+    let backups = script.back_up(&shard);
+    script.decide(0);
+    script.rotate(0);
+    script.restore(&backups);
+    script.decide(0);
+    let gaps = |script: &mut Script| {
+        [Request::Outcomes(Box::default()), after(start, false)]
+            .map(|request| page(script.insist(0, request).map_err(Into::into)).gap)
+    };
+    for _ in 0..2 {
+        assert_eq!(gaps(&mut script), [Some(GapCause::Loss); 2]);
+        script.world.sleep(5000);
+    }
+    script.world.sleep(200_000);
+    assert_eq!(gaps(&mut script), [GapCause::Restart, GapCause::Retention].map(Some));
+}
+
+#[test]
 fn a_deposed_leader_does_not_take_its_successors_bookmark_for_a_loss() {
     let mut script = archiving(None);
     let [leader, other, ..] = script.replicas(0)[..] else { unreachable!() };

@@ -1,7 +1,7 @@
 //! A page of outcomes, in the order of their numbers: promise O.
 
 use super::inherited::Inherited;
-use super::{Cache, PAGE_BYTES};
+use super::{Cache, Continuity, PAGE_BYTES};
 use crate::state::decision::Decision;
 use crate::state::stored::Row;
 use crate::state::{Answering, ArchiveReader, LogIndex, Lookup, OutcomeNumber, ShardState, Slot};
@@ -40,6 +40,7 @@ enum Source {
         newest: LogIndex,
         /// The latest submit-by time that the retention has dropped, if it has dropped anything.
         dropped_ms: Option<Millis>,
+        continuity: Continuity,
     },
 }
 
@@ -113,6 +114,7 @@ impl ShardState {
             }
             (None, None) => Source::Archive {
                 wanted: (0..self.saved.committees.len() as u32).map(Slot).map(wanted).collect(),
+                continuity: self.saved.recovery.continuity.clone(),
                 last: self.ended.archived(),
                 newest: self.saved.ledger.marks.as_ref().map_or(0, |it| it.entry.index),
                 dropped_ms: (self.forgotten_before() > 0)
@@ -275,7 +277,7 @@ impl Page {
                 reply.gap = archive.lost().map(|_| GapCause::Loss).or(reply.gap);
                 &archived
             }
-            Source::Archive { wanted, last, newest, dropped_ms } => {
+            Source::Archive { wanted, last, newest, dropped_ms, continuity } => {
                 let passed = &mut reply.bookmark.number;
                 // An open decision keeps the log whole, long after the first outcomes have gone.
                 let dropped_ms = match archive.lost() {
@@ -288,7 +290,8 @@ impl Page {
                 let kept_after = first.map_or(*last, |first| first - 1);
                 if kept_after > *passed {
                     *passed = kept_after;
-                    if archive.lost().is_some() {
+                    // What a salvage lost is past the retention only once a later outcome is.
+                    if archive.lost().is_some() || continuity.hole_after(kept_after - 1).is_some() {
                         reply.gap = Some(GapCause::Loss);
                     } else if !self.is_first && reply.gap != Some(GapCause::Loss) {
                         reply.gap = Some(GapCause::Retention);
