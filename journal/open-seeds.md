@@ -83,7 +83,7 @@ Of 19,000 from 7006000, at two commits near `d36b6602`, none fails.
 
 At `0a2ef924`, 52019826 gives a wrong answer: a history omits what was trimmed by an entry that was then lost. That is [C12](bug-c12-a-trim-outlives-its-entry.md).
 
-These fail at `4e320eb5`:
+These fail at `4e320eb5`. The two from 61000000 are the only ones of 30,000 fresh seeds.
 
 | Seed | What happens |
 |---|---|
