@@ -506,3 +506,31 @@ fn a_wrong_token_is_named_and_stops_the_signer() {
     desk.exits(3, "quorate inbox", "the token is wrong or missing");
     desk.exits(3, "quorate watch treasury --state state.json", "the token is wrong or missing");
 }
+
+#[test]
+fn a_trusted_policy_is_asked_again_if_the_opener_left_after_its_input_was_made() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.id("quorate decision open treasury pay -p carol");
+    desk.write(
+        "policy.sh",
+        "grep -q 'opener_retired.:true' && exec echo abstain
+        touch asked; until [ -e go ]; do sleep 0.02; done; echo approve",
+    );
+    let signer = "quorate signer -p bob --json --trust-policy -- timeout 120 sh policy.sh";
+    let mut signer = Running::start(&desk, signer);
+    desk.ok("timeout 60 sh -c 'until [ -e asked ]; do sleep 0.02; done'");
+    desk.json("quorate rotation propose treasury --remove carol --approve -k alice.key -k bob.key");
+    desk.write("go", "");
+    assert_eq!(signer.next()["action"], "abstain");
+    assert_eq!(desk.json(&format!("quorate decision show treasury {id}"))["approvals"], 0);
+}
+
+#[test]
+fn a_signer_whose_own_key_is_revoked_approves_nothing() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.id("quorate decision open treasury pay --approve");
+    desk.json("quorate key revoke carol.pub -k alice.key -k bob.key");
+    desk.exits(0, "quorate signer -p carol --once --trust-policy -- echo approve", "REVOKED");
+    desk.json(&format!("quorate decision approve treasury {id} -p bob"));
+    desk.ok(&format!("quorate decision wait treasury {id}"));
+}

@@ -395,7 +395,7 @@ impl Daemon<'_> {
         }
     }
 
-    /// `None` if the committee rotated while the key signed.
+    /// `None` if the committee rotated while the key signed, or a doubt is news to the policy.
     async fn judge(&self, committee: Name, id: Id) -> Result<Option<Verdict>> {
         let certificate = self.session.decision(committee, id).await?;
         let key = self.signer.public_key();
@@ -403,19 +403,29 @@ impl Daemon<'_> {
         if certificate.outcome != Outcome::Open || voted || certificate.epoch.weight_of(&key) == 0 {
             return Ok(Some(Verdict::Needless));
         }
-        let input = decision::with_hindsight(&certificate, &*self.read_live(committee).await?);
+        let shown = Hindsight::of(&certificate, self.read_live(committee).await?);
+        let input = decision::with_hindsight(&certificate, &shown.live);
         let job = self.jobs.acquire().await?;
         let Some(choice) = self.policy.ask(id, &input).await? else {
             return Ok(Some(Verdict::Abstained));
         };
         drop(job);
         let live = self.live_for(committee, choice).await?;
-        if let Some(live) = &live
-            && let Some(held_back) = self.hold_back(&certificate, live.clone()).await?
-        {
-            return Ok(Some(held_back));
+        let (captured, opener) = (&certificate.epoch, &certificate.open.body.opener);
+        if let Some(live) = live.as_ref().filter(|live| *live != captured) {
+            // Others may have approved it while the policy ran.
+            let now = Hindsight::of(&self.session.decision(committee, id).await?, live.clone());
+            let (mut doubts, is_revoked) = (now.doubts(captured, opener), live.has_revoked(&key));
+            doubts.extend(is_revoked.then(|| "this signer's own key is REVOKED".into()));
+            let is_waived = self.args.trust_policy && !is_revoked && !now.is_incident(opener);
+            if !doubts.is_empty() && !is_waived {
+                return Ok(Some(Verdict::HeldBack { doubts, live: live.number() }));
+            }
+            if doubts != shown.doubts(captured, opener) {
+                return Ok(None);
+            }
         }
-        self.cast(&certificate.epoch, id, choice, live).await
+        self.cast(captured, id, choice, live).await
     }
 
     async fn read_live(&self, committee: Name) -> Result<Arc<Epoch>> {
@@ -425,25 +435,6 @@ impl Daemon<'_> {
     /// Only an approval depends on the live epoch.
     async fn live_for(&self, committee: Name, choice: Choice) -> Result<Option<Arc<Epoch>>> {
         if choice == Choice::Approve { self.read_live(committee).await.map(Some) } else { Ok(None) }
-    }
-
-    async fn hold_back(
-        &self,
-        certificate: &Certificate,
-        live: Arc<Epoch>,
-    ) -> Result<Option<Verdict>> {
-        let (captured, open) = (&certificate.epoch, &certificate.open.body);
-        if live == *captured {
-            return Ok(None);
-        }
-        // Others may have approved it while the policy ran.
-        let certificate = self.session.decision(open.committee, open.id()).await?;
-        let number = live.number();
-        let hindsight = Hindsight::of(&certificate, live);
-        let doubts = hindsight.doubts(captured, &open.opener);
-        let is_waived = self.args.trust_policy && !hindsight.is_incident(&open.opener);
-        let held_back = !doubts.is_empty() && !is_waived;
-        Ok(held_back.then_some(Verdict::HeldBack { doubts, live: number }))
     }
 }
 
