@@ -2,7 +2,9 @@
 
 import re
 import socket
+from contextlib import closing
 from datetime import timedelta
+from itertools import chain
 from types import SimpleNamespace
 
 import pytest
@@ -110,3 +112,34 @@ def test_the_refusals_that_can_clear_are_those_of_the_api_page(committee, config
         for code in re.findall(r"\w+", row[1]):
             clears = [can_clear(code, vote) for vote in (on_decision, on_proposal)]
             assert clears == expected[row[6].strip()], code
+
+
+def offered(client, key):
+    with closing(client.follow_inbox([key.public_key])) as batches:
+        return next(chain.from_iterable(batches))
+
+
+def test_the_doubt_stays_with_a_vote_that_is_signed_again(
+    proxy, proxied, client, committee, rotate, alice, bob
+):
+    decision = committee.open(b"pay", alice)
+    delayed = proxied.decision(decision.id)
+    proxy.writes_to_delay = 1000
+    with pytest.raises(Unknown):
+        delayed.approve(bob)
+    rotate(frozen=True)
+    with pytest.raises(Unknown, match="frozen"):
+        offered(client, bob).approve(bob)
+
+    rotate(frozen=False)
+    assert proxy.deliver().status == 200
+    assert decision.status().tally.approvals == 1
+
+
+def test_a_signer_whose_own_key_is_revoked_sends_no_approval(client, committee, rotate, alice, bob):
+    committee.open(b"pay", alice)
+    rotate(revoke=[bob.public_key])
+    decision = offered(client, bob)
+    with pytest.raises(Refused, match="held_back"):
+        decision.approve(bob)
+    assert decision.status().tally.approvals == 0

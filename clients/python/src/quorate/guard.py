@@ -26,6 +26,7 @@ COMMITTEES_READ_AT_ONCE = 8
 class _Cover:
     guard: Guard
     decision: Decision
+    voter: str
 
 
 _covers: WeakValueDictionary[str, _Cover] = WeakValueDictionary()
@@ -40,7 +41,7 @@ class Guard:
         self._told: dict[str, int] = {}
 
     def cover(self, approval: Vote, decision: Decision) -> None:
-        cover = _covers.setdefault(approval.signature, _Cover(self, decision))
+        cover = _covers.setdefault(approval.signature, _Cover(self, decision, approval.voter))
         cover.guard, cover.decision = self, decision
         finalize(approval, lambda _: None, cover)
 
@@ -53,11 +54,13 @@ class Guard:
         due = [id for id, (it, epoch) in waiting if self._told.get(it.committee.name, 0) > epoch]
         return [self._frozen_out.pop(id)[0] for id in due]
 
-    def judge(self, decision: Decision) -> Failure | None:
+    def judge(self, decision: Decision, voter: str) -> Failure | None:
         """By the epoch that its committee has just read."""
         live = decision.committee.epoch
         if live.hash == decision.epoch_hash:
             return None
+        if live.config.has_revoked(voter):
+            return Refused("held_back", "this signer's own key is revoked")
         try:
             votes = decision.status().votes if live.config.revoked else ()
         except Failure as failure:
@@ -78,7 +81,7 @@ def objections(requests: Sequence[Request]) -> list[Failure | None]:
     with ThreadPoolExecutor(COMMITTEES_READ_AT_ONCE) as pool:
         unread = dict(zip(committees, pool.map(_refresh, committees), strict=True))
     return [
-        (unread[it.decision.committee] or it.guard.judge(it.decision)) if it else None
+        (unread[it.decision.committee] or it.guard.judge(it.decision, it.voter)) if it else None
         for it in covered
     ]
 

@@ -52,6 +52,9 @@ _FINAL = {
     "wrong_epoch",
 }
 
+_votes_in_doubt: set[tuple[str, str, str]] = set()
+"""To sign again gives the same vote, though maybe with another signature."""
+
 
 def can_clear(code: str, request: Request) -> bool:
     """Whether `request` could take effect later, though it was refused with this code now."""
@@ -85,6 +88,15 @@ class _Write:
         reply = Tally if request.subject == "decision" else ProposalView
         return cls(request, "/votes", b"vote", to_json(request), reply)
 
+    @property
+    def vote(self) -> set[tuple[str, str, str]]:
+        """Empty for any other request."""
+        it = self.request
+        return {(it.id, it.voter, it.choice)} if isinstance(it, Vote) else set()
+
+    def begin(self) -> None:
+        self.in_doubt = not begin_sending(self.request) or bool(self.vote & _votes_in_doubt)
+
     def doubt(self) -> None:
         self.in_doubt = True
 
@@ -97,6 +109,7 @@ class _Write:
             return
         assert isinstance(answer, Refused) or not isinstance(answer, Failure)
         self.settled = answer
+        _votes_in_doubt.difference_update(self.vote)
         if not self.in_doubt:
             unsent(self.request)
 
@@ -143,10 +156,11 @@ def _settle(transport: Transport, writes: list[_Write], send: _Send) -> list[Rep
     """Resends whatever is still unknown, until the deadline."""
     unsettled = []
     for write, objection in zip(writes, objections([it.request for it in writes]), strict=True):
-        write.in_doubt = not begin_sending(write.request)
+        write.begin()
         if objection:
             write.record(objection)
         else:
+            _votes_in_doubt.update(write.vote)
             unsettled.append(write)
     deadline = transport.deadline()
     for _ in attempts(deadline) if unsettled else ():
