@@ -104,6 +104,8 @@ export class Committee {
   #unchanging = new Map();
   /** @type {Cursor | null} */
   #cursor = null;
+  /** @type {number | null} */
+  #generation = null;
 
   /**
    * @param {string} name
@@ -124,13 +126,17 @@ export class Committee {
     return get(`committees/${encodeURIComponent(this.name)}${path}`, parameters, this.signal);
   }
 
-  /** @returns {Promise<LiveEpoch>} */
-  live() {
-    return this.get("");
+  async live() {
+    /** @type {LiveEpoch} */
+    const live = await this.get("");
+    // A shard that has gone back may give an epoch's number out again.
+    if (live.generation !== (this.#generation ?? live.generation)) this.#unchanging.clear();
+    this.#generation = live.generation;
+    return live;
   }
 
   /**
-   * Reads something that never changes, once.
+   * Reads something that never changes, once in each generation.
    * @template T
    * @param {string} label
    * @param {() => Promise<T>} read
@@ -146,9 +152,10 @@ export class Committee {
    * The links of epochs `first` to `last`. A node may cut a page short.
    * @param {number} first
    * @param {number} last
+   * @param {string} hash That of the last, on a page that does not read the live epoch.
    */
-  links(first, last) {
-    return this.once(`links ${first} ${last}`, async () => {
+  links(first, last, hash = "") {
+    return this.once(`links ${first} ${last} ${hash}`, async () => {
       /** @type {Link[]} */
       const links = [];
       for (let from = first; from <= last; from = first + links.length) {
@@ -160,9 +167,12 @@ export class Committee {
     });
   }
 
-  /** @param {number} number */
-  async epoch(number) {
-    return epochOf(/** @type {Link} */ ((await this.links(number, number))[0]));
+  /**
+   * @param {number} number
+   * @param {string} [hash]
+   */
+  async epoch(number, hash) {
+    return epochOf(/** @type {Link} */ ((await this.links(number, number, hash))[0]));
   }
 
   /**

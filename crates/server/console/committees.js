@@ -101,9 +101,10 @@ async function results({ key, prefix }, trail, signal) {
   const rows = found.map((epoch) => row(epoch, key));
   const next = found.length === page.epochs.length ? page.next : null;
   const isWhole = page.unreachable.length === 0;
-  let nothing = "There are no committees.";
-  if (prefix) nothing = `No committee's name starts with "${prefix}".`;
-  if (key) nothing = "No live epoch holds this key.";
+  let nothing = "There are no committees that you may read.";
+  if (prefix)
+    nothing = `No committee's name starts with "${prefix}", among those that you may read.`;
+  if (key) nothing = "No live epoch holds this key, in the committees that you may read.";
   if (trail.length > 0) nothing = "There are no more.";
   /** @type {(names: string[]) => string} */
   const pageAfter = (names) => addressWith("after", names.join(",") || null);
@@ -179,7 +180,7 @@ export function committeesPage({ query, signal, reread }) {
         {
           heading: "Proposals that concern it",
           among: { key },
-          none: "None.",
+          none: "None in the committees that you may read.",
         },
         reading,
       ),

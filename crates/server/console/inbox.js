@@ -111,6 +111,10 @@ export async function inboxCard(committees, key, query, { decisions, silent, isC
       ),
     (groups.size > 1 || chosen !== null) && filters(groups, chosen),
     rows,
-    listed.length === 0 && isWhole && empty(chosen === null ? "None." : "None in that committee."),
+    listed.length === 0 &&
+      isWhole &&
+      empty(
+        chosen === null ? "None in the committees that you may read." : "None in that committee.",
+      ),
   );
 }

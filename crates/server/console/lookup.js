@@ -16,11 +16,11 @@ const MOST_PAGES = 200;
 
 /**
  * The API takes only whole ids, so this reads lists: what is open, what is new, then the rest.
- * A miss is returned and not thrown, so that it is remembered.
+ * A miss is remembered only of the rest, since the item may yet be opened.
  * @param {Committee} committee
  * @param {"decisions" | "proposals"} kind
  * @param {string} start
- * @returns {Promise<string | Failure>}
+ * @returns {Promise<string>}
  */
 async function search(committee, kind, start) {
   /** @param {Item[]} items */
@@ -46,14 +46,16 @@ async function search(committee, kind, start) {
     doubt = ` among the ${number(MOST_PAGES * PAGE)} that were searched; give the whole id`;
     return undefined;
   }
-  return (
+  const rest = async () =>
+    (await scan("/history")) ?? new Failure(`no id starts with ${start}${doubt}`, "no_such_item");
+  const found =
     (kind === "decisions"
       ? await scan("/pending")
       : among((await openProposals({ committee: committee.name }, committee.signal)).proposals)) ??
     among((await latestItems(committee, "/history", null, PAGE)).items) ??
-    (await scan("/history")) ??
-    new Failure(`no id starts with ${start}${doubt}`, "no_such_item")
-  );
+    (await committee.once(`older ${kind} ${start}`, rest));
+  if (found instanceof Failure) throw found;
+  return found;
 }
 
 /**
@@ -70,7 +72,6 @@ export async function byId(committee, kind, id) {
     id.length < WHOLE_DIGITS
       ? await committee.once(`${kind} ${id}`, () => search(committee, kind, id))
       : id;
-  if (whole instanceof Failure) throw whole;
   return committee.get(`/${kind}/${whole}`);
 }
 

@@ -79,7 +79,7 @@ async function sidesOf(committee, view) {
     lock,
     votes,
   } = view;
-  const parent = await committee.epoch(body.next.number - 1);
+  const parent = await committee.epoch(body.next.number - 1, body.next.parent);
   const everyone = parties(parent.config, body.next.config);
   /** @type {(party: Party) => boolean} */
   const hasSay = ({ old, next }) =>

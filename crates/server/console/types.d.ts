@@ -53,6 +53,7 @@ interface Config {
 interface Epoch {
   committee: string;
   number: number;
+  parent: string;
   config: Config;
 }
 
@@ -61,6 +62,7 @@ interface LiveEpoch extends Config {
   epoch: number;
   hash: string;
   genesis: string;
+  generation: number;
 }
 
 interface CommitteeList {

@@ -375,3 +375,33 @@ void test("outcomes, votes, events and fields that the console does not know fai
   const votes = await visitAltered(String(address).slice(2), /v1.*proposals\/\w+$/, later);
   assert.match(votes, /bob 1 → 1 "abstain" \(unknown to this console\)/);
 });
+
+void test("an open page drops the epochs that it read in an earlier generation", async () => {
+  await found("rewound");
+  await propose("alice bob carol", "rewound", "--remove", "erin");
+  const lost = await visitAltered(
+    "committees/rewound",
+    /v1\/committees\/rewound(\/chain)?(\?.*)?$/,
+    (/** @type {object} */ answer) => {
+      const renamed = JSON.stringify(answer).replaceAll('"erin"', '"forgotten"');
+      Object.assign(answer, JSON.parse(renamed), { generation: -1 });
+    },
+  );
+  assert.match(lost, /forgotten/);
+  await as("alice", "decision", "open", "rewound", "Pay afterwards");
+  await item("Pay afterwards").waitFor({ timeout: 20_000 });
+  assert.doesNotMatch(await textOf(main), /forgotten/);
+});
+
+void test("a search by the start of an id finds a decision that opens after it", async () => {
+  await found("sought");
+  const id = await as("alice", "decision", "open", "sought", "Later");
+  const before = await visitAltered(
+    `committees/sought/decisions/${id.slice(0, 12)}`,
+    /v1\/committees\/sought\/(pending|history)/,
+    (/** @type {Items} */ list) => (list.decisions = []),
+  );
+  assert.match(before, /no id starts with/);
+  await as("bob", "decision", "approve", "sought", id);
+  await main.getByText("Later").waitFor({ timeout: 60_000 });
+});
