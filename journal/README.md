@@ -359,8 +359,8 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [A13: Commands believed the old roster of a node that was cut off](bug-a13-a-cut-off-nodes-roster-is-believed.md)
 - [A14: A killed `cluster up` left a node that no command could find](bug-a14-a-killed-starter-leaves-no-pid.md)
 - [A19: `cluster stop` exited with 0 beside a node that a service manager ran](bug-a19-stop-exits-0-beside-a-service.md)
-- [C10: fast clocks left the retention's horizon in the future (partly open)](bug-c10-a-horizon-in-the-future.md)
-- [C11: one slow clock beside stopped nodes backdates epochs and decisions (open)](bug-c11-a-slow-clock-backdates.md)
+- [C10: fast clocks left the retention's horizon in the future](bug-c10-a-horizon-in-the-future.md)
+- [C11: one slow clock beside stopped nodes backdates epochs and decisions (partly open)](bug-c11-a-slow-clock-backdates.md)
 - [F6: After two restores by 0.4.0, the first one's hold was called complete](bug-f6-two-restores-by-0-4-0.md)
 - [H24: refused approvals counted as in flight, and kept out a revocation](bug-h24-refused-approvals-count-as-in-flight.md)
 - [H25: foundings took the room of marks that were waiting](bug-h25-foundings-ignore-promised-growth.md)
@@ -370,7 +370,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [J22: A turn for each credential took a node past its memory, and slow readers took it from each other](bug-j22-a-turn-for-each-credential.md)
 - [J23: A slow reader keeps another credential's very large inbox from catching up (open)](bug-j23-a-slow-reader-keeps-the-turn.md)
 - [K7: Voters that had restarted let a leaver drop the last good copy](bug-k7-a-restart-forgets-the-damage.md)
-- [K8: One flipped bit in `data/owner` stopped a node for good (partly open)](bug-k8-a-damaged-owner-file.md)
+- [K8: One flipped bit in `data/owner` stopped a node for good](bug-k8-a-damaged-owner-file.md)
 - [L3: voters that were written off while they ran overrode the fence](bug-l3-an-untrue-write-off-overrides-the-fence.md)
 - [N9: a shard was handed to a replica that could not win](bug-n9-handover-to-a-loser.md)
 - [P22: `submit` ignored an accusation beside a thaw](bug-p22-a-stale-accusation-beside-a-thaw.md)
@@ -379,11 +379,11 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P25: `cluster restore --after` trusted keys that its file distrusted](bug-p25-a-second-restore-forgets-distrust.md)
 - [P26: A genesis that 0.4.0's `submit` pinned is still one to pay for (open)](bug-p26-pins-that-submit-chose.md)
 - [P27: A thaw's refusal called an executed revocation unfinished](bug-p27-an-executed-revocation-is-called-unfinished.md)
-- [P28: After a restore, an executor paid what `--from-now` had passed over (partly open)](bug-p28-a-restore-goes-behind-from-now.md)
+- [P28: After a restore, an executor paid what `--from-now` had passed over](bug-p28-a-restore-goes-behind-from-now.md)
 - [P29: `executor skip` skipped another decision with the same first digits](bug-p29-a-skip-takes-a-twin.md)
 - [P30: After a restore, the executor paid an approval that it listed as held](bug-p30-a-held-approval-comes-again.md)
 - [P31: A running executor ignored its machine's newer pin](bug-p31-an-executor-ignores-a-newer-pin.md)
-- [P32: After a restore, a library's feed gives outcomes from before `from_now` (open)](bug-p32-a-librarys-from-now.md)
+- [P32: After a restore, a library's feed gives outcomes from before `from_now`](bug-p32-a-librarys-from-now.md)
 - [P33: `--max-life 1ms` left a committee unable to rotate or freeze](bug-p33-a-life-too-short-to-rotate.md)
 - [P40: Python dropped a key during a freeze without revoking it](bug-p40-a-key-leaves-a-freeze-unmarked.md)
 - [P41: A thief kept `key revoke` from ever getting through](bug-p41-a-thief-delays-a-revocation.md)
@@ -391,25 +391,33 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P43: Under a low rate, Python's feed and inbox never got through](bug-p43-python-under-a-rate.md)
 - [P44: A stranger's invitations stopped a Python signer in spite of `pinned`](bug-p44-invitations-stop-a-python-signer.md)
 - [P45: A thief can delay the file of `key revoke --out` (open)](bug-p45-a-thief-delays-a-file.md)
-- [R11: A fleet that 0.3.0 restored still approved a lost reference again, in two ways (partly open)](bug-r11-an-old-restore-frees-references.md)
+- [R11: A fleet that 0.3.0 restored still approved a lost reference again, in three ways](bug-r11-an-old-restore-frees-references.md)
 - [R12: A reinstalled node of a restored fleet dialled the lost fleet](bug-r12-a-reinstalled-node-dials-the-lost-fleet.md)
 - [S9: five proposals of one member made each other start again for ever](bug-s9-vettings-evict-each-other.md)
 - [W1: a takeover executed with no page, under a leader that lacked the history](bug-w1-no-alarm-without-the-history.md)
-- [W2: a stranger's invitations kept a takeover's alarm from a watch by key (partly open)](bug-w2-invitations-delay-an-alarm.md)
+- [W2: a stranger's invitations kept a takeover's alarm from a watch by key](bug-w2-invitations-delay-an-alarm.md)
 - [X9: Tests of wrong clocks failed now and then, on a process id that came round again](bug-x9-faketime-fails-on-a-reused-pid.md)
 - [A21: A refused growth deleted nodes that a running node waited for](bug-a21-a-refused-growth-deletes-awaited-nodes.md)
 - [H27: Where every key is needed, a copy of one ends each freeze and revocation (open)](bug-h27-a-needed-key-ends-its-own-freeze.md)
-- [P46: A member who replaced her own key in a freeze cancelled her revocation of the thief](bug-p46-a-replaced-key-cancels-its-revocation.md)
+- [P46: A member whose key left in a freeze cancelled her revocation of the thief](bug-p46-a-replaced-key-cancels-its-revocation.md)
 - [P47: The fixes of P15, P16 and P22 each broke an honest use](bug-p47-three-regressions-of-thaws-and-files.md)
-- [A20: the status passes certificates that clients refuse (open)](bug-a20-certificates-that-clients-refuse.md)
-- [C12: a trim outlives the entry that allowed it, and a history omits items with no gap (open)](bug-c12-a-trim-outlives-its-entry.md)
-- [F7: once the time is set back, the hold of a restore by 0.4.0 is called complete again (open)](bug-f7-a-time-set-back-forgets-a-hold.md)
+- [A20: the status passed certificates that clients refuse](bug-a20-certificates-that-clients-refuse.md)
+- [C12: a trim outlives the entry that allowed it, and a history omits items with no gap (partly open)](bug-c12-a-trim-outlives-its-entry.md)
+- [F7: once the time is set back, the hold of a restore by 0.4.0 is called complete again](bug-f7-a-time-set-back-forgets-a-hold.md)
 - [K9: A power cut at the end of a removal left shards waiting for nodes that their peers refused](bug-k9-a-removed-node-is-shut-out-too-soon.md)
 - [P48: `key revoke` signed rejections after a no to its second question](bug-p48-a-no-that-still-signs.md)
 - [W3: a stranger's invitations made the pager drop a real recovery's alarm](bug-w3-the-pager-drops-an-invitation.md)
 - [W4: Python's watch repeated an alarm after its proposal had ended](bug-w4-a-stale-look-repeats-an-alarm.md)
 - [C13: A loss that fast clocks have dated refuses later exports (open)](bug-c13-a-loss-dated-by-fast-clocks.md)
 - [P49: A skip by a short id is stored only after the whole history is read (open)](bug-p49-a-short-id-delays-a-skip.md)
-- [P50: `key revoke` withdraws the accusation that it has just made (open)](bug-p50-a-revocation-withdraws-its-accusation.md)
+- [P50: `key revoke` withdraws the accusation that it has just made](bug-p50-a-revocation-withdraws-its-accusation.md)
 - [P51: The example of a Python signer lost its votes in silence](bug-p51-the-example-signer-loses-votes.md)
 - [X10: A Python test passed only before the cluster's first restart](bug-x10-a-test-needs-the-first-generation.md)
+- [A22: A restore into a mount point failed at the end, and left a hidden fleet](bug-a22-a-restore-into-a-mount-point.md)
+- [C14: one old disk outranks a shard that began again by slow clocks](bug-c14-an-old-disk-outranks-its-shard.md)
+- [P53: `signer --trust-policy` waived doubts that its policy had never been shown](bug-p53-a-policy-is-told-stale-news.md)
+- [P54: `committee prove` ignored `--genesis`, and pinned nothing](bug-p54-a-proof-pins-nothing.md)
+- [P55: A signer approved with its own revoked key](bug-p55-a-signer-approves-with-its-revoked-key.md)
+- [P57: Python said `Refused` of a vote whose earlier copy then counted](bug-p57-python-forgets-a-votes-doubt.md)
+- [V4: An open tab mixed a lost epoch with the new one of that number](bug-v4-a-tab-mixes-two-epochs.md)
+- [V5: The console denied a decision and a seat that were there](bug-v5-the-console-denies-what-is-there.md)

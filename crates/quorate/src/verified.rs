@@ -287,7 +287,7 @@ impl FromStr for IdPrefix {
     }
 }
 
-fn last_epoch(chain: &Chain) -> Result<Arc<Epoch>> {
+pub fn last_epoch(chain: &Chain) -> Result<Arc<Epoch>> {
     chain.links.last().map(|link| link.epoch().clone()).ok_or_else(|| unverified("an empty chain"))
 }
 

@@ -31,7 +31,7 @@ use std::time::SystemTime;
 type Later = BTreeMap<Name, Vec<Arc<Link>>>;
 
 /// Writes a local cluster into `out`, or with a `fleet` file a directory for each machine. Returns
-/// what to tell the operator. On an error, `out` is as it was.
+/// what to tell the operator. On an error, nothing is left of it.
 ///
 /// The fleet committee's keys may be gone, and nothing else could then lift the hold. So whoever
 /// restores, and has every new node's key anyway, may `close_proving` in its place.
@@ -60,6 +60,14 @@ pub fn restore(
     };
     let later = later_links(&trust, &shards, chains)?;
 
+    if out.exists() {
+        fs::remove_dir(out).with_context(|| {
+            format!(
+                "cannot replace {}; if it is a mount point, a link or the working directory, name a new directory inside it",
+                out.display()
+            )
+        })?;
+    }
     let parent = std::path::absolute(out)?.with_file_name("");
     fs::create_dir_all(&parent)?;
     let draft = tempfile::tempdir_in(&parent)?;
@@ -143,7 +151,7 @@ pub fn restore(
         open_log(data(id))?.flush()?;
     }
     rustix::fs::syncfs(File::open(draft.path())?)?;
-    fs::rename(draft.keep(), out)?;
+    fs::rename(draft.path(), out)?;
     File::open(parent)?.sync_all()?;
     Ok(report(&manifest, &later, close_proving))
 }

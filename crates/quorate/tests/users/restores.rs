@@ -459,3 +459,33 @@ fn a_fleet_that_was_restored_twice_keeps_the_orders_of_all_three_and_takes_only_
     assert_eq!(ids, [None, id("restored"), id("again")]);
     assert_is_no_order_for(&desk, "restored", &orders[2]);
 }
+
+#[test]
+fn a_proof_heeds_the_genesis_that_is_given_and_pins_its_epoch() {
+    let desk = treasury(ONE_NODE);
+    desk.json(BACK_UP);
+    remove_carol(&desk, "treasury");
+    let _stopper = lose_and_restore(&desk);
+    let payer = "QUORATE_HOME=payer QUORATE_CLUSTER=restored/cluster.toml quorate committee";
+    let other = "1".repeat(64);
+    desk.exits(7, &format!("{payer} prove treasury.json --genesis {other}"), "--genesis says");
+    desk.exits(0, &format!("{payer} prove treasury.json"), "at epoch 2");
+
+    desk.ok("quorate cluster down --dir restored && rm -r restored");
+    let _stopper = lose_and_restore(&desk);
+    desk.exits(7, &format!("{payer} show treasury"), "epoch 2");
+}
+
+#[test]
+fn a_restore_says_why_it_cannot_replace_a_directory_and_leaves_no_draft() {
+    let desk = treasury(ONE_NODE);
+    desk.json(BACK_UP);
+    desk.ok("mkdir -p place/disk && ln -s disk place/link");
+    for (from, dir) in [("place/disk", "../link"), ("place/disk", ".")] {
+        let restore =
+            format!("cd {from} && quorate cluster restore --from ../../backup --dir {dir}");
+        desk.exits(1, &restore, "a new directory inside it");
+        assert_eq!(desk.ok("find place | sort"), "place\nplace/disk\nplace/link\n");
+    }
+    desk.ok("quorate cluster restore --from backup --dir place/link/fleet");
+}

@@ -1,0 +1,15 @@
+# A22: A restore into a mount point failed at the end, and left a hidden fleet
+
+**Found by** a tester, a model that did not write the code, with no fault.
+
+**How it showed.** `--dir` was an empty mount point, a link or `.`. After all the work the command said only "Device or resource busy" or "Not a directory". A hidden directory beside it kept every node's data and key.
+
+**Cause.** A restore writes a draft beside its target, and renames it. None of those three can be renamed over. The draft's clean-up had been given up just before.
+
+**Fix.** An empty target is removed before any copying. If that fails, the message says to name a new directory inside it. A draft is deleted on every error.
+
+**Not taken.** Drafting inside the target and moving each entry up would take those targets. But a crash between two moves would leave part of a fleet that looks whole.
+
+**Test.** `a_restore_says_why_it_cannot_replace_a_directory_and_leaves_no_draft` failed before. The tester's script finds nothing left behind. It still exits with 1, since it wants the restore to succeed there.
+
+**Cost.** A restore that fails later has removed the empty directory.
