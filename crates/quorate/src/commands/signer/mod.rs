@@ -31,7 +31,6 @@ use monitor::Monitor;
 use policy::Policy;
 use quorate_crypto::BulkVerifier;
 use quorate_keys::Signer;
-use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::stream::{Invitation, Notice};
 use quorate_protocol::{Choice, Epoch, EpochNumber, Failure, Id, Name, Refusal, ShardId, Topic};
