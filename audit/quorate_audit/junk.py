@@ -40,7 +40,13 @@ async def flood(cluster: Cluster, credential: str, signed_open: Request) -> Asyn
             method = "POST" if data else "GET"
             with suppress(aiohttp.ClientError, TimeoutError):
                 async with session.request(method, url, headers=headers, data=data) as response:
-                    await response.read()
+                    reply = await response.read()
+                    # Only a read with a bookmark waits.
+                    if path.startswith(wait) and response.status == 200:
+                        is_first = path == wait
+                        path = f"{wait}&after={json.loads(reply)['bookmark']}" if is_first else wait
+                        if is_first:
+                            continue
             await asyncio.sleep(PAUSE_S if data else 10 * PAUSE_S)
 
     async with open_session(cluster.access) as session:

@@ -53,3 +53,26 @@ fn from_now_with_bookmarks_of_only_some_shards_is_a_gap_in_the_others() {
         assert_eq!(page.gap, Some(GapCause::Loss));
     });
 }
+
+/// While it waited, only the leader would know its place, and the next one would take another.
+#[test]
+fn a_page_from_now_gives_its_bookmark_without_waiting_for_an_outcome() {
+    let desk = treasury(ONE_NODE);
+    let page = |query: &str| -> Value {
+        let path = format!("/outcomes/0?committee=treasury&from_now=true&wait_ms=30000{query}");
+        serde_json::from_str(&get(&desk, &path, ".")).unwrap()
+    };
+    let page_under_load = |query: &str| {
+        std::thread::scope(|scope| {
+            let reader = scope.spawn(|| page(query));
+            while !reader.is_finished() {
+                approve(&desk, "");
+            }
+            reader.join().unwrap()
+        })
+    };
+    let first = page_under_load("");
+    assert_eq!(first["endings"], serde_json::json!([]));
+    let next = page_under_load(&format!("&after={}", first["bookmark"].as_str().unwrap()));
+    assert_eq!(next["endings"][0]["number"], first["newest"].as_u64().unwrap() + 1);
+}

@@ -28,7 +28,8 @@ enum Interest {
 }
 
 impl Interest {
-    /// Empty for a request that never waits.
+    /// Empty for a request that never waits. One that starts from now does not, since it would
+    /// start from a later place if it were sent again.
     fn of(request: &Request) -> Vec<Self> {
         match request {
             Request::Item { id, .. } => vec![Self::Item(*id)],
@@ -36,8 +37,10 @@ impl Interest {
                 Topic::Committee(name) => Self::Committee(name),
                 Topic::Inbox { key, .. } => Self::Key(key),
             }],
-            Request::Outcomes(query) => vec![Self::Outcome(query.selection.committee)],
-            Request::Notices(asked) => {
+            Request::Outcomes(query) if query.after.is_some() || !query.from_now => {
+                vec![Self::Outcome(query.selection.committee)]
+            }
+            Request::Notices(asked) if asked.after.is_some() => {
                 let listed = asked.committees.iter().flatten().map(|name| Self::Open(Some(*name)));
                 let all = asked.committees.is_none().then_some(Self::Open(None));
                 listed.chain(all).chain([Self::Governance]).collect()
