@@ -262,6 +262,30 @@ fn two_entries_with_no_good_copy_stop_no_backup_and_no_reader_once_every_disk_is
 }
 
 #[test]
+fn an_open_decision_whose_entry_has_no_good_copy_stops_no_inbox() {
+    let desk = treasury("--nodes 1 --shards 1");
+    let text = "the-lost-request";
+    desk.id(&format!("quorate decision open treasury {text}"));
+    approve_many(&desk, 40, 131_072);
+    let later = desk.id("quorate decision open treasury later");
+    desk.ok("quorate cluster down --dir net");
+    for file in desk.ok(&format!("grep -l {text} net/nodes/*/data/log/*.log")).lines() {
+        let bytes = fs::read(desk.path(file)).unwrap();
+        flip(&desk, file, bytes.windows(text.len()).position(|it| it == text.as_bytes()).unwrap());
+    }
+    desk.ok("quorate cluster up --dir net");
+
+    let (node, key) = (desk.cluster().node(0).unwrap().http, desk.read("bob.pub"));
+    let url = format!("{node}/v1/inbox?keys={}", key.split_whitespace().next().unwrap());
+    desk.ok(&format!(
+        "curl -sN --max-time 60 '{url}' > notices & \
+         while kill -0 $! && ! grep -qs caught_up notices; do sleep 0.1; done; kill $! || true"
+    ));
+    let notices = desk.read("notices");
+    assert!(notices.contains(&later) && notices.contains("caught_up"), "{notices}");
+}
+
+#[test]
 fn a_restore_gives_each_shard_to_all_its_replicas_whichever_node_it_came_from() {
     let desk = treasury("--nodes 4 --replicas 3 --shards 4 --threads 1");
     let _stopper = Stopper(&desk, "restored");

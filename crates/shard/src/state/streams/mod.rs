@@ -22,7 +22,7 @@ use super::lookup::Search;
 use super::{Answering, ArchiveReader, LogIndex, Lookup, ShardState, Slot};
 use bytes::Bytes;
 use foldhash::HashMap;
-use quorate_protocol::{Answer, Epoch, EpochNumber, Failure, Name, Request, Unknown};
+use quorate_protocol::{Answer, Epoch, EpochNumber, Failure, Name, Refusal, Request, Unknown};
 use std::sync::{Arc, Mutex};
 use windows::Windows;
 
@@ -102,7 +102,10 @@ impl Unfinished {
         match &self.page {
             Page::Feed(page) => page.finish(cache, archive),
             Page::Inbox(page) => page.finish(|it: &Decision, captured: &Epoch| {
-                Ok(inbox::invite(it, captured, cache.evidence.open_of(it, captured, archive)?))
+                match cache.evidence.open_of(it, captured, archive) {
+                    Err(Failure::Refused(Refusal::Interrupted)) => Ok(None),
+                    open => Ok(Some(inbox::invite(it, captured, open?))),
+                }
             }),
         }
     }
