@@ -75,8 +75,9 @@ impl Wait {
         let _progress = terminal::progress("waiting for the outcome", None);
         match tokio::time::timeout(self.at_most.unwrap_or(Duration::MAX), wait).await {
             Ok(ended) => Ok(ended?),
-            Err(_) => Err(crate::exit::failure(quorate_protocol::Unknown::TimedOut)
-                .context("it is still open")),
+            Err(_) => Err(crate::exit::failure(quorate_protocol::Unknown::TimedOut).context(
+                "no outcome came in time: it is still open, or its shard does not answer",
+            )),
         }
     }
 }

@@ -32,7 +32,11 @@ fn each_kind_of_failure_has_its_exit_code() {
     );
     desk.exits(4, "quorate committee show nothing --json", r#""code":"no_such_committee""#);
     desk.exits(4, "quorate decision show treasury 0123456789ab", "no such decision");
-    desk.exits(6, &format!("quorate decision wait treasury {id} --at-most 100ms"), "still open");
+    desk.exits(
+        6,
+        &format!("quorate decision wait treasury {id} --at-most 100ms"),
+        "still open, or its shard",
+    );
     desk.exits(
         9,
         &format!("echo n | quorate decision approve treasury {id}"),
