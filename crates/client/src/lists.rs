@@ -169,6 +169,10 @@ impl Client {
                 std::mem::swap(&mut view, &mut second);
             }
             let FleetView { reports, order_epoch, .. } = second;
+            // With no node in common they are two sides of a cut, which make no majority together.
+            if reports.iter().all(|it| view.reports.iter().all(|own| own.node != it.node)) {
+                return Ok(view);
+            }
             view.reports.extend(reports.into_iter().filter(|it| view.down.contains(&it.node)));
             view.reports.sort_by_key(|it| it.node);
             view.down.retain(|node| view.reports.binary_search_by_key(node, |it| it.node).is_err());

@@ -366,3 +366,29 @@ async fn a_node_is_down_only_if_a_second_node_does_not_hear_it_either() {
     assert_eq!(Vec::from_iter(fleet.reports.iter().map(|it| it.node)), [0, 1, 2]);
     assert_eq!(fleet.down, [3]);
 }
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_from_its_peers_is_down_even_if_it_is_asked_first() {
+    let cluster = Cluster::of(3).await;
+    let first = std::sync::Arc::new(std::sync::OnceLock::new());
+    for id in 0..3 {
+        let (network, first) = (cluster.map.clone(), first.clone());
+        cluster.script(id, move |_| {
+            let cut_off = *first.get_or_init(|| id);
+            let (up, down): (Vec<_>, _) =
+                (0..3).partition(|it| (*it == cut_off) == (id == cut_off));
+            let reports =
+                up.into_iter().map(|node| reply::NodeReport { node, ..Default::default() });
+            let view = reply::FleetView {
+                network: network.clone(),
+                reports: reports.collect(),
+                down,
+                order_epoch: None,
+                older_rosters: Vec::new(),
+            };
+            Some(Response { answer: Ok(Reply::Fleet(view.into())), served_by: id })
+        });
+    }
+    let fleet = cluster.client().await.fleet().await.unwrap();
+    assert_eq!((fleet.reports.len(), fleet.down), (2, vec![*first.get().unwrap()]));
+}
