@@ -20,6 +20,8 @@ pub enum Obstacle {
     FewVoters { shard: ShardId },
     /// No running replica would have its history. If disks are to go: no majority would.
     FewCopies { shard: ShardId },
+    /// It would refuse new decisions, for want of a majority of replicas with room on their disks.
+    FewWithRoom { shard: ShardId },
 }
 
 impl Health {
@@ -59,9 +61,13 @@ impl Health {
             Some(Obstacle::NotServing { shard })
         } else if among(&voteless) > minority || it.unplaced.iter().any(|it| nodes.contains(it)) {
             Some(Obstacle::FewVoters { shard })
+        } else if copyless == replicas.len() || loses_disks && copyless > minority {
+            Some(Obstacle::FewCopies { shard })
         } else {
-            let are_few = copyless == replicas.len() || loses_disks && copyless > minority;
-            are_few.then_some(Obstacle::FewCopies { shard })
+            let with_low = |nodes: &[NodeId]| among(&[nodes, &self.disk_low].concat());
+            let takes_room = with_low(nodes) > with_low(&[]);
+            (takes_room && with_low(&voteless) > minority)
+                .then_some(Obstacle::FewWithRoom { shard })
         }
     }
 }

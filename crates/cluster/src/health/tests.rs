@@ -261,3 +261,12 @@ fn the_nodes_that_an_older_roster_lacks_for_its_majority_are_named() {
     });
     assert_eq!((health.healthy, health.missing_witnesses), (false, vec![5, 6, 7]));
 }
+
+#[test]
+fn a_majority_with_room_must_stay_but_a_node_without_room_may_stop() {
+    let health = health_after(|it| it.reports[0].disk_low = true);
+    assert_eq!(health.obstacles_to_stopping(&[1], false), [Obstacle::FewWithRoom { shard: 0 }]);
+    assert_eq!(health.obstacles_to_stopping(&[0, 3], true), []);
+    let all_low = health_after(|it| it.reports.iter_mut().for_each(|it| it.disk_low = true));
+    assert_eq!(all_low.obstacles_to_stopping(&[1], false), []);
+}

@@ -83,6 +83,7 @@ fn describe(Verdict { nodes, can_stop, obstacles }: &Verdict, wipe: bool) -> Str
             Obstacle::NotServing { shard } => ("not serving as it is", shard),
             Obstacle::FewVoters { shard } => ("would stop, without a majority of replicas", shard),
             Obstacle::FewCopies { shard } => ("too few other replicas have the history", shard),
+            Obstacle::FewWithRoom { shard } => ("too few other replicas have room on disk", shard),
         };
         by_reason.entry(reason).or_default().push(shard);
     }
