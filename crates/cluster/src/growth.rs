@@ -137,8 +137,9 @@ impl LocalCluster {
         // One without a pid may have been started by a service manager.
         let none_has_started =
             || old.iter().all(|(id, pid)| pid.is_some() && self.pid(*id) == *pid);
+        // The refusal may be of a read that followed the order.
         if admitted.as_ref().is_err_and(is_refusal)
-            && self.has_admitted_none_of(&ids)?
+            && self.never_admitted(&ids)? == ids
             && none_has_started()
         {
             self.discard(&ids)?;
@@ -146,11 +147,10 @@ impl LocalCluster {
         admitted.map(|()| ids)
     }
 
-    /// The refusal may be of a read that followed the order.
-    fn has_admitted_none_of(&self, ids: &[NodeId]) -> Result<bool> {
+    fn never_admitted(&self, ids: &[NodeId]) -> Result<Vec<NodeId>> {
         let network =
             ask(&self.dir, PATIENCE, async |client| client.confirmed_fleet().await)??.network;
-        Ok(ids.iter().all(|id| *id >= network.next_node))
+        Ok(ids.iter().copied().filter(|id| *id >= network.next_node).collect())
     }
 
     /// Undoes [`Self::write_newcomers`]. Clients would trust their keys, and nodes wait for them after a power cut.
@@ -160,12 +160,17 @@ impl LocalCluster {
             self.nodes.write().expect("no holder panics").remove(id);
             std::fs::remove_dir_all(self.process(*id).dir)?;
         }
+        self.drop_from_cluster_file(ids)?;
+        std::fs::remove_file(self.dir.join(JOINING))?;
+        self.drop_contacts(ids)
+    }
+
+    /// Only for nodes that never joined. The others have signed receipts.
+    fn drop_from_cluster_file(&self, ids: &[NodeId]) -> Result<()> {
         let path = self.dir.join(CLUSTER_FILE);
         let mut clients = ClusterFile::load(&path)?;
         clients.nodes.retain(|node| !ids.contains(&node.id));
-        files::write(&path, &clients.to_toml())?;
-        std::fs::remove_file(self.dir.join(JOINING))?;
-        self.drop_contacts(ids)
+        files::write(&path, &clients.to_toml())
     }
 
     /// Writes the files of `count` new nodes, configured like the newest one.
@@ -205,6 +210,10 @@ impl LocalCluster {
         self.reload()?;
         ids.iter().try_for_each(|id| self.node(*id).map(drop))?;
         self.change_roster(Vec::new(), ids.into())?;
+        let prepared = self.never_admitted(ids)?;
+        if !prepared.is_empty() {
+            self.drop_from_cluster_file(&prepared)?;
+        }
         // A client that knows only these nodes reads their map once a second, and so finds the others.
         std::thread::sleep(Duration::from_secs(2));
         self.end(ids, Signal::TERM)?;
@@ -212,7 +221,9 @@ impl LocalCluster {
         files::create_private_dir(&removed)?;
         for id in ids {
             self.nodes.write().expect("no holder panics").remove(id);
-            let dir = removed.join(id.to_string());
+            // The number of a node that never joined is used again.
+            let names = [id.to_string()].into_iter().chain((2..).map(|nth| format!("{id}.{nth}")));
+            let dir = names.map(|it| removed.join(it)).find(|it| !it.exists()).expect("endless");
             std::fs::rename(self.process(*id).dir, &dir)?;
             // Someone may have started it again meanwhile, and `down` would no longer find it.
             Process { dir }.signal(Signal::KILL)?;

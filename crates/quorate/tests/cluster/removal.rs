@@ -263,3 +263,20 @@ fn no_write_off_takes_the_majority_of_a_roster_that_still_witnesses_a_shard() {
     network.quorate(&signed("fleet rebuild --lost"));
     network.quorate("fleet status --healthy --wait 90s");
 }
+
+#[test]
+fn a_prepared_node_that_is_removed_is_not_trusted_and_leaves_its_number_free() {
+    let network = Network::up(3, 3);
+    let home = network.dir.path();
+    let prepared = network.cluster.prepare(1).unwrap().remove(0);
+    network.cluster.remove(&[3]).unwrap();
+    let clients = std::fs::read_to_string(home.join("cluster.toml")).unwrap();
+
+    assert_eq!(network.cluster.grow(1).unwrap(), [3]);
+    network.cluster.remove(&[3]).unwrap();
+    assert_eq!(std::fs::read_dir(home.join("removed")).unwrap().count(), 2);
+    assert!(!clients.contains(&prepared.key.to_string()), "{clients}");
+    let clients = quorate_client::ClusterFile::load(home.join("cluster.toml")).unwrap();
+    assert_eq!(clients.nodes.len(), 4, "the node that did join has signed receipts");
+    assert_eq!(clients.retired_keys, []);
+}
