@@ -97,19 +97,42 @@ fn a_chain_that_the_whole_fleet_has_lost_the_end_of_is_read_and_goes_on() {
     script.rotate(0);
     let archived = script.approved(0);
     script.world.sleep(5000);
-    script.cut_power(&all);
-    for (id, old) in (0..).zip(ledgers) {
-        let disk = script.world.machine(id).disk.clone();
-        ledger_files(&mut script, id).iter().for_each(|(path, _)| disk.remove(path).unwrap());
-        old.iter().for_each(|(path, bytes)| disk.create(path).unwrap().write_at(0, bytes).unwrap());
-    }
-    script.start(&all);
+    restart_with(&mut script, ledgers);
 
     assert_eq!(script.outcome(0, &archived), Err(Refusal::Interrupted));
     script.epoch = first;
     script.rotate(0);
     let chain = Request::Chain { committee: script.name, from: 1, limit: 10, times: false };
     assert!(matches!(script.insist(0, chain), Ok(Reply::Chain(it)) if it.links.len() == 2));
+}
+
+/// The same, but the ledgers are from before its founding. It must be gone, or have a chain.
+#[test]
+#[should_panic(expected = "open bug L5: ")]
+fn a_committee_whose_founding_the_whole_fleet_has_lost_is_not_left_without_a_chain() {
+    let mut script = Script::new(Scenario::calm(3, 3, 2));
+    let ledgers = [0, 1, 2].map(|id| ledger_files(&mut script, id));
+    script.turn_to(1 - Name::fleet().shard(2));
+    script.decide(0);
+    script.world.sleep(5000);
+    restart_with(&mut script, ledgers);
+    script.world.sleep(10_000);
+
+    let is_there = script.insist(0, script.reading()).is_ok();
+    let chain = Request::Chain { committee: script.name, from: 1, limit: 10, times: false };
+    let chain = script.world.call(0, chain);
+    assert_eq!(is_there, chain.is_ok(), "open bug L5: {chain:?}");
+}
+
+fn restart_with(script: &mut Script, ledgers: [Vec<(String, Vec<u8>)>; 3]) {
+    let all = [0, 1, 2];
+    script.cut_power(&all);
+    for (id, old) in (0..).zip(ledgers) {
+        let disk = script.world.machine(id).disk.clone();
+        ledger_files(script, id).iter().for_each(|(path, _)| disk.remove(path).unwrap());
+        old.iter().for_each(|(path, bytes)| disk.create(path).unwrap().write_at(0, bytes).unwrap());
+    }
+    script.start(&all);
 }
 
 fn ledger_files(script: &mut Script, id: NodeId) -> Vec<(String, Vec<u8>)> {

@@ -1,0 +1,16 @@
+# L5: A committee can outlive its founding, and then has no chain (open)
+
+**Found by** seed 1222 of the simulator, at `4e320eb5`. It has not been shown on processes.
+
+**How it showed.** Four disks of five were wiped, and the fifth was an old one. The shard was salvaged from the witnesses. One committee went on deciding and rotating, but every read of its chain said `busy`, for good.
+
+**Cause.** From reading, and a script that gives the same answers: the best log had marked the founding as witnessed, and no ledger held it any more. That takes the loss of most of the fleet.
+`abandon_lost_chains` looks only at the committees that the witnesses have. So it misses one that they lack altogether, which stays in the shard with no first link.
+
+**What would mend it.** Abandon those committees too. They could then be founded again, as after any rollback to before their founding.
+
+**Why it is open.** Every replica runs that function as it applies a salvage, and old entries must replay as they did. So the change needs a new data format. It was traced too late for one, and no fix was coded.
+
+**Test.** `a_committee_whose_founding_the_whole_fleet_has_lost_is_not_left_without_a_chain` is expected to fail.
+
+**Meanwhile.** After losing most disks, restore a backup. Or found the committee under another name.
