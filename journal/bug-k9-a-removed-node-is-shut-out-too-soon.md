@@ -35,5 +35,5 @@ The service refuses a write-off that takes the majority of a roster which still 
 
 ## Left
 
-The node that takes a write-off judges by its own copy of the ledgers, so two orders given at once through different nodes could still add up to half.
+Two write-offs given at once through different nodes can still add up to half: see [L4](bug-l4-a-write-off-strands-shards.md).
 A replaced key still stops working at once. After the same cut in a `rekey`, a shard waits for that node until it is given its new key, which the rekey's own steps do.
