@@ -6,7 +6,7 @@
 
 **Cause.** Only the leader's memory knew where the read had begun. Sent again, it began at the next leader's newest outcome.
 
-**Fix.** A read that starts from now never waits: it gives its bookmark at once. Events with no cursor already did so. Pages of notices now do too, though no node asked them to wait.
+**Fix.** A read that starts from now never waits: it gives its bookmark at once. Events with no cursor already did so. Only nodes ask for notices, and they wait only with a cursor.
 
 **Cost.** One more round trip for a caller of the bare API. The independent check's flood relied on that wait, and now fetches a bookmark first.
 

@@ -40,7 +40,8 @@ impl Interest {
             Request::Outcomes(query) if query.after.is_some() || !query.from_now => {
                 vec![Self::Outcome(query.selection.committee)]
             }
-            Request::Notices(asked) if asked.after.is_some() => {
+            // A node waits only once it has a cursor.
+            Request::Notices(asked) => {
                 let listed = asked.committees.iter().flatten().map(|name| Self::Open(Some(*name)));
                 let all = asked.committees.is_none().then_some(Self::Open(None));
                 listed.chain(all).chain([Self::Governance]).collect()
