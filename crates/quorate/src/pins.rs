@@ -5,6 +5,8 @@
 //! A mere look at a committee pins it, so a pin also says whether the user chose it.
 //! Beside them lies the last history of the roster, which is checked again whenever it is read.
 
+mod lineage;
+
 use crate::exit::unverified;
 use crate::files::{self, Version};
 use anyhow::{Context, Result};
@@ -191,6 +193,8 @@ impl Pins {
             self.paths(network, committee).into_iter().chain([self.draft_path(network, committee)]);
         let found = Vec::from_iter(all.filter(|it| it.exists()));
         anyhow::ensure!(!found.is_empty(), "cannot forget {committee}: it is not pinned");
+        // What it holds stays true, so it does no harm if it is left.
+        std::fs::remove_file(self.lineage_path(network, committee)).ok();
         let removed = found.iter().rev().try_for_each(std::fs::remove_file);
         removed.with_context(|| format!("cannot forget {committee}"))
     }

@@ -47,11 +47,12 @@ impl Session {
         let behind = view.epoch.number() - known.as_ref().map_or(0, |known| known.number());
         let _progress = (behind > LONG_CHAIN)
             .then(|| terminal::progress(format!("verifying {behind} epochs of {committee}"), None));
-        let epoch = last_epoch(&self.fetch_chain(committee, known).await?)?;
+        let chain = self.fetch_chain(committee, known).await?;
+        let epoch = last_epoch(&chain)?;
         if epoch.genesis() != view.epoch.genesis() || epoch.number() < view.epoch.number() {
             return Err(unverified(format!("the chain of {committee} lacks its live epoch")));
         }
-        self.pin(&epoch, pinned).await?;
+        self.pin(chain, pinned).await?;
         Ok(CommitteeView { epoch, ..view })
     }
 
@@ -73,7 +74,7 @@ impl Session {
         {
             return Err(contradiction(&last, &known));
         }
-        self.pin(&last, pinned).await?;
+        self.pin(chain.clone(), pinned).await?;
         Ok(chain)
     }
 
@@ -99,14 +100,15 @@ impl Session {
         self.in_cluster_file(epoch).map(drop)
     }
 
-    async fn pin(&self, epoch: &Arc<Epoch>, was_pinned: bool) -> Result<()> {
+    async fn pin(&self, chain: Chain, was_pinned: bool) -> Result<()> {
+        let epoch = &last_epoch(&chain)?;
         if !was_pinned && !self.in_cluster_file(epoch)? {
             terminal::note(first_use(epoch));
         }
         // Writers that sync together share a commit of the file system.
         static WRITERS: Semaphore = Semaphore::const_new(16);
-        let (pins, epoch, _turn) = (self.pins.clone(), epoch.clone(), WRITERS.acquire().await?);
-        tokio::task::spawn_blocking(move || pins.pin_verified(&epoch)).await?
+        let (pins, _turn) = (self.pins.clone(), WRITERS.acquire().await?);
+        tokio::task::spawn_blocking(move || pins.pin_chain(&chain)).await?
     }
 
     /// A past epoch, or the live one. Parent hashes tie it to a verified epoch, so no signature is checked again.

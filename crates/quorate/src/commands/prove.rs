@@ -5,9 +5,9 @@ use crate::verified::{epoch_in, last_epoch};
 use crate::{exit, terminal};
 use anyhow::{Context, Result};
 use quorate_cluster::read_chains;
-use quorate_protocol::{proof::Chain, reply::CommitteeView};
+use quorate_protocol::{Epoch, EpochNumber, Failure, Name, Refusal, proof::Chain};
 use serde_json::json;
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
 pub async fn run(session: &Session, files: &[PathBuf]) -> Result<()> {
     let (trust, mut chains) = (session.offline_trust()?, Vec::new());
@@ -20,14 +20,18 @@ pub async fn run(session: &Session, files: &[PathBuf]) -> Result<()> {
         let committee = chain.links[0].epoch().committee();
         let proved = prove(session, chain).await;
         let proved = proved.with_context(|| path.display().to_string());
-        codes.push(exit::code_of(&proved));
-        match proved {
-            Ok(view) => drop(live.insert(committee, view.epoch.number())),
-            Err(why) if is_alone => return Err(why),
-            Err(why) => {
-                terminal::note(format!("{} {committee}: {why:#}", exit::label(&why)));
-                failed.push(json!({"committee": committee, "error": exit::to_json(&why)}));
+        let (code, failure) = match proved {
+            Ok((reached, refusal)) => {
+                live.insert(committee, reached);
+                (if refusal.is_some() { exit::PARTLY_DONE } else { 0 }, refusal.map(exit::failure))
             }
+            Err(why) if is_alone => return Err(why),
+            Err(why) => (exit::code(&why), Some(why)),
+        };
+        codes.push(code);
+        if let Some(why) = failure {
+            terminal::note(format!("{} {committee}: {why:#}", exit::label(&why)));
+            failed.push(json!({"committee": committee, "error": exit::to_json(&why)}));
         }
     }
     session.print(&json!({"epochs": live, "failed": failed}), || {
@@ -36,16 +40,43 @@ pub async fn run(session: &Session, files: &[PathBuf]) -> Result<()> {
     exit::conclude(codes)
 }
 
-async fn prove(session: &Session, chain: Chain) -> Result<CommitteeView> {
+/// Returns the live epoch, and why the rest was refused if only a part of the chain was taken.
+async fn prove(session: &Session, chain: Chain) -> Result<(EpochNumber, Option<Refusal>)> {
     let last = last_epoch(&chain)?;
     let pin = session.pins.get(last.network(), last.committee())?;
     session.pins.check(&last, pin.as_ref())?;
     // A pin that this chain lacks stays, so that the next read is held to it.
     let known = pin.and_then(|pin| pin.verified);
     let goes_on = known.is_none_or(|known| epoch_in(&chain, known.number()) == Some(&known));
-    let view = session.client()?.prove(chain).await?;
+    // A credential may be allowed to prove and not to read.
+    let before = live_epoch(session, last.committee()).await.ok().flatten();
+    let view = match session.client()?.prove(chain.clone()).await {
+        // Links are taken one at a time, and proving may be closed between two.
+        Err(Failure::Refused(why @ Refusal::Invalid { .. })) => {
+            let after = live_epoch(session, last.committee()).await.map_err(|unread| {
+                exit::Stop::Undecided(format!(
+                    "{why}; a part of the chain may have been taken ({unread:#})"
+                ))
+            })?;
+            let is_proved = |it: &Arc<Epoch>| {
+                Some(it) != before.as_ref() && epoch_in(&chain, it.number()) == Some(it)
+            };
+            return match after.filter(is_proved) {
+                Some(reached) => Ok((reached.number(), Some(why))),
+                None => Err(exit::failure(why)),
+            };
+        }
+        view => view?,
+    };
     if goes_on {
-        session.pins.pin_verified(&last)?;
+        session.pins.pin_chain(&chain)?;
     }
-    Ok(view)
+    Ok((view.epoch.number(), None))
+}
+
+async fn live_epoch(session: &Session, committee: Name) -> Result<Option<Arc<Epoch>>> {
+    match session.client()?.committee(committee).await {
+        Err(Failure::Refused(Refusal::NoSuchCommittee)) => Ok(None),
+        view => Ok(Some(view?.epoch)),
+    }
 }

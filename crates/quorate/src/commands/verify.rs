@@ -266,7 +266,20 @@ impl Verifier<'_> {
             Some(epoch) if epoch != known => Err(contradiction(epoch, known)),
             _ => Ok(()),
         };
-        pin.and_then(|pin| pin.verified).map_or(Ok(()), |known| agrees(&chain, &known))?;
+        if let Some(known) = pin.and_then(|pin| pin.verified) {
+            agrees(&chain, &known)?;
+            if last.number() < known.number() {
+                match self.session.pins.ancestor_of(&known, last.number()) {
+                    Some(hash) if hash == last.hash() => {}
+                    Some(_) => return Err(contradiction(&last, &known)),
+                    None => terminal::note(format!(
+                        "only the genesis of {committee} is checked against the pin: this machine has no record of epoch {}; add a chain that reaches epoch {} to rule out a fork",
+                        last.number(),
+                        known.number()
+                    )),
+                }
+            }
+        }
         if let Some(earlier) = self.committees.get_mut(&committee) {
             agrees(&earlier.chain, &last)?;
             agrees(&chain, earlier.last())?;

@@ -614,3 +614,70 @@ fn a_reinstalled_node_of_a_restored_fleet_finds_the_stand_ins_of_nodes_that_had_
     desk.ok("rm -r restored/nodes/0/data restored/nodes/0/node.peers.json");
     desk.ok(&format!("quorate cluster start --dir restored 0 && {healthy}"));
 }
+
+fn drill(desk: &Desk, quorate: &str, times: usize) {
+    let drill = "rotation propose treasury --drill --approve -k alice.key -k bob.key";
+    (0..times).for_each(|_| drop(desk.json(&format!("{quorate} {drill}"))));
+}
+
+/// `lost.json` ends with an epoch 2 that the restored fleet lacks, and `kept.json` with its own.
+fn fork_at_epoch_2(desk: &Desk) -> Stopper<'_> {
+    desk.json("quorate fleet backup --out backup");
+    drill(desk, "quorate", 1);
+    desk.ok("quorate committee history treasury --out lost.json");
+    let stopper = lose_and_restore(desk);
+    close_proving(desk, "restored");
+    desk.json(&format!(
+        "{UNPINNED} rotation propose treasury --remove carol --approve -k alice.key -k bob.key"
+    ));
+    desk.ok(&format!("{UNPINNED} committee history treasury --out kept.json"));
+    stopper
+}
+
+#[test]
+fn a_fork_that_ends_before_the_pin_does_not_verify() {
+    let desk = treasury(ONE_NODE);
+    let _stopper = fork_at_epoch_2(&desk);
+    // The pin moves by one epoch at a time, and then by several that another machine made.
+    for (home, times) in [("elsewhere", 1), ("elsewhere", 1), ("third", 3)] {
+        drill(&desk, &UNPINNED.replace("elsewhere", home), times);
+        desk.ok(&format!("{UNPINNED} committee show treasury"));
+        desk.exits(7, &format!("{UNPINNED} verify lost.json"), "a fork");
+        assert!(!desk.ok(&format!("{UNPINNED} verify kept.json")).contains("only the genesis"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug P62")]
+fn a_fork_that_ends_well_before_an_earlier_releases_pin_does_not_verify() {
+    let desk = treasury(ONE_NODE);
+    let _stopper = fork_at_epoch_2(&desk);
+    drill(&desk, UNPINNED, 2);
+    desk.ok("rm elsewhere/pins/*/_lineage-treasury");
+    desk.exits(0, &format!("{UNPINNED} verify kept.json"), "only the genesis");
+    assert_eq!(desk.run(&format!("{UNPINNED} verify lost.json")).0, 7, "open bug P62");
+}
+
+/// Wherever the order lands, the exit code must fit what became of the chain.
+#[test]
+fn a_proof_that_the_closing_cuts_short_is_partly_done() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate fleet backup --out backup");
+    drill(&desk, "quorate", 99);
+    desk.ok("quorate committee history treasury --out chain.json");
+    let _stopper = lose_and_restore(&desk);
+    let runtime = Runtime::new().unwrap();
+    let client = runtime.block_on(async { connect(&desk, "restored") });
+    let live =
+        || runtime.block_on(client.committee("treasury".parse().unwrap())).unwrap().epoch.number();
+    let (code, said) = std::thread::scope(|scope| {
+        let prover = scope
+            .spawn(|| desk.run(&format!("{UNPINNED} committee prove chain.json --timeout 120s")));
+        while live() == 1 && !prover.is_finished() {}
+        close_proving(&desk, "restored");
+        prover.join().unwrap()
+    });
+    let reached = live();
+    assert_eq!(code, if reached == 100 { 0 } else { 10 }, "{said}");
+    assert!(said.contains(&format!("treasury is at epoch {reached}")), "{said}");
+}
