@@ -14,6 +14,9 @@ In both of the tester's scripts the order is now refused. In the first, the way 
 
 **Cost.** The operator needs the key of one of those nodes.
 
+**"No shard is lost."** While that roster had no majority, `fleet rebuild --lost` said so and exited with 0, even of a shard whose replicas were all written off.
+It now exits with 6. `a_rebuild_does_not_say_that_no_shard_is_lost_while_its_witnesses_cannot_tell` failed before.
+
 ## Still open
 
 Each node judges a write-off by those that it has heard of. Two orders that enter at different nodes, each before the news of the other, both pass and can add up to half.

@@ -236,10 +236,9 @@ fn cut_power_after(leave: &str) {
     network.cluster.wait_until_serving(PATIENCE).unwrap();
 }
 
-#[test]
-fn no_write_off_takes_the_majority_of_a_roster_that_still_witnesses_a_shard() {
+/// Returns the replicas of one shard, which were removed while it was down. None of them runs.
+fn left_with_an_older_roster() -> (Network, [NodeId; 3]) {
     let network = Network::up(6, 3);
-    let signed = |command: &str| format!("{command} --key fleet/operator.key --yes");
     let fleet = || network.with_client(async |client| client.fleet().await.unwrap());
     let shards = fleet().network.shards;
     let own = quorate_protocol::Name::fleet().shard(shards.len() as u32) as usize;
@@ -247,11 +246,28 @@ fn no_write_off_takes_the_majority_of_a_roster_that_still_witnesses_a_shard() {
     let other = shards.iter().find(|it| it.replicas.iter().all(is_apart)).expect("two cells");
     let [a, b, c] = other.replicas[..] else { panic!("three replicas") };
     network.kill([a, b]);
-    network.quorate(&signed(&format!("fleet remove {a},{b},{c}")));
+    network.quorate(&format!("fleet remove {a},{b},{c} --key fleet/operator.key --yes"));
     until("the fleet committee's shard follows", || Health::of(&fleet()).shards[own].is_sound());
     network.kill([c]);
     fs::remove_dir_all(network.data_dir(c)).unwrap();
+    (network, [a, b, c])
+}
 
+#[test]
+fn a_rebuild_does_not_say_that_no_shard_is_lost_while_its_witnesses_cannot_tell() {
+    let (network, [a, b, _]) = left_with_an_older_roster();
+    let signed = "--key fleet/operator.key --yes";
+    network.quorate(&format!("fleet write-off {a},{b} {signed}"));
+    let rebuild = format!("'{BINARY}' fleet rebuild --lost {signed} --cluster cluster.toml");
+    let script = format!("QUORATE_HOME=home {rebuild} 2>&1; echo exit $?");
+    let said = run("sh", &["-c", &script], network.dir.path());
+    assert!(said.contains("exit 6"), "{said}");
+}
+
+#[test]
+fn no_write_off_takes_the_majority_of_a_roster_that_still_witnesses_a_shard() {
+    let (network, [a, b, c]) = left_with_an_older_roster();
+    let signed = |command: &str| format!("{command} --key fleet/operator.key --yes");
     let order = signed(&format!("fleet write-off {a},{b},{c}"));
     let refused = format!("! QUORATE_HOME=home '{BINARY}' {order} --cluster cluster.toml 2>&1");
     let said = run("sh", &["-c", &refused], network.dir.path());

@@ -4,7 +4,7 @@ use crate::exit::{failure, usage};
 use anyhow::Result;
 use quorate_protocol::fleet::{Node, Order};
 use quorate_protocol::reply::FleetView;
-use quorate_protocol::{NodeId, Refusal, ShardId};
+use quorate_protocol::{NodeId, Refusal, ShardId, Unknown};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Orders for `shards`, or for every lost shard if none is named.
@@ -20,6 +20,19 @@ pub fn plan(fleet: &FleetView, shards: &[ShardId]) -> Result<Vec<Order>> {
         let why =
             format!("shard {shard} is not lost: a majority of its replicas are not written off");
         return Err(failure(Refusal::order(why)));
+    }
+    // Only its witnesses can find a shard lost, and too few of them may answer.
+    let is_in_doubt = |shard: &ShardId| {
+        let placed = &network.shards[*shard as usize].replicas;
+        let mut replicas = fleet.reports.iter().flat_map(|it| &it.replicas);
+        2 * placed.iter().filter(|it| gone.contains(it)).count() > placed.len()
+            && !replicas.any(|it| it.shard == *shard && it.serving)
+    };
+    if let Some(shard) = all.clone().find(is_in_doubt)
+        && network.shards.iter().all(|it| !it.lost)
+    {
+        let why = format!("shard {shard} may be lost; see `quorate fleet status`");
+        return Err(failure(Unknown::WaitingForWitnesses { shard }).context(why));
     }
     let mut load: BTreeMap<NodeId, usize> = (fleet.reports.iter())
         .filter(|report| !report.disk_low && !gone.contains(&report.node))
