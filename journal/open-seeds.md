@@ -89,6 +89,7 @@ These fail at `4e320eb5`. The two from 61000000 are the only ones of 30,000 fres
 |---|---|
 | 53013930 | A loss, which is [C14](bug-c14-an-old-disk-outranks-its-shard.md) |
 | 53022150 | C12 |
+| 1222 | A salvage kept a committee whose founding no ledger had, which is [L5](bug-l5-a-committee-without-a-chain.md) |
 | 61005404 | The judge's fault, as in 31601743. A node waited for entry 22, which nobody had, and its entry 14 rotted meanwhile |
 | 52028833 | A stall, traced in part and not mended. Founder 2 is cut from founders 0 and 1, and nodes 3 and 4 join. A shard moves to 2, 3 and 4 and is handed to 2, and serves nothing for 15 s. The end of its move probably waits at the gate |
 | 61000807 | A slow answer, traced in part and not mended. A leader notices its slow link after 2.2 s and hands over 0.4 s later. A read from before then has waited 1.8 s when the judge stops it |
