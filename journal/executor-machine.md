@@ -68,6 +68,7 @@ No limit at all would start a process for each of 4,000 committees after any out
 
 The last two, 15656 and 23201, show a limit that stays. A committee's first payment since the executor started waits for other untried ones that arrive with it, since nothing tells them apart.
 In the middle of a crowd of 500, that is up to a minute, once.
+The fix of [P58](bug-p58-an-executor-pays-its-queue-at-a-gap.md) moved the schedules. Now 1980, 26317 and 37910 fail, each at such a first payment.
 
 ## Incidents without a mark
 

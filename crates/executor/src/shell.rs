@@ -1,11 +1,11 @@
 //! Does what the [`Machine`] asks, on one thread, and tells it the results.
 
 use crate::Halt;
-use crate::machine::{Answer, Census, Effect, Machine, Proven, Rules, Trouble, Word};
+use crate::machine::{Answer, Census, Effect, Machine, Proven, Rules, Stay, Trouble, Word};
 use crate::program::{Guard, Program};
 use crate::prover::{FETCHES_AT_ONCE, Prover, Unpinned};
 use crate::record::{Approval, Changes, Followed, Order, Origin, Record};
-use crate::store::{Location, Store};
+use crate::store::{Location, Stays, Store};
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use futures_util::future::{LocalBoxFuture, join_all};
 use futures_util::{FutureExt, StreamExt, stream, stream::FuturesUnordered};
@@ -83,11 +83,12 @@ pub struct Executor {
     doubted: Vec<Approval>,
     machine: Machine,
     store: Arc<Mutex<Store>>,
+    stays: Stays,
     guard: (Guard, Child),
 }
 
 enum Event {
-    Saved(Result<Vec<Order>>),
+    Saved(Vec<Stay>, Result<Vec<Order>>),
     Word(Name, Result<Word>),
     Reread(Name, Result<Box<Outcomes>>),
     Proofs(Name, Vec<Id>, Result<(Word, Vec<Result<Proven>>)>),
@@ -114,7 +115,7 @@ impl Executor {
         let other = "the state was made for another network, --committee, --prefix or --part; give each its own --state";
         let origin = origin.filter(|it| it.follows == follows).ok_or(Halt::Usage(other.into()))?;
         let (store, guard) = (Arc::new(store.into()), Guard::start(guard, lock)?);
-        Ok(Self { options, origin, is_new, doubted, machine, store, guard })
+        Ok(Self { options, origin, is_new, doubted, machine, store, stays: state.stays(), guard })
     }
 
     /// Returns what is left, unless it was `stopped`. By then none of its programs runs.
@@ -124,7 +125,8 @@ impl Executor {
             opened = self.open_feed(host) => opened?,
             _ = &mut stopped => return Ok(None),
         };
-        let Self { options, origin, machine, store, guard: (guard, mut guardian), .. } = self;
+        let Self { options, origin, machine, store, stays, guard: (guard, mut guardian), .. } =
+            self;
         let ended = {
             let program = Program::start(options.program, options.is_long_lived, guard)?;
             let prover = Prover::new(host, options.with_certificate, origin.upgraded_ms);
@@ -134,6 +136,7 @@ impl Executor {
                 rules: options.rules,
                 machine,
                 store,
+                stays,
                 program: &program,
                 prover: &prover,
                 turns: &turns,
@@ -255,6 +258,7 @@ struct Shell<'a, H> {
     rules: Rules,
     machine: Machine,
     store: Arc<Mutex<Store>>,
+    stays: Stays,
     program: &'a Program,
     prover: &'a Prover<'a, H>,
     /// For each shard.
@@ -370,9 +374,10 @@ impl<'a, H: Host> Shell<'a, H> {
     fn handle(&mut self, event: Event) -> Result<()> {
         self.tell_time();
         match event {
-            Event::Saved(orders) => {
+            Event::Saved(stays, orders) => {
                 self.is_saving = false;
                 self.machine.handle_saved(orders?);
+                self.machine.handle_stays(stays);
                 self.census
                     .take()
                     .into_iter()
@@ -437,7 +442,10 @@ impl<'a, H: Host> Shell<'a, H> {
                         self.census = Some(self.machine.census());
                         self.next_census = Instant::now() + REPORT_EVERY;
                     }
-                    self.spawn(save(&self.store, changes).map(Event::Saved));
+                    let stays = self.stays.read();
+                    self.spawn(
+                        save(&self.store, changes).map(|orders| Event::Saved(stays, orders)),
+                    );
                 }
                 Effect::Ask(committee) => {
                     self.spawn(prover.word(committee).map(move |it| Event::Word(committee, it)));

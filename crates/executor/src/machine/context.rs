@@ -2,7 +2,7 @@
 
 use super::ledger::Ledger;
 use super::places::Places;
-use super::{Census, Effect, Probes, Rules};
+use super::{Census, Effect, Probes, Rules, Stay};
 use crate::record::{Approval, Hold, Obstacle, Record};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, Outcomes};
@@ -48,6 +48,7 @@ pub struct Context {
     pub silent: BTreeSet<ShardId>,
     /// Where each shard's feed ended when this run first read it.
     first_ends: BTreeMap<ShardId, Bookmark>,
+    pub stays: Vec<Stay>,
     pub gap: Option<String>,
     pub is_closing: bool,
     pub is_stopping: bool,
@@ -72,6 +73,7 @@ impl Context {
             timers: BTreeSet::new(),
             silent: BTreeSet::new(),
             first_ends: BTreeMap::new(),
+            stays: Vec::new(),
             gap: None,
             is_closing: false,
             is_stopping: false,
@@ -137,6 +139,12 @@ impl Context {
             self.gap.get_or_insert(what);
         }
         self.rules.allow_gaps
+    }
+
+    pub fn is_stayed(&self, committee: Name, id: Id) -> bool {
+        self.stays
+            .iter()
+            .any(|it| it.committee == committee && id.to_string().starts_with(&it.digits))
     }
 
     pub fn hold(&mut self, approval: Approval, hold: Hold) {

@@ -194,6 +194,14 @@ impl Lane {
         self.wake(cx);
     }
 
+    pub fn end_stayed(&mut self, cx: &mut Context) {
+        for entry in self.queue.iter().filter(|it| it.is_running()) {
+            if cx.is_stayed(self.committee, entry.id) {
+                cx.effects.push_back(Effect::Kill(entry.id));
+            }
+        }
+    }
+
     /// Starts a lane that is new.
     pub fn begin(&mut self, cx: &mut Context) {
         if matches!(self.step, Step::Idle) {
@@ -406,6 +414,10 @@ impl Lane {
             self.drop_stages(|stage| matches!(stage, Stage::Proven(..)));
         }
         self.drop_paid(cx);
+        if self.queue.front().is_some_and(|it| cx.is_stayed(self.committee, it.id)) {
+            self.unmark(cx);
+            return self.enter(Step::Paused, Some(FIRST_PAUSE), cx);
+        }
         let has_turn = matches!(self.step, Step::Asking) && cx.intake == Intake::Ready;
         if has_turn && self.queue.front().is_some_and(Entry::is_ready) {
             self.start(cx);
@@ -418,9 +430,10 @@ impl Lane {
         let most = if self.obstacle().is_some() { 1 } else { cx.rules.lines_at_once };
         // After a loss the feed may repeat an approval, and the program must not have it twice at once.
         let mut ids = HashSet::new();
-        let mut is_new = |id| !cx.ledger.has_paid(id) && ids.insert(id);
+        let mut is_due =
+            |id| !cx.ledger.has_paid(id) && !cx.is_stayed(self.committee, id) && ids.insert(id);
         let ready =
-            self.queue.iter_mut().take(most).take_while(|it| it.is_ready() && is_new(it.id));
+            self.queue.iter_mut().take(most).take_while(|it| it.is_ready() && is_due(it.id));
         let lines = Vec::from_iter(ready.map(|entry| {
             entry.was_given = true;
             match mem::replace(&mut entry.stage, Stage::Running) {

@@ -97,6 +97,14 @@ pub struct Word {
     pub generation: Generation,
 }
 
+/// The approvals that a skip may mean, while it finds out which. None of them runs meanwhile.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Stay {
+    pub committee: Name,
+    /// The first of their ids.
+    pub digits: String,
+}
+
 /// Why a request has no result.
 #[derive(Debug, Clone, PartialEq)]
 pub enum Trouble {
@@ -254,6 +262,14 @@ impl Machine {
         self.lay_floor(page.shard, page.bookmark);
         self.cx.ledger.advance(page.shard, page.bookmark);
         committees.into_iter().for_each(|it| self.in_lane(it, Lane::begin));
+    }
+
+    /// All that there are. Read them before the orders, since one ends once its skip is stored.
+    pub fn handle_stays(&mut self, stays: Vec<Stay>) {
+        if stays != self.cx.stays {
+            self.cx.stays = stays;
+            self.each_lane(Lane::end_stayed);
+        }
     }
 
     /// `orders` are those that no earlier save, nor the loaded records, had.

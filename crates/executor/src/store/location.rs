@@ -66,7 +66,7 @@ impl Location {
     }
 
     /// Whoever can read it can take it, so it is no more open than the state.
-    fn open_lock(&self, path: &Path) -> io::Result<File> {
+    pub(super) fn open_lock(&self, path: &Path) -> io::Result<File> {
         let new = File::options().write(true).create_new(true).mode(0o600).open(path);
         if !new.as_ref().is_err_and(|why| why.kind() == ErrorKind::AlreadyExists) {
             return new.and_then(|file| self.share_owner(&file).map(|()| file));

@@ -6,10 +6,12 @@
 
 mod location;
 mod overview;
+mod stays;
 mod upgrade;
 
 pub use location::Location;
 pub use overview::{Overview, Remainder};
+pub use stays::Stays;
 
 use crate::record::{Approval, Changes, Key, Order, Record};
 use anyhow::{Context, Result, ensure};

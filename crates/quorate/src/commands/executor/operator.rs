@@ -10,6 +10,7 @@ use crate::verified::IdPrefix;
 use crate::{edits, terminal};
 use anyhow::{Result, ensure};
 use quorate_executor::Past;
+use quorate_executor::machine::Stay;
 use quorate_executor::record::{Approval, Floor, Obstacle, Order, Record, Ruling};
 use quorate_executor::store::{Location, Overview};
 use quorate_protocol::{Failure, Id, Name, Refusal, Subject};
@@ -48,11 +49,15 @@ pub struct Choice {
     #[arg(value_parser = edits::name)]
     committee: Name,
     /// The decision's id, or its first digits
-    #[arg(required_unless_present = "all_held")]
-    id: Option<IdPrefix>,
+    #[arg(required_unless_present = "all_held", value_parser = with_digits)]
+    id: Option<(IdPrefix, String)>,
     /// Every approval of the committee that `status` lists as held
     #[arg(long, conflicts_with = "id")]
     all_held: bool,
+}
+
+fn with_digits(text: &str) -> Result<(IdPrefix, String), String> {
+    Ok((text.parse()?, text.trim().to_lowercase()))
 }
 
 pub async fn run(session: &Session, command: Command) -> Result<()> {
@@ -111,7 +116,7 @@ impl Choice {
         let follows = follows.ok_or_else(|| usage("that state file is of another network"))?;
         let (committee, own) = (self.committee, overview.committees.get(&self.committee));
         let held = Vec::from_iter(own.iter().flat_map(|it| &it.held).map(|(it, _)| it.id));
-        let Some(prefix) = &self.id else {
+        let Some((prefix, _)) = &self.id else {
             ensure!(!held.is_empty(), usage(format!("no approval of {committee} is held")));
             return Ok(held);
         };
@@ -144,15 +149,15 @@ impl Choice {
         }
     }
 
+    fn confirm(&self, session: &Session, verb: &str, approvals: usize) -> Result<()> {
+        session.confirm(&format!("{verb} {} of {}?", count(approvals, "approval"), self.committee))
+    }
+
     /// Returns once the order is stored, and a skipped payment no longer runs.
     fn order(&self, session: &Session, state: &Location, orders: &[Order]) -> Result<()> {
         let (ids, ruling) = (Vec::from_iter(orders.iter().map(|it| it.id)), orders[0].ruling);
-        let (committee, approvals) = (self.committee, count(ids.len(), "approval"));
-        let (verb, done) = match ruling {
-            Ruling::Skipped => ("Skip for good", "skipped"),
-            Ruling::ReleasedIn(_) => ("Release", "released"),
-        };
-        session.confirm(&format!("{verb} {approvals} of {committee}?"))?;
+        let committee = self.committee;
+        let done = if ruling == Ruling::Skipped { "skipped" } else { "released" };
         let (mut store, began) = (state.open()?, Instant::now());
         let found = store.order(orders)?;
         let has_started = |found: &[Approval]| found.iter().any(|it| it.may_have_started);
@@ -208,12 +213,29 @@ async fn release(session: &Session, choice: Choice) -> Result<()> {
         let order = Order { committee, id, ruling, at_ms, excused, answered };
         orders.push(held.get(&id).into_iter().fold(order, |order, hold| order.answering(hold)));
     }
+    choice.confirm(session, "Release", orders.len())?;
     choice.order(session, &state, &orders)
 }
 
 async fn skip(session: &Session, choice: Choice) -> Result<()> {
     let state = Location::of(&choice.which.state)?;
-    let ids = choice.ids(session, &Overview::of(&state)?).await?;
+    let overview = Overview::of(&state)?;
+    let confirm = |approvals| choice.confirm(session, "Skip for good", approvals);
+    // To search a long history takes longer than a payment.
+    let stay = match &choice.id {
+        Some((_, digits)) if digits.parse::<Id>().is_err() => {
+            confirm(1)?;
+            let stay = state.stay(&Stay { committee: choice.committee, digits: digits.clone() });
+            Some(stay.inspect_err(|why| {
+                terminal::note(format!("{why:#}; it may be paid during the search"))
+            }))
+        }
+        _ => None,
+    };
+    let ids = choice.ids(session, &overview).await?;
+    if stay.is_none() {
+        confirm(ids.len())?;
+    }
     let (committee, ruling, at_ms) = (choice.committee, Ruling::Skipped, now_ms());
     let order = |id| Order { committee, id, ruling, at_ms, excused: None, answered: None };
     choice.order(session, &state, &Vec::from_iter(ids.into_iter().map(order)))

@@ -2,6 +2,7 @@
 
 use super::{EXECUTOR, NOTHING, numbers, until};
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
+use quorate_protocol::Request;
 
 /// Notes its pid and waits for the bank. It runs under `timeout`, which gives it a group of its own.
 const BANK: &str =
@@ -225,5 +226,26 @@ fn more_committees_than_there_are_jobs_hang_and_another_is_still_paid() {
         desk.approve("treasury", &format!("sound{}", mode.len()), "alice bob");
         until("it is paid", || desk.paid().contains(&format!("sound{}", mode.len())));
         assert!(desk.paid().iter().all(|it| it.starts_with("sound")));
+    }
+}
+
+#[test]
+fn a_skip_by_digits_stays_its_payment_for_as_long_as_it_searches_the_history() {
+    let desk = treasury(ONE_NODE);
+    let passes = |it: &Request| !matches!(it, Request::History { .. });
+    let _relay = crate::new_values::serve_relay(&desk, "endless.toml", passes, |_| ());
+    for mode in ["", "--long-lived", "--long-lived --batches"] {
+        let id = desk.approve("treasury", "slow", "alice bob");
+        let _executor = desk.hang(mode);
+        let skip = format!("quorate executor skip treasury {id:.12} --state state.json");
+        let search = Running::start(&desk, &format!("{skip} -y -c endless.toml --timeout 300s"));
+        until("the payment is stayed", || desk.banks_running() == 0);
+        desk.ok("sleep 2");
+        assert_eq!(desk.read("pids").lines().count(), 1, "{mode}");
+        // A command that is killed has skipped nothing.
+        drop(search);
+        until("the payment goes on", || desk.banks_running() == 1);
+        desk.exits(0, &format!("{skip} -y"), "MAY ALREADY BE PAID");
+        assert_eq!((desk.banks_running(), desk.waiting().len()), (0, 0), "{mode}");
     }
 }
