@@ -42,15 +42,18 @@ impl LostPeriod {
             || self.proved.get(&live.epoch.committee()) == Some(&live.number)
     }
 
-    /// `is_known` says whether this log has had the proposal's generation.
+    /// `is_known` says whether this log has had the proposal's generation. One that it has not
+    /// had began no earlier than `set_back_to_ms`.
     fn check(
         &self,
         parent: &Epoch,
         proposal: &Proposal,
         is_known: bool,
+        set_back_to_ms: Millis,
     ) -> Result<(), &'static str> {
         let id = proposal.id();
-        let could_be_submitted = id.submit_by_ms() > self.time_ms
+        let earliest_ms = if is_known { self.time_ms } else { set_back_to_ms };
+        let could_be_submitted = id.submit_by_ms() > earliest_ms
             && (id.generation() == self.generation || !is_known)
             && !self.ended.contains(&id);
         let longest_wait_ms = match self.open.get(&id) {
@@ -193,8 +196,12 @@ impl ShardState {
         let (saved, generation) = (&self.saved, proposal.body.terms.generation);
         let is_known = generation == saved.generation || saved.recovery.used.contains(&generation);
         let mut why = "";
-        for (at, period) in saved.lost_periods.iter().enumerate().skip(among.start) {
-            match period.check(parent, &proposal.body, is_known) {
+        // Release 0.6.0 allowed for no time that was set back, and a replay must find the period that it did.
+        let periods = saved.lost_periods.iter().enumerate().skip(among.start);
+        let as_logged = periods.clone().map(|(at, it)| (at, it, it.time_ms));
+        let if_set_back = periods.map(|(at, it)| (at, it, self.earliest_after_backup(it.time_ms)));
+        for (at, period, set_back_to_ms) in as_logged.chain(if_set_back) {
+            match period.check(parent, &proposal.body, is_known, set_back_to_ms) {
                 Ok(()) => return Ok(at),
                 // A restore may log an empty period after its own.
                 Err(_) if period.length_ms == 0 && !why.is_empty() => {}

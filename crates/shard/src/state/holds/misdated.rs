@@ -38,6 +38,22 @@ impl ShardState {
         firsts.map(|(_, gap)| *gap).collect()
     }
 
+    /// How far a lost fleet may have set its time back, after a backup whose log had this time.
+    pub(in crate::state) fn earliest_after_backup(&self, time_ms: Millis) -> Millis {
+        let gaps = &self.saved.recovery.gaps;
+        let ahead =
+            Gap { from_ms: time_ms, until_ms: Gap::END_UNKNOWN_MS, cause: GapCause::Restart };
+        if gaps.contains(&ahead) {
+            // What an earlier restore lost stays lost, once its proving is closed.
+            let earlier = self.saved.holds.iter().take_while(|hold| hold.from_ms < time_ms);
+            let ends = earlier.map(|hold| hold.until_ms).filter(|it| *it < Gap::END_UNKNOWN_MS);
+            return ends.max().unwrap_or(0);
+        }
+        let is_own =
+            |it: &&Gap| it.cause == GapCause::Loss && (it.from_ms..=it.until_ms).contains(&time_ms);
+        gaps.iter().rfind(is_own).map_or(time_ms, |gap| gap.from_ms)
+    }
+
     /// If the recovery from this loss found the clocks behind the log, the place of the gap that says so.
     fn found_ahead_in(&self, gap: &Gap) -> Option<usize> {
         if gap.cause != GapCause::Loss || gap.until_ms == Gap::END_UNKNOWN_MS {
