@@ -6,10 +6,12 @@
 
 **Cause.** A restore writes a draft beside its target, and renames it. None of those three can be renamed over. The draft's clean-up had been given up just before.
 
-**Fix.** An empty target is removed before any copying. If that fails, the message says to name a new directory inside it. A draft is deleted on every error.
+**Fix.** The message says to name a new directory inside the target, and the draft is deleted on every error.
+
+**What failed.** To refuse early, I first removed the empty target before any copying. The next tester restored into the working directory as `../t`, which had worked: every relative path then failed.
 
 **Not taken.** Drafting inside the target and moving each entry up would take those targets. But a crash between two moves would leave part of a fleet that looks whole.
 
 **Test.** `a_restore_says_why_it_cannot_replace_a_directory_and_leaves_no_draft` failed before. The tester's script finds nothing left behind. It still exits with 1, since it wants the restore to succeed there.
 
-**Cost.** A restore that fails later has removed the empty directory.
+**Cost.** None, but the refusal still comes only after the copying.

@@ -60,14 +60,6 @@ pub fn restore(
     };
     let later = later_links(&trust, &shards, chains)?;
 
-    if out.exists() {
-        fs::remove_dir(out).with_context(|| {
-            format!(
-                "cannot replace {}; if it is a mount point, a link or the working directory, name a new directory inside it",
-                out.display()
-            )
-        })?;
-    }
     let parent = std::path::absolute(out)?.with_file_name("");
     fs::create_dir_all(&parent)?;
     let draft = tempfile::tempdir_in(&parent)?;
@@ -151,7 +143,12 @@ pub fn restore(
         open_log(data(id))?.flush()?;
     }
     rustix::fs::syncfs(File::open(draft.path())?)?;
-    fs::rename(draft.path(), out)?;
+    fs::rename(draft.path(), out).with_context(|| {
+        format!(
+            "cannot replace {}; if it is a mount point, a link or the working directory, name a new directory inside it",
+            out.display()
+        )
+    })?;
     File::open(parent)?.sync_all()?;
     Ok(report(&manifest, &later, close_proving))
 }
