@@ -11,3 +11,5 @@
 **Tests.** `a_signer_whose_own_key_is_revoked_approves_nothing`, and Python's `test_a_signer_whose_own_key_is_revoked_sends_no_approval`, failed before. The tester's script now passes.
 
 **Cost.** None. It takes no further read.
+
+**Not changed.** The next tester removed the signer's key with `--routine` during a freeze. That key is not revoked, so it still approves what was open, and the executor holds that until a release, as it documents. To abstain for every key that has left would strand the decisions of a routine change of key.

@@ -68,6 +68,25 @@ def test_a_watch_gets_past_proposals_whose_epoch_or_committee_a_restore_has_lost
         assert [bool(watch.poll(30).alarm) for _ in range(2)] == [False, True]
 
 
+def test_a_watch_that_last_saw_fast_clocks_tells_of_a_restore_and_what_followed(
+    fleet, monkeypatch, config, alice, bob, carol
+):
+    with Client(fleet.cluster, timeout=30) as client:
+        client.found("vault", config, [alice, bob, carol])
+        fleet("fleet", "backup", "--out", "backup")
+    fleet("cluster", "down", "--dir", "net")
+    with monkeypatch.context() as fast:
+        fast.setenv("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1")
+        fast.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+        fast.setenv("FAKETIME", "+1h")
+        fleet("cluster", "up", "--dir", "net")
+    with Client(fleet.cluster, timeout=30) as client:
+        position = client.committee("vault").pending().position
+    with restore(fleet) as client:
+        paid = approve(client.committee("vault").open(b"pay", alice), alice, bob)
+        assert (paid.id, "approved") in until_the_gap(client.watch(position))[0]
+
+
 def test_a_watch_tells_an_epoch_whose_number_it_has_told_of_another(
     fleet, config, alice, bob, carol
 ):

@@ -235,14 +235,18 @@ impl Reader {
         let Events { cursor: new, time_ms, scope, .. } = self.events(None, 0).await?;
         let live = self.live_epochs(Instant::now()).await?;
         let since_ms = self.memory.since_ms;
-        let is_news = |gap: &Gap| {
-            gap.from_ms.max(gap.until_ms) >= since_ms && !self.memory.gaps.contains(gap)
-        };
         let gaps = self.gaps(&live).await?;
+        let is_late = |gap: &Gap| gap.from_ms.max(gap.until_ms) >= since_ms;
+        let is_break = |gap: &Gap| gap.cause != GapCause::Retention;
+        // Each generation begins with a gap. If none is late enough, the memory's time was false.
+        let is_misdated = old.is_some_and(|old| old.generation != new.generation)
+            && !gaps.iter().any(|gap| is_break(gap) && is_late(gap));
+        let is_news = |gap: &Gap| {
+            (is_late(gap) || is_misdated && is_break(gap)) && !self.memory.gaps.contains(gap)
+        };
         let has_lost = gaps.iter().any(|gap| gap.cause == GapCause::Loss);
         let has_lost_lately = gaps.iter().any(|gap| gap.cause == GapCause::Loss && is_news(gap));
-        let breaks = gaps.into_iter().filter(is_news);
-        let breaks = breaks.filter(|gap| gap.cause != GapCause::Retention);
+        let breaks = gaps.into_iter().filter(is_news).filter(is_break);
         let floor_ms = breaks.map(|gap| gap.from_ms.min(gap.until_ms)).fold(since_ms, Millis::min);
         let mut open = BTreeMap::<_, Vec<_>>::new();
         for item in self.open(&live).await? {

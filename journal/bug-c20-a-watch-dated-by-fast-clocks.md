@@ -1,0 +1,16 @@
+# C20: A watch that last saw fast clocks missed a restore, and what followed it (partly open)
+
+**Found by** a tester, a model that did not write the code, on real processes.
+
+**How it showed.** After a backup, the nodes ran an hour fast, and a watch saved its state. The backup was restored under right clocks, and a decision was approved. The watch resumed, said that nothing was missing, and never showed that decision.
+
+**Cause.** A watch takes a gap for news only if it reaches the time of its last page. When a time is set back, that leaves such a gap. Here the fast spell was in the part that was lost, so every gap ended earlier.
+
+**Fix.** Each generation begins with a gap. So if the generation has changed and no gap is late enough, the watch takes every gap but the retention's for news, and reads the history from the first. Python does the same.
+
+**Tests.** `a_watch_that_last_saw_fast_clocks_tells_of_a_restore_and_what_followed` failed before, in Rust and in Python. The tester's script now passes.
+
+**Cost.** In that case the watch also reports older losses again, and may repeat events.
+
+**Left.** If the watch stays off until the false date has passed, and most of the shard then restarts, that gap is late enough and hides the other. `so_it_does_if_the_restored_fleet_has_restarted_since_the_false_date` is expected to fail.
+By what a state holds, that is just like a watch that began after the restore. It would have to keep every loss that it has seen. But gaps have no names, their dates change as proving is closed or as they merge, and no earlier state has them. Each mismatch would stop a watch with a false loss.
