@@ -359,7 +359,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [A13: Commands believed the old roster of a node that was cut off](bug-a13-a-cut-off-nodes-roster-is-believed.md)
 - [A14: A killed `cluster up` left a node that no command could find](bug-a14-a-killed-starter-leaves-no-pid.md)
 - [A19: `cluster stop` exited with 0 beside a node that a service manager ran](bug-a19-stop-exits-0-beside-a-service.md)
-- [C10: fast clocks left the retention's horizon in the future](bug-c10-a-horizon-in-the-future.md)
+- [C10: fast clocks left the retention's horizon in the future (partly open)](bug-c10-a-horizon-in-the-future.md)
 - [C11: one slow clock beside stopped nodes backdates epochs and decisions (partly open)](bug-c11-a-slow-clock-backdates.md)
 - [F6: After two restores by 0.4.0, the first one's hold was called complete](bug-f6-two-restores-by-0-4-0.md)
 - [H24: refused approvals counted as in flight, and kept out a revocation](bug-h24-refused-approvals-count-as-in-flight.md)
@@ -408,8 +408,8 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P48: `key revoke` signed rejections after a no to its second question](bug-p48-a-no-that-still-signs.md)
 - [W3: a stranger's invitations made the pager drop a real recovery's alarm](bug-w3-the-pager-drops-an-invitation.md)
 - [W4: Python's watch repeated an alarm after its proposal had ended](bug-w4-a-stale-look-repeats-an-alarm.md)
-- [C13: A loss that fast clocks have dated refuses later exports (open)](bug-c13-a-loss-dated-by-fast-clocks.md)
-- [P49: A skip by a short id is stored only after the whole history is read (open)](bug-p49-a-short-id-delays-a-skip.md)
+- [C13: A loss that fast clocks have dated refuses later exports](bug-c13-a-loss-dated-by-fast-clocks.md)
+- [P49: A skip by a short id is stored only after the whole history is read](bug-p49-a-short-id-delays-a-skip.md)
 - [P50: `key revoke` withdraws the accusation that it has just made](bug-p50-a-revocation-withdraws-its-accusation.md)
 - [P51: The example of a Python signer lost its votes in silence](bug-p51-the-example-signer-loses-votes.md)
 - [X10: A Python test passed only before the cluster's first restart](bug-x10-a-test-needs-the-first-generation.md)
@@ -421,3 +421,24 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P57: Python said `Refused` of a vote whose earlier copy then counted](bug-p57-python-forgets-a-votes-doubt.md)
 - [V4: An open tab mixed a lost epoch with the new one of that number](bug-v4-a-tab-mixes-two-epochs.md)
 - [V5: The console denied a decision and a seat that were there](bug-v5-the-console-denies-what-is-there.md)
+- [A23: `can-stop` said yes beside a node that was low on disk](bug-a23-can-stop-beside-a-low-disk.md)
+- [A24: A node that was cut off from every peer counted as up](bug-a24-a-node-that-is-cut-off-counts-as-up.md)
+- [A25: `cluster remove` left a prepared node trusted, and failed on its number later](bug-a25-removing-a-prepared-node.md)
+- [A26: A cluster file that 0.3.0 had pruned refuses a live node's receipts](bug-a26-a-cluster-file-that-0-3-0-pruned.md)
+- [C15: a loss that went back into a spell of fast clocks left lost approvals in no gap](bug-c15-a-loss-into-a-fast-spell.md)
+- [C16: an approval that fast clocks dated was dropped, and no export owned up to it](bug-c16-a-lowered-horizon-hides-an-approval.md)
+- [C17: a feed that passes over the retention also passes over a loss](bug-c17-the-retention-hides-a-loss.md)
+- [C18: A waiting `from_now` page skipped approvals at a failover](bug-c18-a-waiting-page-takes-a-new-now.md)
+- [C19: after a backup under fast clocks, a true rotation could not be proved](bug-c19-a-fast-backup-refuses-a-proof.md)
+- [C20: A watch that last saw fast clocks missed a restore, and what followed it (partly open)](bug-c20-a-watch-dated-by-fast-clocks.md)
+- [J24: One lost entry stopped its voters' inbox streams for a whole shard](bug-j24-a-lost-entry-stops-inboxes.md)
+- [L4: A write-off of a minority stopped shards for good (open for two orders at once)](bug-l4-a-write-off-strands-shards.md)
+- [L5: A committee can outlive its founding, and then has no chain (open)](bug-l5-a-committee-without-a-chain.md)
+- [P52: A running executor paid a committee after `committee forget`](bug-p52-a-forgotten-committee-is-paid.md)
+- [P56: `executor --once` exited with 0 and left approvals unpaid](bug-p56-a-single-run-ends-early-with-0.md)
+- [P58: At the gap of a restore, an executor first paid its queue](bug-p58-an-executor-pays-its-queue-at-a-gap.md)
+- [P59: After a restore, a library gave what a lost freeze held, and only then the gap](bug-p59-a-library-pays-before-the-gap.md)
+- [P60: `--allow-gaps` passed approvals that went missing during the run](bug-p60-a-leave-covers-later-gaps.md)
+- [P61: `committee prove` exited 3 after a part of its chain was taken](bug-p61-a-proof-cut-short.md)
+- [P62: `verify` passed a fork that ends before the pin (partly open)](bug-p62-a-fork-that-ends-before-the-pin.md)
+- [P63: `wait --at-most` said "it is still open" of an approved decision](bug-p63-a-wait-guesses-still-open.md)
