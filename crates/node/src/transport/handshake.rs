@@ -489,11 +489,12 @@ mod tests {
         assert!(answered.unwrap_err().contains("release 0.1.0"));
     }
 
-    /// A mixed fleet would look healthy. But 0.4.0 has other checkpoints, and 0.5.0 sweeps a broken move otherwise.
+    /// A mixed fleet would look healthy. But 0.4.0 has other checkpoints, 0.5.0 sweeps a broken move
+    /// otherwise, and 0.6.0 applies fewer proofs.
     #[tokio::test]
     async fn a_node_of_an_earlier_release_is_refused_whichever_end_calls() {
         let own = [SPOKEN.oldest, SPOKEN.newest];
-        for (old, is_calling) in [(4, true), (4, false), (5, true), (5, false)] {
+        for (old, is_calling) in (4..=6).flat_map(|old| [(old, true), (old, false)]) {
             let (calling, called) = if is_calling { ([old; 2], own) } else { (own, [old; 2]) };
             let (dialled, answered) = meet(calling, called).await;
             assert!(dialled.unwrap_err().contains(&format!("version {old}")));
