@@ -3,7 +3,7 @@
 //! A thief can found committees and open decisions by the thousand, and a stranger can invite the key
 //! as often. None of that is read until these are sent, or he would choose how long a freeze waits.
 
-use super::admissions::Admission;
+use super::admissions::{Admission, Admissions};
 use super::each;
 use super::plan::{Plan, Planner};
 use super::retire::{Report, carry_out, review};
@@ -49,13 +49,20 @@ impl First {
         first.reports = reports.into_iter().map(|it| (it.plan.live.committee(), it)).collect();
 
         // A veto has a deadline, so it does not wait for the search either.
+        first.oppose(planner, planner.admissions_among(<_>::default(), &first.held).await?).await?;
+        // Only now, since these may be many, or on a shard that is away.
         let others = own.iter().filter(|it| !it.holds(&planner.old) && !planner.is_done(it));
         let offers = offers_of_a_seat(planner, others.map(|it| it.committee()).collect()).await?;
-        first.opposed = planner.admissions_among(offers, &first.held).await?.found;
-        first.opposed.retain(Admission::has_votes);
-        first.confirm(planner, review(planner, &[], &first.opposed))?;
-        first.opposition = each("opposing", &first.opposed, |it| planner.oppose(it)).await;
+        first.oppose(planner, planner.admissions_among(offers, &[]).await?).await?;
         Ok(first)
+    }
+
+    async fn oppose(&mut self, planner: &Planner<'_>, admissions: Admissions) -> Result<()> {
+        let found = Vec::from_iter(admissions.found.into_iter().filter(Admission::has_votes));
+        self.confirm(planner, review(planner, &[], &found))?;
+        self.opposition.extend(each("opposing", &found, |it| planner.oppose(it)).await);
+        self.opposed.extend(found);
+        Ok(())
     }
 
     fn confirm(&mut self, planner: &Planner<'_>, committees: usize) -> Result<()> {
@@ -100,12 +107,26 @@ impl First {
     }
 }
 
-/// The open proposals of `committees` that would seat the key.
+/// The open proposals of `committees` that would seat the key, by whichever way is quicker. The thief
+/// can make the key's own list long, and under a rate a read of each committee takes long too.
 async fn offers_of_a_seat(planner: &Planner<'_>, committees: BTreeSet<Name>) -> Result<Proposals> {
     let client = planner.session.client()?;
-    let lists =
-        each("listing proposals", committees, |name| client.proposals_of(name, false)).await;
-    let open = lists.into_iter().flatten().flatten();
-    let proposals = open.filter(|it| it.proposal.body.next.holds(&planner.old)).collect();
+    let by_committee = async {
+        let mut open = Vec::new();
+        // One at a time, which leaves most of a rate to the other way.
+        for name in &committees {
+            open.extend(client.proposals_of(*name, false).await.unwrap_or_default());
+        }
+        open
+    };
+    let mut proposals = tokio::select! {
+        biased;
+        open = by_committee => open,
+        Ok(by_key) = client.proposals(Some(planner.old), false) => by_key.proposals,
+    };
+    proposals.retain(|it| {
+        let next = &it.proposal.body.next;
+        next.holds(&planner.old) && committees.contains(&next.committee())
+    });
     Ok(Proposals { proposals, ..Proposals::default() })
 }

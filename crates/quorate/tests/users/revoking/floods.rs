@@ -1,6 +1,9 @@
 //! Nothing whose size a thief chooses is read before our own committees are frozen.
 
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
+use crate::new_values::serve_relay;
+use quorate_protocol::Request;
+use std::sync::Mutex;
 
 const REVOKE: &str = "quorate key revoke carol.pub --freeze --reject-opened";
 
@@ -95,4 +98,25 @@ fn nothing_is_signed_after_a_no_to_the_second_question() {
     assert_eq!(said.matches("[y/N]").count(), 2, "{said}");
     let shown = desk.json(&format!("quorate decision show treasury {id}"));
     assert_eq!(shown["rejections"], 0, "{said}");
+}
+
+#[test]
+fn a_veto_waits_for_no_committee_in_which_the_key_has_no_part() {
+    static STEPS: Mutex<Vec<&str>> = Mutex::new(Vec::new());
+    let desk = super::desk();
+    desk.json("quorate committee found unrelated alice.pub --threshold 1");
+    desk.json("quorate rotation propose vault --drill -p carol");
+    let record = |request: &Request| {
+        let text = format!("{request:?}");
+        STEPS.lock().unwrap().extend(match request {
+            Request::Vote(_) if text.contains("Veto") => Some("veto"),
+            Request::Vote(_) => None,
+            _ => text.contains("unrelated").then_some("read"),
+        });
+        true
+    };
+    let _relay = serve_relay(&desk, "relay.toml", record, |_| {});
+    let (_, said) = desk.run("quorate key revoke carol.pub -c relay.toml -y");
+    let steps = STEPS.lock().unwrap().clone();
+    assert_eq!(steps.first(), Some(&"veto"), "{steps:?}: {said}");
 }
