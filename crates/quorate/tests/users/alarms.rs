@@ -5,9 +5,10 @@ use crate::desk::{Desk, ONE_NODE, Running};
 use crate::new_values::serve_relay;
 use crate::restores::lose_and_restore;
 use quorate_api::pb::{self, reply::Kind, response::Answer};
-use quorate_protocol::{Request, checked};
+use quorate_protocol::{Id, Request, checked};
 use serde_json::{Value, json};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{collections::BTreeSet, sync::Mutex};
 
 const MEMBERS: [&str; 5] = ["alice", "bob", "carol", "dana", "erin"];
 
@@ -562,4 +563,43 @@ fn a_lock_that_no_outvoted_minority_can_use_is_pointed_out() {
     assert!(!warns(&format!("committee found b {three} --threshold 3 --out b.json")));
     assert!(!warns("committee show vault"));
     assert!(warns("rotation propose vault --remove erin --out c.json"));
+}
+
+#[test]
+fn queued_alarms_do_not_each_wait_for_a_proposal_that_cannot_be_read() {
+    static ASKED: Mutex<BTreeSet<Id>> = Mutex::new(BTreeSet::new());
+    let desk = vault("--nodes 1 --shards 1");
+    paged(&desk, "vault", 0);
+    for hours in 1..=6 {
+        desk.id(&format!("quorate rotation propose vault --max-life {hours}h -p notary"));
+    }
+    let stall = |request: &Request| {
+        if let Request::Item { id, .. } = request {
+            ASKED.lock().unwrap().insert(*id);
+            return false;
+        }
+        true
+    };
+    let _relay = serve_relay(&desk, "stalling.toml", stall, |_| {});
+    let watch = "timeout 120 quorate watch vault --state 'pager vault' --count 12 -c stalling.toml";
+    desk.ok(&format!("{watch} -- sh -c 'cat >> paged'"));
+    assert_eq!(desk.read("paged").lines().count(), 6);
+    // One as the batch is printed, and one by the pager.
+    let asked = ASKED.lock().unwrap().len();
+    assert!(asked <= 2, "it waited for {asked} proposals");
+}
+
+#[test]
+#[should_panic(expected = "open bug W6")]
+fn alarms_of_ended_proposals_keep_no_live_one_of_their_committee_waiting() {
+    let desk = vault("--nodes 1 --shards 1");
+    paged(&desk, "vault", 0);
+    for hours in 1..=6 {
+        let id = desk.id(&format!("quorate rotation propose vault --max-life {hours}h -p notary"));
+        desk.json(&format!("quorate rotation withdraw vault {id} -p notary"));
+    }
+    approve(&desk, "vault", &propose_takeover(&desk, "vault"));
+    let alarms = paged(&desk, "vault", 20);
+    let place = alarms.iter().position(|it| it["alarm"]["cause"] == "waiting").unwrap();
+    assert!(place < 2, "open bug W6: it is paged after {place} that have ended");
 }

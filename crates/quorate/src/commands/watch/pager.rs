@@ -23,13 +23,18 @@ const MOST_REFUSED: usize = 10_000;
 const FLOOD: usize = 20;
 /// So many new alarms may pass a retry, on which the program may hang again.
 const MOST_AHEAD_OF_A_RETRY: usize = 10;
+/// A read of a proposal that fails after so long has kept every other alarm waiting, as the next may.
+const SLOW_READ: Duration = Duration::from_secs(1);
+/// For so long after it, queued alarms go without their proposals.
+const PAUSE_IN_READS: Duration = Duration::from_secs(60);
 
 pub struct Pager {
     program: Vec<OsString>,
     /// None is empty.
     lanes: BTreeMap<LaneId, Lane>,
-    /// At most one. It gives its lane and place, and whether the program took it.
-    running: JoinSet<(LaneId, Place, Result<bool>)>,
+    /// At most one.
+    running: JoinSet<Result<Tried>>,
+    reads_resume: Instant,
     /// Numbers the alarms and the turns.
     count: u64,
     /// First tries of seats' alarms since the last retry of one.
@@ -61,6 +66,13 @@ struct Owed {
     pause: Duration,
 }
 
+struct Tried {
+    id: LaneId,
+    place: Place,
+    is_taken: bool,
+    has_read_stalled: bool,
+}
+
 impl Pager {
     /// With no program, it takes everything.
     pub fn new(program: Vec<OsString>, owed: Vec<Value>) -> Self {
@@ -68,6 +80,7 @@ impl Pager {
             program,
             lanes: BTreeMap::new(),
             running: JoinSet::new(),
+            reads_resume: Instant::now(),
             count: 0,
             ahead_of_a_retry: 0,
             is_invitations_turn: false,
@@ -139,16 +152,22 @@ impl Pager {
                 sleep_until(place.0).await;
             }
             let (program, id) = (self.program.clone(), id.clone());
-            let (mut body, unread) = (next.body.clone(), next.unread.clone());
+            let mut body = next.body.clone();
+            let unread = next.unread.clone().filter(|_| Instant::now() >= self.reads_resume);
             self.running.spawn(async move {
+                let (began, mut has_read_stalled) = (Instant::now(), false);
                 if let Some(unread) = unread {
                     body = unread.read().await.json;
+                    has_read_stalled = body["proposal"].is_null() && began.elapsed() >= SLOW_READ;
                 }
-                (id, place, offer(&program, &body).await)
+                Ok(Tried { id, place, is_taken: offer(&program, &body).await?, has_read_stalled })
             });
         }
-        let (id, place, is_taken) = self.running.join_next().await.expect("one is running")?;
-        self.settle(id, place, is_taken?);
+        let tried = self.running.join_next().await.expect("one is running")??;
+        if tried.has_read_stalled {
+            self.reads_resume = Instant::now() + PAUSE_IN_READS;
+        }
+        self.settle(tried.id, tried.place, tried.is_taken);
         Ok(())
     }
 
