@@ -12,8 +12,8 @@ use crate::terminal;
 use crate::verified::timeline::bounds;
 use anyhow::{Result, ensure};
 use quorate_crypto::PublicKey;
-use quorate_protocol::reply::{Cast, Gap, GapCause, Outcome, ProposalView};
-use quorate_protocol::{Choice, Epoch, EpochNumber, Link, Millis, Name, Proposal, Terms};
+use quorate_protocol::reply::{Gap, GapCause, Outcome, ProposalView};
+use quorate_protocol::{Choice, Epoch, EpochNumber, Id, Link, Millis, Name, Proposal, Terms};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -205,6 +205,7 @@ impl Session {
                 bars.extend(bar(&proposal.body, "accuses", accused(&proposal.body), None));
             }
         }
+        let revocations = undismissed(proposals.values(), links, next, &flags.ignore_proposer);
         let mut by_revoked = BTreeMap::<_, String>::new();
         for view in proposals.values() {
             let body = &view.proposal.body;
@@ -214,14 +215,8 @@ impl Session {
             };
             // A vote against a freeze says nothing of the key, so no outcome ends an accusation.
             bars.extend(bar(body, "accuses", accused(body), Some(view)));
-            let parent =
-                links.iter().map(|it| it.epoch()).find(|it| it.hash() == body.next.parent());
-            if !is_dismissed(view, parent.is_some_and(|it| !it.config().frozen)) {
-                // Once the list is full, a key is revoked by leaving.
-                let keys =
-                    parent.iter().flat_map(|it| it.keys()).chain(&body.next.config().revoked);
-                let revoked = BTreeSet::from_iter(keys.filter(|it| body.next.has_revoked(it)));
-                bars.extend(bar(body, REVOKES, Vec::from_iter(revoked), Some(view)));
+            if let Some(it) = revocations.get(&view.id) {
+                bars.extend(bar(body, REVOKES, it.keys.iter().copied().collect(), Some(view)));
             }
         }
         by_revoked.retain(|key, bars| !bars.is_empty() && !flags.ignore_proposer.contains(key));
@@ -318,17 +313,55 @@ fn last_thaw_and_freeze(links: &[Arc<Link>]) -> [(EpochNumber, Millis); 2] {
     [spells.next().map_or((0, freeze.1), start), freeze]
 }
 
-/// Whether the committee has decided against a revocation.
-fn is_dismissed(view: &ProposalView, was_unfrozen: bool) -> bool {
-    let next = &view.proposal.body.next;
-    // A stolen key may have the weight to end its own revocation.
-    let has_opposed = |it: &Cast| it.choice != Choice::Approve && next.has_revoked(&it.key);
-    match view.outcome {
-        // It may only have made way for another freeze.
-        Outcome::Withdrawn if was_unfrozen && next.config().frozen => false,
-        Outcome::Rejected | Outcome::Vetoed | Outcome::Withdrawn => {
-            !view.votes.iter().any(has_opposed)
+struct Revocation<'a> {
+    view: &'a ProposalView,
+    keys: BTreeSet<&'a PublicKey>,
+    freezes: bool,
+}
+
+/// The revocations that the committee has not decided against. A key's vote has no part in that if
+/// `thawed` has revoked it, or while a revocation of it stands: two stolen keys could clear each other.
+fn undismissed<'a>(
+    proposals: impl Iterator<Item = &'a ProposalView>,
+    links: &'a [Arc<Link>],
+    thawed: &Epoch,
+    ignored: &[PublicKey],
+) -> BTreeMap<Id, Revocation<'a>> {
+    let is_ignored = |key| thawed.has_revoked(key) && ignored.contains(key);
+    let heeded = proposals.filter(|it| !is_ignored(&it.proposal.body.proposer));
+    let mut standing = BTreeMap::from_iter(heeded.map(|it| (it.id, Revocation::of(it, links))));
+    loop {
+        let doubted = BTreeSet::from_iter(standing.values().flat_map(|it| &it.keys).copied());
+        let before = standing.len();
+        standing.retain(|_, it| {
+            !it.is_dismissed(|key| thawed.has_revoked(key) || doubted.contains(key))
+        });
+        if standing.len() == before {
+            return standing;
         }
-        _ => false,
+    }
+}
+
+impl<'a> Revocation<'a> {
+    fn of(view: &'a ProposalView, links: &'a [Arc<Link>]) -> Self {
+        let next = &view.proposal.body.next;
+        let parent = links.iter().map(|it| it.epoch()).find(|it| it.hash() == next.parent());
+        // Once the list is full, a key is revoked by leaving.
+        let keys = parent.into_iter().flat_map(|it| it.keys()).chain(&next.config().revoked);
+        let freezes = next.config().frozen && parent.is_some_and(|it| !it.config().frozen);
+        Self { view, keys: keys.filter(|it| next.has_revoked(it)).collect(), freezes }
+    }
+
+    fn is_dismissed(&self, may_be_stolen: impl Fn(&PublicKey) -> bool) -> bool {
+        let mut against = self.view.votes.iter().filter(|it| it.choice != Choice::Approve);
+        match self.view.outcome {
+            // It may only have made way for another freeze.
+            Outcome::Withdrawn if self.freezes => false,
+            Outcome::Withdrawn if may_be_stolen(&self.view.proposal.body.proposer) => false,
+            Outcome::Rejected | Outcome::Vetoed | Outcome::Withdrawn => {
+                !against.any(|it| may_be_stolen(&it.key))
+            }
+            _ => false,
+        }
     }
 }

@@ -262,3 +262,47 @@ fn a_loss_from_before_its_founding_bars_no_thaw_of_a_committee_that_began_frozen
     desk.json("quorate rotation propose cold --unfreeze --approve");
     assert_eq!(desk.json("quorate committee show cold")["frozen"], false);
 }
+
+/// `vault` is frozen, and any one of its four members can veto.
+fn frozen_with_single_vetoes() -> Desk {
+    let desk = treasury(ONE_NODE);
+    desk.json(&format!(
+        "quorate committee found vault alice.pub bob.pub carol.pub dana.pub --threshold 2 \
+         --rotation-delay 1h --veto-threshold 1 {ALL} -k dana.key"
+    ));
+    desk.json(&format!("quorate rotation propose vault --freeze --approve {ALL}"));
+    desk
+}
+
+fn veto_revocation(desk: &Desk, of: &str, by: &str) {
+    let id = desk.id(&format!("quorate rotation propose vault --revoke {of}.pub"));
+    let vetoed = desk.json(&format!("quorate rotation veto vault {id} -k {by}.key"));
+    assert_eq!(vetoed["outcome"], "vetoed");
+}
+
+const PROPOSE_THAW: &str = "quorate rotation propose vault --unfreeze -y";
+
+#[test]
+fn a_revoked_keys_veto_or_withdrawal_dismisses_no_revocation() {
+    let desk = frozen_with_single_vetoes();
+    veto_revocation(&desk, "carol", "dana");
+    let id = desk.id("quorate rotation propose vault --revoke bob.pub -k dana.key");
+    desk.json(&format!("quorate rotation withdraw vault {id} -k dana.key"));
+    let said = desk.exits(2, &format!("{PROPOSE_THAW} --revoke dana.pub"), "would revoke carol");
+    assert!(said.contains("would revoke bob"), "{said}");
+    desk.ok(PROPOSE_THAW);
+}
+
+#[test]
+fn two_keys_cannot_clear_each_other_but_one_that_is_cleared_has_its_say() {
+    let desk = frozen_with_single_vetoes();
+    veto_revocation(&desk, "carol", "dana");
+    veto_revocation(&desk, "dana", "bob");
+    desk.ok(PROPOSE_THAW);
+
+    let desk = frozen_with_single_vetoes();
+    veto_revocation(&desk, "carol", "dana");
+    veto_revocation(&desk, "dana", "carol");
+    let said = desk.exits(2, PROPOSE_THAW, "would revoke carol");
+    assert!(said.contains("would revoke dana"), "{said}");
+}
