@@ -10,4 +10,4 @@
 
 **Test.** `a_proof_heeds_the_genesis_that_is_given_and_pins_its_epoch` failed before. The tester's script now passes.
 
-**Cost.** A pin is written for each chain. A machine that has pinned another genesis under that name cannot prove it.
+**Cost.** A pin is written for each chain. A machine that has pinned another genesis under that name cannot prove it. If the pin cannot be written, the command exits with 1, where 0.6.0 passed. The next tester read that as a refusal, so the message now says that the chain was taken.

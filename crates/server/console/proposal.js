@@ -62,7 +62,7 @@ export const mostUrgentFirst = (a, b) =>
  */
 export async function touches(committee, view, key) {
   const { next } = view.proposal.body;
-  const parent = await committee.epoch(next.number - 1);
+  const parent = await committee.epoch(next.number - 1, next.parent);
   return (
     newlyRevoked(parent.config, next.config).includes(key) ||
     JSON.stringify(seatOf(parent.config, key)) !== JSON.stringify(seatOf(next.config, key))
@@ -204,6 +204,8 @@ export async function proposalRow(committee, view, { key, isAway = false } = {})
 export function proposalPage(committee, wanted) {
   const { name } = committee;
   async function read() {
+    // That drops what was read in an earlier generation.
+    await committee.live();
     /** @type {ProposalView} */
     const view = await byId(committee, "proposals", wanted);
     const { id, outcome, votes, lock } = view;

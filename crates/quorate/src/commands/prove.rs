@@ -69,7 +69,10 @@ async fn prove(session: &Session, chain: Chain) -> Result<(EpochNumber, Option<R
         view => view?,
     };
     if goes_on {
-        session.pins.pin_chain(&chain)?;
+        session
+            .pins
+            .pin_chain(&chain)
+            .context("the chain was taken, but this machine cannot pin it")?;
     }
     Ok((view.epoch.number(), None))
 }

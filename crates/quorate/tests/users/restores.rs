@@ -469,6 +469,8 @@ fn a_proof_heeds_the_genesis_that_is_given_and_pins_its_epoch() {
     let payer = "QUORATE_HOME=payer QUORATE_CLUSTER=restored/cluster.toml quorate committee";
     let other = "1".repeat(64);
     desk.exits(7, &format!("{payer} prove treasury.json --genesis {other}"), "--genesis says");
+    let homeless = payer.replace("payer", "treasury.json/home");
+    desk.exits(1, &format!("{homeless} prove treasury.json"), "the chain was taken");
     desk.exits(0, &format!("{payer} prove treasury.json"), "at epoch 2");
 
     desk.ok("quorate cluster down --dir restored && rm -r restored");

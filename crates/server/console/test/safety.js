@@ -376,18 +376,32 @@ void test("outcomes, votes, events and fields that the console does not know fai
   assert.match(votes, /bob 1 → 1 "abstain" \(unknown to this console\)/);
 });
 
-void test("an open page drops the epochs that it read in an earlier generation", async () => {
-  await found("rewound");
-  await propose("alice bob carol", "rewound", "--remove", "erin");
+/** @param {string} route */
+async function visitInALostGeneration(route) {
   const lost = await visitAltered(
-    "committees/rewound",
-    /v1\/committees\/rewound(\/chain)?(\?.*)?$/,
+    route,
+    /v1\/committees\/\w+(\/chain)?(\?.*)?$/,
     (/** @type {object} */ answer) => {
       const renamed = JSON.stringify(answer).replaceAll('"erin"', '"forgotten"');
       Object.assign(answer, JSON.parse(renamed), { generation: -1 });
     },
   );
   assert.match(lost, /forgotten/);
+}
+
+void test("a stale proposal's page drops the winner that it read in an earlier generation", async () => {
+  await found("outrun");
+  const id = await propose("alice", "outrun", "--remove", "erin", "--remove", "dana");
+  await propose("alice bob carol", "outrun", "--remove", "erin");
+  await visitInALostGeneration(`committees/outrun/proposals/${id}`);
+  await as("alice", "decision", "open", "outrun", "Pay afterwards");
+  await main.getByText("forgotten").first().waitFor({ state: "detached", timeout: 30_000 });
+});
+
+void test("an open page drops the epochs that it read in an earlier generation", async () => {
+  await found("rewound");
+  await propose("alice bob carol", "rewound", "--remove", "erin");
+  await visitInALostGeneration("committees/rewound");
   await as("alice", "decision", "open", "rewound", "Pay afterwards");
   await item("Pay afterwards").waitFor({ timeout: 20_000 });
   assert.doesNotMatch(await textOf(main), /forgotten/);
