@@ -1,4 +1,4 @@
-# C15: a loss that went back into a spell of fast clocks left lost approvals in no gap
+# C15: a loss that went back into a spell of fast clocks left lost approvals in no gap (partly open)
 
 **Found by** a tester, a model that did not write the code, on real processes.
 
@@ -16,8 +16,8 @@
 
 The first two change only answers (`state/holds/misdated.rs`), so they also mend a shard to which it has happened.
 
-**Tests.** The simulator's `a_loss_that_goes_back_into_a_spell_of_fast_clocks_covers_what_followed_their_correction` has a restore and a rollback, each before and after the false date. `a_backup_under_a_fast_clock_bars_exports_of_what_was_lost_and_of_nothing_later` runs real processes.
+**Tests.** The simulator's `a_loss_that_goes_back_into_a_spell_of_fast_clocks_covers_what_followed_their_correction` has a restore and a rollback, each before and after the false date. `a_backup_under_a_fast_clock_bars_exports_of_what_was_lost_and_of_nothing_later` runs real processes. At first the second sign was not used on a shard that had been rebuilt, and `a_rebuilt_shard_that_is_rolled_back_into_a_spell_of_fast_clocks_owns_up_to_what_followed` failed.
 
-**Cost.** After either of the first two signs, `--at` has no answer for any earlier time, and exports of one need `--allow-gaps`. The second also follows a rollback past a mere power cut. A backup that takes over 10 s to reach a shard has its loss begin that much earlier.
+**Cost.** After either of the first two signs, `--at` has no answer for any earlier time, and exports of one need `--allow-gaps`. The second also follows a rollback past a mere power cut, and any rollback of a rebuilt shard that had begun a generation before its rebuild. A backup that takes over 10 s to reach a shard has its loss begin that much earlier.
 
-**Past the bounds.** If the machine that took the backup was as fast, and the restore comes after the false date, there is no sign. In the twin all clocks were right, and the backup was taken at that date. A shard that has been rebuilt does not know its earlier generations, so the second sign is not used there.
+**Left.** If the machine that took the backup was as fast, and the restore comes after the false date, there is no sign. In the twin all clocks were right, and the backup was taken at that date. `a_loss_covers_what_followed_a_backup_that_every_clock_misdated` is expected to fail.

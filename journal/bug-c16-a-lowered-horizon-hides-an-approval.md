@@ -8,6 +8,6 @@
 
 **Fix.** The gap ends at the latest dropped date again. The first false date is not stored, and clocks may go wrong by degrees, so no shorter gap is sure to cover them.
 
-**Test.** `horizons::a_history_owns_up_to_what_was_dropped_under_a_false_date`.
+**Test.** `horizons::a_history_owns_up_to_what_was_dropped_under_a_false_date` fails without the fix.
 
 **Cost.** After such a spell, exports need `--allow-gaps` until the false date.

@@ -1,4 +1,4 @@
-# C19: after a backup under fast clocks, a true rotation could not be proved
+# C19: after a backup under fast clocks, a true rotation could not be proved (partly open)
 
 **Found by** a tester, a model that did not write the code, on real processes.
 
@@ -10,4 +10,4 @@
 
 **Test.** `restores::a_rotation_that_followed_the_correction_of_fast_clocks_can_be_proved` failed before.
 
-**Past the bounds.** With no sign, the proof is still refused. If the machine that took the backup was fast too, the lost time seems shorter than it was, and a rotation with a time lock may have to be proposed again.
+**Left.** With no sign, the proof is still refused. In the twin the clocks were right, and the proposal had lapsed before the backup, so it must not be revived. `a_rotation_that_followed_a_backup_that_every_clock_misdated_can_be_proved` is expected to fail. If the machine that took the backup was fast too, the lost time seems shorter than it was, and a rotation with a time lock may have to be proposed again.

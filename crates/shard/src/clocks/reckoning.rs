@@ -4,7 +4,10 @@
 //! and all that happens would be dated too early. The median will not do, since one right clock and two
 //! fast ones look the same. But the slow clock still counts the seconds. So the time goes on from one that
 //! a quorum did reach, by as much as a quorum's clocks and the monotonic one have each advanced since.
+//!
+//! It never goes on from a time that clocks leapt to, or one that stayed fast would keep that alive.
 
+use super::leaps::SteadyClock;
 use super::{clock_of, is_current, is_far_ahead};
 use crate::Context;
 use crate::peers::FRESH_MS;
@@ -17,12 +20,13 @@ const LEAST_STEP_MS: Millis = 1000;
 
 #[derive(Default)]
 pub(crate) struct Reckoning {
-    /// The time at the last update.
+    /// The time at the last update, without leaps.
     last_ms: Millis,
     /// A time, and the monotonic clock then.
     origin: (Millis, u64),
     /// How far each clock is behind the time.
     lags_ms: BTreeMap<NodeId, Millis>,
+    steady: BTreeMap<NodeId, SteadyClock>,
 }
 
 fn fresh_clock_of(cx: &Context<'_>, node: NodeId) -> Option<Millis> {
@@ -39,8 +43,9 @@ impl Reckoning {
     }
 
     pub fn update(&mut self, cx: &Context<'_>, voters: &Membership) {
-        let time_ms = self.time_ms(cx, voters);
-        let is_shown = time_ms == shown_ms(cx, voters);
+        let steady_ms = self.follow_steady_clocks(cx, voters);
+        let time_ms = steady_ms.max(self.counted_ms(cx, voters).unwrap_or(0));
+        let is_shown = time_ms == steady_ms;
         // To count anew at every update would lose a little each time.
         let counts_anew = |told_ms: Millis| is_shown || told_ms.abs_diff(time_ms) > LEAST_STEP_MS;
         self.last_ms = time_ms;
@@ -53,6 +58,17 @@ impl Reckoning {
                 self.lags_ms.insert(node, time_ms.saturating_sub(clock));
             }
         }
+    }
+
+    /// Returns what a quorum would show, had no clock leapt ahead.
+    fn follow_steady_clocks(&mut self, cx: &Context<'_>, voters: &Membership) -> Millis {
+        let now = cx.clock();
+        for node in voters.members() {
+            let Some(clock) = fresh_clock_of(cx, node) else { continue };
+            self.steady.entry(node).or_insert(SteadyClock::new(clock, now)).note(clock, now);
+        }
+        let steady = |node| Some(self.steady.get(&node)?.without_leaps(clock_of(cx, node)?, now));
+        voters.reached_by_quorum(|node| steady(node).unwrap_or(0))
     }
 
     /// It is never past what a quorum could show, were the silent clocks heard. So it adds nothing while

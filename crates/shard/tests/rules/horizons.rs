@@ -97,15 +97,7 @@ fn a_reference_is_not_denied_after_fast_clocks_were_corrected_in_two_steps() {
     assert_eq!(shard.run(read), Err(Refusal::Interrupted), "a loss is overlooked");
 }
 
-#[test]
-fn no_loss_reaches_into_the_future_after_a_backup_under_fast_clocks() {
-    let mut shard = Shard::new("ab", 2);
-    shard.now += 400 * DAY_MS;
-    shard.open('a').unwrap();
-    let taken_ms = shard.now;
-    shard.now -= 400 * DAY_MS;
-    restore_now(&mut shard, taken_ms);
-    shard.command(Command::Hold { closed_by_ms: None });
+fn end_of_loss_once_corrected(shard: &mut Shard) -> Millis {
     shard.command(Command::SetTimeBack);
     shard.command(Command::CloseProving);
     shard.state.set_room(Room { closed_by_ms: Some(shard.now), ..Room::default() });
@@ -115,5 +107,31 @@ fn no_loss_reaches_into_the_future_after_a_backup_under_fast_clocks() {
     let losses = page.gaps.iter().filter(|it| it.cause == GapCause::Loss);
     let until_ms = losses.map(|it| it.until_ms).max().unwrap();
     assert!(until_ms < reply::Gap::END_UNKNOWN_MS);
+    until_ms
+}
+
+#[test]
+fn no_loss_reaches_into_the_future_after_a_backup_under_fast_clocks() {
+    let mut shard = Shard::new("ab", 2);
+    shard.now += 400 * DAY_MS;
+    shard.open('a').unwrap();
+    let taken_ms = shard.now;
+    shard.now -= 400 * DAY_MS;
+    restore_now(&mut shard, taken_ms);
+    shard.command(Command::Hold { closed_by_ms: None });
+    let until_ms = end_of_loss_once_corrected(&mut shard);
     assert!(until_ms <= shard.now, "the loss ends at a false date");
+}
+
+#[test]
+#[should_panic(expected = "open bug C13: ")]
+fn no_loss_reaches_into_the_future_after_a_restore_under_fast_clocks() {
+    let mut shard = Shard::new("ab", 2);
+    let taken_ms = shard.now;
+    shard.now += 400 * DAY_MS;
+    restore_now(&mut shard, taken_ms);
+    shard.command(Command::Hold { closed_by_ms: None });
+    shard.now -= 400 * DAY_MS;
+    let until_ms = end_of_loss_once_corrected(&mut shard);
+    assert!(until_ms <= shard.now, "open bug C13: the loss ends at a false date");
 }

@@ -263,3 +263,112 @@ fn a_clock_that_runs_slowly_beside_two_stopped_nodes_backdates_no_decision_in_si
     let early_ms = backdated_ms(&mut script, 0);
     assert!(early_ms < 60_000, "open bug C11: it is dated {early_ms} ms early");
 }
+
+#[test]
+fn one_clock_that_stays_fast_does_not_carry_on_what_most_clocks_leapt_to() {
+    // By their places among the replicas, where the leader is first.
+    for (nodes, corrected) in [(3, 0..1), (3, 1..2), (5, 0..2), (5, 1..3)] {
+        for (stop_first, steps) in [(true, 1), (false, 1), (true, 400)] {
+            let mut script = Script::new(Scenario::calm(nodes, nodes, 1));
+            let shard = script.replicas(0);
+            let (up, down) = shard.split_at(shard.len() / 2 + 1);
+            let item = script.open(up[0], 130_000);
+            script.cut_power(if stop_first { down } else { &[] });
+            script.world.sleep(3000);
+            for step in 1..=steps {
+                script.skew(up, 100_000 * step / steps);
+                script.world.sleep(20);
+            }
+            script.world.sleep(3000);
+            script.cut_power(if stop_first { &[] } else { down });
+            script.skew(&up[corrected.clone()], 0);
+            script.world.sleep(60_000);
+            assert_eq!(script.outcome(up[0], &item), Ok(Outcome::Open));
+            script.approved(up[0]);
+        }
+    }
+}
+
+#[test]
+fn a_false_time_in_the_log_waits_for_the_true_one_beside_a_minority_of_fast_clocks() {
+    for restarts in [false, true] {
+        let mut script = Script::new(Scenario::calm(5, 5, 1));
+        let shard = script.replicas(0);
+        script.world.sleep(3000);
+        script.skew(&shard[2..], 120_000);
+        script.world.sleep(3000);
+        let late = script.sign_open(shard[0], 60_000);
+        assert!(matches!(script.send(shard[0], late.request), Err(Refusal::TooLate { .. })));
+        script.cut_power(&shard[4..]);
+        script.world.sleep(3000);
+        if restarts {
+            script.restart(&shard[..1]);
+        }
+        script.world.sleep(130_000);
+        assert!((0..2000).contains(&backdated_ms(&mut script, shard[0])));
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug C11: ")]
+fn a_leader_that_starts_beside_slow_clocks_backdates_no_decision_in_silence() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let shard = script.replicas(0);
+    script.skew(&shard[2..4], -3_600_000);
+    script.world.sleep(3000);
+    script.cut_power(&shard[4..]);
+    script.world.sleep(3000);
+    script.approved(shard[0]);
+    script.restart(&shard[..1]);
+    script.world.sleep(130_000);
+    let early_ms = backdated_ms(&mut script, shard[0]);
+    assert!(early_ms < 60_000, "open bug C11: it is dated {early_ms} ms early");
+}
+
+#[test]
+fn a_rebuilt_shard_that_is_rolled_back_into_a_spell_of_fast_clocks_owns_up_to_what_followed() {
+    let mut script = Script::new(Scenario::calm(7, 3, 1));
+    let shard = script.replicas(0);
+    script.cut_power(&shard);
+    shard.iter().for_each(|node| script.world.machine(*node).disk.wipe());
+    script.start(&shard);
+    script.world.sleep(10_000);
+
+    script.skew(&shard, 40_000);
+    for _ in 0..2 {
+        script.world.sleep(2000);
+        let from_now = stream::FeedQuery { from_now: true, ..Default::default() };
+        script.insist(0, Request::Outcomes(from_now.into())).unwrap();
+    }
+    script.world.sleep(1000);
+    let disks = script.back_up(&shard);
+    script.skew(&shard, 0);
+    script.world.sleep(5000);
+    let opened_ms = script.world.time_of_day();
+    script.approved(0);
+    script.world.sleep(42_000);
+    script.restore(&disks);
+    script.world.sleep(10_000);
+    let gaps = script.gaps(0);
+    let losses = || gaps.iter().filter(|it| it.cause == reply::GapCause::Loss);
+    assert!(losses().any(|it| it.from_ms == 0), "no rebuild: {gaps:?}");
+    assert!(losses().any(|it| (it.from_ms..it.until_ms).contains(&opened_ms)), "{gaps:?}");
+}
+
+/// Nothing tells this from a clock that was right, and is set back.
+#[test]
+#[should_panic(expected = "open bug C21: ")]
+fn one_fast_clock_does_not_carry_on_a_false_time_that_most_nodes_started_with() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let shard = script.replicas(0);
+    script.skew(&shard, 100_000);
+    script.restart(&shard);
+    script.world.sleep(10_000);
+    script.cut_power(&shard[2..]);
+    script.world.sleep(3000);
+    script.skew(&shard[1..2], 0);
+    script.world.sleep(120_000);
+    let item = script.sign_open(shard[0], 60_000);
+    let answer = script.send(shard[0], item.request);
+    assert!(!matches!(answer, Err(Refusal::TooLate { .. })), "open bug C21: {answer:?}");
+}

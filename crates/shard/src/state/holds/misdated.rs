@@ -28,7 +28,7 @@ impl ShardState {
                 let has_come = from_ms <= self.saved.time_ms.max(self.room.time_of_day_ms);
                 told.extend(has_come.then_some(Gap { from_ms, ..gap }));
             } else if has_lost_generation && self.may_be_salvage(&gap) {
-                told.push(Gap { from_ms: START_UNKNOWN_MS, ..gap });
+                told.push(Gap { from_ms: gap.from_ms.min(START_UNKNOWN_MS), ..gap });
             } else {
                 told.push(gap);
             }
@@ -90,13 +90,11 @@ impl ShardState {
     }
 
     /// Whether the witnesses told a salvage of a generation that this log never had. Nothing says
-    /// whether it began by setting the time back. A rebuilt shard never had any, and owns up to all.
+    /// whether it began by setting the time back. Those from before a rebuild look the same, and count too.
     fn has_lost_generation(&self) -> bool {
         let recovery = &self.saved.recovery;
         let is_lost = |it| it != 0 && recovery.continuity.successions().all(|(own, _)| own != it);
-        recovery.continuity.has_salvaged()
-            && !recovery.gaps.iter().any(|it| (it.cause, it.from_ms) == (GapCause::Loss, 0))
-            && recovery.used.iter().copied().any(is_lost)
+        recovery.continuity.has_salvaged() && recovery.used.iter().copied().any(is_lost)
     }
 
     fn may_be_salvage(&self, gap: &Gap) -> bool {
