@@ -7,10 +7,10 @@ use crate::Client;
 use crate::client::of_kind;
 use futures_util::{StreamExt, stream};
 use quorate_protocol::fleet::Node;
-use quorate_protocol::reply::{FleetView, NodeReport};
+use quorate_protocol::reply::FleetView;
 use quorate_protocol::{Failure, Name, NodeId, Reply, Request, ShardId, Unknown};
 use rand::seq::IndexedRandom;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tokio::time::timeout;
 
@@ -23,16 +23,28 @@ impl Client {
     /// The status, in which a certificate is also bad if this client refuses it. A node can judge only
     /// the dates of its own. For one that is out of this client's reach, that word stands.
     pub async fn fleet_with_handshakes(&self) -> Result<FleetView, Failure> {
-        let mut view = self.fleet().await?;
-        let (nodes, started) = (&view.network.nodes, Instant::now());
-        let reports = view.reports.iter_mut().take_while(|_| started.elapsed() < HANDSHAKE_TIME);
-        let judge = async |report: &mut NodeReport| {
-            if let Some(node) = nodes.iter().find(|it| it.id == report.node) {
-                report.bad_certificate |= self.refuses_certificate(node).await;
+        let (mut refused, mut started) = (BTreeMap::<NodeId, bool>::new(), None);
+        // Handshakes can take seconds, so the status that counts is read after them.
+        loop {
+            let mut view = self.fleet().await?;
+            let started = *started.get_or_insert_with(Instant::now);
+            let up = BTreeSet::from_iter(view.reports.iter().map(|it| it.node));
+            let is_new = |it: &&Node| up.contains(&it.id) && !refused.contains_key(&it.id);
+            let new = view.network.nodes.iter().filter(is_new);
+            let verdicts: Vec<_> =
+                stream::iter(new.take_while(|_| started.elapsed() < HANDSHAKE_TIME))
+                    .map(async |node| (node.id, self.refuses_certificate(node).await))
+                    .buffer_unordered(HANDSHAKES_AT_ONCE)
+                    .collect()
+                    .await;
+            if verdicts.is_empty() {
+                for report in &mut view.reports {
+                    report.bad_certificate |= refused.get(&report.node) == Some(&true);
+                }
+                return Ok(view);
             }
-        };
-        stream::iter(reports).for_each_concurrent(HANDSHAKES_AT_ONCE, judge).await;
-        Ok(view)
+            refused.extend(verdicts);
+        }
     }
 
     /// Requests try the cluster file's address and the roster's, so either will do.

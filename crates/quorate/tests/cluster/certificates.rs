@@ -1,8 +1,9 @@
 //! What the status says of certificates that are in date.
 
 use crate::harness::{BINARY, Network, fleet_file, run, until};
+use quorate_client::ClusterFile;
 use quorate_cluster::LocalCluster;
-use std::fs;
+use std::{fs, net::TcpListener};
 
 #[test]
 fn a_fleet_is_not_healthy_while_a_node_has_a_certificate_of_another_authority_or_host() {
@@ -35,4 +36,33 @@ fn a_fleet_is_not_healthy_while_a_node_has_a_certificate_of_another_authority_or
     says("status --healthy", "certificate not valid  nodes 1,2", "exit 6\n");
     says("can-stop 2", "yes", "exit 0\n");
     says("can-stop 0", "no node would be left whose TLS certificate is valid", "exit 6\n");
+}
+
+#[test]
+fn can_stop_knows_of_a_node_that_died_during_its_handshakes() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("fleet.toml"), fleet_file("replicas = 3\nshards = 1", 3)).unwrap();
+    run(BINARY, &["cluster", "found", "fleet.toml", "--out", "net"], dir.path());
+    let machine = dir.path().join("net/machines/127.0.0.1");
+    let network = Network::of(LocalCluster::open(BINARY.as_ref(), &machine).unwrap(), dir);
+    network.heal();
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let file = ClusterFile::load(machine.join("cluster.toml")).unwrap();
+    let edit = format!("s/{}/{}/", file.nodes[2].address, silent.local_addr().unwrap());
+    run("sed", &["-i", &edit, "cluster.toml"], &machine);
+
+    let line = format!(
+        "QUORATE_HOME=home '{BINARY}' fleet can-stop 1 --via 1 --cluster cluster.toml; echo exit $?"
+    );
+    let asking = std::thread::spawn(move || run("sh", &["-c", &line], &machine));
+    silent.set_nonblocking(true).unwrap();
+    let mut handshake = None;
+    until("it shakes hands", || {
+        handshake = silent.accept().ok();
+        handshake.is_some()
+    });
+    network.kill([0]);
+    drop(handshake);
+    let said = asking.join().unwrap();
+    assert!(said.ends_with("exit 6\n"), "{said}");
 }
