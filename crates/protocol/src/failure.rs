@@ -159,6 +159,10 @@ impl Failure {
             Self::Refused(refusal) if refusal.can_clear(request) => {
                 Unknown::Unsettled { reason: refusal.to_string() }.into()
             }
+            // Links are taken one at a time, and proving may be closed between two.
+            Self::Refused(Refusal::Invalid { .. }) if matches!(request, Request::Prove(_)) => {
+                Refusal::Interrupted.into()
+            }
             settled => settled,
         }
     }

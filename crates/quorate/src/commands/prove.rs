@@ -50,7 +50,12 @@ async fn prove(session: &Session, chain: Chain) -> Result<(EpochNumber, Option<R
     let goes_on = known.is_none_or(|known| epoch_in(&chain, known.number()) == Some(&known));
     // A credential may be allowed to prove and not to read.
     let before = live_epoch(session, last.committee()).await.ok().flatten();
-    let view = match session.client()?.prove(chain.clone()).await {
+    let mut answer = session.client()?.prove(chain.clone()).await;
+    if let Err(Failure::Refused(Refusal::Interrupted)) = answer {
+        // Only a second try says why the rest is refused.
+        answer = session.client()?.prove(chain.clone()).await;
+    }
+    let view = match answer {
         // Links are taken one at a time, and proving may be closed between two.
         Err(Failure::Refused(why @ Refusal::Invalid { .. })) => {
             let after = live_epoch(session, last.committee()).await.map_err(|unread| {

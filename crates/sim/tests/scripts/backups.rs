@@ -5,7 +5,8 @@ use crate::refills::with_history;
 use crate::script::Script;
 use quorate_core::{BackedUp, Cut, Extent, LOG_DIR};
 use quorate_protocol::{
-    NodeId, Reply, Request, reply::GapCause, reply::Outcome, stream::FeedQuery,
+    NodeId, Refusal, Reply, Request, fleet::Order, proof::Chain, reply::GapCause, reply::Outcome,
+    stream::FeedQuery,
 };
 use quorate_sim::{Backup, Scenario};
 use quorate_store::{Options, SimDisk, Store};
@@ -246,4 +247,24 @@ fn a_loss_that_goes_back_into_a_spell_of_fast_clocks_covers_what_followed_their_
         // These restores have no hold, whose closing would end their loss.
         assert!(is_restore || losses().all(|it| it.until_ms < now_ms), "{gaps:?}");
     }
+}
+
+#[test]
+fn a_proof_that_the_closing_cuts_short_is_not_said_to_have_had_no_effect() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let backup = Backup::take(&mut script.world, 0).unwrap();
+    (0..20).for_each(|_| _ = script.rotate(0));
+    let chain = Request::Chain { committee: script.name, from: 1, limit: 100, times: false };
+    let Ok(Reply::Chain(chain)) = script.insist(0, chain) else { panic!("no chain") };
+    let proof = Request::Prove(Arc::new(Chain::clone(&chain)));
+    restore(&mut script, backup);
+    script.start(&[0, 1, 2]);
+    script.world.sleep(10_000);
+
+    let closing = script.sign_order(Order::CloseProving {});
+    script.world.submit_after(5, 0, 0, closing);
+    let answer = script.world.call(0, proof.clone());
+    assert!((2..21).contains(&script.read(0).0));
+    assert_eq!(answer.unwrap_err(), Refusal::Interrupted.into());
+    assert!(matches!(script.insist(0, proof), Err(Refusal::Invalid { .. })));
 }
