@@ -21,9 +21,23 @@ Each loses an approval without the fix. The seed passes with the first half of t
 
 **Cost.** One more election and sweep after such a loss, and one more record in each ledger at its founding. A sweep reads up to 1,024 records to find the last mark. No format changes.
 
-**What is left.** The clocks still decide if the witnesses do not show the old disk's term:
-
-- The disk was copied between an election by every replica and its first mark, and the shard was lost before any later mark.
-- Over 1,024 links follow the last mark, with no failover, expiry or withdrawal among them. The search runs on the node's loop, and without a bound it could cost each winner its term.
-
 **Wrong guess.** That the judge was too strict, since `interrupted` only states ignorance. It was right: no loss within the bounds lay between the last two answers.
+
+## Terms that no mark shows
+
+That fix left two cases, and the simulator lost an approval in each:
+
+| The old disk was copied | Test |
+|---|---|
+| Between an election by every replica and its first mark, and the shard was lost before any later mark | `terms::nor_does_one_whose_term_no_mark_shows` |
+| With over 1,024 links after the last mark. The search runs on the node's loop, so it needs a bound | `terms::nor_does_one_from_after_a_long_run_of_links` |
+
+**Fix.** A sweep now bids its leader's term as the round of its ballot. The witnesses store that promise before the leader writes an entry, and a later winner stands above the round that it had to bid.
+Rounds were only ever compared, so no format changes. A mark after every 256 records also cured the second case, and was dropped as needless.
+
+The ballots of 0.6.0 and before show no term, so the first sweep after an upgrade still searches the marks. A tester, a model, showed on processes that the *last* mark is not enough:
+a shard that began again under 0.6.0 has marked a low term after a high one. The search now takes the highest.
+
+**Cost.** One more election when two winners outbid each other. That first sweep reads up to 4,096 records or 16 MiB, and later ones read none.
+
+**What is left.** The clocks still decide for a disk from 0.6.0 or before whose shard lost every disk before the upgrade, if no mark within that search shows its term.

@@ -3,7 +3,7 @@
 use crate::script::Script;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
-use quorate_sim::Scenario;
+use quorate_sim::{Scenario, operator};
 
 #[test]
 fn a_shard_that_lost_every_disk_goes_on_in_a_later_term() {
@@ -58,4 +58,33 @@ fn nor_does_one_from_before_its_shard_had_a_committee() {
     let mut script = Script::new(Scenario::calm(7, 3, 2));
     let outcome = outcome_beside_an_old_disk(&mut script, 1 - Name::fleet().shard(2));
     assert_eq!(outcome, Ok(Outcome::Approved));
+}
+
+/// The disk is copied, and the shard lost, at each moment from an election to its first mark.
+#[test]
+fn nor_does_one_whose_term_no_mark_shows() {
+    for after_ms in 0..30 {
+        let mut script = Script::new(Scenario::calm(7, 3, 1));
+        let replicas = script.replicas(0);
+        script.restart(&replicas);
+        while replicas.iter().all(|id| script.world.metrics(*id).unwrap().elections_won == 0) {
+            script.world.sleep(1);
+        }
+        script.world.sleep(after_ms);
+        let outcome = outcome_beside_an_old_disk(&mut script, 0);
+        assert_eq!(outcome, Ok(Outcome::Approved), "{after_ms} ms after the election");
+    }
+}
+
+#[test]
+fn nor_does_one_from_after_a_long_run_of_links() {
+    let mut script = Script::new(Scenario::calm(7, 3, 1));
+    let (key, member) = operator(1);
+    for at in 0..1100 {
+        let (name, config) =
+            (format!("n{at}").parse().unwrap(), Config::new(vec![member.clone()], 1));
+        let epoch = Epoch::first(script.world.charter.network(), name, config).unwrap();
+        script.insist(0, Request::Found(Link::found(epoch, [key]).into())).unwrap();
+    }
+    assert_eq!(outcome_beside_an_old_disk(&mut script, 0), Ok(Outcome::Approved));
 }
