@@ -41,3 +41,4 @@ a shard that began again under 0.6.0 has marked a low term after a high one. The
 **Cost.** One more election when two winners outbid each other. That first sweep reads up to 4,096 records or 16 MiB, and later ones read none.
 
 **What is left.** The clocks still decide for a disk from 0.6.0 or before whose shard lost every disk before the upgrade, if no mark within that search shows its term.
+Without a bound, the search could cost each winner its term. In the witness's tests, `a_low_mark_does_not_hide_an_earlier_high_one` passes, and `nor_do_thousands_of_low_marks` is expected to fail.

@@ -14,3 +14,5 @@
 **Test.** `a_committee_whose_founding_the_whole_fleet_has_lost_is_not_left_without_a_chain` is expected to fail.
 
 **Meanwhile.** After losing most disks, restore a backup. Or found the committee under another name.
+
+**A cure in the leader alone?** No command frees a committee's slot. A second salvage might rewind it to before its founding, but in the same slot, whose archive names epochs by numbers that rivals would take.

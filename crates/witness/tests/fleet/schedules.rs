@@ -4,7 +4,7 @@
 
 use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Order;
-use quorate_protocol::ledger::{Placement, Record};
+use quorate_protocol::ledger::{EntryId, Placement, Record};
 use quorate_witness::Event;
 
 use crate::world::shard::Phase;
@@ -613,4 +613,27 @@ fn of_two_rebuilds_for_one_lineage_every_node_keeps_the_same() {
     world.run(1_000);
     assert!(world.nodes().all(|node| world.witness(node).placement(0).voters == [2, 3, 4]));
     assert_eq!(superseded_by(&world, 0), Some(&world.witness(4).placement(0)));
+}
+
+/// Under 0.6.0 a shard could begin again below a term that it had marked, and add `later` marks.
+fn finds_a_high_mark_before(later: u64) -> bool {
+    let mut world = five_nodes();
+    for index in 0..=later {
+        world.append(0, Record::Mark(EntryId { term: if index == 0 { 9 } else { 2 }, index }));
+        world.run(1);
+    }
+    world.expect_within(10_000, "gossip", World::has_converged);
+    let view = world.witness(0).view(0, world.shards[0].head()).unwrap().unwrap();
+    view.highest_marked_term().unwrap() == 9
+}
+
+#[test]
+fn a_low_mark_does_not_hide_an_earlier_high_one() {
+    assert!(finds_a_high_mark_before(2000));
+}
+
+#[test]
+#[should_panic(expected = "open bug C14: ")]
+fn nor_do_thousands_of_low_marks() {
+    assert!(finds_a_high_mark_before(5000), "open bug C14: the search ends before that mark");
 }
