@@ -7,7 +7,6 @@ use crate::restores::lose_and_restore;
 use quorate_api::pb::{self, reply::Kind, response::Answer};
 use quorate_protocol::{Id, Request, checked};
 use serde_json::{Value, json};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{collections::BTreeSet, sync::Mutex};
 
 const MEMBERS: [&str; 5] = ["alice", "bob", "carol", "dana", "erin"];
@@ -369,9 +368,9 @@ fn an_alarm_is_paged_although_the_watchs_next_read_is_refused() {
     paged(&desk, "vault", 0);
     let id = propose_recovery(&desk, "vault");
     let refuse_the_second_page = |it: &mut pb::Response| {
-        static PAGES: AtomicUsize = AtomicUsize::new(0);
-        if matches!(it.answer, Some(Answer::Reply(pb::Reply { kind: Some(Kind::Events(_)) })))
-            && PAGES.fetch_add(1, Relaxed) > 0
+        // A count would not do, since the first may be asked for twice.
+        if let Some(Answer::Reply(pb::Reply { kind: Some(Kind::Events(page)) })) = &it.answer
+            && page.alarms.is_empty()
         {
             let kind = Some(pb::refusal::Kind::NoSuchCommittee(<_>::default()));
             it.answer = Some(Answer::Refused(pb::Refusal { kind }));

@@ -1,0 +1,52 @@
+//! What must hold while a shard's time stands still, behind a clock that has stopped.
+
+use crate::items::{DAY_MS, FIVE};
+use crate::script::Script;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::*;
+use quorate_sim::Scenario;
+
+/// Node 1 counts none of it. One that is merely behind would keep the time going.
+fn stand_still(script: &mut Script, span_ms: u64) {
+    for _ in 0..span_ms / 10 {
+        script.world.sleep(10);
+        script.world.machine(1).clock_error_ms -= 10;
+    }
+}
+
+/// By how much the shard dates a new decision too early.
+fn lag_ms(script: &mut Script) -> Millis {
+    let (now_ms, id) = (script.world.time_of_day(), script.approved(0).id);
+    let read = Request::Item { committee: script.name, subject: Subject::Decision, id, wait_ms: 0 };
+    let Ok(Reply::Decision(view)) = script.insist(0, read) else { panic!("no decision") };
+    now_ms.saturating_sub(view.opened_ms)
+}
+
+#[test]
+fn a_time_that_stands_still_refuses_no_deadline_as_too_far_ahead() {
+    for (nodes, down) in [(3, 2..3), (5, 3..5)] {
+        let mut script = Script::new(Scenario::calm(nodes, nodes, 1));
+        script.cut_power(&FIVE[down]);
+        stand_still(&mut script, 10_000);
+        assert!(lag_ms(&mut script) > 8000, "the time went on");
+        let item = script.open(0, 7 * DAY_MS - 1000);
+        assert_eq!(script.send(0, item.vote(Choice::Approve)), Ok(Outcome::Approved));
+    }
+}
+
+#[test]
+fn a_history_owns_up_to_what_opened_behind_a_stopped_clock() {
+    let mut scenario = Scenario { retention_ms: Some(2000), ..Scenario::calm(3, 3, 1) };
+    scenario.tuning.checkpoint_ms = 1000;
+    let mut script = Script::new(scenario);
+    script.cut_power(&[2]);
+    stand_still(&mut script, 20_000);
+    assert!(lag_ms(&mut script) > 18_000, "the time went on");
+    let (opened_ms, item) = (script.world.time_of_day(), script.approved(0));
+    stand_still(&mut script, 5000);
+    script.skew(&[1], 0);
+    script.world.sleep(10_000);
+    assert_eq!(script.outcome(0, &item), Err(Refusal::PastRetention));
+    let gaps = script.gaps(0);
+    assert!(gaps.iter().any(|gap| gap.until_ms >= opened_ms), "{gaps:?}");
+}
