@@ -408,7 +408,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P48: `key revoke` signed rejections after a no to its second question](bug-p48-a-no-that-still-signs.md)
 - [W3: a stranger's invitations made the pager drop a real recovery's alarm](bug-w3-the-pager-drops-an-invitation.md)
 - [W4: Python's watch repeated an alarm after its proposal had ended](bug-w4-a-stale-look-repeats-an-alarm.md)
-- [C13: A loss that fast clocks have dated refuses later exports](bug-c13-a-loss-dated-by-fast-clocks.md)
+- [C13: A loss that fast clocks have dated refuses later exports (partly open)](bug-c13-a-loss-dated-by-fast-clocks.md)
 - [P49: A skip by a short id is stored only after the whole history is read](bug-p49-a-short-id-delays-a-skip.md)
 - [P50: `key revoke` withdraws the accusation that it has just made](bug-p50-a-revocation-withdraws-its-accusation.md)
 - [P51: The example of a Python signer lost its votes in silence](bug-p51-the-example-signer-loses-votes.md)
@@ -425,11 +425,11 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [A24: A node that was cut off from every peer counted as up](bug-a24-a-node-that-is-cut-off-counts-as-up.md)
 - [A25: `cluster remove` left a prepared node trusted, and failed on its number later](bug-a25-removing-a-prepared-node.md)
 - [A26: A cluster file that 0.3.0 had pruned refuses a live node's receipts](bug-a26-a-cluster-file-that-0-3-0-pruned.md)
-- [C15: a loss that went back into a spell of fast clocks left lost approvals in no gap](bug-c15-a-loss-into-a-fast-spell.md)
+- [C15: a loss that went back into a spell of fast clocks left lost approvals in no gap (partly open)](bug-c15-a-loss-into-a-fast-spell.md)
 - [C16: an approval that fast clocks dated was dropped, and no export owned up to it](bug-c16-a-lowered-horizon-hides-an-approval.md)
 - [C17: a feed that passes over the retention also passes over a loss](bug-c17-the-retention-hides-a-loss.md)
 - [C18: A waiting `from_now` page skipped approvals at a failover](bug-c18-a-waiting-page-takes-a-new-now.md)
-- [C19: after a backup under fast clocks, a true rotation could not be proved](bug-c19-a-fast-backup-refuses-a-proof.md)
+- [C19: after a backup under fast clocks, a true rotation could not be proved (partly open)](bug-c19-a-fast-backup-refuses-a-proof.md)
 - [C20: A watch that last saw fast clocks missed a restore, and what followed it (partly open)](bug-c20-a-watch-dated-by-fast-clocks.md)
 - [J24: One lost entry stopped its voters' inbox streams for a whole shard](bug-j24-a-lost-entry-stops-inboxes.md)
 - [L4: A write-off of a minority stopped shards for good (open for two orders at once)](bug-l4-a-write-off-strands-shards.md)
@@ -442,3 +442,10 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P61: `committee prove` exited 3 after a part of its chain was taken](bug-p61-a-proof-cut-short.md)
 - [P62: `verify` passed a fork that ends before the pin (partly open)](bug-p62-a-fork-that-ends-before-the-pin.md)
 - [P63: `wait --at-most` said "it is still open" of an approved decision](bug-p63-a-wait-guesses-still-open.md)
+- [A27: `can-stop` answered by a status that was five seconds old](bug-a27-a-status-from-before-the-handshakes.md)
+- [A28: After a refused growth beside a stopped node, `cluster up` waited with no warning](bug-a28-kept-nodes-are-not-named.md)
+- [C21: one fast clock beside stopped nodes carried a false time on (partly open)](bug-c21-one-fast-clock-carries-a-false-time-on.md)
+- [P64: the veto of `key revoke` waited for unrelated committees](bug-p64-a-veto-waits-for-unrelated-committees.md)
+- [P65: a second stolen key could dismiss a revocation, and a thaw then paid the thief](bug-p65-a-stolen-key-dismisses-a-revocation.md)
+- [W5: each queued alarm of a shard that was away held the pager for 5 s](bug-w5-a-shard-that-is-away-holds-the-pager.md)
+- [W6: alarms of ended proposals keep a live one of the same committee waiting (open)](bug-w6-ended-proposals-delay-an-alarm.md)

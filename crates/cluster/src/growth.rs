@@ -138,10 +138,13 @@ impl LocalCluster {
         let none_has_started =
             || old.iter().all(|(id, pid)| pid.is_some() && self.pid(*id) == *pid);
         // The refusal may be of a read that followed the order.
-        if admitted.as_ref().is_err_and(is_refusal)
-            && self.never_admitted(&ids)? == ids
-            && none_has_started()
-        {
+        if admitted.as_ref().is_err_and(is_refusal) && self.never_admitted(&ids)? == ids {
+            if !none_has_started() {
+                let list = Vec::from_iter(ids.iter().map(NodeId::to_string)).join(" ");
+                return admitted.map(|()| ids).context(format!(
+                    "the new nodes stay, and `cluster up` will wait for them; grow again, or run `quorate cluster remove {list}` and then restart each node that has started since this began"
+                ));
+            }
             self.discard(&ids)?;
         }
         admitted.map(|()| ids)

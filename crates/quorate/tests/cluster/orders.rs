@@ -154,6 +154,19 @@ fn a_growth_that_is_refused_leaves_no_node_behind() {
 }
 
 #[test]
+fn a_refused_growth_that_keeps_its_nodes_says_how_to_drop_them() {
+    let network = Network::up(3, 3);
+    network.quorate("key generate ann.key");
+    network.quorate("rotation propose fleet --remove operator --add ann.pub --approve --key fleet/operator.key --key ann.key --yes");
+    network.cluster.stop(2).unwrap();
+    let refusal = format!("{:#}", network.cluster.grow(2).unwrap_err());
+    assert!(refusal.contains("`quorate cluster remove 3 4`"), "{refusal}");
+    network.cluster.remove(&[3, 4]).unwrap();
+    network.heal();
+    assert_eq!(network.cluster.ids(), [0, 1, 2]);
+}
+
+#[test]
 fn a_refused_growth_keeps_its_nodes_if_an_old_one_has_read_of_them() {
     refuse_a_growth_while_node_2_starts(|cluster| cluster.start(2).unwrap());
 }
