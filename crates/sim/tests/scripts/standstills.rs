@@ -6,11 +6,11 @@ use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
 use quorate_sim::Scenario;
 
-/// Node 1 counts none of it. One that is merely behind would keep the time going.
-fn stand_still(script: &mut Script, span_ms: u64) {
+/// That node counts none of it. One that is merely behind would keep the time going.
+fn stand_still(script: &mut Script, node: NodeId, span_ms: u64) {
     for _ in 0..span_ms / 10 {
         script.world.sleep(10);
-        script.world.machine(1).clock_error_ms -= 10;
+        script.world.machine(node).clock_error_ms -= 10;
     }
 }
 
@@ -27,7 +27,7 @@ fn a_time_that_stands_still_refuses_no_deadline_as_too_far_ahead() {
     for (nodes, down) in [(3, 2..3), (5, 3..5)] {
         let mut script = Script::new(Scenario::calm(nodes, nodes, 1));
         script.cut_power(&FIVE[down]);
-        stand_still(&mut script, 10_000);
+        stand_still(&mut script, 1, 10_000);
         assert!(lag_ms(&mut script) > 8000, "the time went on");
         let item = script.open(0, 7 * DAY_MS - 1000);
         assert_eq!(script.send(0, item.vote(Choice::Approve)), Ok(Outcome::Approved));
@@ -40,13 +40,36 @@ fn a_history_owns_up_to_what_opened_behind_a_stopped_clock() {
     scenario.tuning.checkpoint_ms = 1000;
     let mut script = Script::new(scenario);
     script.cut_power(&[2]);
-    stand_still(&mut script, 20_000);
+    stand_still(&mut script, 1, 20_000);
     assert!(lag_ms(&mut script) > 18_000, "the time went on");
     let (opened_ms, item) = (script.world.time_of_day(), script.approved(0));
-    stand_still(&mut script, 5000);
+    stand_still(&mut script, 1, 5000);
     script.skew(&[1], 0);
     script.world.sleep(10_000);
     assert_eq!(script.outcome(0, &item), Err(Refusal::PastRetention));
     let gaps = script.gaps(0);
     assert!(gaps.iter().any(|gap| gap.until_ms >= opened_ms), "{gaps:?}");
+}
+
+#[test]
+fn a_leader_whose_stopped_clock_catches_up_opens_no_lock_early() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let shard = script.replicas(0);
+    let leader = shard[0];
+    let safeguards = Safeguards { rotation_delay_ms: 2000, veto_threshold: 1, recovery: None };
+    let locking = script.propose(leader, |config| config.safeguards = Some(safeguards));
+    script.execute(leader, locking.vote(Choice::Approve));
+    script.cut_power(&shard[2..]);
+    stand_still(&mut script, leader, 10_000);
+    let waiting = script.propose(leader, |config| config.safeguards = None);
+    assert_eq!(script.send(leader, waiting.vote(Choice::Approve)), Ok(Outcome::Open));
+    for _ in 0..40 {
+        script.world.sleep(40);
+        let machine = script.world.machine(leader);
+        machine.clock_error_ms += 250;
+        machine.monotonic_error_ms += 250;
+    }
+    assert_eq!(script.outcome(leader, &waiting), Ok(Outcome::Open));
+    script.world.sleep(5000);
+    assert_eq!(script.outcome(leader, &waiting), Ok(Outcome::Executed));
 }
