@@ -449,3 +449,4 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P65: a second stolen key could dismiss a revocation, and a thaw then paid the thief](bug-p65-a-stolen-key-dismisses-a-revocation.md)
 - [W5: each queued alarm of a shard that was away held the pager for 5 s](bug-w5-a-shard-that-is-away-holds-the-pager.md)
 - [W6: alarms of ended proposals keep a live one of the same committee waiting (open)](bug-w6-ended-proposals-delay-an-alarm.md)
+- [J25: One lost entry stopped every export of its committee](bug-j25-a-lost-entry-stops-exports.md)

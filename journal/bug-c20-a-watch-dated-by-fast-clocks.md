@@ -10,6 +10,8 @@
 
 **Tests.** `a_watch_that_last_saw_fast_clocks_tells_of_a_restore_and_what_followed` failed before, in Rust and in Python. The tester's script now passes.
 
+**What that missed.** A restart under slow clocks leaves a gap with no end, which was then late enough for ever. The next tester showed it. Only a gap that the watch has not seen now counts, and `so_it_does_if_an_older_gap_has_no_end` failed before.
+
 **Cost.** In that case the watch also reports older losses again, and may repeat events.
 
 **Left.** If the watch stays off until the false date has passed, and most of the shard then restarts, that gap is late enough and hides the other. `so_it_does_if_the_restored_fleet_has_restarted_since_the_false_date` is expected to fail.

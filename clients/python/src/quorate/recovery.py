@@ -212,12 +212,13 @@ class Recovery:
 
     def _news_among(self, gaps: tuple[Gap, ...]) -> list[Gap]:
         memory = self._memory
-        news = [gap for gap in gaps if gap.until_ms >= memory.since_ms]
+        unseen = [gap for gap in gaps if gap not in memory.gaps]
+        news = [gap for gap in unseen if gap.until_ms >= memory.since_ms]
         # Each generation begins with a gap. If none is late enough, the position's time was false.
         has_restarted = self._cursor.generation != self._expired.generation
         if has_restarted and all(gap.cause == "retention" for gap in news):
-            news += (gap for gap in gaps if gap.cause != "retention")
-        return [gap for gap in news if gap not in memory.gaps]
+            news += (gap for gap in unseen if gap.cause != "retention")
+        return news
 
     def _missed(self, gaps: tuple[Gap, ...]) -> CursorExpired | None:
         holes = [gap for gap in self._news_among(gaps) if gap.is_certain]

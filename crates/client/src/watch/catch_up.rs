@@ -238,12 +238,11 @@ impl Reader {
         let gaps = self.gaps(&live).await?;
         let is_late = |gap: &Gap| gap.from_ms.max(gap.until_ms) >= since_ms;
         let is_break = |gap: &Gap| gap.cause != GapCause::Retention;
-        // Each generation begins with a gap. If none is late enough, the memory's time was false.
+        let is_unseen = |gap: &Gap| !self.memory.gaps.contains(gap);
+        // Each generation begins with a new gap. If none is late enough, the memory's time was false.
         let is_misdated = old.is_some_and(|old| old.generation != new.generation)
-            && !gaps.iter().any(|gap| is_break(gap) && is_late(gap));
-        let is_news = |gap: &Gap| {
-            (is_late(gap) || is_misdated && is_break(gap)) && !self.memory.gaps.contains(gap)
-        };
+            && !gaps.iter().any(|gap| is_break(gap) && is_late(gap) && is_unseen(gap));
+        let is_news = |gap: &Gap| (is_late(gap) || is_misdated && is_break(gap)) && is_unseen(gap);
         let has_lost = gaps.iter().any(|gap| gap.cause == GapCause::Loss);
         let has_lost_lately = gaps.iter().any(|gap| gap.cause == GapCause::Loss && is_news(gap));
         let breaks = gaps.into_iter().filter(is_news).filter(is_break);

@@ -261,11 +261,11 @@ fn two_entries_with_no_good_copy_stop_no_backup_and_no_reader_once_every_disk_is
     assert!(endings.iter().map(|it| it.proof.is_some()).eq((0..42).map(|nth| nth >= 2)));
 }
 
-#[test]
-fn an_open_decision_whose_entry_has_no_good_copy_stops_no_inbox() {
+/// Also returns the id of that decision, and of a later one.
+fn lose_the_entry_of_an_open_decision() -> (Desk, String, String) {
     let desk = treasury("--nodes 1 --shards 1");
     let text = "the-lost-request";
-    desk.id(&format!("quorate decision open treasury {text}"));
+    let lost = desk.id(&format!("quorate decision open treasury {text}"));
     approve_many(&desk, 40, 131_072);
     let later = desk.id("quorate decision open treasury later");
     desk.ok("quorate cluster down --dir net");
@@ -274,7 +274,22 @@ fn an_open_decision_whose_entry_has_no_good_copy_stops_no_inbox() {
         flip(&desk, file, bytes.windows(text.len()).position(|it| it == text.as_bytes()).unwrap());
     }
     desk.ok("quorate cluster up --dir net");
+    (desk, lost, later)
+}
 
+#[test]
+fn an_export_names_a_decision_whose_entry_has_no_good_copy_and_can_pass_it() {
+    let (desk, lost, _) = lose_the_entry_of_an_open_decision();
+    let export = "quorate audit export treasury --out all.jsonl";
+    desk.exits(6, export, &format!("decision {lost}"));
+    let written = desk.json(&format!("{export} --allow-gaps"));
+    assert_eq!([&written["unproven"], &written["certificates"]], [1, 41]);
+    desk.exits(0, "quorate verify all.jsonl", "Listed without proof: 1 decision");
+}
+
+#[test]
+fn an_open_decision_whose_entry_has_no_good_copy_stops_no_inbox() {
+    let (desk, _, later) = lose_the_entry_of_an_open_decision();
     let (node, key) = (desk.cluster().node(0).unwrap().http, desk.read("bob.pub"));
     let url = format!("{node}/v1/inbox?keys={}", key.split_whitespace().next().unwrap());
     desk.ok(&format!(

@@ -16,7 +16,7 @@ use crate::files::{self, Draft, Version};
 use crate::session::{IN_FLIGHT, Session};
 use crate::verified::epoch_in;
 use crate::{edits, terminal};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use indicatif::ProgressBar;
 use jiff::{Timestamp, civil, tz::Offset};
@@ -317,13 +317,15 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     let mut first_lacking_ms = listed.first_left_out_ms.unwrap_or(Millis::MAX);
     let mut fetched = stream::iter(listed.ids.into_iter().filter(|id| !written.contains(id)))
         .map(async |id| match client.certificate(committee, id).await {
-            Err(Failure::Refused(Refusal::PastRetention)) => {
-                client.decision(committee, id).await.map(Err)
+            Err(Failure::Refused(why))
+                if why == Refusal::PastRetention || why == Refusal::Interrupted && allow_gaps =>
+            {
+                (id, client.decision(committee, id).await.map(Err))
             }
-            certificate => certificate.map(Ok),
+            certificate => (id, certificate.map(Ok)),
         })
         .buffered(IN_FLIGHT);
-    while let Some(found) = fetched.next().await {
+    while let Some((id, found)) = fetched.next().await {
         match found {
             Ok(Ok(certificate)) => {
                 certificates += 1;
@@ -336,10 +338,18 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             }
             Ok(Err(view)) => {
                 unproven += 1;
+                if view.tally.outcome == Outcome::Open {
+                    first_lacking_ms = first_lacking_ms.min(view.opened_ms);
+                }
                 export.add(&Entry::Unproven(view.into()))?;
             }
             // It has been dropped since it was listed, and the coverage says so.
             Err(Failure::Refused(Refusal::PastRetention)) => {}
+            Err(why @ Failure::Refused(Refusal::Interrupted)) => {
+                return Err(why).context(format!(
+                    "decision {id} has lost its signatures; --allow-gaps lists it without them"
+                ));
+            }
             Err(why) => return Err(why.into()),
         }
     }
@@ -359,7 +369,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             count(certificates, "certificate"),
             count(proposals, "proposal"),
         ];
-        parts.extend((unproven > 0).then(|| count(unproven, "decision") + " past retention"));
+        parts.extend((unproven > 0).then(|| count(unproven, "decision") + " without proof"));
         let coverage = describe::fields(coverage.facts("complete"));
         format!("wrote {}: {}\n{coverage}", out.display(), parts.join(", "))
     })

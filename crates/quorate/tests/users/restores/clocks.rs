@@ -4,14 +4,13 @@ use super::{BACK_UP, lose_and_restore};
 use crate::backup::{RESTORED, approve};
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
 
-fn hours_fast(hours: u32) -> String {
+fn hours_fast(hours: i32) -> String {
     let library = quorate_bench::LIBFAKETIME;
-    format!("LD_PRELOAD='{library}' FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME=+{hours}h quorate")
+    format!("LD_PRELOAD='{library}' FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME={hours:+}h quorate")
 }
 
 /// Whether a watch whose last page was dated an hour ahead shows what a restored fleet then approved.
-fn watch_goes_on_after_fast_clocks(meanwhile: impl FnOnce(&Desk)) -> bool {
-    let desk = treasury(ONE_NODE);
+fn watch_goes_on_after_fast_clocks(desk: Desk, meanwhile: impl FnOnce(&Desk)) -> bool {
     desk.json(BACK_UP);
     desk.ok(&format!("quorate cluster down --dir net && {} cluster up --dir net", hours_fast(1)));
     let watch = "quorate watch treasury --json --state watch.json";
@@ -40,7 +39,16 @@ fn watch_goes_on_after_fast_clocks(meanwhile: impl FnOnce(&Desk)) -> bool {
 
 #[test]
 fn a_watch_that_last_saw_fast_clocks_tells_of_a_restore_and_what_followed() {
-    assert!(watch_goes_on_after_fast_clocks(|_| {}));
+    assert!(watch_goes_on_after_fast_clocks(treasury(ONE_NODE), |_| {}));
+}
+
+#[test]
+fn so_it_does_if_an_older_gap_has_no_end() {
+    let desk = treasury(ONE_NODE);
+    for quorate in [&hours_fast(-1), "quorate"] {
+        desk.ok(&format!("quorate cluster down --dir net && {quorate} cluster up --dir net"));
+    }
+    assert!(watch_goes_on_after_fast_clocks(desk, |_| {}));
 }
 
 #[test]
@@ -51,7 +59,7 @@ fn so_it_does_if_the_restored_fleet_has_restarted_since_the_false_date() {
         desk.ok(&format!("{} cluster up --dir restored", hours_fast(2)));
     };
     assert!(
-        watch_goes_on_after_fast_clocks(restart),
+        watch_goes_on_after_fast_clocks(treasury(ONE_NODE), restart),
         "open bug C20: the watch skipped an approval"
     );
 }
