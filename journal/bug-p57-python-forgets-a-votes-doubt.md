@@ -10,4 +10,6 @@
 
 **Test.** `test_the_doubt_stays_with_a_vote_that_is_signed_again` failed before. The tester's script now passes.
 
+**The same mistake.** A founding has no nonce either, and a second `found` forgot the doubt of the first. It is now remembered by its epoch and founders. `test_the_doubt_stays_with_a_founding_that_is_signed_again` failed before.
+
 **Cost.** A few hundred bytes for each vote that ends as `Unknown` and is never sent again. Another process cannot know of the first copy, as before.

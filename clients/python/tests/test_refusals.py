@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 from conftest import REPOSITORY
 from msgspec.structs import replace
-from proxy import honest, script
+from proxy import LOCKED_OUT, honest, script
 
 import quorate
 from quorate import Client, Cluster, Failure, Member, PrivateKey, Refused, SignedOpen, Unknown
@@ -134,6 +134,25 @@ def test_the_doubt_stays_with_a_vote_that_is_signed_again(
     rotate(frozen=False)
     assert proxy.deliver().status == 200
     assert decision.status().tally.approvals == 1
+
+
+def test_the_doubt_stays_with_a_founding_that_is_signed_again(
+    proxy, client, name, config, alice, bob, carol
+):
+    founders = [alice, bob, carol]
+    proxy.writes_to_delay = 1000
+    with pytest.raises(Unknown):
+        proxy.client.found(name, config, founders)
+    node, proxy.writes_to_delay = proxy.node, 0
+    proxy.node = SimpleNamespace(urlopen=lambda *_: SimpleNamespace(json=lambda: LOCKED_OUT))
+    with pytest.raises(Unknown, match="the latest was refused"):
+        proxy.client.found(name, config, founders)
+    with pytest.raises(Refused):
+        proxy.client.found(f"{name}-2", config, founders)
+
+    proxy.node = node
+    assert proxy.deliver().status == 200
+    assert client.committee(name).epoch.config == config
 
 
 def test_a_signer_whose_own_key_is_revoked_sends_no_approval(client, committee, rotate, alice, bob):

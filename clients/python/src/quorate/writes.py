@@ -52,8 +52,8 @@ _FINAL = {
     "wrong_epoch",
 }
 
-_votes_in_doubt: set[tuple[str, str, str]] = set()
-"""To sign again gives the same vote, though maybe with another signature."""
+_in_doubt: set[tuple[str, ...]] = set()
+"""To sign again gives the same vote or founding, though maybe with another signature."""
 
 
 def can_clear(code: str, request: Request) -> bool:
@@ -89,13 +89,15 @@ class _Write:
         return cls(request, "/votes", b"vote", to_json(request), reply)
 
     @property
-    def vote(self) -> set[tuple[str, str, str]]:
-        """Empty for any other request."""
+    def identity(self) -> set[tuple[str, ...]]:
+        """Empty for a request with a nonce, which is another if it is signed again."""
         it = self.request
+        if isinstance(it, Genesis):
+            return {(it.epoch.hash, *sorted(each.key for each in it.founders))}
         return {(it.id, it.voter, it.choice)} if isinstance(it, Vote) else set()
 
     def begin(self) -> None:
-        self.in_doubt = not begin_sending(self.request) or bool(self.vote & _votes_in_doubt)
+        self.in_doubt = not begin_sending(self.request) or bool(self.identity & _in_doubt)
 
     def doubt(self) -> None:
         self.in_doubt = True
@@ -109,7 +111,7 @@ class _Write:
             return
         assert isinstance(answer, Refused) or not isinstance(answer, Failure)
         self.settled = answer
-        _votes_in_doubt.difference_update(self.vote)
+        _in_doubt.difference_update(self.identity)
         if not self.in_doubt:
             unsent(self.request)
 
@@ -160,7 +162,7 @@ def _settle(transport: Transport, writes: list[_Write], send: _Send) -> list[Rep
         if objection:
             write.record(objection)
         else:
-            _votes_in_doubt.update(write.vote)
+            _in_doubt.update(write.identity)
             unsettled.append(write)
     deadline = transport.deadline()
     for _ in attempts(deadline) if unsettled else ():
