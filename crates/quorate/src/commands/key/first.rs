@@ -11,7 +11,7 @@ use crate::describe::count;
 use crate::signing::Done;
 use crate::terminal;
 use anyhow::Result;
-use quorate_protocol::{Name, Proposals};
+use quorate_protocol::{Failure, Name, Proposals};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -41,19 +41,26 @@ impl First {
         let named = own.iter().map(|it| it.committee()).filter(|name| also_in.contains(name));
         let names = first.held.iter().chain(&first.former).copied().chain(named);
 
-        let plan = |name| planner.rotation(name);
-        let plans = each("checking committees", BTreeSet::from_iter(names), plan).await;
+        let names = BTreeSet::from_iter(names);
+        let plans = each("checking committees", &names, |name| planner.rotation(*name)).await;
+        let (mut answering, mut silent) = (Vec::new(), Vec::new());
+        for (name, plan) in names.iter().zip(&plans).filter(|it| first.held.contains(it.0)) {
+            match plan.as_ref().map_err(anyhow::Error::downcast_ref) {
+                Err(Some(Failure::Unknown(_))) => silent.push(*name),
+                _ => answering.push(*name),
+            }
+        }
         let plans = Vec::from_iter(plans.into_iter().flatten());
         first.confirm(planner, review(planner, &Vec::from_iter(&plans), &[]))?;
         let reports = each("signing", plans, |plan| carry_out(planner, plan)).await;
         first.reports = reports.into_iter().map(|it| (it.plan.live.committee(), it)).collect();
 
         // A veto has a deadline, so it does not wait for the search either.
-        first.oppose(planner, planner.admissions_among(<_>::default(), &first.held).await?).await?;
+        first.oppose(planner, planner.admissions_among(<_>::default(), &answering).await?).await?;
         // Only now, since these may be many, or on a shard that is away.
         let others = own.iter().filter(|it| !it.holds(&planner.old) && !planner.is_done(it));
         let offers = offers_of_a_seat(planner, others.map(|it| it.committee()).collect()).await?;
-        first.oppose(planner, planner.admissions_among(offers, &[]).await?).await?;
+        first.oppose(planner, planner.admissions_among(offers, &silent).await?).await?;
         Ok(first)
     }
 

@@ -4,6 +4,7 @@ use crate::desk::{Desk, ONE_NODE, Running, treasury};
 use crate::new_values::serve_relay;
 use quorate_protocol::Request;
 use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 const REVOKE: &str = "quorate key revoke carol.pub --freeze --reject-opened";
 
@@ -119,4 +120,51 @@ fn a_veto_waits_for_no_committee_in_which_the_key_has_no_part() {
     let (_, said) = desk.run("quorate key revoke carol.pub -c relay.toml -y");
     let steps = STEPS.lock().unwrap().clone();
     assert_eq!(steps.first(), Some(&"veto"), "{steps:?}: {said}");
+}
+
+/// Revokes Carol's key while `treasury` does not answer, for so long or until it has vetoed in `vault`.
+fn revoke_beside_a_silent_committee(
+    passes: fn(&Request) -> bool,
+    steps: &Steps,
+    options: &str,
+    at_most_s: u64,
+) -> Vec<&'static str> {
+    let desk = super::desk();
+    desk.json("quorate rotation propose vault --drill -p carol");
+    let _relay = serve_relay(&desk, "relay.toml", passes, |_| {});
+    let revoke = format!("quorate key revoke carol.pub -c relay.toml -y {options}");
+    let (_revoking, began) = (Running::start(&desk, &revoke), Instant::now());
+    while !steps.lock().unwrap().contains(&"veto") && began.elapsed().as_secs() < at_most_s {
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    steps.lock().unwrap().clone()
+}
+
+type Steps = Mutex<Vec<&'static str>>;
+
+fn silence_the_treasury(request: &Request, steps: &Steps) -> bool {
+    let text = format!("{request:?}");
+    steps.lock().unwrap().extend(match request {
+        Request::Vote(_) if text.contains("Veto") => Some("veto"),
+        Request::Proposals { .. } if text.contains("treasury") => Some("list"),
+        _ => None,
+    });
+    !text.contains("treasury")
+}
+
+#[test]
+fn a_veto_does_not_wait_a_second_time_for_a_committee_that_does_not_answer() {
+    static STEPS: Steps = Mutex::new(Vec::new());
+    let passes = |it: &Request| silence_the_treasury(it, &STEPS);
+    let steps = revoke_beside_a_silent_committee(passes, &STEPS, "", 300);
+    assert_eq!(steps.first(), Some(&"veto"), "{steps:?}");
+}
+
+#[test]
+#[should_panic(expected = "open bug P68")]
+fn a_veto_does_not_wait_at_all_for_a_committee_that_does_not_answer() {
+    static STEPS: Steps = Mutex::new(Vec::new());
+    let passes = |it: &Request| silence_the_treasury(it, &STEPS);
+    let steps = revoke_beside_a_silent_committee(passes, &STEPS, "--timeout 1h", 15);
+    assert!(steps.contains(&"veto"), "open bug P68: it waits for the other committee's timeout");
 }

@@ -1,0 +1,14 @@
+# P68: The veto of `key revoke` waits for the key's seats on a shard that is away (partly open)
+
+**Found by** a tester, a model that did not write the code, on real processes. 0.6.0 has it too.
+
+**How it showed.** The stolen key sat in two of our committees, and one was on a shard with no quorum. The veto in the other came after 21 s, so a takeover with a lock of 15 s executed.
+
+**Cause.** Each step waits for all committees. That cost one timeout to check them, and another to list their proposals.
+
+**Fix.** A committee that did not answer the check is listed only after the first vetoes.
+
+**Test.** `revoking::floods::a_veto_does_not_wait_a_second_time_for_a_committee_that_does_not_answer` failed before.
+
+**Left.** Every veto, freeze and removal still waits one `--timeout`, since the command shows all that it would sign and asks once. To work on each committee by itself was not tried.
+`a_veto_does_not_wait_at_all_for_a_committee_that_does_not_answer` is expected to fail.
