@@ -1,4 +1,4 @@
-# P28: After a restore, an executor paid what `--from-now` had passed over
+# P28: After a restore, an executor paid what `--from-now` had passed over (partly open)
 
 **Found by** a model tester of 0.5.0, which did not write the code.
 
@@ -26,6 +26,16 @@ A stranger's approvals stay in the feed. The release of such a hold excuses no r
 **Cost.** After such a loss, a run with `--once` exits with 11, and an operator must rule on the holds of each committee. The format is still 6.
 
 **Limits.** A rescope by 0.5.0 or earlier left no floor, and one by 0.6.0 may have left a low one, so run it again.
-The floor goes by the shard's time. So it misses an approval that was opened under clocks which ran ahead, if the time was set back before the floor was laid.
+
+**Fast clocks.** By time alone, the floor missed an approval that fast clocks had dated, if the time was set back before the floor was laid. A restore had it paid again, and both libraries gave it.
+So a number at or below the floor now casts doubt too. `clocks::what_fast_clocks_dated_before_from_now_is_held_and_withheld_after_a_restore` failed before, as did its twin in Python.
+That has a cost if the loss went back behind the floor: a new approval with such a number is held if the shard restarts before it is read. Generations have no order, so nothing tells the two apart.
+
+**Left.** An approval escapes if neither its time nor its number betrays it:
+
+- Fast clocks dated it, it is open again on old disks, and it is approved again under a higher number. `clocks::what_fast_clocks_dated_before_from_now_is_held_if_it_is_approved_again_on_old_disks` is expected to fail.
+- A rescope that follows a loss leaves the floor's number as it was ([P66](bug-p66-a-rescope-holds-a-backlog.md)), so it goes by time alone. Until the next loss, the earlier floor then goes by its number alone. Both are reasoned, and not shown.
+
+A cure needs the shard to tell the latest time that it ever had, and a state that keeps several floors. Neither was tried.
 
 **A wrong guess.** A restore ends every open decision, so it seemed safe to go on passing over what a restore brings back. But the shard may have been on old disks before that backup.

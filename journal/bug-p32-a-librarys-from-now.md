@@ -1,4 +1,4 @@
-# P32: After a restore, a library's feed gives outcomes from before `from_now`
+# P32: After a restore, a library's feed gives outcomes from before `from_now` (partly open)
 
 **Found by** the tester of [P28](bug-p28-a-restore-goes-behind-from-now.md).
 
@@ -6,7 +6,7 @@
 
 **Cause.** All that such a reader keeps is a bookmark, which did not say where it began.
 
-**Fix.** Both libraries add the shard's time at `from_now` to each bookmark, under its checksum, and whether they have met a loss since. After a loss they withhold what was opened by then in an earlier generation.
+**Fix.** Both libraries add the shard's time and newest number at `from_now` to each bookmark, under its checksum, and whether they have met a loss since. After a loss they withhold what lies at or below either, if it was opened in an earlier generation.
 Such a decision may only have been open at the start, so it is not dropped in silence: it is named in `withheld`, and for an approval the page has the gap `loss`.
 An earlier bookmark still works. If it is passed with `from_now`, its own time stands in for the start.
 
@@ -14,7 +14,7 @@ An earlier bookmark still works. If it is passed with `from_now`, its own time s
 
 **Tests.** `executor::restores::a_librarys_feed_from_now_gives_nothing_older_after_a_restore` and Python's `test_a_feed_from_now_withholds_what_a_restore_brings_from_before_it_began` failed before.
 
-**Cost.** Such a bookmark is 13 characters longer, and a library of 0.6.0 or earlier must not be given it. After a loss, a person must rule on decisions that were open at the start.
+**Cost.** Such a bookmark is about 20 characters longer, and a library of 0.6.0 or earlier must not be given it. After a loss, a person must rule on decisions that were open at the start.
 
-**Limits.** A reader of the bare HTTP or gRPC feed gets no start, since earlier Rust clients would refuse a node's bookmark that had one. It is told of the loss, and has each `opened_ms`.
-The start goes by the shard's time, as the executor's floor does.
+**Left.** A reader of the bare feed, over HTTP, gRPC or server-sent events, gets no start, since earlier Rust clients would refuse a node's bookmark that had one. It is told of the loss, and has each `opened_ms`.
+`executor::restores::the_bare_feed_from_now_gives_nothing_older_after_a_restore` is expected to fail. The libraries also share P28's remainder under fast clocks.

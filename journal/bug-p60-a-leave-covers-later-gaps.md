@@ -9,6 +9,6 @@
 **Fix.** The retention takes the oldest first. So the leave ends if a committee meets it after one of its approvals was proved in this run. It also ends at an approval that is gone in a generation which began after the feed was read.
 Fetching every waiting approval at the start would not have covered what is left in the feed.
 
-**Test.** `executor::restores::a_leave_to_pass_gaps_does_not_cover_a_backlog_that_passes_the_retention_during_the_run` failed before. The rule for a new generation has no test of its own.
+**Test.** `executor::restores::a_leave_to_pass_gaps_does_not_cover_a_backlog_that_passes_the_retention_during_the_run` failed before. The rule for a new generation is tested on the machine alone, by `a_leave_to_pass_gaps_covers_a_queued_approval_only_if_it_was_lost_before_the_feed_was_read`.
 
 **Cost.** The retention's order is not exactly the feed's. So a run may stop at an approval that was missing from the start, and must be run again.

@@ -1,6 +1,8 @@
 """What a restore, a changed scope and a rate limit do to a watch."""
 
 import json
+import shutil
+import time
 from datetime import timedelta
 from hashlib import sha256
 
@@ -31,6 +33,15 @@ def restore(cli):
     restored = Cli(cli.directory, cli.directory / "restored/cluster.toml")
     restored("fleet", "close-proving", "-k", "net/fleet/operator.key", "--yes", "--timeout", "60s")
     return Client(restored.cluster, timeout=30)
+
+
+def restart_with_clock(fleet, monkeypatch, offset):
+    fleet("cluster", "down", "--dir", "net")
+    with monkeypatch.context() as fast:
+        fast.setenv("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1")
+        fast.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+        fast.setenv("FAKETIME", offset)
+        fleet("cluster", "up", "--dir", "net")
 
 
 def propose(committee, *keys, **changes):
@@ -74,12 +85,7 @@ def test_a_watch_that_last_saw_fast_clocks_tells_of_a_restore_and_what_followed(
     with Client(fleet.cluster, timeout=30) as client:
         client.found("vault", config, [alice, bob, carol])
         fleet("fleet", "backup", "--out", "backup")
-    fleet("cluster", "down", "--dir", "net")
-    with monkeypatch.context() as fast:
-        fast.setenv("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1")
-        fast.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
-        fast.setenv("FAKETIME", "+1h")
-        fleet("cluster", "up", "--dir", "net")
+    restart_with_clock(fleet, monkeypatch, "+1h")
     with Client(fleet.cluster, timeout=30) as client:
         position = client.committee("vault").pending().position
     with restore(fleet) as client:
@@ -195,6 +201,29 @@ def test_a_feed_from_now_withholds_what_a_restore_brings_from_before_it_began(
         assert next_page(client, pages[-1].bookmark).gap is None
 
 
+def test_a_feed_from_now_withholds_what_fast_clocks_dated_before_it_began(
+    fleet, config, alice, bob, carol, monkeypatch
+):
+    restart_with_clock(fleet, monkeypatch, "+1h")
+    with Client(fleet.cluster, timeout=30, submit_within=timedelta(hours=2)) as client:
+        vault = client.found("vault", config, [alice, bob, carol])
+        old = approve(vault.open(b"pay", alice), alice, bob)
+    fleet("cluster", "down", "--dir", "net")
+    fleet("cluster", "up", "--dir", "net")
+    with Client(fleet.cluster, timeout=30) as client:
+        deadline = time.time() + 120
+        while client.transport.get("/committees/vault/events", dict)["time_ms"] > 1000 * deadline:
+            assert time.time() < deadline, "the time is not set back"
+            time.sleep(0.1)
+        fleet("fleet", "backup", "--out", "backup")
+        fleet("cluster", "down", "--dir", "net")
+        fleet("cluster", "up", "--dir", "net")
+        with client.feed(from_now=True) as feed:
+            bookmark = next(feed).bookmark
+    with restore(fleet) as client, client.feed(after={0: bookmark}, allow_gaps=True) as feed:
+        assert next(feed).withheld == (("vault", old.id),)
+
+
 def test_a_feed_stops_at_the_gap_of_a_restore_before_it_gives_what_a_lost_freeze_held(
     fleet, config, alice, bob, carol
 ):
@@ -212,4 +241,23 @@ def test_a_feed_stops_at_the_gap_of_a_restore_before_it_gives_what_a_lost_freeze
                 with pytest.raises(CursorExpired):
                     next(feed)
         with client.feed(**resumed, allow_gaps=True) as feed:
+            first = next(feed)
+            assert (first.gap, first.certificates) == ("loss", [])
             assert next(each.id for page in feed for each in page.certificates) == stolen.id
+
+
+def test_the_rest_of_a_page_in_hand_has_the_gap_of_a_loss_since(fleet, config, alice, bob, carol):
+    data = fleet.directory / "net/nodes/0/data"
+    with Client(fleet.cluster, timeout=30) as client:
+        vault = client.found("vault", config, [alice, bob, carol])
+        ids = [approve(vault.open(each, alice), alice, bob).id for each in (b"first", b"second")]
+        fleet("cluster", "down", "--dir", "net")
+        old = shutil.copytree(data, fleet.directory / "old")
+        fleet("cluster", "up", "--dir", "net")
+        with client.feed(committee="vault", allow_gaps=True, approvals_per_page=1) as feed:
+            assert next(each.id for page in feed for each in page.certificates) == ids[0]
+            fleet("cluster", "down", "--dir", "net")
+            shutil.rmtree(data)
+            shutil.move(old, data)
+            fleet("cluster", "up", "--dir", "net")
+            assert next(feed).gap == "loss"

@@ -211,19 +211,21 @@ impl Feed {
     }
 }
 
-/// An earlier release's bookmark has not kept the start, so its own time stands in.
+/// An earlier release's bookmark has not kept the start, so its own place stands in.
 fn start_as_of(query: &FeedQuery, page: &Outcomes) -> Option<Start> {
-    let Bookmark { start, time_ms, .. } = query.after.unwrap_or(page.bookmark);
-    let mut start = start.or(query.from_now.then_some(Start { time_ms, has_met_loss: false }))?;
+    let Bookmark { start, number, time_ms, .. } = query.after.unwrap_or(page.bookmark);
+    let mut start =
+        start.or(query.from_now.then_some(Start { number, time_ms, has_met_loss: false }))?;
     start.has_met_loss |= page.gap == Some(GapCause::Loss);
     Some(start)
 }
 
 fn withhold(page: &mut Outcomes) -> Vec<Ending> {
     let Bookmark { start, generation, .. } = page.bookmark;
-    let Some(Start { time_ms, has_met_loss: true }) = start else { return Vec::new() };
-    let older =
-        Vec::from_iter(page.endings.extract_if(.., |it| it.was_opened_by(time_ms, generation)));
+    let Some(Start { number, time_ms, has_met_loss: true }) = start else { return Vec::new() };
+    let older = Vec::from_iter(
+        page.endings.extract_if(.., |it| it.may_precede(number, time_ms, generation)),
+    );
     if older.iter().any(|it| it.tally.outcome == Outcome::Approved) {
         page.gap = Some(GapCause::Loss);
     }

@@ -70,24 +70,28 @@ pub struct Followed {
 }
 
 /// A place in a shard's feed that a restore may send its reader back behind.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Floor {
     number: u64,
-    time_ms: Millis,
+    pub(crate) time_ms: Millis,
 }
 
 impl Floor {
-    /// At a shard's `bookmark`. A loss may have sent that back behind an `earlier` floor, which still counts.
-    pub fn new(Bookmark { number, time_ms, .. }: Bookmark, earlier: Option<Self>) -> Self {
-        let earlier = earlier.unwrap_or(Self { number, time_ms });
-        Self { number: number.max(earlier.number), time_ms: time_ms.max(earlier.time_ms) }
+    pub fn at(Bookmark { number, time_ms, .. }: Bookmark) -> Self {
+        Self { number, time_ms }
+    }
+
+    /// At a rescope. A loss before it casts no doubt on what has come since, so the number then stays.
+    pub fn raised(self, to: Bookmark, follows_loss: bool) -> Self {
+        let number = if follows_loss { self.number } else { self.number.max(to.number) };
+        Self { number, time_ms: self.time_ms.max(to.time_ms) }
     }
 
     /// Whether it may have been passed over, if its shard last went back after being read at `rewound_ms`.
-    /// A loss since the floor leaves numbers no meaning: on old disks a decision can end a second time.
+    /// The floor's number counts after any loss, and its time only after a later one.
     pub fn may_cover(&self, ending: &Ending, present: Generation, rewound_ms: Millis) -> bool {
-        ending.was_opened_by(self.time_ms, present)
+        ending.may_precede(self.number, self.time_ms, present)
             && (rewound_ms >= self.time_ms || ending.number <= self.number)
     }
 }

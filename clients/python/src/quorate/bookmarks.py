@@ -30,28 +30,33 @@ def generation_at(bookmark: str) -> int:
 
 @dataclass
 class Start:
-    """When a reader began with `from_now`, by its shard's time."""
+    """When a reader began with `from_now`, by its shard's newest outcome and time."""
 
+    number: int
     time_ms: int
     has_met_loss: bool = False
 
     @classmethod
     def at(cls, bookmark: str) -> Start:
-        return cls(int(_numbers(bookmark)[3]))
+        number, _, _, time_ms, *_ = _numbers(bookmark)
+        return cls(int(number), int(time_ms))
 
     @classmethod
     def split_from(cls, bookmark: str) -> tuple[str, Start | None]:
         """A damaged one is left whole, for the node to refuse."""
-        found = re.fullmatch(r"((.+)-([sl])([0-9a-f]+))-[0-9a-f]+", bookmark)
+        found = re.fullmatch(r"((.+)-([sl])([0-9a-f]+)-([0-9a-f]+))-[0-9a-f]+", bookmark)
         if not found or sealed(found[1]) != bookmark:
             return bookmark, None
-        return sealed(found[2]), cls(int(found[4], 16), found[3] == "l")
+        return sealed(found[2]), cls(int(found[5], 16), int(found[4], 16), found[3] == "l")
 
-    def may_follow(self, id: str, opened_ms: int, present: str) -> bool:
-        """Slow clocks give out times again, but what opens after a loss has a new generation."""
-        is_older = opened_ms <= self.time_ms
+    def may_follow(self, id: str, number: int, opened_ms: int, present: str) -> bool:
+        """A decision can end again under a higher number, and fast clocks may have dated it.
+
+        But what opens after a loss has a new generation.
+        """
+        is_older = number <= self.number or opened_ms <= self.time_ms
         return self.has_met_loss and is_older and generation_of(id) != generation_at(present)
 
     def added_to(self, bookmark: str) -> str:
         mark = "l" if self.has_met_loss else "s"
-        return sealed(f"{bookmark.rpartition('-')[0]}-{mark}{self.time_ms:x}")
+        return sealed(f"{bookmark.rpartition('-')[0]}-{mark}{self.time_ms:x}-{self.number:x}")

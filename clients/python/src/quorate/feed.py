@@ -197,13 +197,15 @@ class Feed:
             message = f"outcomes of shard {shard} may be missing ({gap}); allow_gaps=True goes on"
             raise CursorExpired("cursor_expired", message, {"shard": shard, "gap": gap})
 
-    def _refresh(self, committee: Committee, shard: int, place: str) -> None:
-        """A new generation may have lost a freeze, so a loss since `place` must come first."""
-        if committee._read_live().generation != generation_at(place) and not self._allow_gaps:
-            query = self._query | {"proofs": "false", "after": place}
-            page = self._client.transport.get(f"/outcomes/{shard}", _Outcomes, 0, **query)
-            if page.gap == "loss":
-                self._pass(shard, page.gap)
+    def _refresh(self, committee: Committee, shard: int, place: str) -> bool:
+        """Returns whether there was a loss since `place`, which may have taken a freeze."""
+        if committee._read_live().generation == generation_at(place):
+            return False
+        query = self._query | {"proofs": "false", "after": place}
+        page = self._client.transport.get(f"/outcomes/{shard}", _Outcomes, 0, **query)
+        if page.gap == "loss":
+            self._pass(shard, page.gap)
+        return page.gap == "loss"
 
     def __enter__(self) -> Feed:
         return self
@@ -250,7 +252,8 @@ class Feed:
                 to_read.append(ending.committee)
             taken.append((ending, certificate))
         for name in set(to_read):
-            self._refresh(self._chains.committee(name), rest.shard, rest.page.bookmark)
+            if self._refresh(self._chains.committee(name), rest.shard, rest.page.bookmark):
+                rest.gap = "loss"
 
         certificates, held = [], []
         for ending, certificate in taken:
@@ -304,7 +307,8 @@ class Feed:
         self._pass(shard, gap)
         certificates, held = [], []
         if isinstance(found, Certificate):
-            self._refresh(committee, shard, self._places[shard])
+            if self._refresh(committee, shard, self._places[shard]):
+                return None  # The feed's next page tells of it.
             clearance = found.clearance(committee.epoch)
             if clearance == "frozen":
                 return None
@@ -323,7 +327,7 @@ class Feed:
         return " ".join([start.added_to(place) if start else place, *owed])
 
     def _start_as_of(self, shard: int, page: _Outcomes) -> Start | None:
-        """An earlier release's bookmark has not kept the start, so its own time stands in."""
+        """An earlier release's bookmark has not kept the start, so its own place stands in."""
         if self._from_now and not self._starts[shard]:
             self._starts[shard] = Start.at(self._places[shard])
         start = self._starts[shard]
@@ -338,7 +342,9 @@ class Feed:
             if not self._is_trusted(ending.committee):
                 rest.unpinned += (ending.id,)
                 continue
-            if start and start.may_follow(ending.id, ending.opened_ms, page.bookmark):
+            if start and start.may_follow(
+                ending.id, ending.number, ending.opened_ms, page.bookmark
+            ):
                 rest.withheld += ((ending.committee, ending.id),)
                 if ending.tally.outcome == "approved":
                     rest.gap = "loss"

@@ -87,7 +87,9 @@ impl Ledger {
     /// Call it at a loss, before the shard's bookmark moves on.
     pub fn rewind(&mut self, shard: ShardId) {
         let read_ms = self.bookmarks.get(&shard).map(|it| it.time_ms);
-        if let Some(time_ms) = read_ms.max(self.rewound.get(&shard).copied()) {
+        // The time may have been set back since the floor was laid.
+        let floor_ms = self.floor(shard).map(|it| it.time_ms);
+        if let Some(time_ms) = read_ms.max(floor_ms).max(self.rewound.get(&shard).copied()) {
             self.put(Record::Rewound(shard, time_ms));
         }
     }

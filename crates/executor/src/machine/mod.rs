@@ -213,7 +213,7 @@ impl Machine {
 
     fn lay_floor(&mut self, shard: ShardId, bookmark: Bookmark) {
         if self.is_from_now && self.cx.ledger.floor(shard).is_none() {
-            self.cx.ledger.put(Record::Floor(shard, Floor::new(bookmark, None)));
+            self.cx.ledger.put(Record::Floor(shard, Floor::at(bookmark)));
         }
     }
 

@@ -10,7 +10,7 @@ mod service;
 mod world;
 
 use quorate_executor::machine::{Machine, Rules};
-use quorate_executor::record::{Backlog, Key, Record};
+use quorate_executor::record::{Approval, Backlog, Key, Record};
 use quorate_protocol::stream::Bookmark;
 use service::{Service, Temper};
 use std::collections::BTreeSet;
@@ -129,6 +129,31 @@ fn a_leave_to_pass_gaps_does_not_cover_one_that_opens_during_the_run() {
         (0..3).for_each(|_| service.approve(committee, 0));
         lose(&mut service, 0, 2);
         assert!(meets_gap(&service));
+    }
+}
+
+/// A single run reads no more pages once it has caught up, so only a missing proof tells of a later loss.
+#[test]
+fn a_leave_to_pass_gaps_covers_a_queued_approval_only_if_it_was_lost_before_the_feed_was_read() {
+    for is_lost_later in [false, true] {
+        let mut service = Service { shards: vec![Default::default()], ..Service::default() };
+        let committee = service.found(Temper::Sound);
+        service.approve(committee, 0);
+        let id = service.committees[&committee].approvals[0];
+        let rules = Rules { once: true, allow_gaps: true, ..Rules::per_payment(1) };
+        let mut machine = Machine::new(rules);
+        let queued = Approval { number: 0, committee, id, may_have_started: false };
+        machine.load(Record::Waiting(queued));
+        machine.start(0, 1);
+        let after = Some(service.page(0, None, None, 10).bookmark);
+        let early = is_lost_later.then(|| service.page(0, None, after, 10));
+        service.lose_newest(0, 1);
+        machine.handle_page(early.unwrap_or_else(|| service.page(0, None, after, 10)), |_| true);
+        machine.close();
+        let proofs = service.prove(service.word(committee).unwrap(), &[(id, false)]);
+        machine.handle_proofs(committee, Ok(proofs));
+        assert_eq!(machine.gap().is_some(), is_lost_later);
+        assert_eq!(machine.census().queued, usize::from(is_lost_later));
     }
 }
 

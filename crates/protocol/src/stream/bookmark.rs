@@ -35,6 +35,8 @@ pub struct Bookmark {
 /// When a reader began, so that no loss gives it what came before.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Start {
+    /// Of the newest outcome then.
+    pub number: u64,
     /// By the shard's time.
     pub time_ms: Millis,
     /// It has been told of a loss since, which may have sent it back behind that time.
@@ -157,8 +159,8 @@ impl fmt::Display for Bookmark {
         let inherited = inherited.map_or(String::new(), |(name, id)| format!("~{name}~{id}~"));
         let place = format!("{inherited}{number}.{generation}.{term}.{time_ms}");
         let Some(FeedName { network, shard, scope }) = feed else { return f.write_str(&place) };
-        let start = start.map_or(String::new(), |Start { time_ms, has_met_loss }| {
-            format!("-{}{time_ms:x}", if has_met_loss { 'l' } else { 's' })
+        let start = start.map_or(String::new(), |Start { number, time_ms, has_met_loss }| {
+            format!("-{}{time_ms:x}-{number:x}", if has_met_loss { 'l' } else { 's' })
         });
         let named = format!("{place}.{network:x}-{shard:x}-{scope:x}{start}");
         write!(f, "{named}-{:x}", fingerprint(Hash::of(named.as_bytes())))
@@ -177,7 +179,8 @@ impl FromStr for Bookmark {
         let parse_start = |text: &str| {
             let part = text.split('-').nth(3)?;
             let time_ms = Millis::from_str_radix(part.strip_prefix(['s', 'l'])?, 16).ok()?;
-            Some(Start { time_ms, has_met_loss: part.starts_with('l') })
+            let number = u64::from_str_radix(text.split('-').nth(4)?, 16).ok()?;
+            Some(Start { number, time_ms, has_met_loss: part.starts_with('l') })
         };
         let parse = || {
             let (inherited, numbers) = match Vec::from_iter(text.splitn(4, '~'))[..] {
@@ -231,7 +234,7 @@ mod tests {
     fn every_flipped_bit_of_a_bookmark_is_refused() {
         let inherited = Some(("a.b".parse().unwrap(), Id::ZERO));
         let [begun, sent_back] = [false, true].map(|has_met_loss| Bookmark {
-            start: Some(Start { time_ms: 1 << 40, has_met_loss }),
+            start: Some(Start { number: 70, time_ms: 1 << 40, has_met_loss }),
             ..bookmark()
         });
         for bookmark in

@@ -245,14 +245,16 @@ fn rescope(session: &Session, path: &Path) -> Result<()> {
     let state = Location::of(path)?;
     let (mut store, _lock, mut changes) = (state.open()?, state.lock()?, Vec::new());
     session.confirm("Pass over whatever the old scope hid, and the new one hides?")?;
-    let (mut bookmarks, mut floors) = (Vec::new(), BTreeMap::new());
+    let (mut bookmarks, mut floors, mut rewound) = (Vec::new(), BTreeMap::new(), Vec::new());
     store.read(|record| match record {
         Record::Bookmark(shard, bookmark) => bookmarks.push((shard, bookmark)),
         Record::Floor(shard, floor) => drop(floors.insert(shard, floor)),
+        Record::Rewound(shard, _) => rewound.push(shard),
         _ => {}
     })?;
     for (shard, bookmark) in bookmarks {
-        let floor = Record::Floor(shard, Floor::new(bookmark, floors.remove(&shard)));
+        let floor: Floor = floors.remove(&shard).unwrap_or_default();
+        let floor = Record::Floor(shard, floor.raised(bookmark, rewound.contains(&shard)));
         let records = [Record::Bookmark(shard, bookmark.unnamed()), floor];
         changes.extend(records.map(|it| (it.key(), Some(it))));
     }

@@ -1,5 +1,8 @@
 //! What the executor must not pay when its feed, or its committee's chain, goes back.
 
+#[cfg(feature = "outside-tools")]
+mod clocks;
+
 use super::{EXECUTOR, HELD, NOTHING, until};
 use crate::backup::{RESTORED, close_proving, connect};
 use crate::desk::{Desk, Running, treasury};
@@ -7,7 +10,7 @@ use crate::restores::lose_and_restore;
 use quorate_client::{Bookmarks, FeedOptions, Owing, Turn};
 use quorate_executor::{record::Key, store::Location};
 use quorate_protocol::reply::GapCause;
-use quorate_protocol::stream::{Bookmark, Ending, Outcomes, Selection};
+use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes, Selection};
 
 const ONE_SHARD: &str = "--nodes 1 --shards 1";
 const OTHER: &str = "QUORATE_HOME=other QUORATE_CLUSTER=net/cluster.toml quorate";
@@ -81,7 +84,7 @@ fn what_came_before_from_now_or_a_rescope_is_not_paid_after_a_restore() {
 }
 
 #[test]
-fn a_restored_fleets_own_approval_is_paid_although_its_number_is_from_before_from_now() {
+fn a_restored_fleets_own_approval_with_a_number_from_before_from_now_is_paid_or_held() {
     let desk = treasury(ONE_SHARD);
     back_up_and_restart(&desk);
     (0..3).for_each(|nth| _ = desk.approve("treasury", &format!("lost{nth}"), "alice bob"));
@@ -90,8 +93,14 @@ fn a_restored_fleets_own_approval_is_paid_although_its_number_is_from_before_fro
     close_proving(&desk, "restored");
     let both = "-k alice.key -k bob.key";
     desk.json(&format!("quorate decision open treasury new --approve {both} {RESTORED}"));
-    desk.ok("quorate cluster down --dir restored && quorate cluster up --dir restored");
     assert_eq!(desk.execute(0, &format!("{RESTORED} --allow-gaps"), "GAP"), ["new"]);
+
+    // Once its generation has ended, it looks like an old one that fast clocks have dated.
+    let id = desk.id(&format!("quorate decision open treasury next --approve {both} {RESTORED}"));
+    desk.ok("quorate cluster down --dir restored && quorate cluster up --dir restored");
+    assert_eq!(desk.execute(HELD, RESTORED, "before --from-now"), NOTHING);
+    desk.order(&format!("release treasury {id} {RESTORED}"));
+    assert_eq!(desk.execute(0, RESTORED, ""), ["next"]);
 }
 
 #[test]
@@ -153,6 +162,27 @@ fn what_a_committee_had_left_in_the_feed_at_a_rescope_is_still_paid() {
 }
 
 #[test]
+fn a_loss_before_a_rescope_holds_only_what_came_before_from_now() {
+    for from_now in [false, true] {
+        let desk = treasury(ONE_SHARD);
+        let choose = found_vault_elsewhere(&desk);
+        let old = from_now.then(|| desk.approve("vault", "old", "dana"));
+        copy_disks(&desk);
+        assert_eq!(desk.execute(0, if from_now { "--from-now" } else { "" }, ""), NOTHING);
+        go_back_to_old_disks(&desk);
+        assert_eq!(desk.execute(0, "--allow-gaps", "GAP"), NOTHING);
+        let due = ["first", "second"];
+        due.iter().for_each(|it| _ = desk.approve("vault", it, "dana"));
+        assert_eq!(desk.execute(0, "", "left alone"), NOTHING);
+        desk.order("rescope");
+        back_up_and_restart(&desk);
+        desk.ok(&choose);
+        assert_eq!(desk.execute(if from_now { HELD } else { 0 }, "", ""), due);
+        assert_eq!(desk.waiting(), Vec::from_iter(old.iter().map(|it| [it, "held"])));
+    }
+}
+
+#[test]
 fn a_strangers_approval_from_before_from_now_is_held_only_once_its_committee_is_chosen() {
     let desk = treasury(ONE_SHARD);
     let choose = found_vault_elsewhere(&desk);
@@ -203,6 +233,25 @@ fn a_librarys_feed_names_an_approval_that_was_open_on_old_disks_and_gives_one_ac
     finish(&twice);
     let (page, withheld) = next_page(&desk, "net", Some(page.bookmark), false);
     assert_eq!((page.gap, page.endings, withheld), (Some(GapCause::Loss), vec![], vec![twice]));
+}
+
+#[test]
+#[should_panic(expected = "open bug P32")]
+fn the_bare_feed_from_now_gives_nothing_older_after_a_restore() {
+    let desk = treasury(ONE_SHARD);
+    let by_hand = desk.approve("treasury", "by-hand", "alice bob");
+    back_up_and_restart(&desk);
+    let read = |dir, after| {
+        let query = FeedQuery { after, from_now: true, ..FeedQuery::default() };
+        let page = async { connect(&desk, dir).outcomes(query).await.unwrap() };
+        tokio::runtime::Runtime::new().unwrap().block_on(page)
+    };
+    let now = read("net", None).bookmark;
+    let _stopper = lose_and_restore(&desk);
+    close_proving(&desk, "restored");
+    let page = read("restored", Some(now));
+    assert_eq!(page.gap, Some(GapCause::Loss));
+    assert!(!ids(&page.endings).contains(&by_hand), "open bug P32: it is from before the start");
 }
 
 /// The first page of a reader that has stored its bookmark as text, and the ids that are withheld.
