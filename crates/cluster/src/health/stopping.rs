@@ -28,7 +28,11 @@ impl Health {
     /// A node that does not report is taken to be down, and its disk to be lost. So is one that is stopping.
     pub fn obstacles_to_stopping(&self, nodes: &[NodeId], loses_disks: bool) -> Vec<Obstacle> {
         let going = &[nodes, &self.stopping].concat();
-        let stays = |node: &&NodeId| self.witnesses.contains(node) && !nodes.contains(node);
+        // Such a node may reach the others only through one of those that are to stop.
+        let unheard = BTreeSet::from_iter(self.shards.iter().flat_map(|it| &it.unheard));
+        let stays = |node: &&NodeId| {
+            self.witnesses.contains(node) && !nodes.contains(node) && !unheard.contains(node)
+        };
         let loses_majority = |roster: &BTreeSet<NodeId>| {
             nodes.iter().any(|node| roster.contains(node))
                 && 2 * roster.iter().filter(stays).count() <= roster.len()

@@ -163,6 +163,25 @@ fn a_node_that_reports_a_replica_which_the_map_lacks_may_not_stop() {
 }
 
 #[test]
+fn a_node_that_some_shard_does_not_hear_is_no_witness_to_count_on() {
+    // Nodes 0 and 1 are cut off from 3 and 4. Node 2 reaches all, and holds no replica.
+    let health = health_after(|it| {
+        it.network.shards[0].replicas = vec![0, 1, 3];
+        it.network.shards.push(ShardView { lineage: 0, lost: false, replicas: vec![0, 3, 4] });
+        it.reports[3].replicas = std::mem::take(&mut it.reports[2].replicas);
+        it.reports[0].replicas[0].waiting_for = vec![3];
+        for (node, like) in [(3, 0), (4, 1), (0, 1)] {
+            let waiting_for = Vec::from_iter((node == 3).then_some(0));
+            let like = it.reports[like].replicas[0].clone();
+            it.reports[node].replicas.push(ReplicaReport { shard: 1, waiting_for, ..like });
+        }
+    });
+    assert_eq!(health.obstacles_to_stopping(&[2], false), [Obstacle::FewWitnesses]);
+    let one_unheard = health_after(|it| it.reports[0].replicas[0].waiting_for = vec![2]);
+    assert_eq!(one_unheard.obstacles_to_stopping(&[2, 3], false), []);
+}
+
+#[test]
 fn nodes_may_stop_while_every_majority_stays() {
     let sound = health_after(|_| ());
     assert_eq!(sound.obstacles_to_stopping(&[0, 3], true), []);
