@@ -1,9 +1,9 @@
 //! What is asked of one particular node: its files, how far its shards have come, and whom it lets in.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use quorate_api::NETWORK_HEADER;
 use quorate_client::ClusterFile;
-use quorate_crypto::Hash;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_node::backup::{Asked, Listing, Wanted};
 use quorate_protocol::{ShardId, fleet::Node, reply::Progress};
 use quorate_server::AccessList;
@@ -43,7 +43,7 @@ impl Source {
 
     /// The bytes of the files that are not held follow one another, in the listing's order.
     pub fn fetch(&self, node: &Node, wanted: &Wanted) -> Result<(Listing, impl Read + use<>)> {
-        let body = self.ask(node, &Asked::Files(wanted.clone()))?;
+        let body = accepted(self.ask(node, &Asked::Files(wanted.clone()))?)?;
         let (mut body, mut line) = (BufReader::new(body), String::new());
         body.read_line(&mut line)?;
         let listing: Listing = serde_json::from_str(&line)?;
@@ -58,7 +58,16 @@ impl Source {
 
     /// Has the node inspect one of its files.
     pub fn report_damage(&self, node: &Node, path: &str) -> Result<()> {
-        self.ask(node, &Asked::Inspection { damaged: path.into() }).map(drop)
+        accepted(self.ask(node, &Asked::Inspection { damaged: path.into() })?).map(drop)
+    }
+
+    /// A node of release 0.6.0 or earlier does not know the question.
+    pub fn provers(&self, node: &Node) -> Result<Vec<PublicKey>> {
+        let response = self.ask(node, &Asked::Provers { provers: true })?;
+        if response.status() == StatusCode::BAD_REQUEST {
+            return Ok(Vec::new());
+        }
+        Ok(serde_json::from_reader(accepted(response)?)?)
     }
 
     pub fn access(&self, node: &Node) -> Result<AccessList> {
@@ -67,7 +76,7 @@ impl Source {
 
     fn get<T: DeserializeOwned>(&self, node: &Node, path: &str) -> Result<T> {
         let request = self.http.get(format!("{}://{}/{path}", self.scheme, node.client_address));
-        Ok(serde_json::from_reader(self.send(request)?)?)
+        Ok(serde_json::from_reader(accepted(self.send(request)?)?)?)
     }
 
     fn ask(&self, node: &Node, asked: &Asked) -> Result<Response> {
@@ -82,12 +91,14 @@ impl Source {
         let request = request.header(NETWORK_HEADER, self.network.to_string());
         let send = || request.try_clone().expect("its body is in memory").send();
         let is_over = |it: &Response| it.status() == StatusCode::TOO_MANY_REQUESTS;
-        let response = within_rate(send, |it| it.as_ref().is_ok_and(is_over))?;
-        if !response.status().is_success() {
-            bail!("it says {}: {}", response.status(), response.text()?.trim());
-        }
-        Ok(response)
+        Ok(within_rate(send, |it| it.as_ref().is_ok_and(is_over))?)
     }
+}
+
+fn accepted(response: Response) -> Result<Response> {
+    let status = response.status();
+    ensure!(status.is_success(), "it says {status}: {}", response.text()?.trim());
+    Ok(response)
 }
 
 /// Asks again for as long as the answer is that the credential is over its rate.

@@ -5,7 +5,7 @@
 //! The network's id stays too, since every signature binds it. So they go by the id of their restore,
 //! wherever a node, a disk or a client of the fleet that the backup came from could be taken for theirs.
 
-use quorate_crypto::Hash;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::Node;
 use quorate_protocol::proof::Trust;
 use quorate_protocol::{NodeId, Refusal, Request, Verified};
@@ -56,6 +56,13 @@ impl StandIns {
     pub fn resolve<'a>(&'a self, entry: &'a Node) -> &'a Node {
         let stand_in = self.nodes.get(&entry.id).filter(|it| it.replaces.contains(entry));
         stand_in.map_or(entry, |it| &it.node)
+    }
+
+    /// Whose receipts prove an epoch while the fleet is on hold. One without an id was never on hold.
+    pub fn provers(&self) -> Vec<PublicKey> {
+        let began_on_hold = self.restore.is_some() && !self.has_closed_proving;
+        let earlier = self.earlier.iter().filter(|_| began_on_hold);
+        earlier.flat_map(|it| it.nodes.iter().filter(|key| it.accepts(key))).copied().collect()
     }
 
     /// What only the node where a request enters can judge, since a log outlives its fleet.

@@ -4,7 +4,7 @@
 
 use crate::input::{Input, InputQueue};
 use quorate_core::{Cut, PinnedFiles};
-use quorate_crypto::Hash;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::{NodeId, ShardId};
 use quorate_server::Pieces;
 use quorate_store::{BulkReader, FileSet};
@@ -37,6 +37,11 @@ pub enum Asked {
         /// The path of a file whose copy was damaged, for the node to repair.
         damaged: String,
     },
+    /// The reply lists the keys whose receipts prove an epoch while this fleet is on hold.
+    Provers {
+        /// Always true.
+        provers: bool,
+    },
 }
 
 /// An untagged enum would first be read as a tree, which can take 65 times the size of its text.
@@ -46,18 +51,20 @@ struct Fields {
     store: Option<StoreKind>,
     held: Option<BTreeSet<Hash>>,
     damaged: Option<String>,
+    provers: Option<bool>,
 }
 
 impl TryFrom<Fields> for Asked {
     type Error = &'static str;
 
-    fn try_from(Fields { store, held, damaged }: Fields) -> Result<Self, Self::Error> {
+    fn try_from(Fields { store, held, damaged, provers }: Fields) -> Result<Self, Self::Error> {
         const PATH_BYTES: usize = 4096;
-        match (store, held, damaged) {
-            (Some(store), Some(held), None) => Ok(Self::Files(Wanted { store, held })),
-            (None, None, Some(damaged)) if damaged.len() <= PATH_BYTES => {
+        match (store, held, damaged, provers) {
+            (Some(store), Some(held), None, None) => Ok(Self::Files(Wanted { store, held })),
+            (None, None, Some(damaged), None) if damaged.len() <= PATH_BYTES => {
                 Ok(Self::Inspection { damaged })
             }
+            (None, None, None, Some(true)) => Ok(Self::Provers { provers: true }),
             _ => Err("give `store` and `held`, or else the path that is `damaged`"),
         }
     }
@@ -115,6 +122,7 @@ pub(crate) fn start(
     id: NodeId,
     root: PathBuf,
     input_queue: &InputQueue,
+    provers: &[PublicKey],
     request: &[u8],
 ) -> io::Result<Pieces> {
     let wanted = match serde_json::from_slice(request)? {
@@ -122,6 +130,11 @@ pub(crate) fn start(
         Asked::Inspection { damaged } => {
             input_queue.push(Input::Suspect(damaged));
             return Ok(mpsc::channel(1).1);
+        }
+        Asked::Provers { .. } => {
+            let (out, pieces) = mpsc::channel(1);
+            _ = out.try_send(Ok(serde_json::to_vec(provers)?.into()));
+            return Ok(pieces);
         }
     };
     let turn = TURNS.try_acquire().map_err(|_| io::Error::other("other backups are running"))?;

@@ -3,7 +3,7 @@
 use super::folder::Checksum;
 use anyhow::{Context, Result, bail, ensure};
 use quorate_core::Extent;
-use quorate_crypto::Hash;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_node::backup::{Listed, Listing};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::Trust;
@@ -16,6 +16,8 @@ use std::path::Path;
 
 pub const MANIFEST: &str = "backup.json";
 pub const VERSION: u32 = 2;
+/// Only a backup that has `provers` says this, so that release 0.6.0 still reads the others' manifests.
+pub const VERSION_WITH_PROVERS: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -39,6 +41,9 @@ pub struct Manifest {
     pub flawed: BTreeSet<Hash>,
     #[serde(default)]
     pub access: Option<AccessList>,
+    /// If the fleet was restored and still on hold, the keys of lost nodes whose receipts it took.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub provers: Vec<PublicKey>,
 }
 
 impl Manifest {
@@ -55,9 +60,11 @@ impl Manifest {
         }
         let opened = checked::open::<Versioned>(text)?;
         match (opened.value.version, opened.was_checked) {
-            (1, false) | (VERSION, true) => {}
-            (VERSION, false) => bail!("it is damaged: it has no checksum"),
-            (other, _) => bail!("the backup has version {other}, and this reads 1 to {VERSION}"),
+            (1, false) | (VERSION | VERSION_WITH_PROVERS, true) => {}
+            (VERSION | VERSION_WITH_PROVERS, false) => bail!("it is damaged: it has no checksum"),
+            (other, _) => {
+                bail!("the backup has version {other}, and this reads 1 to {VERSION_WITH_PROVERS}")
+            }
         }
         let manifest: Self = checked::open(text)?.value;
         manifest.check_consistency().map(|()| manifest)

@@ -248,8 +248,10 @@ fn write_nodes(
     // Only these ran after the backup. A node that had left cannot know of a later epoch.
     let NetworkView { nodes, written_off, .. } = &manifest.network;
     let running = nodes.iter().filter(|node| !written_off.contains(&node.id)).map(|node| &node.key);
+    // If the backup's own fleet was still on hold, epochs of the fleet before it may yet be proved.
+    let inherited = manifest.provers.iter().filter(|key| manifest.trust.accepts(key));
     let earlier = Some(Trust {
-        nodes: running.chain(successors).copied().collect(),
+        nodes: running.chain(inherited).chain(successors).copied().collect(),
         ..manifest.trust.clone()
     });
     let empty =

@@ -4,7 +4,7 @@ use super::BackupSummary;
 use super::contents::{Contents, StoreCopy, blame};
 use super::earlier::{ADVICE, Earlier, Irreplaceable};
 use super::folder::{Checksum, FILES, Folder};
-use super::manifest::{Manifest, VERSION};
+use super::manifest::{Manifest, VERSION, VERSION_WITH_PROVERS};
 use crate::files::create_private_dir;
 use crate::source::{Source, within_rate};
 use anyhow::{Context, Result, bail, ensure};
@@ -129,6 +129,10 @@ impl Taker<'_> {
 
         // Shards that were cut on either side of a change would name different rosters.
         let access = Some(self.source.access(entry(&fleet, witness.node)?)?);
+        let provers = match contents.shards.iter().any(BackedUp::takes_proofs) {
+            true => self.source.provers(entry(&fleet, witness.node)?)?,
+            false => Vec::new(),
+        };
         self.asked_last = None;
         let network = self.survey()?.network;
         let versions = [roster.version(), network.roster_version];
@@ -141,7 +145,7 @@ impl Taker<'_> {
         let stamps = logs.iter().chain([&witness]).flat_map(|it| &it.files).map(|file| file.stamp);
         let stamps = BTreeSet::from_iter(stamps);
         let manifest = Manifest {
-            version: VERSION,
+            version: if provers.is_empty() { VERSION } else { VERSION_WITH_PROVERS },
             taken_ms,
             network,
             roster: Arc::unwrap_or_clone(roster),
@@ -152,6 +156,7 @@ impl Taker<'_> {
             checksums: self.held().into_iter().filter(|(it, _)| stamps.contains(it)).collect(),
             flawed: &self.flawed & &stamps,
             access,
+            provers,
         };
         manifest.check_consistency().map(|()| manifest)
     }

@@ -184,6 +184,11 @@ impl BackedUp {
         self.extent.ledger
     }
 
+    /// Whether it comes from a restored fleet, and had not closed proving.
+    pub fn takes_proofs(&self) -> bool {
+        self.replay.reached().0.takes_proofs()
+    }
+
     /// The committee's live epoch.
     pub fn epoch(&self, committee: Name) -> Option<Arc<Epoch>> {
         self.replay.reached().0.live_epoch(committee).cloned()

@@ -129,3 +129,37 @@ fn a_second_restore_from_one_backup_takes_the_chains_that_were_saved_after_the_f
     desk.ok(&format!("{UNPINNED} committee prove treasury.json"));
     assert_eq!(desk.json(&format!("{UNPINNED} committee show treasury"))["epoch"], 2);
 }
+
+#[test]
+fn a_backup_of_a_fleet_on_hold_keeps_whose_receipts_prove() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate fleet backup --out backup");
+    desk.json("quorate rotation propose treasury --remove carol --approve -k alice.key -k bob.key");
+    desk.ok("quorate committee history treasury --out treasury.json");
+    let lost = ClusterFile::load(desk.path("net/cluster.toml")).unwrap().nodes[0].key;
+    let _stopper = lose_and_restore(&desk);
+    let would_take_its_word = |name: &str, file: &str| {
+        desk.ok(&format!("{UNPINNED} fleet backup --out {name}.backup --cluster {file}"));
+        desk.ok(&format!("quorate cluster restore --from {name}.backup --dir {name}"));
+        let text = desk.read(&format!("{name}/stand-ins.json"));
+        let stand_ins = quorate_protocol::checked::open::<quorate_core::StandIns>(&text);
+        stand_ins.unwrap().value.earlier.unwrap().nodes.contains(&lost)
+    };
+    for name in ["second", "third"] {
+        assert!(would_take_its_word(name, "restored/cluster.toml"), "the {name} restore");
+        desk.ok(&format!(
+            "quorate cluster down --dir restored && rm -r restored && mv {name} restored"
+        ));
+        desk.ok("quorate cluster up --dir restored");
+    }
+    let mut file = ClusterFile::load(desk.path("restored/cluster.toml")).unwrap();
+    file.retired_keys.retain(|key| *key != lost);
+    file.distrusted_keys.push(lost);
+    desk.write("wary.toml", file.to_toml());
+    assert!(!would_take_its_word("wary", "wary.toml"));
+
+    desk.ok(&format!("{UNPINNED} committee prove treasury.json"));
+    assert_eq!(desk.json(&format!("{UNPINNED} committee show treasury"))["epoch"], 2);
+    close_proving(&desk, "restored");
+    assert!(!would_take_its_word("closed", "restored/cluster.toml"));
+}
