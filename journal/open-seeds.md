@@ -94,6 +94,8 @@ These fail at `4e320eb5`. The two from 61000000 are the only ones of 30,000 fres
 | 52028833 | A stall, traced in part and not mended. Founder 2 is cut from founders 0 and 1, and nodes 3 and 4 join. A shard moves to 2, 3 and 4 and is handed to 2, and serves nothing for 15 s. The end of its move probably waits at the gate |
 | 61000807 | A slow answer, traced in part and not mended. A leader notices its slow link after 2.2 s and hands over 0.4 s later. A read from before then has waited 1.8 s when the judge stops it |
 
+Of 8,000 from 62005000, near `f079cfd5`, none fails. Nor did any from 62000000 at `0c908b22`, in a run that was stopped after about 6,000, judging by its time.
+
 The rest come from reading.
 
 - **A stand-in that wins, beside logs that end at its base with no record of that commit.** They still wait for each other. Within the bounds, both followers must crash
