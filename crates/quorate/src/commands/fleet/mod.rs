@@ -164,13 +164,15 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         }
         Command::Rebuild { shards, how, .. } => {
             let fleet = client.fleet().await?;
-            let orders = rebuild::plan(&fleet, &Vec::from_iter(shards.into_iter().flatten()))?;
+            let named = Vec::from_iter(shards.into_iter().flatten());
+            let orders = rebuild::plan(&fleet, &named)?;
             // Only a majority finds a shard lost.
             if orders.is_empty() && 2 * fleet.reports.len() > fleet.network.nodes.len() {
                 return session
                     .print(&serde_json::json!({"results": []}), || "no shard is lost".into());
             }
-            give(session, order_epoch(session, &fleet)?, orders, "", &how).await
+            give(session, order_epoch(session, &fleet)?, orders, "", &how).await?;
+            if named.is_empty() { rebuild::check_none_left_out(&fleet) } else { Ok(()) }
         }
         Command::CloseProving { how } => {
             let epoch = order_epoch(session, &client.fleet().await?)?;

@@ -1,11 +1,41 @@
 //! Chooses the nodes on which lost shards start again.
 
-use crate::exit::{failure, usage};
+use crate::describe::numbered;
+use crate::exit::{Stop, failure, usage};
 use anyhow::Result;
 use quorate_protocol::fleet::{Node, Order};
 use quorate_protocol::reply::FleetView;
 use quorate_protocol::{NodeId, Refusal, ShardId, Unknown};
 use std::collections::{BTreeMap, BTreeSet};
+
+/// Shards that may be lost. Only its witnesses can find a shard so, and too few of them may answer.
+fn in_doubt(fleet: &FleetView) -> impl Iterator<Item = ShardId> {
+    (0..).zip(&fleet.network.shards).filter_map(|(shard, view)| {
+        let gone = view.replicas.iter().filter(|it| fleet.network.written_off.contains(it));
+        let mut replicas = fleet.reports.iter().flat_map(|it| &it.replicas);
+        let may_be_lost = !view.lost
+            && 2 * gone.count() > view.replicas.len()
+            && !replicas.any(|it| it.shard == shard && it.serving);
+        may_be_lost.then_some(shard)
+    })
+}
+
+fn cannot_tell(shard: ShardId) -> anyhow::Error {
+    let why = format!("shard {shard} may be lost; see `quorate fleet status`");
+    failure(Unknown::WaitingForWitnesses { shard }).context(why)
+}
+
+/// Fails if a plan for every lost shard may have missed some.
+pub fn check_none_left_out(fleet: &FleetView) -> Result<()> {
+    let left_out = Vec::from_iter(in_doubt(fleet));
+    let Some(&shard) = left_out.first() else { return Ok(()) };
+    let code = quorate_api::exit_code(&Unknown::WaitingForWitnesses { shard }.into());
+    let summary = format!(
+        "this leaves out {}, which may be lost too; see `quorate fleet status`",
+        numbered("shard", &left_out)
+    );
+    Err(Stop::Partly { code, summary }.into())
+}
 
 /// Orders for `shards`, or for every lost shard if none is named.
 pub fn plan(fleet: &FleetView, shards: &[ShardId]) -> Result<Vec<Order>> {
@@ -17,22 +47,17 @@ pub fn plan(fleet: &FleetView, shards: &[ShardId]) -> Result<Vec<Order>> {
         return Err(usage(format!("there is no shard {shard}; the network has {}", all.end)));
     }
     if let Some(shard) = shards.iter().find(|shard| !lost(shard)) {
+        if in_doubt(fleet).any(|it| it == *shard) {
+            return Err(cannot_tell(*shard));
+        }
         let why =
             format!("shard {shard} is not lost: a majority of its replicas are not written off");
         return Err(failure(Refusal::order(why)));
     }
-    // Only its witnesses can find a shard lost, and too few of them may answer.
-    let is_in_doubt = |shard: &ShardId| {
-        let placed = &network.shards[*shard as usize].replicas;
-        let mut replicas = fleet.reports.iter().flat_map(|it| &it.replicas);
-        2 * placed.iter().filter(|it| gone.contains(it)).count() > placed.len()
-            && !replicas.any(|it| it.shard == *shard && it.serving)
-    };
-    if let Some(shard) = all.clone().find(is_in_doubt)
+    if let Some(shard) = in_doubt(fleet).next()
         && network.shards.iter().all(|it| !it.lost)
     {
-        let why = format!("shard {shard} may be lost; see `quorate fleet status`");
-        return Err(failure(Unknown::WaitingForWitnesses { shard }).context(why));
+        return Err(cannot_tell(shard));
     }
     let mut load: BTreeMap<NodeId, usize> = (fleet.reports.iter())
         .filter(|report| !report.disk_low && !gone.contains(&report.node))
@@ -68,4 +93,34 @@ pub fn plan(fleet: &FleetView, shards: &[ShardId]) -> Result<Vec<Order>> {
     all.filter(|shard| if shards.is_empty() { lost(shard) } else { shards.contains(shard) })
         .map(order)
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quorate_protocol::reply::{NetworkView, ShardView};
+
+    #[test]
+    fn a_shard_in_doubt_beside_a_lost_one_is_neither_denied_nor_passed_over() {
+        let shard =
+            |lost, replicas: [NodeId; 3]| ShardView { lineage: 0, lost, replicas: replicas.into() };
+        let network = NetworkView {
+            network: quorate_crypto::Hash::ZERO,
+            limits: Default::default(),
+            retention_ms: None,
+            replicas: 3,
+            roster_version: 1,
+            next_node: 5,
+            nodes: Vec::new(),
+            written_off: vec![0, 1],
+            shards: vec![shard(true, [0, 1, 2]), shard(false, [2, 3, 4]), shard(false, [0, 1, 3])],
+        };
+        let (reports, down, older_rosters) = Default::default();
+        let mut fleet = FleetView { network, reports, down, order_epoch: None, older_rosters };
+        let code_for = |shard| plan(&fleet, &[shard]).err().map(|it| crate::exit::code(&it));
+        assert_eq!([0, 1, 2].map(code_for), [None, Some(3), Some(6)]);
+        assert_eq!(crate::exit::code(&check_none_left_out(&fleet).unwrap_err()), 6);
+        fleet.network.shards.pop();
+        check_none_left_out(&fleet).unwrap();
+    }
 }
