@@ -13,3 +13,4 @@
 **Cost.** While a link is broken, `can-stop` may refuse a stop that would do no harm.
 
 **Still open.** A cut that separates few shards' replicas, or none, can still get a yes. Reports do not say which peers a node reaches, and adding that changes the peer protocol. It was not tried.
+`the_only_link_between_two_halves_may_not_stop_though_few_shards_span_them` is expected to fail.

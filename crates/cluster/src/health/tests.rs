@@ -182,6 +182,18 @@ fn a_node_that_some_shard_does_not_hear_is_no_witness_to_count_on() {
 }
 
 #[test]
+#[should_panic(expected = "open bug A30")]
+fn the_only_link_between_two_halves_may_not_stop_though_few_shards_span_them() {
+    // The same cut, with one shard.
+    let health = health_after(|it| {
+        it.network.shards[0].replicas = vec![0, 1, 3];
+        it.reports[3].replicas = std::mem::take(&mut it.reports[2].replicas);
+        it.reports[0].replicas[0].waiting_for = vec![3];
+    });
+    assert_ne!(health.obstacles_to_stopping(&[2], false), [], "open bug A30");
+}
+
+#[test]
 fn nodes_may_stop_while_every_majority_stays() {
     let sound = health_after(|_| ());
     assert_eq!(sound.obstacles_to_stopping(&[0, 3], true), []);
