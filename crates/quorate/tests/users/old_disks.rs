@@ -27,3 +27,27 @@ fn one_old_disk_does_not_outrank_a_shard_that_began_again_by_slow_clocks() {
     desk.ok("quorate cluster up --dir net");
     assert_eq!(desk.json(&format!("quorate decision show treasury {paid}"))["outcome"], "approved");
 }
+
+#[test]
+#[should_panic(expected = "open bug A33")]
+fn no_export_is_complete_over_a_loss_that_slow_clocks_dated() {
+    let desk = treasury("--nodes 7 --replicas 3 --shards 1 --threads 1");
+    let await_health = "quorate fleet status --healthy --wait 120s";
+    let status = desk.json(await_health);
+    let since = desk.ok("date -u +%Y-%m-%dT%H:%M:%SZ");
+    let paid = desk.id("quorate decision open treasury pay --approve -k alice.key -k bob.key");
+    desk.ok("quorate cluster down --dir net");
+    for node in status["shards"][0]["replicas"].as_array().unwrap() {
+        let node = desk.cluster().node(node.as_u64().unwrap() as u32).unwrap();
+        std::fs::remove_dir_all(node.data_dir).unwrap();
+    }
+    let library = quorate_bench::LIBFAKETIME;
+    let slow = format!("LD_PRELOAD='{library}' FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME=-60m");
+    desk.ok(&format!("{slow} quorate cluster up --dir net"));
+    desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+    desk.json(await_health);
+
+    let export = format!("quorate audit export treasury --since {} --out log", since.trim());
+    let said = desk.ok(&format!("{export}; echo exit $?"));
+    assert!(!said.contains("exit 0") || desk.read("log").contains(&paid), "open bug A33: {said}");
+}
