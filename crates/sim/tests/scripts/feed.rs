@@ -94,6 +94,25 @@ fn a_reader_who_passes_over_what_the_retention_took_is_still_told_of_a_later_los
     assert_eq!(gaps(&mut script), [GapCause::Restart, GapCause::Retention].map(Some));
 }
 
+/// A freeze may be among what was lost, so a payer must not first be given the approvals that were kept.
+#[test]
+fn a_reader_who_is_behind_is_told_of_a_salvage_on_its_first_page() {
+    let mut scenario = Scenario::calm(7, 3, 1);
+    scenario.tuning.checkpoint_ms = 1000;
+    let mut script = Script::new(scenario);
+    let (shard, start) = (script.replicas(0), now(&mut script, 0));
+    script.decide(0);
+    script.world.sleep(200_000);
+    let backups = script.back_up(&shard);
+    script.rotate(0);
+    script.restore(&backups);
+    script.decide(0);
+    for request in [Request::Outcomes(Box::default()), after(start, false), after(start, true)] {
+        let first = page(script.insist(0, request).map_err(Into::into));
+        assert_eq!((first.endings.len(), first.gap), (1, Some(GapCause::Loss)));
+    }
+}
+
 #[test]
 fn a_deposed_leader_does_not_take_its_successors_bookmark_for_a_loss() {
     let mut script = archiving(None);

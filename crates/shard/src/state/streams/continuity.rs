@@ -81,6 +81,10 @@ impl Continuity {
         !self.holes.is_empty()
     }
 
+    pub(super) fn end_of_last_hole(&self) -> Option<OutcomeNumber> {
+        self.holes.iter().map(|(_, last)| *last).max()
+    }
+
     /// The end of the hole that follows `number`, if one does.
     pub(super) fn hole_after(&self, number: OutcomeNumber) -> Option<OutcomeNumber> {
         let hole = self.holes.iter().find(|(after, last)| (*after..*last).contains(&number));

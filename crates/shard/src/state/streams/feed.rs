@@ -27,6 +27,8 @@ pub(super) struct Page {
     gives_clearances: bool,
     /// Its reader had no bookmark, so it has missed nothing that the retention took.
     is_first: bool,
+    /// Where the last salvage's hole ends, if this page takes its reader into a new generation.
+    hole_end: Option<OutcomeNumber>,
 }
 
 enum Source {
@@ -142,6 +144,7 @@ impl ShardState {
                     omits_references: query.selection.omits_references,
                     gives_clearances,
                     is_first: query.after.is_none(),
+                    hole_end: gap.and(self.saved.recovery.continuity.end_of_last_hole()),
                 };
                 self.hand_to_reader(super::Page::Feed(page.into()), reveals)
             }
@@ -304,6 +307,10 @@ impl Page {
                 &archived
             }
         };
+        // The salvage may have lost a freeze, which held what lies before its hole too.
+        if self.hole_end.is_some_and(|end| reply.bookmark.number < end) {
+            reply.gap = Some(GapCause::Loss);
+        }
         let (mut collected, mut bytes) = (Vec::new(), 0);
         for each in chosen {
             let (mut tally, mut found) = (each.tally(true), None);
