@@ -69,6 +69,8 @@ No limit at all would start a process for each of 4,000 committees after any out
 The last two, 15656 and 23201, show a limit that stays. A committee's first payment since the executor started waits for other untried ones that arrive with it, since nothing tells them apart.
 In the middle of a crowd of 500, that is up to a minute, once.
 The fix of [P58](bug-p58-an-executor-pays-its-queue-at-a-gap.md) moved the schedules. Now 1980, 26317 and 37910 fail, each at such a first payment.
+That fix is not at fault: in those three, its wait last comes over 15 s before the payment joins the line. Of the seeds 40,000 to 200,000, 11 fail with it switched off.
+With it, 8 fail, all at a first payment: 44660, 57989, 66707, 89840, 123863, 126475, 169120 and 177421.
 
 ## Incidents without a mark
 
