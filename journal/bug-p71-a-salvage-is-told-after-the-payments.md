@@ -8,6 +8,6 @@
 
 **Fix.** A page that takes its reader into a new generation has the gap `loss` if such a hole lies ahead.
 
-**Test.** The simulator's script `feed::a_reader_who_is_behind_is_told_of_a_salvage_on_its_first_page` failed before.
+**Test.** The simulator's script `feed::a_reader_who_is_behind_is_told_of_a_salvage_on_its_first_page` failed before. The tester's script now passes.
 
 **Cost.** Such a reader is told of the loss twice. One run with `--allow-gaps` passes both. A leader of 0.6.0 or earlier still tells it late.
