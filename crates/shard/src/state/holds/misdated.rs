@@ -5,6 +5,7 @@
 //! A replay must go on storing the same, so only answers allow for this.
 
 use super::ShardState;
+use crate::state::recovery::MAX_TIME_AHEAD_MS;
 use quorate_protocol::Millis;
 use quorate_protocol::reply::{Gap, GapCause};
 
@@ -98,6 +99,32 @@ impl ShardState {
     }
 
     fn may_be_salvage(&self, gap: &Gap) -> bool {
-        gap.cause == GapCause::Loss && self.saved.recovery.gaps.contains(gap) && !self.is_held(gap)
+        let at = self.saved.recovery.gaps.iter().position(|it| it == gap);
+        gap.cause == GapCause::Loss
+            && !self.is_held(gap)
+            && at.is_some_and(|at| !self.is_loss_of_restore(at))
+    }
+
+    /// A restore logs one loss, or two of which the second begins well before. Its first start follows.
+    fn is_loss_of_restore(&self, at: usize) -> bool {
+        match &self.saved.recovery.gaps[at..] {
+            [first, second, next, ..] if second.cause == GapCause::Loss => {
+                second.from_ms < first.from_ms
+                    && second.from_ms.saturating_add(MAX_TIME_AHEAD_MS) <= first.until_ms
+                    && self.is_start_after_restore(next)
+            }
+            [_, next, ..] => self.is_start_after_restore(next),
+            _ => false,
+        }
+    }
+
+    /// Such a gap ends with the backup's generation, by the clocks or by the log's time.
+    fn is_start_after_restore(&self, gap: &Gap) -> bool {
+        let continuity = &self.saved.recovery.continuity;
+        gap.cause == GapCause::Restart
+            && continuity.restores().any(|(generation, until_ms)| {
+                until_ms == gap.until_ms
+                    || continuity.successions().any(|it| it == (generation, gap.until_ms))
+            })
     }
 }
