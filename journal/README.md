@@ -379,11 +379,11 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P25: `cluster restore --after` trusted keys that its file distrusted](bug-p25-a-second-restore-forgets-distrust.md)
 - [P26: A genesis that 0.4.0's `submit` pinned is still one to pay for (open)](bug-p26-pins-that-submit-chose.md)
 - [P27: A thaw's refusal called an executed revocation unfinished](bug-p27-an-executed-revocation-is-called-unfinished.md)
-- [P28: After a restore, an executor paid what `--from-now` had passed over](bug-p28-a-restore-goes-behind-from-now.md)
+- [P28: After a restore, an executor paid what `--from-now` had passed over (partly open)](bug-p28-a-restore-goes-behind-from-now.md)
 - [P29: `executor skip` skipped another decision with the same first digits](bug-p29-a-skip-takes-a-twin.md)
 - [P30: After a restore, the executor paid an approval that it listed as held](bug-p30-a-held-approval-comes-again.md)
 - [P31: A running executor ignored its machine's newer pin](bug-p31-an-executor-ignores-a-newer-pin.md)
-- [P32: After a restore, a library's feed gives outcomes from before `from_now`](bug-p32-a-librarys-from-now.md)
+- [P32: After a restore, a library's feed gives outcomes from before `from_now` (partly open)](bug-p32-a-librarys-from-now.md)
 - [P33: `--max-life 1ms` left a committee unable to rotate or freeze](bug-p33-a-life-too-short-to-rotate.md)
 - [P40: Python dropped a key during a freeze without revoking it](bug-p40-a-key-leaves-a-freeze-unmarked.md)
 - [P41: A thief kept `key revoke` from ever getting through](bug-p41-a-thief-delays-a-revocation.md)
@@ -450,3 +450,13 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [W5: each queued alarm of a shard that was away held the pager for 5 s](bug-w5-a-shard-that-is-away-holds-the-pager.md)
 - [W6: alarms of ended proposals keep a live one of the same committee waiting (open)](bug-w6-ended-proposals-delay-an-alarm.md)
 - [J25: One lost entry stopped every export of its committee](bug-j25-a-lost-entry-stops-exports.md)
+- [A29: A backup of a fleet on hold forgot whose receipts prove](bug-a29-a-backup-on-hold-forgets-who-proves.md)
+- [A30: `can-stop` let the only link between two halves go (partly open)](bug-a30-can-stop-under-a-partial-cut.md)
+- [A31: Shards can wait for a prepared node that was removed (open)](bug-a31-a-removed-prepared-node-is-still-awaited.md)
+- [A32: `fleet rebuild` denied or passed over shards that might be lost](bug-a32-a-rebuild-passes-over-shards-in-doubt.md)
+- [A33: Slow clocks end a loss too early (open)](bug-a33-slow-clocks-end-a-loss-early.md)
+- [C24: A slow link passed for a slow clock, and put a shard's time ahead (partly open)](bug-c24-a-slow-link-passes-for-a-slow-clock.md)
+- [P66: After a rescope and a plain restart, an executor held approvals that were due](bug-p66-a-rescope-holds-a-backlog.md)
+- [P68: The veto of `key revoke` waits for the key's seats on a shard that is away (partly open)](bug-p68-a-veto-waits-for-a-shard-that-is-away.md)
+- [P69: With `allow_gaps=True`, Python gave what a lost freeze had held before it told of the loss](bug-p69-python-gives-an-approval-before-the-gap.md)
+- [P71: After a salvage, payers that were behind paid what a lost freeze had held](bug-p71-a-salvage-is-told-after-the-payments.md)

@@ -82,8 +82,10 @@ impl Reckoning {
         (!is_far_ahead(cx, voters, self.last_ms)).then_some(counted_ms.min(latest_ms))
     }
 
+    /// A small lag may be that of a slow link, and would put the clock ahead once that recovers.
     fn corrected(&self, node: NodeId, clock: Millis) -> Millis {
-        clock.saturating_add(self.lags_ms.get(&node).copied().unwrap_or(0))
+        let lag_ms = self.lags_ms.get(&node).copied().filter(|lag_ms| *lag_ms > LEAST_STEP_MS);
+        clock.saturating_add(lag_ms.unwrap_or(0))
     }
 
     fn by_monotonic_clock(&self, cx: &Context<'_>) -> Millis {

@@ -73,3 +73,33 @@ fn a_leader_whose_stopped_clock_catches_up_opens_no_lock_early() {
     script.world.sleep(5000);
     assert_eq!(script.outcome(leader, &waiting), Ok(Outcome::Executed));
 }
+
+/// By how much a decision is dated too late, once a slow link to the leader's only peer has recovered.
+fn lead_after_a_slow_link_ms(peers_error_ms: i64) -> Millis {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let shard = script.replicas(0);
+    let (leader, peer) = (shard[0], shard[1]);
+    script.skew(&[leader], 3_600_000);
+    script.skew(&[peer], peers_error_ms);
+    script.world.machine(peer).slow_link_ms = 700;
+    script.world.sleep(3000);
+    script.cut_power(&shard[2..]);
+    script.world.machine(leader).monotonic_error_ms += 700;
+    script.world.machine(peer).slow_link_ms = 0;
+    script.world.sleep(3000);
+    let (committee, id) = (script.name, script.approved(leader).id);
+    let read = Request::Item { committee, subject: Subject::Decision, id, wait_ms: 0 };
+    let Ok(Reply::Decision(view)) = script.insist(leader, read) else { panic!("no decision") };
+    view.opened_ms.saturating_sub(script.world.time_of_day())
+}
+
+#[test]
+fn a_slow_link_is_not_taken_for_a_slow_clock() {
+    assert_eq!(lead_after_a_slow_link_ms(0), 0);
+}
+
+#[test]
+#[should_panic(expected = "open bug C24: ")]
+fn nor_is_it_added_to_one() {
+    assert_eq!(lead_after_a_slow_link_ms(-60_000), 0, "open bug C24: the time is ahead");
+}
