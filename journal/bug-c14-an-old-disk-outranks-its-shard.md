@@ -1,4 +1,4 @@
-# C14: one old disk outranks a shard that began again by slow clocks
+# C14: one old disk outranks a shard that began again by slow clocks (partly open)
 
 **Found by** the simulator, with seed 53013930 at `4e320eb5`.
 
@@ -21,24 +21,24 @@ Each loses an approval without the fix. The seed passes with the first half of t
 
 **Cost.** One more election and sweep after such a loss, and one more record in each ledger at its founding. A sweep reads up to 1,024 records to find the last mark. No format changes.
 
+**What is left.** The clocks still decide if the witnesses do not show the old disk's term:
+
+- The disk was copied between an election by every replica and its first mark, and the shard was lost before any later mark.
+- Over 1,024 links follow the last mark, with no failover, expiry or withdrawal among them. The search runs on the node's loop, and without a bound it could cost each winner its term.
+- The terms [leapt without a sweep](bug-a34-a-leap-that-no-sweep-follows.md), and nothing caused a mark before the loss.
+- The shard began again under 0.6.0, which marked a low term after the high one. The search takes the last mark. A tester, a model, showed this on processes. It has no test here.
+
+For the first three, `terms::nor_does_one_whose_term_no_mark_shows`, `…_from_after_a_long_run_of_links` and `…_from_after_such_a_leap_and_no_link` are expected to fail.
+
 **Wrong guess.** That the judge was too strict, since `interrupted` only states ignorance. It was right: no loss within the bounds lay between the last two answers.
 
-## Terms that no mark shows
+## A second fix, which was undone
 
-That fix left two cases, and the simulator lost an approval in each:
+A sweep bid its leader's term as the round of its ballot, and a later winner stood above that round. Only the first sweep after an upgrade searched the marks, and it took the highest.
+That was aimed at all but the third case, and the tests of the first two passed. Testers, who were models, then showed two regressions on processes:
 
-| The old disk was copied | Test |
-|---|---|
-| Between an election by every replica and its first mark, and the shard was lost before any later mark | `terms::nor_does_one_whose_term_no_mark_shows` |
-| With over 1,024 links after the last mark. The search runs on the node's loop, so it needs a bound | `terms::nor_does_one_from_after_a_long_run_of_links` |
+- A leap that no sweep followed was no longer seen, even with a mark. That is A34.
+- A term holds the time of day, so ballots rested on clocks. Say that a fleet once swept under fast clocks, and later went back on older disks. One disk from the abandoned time then outranked all the others, and the good nodes exited.
 
-**Fix.** A sweep now bids its leader's term as the round of its ballot. The witnesses store that promise before the leader writes an entry, and a later winner stands above the round that it had to bid.
-Rounds were only ever compared, so no format changes. A mark after every 256 records also cured the second case, and was dropped as needless.
-
-The ballots of 0.6.0 and before show no term, so the first sweep after an upgrade still searches the marks. A tester, a model, showed on processes that the *last* mark is not enough:
-a shard that began again under 0.6.0 has marked a low term after a high one. The search now takes the highest.
-
-**Cost.** One more election when two winners outbid each other. That first sweep reads up to 4,096 records or 16 MiB, and later ones read none.
-
-**What is left.** The clocks still decide for a disk from 0.6.0 or before whose shard lost every disk before the upgrade, if no mark within that search shows its term.
-Without a bound, the search could cost each winner its term. In the witness's tests, `a_low_mark_does_not_hide_an_earlier_high_one` passes, and `nor_do_thousands_of_low_marks` is expected to fail.
+Counted rounds have a like flaw, which is back: the abandoned time wins if it had more sweeps. On 0.6.0, with right clocks, one such disk made the four good nodes exit.
+It takes a rollback of the whole fleet first, and has no test here. Empty the disk that was put back, and not those of the nodes that exit.

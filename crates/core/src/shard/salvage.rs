@@ -2,6 +2,7 @@
 
 use crate::Stop;
 use crate::host::Host;
+use quorate_consensus::Term;
 use quorate_protocol::ShardId;
 use quorate_protocol::fleet::Roster;
 use quorate_protocol::ledger::{Head, Placement, Record};
@@ -9,8 +10,8 @@ use quorate_shard::Findings;
 use quorate_shard::state::{Salvage, Salvaged};
 use quorate_witness::View;
 
-/// Until 0.6.0, rounds counted the sweeps, and so stayed below this. Only marks show the terms of that time.
-const COUNTED_ROUNDS: u64 = 1 << 32;
+/// The search for a mark holds up the node's loop, so it ends after this many records.
+const MOST_SEARCHED: usize = 1024;
 
 /// `best` is the end of the ledger that a sweep found, and `witnessed` the part known to be witnessed.
 pub(super) fn read(
@@ -34,9 +35,16 @@ pub(super) fn read(
         roster_version: view.witnesses(),
         roster: is_fleet.then(|| roster_of(host, view)).transpose()?,
     };
-    let is_counted = host.witness.witnessed_ballot(shard).round < COUNTED_ROUNDS;
-    let marked_term = if is_counted { view.highest_marked_term()? } else { 0 };
-    Ok(Findings { salvage, marked_term })
+    Ok(Findings { salvage, marked_term: marked_term(view)? })
+}
+
+fn marked_term(view: &View<'_>) -> Result<Term, Stop> {
+    for before in (0..view.head().length).rev().take(MOST_SEARCHED) {
+        if let [Record::Mark(entry), ..] = view.records(before, 0)?[..] {
+            return Ok(entry.term);
+        }
+    }
+    Ok(0)
 }
 
 /// The roster at the end of the fleet committee's ledger.

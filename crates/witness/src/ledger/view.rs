@@ -12,11 +12,6 @@ use super::directory::{Directory, Place};
 use super::format::{Entry, Stored, decode};
 use crate::Error;
 
-/// The search for marks holds up the node's loop, so it ends after this much.
-const MOST_SEARCHED_BYTES: usize = 16 << 20;
-/// What the read of a smaller record counts as. Every mark is smaller.
-const PAGE_BYTES: usize = 4 << 10;
-
 /// A shard's ledger as of one head. It reveals nothing that came later.
 ///
 /// Methods that return a `Result` block on a few small reads.
@@ -43,23 +38,6 @@ impl<'a> View<'a> {
         let entries = self.store.read(self.shard.into(), after + 1, max_bytes)?;
         let within = entries.iter().take((self.head.length - after) as usize);
         within.map(|bytes| Ok(decode::<Entry>(bytes)?.record)).collect()
-    }
-
-    /// The highest term that a recent mark names, or zero. After a loss, that need not be the last mark.
-    pub fn highest_marked_term(&self) -> Result<u64, Error> {
-        let (mut term, mut searched, mut position) = (0, 0, self.head.length);
-        while position > 0 && searched < MOST_SEARCHED_BYTES {
-            if let Some(bytes) = self.store.read(self.shard.into(), position, 0)?.first() {
-                searched += bytes.len().max(PAGE_BYTES);
-                if bytes.len() < PAGE_BYTES
-                    && let Record::Mark(entry) = decode::<Entry>(bytes)?.record
-                {
-                    term = term.max(entry.term);
-                }
-            }
-            position -= 1;
-        }
-        Ok(term)
     }
 
     /// The shard's committees, in order of name.

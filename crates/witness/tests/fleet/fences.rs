@@ -90,7 +90,7 @@ fn the_last_holder_of_a_void_end_can_sweep_to_go_back() {
         unreachable!()
     };
     world.call(0).add_order(now, order());
-    world.call(0).sweep(now, 0, placement, 0, 0);
+    world.call(0).sweep(now, 0, placement, 0);
     world.run(100);
     world.heal();
     world.run(10_000);
@@ -137,7 +137,7 @@ fn a_fence_from_a_node_that_lags_leaves_a_living_shard_its_ballot() {
 fn sweep(world: &mut World, node: u32, under: Record) -> bool {
     let (now, Record::Placement(placement)) = (world.now, under) else { unreachable!() };
     world.events.clear();
-    world.call(node).sweep(now, 0, placement, 0, 0);
+    world.call(node).sweep(now, 0, placement, 0);
     world.run(1_000);
     has_swept(world)
 }

@@ -70,7 +70,7 @@ impl Run {
             // A provisional leader that has not heard that it was deposed.
             44 if world.is_up(node) && world.shards[shard as usize].leader != Some(node) => {
                 let (now, placement) = (world.now, world.shards[shard as usize].placement.clone());
-                world.call(node).sweep(now, shard, placement, 0, 0);
+                world.call(node).sweep(now, shard, placement, 0);
             }
             45..50 => drop(self.backups.insert(node, world.hosts[node as usize].disk.snapshot())),
             50..60 => self.crash(node),

@@ -4,7 +4,7 @@
 
 use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Order;
-use quorate_protocol::ledger::{EntryId, Placement, Record};
+use quorate_protocol::ledger::{Placement, Record};
 use quorate_witness::Event;
 
 use crate::world::shard::Phase;
@@ -162,7 +162,7 @@ fn below_its_floor_a_sweep_waits_for_everyone() {
     let (placement, floor) = (shard.placement.clone(), shard.head().length + 1);
     shard.phase = Phase::Sweeping;
     world.isolate([4]);
-    world.call(0).sweep(now, 0, placement, floor, 0);
+    world.call(0).sweep(now, 0, placement, floor);
     world.run(5_000);
     assert_eq!(world.shards[0].phase, Phase::Sweeping);
     world.heal();
@@ -189,7 +189,7 @@ fn witnesses_that_are_wiped_in_turn_are_not_everyone() {
         part(&mut world, None);
         let (now, placement) = (world.now, world.shards[0].placement.clone());
         match is_sweep {
-            true => world.call(asker).sweep(now, 0, placement, 0, 0),
+            true => world.call(asker).sweep(now, 0, placement, 0),
             false => drop(world.call(asker).poll(now, vec![(0, [].into())])),
         }
         for (wiped, leader) in [(second, relay), (third, relay), (relay, second)] {
@@ -226,7 +226,7 @@ fn a_write_off_does_not_complete_the_answers_from_before_it() {
     // The first sweep makes its start known.
     for _ in 0..2 {
         let (now, placement) = (world.now, world.shards[0].placement.clone());
-        world.call(asker).sweep(now, 0, placement, 0, 0);
+        world.call(asker).sweep(now, 0, placement, 0);
         world.run(1_000);
     }
     world.isolate([asker, other]);
@@ -283,7 +283,7 @@ fn written_off_replicas_neither_witness_nor_return() {
     assert_eq!(world.shards[0].reported, head);
 
     let now = world.now;
-    world.call(0).sweep(now, 0, old, 0, 0);
+    world.call(0).sweep(now, 0, old, 0);
     world.heal();
     world.expect_within(10_000, "recovery", World::has_converged);
     assert_eq!(superseded_by(&world, 0).map(|placement| placement.lineage), Some(1));
@@ -457,7 +457,7 @@ fn retired_replicas_are_superseded_without_disturbing_the_leader() {
 
     world.restart_wiped(4);
     let now = world.now;
-    world.call(4).sweep(now, 0, old, 0, 0);
+    world.call(4).sweep(now, 0, old, 0);
     world.expect_within(1_000, "the sweep", |world| superseded_by(world, 4) == Some(&new));
     world.isolate([3, 4]);
     world.rotate(0);
@@ -609,31 +609,8 @@ fn of_two_rebuilds_for_one_lineage_every_node_keeps_the_same() {
     order(&mut world, 0, Order::Rebuild { shard: 0, lineage: 1, replicas: vec![0, 1, 2] });
     order(&mut world, 4, Order::Rebuild { shard: 0, lineage: 1, replicas: vec![2, 3, 4] });
     let (now, loser) = (world.now, world.witness(0).placement(0));
-    world.call(0).sweep(now, 0, loser, 0, 0);
+    world.call(0).sweep(now, 0, loser, 0);
     world.run(1_000);
     assert!(world.nodes().all(|node| world.witness(node).placement(0).voters == [2, 3, 4]));
     assert_eq!(superseded_by(&world, 0), Some(&world.witness(4).placement(0)));
-}
-
-/// Under 0.6.0 a shard could begin again below a term that it had marked, and add `later` marks.
-fn finds_a_high_mark_before(later: u64) -> bool {
-    let mut world = five_nodes();
-    for index in 0..=later {
-        world.append(0, Record::Mark(EntryId { term: if index == 0 { 9 } else { 2 }, index }));
-        world.run(1);
-    }
-    world.expect_within(10_000, "gossip", World::has_converged);
-    let view = world.witness(0).view(0, world.shards[0].head()).unwrap().unwrap();
-    view.highest_marked_term().unwrap() == 9
-}
-
-#[test]
-fn a_low_mark_does_not_hide_an_earlier_high_one() {
-    assert!(finds_a_high_mark_before(2000));
-}
-
-#[test]
-#[should_panic(expected = "open bug C14: ")]
-fn nor_do_thousands_of_low_marks() {
-    assert!(finds_a_high_mark_before(5000), "open bug C14: the search ends before that mark");
 }

@@ -100,7 +100,7 @@ impl World {
         (shard.leader, shard.term) = (Some(leader), shard.term + 1);
         if shard.phase == Phase::Sweeping {
             let (placement, floor) = (shard.placement.clone(), shard.marked.length);
-            self.call(leader).sweep(now, id, placement, floor, 0);
+            self.call(leader).sweep(now, id, placement, floor);
         } else {
             self.call(leader).stop_leading(id);
             self.publish(id);
