@@ -142,3 +142,23 @@ fn nor_does_one_from_after_such_a_leap_and_no_link() {
     let outcome = outcome_beside_an_old_disk(&mut after_a_leap_without_a_sweep(), 0);
     assert_eq!(outcome, Ok(Outcome::Approved), "open bug C14");
 }
+
+#[test]
+#[should_panic(expected = "open bug C14")]
+fn one_disk_from_an_abandoned_time_with_more_sweeps_stops_no_other_node() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let all = script.others(&[]);
+    let first = script.back_up(&all);
+    for _ in 0..6 {
+        script.restart(&all);
+        script.decide(0);
+    }
+    script.world.sleep(2000);
+    let abandoned = script.back_up(&[0]);
+    script.restore(&first);
+    script.rotate(0);
+    script.world.sleep(2000);
+    script.restore(&abandoned);
+    script.world.sleep(10_000);
+    assert!((1..5).all(|id| script.world.machine(id).stopped.is_none()), "open bug C14");
+}
