@@ -268,3 +268,33 @@ fn a_proof_that_the_closing_cuts_short_is_not_said_to_have_had_no_effect() {
     assert_eq!(answer.unwrap_err(), Refusal::Interrupted.into());
     assert!(matches!(script.insist(0, proof), Err(Refusal::Invalid { .. })));
 }
+
+#[test]
+#[should_panic(expected = "open bug C23: ")]
+fn a_fleet_that_closed_proving_is_not_on_hold_after_a_shard_gets_new_disks() {
+    for seed in 1..=100 {
+        let mut script = Script::seeded(Scenario::calm(7, 3, 2), seed);
+        script.turn_to(1 - script.name.shard(2));
+        let backup = Backup::take(&mut script.world, 0).unwrap();
+        restore(&mut script, backup);
+        script.start(&script.others(&[]));
+        script.order(0, Order::CloseProving {}).unwrap();
+        script.world.sleep(10_000);
+        // Only a restore with an id puts a fleet on hold, and the simulator's draws none.
+        Arc::make_mut(&mut script.world.stand_ins).restore = Some(quorate_crypto::Hash::of(b"id"));
+        script.restart(&script.others(&[]));
+        script.world.sleep(10_000);
+        script.approved(0);
+
+        let replicas = script.replicas(0);
+        for &id in &replicas {
+            script.world.kill(id);
+            script.world.machine(id).disk.wipe();
+        }
+        script.start(&replicas);
+        let open = script.sign_open(replicas[0], 60_000);
+        let answer = script.send(replicas[0], open.request);
+        assert!(!matches!(answer, Err(Refusal::OnHold { .. })), "open bug C23: seed {seed}");
+        assert_eq!(answer, Ok(Outcome::Open));
+    }
+}
