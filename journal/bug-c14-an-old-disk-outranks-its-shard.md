@@ -40,6 +40,4 @@ That was aimed at all but the third case, and the tests of the first two passed.
 - A leap that no sweep followed was no longer seen, even with a mark. That is A34.
 - A term holds the time of day, so ballots rested on clocks. Say that a fleet once swept under fast clocks, and later went back on older disks. One disk from the abandoned time then outranked all the others, and the good nodes exited.
 
-Counted rounds have a like flaw, which is back: the abandoned time wins if it had more sweeps. On 0.6.0 and on this build, with right clocks, one such disk made the four good nodes exit.
-It takes a rollback of the whole fleet first. Empty the disk that was put back, and not those of the nodes that exit.
-`terms::one_disk_from_an_abandoned_time_with_more_sweeps_stops_no_other_node` is expected to fail.
+Counted rounds have a like flaw, which is back as [L6](bug-l6-an-abandoned-disk-stops-the-good-nodes.md).

@@ -144,7 +144,7 @@ fn nor_does_one_from_after_such_a_leap_and_no_link() {
 }
 
 #[test]
-#[should_panic(expected = "open bug C14")]
+#[should_panic(expected = "open bug L6")]
 fn one_disk_from_an_abandoned_time_with_more_sweeps_stops_no_other_node() {
     let mut script = Script::new(Scenario::calm(5, 5, 1));
     let all = script.others(&[]);
@@ -160,5 +160,5 @@ fn one_disk_from_an_abandoned_time_with_more_sweeps_stops_no_other_node() {
     script.world.sleep(2000);
     script.restore(&abandoned);
     script.world.sleep(10_000);
-    assert!((1..5).all(|id| script.world.machine(id).stopped.is_none()), "open bug C14");
+    assert!((1..5).all(|id| script.world.machine(id).stopped.is_none()), "open bug L6");
 }
