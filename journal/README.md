@@ -414,7 +414,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P51: The example of a Python signer lost its votes in silence](bug-p51-the-example-signer-loses-votes.md)
 - [X10: A Python test passed only before the cluster's first restart](bug-x10-a-test-needs-the-first-generation.md)
 - [A22: A restore into a mount point failed at the end, and left a hidden fleet](bug-a22-a-restore-into-a-mount-point.md)
-- [C14: one old disk outranks a shard that began again by slow clocks](bug-c14-an-old-disk-outranks-its-shard.md)
+- [C14: one old disk outranks a shard that began again by slow clocks (partly open)](bug-c14-an-old-disk-outranks-its-shard.md)
 - [P53: `signer --trust-policy` waived doubts that its policy had never been shown](bug-p53-a-policy-is-told-stale-news.md)
 - [P54: `committee prove` ignored `--genesis`, and pinned nothing](bug-p54-a-proof-pins-nothing.md)
 - [P55: A signer approved with its own revoked key](bug-p55-a-signer-approves-with-its-revoked-key.md)
@@ -460,3 +460,8 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [P68: The veto of `key revoke` waits for the key's seats on a shard that is away (partly open)](bug-p68-a-veto-waits-for-a-shard-that-is-away.md)
 - [P69: With `allow_gaps=True`, Python gave what a lost freeze had held before it told of the loss](bug-p69-python-gives-an-approval-before-the-gap.md)
 - [P71: After a salvage, payers that were behind paid what a lost freeze had held](bug-p71-a-salvage-is-told-after-the-payments.md)
+- [A34: One old disk outranked its shard after a leap of terms that no sweep followed](bug-a34-a-leap-that-no-sweep-follows.md)
+- [C22: a restore was taken for a salvage, and named a loss from 1970](bug-c22-a-restore-was-taken-for-a-salvage.md)
+- [C23: a restored fleet says `on_hold` again for a moment, after a shard gets new disks (open)](bug-c23-on-hold-again-after-new-disks.md)
+- [L6: One disk from an abandoned time can stop the good nodes (open)](bug-l6-an-abandoned-disk-stops-the-good-nodes.md)
+- [P72: After a wipe, each power cut held the approvals that were open across it](bug-p72-a-start-outlives-its-numbers.md)

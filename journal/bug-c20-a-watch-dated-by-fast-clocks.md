@@ -11,6 +11,7 @@
 **Tests.** `a_watch_that_last_saw_fast_clocks_tells_of_a_restore_and_what_followed` failed before, in Rust and in Python. The tester's script now passes.
 
 **What that missed.** A restart under slow clocks leaves a gap with no end, which was then late enough for ever. The next tester showed it. Only a gap that the watch has not seen now counts, and `so_it_does_if_an_older_gap_has_no_end` failed before.
+A third tester resumed the watch while the fleet was on hold. That gap has no end either, so only it was named. It now counts by its start, and `a_watch_that_resumes_during_the_hold_also_names_the_loss_before_it` failed before. Python has both changes, and a test of neither.
 
 **Cost.** In that case the watch also reports older losses again, and may repeat events.
 

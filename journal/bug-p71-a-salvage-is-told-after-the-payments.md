@@ -10,4 +10,4 @@
 
 **Test.** The simulator's script `feed::a_reader_who_is_behind_is_told_of_a_salvage_on_its_first_page` failed before. The tester's script now passes.
 
-**Cost.** Such a reader is told of the loss twice. One run with `--allow-gaps` passes both. A leader of 0.6.0 or earlier still tells it late.
+**Cost.** Such a reader is told of the loss twice. One run with `--allow-gaps` passes both if the shard is quiet. A tester showed that it takes a second run if other outcomes come between the two pages, since the hole then looks new. I left that: it errs towards stopping, and a looser rule is how P60 came about. A leader of 0.6.0 or earlier still tells it late.

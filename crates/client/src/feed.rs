@@ -216,7 +216,9 @@ fn start_as_of(query: &FeedQuery, page: &Outcomes) -> Option<Start> {
     let Bookmark { start, number, time_ms, .. } = query.after.unwrap_or(page.bookmark);
     let mut start =
         start.or(query.from_now.then_some(Start { number, time_ms, has_met_loss: false }))?;
-    start.has_met_loss |= page.gap == Some(GapCause::Loss);
+    if page.gap == Some(GapCause::Loss) {
+        (start.has_met_loss, start.number) = (true, start.number.min(page.newest));
+    }
     Some(start)
 }
 

@@ -88,6 +88,11 @@ impl Floor {
         Self { number, time_ms: self.time_ms.max(to.time_ms) }
     }
 
+    /// At a loss, which has brought back nothing past the shard's `newest` outcome.
+    pub fn lowered(self, newest: u64) -> Self {
+        Self { number: self.number.min(newest), ..self }
+    }
+
     /// Whether it may have been passed over, if its shard last went back after being read at `rewound_ms`.
     /// The floor's number counts after any loss, and its time only after a later one.
     pub fn may_cover(&self, ending: &Ending, present: Generation, rewound_ms: Millis) -> bool {

@@ -333,7 +333,7 @@ class Feed:
         start = self._starts[shard]
         # The gap of a late start leaves the reader where it is.
         if start and page.gap == "loss" and page.bookmark != self._places[shard]:
-            start.has_met_loss = True
+            start.has_met_loss, start.number = True, min(start.number, page.newest)
         return start
 
     def _verified(self, shard: int, page: _Outcomes) -> _Verified:

@@ -16,6 +16,8 @@ from .position import Item, Memory, Stage, generation_of
 from .streams import Live, Stream
 from .views import Alarm, Cursor, DecisionView, Event, Gap, ItemView, ProposalView
 
+_END_UNKNOWN_MS = 253_370_764_800_000
+
 
 @dataclass
 class Recovered:
@@ -216,9 +218,13 @@ class Recovery:
         news = [gap for gap in unseen if gap.until_ms >= memory.since_ms]
         # Each generation begins with a gap. If none is late enough, the position's time was false.
         has_restarted = self._cursor.generation != self._expired.generation
-        if has_restarted and all(gap.cause == "retention" for gap in news):
-            news += (gap for gap in unseen if gap.cause != "retention")
+        if has_restarted and not any(map(self._explains_restart, news)):
+            return [gap for gap in unseen if gap in news or gap.cause != "retention"]
         return news
+
+    def _explains_restart(self, gap: Gap) -> bool:
+        is_hold = gap.cause == "loss" and gap.until_ms == _END_UNKNOWN_MS
+        return gap.from_ms >= self._memory.since_ms if is_hold else gap.cause != "retention"
 
     def _missed(self, gaps: tuple[Gap, ...]) -> CursorExpired | None:
         holes = [gap for gap in self._news_among(gaps) if gap.is_certain]

@@ -239,9 +239,16 @@ impl Reader {
         let is_late = |gap: &Gap| gap.from_ms.max(gap.until_ms) >= since_ms;
         let is_break = |gap: &Gap| gap.cause != GapCause::Retention;
         let is_unseen = |gap: &Gap| !self.memory.gaps.contains(gap);
+        let is_earlier_hold = |gap: &Gap| {
+            gap.cause == GapCause::Loss
+                && gap.until_ms == Gap::END_UNKNOWN_MS
+                && gap.from_ms < since_ms
+        };
         // Each generation begins with a new gap. If none is late enough, the memory's time was false.
         let is_misdated = old.is_some_and(|old| old.generation != new.generation)
-            && !gaps.iter().any(|gap| is_break(gap) && is_late(gap) && is_unseen(gap));
+            && !gaps.iter().any(|gap| {
+                is_break(gap) && is_late(gap) && is_unseen(gap) && !is_earlier_hold(gap)
+            });
         let is_news = |gap: &Gap| (is_late(gap) || is_misdated && is_break(gap)) && is_unseen(gap);
         let has_lost = gaps.iter().any(|gap| gap.cause == GapCause::Loss);
         let has_lost_lately = gaps.iter().any(|gap| gap.cause == GapCause::Loss && is_news(gap));

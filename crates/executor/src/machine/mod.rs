@@ -249,6 +249,9 @@ impl Machine {
         }
         if page.gap == Some(GapCause::Loss) {
             self.cx.ledger.rewind(page.shard);
+            if let Some(floor) = self.cx.ledger.floor(page.shard) {
+                self.cx.ledger.put(Record::Floor(page.shard, floor.lowered(page.newest)));
+            }
         }
         let mut committees = BTreeSet::new();
         for ending in page.endings {

@@ -84,23 +84,25 @@ fn what_came_before_from_now_or_a_rescope_is_not_paid_after_a_restore() {
 }
 
 #[test]
-fn a_restored_fleets_own_approval_with_a_number_from_before_from_now_is_paid_or_held() {
+fn a_restored_fleets_own_approval_with_a_number_from_before_from_now_is_paid() {
     let desk = treasury(ONE_SHARD);
     back_up_and_restart(&desk);
     (0..3).for_each(|nth| _ = desk.approve("treasury", &format!("lost{nth}"), "alice bob"));
     assert_eq!(desk.execute(0, "--from-now", ""), NOTHING);
+    let now = next_page(&desk, "net", None, true).0.bookmark;
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
     let both = "-k alice.key -k bob.key";
     desk.json(&format!("quorate decision open treasury new --approve {both} {RESTORED}"));
     assert_eq!(desk.execute(0, &format!("{RESTORED} --allow-gaps"), "GAP"), ["new"]);
+    let past_the_loss = next_page(&desk, "restored", Some(now), false).0.bookmark;
 
-    // Once its generation has ended, it looks like an old one that fast clocks have dated.
-    let id = desk.id(&format!("quorate decision open treasury next --approve {both} {RESTORED}"));
+    // Its generation ends before it is read.
+    desk.json(&format!("quorate decision open treasury next --approve {both} {RESTORED}"));
     desk.ok("quorate cluster down --dir restored && quorate cluster up --dir restored");
-    assert_eq!(desk.execute(HELD, RESTORED, "before --from-now"), NOTHING);
-    desk.order(&format!("release treasury {id} {RESTORED}"));
     assert_eq!(desk.execute(0, RESTORED, ""), ["next"]);
+    let (page, withheld) = next_page(&desk, "restored", Some(past_the_loss), false);
+    assert_eq!((page.endings.len(), withheld.len()), (1, 0));
 }
 
 #[test]

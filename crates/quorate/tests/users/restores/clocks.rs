@@ -9,30 +9,35 @@ fn hours_fast(hours: i32) -> String {
     format!("LD_PRELOAD='{library}' FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME={hours:+}h quorate")
 }
 
-/// Whether a watch whose last page was dated an hour ahead shows what a restored fleet then approved.
-fn watch_goes_on_after_fast_clocks(desk: Desk, meanwhile: impl FnOnce(&Desk)) -> bool {
+const WATCH: &str = "quorate watch treasury --json --state watch.json";
+
+fn wait_until(desk: &Desk, test: &str) {
+    desk.ok(&format!("timeout 60 sh -c 'until {test}; do sleep 0.02; done'"));
+}
+
+fn back_up_and_watch_under_fast_clocks(desk: &Desk) {
     desk.json(BACK_UP);
     desk.ok(&format!("quorate cluster down --dir net && {} cluster up --dir net", hours_fast(1)));
-    let watch = "quorate watch treasury --json --state watch.json";
-    let first = Running::start(&desk, watch);
-    let wait_until =
-        |it: &str| desk.ok(&format!("timeout 60 sh -c 'until {it}; do sleep 0.02; done'"));
-    wait_until("[ -e watch.json ]");
+    let _watch = Running::start(desk, WATCH);
+    wait_until(desk, "[ -e watch.json ]");
     let lost = desk.id(&format!("{} decision open treasury lost", hours_fast(1)));
-    wait_until(&format!("grep -q {lost} watch.json"));
-    drop(first);
+    wait_until(desk, &format!("grep -q {lost} watch.json"));
+}
 
+/// Whether a watch whose last page was dated an hour ahead shows what a restored fleet then approved.
+fn watch_goes_on_after_fast_clocks(desk: Desk, meanwhile: impl FnOnce(&Desk)) -> bool {
+    back_up_and_watch_under_fast_clocks(&desk);
     let _stopper = lose_and_restore(&desk);
     desk.json(&format!("quorate fleet close-proving -k net/fleet/operator.key {RESTORED}"));
     let missed = approve(&desk, RESTORED);
     meanwhile(&desk);
     desk.ok("touch said && cp watch.json before.json");
-    let _second = Running::start(&desk, &format!("{watch} {RESTORED} > said 2>&1"));
+    let _second = Running::start(&desk, &format!("{WATCH} {RESTORED} > said 2>&1"));
     // It saves its state once it has shown all that it recovered.
-    wait_until("grep -q restarted said && ! cmp -s watch.json before.json");
+    wait_until(&desk, "grep -q restarted said && ! cmp -s watch.json before.json");
     let is_shown = desk.read("said").contains(&missed);
     if is_shown {
-        wait_until("grep -q cannot.be.recovered said");
+        wait_until(&desk, "grep -q cannot.be.recovered said");
     }
     is_shown
 }
@@ -62,4 +67,13 @@ fn so_it_does_if_the_restored_fleet_has_restarted_since_the_false_date() {
         watch_goes_on_after_fast_clocks(treasury(ONE_NODE), restart),
         "open bug C20: the watch skipped an approval"
     );
+}
+
+#[test]
+fn a_watch_that_resumes_during_the_hold_also_names_the_loss_before_it() {
+    let desk = treasury(ONE_NODE);
+    back_up_and_watch_under_fast_clocks(&desk);
+    let _stopper = lose_and_restore(&desk);
+    let said = desk.exits(6, &format!("timeout 120 {WATCH} {RESTORED} 2>/dev/null"), "");
+    assert_eq!(said.lines().filter(|line| line.contains("\"loss\"")).count(), 2, "{said}");
 }
