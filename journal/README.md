@@ -432,7 +432,7 @@ T clients, H one user against another, J what stays jammed, G the surroundings, 
 - [C19: after a backup under fast clocks, a true rotation could not be proved (partly open)](bug-c19-a-fast-backup-refuses-a-proof.md)
 - [C20: A watch that last saw fast clocks missed a restore, and what followed it (partly open)](bug-c20-a-watch-dated-by-fast-clocks.md)
 - [J24: One lost entry stopped its voters' inbox streams for a whole shard](bug-j24-a-lost-entry-stops-inboxes.md)
-- [L4: A write-off of a minority stopped shards for good (open for two orders at once)](bug-l4-a-write-off-strands-shards.md)
+- [L4: A write-off of a minority stopped shards for good (partly open)](bug-l4-a-write-off-strands-shards.md)
 - [L5: A committee can outlive its founding, and then has no chain (open)](bug-l5-a-committee-without-a-chain.md)
 - [P52: A running executor paid a committee after `committee forget`](bug-p52-a-forgotten-committee-is-paid.md)
 - [P56: `executor --once` exited with 0 and left approvals unpaid](bug-p56-a-single-run-ends-early-with-0.md)

@@ -1,4 +1,4 @@
-# L4: A write-off of a minority stopped shards for good (open for two orders at once)
+# L4: A write-off of a minority stopped shards for good (partly open)
 
 **Found by** a tester, a model that did not write the code, on 0.6.0.
 

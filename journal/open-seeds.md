@@ -96,6 +96,11 @@ These fail at `4e320eb5`. The two from 61000000 are the only ones of 30,000 fres
 
 Of 8,000 from 62005000, near `f079cfd5`, none fails. Nor did any from 62000000 at `0c908b22`, in a run that was stopped after about 6,000, judging by its time.
 
+Of 10,000 from 63000000 at `89b5489d`, one fails. That was [C24](bug-c24-a-slow-link-passes-for-a-slow-clock.md).
+
+Of 10,000 from 64000000 at `55a7d029`, one fails. In 64000268 a leader has dozens of entries with no good copy, and its two followers have not finished copying its history when the judge stops waiting.
+It was still finding them one at a time. Whether that would have ended was not traced.
+
 The rest come from reading.
 
 - **A stand-in that wins, beside logs that end at its base with no record of that commit.** They still wait for each other. Within the bounds, both followers must crash
