@@ -10,5 +10,7 @@
 
 **Test.** `revoking::floods::a_veto_does_not_wait_a_second_time_for_a_committee_that_does_not_answer` failed before.
 
+**What that broke.** It was listed together with our other committees. The next tester had it come back while an unrelated shard was away, and its veto came 9 s later than in 0.6.0. It now goes before those. `a_seat_that_did_not_answer_is_asked_again_before_committees_in_which_the_key_has_no_part` failed before.
+
 **Left.** Every veto, freeze and removal still waits one `--timeout`, since the command shows all that it would sign and asks once. To work on each committee by itself was not tried.
 `a_veto_does_not_wait_at_all_for_a_committee_that_does_not_answer` is expected to fail.

@@ -56,11 +56,13 @@ impl First {
         first.reports = reports.into_iter().map(|it| (it.plan.live.committee(), it)).collect();
 
         // A veto has a deadline, so it does not wait for the search either.
-        first.oppose(planner, planner.admissions_among(<_>::default(), &answering).await?).await?;
+        for held in [answering, silent] {
+            first.oppose(planner, planner.admissions_among(<_>::default(), &held).await?).await?;
+        }
         // Only now, since these may be many, or on a shard that is away.
         let others = own.iter().filter(|it| !it.holds(&planner.old) && !planner.is_done(it));
         let offers = offers_of_a_seat(planner, others.map(|it| it.committee()).collect()).await?;
-        first.oppose(planner, planner.admissions_among(offers, &silent).await?).await?;
+        first.oppose(planner, planner.admissions_among(offers, &[]).await?).await?;
         Ok(first)
     }
 

@@ -168,3 +168,26 @@ fn a_veto_does_not_wait_at_all_for_a_committee_that_does_not_answer() {
     let steps = revoke_beside_a_silent_committee(passes, &STEPS, "--timeout 1h", 15);
     assert!(steps.contains(&"veto"), "open bug P68: it waits for the other committee's timeout");
 }
+
+#[test]
+fn a_seat_that_did_not_answer_is_asked_again_before_committees_in_which_the_key_has_no_part() {
+    static STEPS: Steps = Mutex::new(Vec::new());
+    let desk = super::desk();
+    desk.json("quorate committee found unrelated alice.pub --threshold 1");
+    let passes = |request: &Request| {
+        STEPS
+            .lock()
+            .unwrap()
+            .extend(format!("{request:?}").contains("unrelated").then_some("read"));
+        let is_of_a_shard = matches!(request, Request::Proposals { committee: None, .. });
+        STEPS.lock().unwrap().extend(is_of_a_shard.then_some("search"));
+        silence_the_treasury(request, &STEPS)
+    };
+    let _relay = serve_relay(&desk, "relay.toml", passes, |_| {});
+    let _revoking = Running::start(&desk, "quorate key revoke carol.pub -c relay.toml -y");
+    let began = Instant::now();
+    while STEPS.lock().unwrap().is_empty() && began.elapsed().as_secs() < 300 {
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    assert_eq!(STEPS.lock().unwrap().clone().first(), Some(&"list"));
+}
