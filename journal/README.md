@@ -1,467 +1,483 @@
 # Journal
 
-Each file records a design decision: the problem, the options with their numbers, and the wrong guesses. A file tells of the time when it was written.
-The [docs](../docs) describe the product as it is.
+Each file records a design decision or a bug: the problem, the options with their numbers, and the wrong guesses. A file tells of the time when it was written.
+The [docs](../docs) describe the product as it is, and the README's [known issues](../README.md#known-issues) are the bugs that are still open.
+The letter in a bug's id only says in which group it was found. `journal/index` writes this page.
 
 ## The rules of a committee
 
-- [rotation-rules](rotation-rules.md): A rotation needs the old members and the new, and a decision keeps the epoch in which it opened.
-- [time-locks](time-locks.md): Locks, vetoes and recovery, on a clock that runs only while the shard answers.
-- [alarms](alarms.md): A wait that begins is an alarm, in a list of its own.
-- [standing-alarms](standing-alarms.md): Alarms outlast cursors and redirects, and `key revoke` says what it left undone.
-- [revocation](revocation.md): Every epoch lists all revoked keys, and old clients cannot pay past one.
-- [thaws](thaws.md): Why a thaw waits for a revocation, and why the command line checks that.
-- [forged-votes](forged-votes.md): A true signature behind a forged one.
-- [references](references.md): A caller's own id is kept unique by sorted tables that are derived from the archive.
-- [time-and-retention](time-and-retention.md): A quorum's time ends things, and the leader decides what history has aged out.
+- [Alarms, and revoking a seat that is yet to come](rules/alarms.md): A wait that begins is an alarm, in a list of its own.
+- [A true signature behind a forged one](rules/forged-votes.md): A true signature behind a forged one.
+- [References](rules/references.md): A caller's own id is kept unique by sorted tables that are derived from the archive.
+- [Revoked keys, and the clearance of an approval](rules/revocation.md): Every epoch lists all revoked keys, and old clients cannot pay past one.
+- [Rotation rules: joint approval, and a snapshot at open](rules/rotation-rules.md): A rotation needs the old members and the new, and a decision keeps the epoch in which it opened.
+- [An alarm that stands, and a revocation that says what is left](rules/standing-alarms.md): Alarms outlast cursors and redirects, and `key revoke` says what it left undone.
+- [A thaw waits for a revocation](rules/thaws.md): Why a thaw waits for a revocation, and why the command line checks that.
+- [Time, and when history is dropped](rules/time-and-retention.md): A quorum's time ends things, and the leader decides what history has aged out.
+- [Time locks, vetoes and recovery](rules/time-locks.md): Locks, vetoes and recovery, on a clock that runs only while the shard answers.
+
+### Bugs
+
+- [A33: Slow clocks end a loss too early (open)](rules/bugs/a33-slow-clocks-end-a-loss-early.md)
+- [B8: A forged vote cost the true one](rules/bugs/b8-vote-behind-a-forgery.md)
+- [B15: a lock ran out where no veto could arrive](rules/bugs/b15-lock-runs-while-cut-off.md)
+- [B19: a peer's last clock reading counted for ever](rules/bugs/b19-stale-clock-readings.md)
+- [B21: a fresh request was refused as `past_retention`](rules/bugs/b21-fresh-request-past-retention.md)
+- [C6: Under a lowered `max_life_ms`, the default life was refused](rules/bugs/c6-lowered-max-life.md)
+- [C10: fast clocks left the retention's horizon in the future (partly open)](rules/bugs/c10-a-horizon-in-the-future.md)
+- [C11: one slow clock beside stopped nodes backdates epochs and decisions (partly open)](rules/bugs/c11-a-slow-clock-backdates.md)
+- [C13: A loss that fast clocks have dated refuses later exports (partly open)](rules/bugs/c13-a-loss-dated-by-fast-clocks.md)
+- [C15: a loss that went back into a spell of fast clocks left lost approvals in no gap (partly open)](rules/bugs/c15-a-loss-into-a-fast-spell.md)
+- [C16: an approval that fast clocks dated was dropped, and no export owned up to it](rules/bugs/c16-a-lowered-horizon-hides-an-approval.md)
+- [C17: a feed that passes over the retention also passes over a loss](rules/bugs/c17-the-retention-hides-a-loss.md)
+- [C21: one fast clock beside stopped nodes carried a false time on (partly open)](rules/bugs/c21-one-fast-clock-carries-a-false-time-on.md)
+- [C24: A slow link passed for a slow clock, and put a shard's time ahead (partly open)](rules/bugs/c24-a-slow-link-passes-for-a-slow-clock.md)
+- [H9: Guardians were not counted, so parked proposals passed the memory budget](rules/bugs/h9-uncounted-guardians.md)
+- [H11: A member could keep out its own removal, by waits or by old proposals (partly open)](rules/bugs/h11-removal-kept-out.md)
+- [H14: reserved proposals passed the memory budget (partly open)](rules/bugs/h14-reserved-proposals-pass-the-budget.md)
+- [H16: a stolen key's proposals kept out its revocation](rules/bugs/h16-proposals-keep-out-a-revocation.md)
+- [H21: a withdrawn proposal kept its place (partly open)](rules/bugs/h21-a-withdrawn-proposal-keeps-its-place.md)
+- [H22: one tenant's backed proposals used up every tenant's reserve](rules/bugs/h22-backed-proposals-use-up-the-reserve.md)
+- [H23: a second credential stopped the old committees from revoking keys](rules/bugs/h23-committees-with-no-founder-cannot-revoke.md)
+- [H24: refused approvals counted as in flight, and kept out a revocation](rules/bugs/h24-refused-approvals-count-as-in-flight.md)
+- [H25: foundings took the room of marks that were waiting](rules/bugs/h25-foundings-ignore-promised-growth.md)
+- [H27: Where every key is needed, a copy of one ends each freeze and revocation (open)](rules/bugs/h27-a-needed-key-ends-its-own-freeze.md)
+- [P33: `--max-life 1ms` left a committee unable to rotate or freeze](rules/bugs/p33-a-life-too-short-to-rotate.md)
+- [R3: After a lost history, a reference is approved twice, with no hold](rules/bugs/r3-lost-history-frees-references.md)
+- [R11: A fleet that 0.3.0 restored still approved a lost reference again, in three ways](rules/bugs/r11-an-old-restore-frees-references.md)
+- [S8: Under a full list, a revoked key could be seated again](rules/bugs/s8-a-full-list-lets-a-key-return.md)
 
 ## Consensus and rollbacks
 
-- [consensus-library](consensus-library.md): Our own Raft, for the sake of the restart protocol.
-- [restart-protocol](restart-protocol.md): Every start is unsure, until a marker or a unanimous election.
-- [long-dead](long-dead.md): That election waits for every member that is not written off.
-- [tails](tails.md): A second round of syncs lets a winner drop a cut-off leader's tail.
-- [restored-memory](restored-memory.md): Numbered frames expose a machine that was put back with its memory.
-- [rollbacks](rollbacks.md): How an id keeps one outcome though disks roll back.
-- [twins](twins.md): A caveat stays only if a promise demands the same answer in a twin schedule.
+- [Our own Raft, or raft-rs](consensus/consensus-library.md): Our own Raft, for the sake of the restart protocol.
+- [Waiting for a replica that has long been dead](consensus/long-dead.md): That election waits for every member that is not written off.
+- [Restarting on a disk that may be old](consensus/restart-protocol.md): Every start is unsure, until a marker or a unanimous election.
+- [A machine that is restored with its memory](consensus/restored-memory.md): Numbered frames expose a machine that was put back with its memory.
+- [One outcome for each id, though disks roll back](consensus/rollbacks.md): How an id keeps one outcome though disks roll back.
+- [Dropping the tail of a cut-off leader](consensus/tails.md): A second round of syncs lets a winner drop a cut-off leader's tail.
+- [Why each caveat stays](consensus/twins.md): A caveat stays only if a promise demands the same answer in a twin schedule.
+
+### Bugs
+
+- [A34: One old disk outranked its shard after a leap of terms that no sweep followed](consensus/bugs/a34-a-leap-that-no-sweep-follows.md)
+- [B1: Founders that missed the growth forked a chain](consensus/bugs/b1-founders-fork.md)
+- [B2: Wiped founders forgot committees](consensus/bugs/b2-founders-forget.md)
+- [B5: Wiped witnesses admitted a rebuild, and the status showed an unsynced epoch](consensus/bugs/b5-unsure-witnesses.md)
+- [B16: an earlier start spoke after a later one, and the chain forked](consensus/bugs/b16-earlier-start.md)
+- [B20: a generation repeated after the documented minute off (partly open)](consensus/bugs/b20-generation-repeats.md)
+- [B22: founders that began again served old epochs](consensus/bugs/b22-founders-begin-again.md)
+- [C14: one old disk outranks a shard that began again by slow clocks (partly open)](consensus/bugs/c14-an-old-disk-outranks-its-shard.md)
+- [K5: a shard was called lost beside its intact old replicas](consensus/bugs/k5-new-voters-die-mid-move.md)
+- [L1: The mark of an opened store hid a loss of data](consensus/bugs/l1-the-mark-hides-a-loss.md)
+- [L5: A committee can outlive its founding, and then has no chain (open)](consensus/bugs/l5-a-committee-without-a-chain.md)
+- [L6: One disk from an abandoned time can stop the good nodes (open)](consensus/bugs/l6-an-abandoned-disk-stops-the-good-nodes.md)
+- [N9: a shard was handed to a replica that could not win](consensus/bugs/n9-handover-to-a-loser.md)
 
 ## The fleet
 
-- [witnesses](witnesses.md): Each shard has one hash-chained ledger, held by a majority of all nodes.
-- [sweep](sweep.md): A sweep ends on a sure majority, or on every node that is not written off.
-- [one-proof](one-proof.md): One poll proves that nobody has more, for sweeps, reads, orders and rebuilds.
-- [ways-back](ways-back.md): A frozen fleet committee, and a node that knows nobody.
-- [cut-links](cut-links.md): Cuts are gone round, and no leader moves.
-- [relay](relay.md): Waves and questions travel over a hypercube.
-- [placement](placement.md): Every node computes the plan, and each shard carries out its part.
-- [failure-detection](failure-detection.md): A node is judged by all its frames, and only while they are dense.
-- [readiness](readiness.md): A node is ready once it is sure of every shard that is placed on it.
-- [refill](refill.md): A wiped replica votes before it has copied the history.
-- [last-copy](last-copy.md): A dead replica stays until its successor has the history.
+- [Going round a cut, and not moving the leader](fleet/cut-links.md): Cuts are gone round, and no leader moves.
+- [Noticing a dead or slow node](fleet/failure-detection.md): A node is judged by all its frames, and only while they are dense.
+- [A replica stays until its successor has the history](fleet/last-copy.md): A dead replica stays until its successor has the history.
+- [One proof that nobody has more](fleet/one-proof.md): One poll proves that nobody has more, for sweeps, reads, orders and rebuilds.
+- [Placement: computed by everyone, carried out by each shard](fleet/placement.md): Every node computes the plan, and each shard carries out its part.
+- [What ready, healthy and removed mean](fleet/readiness.md): A node is ready once it is sure of every shard that is placed on it.
+- [A refilled replica votes before it has the history](fleet/refill.md): A wiped replica votes before it has copied the history.
+- [The relay: a hypercube, with waves out and questions in](fleet/relay.md): Waves and questions travel over a hypercube.
+- [Whom a sweep waits for](fleet/sweep.md): A sweep ends on a sure majority, or on every node that is not written off.
+- [Two dead ends: a frozen fleet committee, and a node that knows nobody](fleet/ways-back.md): A frozen fleet committee, and a node that knows nobody.
+- [Witnesses: one replicated ledger for each shard](fleet/witnesses.md): Each shard has one hash-chained ledger, held by a majority of all nodes.
+
+### Bugs
+
+- [A1: Growth of a restored fleet put most of a shard on one machine](fleet/bugs/a1-restored-growth-crowds.md)
+- [A2: A large node number made every status exhaust a node's memory](fleet/bugs/a2-large-node-number.md)
+- [A3: Replacing every node's key in turn locked the last node out](fleet/bugs/a3-last-rekey-locks-a-node-out.md)
+- [A4: A restore put most of every shard on one machine, in silence](fleet/bugs/a4-restore-crowds.md)
+- [A5: Growth put a whole shard in one zone](fleet/bugs/a5-growth-crowds-a-zone.md)
+- [A8: A restored fleet healed and moved by the lost hosts](fleet/bugs/a8-restored-fleet-heals-by-lost-hosts.md)
+- [A9: A restore dropped the zones of its file](fleet/bugs/a9-stand-ins-lose-their-zones.md)
+- [A11: One crowded shard let a growth crowd all the others](fleet/bugs/a11-a-crowded-shard-lifts-the-guard.md)
+- [A12: A refused `cluster grow` left its nodes behind](fleet/bugs/a12-a-refused-growth-leaves-its-nodes.md)
+- [A13: Commands believed the old roster of a node that was cut off](fleet/bugs/a13-a-cut-off-nodes-roster-is-believed.md)
+- [A14: A killed `cluster up` left a node that no command could find](fleet/bugs/a14-a-killed-starter-leaves-no-pid.md)
+- [A19: `cluster stop` exited with 0 beside a node that a service manager ran](fleet/bugs/a19-stop-exits-0-beside-a-service.md)
+- [A20: the status passed certificates that clients refuse](fleet/bugs/a20-certificates-that-clients-refuse.md)
+- [A21: A refused growth deleted nodes that a running node waited for](fleet/bugs/a21-a-refused-growth-deletes-awaited-nodes.md)
+- [A23: `can-stop` said yes beside a node that was low on disk](fleet/bugs/a23-can-stop-beside-a-low-disk.md)
+- [A24: A node that was cut off from every peer counted as up](fleet/bugs/a24-a-node-that-is-cut-off-counts-as-up.md)
+- [A25: `cluster remove` left a prepared node trusted, and failed on its number later](fleet/bugs/a25-removing-a-prepared-node.md)
+- [A26: A cluster file that 0.3.0 had pruned refuses a live node's receipts](fleet/bugs/a26-a-cluster-file-that-0-3-0-pruned.md)
+- [A27: `can-stop` answered by a status that was five seconds old](fleet/bugs/a27-a-status-from-before-the-handshakes.md)
+- [A28: After a refused growth beside a stopped node, `cluster up` waited with no warning](fleet/bugs/a28-kept-nodes-are-not-named.md)
+- [A30: `can-stop` let the only link between two halves go (partly open)](fleet/bugs/a30-can-stop-under-a-partial-cut.md)
+- [A31: Shards can wait for a prepared node that was removed (open)](fleet/bugs/a31-a-removed-prepared-node-is-still-awaited.md)
+- [A32: `fleet rebuild` denied or passed over shards that might be lost](fleet/bugs/a32-a-rebuild-passes-over-shards-in-doubt.md)
+- [B3: A shard that had just moved was rebuilt while it ran](fleet/bugs/b3-rebuilt-while-it-runs.md)
+- [B17: a retired fleet key wrote off nodes](fleet/bugs/b17-retired-fleet-key.md)
+- [B24: a move ended though its new voters had lost the history](fleet/bugs/b24-move-ends-without-history.md)
+- [F2: Nodes of commit 1b36d3dd and new ones accepted each other](fleet/bugs/f2-old-and-new-nodes-meet.md)
+- [G4: An indented certificate, huge pages, and a purge](fleet/bugs/g4-pem-pages-and-purge.md)
+- [G7: An option of the allocator was set too late](fleet/bugs/g7-allocator-options.md)
+- [J1: A frozen fleet committee could not bring the fleet back](fleet/bugs/j1-frozen-fleet-committee.md)
+- [J2: One broken link kept a fleet down after a power cut](fleet/bugs/j2-one-broken-link.md)
+- [J4: A shard stalled behind a stand-in or a one-way cut](fleet/bugs/j4-stand-ins-and-one-way-cuts.md)
+- [J7: A founder never joined again once its peers were replaced](fleet/bugs/j7-founder-that-knows-nobody.md)
+- [J8: an order left a roster with no live majority](fleet/bugs/j8-roster-without-a-majority.md)
+- [J9: seven nodes that lost three could never rebuild](fleet/bugs/j9-seven-lose-three.md)
+- [J10: a shard that healed beside a spare learner lost its leader](fleet/bugs/j10-spare-learner.md)
+- [K3: after a power cut, one broken link inside a shard stopped it](fleet/bugs/k3-broken-link-in-a-shard.md)
+- [K4: a node whose witness could not sync was ready and healthy](fleet/bugs/k4-hung-witness.md)
+- [K6: a replica that its shard had left dropped the last good copy of an entry](fleet/bugs/k6-leaver-drops-the-last-copy.md)
+- [K9: A power cut at the end of a removal left shards waiting for nodes that their peers refused](fleet/bugs/k9-a-removed-node-is-shut-out-too-soon.md)
+- [L2: A move could end unseen, and its shard was then lost with no warning](fleet/bugs/l2-lost-while-shown-mid-move.md)
+- [L3: voters that were written off while they ran overrode the fence](fleet/bugs/l3-an-untrue-write-off-overrides-the-fence.md)
+- [L4: A write-off of a minority stopped shards for good (partly open)](fleet/bugs/l4-a-write-off-strands-shards.md)
+- [O2: a write-off took nodes that were running](fleet/bugs/o2-write-off-of-running-nodes.md)
+- [O4: growth put most of a shard on one machine](fleet/bugs/o4-majority-on-one-machine.md)
+- [O9: the key of a node that had left signed receipts](fleet/bugs/o9-departed-keys-sign-receipts.md)
+- [O12: the status misled](fleet/bugs/o12-misleading-status.md)
+- [O13: growth spoilt a cluster's directory](fleet/bugs/o13-growth-spoils-the-directory.md)
+- [O15: `can-stop` let the majority of an older roster go](fleet/bugs/o15-can-stop-and-older-rosters.md)
+- [Q1: A bare majority with one restarted node witnesses nothing](fleet/bugs/q1-bare-majority-waits.md)
+- [Q2: one half-connected node stopped every time lock and every list](fleet/bugs/q2-half-connected-reader.md)
+- [Q3: A founder that restarted while it waited branded the network as having lost data](fleet/bugs/q3-restart-before-founding.md)
+- [Q4: Deleting `data/blank` did nothing on a node that had not met its peers](fleet/bugs/q4-blank-comes-back.md)
+- [R12: A reinstalled node of a restored fleet dialled the lost fleet](fleet/bugs/r12-a-reinstalled-node-dials-the-lost-fleet.md)
 
 ## Storage and backups
 
-- [log](log.md): Our own log, with one sync for all shards and one manifest.
-- [archive](archive.md): Ended decisions go to sorted runs that point into the log.
-- [shard-state](shard-state.md): Entries hold effects, decisions live in an arena, and a checkpoint makes no pause.
-- [closed-shard](closed-shard.md): A shard is a closed machine that borrows nothing from its node.
-- [reading-off-the-loop](reading-off-the-loop.md): Cold reads go to another thread, with a snapshot.
-- [stored-layouts](stored-layouts.md): Stored layouts are frozen apart from the types in memory.
-- [repair](repair.md): Damage is mended in place, from a peer's copy.
-- [silence](silence.md): A node whose ledger does not load is down, and nothing is cut because others lack it.
-- [parts](parts.md): The archive reads the same after a repair or a copy.
-- [holes](holes.md): Entries and outcomes with no good copy.
-- [end-of-a-term](end-of-a-term.md): How a lost segment that ended with its term is proved, and when a retention cannot explain a hole.
-- [full-disks](full-disks.md): A node keeps enough room to record what frees its disk.
-- [backup](backup.md): A backup copies a few nodes' files, and a restore is a declared power cut.
-- [backup-floor](backup-floor.md): What a backup must hold, and who gets a shard back.
-- [proving](proving.md): A restored fleet takes a later epoch only if it could have happened.
+- [The archive](storage/archive.md): Ended decisions go to sorted runs that point into the log.
+- [A restore is a power cut that says what it is](storage/backup.md): A backup copies a few nodes' files, and a restore is a declared power cut.
+- [What a backup must hold, and who gets it back](storage/backup-floor.md): What a backup must hold, and who gets a shard back.
+- [A shard as a closed machine](storage/closed-shard.md): A shard is a closed machine that borrows nothing from its node.
+- [A segment that ended with its term](storage/end-of-a-term.md): How a lost segment that ended with its term is proved, and when a retention cannot explain a hole.
+- [A full disk frees itself](storage/full-disks.md): A node keeps enough room to record what frees its disk.
+- [Entries with no good copy](storage/holes.md): Entries and outcomes with no good copy.
+- [The log](storage/log.md): Our own log, with one sync for all shards and one manifest.
+- [The archive is read by parts](storage/parts.md): The archive reads the same after a repair or a copy.
+- [A proof must have been possible](storage/proving.md): A restored fleet takes a later epoch only if it could have happened.
+- [Reading the disk without stopping the loop](storage/reading-off-the-loop.md): Cold reads go to another thread, with a snapshot.
+- [Repairing damage](storage/repair.md): Damage is mended in place, from a peer's copy.
+- [Effects, an arena, and checkpoints without a pause](storage/shard-state.md): Entries hold effects, decisions live in an arena, and a checkpoint makes no pause.
+- [A node whose ledger does not load is down, and nothing is cut because others lack it](storage/silence.md): A node whose ledger does not load is down, and nothing is cut because others lack it.
+- [Freezing what is stored](storage/stored-layouts.md): Stored layouts are frozen apart from the types in memory.
+
+### Bugs
+
+- [A6: A data directory that was copied in did not survive a power cut](storage/bugs/a6-a-copied-directory-is-not-synced.md)
+- [A7: an unreadable block among zeros was never repaired](storage/bugs/a7-unreadable-zeros.md)
+- [A10: A first backup did not sync the name of its directory](storage/bugs/a10-first-backup-is-not-synced.md)
+- [A22: A restore into a mount point failed at the end, and left a hidden fleet](storage/bugs/a22-a-restore-into-a-mount-point.md)
+- [A29: A backup of a fleet on hold forgot whose receipts prove](storage/bugs/a29-a-backup-on-hold-forgets-who-proves.md)
+- [B4: A record with a good copy was given up](storage/bugs/b4-record-called-gone.md)
+- [B6: The feed skipped outcomes after an archive was repaired](storage/bugs/b6-feed-after-repair.md)
+- [B7: A backup through a deposed leader lacked what was acknowledged](storage/bugs/b7-backup-by-a-deposed-leader.md)
+- [B11: one bad sector dropped everything after it](storage/bugs/b11-one-bad-sector.md)
+- [B12: one unreadable block emptied the store](storage/bugs/b12-unreadable-block-empties-the-store.md)
+- [B13: good entries behind a lost seal](storage/bugs/b13-entries-behind-a-lost-seal.md)
+- [B14: a shard that was cut off went on deleting](storage/bugs/b14-cut-off-shard-deletes.md)
+- [B23: another node's file passed for the node's own (partly open)](storage/bugs/b23-another-nodes-file.md)
+- [C12: a trim outlives the entry that allowed it, and a history omits items with no gap (partly open)](storage/bugs/c12-a-trim-outlives-its-entry.md)
+- [C19: after a backup under fast clocks, a true rotation could not be proved (partly open)](storage/bugs/c19-a-fast-backup-refuses-a-proof.md)
+- [C22: a restore was taken for a salvage, and named a loss from 1970](storage/bugs/c22-a-restore-was-taken-for-a-salvage.md)
+- [C23: a restored fleet says `on_hold` again for a moment, after a shard gets new disks (open)](storage/bugs/c23-on-hold-again-after-new-disks.md)
+- [D1: an upgrade filled the disk with twins](storage/bugs/d1-twins-fill-the-disk.md)
+- [DK2: over 256 dead entries kept every node unready](storage/bugs/dk2-hundreds-of-dead-entries.md)
+- [DK3: another store's segment made a node delete its log](storage/bugs/dk3-foreign-segment-deletes-the-log.md)
+- [DK4: stale twins stopped a second upgrade](storage/bugs/dk4-stale-twins.md)
+- [F1: No node could read a checkpoint of commit 1b36d3dd](storage/bugs/f1-checkpoints-of-format-4.md)
+- [F3: An order by the new command ended a running executor of an earlier 0.4.0](storage/bugs/f3-an-order-ends-an-older-executor.md)
+- [F4: An upgrade called all the life of a restored fleet lost](storage/bugs/f4-an-upgrade-calls-a-restored-life-lost.md)
+- [F5: A second restore forgot the hold of one by commit 1b36d3dd](storage/bugs/f5-a-second-restore-forgets-a-hold.md)
+- [F6: After two restores by 0.4.0, the first one's hold was called complete](storage/bugs/f6-two-restores-by-0-4-0.md)
+- [F7: once the time is set back, the hold of a restore by 0.4.0 is called complete again](storage/bugs/f7-a-time-set-back-forgets-a-hold.md)
+- [G10: the witness's store is never trimmed (open)](storage/bugs/g10-witness-store-grows.md)
+- [J3: A full disk kept a fleet down, and the status blamed a majority](storage/bugs/j3-full-disk-after-a-power-cut.md)
+- [J5: Two entries with no good copy stopped the feed and backups](storage/bugs/j5-two-dead-entries.md)
+- [J6: Every backup failed while a shard named a removed node](storage/bugs/j6-backup-with-a-removed-node.md)
+- [J11: one full disk stopped every list](storage/bugs/j11-one-full-disk.md)
+- [J12: full disks that never freed themselves](storage/bugs/j12-full-disks-never-free.md)
+- [J13: damage that a node never got over](storage/bugs/j13-unreadable-block-and-damaged-base.md)
+- [J14: a dead name server, or one broken link, kept nodes unready](storage/bugs/j14-slow-lookup.md)
+- [J16: a lost segment that held a whole term](storage/bugs/j16-segment-with-a-whole-term.md)
+- [J25: One lost entry stopped every export of its committee](storage/bugs/j25-a-lost-entry-stops-exports.md)
+- [K1: a repair that stalls keeps certificates and the feed busy](storage/bugs/k1-stalled-repair.md)
+- [K2: a fleet that lost its stores began again at generation 0](storage/bugs/k2-lost-stores.md)
+- [K7: Voters that had restarted let a leaver drop the last good copy](storage/bugs/k7-a-restart-forgets-the-damage.md)
+- [K8: One flipped bit in `data/owner` stopped a node for good](storage/bugs/k8-a-damaged-owner-file.md)
+- [N4: One request to `/backup` took 270 MiB](storage/bugs/n4-backup-request-memory.md)
+- [N5: backups failed under a rate below the number of shards](storage/bugs/n5-backup-under-a-rate.md)
+- [O1: a backup made during growth restored without a shard](storage/bugs/o1-backup-during-growth.md)
+- [O3: a restore left its last steps to the running fleet](storage/bugs/o3-restore-leaves-work-to-the-fleet.md)
+- [O6: a restored fleet had no identity of its own](storage/bugs/o6-restored-fleet-identity.md)
+- [O7: an incomplete backup was called whole](storage/bugs/o7-incomplete-backup.md)
+- [O8: a restore or a rebuild went on as if nothing had been lost](storage/bugs/o8-restore-forgets-later-changes.md)
+- [O10: what release 0.1.0 had dropped was denied](storage/bugs/o10-dropped-by-0-1-0.md)
+- [O11: two fleets of which no backup could be made](storage/bugs/o11-backups-that-always-fail.md)
+- [O14: `committee prove` exited as refused after taking effect](storage/bugs/o14-prove-exit-code.md)
+- [O16: a slow clock at the restore hid the loss](storage/bugs/o16-slow-clock-at-restore.md)
+- [R1: On a restored fleet, `verify --approved` takes the receipt of a key that has left](storage/bugs/r1-restored-nodes-key-signs-receipts.md)
+- [R2: A restore's gap ends at its first start, though the old fleet may run on](storage/bugs/r2-gap-ends-before-the-old-fleet.md)
+- [R4: A frozen fleet committee kept a restored fleet read-only for its whole lock](storage/bugs/r4-frozen-fleet-committee-holds-a-restore.md)
+- [R5: An order given to a drill runs on the live fleet](storage/bugs/r5-a-drills-order-runs-on-the-live-fleet.md)
+- [R6: A restored fleet stayed on hold for ever if the fleet committee's keys were gone](storage/bugs/r6-no-keys-to-close-proving.md)
+- [R7: After a restore and a loss of disks, `--at` named the wrong epoch](storage/bugs/r7-a-wiped-shard-hides-a-restore.md)
+- [R8: A second restore from one backup refused the chains that were saved after the first](storage/bugs/r8-second-restore-refuses-chains.md)
+- [R9: A drill that had grown overwrote the remembered roster of the fleet that it came from](storage/bugs/r9-a-drill-overwrites-the-remembered-roster.md)
+- [R10: A proved chain lifted the hold on a fleet that 0.3.0 restored](storage/bugs/r10-a-proof-lifts-a-hold.md)
+- [X8: A directory's lock could outlive its handle, and fail a test](storage/bugs/x8-lock-outlives-its-handle.md)
 
 ## Serving clients
 
-- [api](api.md): Signatures are checked from a queue, where an overload can be seen and shed.
-- [fronts](fronts.md): A fixed few threads own the connections, and rest between beats.
-- [overload](overload.md): Opens are paced by the votes that they will cause.
-- [dawdlers](dawdlers.md): Whoever has held a resource idle for longest gives way.
-- [isolation](isolation.md): Memory, disk and work are charged to whoever caused them.
-- [charging-bytes](charging-bytes.md): A connection's buffers, lists and time are charged before decoding.
-- [turns](turns.md): A shard's turns go by credential, then committee, then member.
-- [event-ids](event-ids.md): Short ids that survive failures.
-- [streams](streams.md): Each node subscribes at the shards' leaders, and fans out to its own streams.
+- [The front of a node, and its client](serving/api.md): Signatures are checked from a queue, where an overload can be seen and shed.
+- [Charging bytes before they are decoded](serving/charging-bytes.md): A connection's buffers, lists and time are charged before decoding.
+- [Clients that hold a resource and do nothing](serving/dawdlers.md): Whoever has held a resource idle for longest gives way.
+- [The id of a server-sent event](serving/event-ids.md): Short ids that survive failures.
+- [Fixed threads for clients](serving/fronts.md): A fixed few threads own the connections, and rest between beats.
+- [Charging memory, disk and work to whoever caused them](serving/isolation.md): Memory, disk and work are charged to whoever caused them.
+- [Pacing opens by their votes](serving/overload.md): Opens are paced by the votes that they will cause.
+- [Inbox streams and the feed](serving/streams.md): Each node subscribes at the shards' leaders, and fans out to its own streams.
+- [Whose turn it is in a shard](serving/turns.md): A shard's turns go by credential, then committee, then member.
+
+### Bugs
+
+- [B9: A failure blanked the id of a stream](serving/bugs/b9-failure-blanks-the-id.md)
+- [B18: An inbox stream stayed open, and never showed the epoch that removed its key](serving/bugs/b18-silent-inbox.md)
+- [C18: A waiting `from_now` page skipped approvals at a failover](serving/bugs/c18-a-waiting-page-takes-a-new-now.md)
+- [G1: Honest gRPC clients lost their connections](serving/bugs/g1-honest-connections-closed.md)
+- [G2: A feed of 128 shards could not be resumed](serving/bugs/g2-id-outgrows-headers.md)
+- [G3: A request that came in pieces was refused](serving/bugs/g3-request-in-pieces.md)
+- [G8: foreign files in the index's folder](serving/bugs/g8-foreign-files-in-the-index.md)
+- [G8: one restart expires a recent cursor](serving/bugs/g8-restart-expires-a-cursor.md)
+- [G9: A node that is cut off takes twice as long to answer as promised](serving/bugs/g9-cut-off-node-answers-late.md)
+- [H1: Calls with no token filled a node's memory](serving/bugs/h1-calls-without-a-token.md)
+- [H2: One message took a gigabyte](serving/bugs/h2-decoded-before-any-bound.md)
+- [H3: Unread refusals passed the memory budget](serving/bugs/h3-unread-refusals.md)
+- [H4: Forged votes kept out a member's removal](serving/bugs/h4-forged-votes-keep-out-a-removal.md)
+- [H5: Resent references starved a shard](serving/bugs/h5-resent-references.md)
+- [H6: One tenant's lists hid another's alarms](serving/bugs/h6-lists-hide-alarms.md)
+- [H7: Empty batches slowed other tenants](serving/bugs/h7-empty-batches.md)
+- [H8: Valid proposals made an entry too large for the log, and nodes exited](serving/bugs/h8-large-entries.md)
+- [H10: A withdrawn token's stream went on, and its held requests still ran](serving/bugs/h10-withdrawn-token.md)
+- [H12: Proofs that repeated a signature stalled other tenants](serving/bugs/h12-padded-proofs.md)
+- [H13: Three limits counted the wrong thing](serving/bugs/h13-quotas-that-miscount.md)
+- [H15: the events of past rotations used up the memory](serving/bugs/h15-events-use-up-the-pool.md)
+- [H17: unread inbox streams passed the memory budget](serving/bugs/h17-stalled-inboxes.md)
+- [H18: unfinished TLS handshakes passed the memory budget, and could stop a node](serving/bugs/h18-evicted-sockets.md)
+- [H19: padded orders were kept for ever, until the roster's history could not be read (partly open)](serving/bugs/h19-padded-orders.md)
+- [H20: marks that were pending together overfilled the pool for good](serving/bugs/h20-pending-marks-overfill-the-pool.md)
+- [H26: one client's large answers fill the link between two nodes (open)](serving/bugs/h26-large-answers-fill-the-link.md)
+- [J15: a rotation that waits for the fleet silences its shard's inboxes](serving/bugs/j15-rotation-silences-inboxes.md)
+- [J17: a new stream was never told of a removal that waited for the fleet](serving/bugs/j17-removal-untold.md)
+- [J18: on a small node, one rotation ended other tenants' inbox streams](serving/bugs/j18-rotation-ends-inboxes.md)
+- [J19: under a small `reply_bytes`, prompt inbox readers never got what waited for them](serving/bugs/j19-pages-are-shed.md)
+- [J20: a key that was named in thousands of committees got no inbox stream](serving/bugs/j20-key-in-many-committees.md)
+- [J21: under a small `reply_bytes`, an executor could never read the feed](serving/bugs/j21-limits-under-one-message.md)
+- [J22: A turn for each credential took a node past its memory, and slow readers took it from each other](serving/bugs/j22-a-turn-for-each-credential.md)
+- [J23: A slow reader keeps another credential's very large inbox from catching up (open)](serving/bugs/j23-a-slow-reader-keeps-the-turn.md)
+- [J24: One lost entry stopped its voters' inbox streams for a whole shard](serving/bugs/j24-a-lost-entry-stops-inboxes.md)
+- [S9: five proposals of one member made each other start again for ever](serving/bugs/s9-vettings-evict-each-other.md)
+- [U4: Two new reads failed under narrow credentials](serving/bugs/u4-new-reads-under-narrow-credentials.md)
 
 ## Clients and the command line
 
-- [command-line](command-line.md): It recomputes what it signs, and believes the server only about what is pending.
-- [what-a-signer-sees](what-a-signer-sees.md): True statements that misled a signer or a script, and what replaced them.
-- [trust](trust.md): Which nodes' receipts count, as the roster changes.
-- [refusals](refusals.md): A refusal that can clear is held back while a copy of the request is unanswered.
-- [new-values](new-values.md): A client is lenient about what it is told, and strict about what it signs.
-- [watch-recovery](watch-recovery.md): A watch outlives its cursor by remembering the open ids and a time.
-- [bookmarks](bookmarks.md): A bookmark names its network, shard and scope, and has a checksum.
-- [executor](executor.md): Each committee has its own queue, which can wait while the others go on.
-- [executor-machine](executor-machine.md): One machine with no I/O starts each payment after a fresh read.
-- [fresh-epochs](fresh-epochs.md): A signer makes one read for many approvals.
-- [who-could-sign](who-could-sign.md): Why `--at` is an upper bound.
-- [pasted-text](pasted-text.md): References and durations as people paste them.
-- [console](console.md): A key's page reads its whole inbox, and only new alarms stick.
-- [python-long-chains](python-long-chains.md): How the Python client verifies a chain of 10,000 epochs.
+- [What a client stores, and what a file can prove](clients/bookmarks.md): A bookmark names its network, shard and scope, and has a checksum.
+- [The command line: believe the server only about what is pending](clients/command-line.md): It recomputes what it signs, and believes the server only about what is pending.
+- [The console's long lists, and new alarms](clients/console.md): A key's page reads its whole inbox, and only new alarms stick.
+- [An executor that is safe by default](clients/executor.md): Each committee has its own queue, which can wait while the others go on.
+- [One executor, as a machine](clients/executor-machine.md): One machine with no I/O starts each payment after a fresh read.
+- [A signer's fresh epoch](clients/fresh-epochs.md): A signer makes one read for many approvals.
+- [Clients that outlive new values](clients/new-values.md): A client is lenient about what it is told, and strict about what it signs.
+- [References and durations, as people type them](clients/pasted-text.md): References and durations as people paste them.
+- [Long chains in the Python client](clients/python-long-chains.md): How the Python client verifies a chain of 10,000 epochs.
+- [When a client may say "refused"](clients/refusals.md): A refusal that can clear is held back while a copy of the request is unanswered.
+- [Whose receipts count](clients/trust.md): Which nodes' receipts count, as the roster changes.
+- [A watch that outlives its cursor](clients/watch-recovery.md): A watch outlives its cursor by remembering the open ids and a time.
+- [What a signer sees, and what a script is told](clients/what-a-signer-sees.md): True statements that misled a signer or a script, and what replaced them.
+- [Who could sign at a time](clients/who-could-sign.md): Why `--at` is an upper bound.
+
+### Bugs
+
+- [B10: `--at` gave the wrong signers](clients/bugs/b10-who-could-sign.md)
+- [C1: a long-lived program read a thief's line long after the freeze](clients/bugs/c1-line-waits-in-the-pipe.md)
+- [C2: `key revoke` missed a waiting thaw where the key had already left](clients/bugs/c2-revoke-misses-a-waiting-thaw.md)
+- [C3: `--from-now` skipped in silence while the cluster was away](clients/bugs/c3-from-now-with-the-cluster-away.md)
+- [C4: a pager whose terminal had closed died at its next event](clients/bugs/c4-closed-terminal.md)
+- [C5: Python's watch passed an alarm under a narrowed scope](clients/bugs/c5-python-watch-scope.md)
+- [C7: a dead script left its `timeout` child paying](clients/bugs/c7-timeout-child-outlives-its-script.md)
+- [C8: one oversized alarm silenced a pager](clients/bugs/c8-one-alarm-blocks-the-pager.md)
+- [C9: A thaw passed an unfinished revocation](clients/bugs/c9-thaw-over-an-unfinished-revocation.md)
+- [C20: A watch that last saw fast clocks missed a restore, and what followed it (partly open)](clients/bugs/c20-a-watch-dated-by-fast-clocks.md)
+- [A client never went back to a node that it had found down](clients/bugs/client-forgets-a-node-that-was-down.md)
+- [G9: any user could take the executor's lock](clients/bugs/g9-executor-lock-is-open-to-all.md)
+- [G9: Python refused a token file of two lines](clients/bugs/g9-python-token-file.md)
+- [An executor that lost its pins paid nothing, and was healthy](clients/bugs/lead-executor-loses-its-pins.md)
+- [N1: an executor of 0.3.0 stops at a revocation, and its advice drops a payment](clients/bugs/n1-old-executor-stops-at-a-revocation.md)
+- [N2: A pager of 0.3.0 missed a takeover after a revocation](clients/bugs/n2-old-pager-is-blind.md)
+- [N3: a page that may lag gave a thief's proof](clients/bugs/n3-lagging-pages-give-a-thiefs-proof.md)
+- [N6: A slow reader put the pin back](clients/bugs/n6-pin-goes-back.md)
+- [N7: No node started on a `node.toml` that 0.1.0 had written](clients/bugs/n7-old-retention-line.md)
+- [N8: a restored fleet refuses a new node at a lost node's address](clients/bugs/n8-lost-address-is-refused.md)
+- [O5: `fleet trust` dropped the fleet's own nodes](clients/bugs/o5-trust-drops-own-nodes.md)
+- [P1: An open that was killed, and run again, made two decisions](clients/bugs/p1-a-killed-open-is-made-twice.md)
+- [P2: A low rate stopped a freeze and a revocation](clients/bugs/p2-a-rate-stops-a-freeze.md)
+- [P3: `sign` signed an approval that its review did not show](clients/bugs/p3-a-hidden-approval.md)
+- [P4: A genesis that was only passed on made its committee one to pay for](clients/bugs/p4-a-relayed-genesis-is-paid.md)
+- [P5: A thaw passed a revocation that had only frozen](clients/bugs/p5-a-thaw-passes-a-bare-freeze.md)
+- [P6: `key revoke` missed a thaw that the stolen key could finish](clients/bugs/p6-an-open-thaw-and-a-stolen-key.md)
+- [P7: After a restore, an old release excused a key that was revoked later](clients/bugs/p7-a-release-outlives-its-epoch.md)
+- [P8: A Python signer approved in a freeze when a decision came again](clients/bugs/p8-python-approves-the-second-time.md)
+- [P9: Adjoining exports left out the outcome of what was open between them](clients/bugs/p9-exports-miss-an-outcome.md)
+- [P10: On a restored fleet, Python took ten seconds for each certificate](clients/bugs/p10-python-waits-for-a-stand-in.md)
+- [P11: An output that nobody read stopped a pager](clients/bugs/p11-blocked-output-stops-a-pager.md)
+- [P12: Python's watch missed an outcome after the limit on lives had changed](clients/bugs/p12-python-watch-and-the-limit-on-lives.md)
+- [P13: After a restore, `skip` gave no warning for a payment that had been made](clients/bugs/p13-a-repeated-approval-seems-unpaid.md)
+- [P14: `cluster restore --chain` refused a true export](clients/bugs/p14-restore-refuses-a-true-export.md)
+- [P15: A thaw missed a revocation that was lost before the freeze](clients/bugs/p15-a-gap-before-the-freeze.md)
+- [P16: A guardian could not sign a file of `rotation propose --approve --out`](clients/bugs/p16-a-guardian-and-an-approving-file.md)
+- [P17: After a restore, an approval that was waiting was paid twice](clients/bugs/p17-a-waiting-approval-is-paid-twice.md)
+- [P18: A revocation that began after a thaw's check was passed](clients/bugs/p18-a-thaw-is-checked-too-early.md)
+- [P19: `key revoke --freeze` approved a thief's freeze that accused an honest member](clients/bugs/p19-a-freeze-that-accuses-another.md)
+- [P20: A thaw whose check outlasted its terms was refused as too late](clients/bugs/p20-a-thaw-outlasts-its-terms.md)
+- [P21: Under a rate, a signer with a backlog in one committee became six times slower](clients/bugs/p21-a-signer-retries-in-a-crowd.md)
+- [P22: `submit` ignored an accusation beside a thaw](clients/bugs/p22-a-stale-accusation-beside-a-thaw.md)
+- [P23: A thaw missed a revocation once the shard's time had been set back](clients/bugs/p23-a-thaw-and-a-time-set-back.md)
+- [P24: `key revoke` without `--freeze` left no trace where it could not drop the key](clients/bugs/p24-an-undroppable-key-is-not-accused.md)
+- [P25: `cluster restore --after` trusted keys that its file distrusted](clients/bugs/p25-a-second-restore-forgets-distrust.md)
+- [P26: A genesis that 0.4.0's `submit` pinned is still one to pay for (open)](clients/bugs/p26-pins-that-submit-chose.md)
+- [P27: A thaw's refusal called an executed revocation unfinished](clients/bugs/p27-an-executed-revocation-is-called-unfinished.md)
+- [P28: After a restore, an executor paid what `--from-now` had passed over (partly open)](clients/bugs/p28-a-restore-goes-behind-from-now.md)
+- [P29: `executor skip` skipped another decision with the same first digits](clients/bugs/p29-a-skip-takes-a-twin.md)
+- [P30: After a restore, the executor paid an approval that it listed as held](clients/bugs/p30-a-held-approval-comes-again.md)
+- [P31: A running executor ignored its machine's newer pin](clients/bugs/p31-an-executor-ignores-a-newer-pin.md)
+- [P32: After a restore, a library's feed gives outcomes from before `from_now` (partly open)](clients/bugs/p32-a-librarys-from-now.md)
+- [P40: Python dropped a key during a freeze without revoking it](clients/bugs/p40-a-key-leaves-a-freeze-unmarked.md)
+- [P41: A thief kept `key revoke` from ever getting through](clients/bugs/p41-a-thief-delays-a-revocation.md)
+- [P42: An approved decision was in neither of two adjoining exports](clients/bugs/p42-an-export-lacks-an-epoch.md)
+- [P43: Under a low rate, Python's feed and inbox never got through](clients/bugs/p43-python-under-a-rate.md)
+- [P44: A stranger's invitations stopped a Python signer in spite of `pinned`](clients/bugs/p44-invitations-stop-a-python-signer.md)
+- [P45: A thief can delay the file of `key revoke --out` (open)](clients/bugs/p45-a-thief-delays-a-file.md)
+- [P46: A member whose key left in a freeze cancelled her revocation of the thief](clients/bugs/p46-a-replaced-key-cancels-its-revocation.md)
+- [P47: The fixes of P15, P16 and P22 each broke an honest use](clients/bugs/p47-three-regressions-of-thaws-and-files.md)
+- [P48: `key revoke` signed rejections after a no to its second question](clients/bugs/p48-a-no-that-still-signs.md)
+- [P49: A skip by a short id is stored only after the whole history is read](clients/bugs/p49-a-short-id-delays-a-skip.md)
+- [P50: `key revoke` withdraws the accusation that it has just made](clients/bugs/p50-a-revocation-withdraws-its-accusation.md)
+- [P51: The example of a Python signer lost its votes in silence](clients/bugs/p51-the-example-signer-loses-votes.md)
+- [P52: A running executor paid a committee after `committee forget`](clients/bugs/p52-a-forgotten-committee-is-paid.md)
+- [P53: `signer --trust-policy` waived doubts that its policy had never been shown](clients/bugs/p53-a-policy-is-told-stale-news.md)
+- [P54: `committee prove` ignored `--genesis`, and pinned nothing](clients/bugs/p54-a-proof-pins-nothing.md)
+- [P55: A signer approved with its own revoked key](clients/bugs/p55-a-signer-approves-with-its-revoked-key.md)
+- [P56: `executor --once` exited with 0 and left approvals unpaid](clients/bugs/p56-a-single-run-ends-early-with-0.md)
+- [P57: Python said `Refused` of a vote whose earlier copy then counted](clients/bugs/p57-python-forgets-a-votes-doubt.md)
+- [P58: At the gap of a restore, an executor first paid its queue](clients/bugs/p58-an-executor-pays-its-queue-at-a-gap.md)
+- [P59: After a restore, a library gave what a lost freeze held, and only then the gap](clients/bugs/p59-a-library-pays-before-the-gap.md)
+- [P60: `--allow-gaps` passed approvals that went missing during the run](clients/bugs/p60-a-leave-covers-later-gaps.md)
+- [P61: `committee prove` exited 3 after a part of its chain was taken](clients/bugs/p61-a-proof-cut-short.md)
+- [P62: `verify` passed a fork that ends before the pin (partly open)](clients/bugs/p62-a-fork-that-ends-before-the-pin.md)
+- [P63: `wait --at-most` said "it is still open" of an approved decision](clients/bugs/p63-a-wait-guesses-still-open.md)
+- [P64: the veto of `key revoke` waited for unrelated committees](clients/bugs/p64-a-veto-waits-for-unrelated-committees.md)
+- [P65: a second stolen key could dismiss a revocation, and a thaw then paid the thief](clients/bugs/p65-a-stolen-key-dismisses-a-revocation.md)
+- [P66: After a rescope and a plain restart, an executor held approvals that were due](clients/bugs/p66-a-rescope-holds-a-backlog.md)
+- [P68: The veto of `key revoke` waits for the key's seats on a shard that is away (partly open)](clients/bugs/p68-a-veto-waits-for-a-shard-that-is-away.md)
+- [P69: With `allow_gaps=True`, Python gave what a lost freeze had held before it told of the loss](clients/bugs/p69-python-gives-an-approval-before-the-gap.md)
+- [P71: After a salvage, payers that were behind paid what a lost freeze had held](clients/bugs/p71-a-salvage-is-told-after-the-payments.md)
+- [P72: After a wipe, each power cut held the approvals that were open across it](clients/bugs/p72-a-start-outlives-its-numbers.md)
+- [S7: a watch's state was written with no sync of its directory](clients/bugs/s7-watch-state-sync.md)
+- [T1: What a stolen key had signed was still paid](clients/bugs/t1-a-revoked-key-is-paid.md)
+- [T2: A signer approved under a stale epoch](clients/bugs/t2-signer-on-a-paused-node.md)
+- [T3: `key revoke` passed over the key's own takeover](clients/bugs/t3-revoke-misses-the-takeover.md)
+- [T4: A restart cancelled a waiting revocation, and nobody was told](clients/bugs/t4-restart-cancels-a-revocation.md)
+- [T5: An executor paid for a committee whose genesis nobody gave it](clients/bugs/t5-executor-pays-a-squatter.md)
+- [T6: A skipped approval was paid](clients/bugs/t6-skipped-and-then-paid.md)
+- [T7: Two copies of one payment ran at once](clients/bugs/t7-two-copies-of-a-payment.md)
+- [T8: `--from-now` skipped a shard that was away](clients/bugs/t8-from-now-with-a-shard-away.md)
+- [T8 in Python: `from_now` skipped in silence](clients/bugs/t8-python-from-now.md)
+- [T9: One reference was approved twice](clients/bugs/t9-one-reference-two-ways.md)
+- [T10: An alarm was never delivered](clients/bugs/t10-alarms-never-delivered.md)
+- [T11: `6m` was six minutes](clients/bugs/t11-six-m.md)
+- [T12: Hung or held payments held up other committees](clients/bugs/t12-one-committee-holds-up-others.md)
+- [T13: A skip by root, or a power cut, stopped an executor](clients/bugs/t13-root-skip-and-empty-pin.md)
+- [T14: A signer with a backlog approved after a freeze](clients/bugs/t14-signer-approves-after-a-freeze.md)
+- [T15: A machine that had been told of an epoch took the older chain](clients/bugs/t15-told-but-not-pinned.md)
+- [T15: a watch told of an epoch, and its machine later took the older chain](clients/bugs/t15-watch-pins.md)
+- [T16: a watch that ran across a restore failed for ever, or missed a takeover](clients/bugs/t16-watch-across-a-restore.md)
+- [T17: one `limit_reached` ended the executor](clients/bugs/t17-executor-ends-at-a-rate-limit.md)
+- [T17: one `limit_reached` ended a watch](clients/bugs/t17-watch-under-a-rate.md)
+- [T18: `key revoke --reject-opened` rejected nothing once the key was out](clients/bugs/t18-reject-opened-after-the-removal.md)
+- [T19: `--allow-gaps` passed every later gap](clients/bugs/t19-a-leave-covers-later-gaps.md)
+- [T20: three kinds of wrong bookmark skipped approvals](clients/bugs/t20-wrong-bookmarks.md)
+- [T21: A short id named another decision](clients/bugs/t21-short-ids.md)
+- [T22: `verify` exited 0 on five falsehoods](clients/bugs/t22-verify-exits-0.md)
+- [T23: an export said "complete", and was not](clients/bugs/t23-incomplete-exports.md)
+- [T24: `executor --once` exited with 0 when it was stopped](clients/bugs/t24-stopped-executor-exits-0.md)
+- [T24: `submit` said refused of what ran, and an open was made twice](clients/bugs/t24-submit-and-open-again.md)
+- [T25: Python's feed trusted strangers, and an inbox left decisions out](clients/bugs/t25-unpinned-and-left-out.md)
+- [T26: A signer stopped signing, and said nothing](clients/bugs/t26-signer-falls-silent.md)
+- [T27: the Rust client on a slow link, and behind a tunnel](clients/bugs/t27-slow-links-and-tunnels.md)
+- [T28: After a restore, a watch missed a proposal that made a lost epoch again](clients/bugs/t28-a-watch-misses-a-repeated-takeover.md)
+- [U1: A machine whose clock was a minute slow could not open, freeze or revoke](clients/bugs/u1-slow-clock-cannot-freeze.md)
+- [U2: An executor with many holds could never pass a gap under a rate](clients/bugs/u2-gap-never-passed-under-a-rate.md)
+- [U3: Under a low rate, an executor with a backlog hardly paid](clients/bugs/u3-executor-starves-under-a-rate.md)
+- [V1: A key's page left out the most urgent decisions](clients/bugs/v1-a-keys-page.md)
+- [V2: Back hid a new alarm](clients/bugs/v2-back-hides-an-alarm.md)
+- [V3: Dead ends in the console](clients/bugs/v3-dead-ends.md)
+- [V4: An open tab mixed a lost epoch with the new one of that number](clients/bugs/v4-a-tab-mixes-two-epochs.md)
+- [V5: The console denied a decision and a seat that were there](clients/bugs/v5-the-console-denies-what-is-there.md)
+- [W1: a takeover executed with no page, under a leader that lacked the history](clients/bugs/w1-no-alarm-without-the-history.md)
+- [W2: a stranger's invitations kept a takeover's alarm from a watch by key](clients/bugs/w2-invitations-delay-an-alarm.md)
+- [W3: a stranger's invitations made the pager drop a real recovery's alarm](clients/bugs/w3-the-pager-drops-an-invitation.md)
+- [W4: Python's watch repeated an alarm after its proposal had ended](clients/bugs/w4-a-stale-look-repeats-an-alarm.md)
+- [W5: each queued alarm of a shard that was away held the pager for 5 s](clients/bugs/w5-a-shard-that-is-away-holds-the-pager.md)
+- [W6: alarms of ended proposals keep a live one of the same committee waiting (open)](clients/bugs/w6-ended-proposals-delay-an-alarm.md)
+- [X2: A check took the feed's first page for all of it](clients/bugs/x2-one-page-for-the-whole.md)
 
 ## Speed
 
-- [roofline](roofline.md): What a decision must cost, the product beside that, and stalls beside a starved or paused node.
-- [small-costs](small-costs.md): Local changes gain 1% of the loop at most. The profile from which a redesign should start.
-- [ticks](ticks.md): Waking the loop on a clock saved at most 8%, for too long a wait.
-- [verifier](verifier.md): Our own Ed25519 verifier, with a table for each key.
-- [batching](batching.md): Busy nodes seal their batches on one beat.
-- [node-threads](node-threads.md): A node's threads, connections and memory, before it had fronts.
-- [loop-cost](loop-cost.md): What a beat costs the loop, and why that was not halved.
-- [stream-cost](stream-cost.md): What streams and certificates cost, and what was cut.
-- [witness-cost](witness-cost.md): The price of witnessing a rotation before it is reported.
-- [rival-storms](rival-storms.md): What makes a storm of rival proposals dear, and what was cut.
-- [crowding](crowding.md): A node that waits for a core gets larger batches and fewer shards.
-- [ceiling](ceiling.md): What limits five large machines: the loop, and then the wire.
-- [scale](scale.md): What was tried on 3,000 nodes, and which aims are missed.
-- [measurements](measurements.md): Every run behind the published figures.
-- [first-working](first-working.md): The version against which later ones are measured.
+- [Batching: one beat](speed/batching.md): Busy nodes seal their batches on one beat.
+- [What limits five large machines](speed/ceiling.md): What limits five large machines: the loop, and then the wire.
+- [Crowding: a hot committee on a small, shared machine](speed/crowding.md): A node that waits for a core gets larger batches and fewer shards.
+- [The first working version](speed/first-working.md): The version against which later ones are measured.
+- [What a beat costs the loop](speed/loop-cost.md): What a beat costs the loop, and why that was not halved.
+- [Every run behind the figures](speed/measurements.md): Every run behind the published figures.
+- [A node's threads and connections](speed/node-threads.md): A node's threads, connections and memory, before it had fronts.
+- [Storms of rival proposals](speed/rival-storms.md): What makes a storm of rival proposals dear, and what was cut.
+- [The roofline, and how far the product is from it](speed/roofline.md): What a decision must cost, the product beside that, and stalls beside a starved or paused node.
+- [Three thousand nodes: what was tried, and what is still missed](speed/scale.md): What was tried on 3,000 nodes, and which aims are missed.
+- [Small costs of a request and an entry](speed/small-costs.md): Local changes gain 1% of the loop at most. The profile from which a redesign should start.
+- [What streams and certificates cost](speed/stream-cost.md): What streams and certificates cost, and what was cut.
+- [Waking on a clock](speed/ticks.md): Waking the loop on a clock saved at most 8%, for too long a wait.
+- [The signature verifier](speed/verifier.md): Our own Ed25519 verifier, with a table for each key.
+- [What witnessing costs](speed/witness-cost.md): The price of witnessing a rotation before it is reported.
 
 ## Checking
 
-- [simulator](simulator.md): The shipped code runs under seeded faults, and what that found.
-- [simulator-plots](simulator-plots.md): Plots line up the faults that chance does not.
-- [aimed-draws](aimed-draws.md): Growth, moves, last copies and lost segments, drawn by the seeds.
-- [requests-at-their-limits](requests-at-their-limits.md): Small nodes under every request at its limits.
-- [open-seeds](open-seeds.md): The cause of each rare seed that failed.
-- [rollback-model](rollback-model.md): The rollback protocol has a model that was written apart from the code.
-- [hostile-rounds](hostile-rounds.md): Schedules aimed at restarts and moves, two mechanisms at a time.
-- [hostile-rounds-history](hostile-rounds-history.md): The same for retention, locks, the feed, restores and references.
-- [checker](checker.md): Each answer under load is held between two bounds, with no search.
-- [generator](generator.md): Many lanes of the load share one committee by reading its chain.
-- [checking-r-and-f-from-outside](checking-r-and-f-from-outside.md): Allowances come from what the check did, never from what the service says.
-- [checking-references-from-outside](checking-references-from-outside.md): The outside check's rules for references, holds and alarms.
-- [checking-s-from-outside](checking-s-from-outside.md): How a clearance is bounded from outside, and a late watch that had never begun.
-- [fixtures](fixtures.md): Data that each release wrote is kept, and must open whole.
-- [fuzzing](fuzzing.md): What the fuzzers found.
-- [test-suite](test-suite.md): How the suite stays quick and steady on two cores.
-- [advisories](advisories.md): The dependencies of 0.1.0, checked against known advisories.
+- [Security advisories, at 0.1.0](testing/advisories.md): The dependencies of 0.1.0, checked against known advisories.
+- [Seeds that can find what reviews found](testing/aimed-draws.md): Growth, moves, last copies and lost segments, drawn by the seeds.
+- [Checking every answer at 700,000 requests a second](testing/checker.md): Each answer under load is held between two bounds, with no search.
+- [Checking references, holds and alarms from outside](testing/checking-references-from-outside.md): The outside check's rules for references, holds and alarms.
+- [Checking R and F from outside](testing/checking-r-and-f-from-outside.md): Allowances come from what the check did, never from what the service says.
+- [Checking S and standing alarms from outside](testing/checking-s-from-outside.md): How a clearance is bounded from outside, and a late watch that had never begun.
+- [Holding later versions to what 0.1.0 stored](testing/fixtures.md): Data that each release wrote is kept, and must open whole.
+- [What fuzzing found](testing/fuzzing.md): What the fuzzers found.
+- [One committee from many lanes, and a client that notices silence](testing/generator.md): Many lanes of the load share one committee by reading its chain.
+- [Schedules aimed at pairs of mechanisms](testing/hostile-rounds.md): Schedules aimed at restarts and moves, two mechanisms at a time.
+- [Hostile rounds: retention, locks, the feed, restores and references](testing/hostile-rounds-history.md): The same for retention, locks, the feed, restores and references.
+- [The seeds that failed, and why](testing/open-seeds.md): The cause of each rare seed that failed.
+- [Requests at their limits](testing/requests-at-their-limits.md): Small nodes under every request at its limits.
+- [Model-checking rollbacks](testing/rollback-model.md): The rollback protocol has a model that was written apart from the code.
+- [The simulator, and what it found](testing/simulator.md): The shipped code runs under seeded faults, and what that found.
+- [Plots, and what the simulator forgave](testing/simulator-plots.md): Plots line up the faults that chance does not.
+- [A suite that is quick and steady on two cores](testing/test-suite.md): How the suite stays quick and steady on two cores.
 
-## Bugs
+### Bugs
 
-One file for each. The README's [known issues](../README.md#known-issues) are those that are still open. The letters only group them: B is the service, O the operator's tools,
-T clients, H one user against another, J what stays jammed, G the surroundings, V the console and X the tests. A, C, K, N, P and other letters were found after 0.3.0.
-
-- [B1: Founders that missed the growth forked a chain](bug-b1-founders-fork.md)
-- [B2: Wiped founders forgot committees](bug-b2-founders-forget.md)
-- [B3: A shard that had just moved was rebuilt while it ran](bug-b3-rebuilt-while-it-runs.md)
-- [B4: A record with a good copy was given up](bug-b4-record-called-gone.md)
-- [B5: Wiped witnesses admitted a rebuild, and the status showed an unsynced epoch](bug-b5-unsure-witnesses.md)
-- [B6: The feed skipped outcomes after an archive was repaired](bug-b6-feed-after-repair.md)
-- [B7: A backup through a deposed leader lacked what was acknowledged](bug-b7-backup-by-a-deposed-leader.md)
-- [B8: A forged vote cost the true one](bug-b8-vote-behind-a-forgery.md)
-- [B9: A failure blanked the id of a stream](bug-b9-failure-blanks-the-id.md)
-- [B10: `--at` gave the wrong signers](bug-b10-who-could-sign.md)
-- [B11: one bad sector dropped everything after it](bug-b11-one-bad-sector.md)
-- [B12: one unreadable block emptied the store](bug-b12-unreadable-block-empties-the-store.md)
-- [B13: good entries behind a lost seal](bug-b13-entries-behind-a-lost-seal.md)
-- [B14: a shard that was cut off went on deleting](bug-b14-cut-off-shard-deletes.md)
-- [B15: a lock ran out where no veto could arrive](bug-b15-lock-runs-while-cut-off.md)
-- [B16: an earlier start spoke after a later one, and the chain forked](bug-b16-earlier-start.md)
-- [B17: a retired fleet key wrote off nodes](bug-b17-retired-fleet-key.md)
-- [B18: An inbox stream stayed open, and never showed the epoch that removed its key](bug-b18-silent-inbox.md)
-- [B19: a peer's last clock reading counted for ever](bug-b19-stale-clock-readings.md)
-- [B20: a generation repeated after the documented minute off (partly open)](bug-b20-generation-repeats.md)
-- [B21: a fresh request was refused as `past_retention`](bug-b21-fresh-request-past-retention.md)
-- [B22: founders that began again served old epochs](bug-b22-founders-begin-again.md)
-- [B23: another node's file passed for the node's own (partly open)](bug-b23-another-nodes-file.md)
-- [B24: a move ended though its new voters had lost the history](bug-b24-move-ends-without-history.md)
-- [C1: a long-lived program read a thief's line long after the freeze](bug-c1-line-waits-in-the-pipe.md)
-- [C2: `key revoke` missed a waiting thaw where the key had already left](bug-c2-revoke-misses-a-waiting-thaw.md)
-- [C3: `--from-now` skipped in silence while the cluster was away](bug-c3-from-now-with-the-cluster-away.md)
-- [C4: a pager whose terminal had closed died at its next event](bug-c4-closed-terminal.md)
-- [C5: Python's watch passed an alarm under a narrowed scope](bug-c5-python-watch-scope.md)
-- [C6: Under a lowered `max_life_ms`, the default life was refused](bug-c6-lowered-max-life.md)
-- [C7: a dead script left its `timeout` child paying](bug-c7-timeout-child-outlives-its-script.md)
-- [C8: one oversized alarm silenced a pager](bug-c8-one-alarm-blocks-the-pager.md)
-- [C9: A thaw passed an unfinished revocation](bug-c9-thaw-over-an-unfinished-revocation.md)
-- [A client never went back to a node that it had found down](bug-client-forgets-a-node-that-was-down.md)
-- [D1: an upgrade filled the disk with twins](bug-d1-twins-fill-the-disk.md)
-- [DK2: over 256 dead entries kept every node unready](bug-dk2-hundreds-of-dead-entries.md)
-- [DK3: another store's segment made a node delete its log](bug-dk3-foreign-segment-deletes-the-log.md)
-- [DK4: stale twins stopped a second upgrade](bug-dk4-stale-twins.md)
-- [Twenty-five places where the documents disagreed](bug-docs-disagreements.md)
-- [G1: Honest gRPC clients lost their connections](bug-g1-honest-connections-closed.md)
-- [G2: A feed of 128 shards could not be resumed](bug-g2-id-outgrows-headers.md)
-- [G3: A request that came in pieces was refused](bug-g3-request-in-pieces.md)
-- [G4: An indented certificate, huge pages, and a purge](bug-g4-pem-pages-and-purge.md)
-- [G5: The bench called a full pool a violation](bug-g5-bench-and-the-pool.md)
-- [G6: The changelog said that clients of 0.2.0 go on working](bug-g6-changelog-on-0-2-0.md)
-- [G7: An option of the allocator was set too late](bug-g7-allocator-options.md)
-- [G8: foreign files in the index's folder](bug-g8-foreign-files-in-the-index.md)
-- [G8: one restart expires a recent cursor](bug-g8-restart-expires-a-cursor.md)
-- [G9: A node that is cut off takes twice as long to answer as promised](bug-g9-cut-off-node-answers-late.md)
-- [G9: any user could take the executor's lock](bug-g9-executor-lock-is-open-to-all.md)
-- [G9: Python refused a token file of two lines](bug-g9-python-token-file.md)
-- [G10: the witness's store is never trimmed (open)](bug-g10-witness-store-grows.md)
-- [H1: Calls with no token filled a node's memory](bug-h1-calls-without-a-token.md)
-- [H2: One message took a gigabyte](bug-h2-decoded-before-any-bound.md)
-- [H3: Unread refusals passed the memory budget](bug-h3-unread-refusals.md)
-- [H4: Forged votes kept out a member's removal](bug-h4-forged-votes-keep-out-a-removal.md)
-- [H5: Resent references starved a shard](bug-h5-resent-references.md)
-- [H6: One tenant's lists hid another's alarms](bug-h6-lists-hide-alarms.md)
-- [H7: Empty batches slowed other tenants](bug-h7-empty-batches.md)
-- [H8: Valid proposals made an entry too large for the log, and nodes exited](bug-h8-large-entries.md)
-- [H9: Guardians were not counted, so parked proposals passed the memory budget](bug-h9-uncounted-guardians.md)
-- [H10: A withdrawn token's stream went on, and its held requests still ran](bug-h10-withdrawn-token.md)
-- [H11: A member could keep out its own removal, by waits or by old proposals (partly open)](bug-h11-removal-kept-out.md)
-- [H12: Proofs that repeated a signature stalled other tenants](bug-h12-padded-proofs.md)
-- [H13: Three limits counted the wrong thing](bug-h13-quotas-that-miscount.md)
-- [J1: A frozen fleet committee could not bring the fleet back](bug-j1-frozen-fleet-committee.md)
-- [J2: One broken link kept a fleet down after a power cut](bug-j2-one-broken-link.md)
-- [J3: A full disk kept a fleet down, and the status blamed a majority](bug-j3-full-disk-after-a-power-cut.md)
-- [J4: A shard stalled behind a stand-in or a one-way cut](bug-j4-stand-ins-and-one-way-cuts.md)
-- [J5: Two entries with no good copy stopped the feed and backups](bug-j5-two-dead-entries.md)
-- [J6: Every backup failed while a shard named a removed node](bug-j6-backup-with-a-removed-node.md)
-- [J7: A founder never joined again once its peers were replaced](bug-j7-founder-that-knows-nobody.md)
-- [J8: an order left a roster with no live majority](bug-j8-roster-without-a-majority.md)
-- [J9: seven nodes that lost three could never rebuild](bug-j9-seven-lose-three.md)
-- [J10: a shard that healed beside a spare learner lost its leader](bug-j10-spare-learner.md)
-- [J11: one full disk stopped every list](bug-j11-one-full-disk.md)
-- [J12: full disks that never freed themselves](bug-j12-full-disks-never-free.md)
-- [J13: damage that a node never got over](bug-j13-unreadable-block-and-damaged-base.md)
-- [J14: a dead name server, or one broken link, kept nodes unready](bug-j14-slow-lookup.md)
-- [J15: a rotation that waits for the fleet silences its shard's inboxes](bug-j15-rotation-silences-inboxes.md)
-- [J16: a lost segment that held a whole term](bug-j16-segment-with-a-whole-term.md)
-- [K1: a repair that stalls keeps certificates and the feed busy](bug-k1-stalled-repair.md)
-- [K2: a fleet that lost its stores began again at generation 0](bug-k2-lost-stores.md)
-- [K3: after a power cut, one broken link inside a shard stopped it](bug-k3-broken-link-in-a-shard.md)
-- [K4: a node whose witness could not sync was ready and healthy](bug-k4-hung-witness.md)
-- [K5: a shard was called lost beside its intact old replicas](bug-k5-new-voters-die-mid-move.md)
-- [L1: The mark of an opened store hid a loss of data](bug-l1-the-mark-hides-a-loss.md)
-- [L2: A move could end unseen, and its shard was then lost with no warning](bug-l2-lost-while-shown-mid-move.md)
-- [An executor that lost its pins paid nothing, and was healthy](bug-lead-executor-loses-its-pins.md)
-- [N1: an executor of 0.3.0 stops at a revocation, and its advice drops a payment](bug-n1-old-executor-stops-at-a-revocation.md)
-- [N2: A pager of 0.3.0 missed a takeover after a revocation](bug-n2-old-pager-is-blind.md)
-- [N3: a page that may lag gave a thief's proof](bug-n3-lagging-pages-give-a-thiefs-proof.md)
-- [N4: One request to `/backup` took 270 MiB](bug-n4-backup-request-memory.md)
-- [N5: backups failed under a rate below the number of shards](bug-n5-backup-under-a-rate.md)
-- [N6: A slow reader put the pin back](bug-n6-pin-goes-back.md)
-- [N7: No node started on a `node.toml` that 0.1.0 had written](bug-n7-old-retention-line.md)
-- [N8: a restored fleet refuses a new node at a lost node's address](bug-n8-lost-address-is-refused.md)
-- [O1: a backup made during growth restored without a shard](bug-o1-backup-during-growth.md)
-- [O2: a write-off took nodes that were running](bug-o2-write-off-of-running-nodes.md)
-- [O3: a restore left its last steps to the running fleet](bug-o3-restore-leaves-work-to-the-fleet.md)
-- [O4: growth put most of a shard on one machine](bug-o4-majority-on-one-machine.md)
-- [O5: `fleet trust` dropped the fleet's own nodes](bug-o5-trust-drops-own-nodes.md)
-- [O6: a restored fleet had no identity of its own](bug-o6-restored-fleet-identity.md)
-- [O7: an incomplete backup was called whole](bug-o7-incomplete-backup.md)
-- [O8: a restore or a rebuild went on as if nothing had been lost](bug-o8-restore-forgets-later-changes.md)
-- [O9: the key of a node that had left signed receipts](bug-o9-departed-keys-sign-receipts.md)
-- [O10: what release 0.1.0 had dropped was denied](bug-o10-dropped-by-0-1-0.md)
-- [O11: two fleets of which no backup could be made](bug-o11-backups-that-always-fail.md)
-- [O12: the status misled](bug-o12-misleading-status.md)
-- [O13: growth spoilt a cluster's directory](bug-o13-growth-spoils-the-directory.md)
-- [O14: `committee prove` exited as refused after taking effect](bug-o14-prove-exit-code.md)
-- [O15: `can-stop` let the majority of an older roster go](bug-o15-can-stop-and-older-rosters.md)
-- [O16: a slow clock at the restore hid the loss](bug-o16-slow-clock-at-restore.md)
-- [Q1: A bare majority with one restarted node witnesses nothing](bug-q1-bare-majority-waits.md)
-- [Q2: one half-connected node stopped every time lock and every list](bug-q2-half-connected-reader.md)
-- [Q3: A founder that restarted while it waited branded the network as having lost data](bug-q3-restart-before-founding.md)
-- [Q4: Deleting `data/blank` did nothing on a node that had not met its peers](bug-q4-blank-comes-back.md)
-- [R1: On a restored fleet, `verify --approved` takes the receipt of a key that has left](bug-r1-restored-nodes-key-signs-receipts.md)
-- [R2: A restore's gap ends at its first start, though the old fleet may run on](bug-r2-gap-ends-before-the-old-fleet.md)
-- [R3: After a lost history, a reference is approved twice, with no hold](bug-r3-lost-history-frees-references.md)
-- [R4: A frozen fleet committee kept a restored fleet read-only for its whole lock](bug-r4-frozen-fleet-committee-holds-a-restore.md)
-- [R5: An order given to a drill runs on the live fleet](bug-r5-a-drills-order-runs-on-the-live-fleet.md)
-- [S7: a watch's state was written with no sync of its directory](bug-s7-watch-state-sync.md)
-- [T1: What a stolen key had signed was still paid](bug-t1-a-revoked-key-is-paid.md)
-- [T2: A signer approved under a stale epoch](bug-t2-signer-on-a-paused-node.md)
-- [T3: `key revoke` passed over the key's own takeover](bug-t3-revoke-misses-the-takeover.md)
-- [T4: A restart cancelled a waiting revocation, and nobody was told](bug-t4-restart-cancels-a-revocation.md)
-- [T5: An executor paid for a committee whose genesis nobody gave it](bug-t5-executor-pays-a-squatter.md)
-- [T6: A skipped approval was paid](bug-t6-skipped-and-then-paid.md)
-- [T7: Two copies of one payment ran at once](bug-t7-two-copies-of-a-payment.md)
-- [T8: `--from-now` skipped a shard that was away](bug-t8-from-now-with-a-shard-away.md)
-- [T8 in Python: `from_now` skipped in silence](bug-t8-python-from-now.md)
-- [T9: One reference was approved twice](bug-t9-one-reference-two-ways.md)
-- [T10: An alarm was never delivered](bug-t10-alarms-never-delivered.md)
-- [T11: `6m` was six minutes](bug-t11-six-m.md)
-- [T12: Hung or held payments held up other committees](bug-t12-one-committee-holds-up-others.md)
-- [T13: A skip by root, or a power cut, stopped an executor](bug-t13-root-skip-and-empty-pin.md)
-- [T14: A signer with a backlog approved after a freeze](bug-t14-signer-approves-after-a-freeze.md)
-- [T15: A machine that had been told of an epoch took the older chain](bug-t15-told-but-not-pinned.md)
-- [T15: a watch told of an epoch, and its machine later took the older chain](bug-t15-watch-pins.md)
-- [T16: a watch that ran across a restore failed for ever, or missed a takeover](bug-t16-watch-across-a-restore.md)
-- [T17: one `limit_reached` ended the executor](bug-t17-executor-ends-at-a-rate-limit.md)
-- [T17: one `limit_reached` ended a watch](bug-t17-watch-under-a-rate.md)
-- [T18: `key revoke --reject-opened` rejected nothing once the key was out](bug-t18-reject-opened-after-the-removal.md)
-- [T19: `--allow-gaps` passed every later gap](bug-t19-a-leave-covers-later-gaps.md)
-- [T20: three kinds of wrong bookmark skipped approvals](bug-t20-wrong-bookmarks.md)
-- [T21: A short id named another decision](bug-t21-short-ids.md)
-- [T22: `verify` exited 0 on five falsehoods](bug-t22-verify-exits-0.md)
-- [T23: an export said "complete", and was not](bug-t23-incomplete-exports.md)
-- [T24: `executor --once` exited with 0 when it was stopped](bug-t24-stopped-executor-exits-0.md)
-- [T24: `submit` said refused of what ran, and an open was made twice](bug-t24-submit-and-open-again.md)
-- [T25: Python's feed trusted strangers, and an inbox left decisions out](bug-t25-unpinned-and-left-out.md)
-- [T26: A signer stopped signing, and said nothing](bug-t26-signer-falls-silent.md)
-- [T27: the Rust client on a slow link, and behind a tunnel](bug-t27-slow-links-and-tunnels.md)
-- [U1: A machine whose clock was a minute slow could not open, freeze or revoke](bug-u1-slow-clock-cannot-freeze.md)
-- [U2: An executor with many holds could never pass a gap under a rate](bug-u2-gap-never-passed-under-a-rate.md)
-- [U3: Under a low rate, an executor with a backlog hardly paid](bug-u3-executor-starves-under-a-rate.md)
-- [U4: Two new reads failed under narrow credentials](bug-u4-new-reads-under-narrow-credentials.md)
-- [V1: A key's page left out the most urgent decisions](bug-v1-a-keys-page.md)
-- [V2: Back hid a new alarm](bug-v2-back-hides-an-alarm.md)
-- [V3: Dead ends in the console](bug-v3-dead-ends.md)
-- [X1: a founder that was called took the true ledger, and forgot the call](bug-x1-called-founder.md)
-- [X2: A check took the feed's first page for all of it](bug-x2-one-page-for-the-whole.md)
-- [X3: Six fault tests were weakened after they failed](bug-x3-weakened-tests.md)
-- [X4: Judges that excused too much](bug-x4-lenient-judges.md)
-- [X7: A browser test hung for good](bug-x7-browser-test-hangs.md)
-- [A3: Replacing every node's key in turn locked the last node out](bug-a3-last-rekey-locks-a-node-out.md)
-- [A6: A data directory that was copied in did not survive a power cut](bug-a6-a-copied-directory-is-not-synced.md)
-- [P1: An open that was killed, and run again, made two decisions](bug-p1-a-killed-open-is-made-twice.md)
-- [P2: A low rate stopped a freeze and a revocation](bug-p2-a-rate-stops-a-freeze.md)
-- [P3: `sign` signed an approval that its review did not show](bug-p3-a-hidden-approval.md)
-- [P4: A genesis that was only passed on made its committee one to pay for](bug-p4-a-relayed-genesis-is-paid.md)
-- [P5: A thaw passed a revocation that had only frozen](bug-p5-a-thaw-passes-a-bare-freeze.md)
-- [P6: `key revoke` missed a thaw that the stolen key could finish](bug-p6-an-open-thaw-and-a-stolen-key.md)
-- [P7: After a restore, an old release excused a key that was revoked later](bug-p7-a-release-outlives-its-epoch.md)
-- [P8: A Python signer approved in a freeze when a decision came again](bug-p8-python-approves-the-second-time.md)
-- [P9: Adjoining exports left out the outcome of what was open between them](bug-p9-exports-miss-an-outcome.md)
-- [P10: On a restored fleet, Python took ten seconds for each certificate](bug-p10-python-waits-for-a-stand-in.md)
-- [P11: An output that nobody read stopped a pager](bug-p11-blocked-output-stops-a-pager.md)
-- [P12: Python's watch missed an outcome after the limit on lives had changed](bug-p12-python-watch-and-the-limit-on-lives.md)
-- [P13: After a restore, `skip` gave no warning for a payment that had been made](bug-p13-a-repeated-approval-seems-unpaid.md)
-- [P14: `cluster restore --chain` refused a true export](bug-p14-restore-refuses-a-true-export.md)
-- [R6: A restored fleet stayed on hold for ever if the fleet committee's keys were gone](bug-r6-no-keys-to-close-proving.md)
-- [A1: Growth of a restored fleet put most of a shard on one machine](bug-a1-restored-growth-crowds.md)
-- [A2: A large node number made every status exhaust a node's memory](bug-a2-large-node-number.md)
-- [A4: A restore put most of every shard on one machine, in silence](bug-a4-restore-crowds.md)
-- [A5: Growth put a whole shard in one zone](bug-a5-growth-crowds-a-zone.md)
-- [A7: an unreadable block among zeros was never repaired](bug-a7-unreadable-zeros.md)
-- [X6: The fuzzers had not been run, and found two panics](bug-x6-fuzzing-finds.md)
-- [X8: A directory's lock could outlive its handle, and fail a test](bug-x8-lock-outlives-its-handle.md)
-- [A8: A restored fleet healed and moved by the lost hosts](bug-a8-restored-fleet-heals-by-lost-hosts.md)
-- [A9: A restore dropped the zones of its file](bug-a9-stand-ins-lose-their-zones.md)
-- [A10: A first backup did not sync the name of its directory](bug-a10-first-backup-is-not-synced.md)
-- [F1: No node could read a checkpoint of commit 1b36d3dd](bug-f1-checkpoints-of-format-4.md)
-- [F2: Nodes of commit 1b36d3dd and new ones accepted each other](bug-f2-old-and-new-nodes-meet.md)
-- [F3: An order by the new command ended a running executor of an earlier 0.4.0](bug-f3-an-order-ends-an-older-executor.md)
-- [F4: An upgrade called all the life of a restored fleet lost](bug-f4-an-upgrade-calls-a-restored-life-lost.md)
-- [F5: A second restore forgot the hold of one by commit 1b36d3dd](bug-f5-a-second-restore-forgets-a-hold.md)
-- [H14: reserved proposals passed the memory budget (partly open)](bug-h14-reserved-proposals-pass-the-budget.md)
-- [H15: the events of past rotations used up the memory](bug-h15-events-use-up-the-pool.md)
-- [H16: a stolen key's proposals kept out its revocation](bug-h16-proposals-keep-out-a-revocation.md)
-- [H17: unread inbox streams passed the memory budget](bug-h17-stalled-inboxes.md)
-- [H18: unfinished TLS handshakes passed the memory budget, and could stop a node](bug-h18-evicted-sockets.md)
-- [H19: padded orders were kept for ever, until the roster's history could not be read (partly open)](bug-h19-padded-orders.md)
-- [K6: a replica that its shard had left dropped the last good copy of an entry](bug-k6-leaver-drops-the-last-copy.md)
-- [R7: After a restore and a loss of disks, `--at` named the wrong epoch](bug-r7-a-wiped-shard-hides-a-restore.md)
-- [R8: A second restore from one backup refused the chains that were saved after the first](bug-r8-second-restore-refuses-chains.md)
-- [R9: A drill that had grown overwrote the remembered roster of the fleet that it came from](bug-r9-a-drill-overwrites-the-remembered-roster.md)
-- [R10: A proved chain lifted the hold on a fleet that 0.3.0 restored](bug-r10-a-proof-lifts-a-hold.md)
-- [S8: Under a full list, a revoked key could be seated again](bug-s8-a-full-list-lets-a-key-return.md)
-- [T28: After a restore, a watch missed a proposal that made a lost epoch again](bug-t28-a-watch-misses-a-repeated-takeover.md)
-- [H20: marks that were pending together overfilled the pool for good](bug-h20-pending-marks-overfill-the-pool.md)
-- [H21: a withdrawn proposal kept its place (partly open)](bug-h21-a-withdrawn-proposal-keeps-its-place.md)
-- [H22: one tenant's backed proposals used up every tenant's reserve](bug-h22-backed-proposals-use-up-the-reserve.md)
-- [H23: a second credential stopped the old committees from revoking keys](bug-h23-committees-with-no-founder-cannot-revoke.md)
-- [P15: A thaw missed a revocation that was lost before the freeze](bug-p15-a-gap-before-the-freeze.md)
-- [P16: A guardian could not sign a file of `rotation propose --approve --out`](bug-p16-a-guardian-and-an-approving-file.md)
-- [P17: After a restore, an approval that was waiting was paid twice](bug-p17-a-waiting-approval-is-paid-twice.md)
-- [P18: A revocation that began after a thaw's check was passed](bug-p18-a-thaw-is-checked-too-early.md)
-- [P19: `key revoke --freeze` approved a thief's freeze that accused an honest member](bug-p19-a-freeze-that-accuses-another.md)
-- [P20: A thaw whose check outlasted its terms was refused as too late](bug-p20-a-thaw-outlasts-its-terms.md)
-- [P21: Under a rate, a signer with a backlog in one committee became six times slower](bug-p21-a-signer-retries-in-a-crowd.md)
-- [J17: a new stream was never told of a removal that waited for the fleet](bug-j17-removal-untold.md)
-- [J18: on a small node, one rotation ended other tenants' inbox streams](bug-j18-rotation-ends-inboxes.md)
-- [J19: under a small `reply_bytes`, prompt inbox readers never got what waited for them](bug-j19-pages-are-shed.md)
-- [A11: One crowded shard let a growth crowd all the others](bug-a11-a-crowded-shard-lifts-the-guard.md)
-- [A12: A refused `cluster grow` left its nodes behind](bug-a12-a-refused-growth-leaves-its-nodes.md)
-- [A13: Commands believed the old roster of a node that was cut off](bug-a13-a-cut-off-nodes-roster-is-believed.md)
-- [A14: A killed `cluster up` left a node that no command could find](bug-a14-a-killed-starter-leaves-no-pid.md)
-- [A19: `cluster stop` exited with 0 beside a node that a service manager ran](bug-a19-stop-exits-0-beside-a-service.md)
-- [C10: fast clocks left the retention's horizon in the future (partly open)](bug-c10-a-horizon-in-the-future.md)
-- [C11: one slow clock beside stopped nodes backdates epochs and decisions (partly open)](bug-c11-a-slow-clock-backdates.md)
-- [F6: After two restores by 0.4.0, the first one's hold was called complete](bug-f6-two-restores-by-0-4-0.md)
-- [H24: refused approvals counted as in flight, and kept out a revocation](bug-h24-refused-approvals-count-as-in-flight.md)
-- [H25: foundings took the room of marks that were waiting](bug-h25-foundings-ignore-promised-growth.md)
-- [H26: one client's large answers fill the link between two nodes (open)](bug-h26-large-answers-fill-the-link.md)
-- [J20: a key that was named in thousands of committees got no inbox stream](bug-j20-key-in-many-committees.md)
-- [J21: under a small `reply_bytes`, an executor could never read the feed](bug-j21-limits-under-one-message.md)
-- [J22: A turn for each credential took a node past its memory, and slow readers took it from each other](bug-j22-a-turn-for-each-credential.md)
-- [J23: A slow reader keeps another credential's very large inbox from catching up (open)](bug-j23-a-slow-reader-keeps-the-turn.md)
-- [K7: Voters that had restarted let a leaver drop the last good copy](bug-k7-a-restart-forgets-the-damage.md)
-- [K8: One flipped bit in `data/owner` stopped a node for good](bug-k8-a-damaged-owner-file.md)
-- [L3: voters that were written off while they ran overrode the fence](bug-l3-an-untrue-write-off-overrides-the-fence.md)
-- [N9: a shard was handed to a replica that could not win](bug-n9-handover-to-a-loser.md)
-- [P22: `submit` ignored an accusation beside a thaw](bug-p22-a-stale-accusation-beside-a-thaw.md)
-- [P23: A thaw missed a revocation once the shard's time had been set back](bug-p23-a-thaw-and-a-time-set-back.md)
-- [P24: `key revoke` without `--freeze` left no trace where it could not drop the key](bug-p24-an-undroppable-key-is-not-accused.md)
-- [P25: `cluster restore --after` trusted keys that its file distrusted](bug-p25-a-second-restore-forgets-distrust.md)
-- [P26: A genesis that 0.4.0's `submit` pinned is still one to pay for (open)](bug-p26-pins-that-submit-chose.md)
-- [P27: A thaw's refusal called an executed revocation unfinished](bug-p27-an-executed-revocation-is-called-unfinished.md)
-- [P28: After a restore, an executor paid what `--from-now` had passed over (partly open)](bug-p28-a-restore-goes-behind-from-now.md)
-- [P29: `executor skip` skipped another decision with the same first digits](bug-p29-a-skip-takes-a-twin.md)
-- [P30: After a restore, the executor paid an approval that it listed as held](bug-p30-a-held-approval-comes-again.md)
-- [P31: A running executor ignored its machine's newer pin](bug-p31-an-executor-ignores-a-newer-pin.md)
-- [P32: After a restore, a library's feed gives outcomes from before `from_now` (partly open)](bug-p32-a-librarys-from-now.md)
-- [P33: `--max-life 1ms` left a committee unable to rotate or freeze](bug-p33-a-life-too-short-to-rotate.md)
-- [P40: Python dropped a key during a freeze without revoking it](bug-p40-a-key-leaves-a-freeze-unmarked.md)
-- [P41: A thief kept `key revoke` from ever getting through](bug-p41-a-thief-delays-a-revocation.md)
-- [P42: An approved decision was in neither of two adjoining exports](bug-p42-an-export-lacks-an-epoch.md)
-- [P43: Under a low rate, Python's feed and inbox never got through](bug-p43-python-under-a-rate.md)
-- [P44: A stranger's invitations stopped a Python signer in spite of `pinned`](bug-p44-invitations-stop-a-python-signer.md)
-- [P45: A thief can delay the file of `key revoke --out` (open)](bug-p45-a-thief-delays-a-file.md)
-- [R11: A fleet that 0.3.0 restored still approved a lost reference again, in three ways](bug-r11-an-old-restore-frees-references.md)
-- [R12: A reinstalled node of a restored fleet dialled the lost fleet](bug-r12-a-reinstalled-node-dials-the-lost-fleet.md)
-- [S9: five proposals of one member made each other start again for ever](bug-s9-vettings-evict-each-other.md)
-- [W1: a takeover executed with no page, under a leader that lacked the history](bug-w1-no-alarm-without-the-history.md)
-- [W2: a stranger's invitations kept a takeover's alarm from a watch by key](bug-w2-invitations-delay-an-alarm.md)
-- [X9: Tests of wrong clocks failed now and then, on a process id that came round again](bug-x9-faketime-fails-on-a-reused-pid.md)
-- [A21: A refused growth deleted nodes that a running node waited for](bug-a21-a-refused-growth-deletes-awaited-nodes.md)
-- [H27: Where every key is needed, a copy of one ends each freeze and revocation (open)](bug-h27-a-needed-key-ends-its-own-freeze.md)
-- [P46: A member whose key left in a freeze cancelled her revocation of the thief](bug-p46-a-replaced-key-cancels-its-revocation.md)
-- [P47: The fixes of P15, P16 and P22 each broke an honest use](bug-p47-three-regressions-of-thaws-and-files.md)
-- [A20: the status passed certificates that clients refuse](bug-a20-certificates-that-clients-refuse.md)
-- [C12: a trim outlives the entry that allowed it, and a history omits items with no gap (partly open)](bug-c12-a-trim-outlives-its-entry.md)
-- [F7: once the time is set back, the hold of a restore by 0.4.0 is called complete again](bug-f7-a-time-set-back-forgets-a-hold.md)
-- [K9: A power cut at the end of a removal left shards waiting for nodes that their peers refused](bug-k9-a-removed-node-is-shut-out-too-soon.md)
-- [P48: `key revoke` signed rejections after a no to its second question](bug-p48-a-no-that-still-signs.md)
-- [W3: a stranger's invitations made the pager drop a real recovery's alarm](bug-w3-the-pager-drops-an-invitation.md)
-- [W4: Python's watch repeated an alarm after its proposal had ended](bug-w4-a-stale-look-repeats-an-alarm.md)
-- [C13: A loss that fast clocks have dated refuses later exports (partly open)](bug-c13-a-loss-dated-by-fast-clocks.md)
-- [P49: A skip by a short id is stored only after the whole history is read](bug-p49-a-short-id-delays-a-skip.md)
-- [P50: `key revoke` withdraws the accusation that it has just made](bug-p50-a-revocation-withdraws-its-accusation.md)
-- [P51: The example of a Python signer lost its votes in silence](bug-p51-the-example-signer-loses-votes.md)
-- [X10: A Python test passed only before the cluster's first restart](bug-x10-a-test-needs-the-first-generation.md)
-- [A22: A restore into a mount point failed at the end, and left a hidden fleet](bug-a22-a-restore-into-a-mount-point.md)
-- [C14: one old disk outranks a shard that began again by slow clocks (partly open)](bug-c14-an-old-disk-outranks-its-shard.md)
-- [P53: `signer --trust-policy` waived doubts that its policy had never been shown](bug-p53-a-policy-is-told-stale-news.md)
-- [P54: `committee prove` ignored `--genesis`, and pinned nothing](bug-p54-a-proof-pins-nothing.md)
-- [P55: A signer approved with its own revoked key](bug-p55-a-signer-approves-with-its-revoked-key.md)
-- [P57: Python said `Refused` of a vote whose earlier copy then counted](bug-p57-python-forgets-a-votes-doubt.md)
-- [V4: An open tab mixed a lost epoch with the new one of that number](bug-v4-a-tab-mixes-two-epochs.md)
-- [V5: The console denied a decision and a seat that were there](bug-v5-the-console-denies-what-is-there.md)
-- [A23: `can-stop` said yes beside a node that was low on disk](bug-a23-can-stop-beside-a-low-disk.md)
-- [A24: A node that was cut off from every peer counted as up](bug-a24-a-node-that-is-cut-off-counts-as-up.md)
-- [A25: `cluster remove` left a prepared node trusted, and failed on its number later](bug-a25-removing-a-prepared-node.md)
-- [A26: A cluster file that 0.3.0 had pruned refuses a live node's receipts](bug-a26-a-cluster-file-that-0-3-0-pruned.md)
-- [C15: a loss that went back into a spell of fast clocks left lost approvals in no gap (partly open)](bug-c15-a-loss-into-a-fast-spell.md)
-- [C16: an approval that fast clocks dated was dropped, and no export owned up to it](bug-c16-a-lowered-horizon-hides-an-approval.md)
-- [C17: a feed that passes over the retention also passes over a loss](bug-c17-the-retention-hides-a-loss.md)
-- [C18: A waiting `from_now` page skipped approvals at a failover](bug-c18-a-waiting-page-takes-a-new-now.md)
-- [C19: after a backup under fast clocks, a true rotation could not be proved (partly open)](bug-c19-a-fast-backup-refuses-a-proof.md)
-- [C20: A watch that last saw fast clocks missed a restore, and what followed it (partly open)](bug-c20-a-watch-dated-by-fast-clocks.md)
-- [J24: One lost entry stopped its voters' inbox streams for a whole shard](bug-j24-a-lost-entry-stops-inboxes.md)
-- [L4: A write-off of a minority stopped shards for good (partly open)](bug-l4-a-write-off-strands-shards.md)
-- [L5: A committee can outlive its founding, and then has no chain (open)](bug-l5-a-committee-without-a-chain.md)
-- [P52: A running executor paid a committee after `committee forget`](bug-p52-a-forgotten-committee-is-paid.md)
-- [P56: `executor --once` exited with 0 and left approvals unpaid](bug-p56-a-single-run-ends-early-with-0.md)
-- [P58: At the gap of a restore, an executor first paid its queue](bug-p58-an-executor-pays-its-queue-at-a-gap.md)
-- [P59: After a restore, a library gave what a lost freeze held, and only then the gap](bug-p59-a-library-pays-before-the-gap.md)
-- [P60: `--allow-gaps` passed approvals that went missing during the run](bug-p60-a-leave-covers-later-gaps.md)
-- [P61: `committee prove` exited 3 after a part of its chain was taken](bug-p61-a-proof-cut-short.md)
-- [P62: `verify` passed a fork that ends before the pin (partly open)](bug-p62-a-fork-that-ends-before-the-pin.md)
-- [P63: `wait --at-most` said "it is still open" of an approved decision](bug-p63-a-wait-guesses-still-open.md)
-- [A27: `can-stop` answered by a status that was five seconds old](bug-a27-a-status-from-before-the-handshakes.md)
-- [A28: After a refused growth beside a stopped node, `cluster up` waited with no warning](bug-a28-kept-nodes-are-not-named.md)
-- [C21: one fast clock beside stopped nodes carried a false time on (partly open)](bug-c21-one-fast-clock-carries-a-false-time-on.md)
-- [P64: the veto of `key revoke` waited for unrelated committees](bug-p64-a-veto-waits-for-unrelated-committees.md)
-- [P65: a second stolen key could dismiss a revocation, and a thaw then paid the thief](bug-p65-a-stolen-key-dismisses-a-revocation.md)
-- [W5: each queued alarm of a shard that was away held the pager for 5 s](bug-w5-a-shard-that-is-away-holds-the-pager.md)
-- [W6: alarms of ended proposals keep a live one of the same committee waiting (open)](bug-w6-ended-proposals-delay-an-alarm.md)
-- [J25: One lost entry stopped every export of its committee](bug-j25-a-lost-entry-stops-exports.md)
-- [A29: A backup of a fleet on hold forgot whose receipts prove](bug-a29-a-backup-on-hold-forgets-who-proves.md)
-- [A30: `can-stop` let the only link between two halves go (partly open)](bug-a30-can-stop-under-a-partial-cut.md)
-- [A31: Shards can wait for a prepared node that was removed (open)](bug-a31-a-removed-prepared-node-is-still-awaited.md)
-- [A32: `fleet rebuild` denied or passed over shards that might be lost](bug-a32-a-rebuild-passes-over-shards-in-doubt.md)
-- [A33: Slow clocks end a loss too early (open)](bug-a33-slow-clocks-end-a-loss-early.md)
-- [C24: A slow link passed for a slow clock, and put a shard's time ahead (partly open)](bug-c24-a-slow-link-passes-for-a-slow-clock.md)
-- [P66: After a rescope and a plain restart, an executor held approvals that were due](bug-p66-a-rescope-holds-a-backlog.md)
-- [P68: The veto of `key revoke` waits for the key's seats on a shard that is away (partly open)](bug-p68-a-veto-waits-for-a-shard-that-is-away.md)
-- [P69: With `allow_gaps=True`, Python gave what a lost freeze had held before it told of the loss](bug-p69-python-gives-an-approval-before-the-gap.md)
-- [P71: After a salvage, payers that were behind paid what a lost freeze had held](bug-p71-a-salvage-is-told-after-the-payments.md)
-- [A34: One old disk outranked its shard after a leap of terms that no sweep followed](bug-a34-a-leap-that-no-sweep-follows.md)
-- [C22: a restore was taken for a salvage, and named a loss from 1970](bug-c22-a-restore-was-taken-for-a-salvage.md)
-- [C23: a restored fleet says `on_hold` again for a moment, after a shard gets new disks (open)](bug-c23-on-hold-again-after-new-disks.md)
-- [L6: One disk from an abandoned time can stop the good nodes (open)](bug-l6-an-abandoned-disk-stops-the-good-nodes.md)
-- [P72: After a wipe, each power cut held the approvals that were open across it](bug-p72-a-start-outlives-its-numbers.md)
+- [Twenty-five places where the documents disagreed](testing/bugs/docs-disagreements.md)
+- [G5: The bench called a full pool a violation](testing/bugs/g5-bench-and-the-pool.md)
+- [G6: The changelog said that clients of 0.2.0 go on working](testing/bugs/g6-changelog-on-0-2-0.md)
+- [X1: a founder that was called took the true ledger, and forgot the call](testing/bugs/x1-called-founder.md)
+- [X3: Six fault tests were weakened after they failed](testing/bugs/x3-weakened-tests.md)
+- [X4: Judges that excused too much](testing/bugs/x4-lenient-judges.md)
+- [X6: The fuzzers had not been run, and found two panics](testing/bugs/x6-fuzzing-finds.md)
+- [X7: A browser test hung for good](testing/bugs/x7-browser-test-hangs.md)
+- [X9: Tests of wrong clocks failed now and then, on a process id that came round again](testing/bugs/x9-faketime-fails-on-a-reused-pid.md)
+- [X10: A Python test passed only before the cluster's first restart](testing/bugs/x10-a-test-needs-the-first-generation.md)

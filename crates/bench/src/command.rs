@@ -108,7 +108,7 @@ pub struct Args {
     expect_rebuilds: bool,
     /// The nodes are of 0.3.0 or older, so allow approvals that come with no clearance
     // It lets one generator compare releases. It is off because it would also excuse a node that lost
-    // its clearances; pass it only against old nodes (journal/roofline.md).
+    // its clearances; pass it only against old nodes (journal/speed/roofline.md).
     #[arg(long)]
     no_clearances: bool,
     /// Run a tenant beside the workload that abuses the cluster in these ways [default: all at once]

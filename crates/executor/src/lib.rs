@@ -9,7 +9,7 @@
 //! | [`Executor`] | The loop that does what the machine asks |
 //!
 //! It cannot know whether a payment that was cut short has been made. It gives that one again, so the
-//! program must act once for each id. `journal/executor-machine.md` has the reasons for this design.
+//! program must act once for each id. `journal/clients/executor-machine.md` has the reasons for this design.
 
 pub mod machine;
 mod past;

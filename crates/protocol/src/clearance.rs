@@ -2,7 +2,7 @@
 //!
 //! An outcome is judged by the epoch that the decision captured, and never changes. Its clearance is
 //! judged by the live epoch, and does. Every epoch lists all the keys that its committee has ever
-//! revoked, so those two epochs are all of the chain that is needed. `journal/revocation.md` says why.
+//! revoked, so those two epochs are all of the chain that is needed. `journal/rules/revocation.md` says why.
 
 use crate::proof::Certificate;
 use crate::reply::Outcome;

@@ -7,7 +7,7 @@
 //! | A guardian | Any | The recovery threshold | The recovery delay |
 //!
 //! All of it is the old epoch's. Each also needs the new epoch's rotation threshold, and the
-//! consent of every added key. `journal/time-locks.md` has the bad days behind these rules.
+//! consent of every added key. `journal/rules/time-locks.md` has the bad days behind these rules.
 
 use crate::{Config, Epoch, Millis, Proposal, RecoveryQuorum, Weight};
 use quorate_crypto::PublicKey;

@@ -2,7 +2,7 @@
 //!
 //! A freeze that changes anything else waits out a time lock, and some committees cannot drop a key at all. So the
 //! key is named in the proposal's nonce. That is signed, stays in the chain once the proposal has executed, and
-//! means nothing to the service or to an older client. `journal/thaws.md` has the other options.
+//! means nothing to the service or to an older client. `journal/rules/thaws.md` has the other options.
 
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::{Epoch, MAX_REVOKED, Nonce, Terms};

@@ -184,7 +184,7 @@ class Client:
 
         Each page costs a read of the committee, and no freeze stops a page that you hold. So raise
         `approvals_per_page` only if you start a page's payments all at once, or make none. It then
-        reads several times as fast: see journal/revocation.md.
+        reads several times as fast: see journal/rules/revocation.md.
         """
         selection = shards, committee, prefix, from_now
         return Feed(self, after or {}, pinned, *selection, approvals_per_page, allow_gaps)

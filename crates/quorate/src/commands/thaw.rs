@@ -24,7 +24,7 @@ const REVOKE_AGAIN: &str = "`quorate key revoke` again";
 pub struct Thaw {
     /// Thaw although a key was to be revoked and is not; what that key signed is then paid
     // Off, since that pays a thief. It is for a revocation that was a mistake, or is itself hostile,
-    // and would otherwise keep a committee frozen. See journal/thaws.md.
+    // and would otherwise keep a committee frozen. See journal/rules/thaws.md.
     #[arg(long)]
     thaw_anyway: bool,
     /// Thaw although the retention has dropped history from before the freeze; no revocation in it is unfinished

@@ -40,7 +40,7 @@ pub struct Args {
     prefix: Option<Name>,
     /// Also act for unpinned committees under --prefix. Whoever may found one there can then be paid
     // It saves pinning thousands of committees. It is off because the default token lets anyone
-    // found one; turn it on where the credentials give the prefix to you alone (journal/executor.md).
+    // found one; turn it on where the credentials give the prefix to you alone (journal/clients/executor.md).
     #[arg(long, requires = "prefix")]
     trust_prefix: bool,
     /// Take share I of N, counted from 0, while other executors take the rest
@@ -54,7 +54,7 @@ pub struct Args {
     once: bool,
     /// With --once, pass the approvals that are lost or past the retention by now
     // It is off because what is missing is then never paid. It needs --once, so that no supervisor
-    // gives it again at the next gap (journal/executor-machine.md).
+    // gives it again at the next gap (journal/clients/executor-machine.md).
     #[arg(long, requires = "once", conflicts_with = "listen")]
     allow_gaps: bool,
     /// Put the whole certificate in each line
@@ -65,13 +65,13 @@ pub struct Args {
     listen: Option<SocketAddr>,
     /// Start the program once. It reads a line for each decision, and prints the id when that is done
     // It saves a process and a sync for each payment. It is off because any program can be run for
-    // each; turn it on past a hundred payments a second (journal/executor-machine.md).
+    // each; turn it on past a hundred payments a second (journal/clients/executor-machine.md).
     #[arg(long)]
     long_lived: bool,
     /// Give a long-lived program many lines at once. Each has then started: no freeze calls it back
     // One read of the live epoch then serves many payments, which the peak needs. It is off because a
     // program that pays its lines in turn would pay them through a freeze. Turn it on past a thousand
-    // payments a second, for a program that starts each line as it comes (journal/executor-machine.md).
+    // payments a second, for a program that starts each line as it comes (journal/clients/executor-machine.md).
     #[arg(long, requires = "long_lived")]
     batches: bool,
     /// Programs at once, each for another committee. One that has run for a second no longer counts

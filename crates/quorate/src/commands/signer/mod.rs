@@ -64,7 +64,7 @@ pub struct Args {
     /// Approve as the policy says even if a key that opened or approved has since left, unless it was revoked
     // It saves sending a departed member's open decisions to people. It is off because a policy that
     // trusts names would finish a thief's decision after a key was replaced and not revoked. Turn it on
-    // if the policy ignores who signed, or reads `opener_retired`. See `journal/what-a-signer-sees.md`.
+    // if the policy ignores who signed, or reads `opener_retired`. See `journal/clients/what-a-signer-sees.md`.
     #[arg(long)]
     trust_policy: bool,
     /// Serve /healthz and /metrics here, such as 127.0.0.1:9400

@@ -22,7 +22,7 @@ pub struct Args {
     /// Start the program once. It reads a line for each decision, and prints the id and its answer
     // It saves a process and a read for each decision: thousands of votes a second, against
     // a hundred or so. It is off because the program must speak this other protocol, and sees no votes. Turn
-    // it on for a policy that is written so. See `journal/fresh-epochs.md`.
+    // it on for a policy that is written so. See `journal/clients/fresh-epochs.md`.
     #[arg(long)]
     pub long_lived: bool,
     /// Stop the program after this long, and try again later

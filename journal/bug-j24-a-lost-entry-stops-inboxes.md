@@ -1,14 +1,0 @@
-# J24: One lost entry stopped its voters' inbox streams for a whole shard
-
-**Found by** a tester, a model that did not write the code.
-
-**How it showed.** The entry that opened a decision was damaged on every replica. While that decision stayed open, its voters' signers voted on nothing in that shard, and the status said `healthy`.
-
-**Cause.** The missing request failed the whole page of notices. [J5](bug-j5-two-dead-entries.md) had mended only the feed and backups.
-
-**Fix.** A page leaves out a decision whose request is known to be lost everywhere. Any other failure to read it still fails the page. That includes `past_retention`, which the tester proposed to pass over too:
-an open decision keeps its entry, so another replica may have it.
-
-**Cost.** No inbox stream names that decision.
-
-**Test.** [`an_open_decision_whose_entry_has_no_good_copy_stops_no_inbox`](../crates/quorate/tests/users/backup_files.rs)

@@ -1,0 +1,21 @@
+# B20: a generation repeated after the documented minute off (partly open)
+
+**Found by** a tester, a model that did not write the code, on real processes.
+
+**How it showed.** The docs said that after one minute off, a fleet could start on old disks and run no request twice. The tester timed a second start 98.304 s
+after the first, so that shards drew the same generations. A decision that the command line had opened and approved ran again, and was withdrawn.
+
+**Cause.** The libraries give a request a minute, and the command line gave it ten.
+
+**Fix.** An open or proposal that is signed to be sent at once is cut down to the libraries' minute, just before its signature. The review still shows ten minutes, as the latest
+that can be signed. Stamping one minute before the review would have made a slow reader's request too late, and `key revoke` would have run out in its later committees.
+
+**What no fix reaches.** A generation has 16 bits in the signed bytes, so two of any 65,537 starts of one disk share one. Take two schedules. In the first, a start runs a request, the disks
+go back, and a second start with the same number receives it again. In the second, the power was off until that second start, and a client signs those bytes now. The nodes are in the same
+state, and the second demands that the request runs. Refusing, for a minute after each restart, every request with less than a minute to go would cover the default, but it refuses valid
+requests after every power cut and covers no longer window. So the exception stays, for requests whose `submit_by_ms` is still ahead at the start on old disks. Its remedy is now true.
+A wider generation would make a repeat negligible, but it is part of every id and signature, so no released client could sign a request. `a_generation_that_is_drawn_again_runs_no_request_twice` is expected to fail.
+
+**Test.** `what_the_command_line_signs_can_be_submitted_for_a_minute_at_most`, on processes. The tester's script passes: generations still repeat, and nothing runs again.
+
+**Cost.** A token must be touched within a minute. A signer whose clock was over a minute slow got `too_late`, until [U1](../../clients/bugs/u1-slow-clock-cannot-freeze.md). A request in doubt can be retried into effect for one minute, not ten.

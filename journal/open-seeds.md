@@ -1,110 +1,0 @@
-# The seeds that failed, and why
-
-Seeds shift with every commit, so each is named with its own. Scripts are in `crates/sim/tests/scripts`, and each failed without its fix.
-[cut-links.md](cut-links.md) has the choices behind the larger fixes.
-
-## The 26 stalls of 4127890
-
-They were among 100,100 seeds from 400000. Each was replayed with every replica's state printed. A seed marked * also passes at that commit with its fix applied.
-
-| Seeds | Whose fault | Cause | Script |
-|---|---|---|---|
-| 420643, 480927, 495818 | Product | The leader served, but the nodes that were asked could not reach it. Only streams went round by a follower | `cuts::a_node_that_is_cut_from_the_leader…` |
-| 471877 | Product | The leader heard too few witnesses for its gate | `cuts::a_gate_opens…`, `cuts::a_sweeping_leader…`, `cuts::witnesses_catch_up…` |
-| 402036*, 425375* | Product | A voter wanted its last entry proved by a stand-in, which began just after that entry and wanted the voter's history | `stalls::a_stand_in_that_wins_an_election_can_bring_back…` |
-| 450702* | Product | A replica that could not catch up said that it might yet get the history, so the leader never gave that up | `stalls::a_history_is_given_up…` |
-| 400465 | Product | A replica with over a hundred entries to apply won the election, and kept the shard | `stalls::a_winner_that_has_much_left_to_apply…` |
-| 483398 | Product | Two such replicas called themselves ready | `stalls::a_replica_that_has_much_left_to_apply…` |
-| 458168 | Product | Old round trips to quiet peers hid a slow link for a second | `stalls::a_slow_link_is_noticed…` |
-| 486660 | Product | A request waited at the old leader after its node had heard from the new one | `stalls::a_request_follows_the_new_leader…` |
-| 419433, 452146 | Product | A second handover, to a stand-in for the dead preferred leader | `waits::a_shard_stays_with_its_new_leader…` |
-| 498575 | Product | Only removed nodes knew that a shard was lost, and they told no node of the roster | `ceiling::a_shard_comes_back_though…` |
-| 406646* | Both | For 2.5 s, two replicas gave up every poll for that of a third, which was too slow to win. The seed then failed as the next two did | `cuts::a_deaf_replica_that_stands_first…` |
-| 473609*, 492247* | Judge | It counted the client's own rest after `unsettled` as a wait. Each copy after that answer is now timed afresh | |
-| 401820*, 405423*, 407271*, 433424*, 443518*, 481514*, 483758*, 484430* | Simulator | Its links ignored the nodes that a machine remembers. In each, a sweep waited for just those nodes | |
-| 451513* | Simulator | The same. Its operator also waited for a roster that only the rebuild could show | |
-
-Two more of those seeds, 419162 and 441586, were wrong answers. A node offered a backup a history that it had copied and not yet written. It now waits for that write.
-Readiness and reads do not, since a full disk would then hold up answers that the node has. So a node can still call itself ready one write early.
-
-## Later sweeps
-
-| Commit | Seeds | Whose fault | Cause | Script |
-|---|---|---|---|---|
-| e52db98 | 1010736 | Product | As 420643 | |
-| e52db98 | 1008372, 1011155 | Product | A removed node kept leading, and no survey asks it | `stalls::a_removed_leader…` |
-| 435bc58 | 2003705 | Simulator | Its operator waited two minutes for a node that was stopping behind a held disk job. It now asks another | |
-| ea0b011 | 10000572*, 10400198*, 10500379*, 10600045* | Product | A retired replica became a learner, and its later term deposed the leader for an election timeout | In consensus, `a_learner_that_brings_a_later_term…` |
-| ea0b011 | 10100554*, 10101085*, 10101829*, 10102379*, 10302032* | Product | Four nodes were left, a rebuild needed five, and none could join | `stalls::a_shard_of_five_is_rebuilt…` |
-| Uncommitted | Two | Product | A shard that was backed up from a learner was restored to no voter | `backups::a_shard_that_was_backed_up_from_a_learner…` |
-| Uncommitted | One | Product | A stand-in won, and its quorum needed history that only a replica beside it had | `stalls::a_stand_in_that_wins_an_election_leaves…` |
-| 4ab010d | 20102099* | Product | While a shard had no serving leader, each node resent all its waiting requests every 25 ms: 240 MB/s in all. The simulator keeps every frame, and reached 17 GB | `stalls::requests_that_wait_for_a_leader…` |
-| 4ab010d | 2011* | Product | A new node led before its move was witnessed. It asked the founders' roster through one founder, which reached no other, and later tries start only from nodes that have answered | `cuts::a_new_leader_does_not_ask_the_old_roster…` |
-| Uncommitted | 9101971 | Product | A learner logged the entry that made it a voter, and the next leader dropped both. Nobody spoke to it again, and its node was never ready | `moves::a_replica_that_votes_only_by_an_overwritten_entry…` |
-| f028d34 | 32104941* | Product | Six of eleven nodes could not hear the leader, which heard them and so kept choosing them as relays. With no answer, no later try had another node to start from, and a gate stayed shut for 25 s. Tries now start from each node in turn until one answers. Under that cut a gate still takes 3.5 s | `cuts::a_gate_gets_past_deaf_nodes…` |
-| f028d34 | 31903441 | Product | A late open was given its reference's approved decision, which nothing records. After a new generation the retention's horizon covered its `submit_by`, and the retry was refused as `past_retention`. That refusal now also looks for the holder | `a_late_duplicate_is_given_its_decision_while_the_retention…` |
-| Near dd4c9a32 | 711692 | Product | A member's two places for proposals were held by ended ones until a checkpoint took them, up to 30 s later. A place is now free once its proposal has ended and is past its `submit_by_ms`. Older logs replay as they did | `stalls::a_proposal_that_is_over_frees…` |
-| d47c4eec, eaaae84c | 6003282, 6011290, 7001668, 7002208, 7004566 | Simulator | It expected every growth to pass. It now counts the zones itself: a growth that would crowd one must be refused, unless a node is written off, and any other must pass | |
-
-**The storm.** We suspected the new detours, but nothing multiplied: it was the plain retry, with large payloads and a stalemate of 130 s.
-Longer rests would slow every failover. Probes alone follow no redirection, and bring no reason to give the client. So a request has three tries, and then only the lightest goes,
-with a probe whose answer releases the rest. That costs them one round trip. The seed then took 3.1 GB, and 1.4 GB once new writes waited behind the spent ones too.
-
-**The voter by a lost entry** now asks the recorded voters, as any retired replica does, and names the end of its log. They agree only once they have applied a later entry and do not count it as a member.
-To ask whether they hold its entry would fail on a trimmed log. To wait until nobody has addressed it failed too: two such replicas poll each other for ever.
-
-## Not mended
-
-Of 100,000 seeds at f028d34, eight failed. Two are above. **These six are traced and not mended**, and the first is the gravest.
-
-| Seed | Whose fault | Cause | What would mend it |
-|---|---|---|---|
-| 31800321 | Product | Five of eleven nodes were written off, and an order then removed two *living* ones. It was accepted, though it left four standing in a roster of nine, which can witness nothing. The moves hung. After the next power cut no sweep could end, so no shard served and no further order could be given. `fleet remove` now refuses this, but the service does not, so the seed still fails | Refuse a roster in which no majority stands. Write-offs are not in the replicated state, so one leader could refuse what the next accepts, and a write-off can also race the order. Until then, remove written-off nodes before any others |
-| 30900390 | Simulator, and a gap in the product | A node lost the segment with entries 5 to 23, and the other two voters were wiped. It stayed unready and advised `--give-up-history`, as documented, but the simulator's operator knows only the other two ways to give up. With that step added, the seed passes. Meanwhile the node leads, and says `busy` of a certificate: of a lost run of entries, only the first counts as lost | Teach the operator that step, with a check that no replica has the entries |
-| 31601743 | Judge | Entry 3 rotted after its node had started and read it. The node waited for entry 12, which nobody had. After 20 s the judge opened a copy of the disk, found entry 3 too, and blamed the node for damage that it had not yet met. Given 40 s, the node repairs it and the seed passes | Have the operator wait for a pass of the scrubber |
-| 30902485 | Product | A leader's disk stuck, and consensus handed over by itself, to the first voter with every entry. Unlike the rebalancer it does not know who is catching up. That voter had just had a full disk for 130 s, and its stored checkpoints were 100 entries behind. Its index waits for them, so an open with a reference waited too, for 720 ms when the judge stopped it. We first guessed that another shard's checkpoint hid the backlog; it did not | Let the host tell consensus which successors to prefer |
-| 31002260 | Product | A leader's disk took 2 s for each job. Its only writes were opens with references, which first read the index, so it synced nothing. Only syncs and round trips count towards being slow, so it kept the shard. The promise runs from the first slow *write*, while the judge runs from the fault | Count the time of those reads too |
-| 31601808 | Judge | In a growth, founders 2 and 3 missed it, 1 lost its list of peers, 0 and 4 were wiped, destroyed and written off, and the later nodes were cut off. [promises.md](../docs/promises.md) lists that case, whose twin is a fleet that never grew. The simulator's bounds do not know it, so it reports P1 | Teach the bounds that case |
-
-Of 100,000 more at `ea2da43`, three fail:
-
-| Seed | What happens |
-|---|---|
-| 43406106 | By its trace it is like 31601808. One founder missed the growth, one lost its list of peers, and the third was wiped and written off while the later nodes were cut off |
-| 42700326 | An inbox was never told of an item, beside rot and a wipe. Not traced, and it may be a wrong answer |
-| 43802919 | A follower's damage is never repaired, in a fleet that has lost disks. Not traced |
-
-Both of the last two pass at `0a2ef924`. That shows little: seeds shift, and `ea2da43` is no longer in the history, so their schedules cannot be replayed.
-
-Of 5,000 at `0a2ef924` with the fixes of L2, L3 and N9, one fails, as it does without them. In 82002086 a restored fleet loses 5% of its frames and delays 20%. A sweep needs everyone, and nine tries in a row miss the node that started last.
-The tenth hears it, and then starts again because that start is news, so the shard serves nothing for over 10 s. Why each try missed that node was not traced.
-
-Of 19,000 from 7006000, at two commits near `d36b6602`, none fails.
-
-At `0a2ef924`, 52019826 gives a wrong answer: a history omits what was trimmed by an entry that was then lost. That is [C12](bug-c12-a-trim-outlives-its-entry.md).
-
-These fail at `4e320eb5`. The two from 61000000 are the only ones of 30,000 fresh seeds.
-
-| Seed | What happens |
-|---|---|
-| 53013930 | A loss, which is [C14](bug-c14-an-old-disk-outranks-its-shard.md) |
-| 53022150 | C12 |
-| 1222 | A salvage kept a committee whose founding no ledger had, which is [L5](bug-l5-a-committee-without-a-chain.md) |
-| 61005404 | The judge's fault, as in 31601743. A node waited for entry 22, which nobody had, and its entry 14 rotted meanwhile |
-| 52028833 | A stall, traced in part and not mended. Founder 2 is cut from founders 0 and 1, and nodes 3 and 4 join. A shard moves to 2, 3 and 4 and is handed to 2, and serves nothing for 15 s. The end of its move probably waits at the gate |
-| 61000807 | A slow answer, traced in part and not mended. A leader notices its slow link after 2.2 s and hands over 0.4 s later. A read from before then has waited 1.8 s when the judge stops it |
-
-Of 8,000 from 62005000, near `f079cfd5`, none fails. Nor did any from 62000000 at `0c908b22`, in a run that was stopped after about 6,000, judging by its time.
-
-Of 10,000 from 63000000 at `89b5489d`, one fails. That was [C24](bug-c24-a-slow-link-passes-for-a-slow-clock.md).
-
-Of 10,000 from 64000000 at `55a7d029`, one fails. In 64000268 a leader has dozens of entries with no good copy, and its two followers have not finished copying its history when the judge stops waiting.
-It was still finding them one at a time. Whether that would have ended was not traced.
-
-The rest come from reading.
-
-- **A stand-in that wins, beside logs that end at its base with no record of that commit.** They still wait for each other. Within the bounds, both followers must crash
-  within a second of that entry, and the leader's disk be lost. Wiping the stand-in should end it.
-- **A sweep whose shard has one bridge to the fleet.** If only one of five replicas reaches any other node, a gate passes, since its answers add up over the tries. A sweep needs a sure majority in one try.
-- A return to the preferred leader while another voter is down takes two rounds for each entry, which may be more than the judge allows.
-- The simulator does not keep out, as real nodes do, a removed node that an old disk lists.

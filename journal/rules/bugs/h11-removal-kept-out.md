@@ -1,0 +1,45 @@
+# H11: A member could keep out its own removal, by waits or by old proposals (partly open)
+
+**Found by** a tester of 0.3.0, a model that did not write the code.
+
+**How it showed.** A member filled its credential's `memory_mib` with waiting reads, and a removal of over 2 KiB was refused 30 times of 30. Or it left 40 proposals open,
+disks later fell under their reserve, and `key revoke` got `disk_full`. Four seats could do that with two proposals each.
+
+**Cause.** The quota was checked while a body was read, before anyone could know that it was a proposal. And on low disks a committee kept eight places, which went to
+whoever came first.
+
+**Fix.** While a body is read, only the credential's other bodies count against its quota; the whole quota is checked once the request is known. On low disks a member who
+has no proposal may make one, for as many members as would fit in 1 MiB, and at least eight. That is every seat of a committee of 50.
+
+**Test.** `quotas::waits_that_fill_the_quota_of_memory_keep_out_no_removal` in the server's `front` tests, and
+`shares::proposals_that_one_member_has_left_keep_out_no_removal_once_disks_are_low`, failed before the fix.
+`shares::no_minority_of_twenty_five_keeps_out_its_removal_on_low_disks` is the case of several seats.
+
+**Cost.** A credential can hold its quota in bodies and once more in the rest. A small committee can hold up to 1 MiB of proposals on a low disk, where it held eight of
+them.
+
+## Large committees on low disks
+
+With 100 members, 26 hostile seats could still take those places, and with 350 or more, eight. A low disk alone now limits each member to one proposal, and leaves the number of members unlimited.
+What bounds the bytes is the shard's reserve, of which one committee gets at most 128 MiB as charged, with every vote cast. `shares::a_minority_of_a_large_committee_keeps_out_no_removal_on_low_disks` failed before.
+
+**Cost.** One large committee can put that much on disks that are under their reserve. Many small ones could already.
+
+## An overdrawn pool
+
+Once a shard's proposals held twice their pool, a committee's places were limited to 1 MiB, and went to whoever came first. Of 100 seats, 26 could keep a removal out for as long as their proposals lived.
+
+A place for every seat would let each committee of 1,000 hold 400 MB. With any fewer, a lone honest proposal looks just like a hostile one, so no rule can promise it a place.
+
+**Fix.** Once the [reserve](h14-reserved-proposals-pass-the-budget.md) is used up, a proposal gets in by showing its support. The leader notes the approvals that it refuses for want of their proposal. When they have the rotation
+threshold it takes the proposal, and they count when they are sent again. A committee has one such place for a freeze, one for a recovery and one for any other rotation. Nothing stored changes.
+
+**Test.** `shares::a_minority_of_a_large_committee_keeps_out_no_removal_from_an_overdrawn_pool` replaces the test of that name, which wanted the first try taken. It now sends the approvals first, and goes on until the removal or freeze has executed,
+also with 1,000 members and on low disks. It fails without the fix. `sizes::a_file_of_approvals_freezes_a_committee_whose_hostile_seats_have_overdrawn_the_pool` does it with the command line.
+
+**Cost.** Hostile seats can still force the others to collect their approvals in a file, and to submit it twice. A guardians' recovery can do so only through the API.
+
+**What is left.** The removal is not taken as it is first sent. `shares::a_removal_is_taken_as_it_is_sent_though_a_minority_has_overdrawn_the_pool` keeps that claim, and is expected to fail.
+As it is first sent it has one signature, like each hostile proposal. To take it the leader must have room for every seat's, or drop one that it has acknowledged, which D forbids. The cure is a request that carries its approvals, which is a new feature.
+
+**What I dropped.** Counting the members who propose the same epoch needs no file, but a hostile seat can propose that epoch too, take the place, and withdraw. Freeing the place of a rejected proposal only starts a race.

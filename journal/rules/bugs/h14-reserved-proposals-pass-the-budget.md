@@ -1,0 +1,24 @@
+# H14: reserved proposals passed the memory budget (partly open)
+
+**Found by** a tester, a model that did not write the code, on real processes.
+
+**How it showed.** With `memory_mib = 256`, one tenant founded 2,340 committees of 50, and each member made one proposal. None was refused. Every node held 830 MiB, also after a restart.
+
+**Cause.** The reserve that lets a removal in was granted before any pool was looked at. Each committee had 1 MiB of it, and cost 7 KB to found.
+
+**Fix.** A shard has one reserve: its even part of the memory, and at most 256 MiB. A founder's committees draw on it together, while they hold less than is left, and one key stops at a third. Past that a proposal must
+[bring its approvals](h11-removal-kept-out.md). The 1 MiB for each committee is gone.
+
+**Test.** `shares::a_founders_committees_share_one_reserve_and_leave_some_to_others` failed before. The tester's script, run before keys were counted too, left the nodes at 91 MiB, and the other tenant at 300 open decisions.
+
+**Cost.** On a small node a founder is refused four times sooner, and one proposer six times. At `memory_mib = 256` that is about 1 MB a shard between two checkpoints: 25 rotations of a committee of 100, or 350 of three members.
+So retiring a key from more committees than that takes several runs. Where the reserve is used up, a committee of
+up to 50 no longer has a place for each seat.
+
+**A wrong guess.** I first counted only by founder. The script of [H16](h16-proposals-keep-out-a-revocation.md) then showed one stolen key using up its founder's reserve, so that every revocation needed a file.
+`shares::one_key_in_many_committees_leaves_some_of_their_reserve_to_the_other_members` failed then.
+
+**What is left.** Three places for each committee come on top of the budget, for whoever holds a quorum's keys. Each holds up to [two proposals](h21-a-withdrawn-proposal-keeps-its-place.md), each charged about three times what its committee is, and a new leader gives them anew.
+`shares::backed_proposals_stay_within_the_memory_however_often_the_leader_changes` is expected to fail. A mark in the stored proposal would carry a place across leaders. That needs a new format, and was not tried.
+A new leader cannot work it out from what is stored: a holder whose approvals were never sent again looks like a minority's proposal, and to count those would let a minority take the places.
+Without any such place, other committees could keep a removal out. Committees with no founder can together use up the reserve, as they can the other pools.

@@ -1,0 +1,81 @@
+# B23: another node's file passed for the node's own (partly open)
+
+**Found by** a tester, a model that did not write the code.
+
+**How it showed.** An archive file of a stopped node was overwritten by a peer's of the same name. The fleet was `healthy`, approvals read `no_such_item`, and a reference was approved twice.
+
+**Cause.** A checksum is seeded with the file's number and the offset, and every store counted its files from zero.
+
+**Fix.** Stores no longer share numbers. A new one draws its first segment's number from 2^36, and each opening skips up to 2^30 numbers for checkpoints, archives and copied segments. A peer's bytes then
+fail every checksum, and are repaired like any damage. No format changed. `witness/` had the same fault, and now gets a seed too.
+
+| Option | Verdict |
+|---|---|
+| The node's id in each checksum | Backups and restores move files between nodes on purpose, and tools open a store without knowing whose it is |
+| An id in each file's preamble | A file of the old format would still pass in its place |
+| **Numbers of the store's own** | Chosen |
+
+**Tests.** `a_file_of_another_store_is_damage` swaps each file of a store, and the simulator's `a_peers_file_in_place_of_a_nodes_own_is_repaired` each kind in both stores. Both fail with the numbers from zero.
+The script that showed the bug looks for two files of one name, finds none and exits 2. A copy that takes any peer's archive passes.
+
+**Cost.** File names have up to 19 digits. A peer's twin in place of the open segment's stops the node if it is the longer, since it could stand for lost batches.
+
+## Stores that were upgraded or restored
+
+That fix left out the files that an earlier release wrote, and the segments of a store that began before 0.4.0 or was restored. A peer's archive still passed, and a peer's later segment displaced the log.
+
+**Fix.** Such a store shows by a low number, or by an open segment without a twin. At its first start it does two things, in one rollover.
+
+- It notes a *mark* of each file: a hash of a segment's directory, or of the first frame of any other file. The marks follow the catalog in each segment's head, for as long as their files are kept.
+  A file with another mark does not open, so it is replaced whole and nothing in it is salvaged. A rewritten segment carries the old mark in its seal, so no record has to change with it.
+- Its next segment takes a number of its own, up to 2^32 further on. From there it is like a new store. A marked archive file takes no more runs, since two copies of it would grow apart.
+
+Before that first start the numbers are still close. So among low numbers, a store also refuses to open if a segment ends cleanly without a seal, the next does not go on from it, and the newest names files that are not there.
+
+| Option | Verdict |
+|---|---|
+| Copy each old file under a new number | Hours in which it still passes, and room that an upgrade [may not have](d1-twins-fill-the-disk.md) |
+| The store's id in each preamble | It writes to files that backups share by hard links |
+| The sizes and stamps that the catalog has | A shorter foreign file looks like a cut one, and its blocks would be salvaged |
+| **Marks, and a leap** | Chosen |
+
+**A wrong guess.** I took any segment that ends cleanly without a seal for an open one. A test cut a sealed one exactly after a batch, and the store refused to open. Hence the third condition.
+
+**Tests.** In `damage.rs`, `a_file_of_another_store_is_damage_even_if_an_earlier_release_wrote_both` and the three after it fail without the marks. The first now starts each store once before it swaps files.
+`a_segment_of_another_store_never_displaces_the_log_even_if_an_earlier_release_began_both` failed before the fix. On real nodes upgraded from 0.3.0, a swapped archive file made five approvals read
+`interrupted` and opened their references again. With the fix, three runs answered rightly, one of them with both stores' first segments swapped too.
+
+**Cost.** The first start opens every file, and writes a seal. Each head grows by up to 18 bytes for each inherited file, and each opening of one reads its mark. A store that has lost its open segment's twin does all this too.
+
+## A file that was swapped before the upgrade
+
+Its mark would be the peer's. But the catalog has each archive's size, runs and stamps, and each checkpoint's size. So the first start compares what is *intact* in the file with those.
+If they disagree, it stores a mark that the file does not have, and the file is replaced whole. A shorter archive shows by ending exactly after a run, which a cut one seldom does.
+
+**Test.** `an_archive_or_a_checkpoint_that_came_before_the_upgrade_is_damage_if_the_log_describes_another` fails without the comparison. The fixtures of `formats` show that no file of an earlier release is taken for a peer's.
+
+**Cost.** The first start reads the header of each archived run, and the last frame of each checkpoint. An archive that was cut exactly after a run is not salvaged.
+
+**Left.** `a_file_of_another_store_is_damage_even_if_it_came_before_the_upgrade` is still expected to fail, for the first two of these:
+
+| File | Why it passes |
+|---|---|
+| A checkpoint of exactly the same size | 0.3.0 recorded nothing else of its bytes |
+| A segment | Each entry's checksum covers its group and index, so an entry that the peer's lacks reads as damage. But the scrubber finds the file sound, and does not replace it. One that the peer later cut from its log would be believed |
+| An archive with the same size, number of runs and range of stamps | The catalog has no more |
+| Any, if the frame with its mark is damaged as well | It then has no mark |
+| A segment of a node that commit 1b36d3dd restored | Those share their numbers, and look like new stores, so they take no marks |
+
+With too little room for twins, the marks are stored only when the open segment ends.
+
+## Three bugs in that fix
+
+The next tester found them on real processes. None gave a wrong answer.
+
+| It showed | Cause | Fix | Test, which failed before |
+|---|---|---|---|
+| With no twin, one bad sector in the seal before the leap stopped a shard | A seal is checked against the next segment, which was taken to have the next number | It is the next that exists | `the_seal_before_a_leap_is_rebuilt_without_a_twin_or_a_peer` |
+| A node called its own segments different stores | The one after the leap had been rewritten, and had no head to ask | The newest is asked | `a_rewritten_segment_after_a_leap_is_not_taken_for_another_stores` |
+| Restored nodes still shared their numbers | The restore leapt once and then copied that store, twins and all. Our test had made its own idea of a restored store | Each copy leaps, as the restore's last step | `no_two_restored_nodes_go_on_with_one_segment` |
+
+The head after a leap cannot be derived from the segment before, which lacks the marks. It is mended from its twin, or the segment is rewritten from its seal.
