@@ -1,7 +1,7 @@
 //! What a serving leader logs unasked.
 
 use super::gate::Gate;
-use super::service_clock::ServiceClock;
+use super::service_clock::{Probe, ServiceClock};
 use crate::replicated::Replicated;
 use crate::state::{Command, PARTS_OF_RETENTION};
 use crate::{Context, Effect};
@@ -46,7 +46,7 @@ impl InternalCommands {
     pub fn due(
         &mut self,
         cx: &Context<'_>,
-        shard: &Replicated,
+        shard: &mut Replicated,
         ballot: Ballot,
         gate: &Gate,
     ) -> Option<Due> {
@@ -89,20 +89,27 @@ impl InternalCommands {
             commands.push(Command::Limits(limits));
         }
         commands.extend(self.step_of_age(cx, shard, gate));
-        let lengths_ms = state.next_step_ms().map(|longest_ms| MIN_LOCK_STEP_MS..=longest_ms);
-        let served_ms = self.lock_clock.advance(cx, shard, gate, shard.group.shard, lengths_ms);
+        let lengths_ms = shard.state.next_step_ms().map(|longest_ms| MIN_LOCK_STEP_MS..=longest_ms);
+        let probe = Probe { ledger: shard.group.shard, takes_round: true };
+        let served_ms = self.lock_clock.advance(cx, shard, gate, probe, lengths_ms);
         commands.extend(served_ms.map(|span_ms| Command::Served { span_ms }));
         if self.has_time_been_ahead(cx, shard) {
             commands.push(Command::SetTimeBack);
         }
-        let wants_checkpoint = shard.checkpoints.is_due(cx, state);
-        let expires = state.next_deadline().is_some_and(|it| it <= shard.time_reached(cx));
+        let wants_checkpoint = shard.checkpoints.is_due(cx, &shard.state);
+        let expires = shard.state.next_deadline().is_some_and(|it| it <= shard.time_reached(cx));
         (!commands.is_empty() || wants_checkpoint || expires)
             .then_some(Due { commands, wants_checkpoint })
     }
 
     /// Notes that what was [due](Self::due) is in the log.
-    pub fn logged(&mut self, cx: &Context<'_>, shard: &Replicated, index: Index, has_mark: bool) {
+    pub fn logged(
+        &mut self,
+        cx: &Context<'_>,
+        shard: &mut Replicated,
+        index: Index,
+        has_mark: bool,
+    ) {
         self.logged_at = index;
         self.lock_clock.logged(cx, shard);
         if self.lived.take_if(|(_, since)| cx.has_read_since(fleet_shard(cx), *since)).is_some() {
@@ -150,7 +157,7 @@ impl InternalCommands {
     fn step_of_age(
         &mut self,
         cx: &Context<'_>,
-        shard: &Replicated,
+        shard: &mut Replicated,
         gate: &Gate,
     ) -> Option<Command> {
         let Some(retention_ms) = cx.roster.retention_ms().filter(|_| shard.is_whole) else {
@@ -161,7 +168,8 @@ impl InternalCommands {
         if self.lived.is_none() {
             let longest_ms = MAX_AGE_STEP_MS.min(retention_ms / PARTS_OF_RETENTION);
             let lengths_ms = Some(MIN_AGE_STEP_MS.min(longest_ms)..=longest_ms);
-            let lived_ms = self.age_clock.advance(cx, shard, gate, fleet_shard(cx), lengths_ms);
+            let probe = Probe { ledger: fleet_shard(cx), takes_round: false };
+            let lived_ms = self.age_clock.advance(cx, shard, gate, probe, lengths_ms);
             self.lived = lived_ms.map(|it| (it, cx.clock()));
         }
         let (lived_ms, since) = self.lived?;

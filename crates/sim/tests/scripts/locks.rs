@@ -1,6 +1,6 @@
 //! A lock's clock runs exactly while the service does.
 
-use crate::items::Item;
+use crate::items::{Item, outcome_of};
 use crate::script::{Script, signer};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
@@ -220,4 +220,94 @@ fn a_lock_opens_on_time_though_its_leader_reaches_only_its_followers() {
         script.world.sleep(3000);
         assert_opens_on_time(&mut script, leader, 20_000, |script| script.world.sleep(100));
     }
+}
+
+/// A shard of three with one node down, on which a lock of `delay_ms` has begun to run. Returns its
+/// leader and the follower that it needs.
+fn waiting_on_two_nodes(delay_ms: Millis) -> (Script, [NodeId; 2], Item) {
+    let (mut script, replicas) = locked(Scenario::calm(3, 3, 1), delay_ms);
+    script.cut_power(&replicas[2..]);
+    let takeover = begin_takeover(&mut script, replicas[0]);
+    (script, [replicas[0], replicas[1]], takeover)
+}
+
+#[test]
+fn a_lock_stands_still_while_slow_syncs_let_no_read_through() {
+    let (mut script, [leader, follower], takeover) = waiting_on_two_nodes(2000);
+    let opens = Vec::from_iter((0..250).map(|_| script.sign_open(leader, MINUTE_MS).request));
+    script.world.machine(follower).slow_disk_ms = 1200;
+    for (nth, open) in (0..).zip(opens) {
+        script.world.submit_after(200 * nth, leader, nth, open);
+    }
+    script.world.sleep(2000);
+    for _ in 0..22 {
+        let read = script.world.call(leader, takeover.reading());
+        assert!(matches!(read, Err(Failure::Unknown(_))), "{read:?}");
+    }
+    script.world.machine(follower).slow_disk_ms = 0;
+    assert_eq!(script.send(leader, takeover.vote(Choice::Veto)), Ok(Outcome::Vetoed));
+}
+
+/// A client that waits for each answer leaves the log idle for a moment, in which a probe passes.
+#[test]
+fn a_lock_stands_still_though_a_probe_passes_between_any_two_slow_commits() {
+    let (mut script, [leader, follower], takeover) = waiting_on_two_nodes(20_000);
+    script.world.machine(follower).slow_disk_ms = 2000;
+    let is_idle = |script: &Script| {
+        let (_, raft) = script.world.core(leader).unwrap().replicas().next().unwrap();
+        raft.applicable_index() == raft.last_index()
+    };
+    let mut open = script.sign_open(leader, MINUTE_MS);
+    for _ in 0..80 {
+        script.world.submit(leader, 0, open.request);
+        script.world.sleep(100);
+        while !is_idle(&script) {
+            script.world.sleep(5);
+        }
+        script.world.sleep(20);
+        open = script.sign_open(leader, MINUTE_MS);
+    }
+    script.world.machine(follower).slow_disk_ms = 0;
+    assert_eq!(script.send(leader, takeover.vote(Choice::Veto)), Ok(Outcome::Vetoed));
+}
+
+/// Between its own slow entries the shard answers at once, and takes a veto into its log.
+#[test]
+fn a_lock_on_an_idle_shard_with_a_slow_disk_runs_only_for_as_long_as_reads_are_answered() {
+    let (mut script, [leader, follower], takeover) = waiting_on_two_nodes(10_000);
+    script.world.machine(follower).slow_disk_ms = 1500;
+    let (began, mut answered_ms) = (script.world.now(), 0);
+    for ticket in 0.. {
+        assert!(script.world.now() < began + 10 * MINUTE_MS, "the lock never opens");
+        script.world.submit(leader, ticket, takeover.reading());
+        script.world.sleep(50);
+        let answers = script.world.advance(0).into_iter();
+        let read = Vec::from_iter(answers.filter_map(|(at, it)| Some((at, outcome_of(it.ok()?)))));
+        if read.iter().any(|(_, outcome)| *outcome == Outcome::Executed) {
+            break;
+        }
+        answered_ms += if read.iter().any(|(at, _)| *at == ticket) { 50 } else { 0 };
+    }
+    assert!(answered_ms >= 10_000, "reads were answered for {answered_ms} ms");
+}
+
+/// Most of the fleet is near its leader, and answers every read.
+#[test]
+fn a_lock_stands_still_while_its_followers_are_too_far_for_an_answer() {
+    let (mut script, replicas) = locked(Scenario::calm(9, 3, 1), 16 * MINUTE_MS);
+    let takeover = begin_takeover(&mut script, replicas[0]);
+    script.world.sleep(14 * MINUTE_MS);
+    let slow_down = |script: &mut Script, by_ms| {
+        replicas[1..].iter().for_each(|id| script.world.machine(*id).slow_link_ms = by_ms);
+    };
+    for by_ms in (0..=1100).step_by(20) {
+        slow_down(&mut script, by_ms);
+        script.world.sleep(500);
+    }
+    for _ in 0..100 {
+        let read = script.world.call(replicas[0], takeover.reading());
+        assert!(matches!(read, Err(Failure::Unknown(_))), "{read:?}");
+    }
+    slow_down(&mut script, 0);
+    assert_eq!(script.send(replicas[0], takeover.vote(Choice::Veto)), Ok(Outcome::Vetoed));
 }
