@@ -58,8 +58,8 @@ pub enum Request {
     /// `Committee`. After a restore, shows epochs that the backup lacked.
     Prove(Arc<Chain>),
     /// `Items`: the open proposals of `committee`, or else of `shard`, however many decisions are open.
-    /// With `key`, only those whose old or new epoch holds it. With `alarming`, only those that have
-    /// raised an [`Alarm`](crate::Alarm).
+    /// With `key`, only those whose old or new epoch holds it, or that would revoke it. With `alarming`,
+    /// only those that have raised an [`Alarm`](crate::Alarm), and in which any `key` has a seat.
     Proposals {
         shard: ShardId,
         committee: Option<Name>,

@@ -22,7 +22,7 @@ import { epochField, ruleTiles, timeline } from "./epochs.js";
 import { number } from "./format.js";
 import { endedRows } from "./history.js";
 import { PAGE, SHOWN, firstRows, itemRows, olderPager, proposalList, showMore } from "./lists.js";
-import { decisionField } from "./lookup.js";
+import { findField } from "./lookup.js";
 import { memberTable, revokedCard, seats } from "./members.js";
 import { Endings, latestItems, newestFirst } from "./past.js";
 
@@ -113,7 +113,7 @@ export function committeePage(committees, name, { query }) {
           name,
           live.frozen && badge("warn", "frozen: opens no decisions, and holds every approval"),
         ],
-        decisionField(name),
+        findField(name),
       ),
       div(
         "tiles",

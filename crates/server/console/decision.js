@@ -15,19 +15,9 @@ import {
   muted,
   notice,
   table,
-  title,
 } from "./dom.js";
 import { count, number, time } from "./format.js";
-import {
-  interruption,
-  itemLink,
-  outcomeBadge,
-  titleWithin,
-  voteCell,
-  whoChose,
-  within,
-} from "./items.js";
-import { decisionField } from "./lookup.js";
+import { interruption, itemLink, outcomeBadge, titleWithin, voteCell, whoChose } from "./items.js";
 import { membersSince, nameCell, roll, who, wholeKey } from "./members.js";
 import { isReordered, textOf, visible } from "./payload.js";
 import { unknownBadge, unknownFields, unknownInOpen, unknownVotes } from "./unknown.js";
@@ -185,57 +175,49 @@ function wholePayload(open, asHex) {
 
 /**
  * @param {Committee} committee
- * @param {string} sought What the address calls it.
- * @param {() => Promise<DecisionView>} find
+ * @param {DecisionView} view
+ * @param {LiveEpoch} live
  * @param {Visit} visit
- * @returns {Page}
  */
-export function decisionPage(committee, sought, find, { query }) {
+export async function wholeDecision(committee, view, live, { query }) {
   const { name } = committee;
-  async function read() {
-    // In this order, a clearance is never older than the epoch that is shown beside it.
-    const live = await committee.live();
-    const view = await find();
-    const { id, tally, votes } = view;
-    const signers = await signersOf(committee, view, live);
-    const isOpen = tally.outcome === "open";
-    const cautions = warnings(view, signers, live);
-    const rows = signers.voters.map((voter) => [
-      nameCell(voter),
-      voter.weight,
-      voteCell(voter, votes, muted(isOpen ? "may still vote" : "no vote")),
-      wholeKey(voter.key),
-    ]);
-    const payload = await attempt(async () =>
-      wholePayload(await committee.request(id), query.get("as") === "hex"),
-    );
-    const epoch = link(committeeAddress(name, "epochs", tally.epoch), `Epoch ${tally.epoch}`);
-    return [
-      titleWithin(name, "decision", verdict(view)),
-      hold(view),
-      interruption(tally.outcome),
-      cautions.length > 0 && notice("warn", `Take care: ${cautions.join("; ")}.`),
-      card("Payload", referenceOf(view), payload),
-      card(
-        "Request",
-        link(`/v1/committees/${name}/decisions/${id}/certificate`, "Certificate"),
-        fields([
-          ["Id", code(id)],
-          ["Opened by", [nameCell(signers.author), " ", wholeKey(signers.author.key)]],
-          ["Opened", time(view.opened_ms)],
-          ["Expires", isOpen && time(view.deadline_ms)],
-          ["Expired", tally.outcome === "expired" && time(view.deadline_ms)],
-          ["Judged by", [epoch, tally.epoch < live.epoch && `; epoch ${live.epoch} is live`]],
-          ["To vote", isOpen && code(`quorate decision approve ${name} ${id}`)],
-        ]),
-      ),
-      card(
-        "Votes",
-        meter("Approvals", tally.approvals, tally.threshold),
-        table(["Name", "Weight", "Vote", "Key"], rows),
-      ),
-    ];
-  }
-  const heading = () => title(within(name, "decision"), decisionField(name, sought));
-  return { name: `${name}: decision ${sought.slice(0, 12)}`, committee, heading, read };
+  const { id, tally, votes } = view;
+  const signers = await signersOf(committee, view, live);
+  const isOpen = tally.outcome === "open";
+  const cautions = warnings(view, signers, live);
+  const rows = signers.voters.map((voter) => [
+    nameCell(voter),
+    voter.weight,
+    voteCell(voter, votes, muted(isOpen ? "may still vote" : "no vote")),
+    wholeKey(voter.key),
+  ]);
+  const payload = await attempt(async () =>
+    wholePayload(await committee.request(id), query.get("as") === "hex"),
+  );
+  const epoch = link(committeeAddress(name, "epochs", tally.epoch), `Epoch ${tally.epoch}`);
+  return [
+    titleWithin(name, "decision", verdict(view)),
+    hold(view),
+    interruption(tally.outcome),
+    cautions.length > 0 && notice("warn", `Take care: ${cautions.join("; ")}.`),
+    card("Payload", referenceOf(view), payload),
+    card(
+      "Request",
+      link(`/v1/committees/${name}/decisions/${id}/certificate`, "Certificate"),
+      fields([
+        ["Id", code(id)],
+        ["Opened by", [nameCell(signers.author), " ", wholeKey(signers.author.key)]],
+        ["Opened", time(view.opened_ms)],
+        ["Expires", isOpen && time(view.deadline_ms)],
+        ["Expired", tally.outcome === "expired" && time(view.deadline_ms)],
+        ["Judged by", [epoch, tally.epoch < live.epoch && `; epoch ${live.epoch} is live`]],
+        ["To vote", isOpen && code(`quorate decision approve ${name} ${id}`)],
+      ]),
+    ),
+    card(
+      "Votes",
+      meter("Approvals", tally.approvals, tally.threshold),
+      table(["Name", "Weight", "Vote", "Key"], rows),
+    ),
+  ];
 }

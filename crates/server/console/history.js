@@ -9,7 +9,8 @@ import { latestItems } from "./past.js";
 
 /** @typedef {import("./api.js").Committee} Committee */
 
-const REFRESH_MS = 15_000;
+/** A search takes many reads, so it is repeated only this often, or when a clearance may have changed. */
+const SEARCH_EVERY_MS = 15_000;
 
 /** @type {Record<string, string>} */
 const CAUSES = {
@@ -52,9 +53,14 @@ export async function endedRows(endings, live) {
  */
 export function historyPage(committee, { query }) {
   const before = idIn(query, "before");
+  /** @type {{under: string, atMs: number, found: Awaited<ReturnType<typeof latestItems>>} | null} */
+  let last = null;
   async function read() {
     const live = await committee.live();
-    const { items, more, gaps } = await latestItems(committee, "/history", before, PAGE);
+    const [under, atMs] = [`${live.generation} ${live.epoch}`, performance.now()];
+    if (last?.under !== under || atMs - last.atMs >= SEARCH_EVERY_MS)
+      last = { under, atMs, found: await latestItems(committee, "/history", before, PAGE) };
+    const { items, more, gaps } = last.found;
     return [
       titleWithin(committee.name, "history"),
       div(
@@ -65,5 +71,5 @@ export function historyPage(committee, { query }) {
       ),
     ];
   }
-  return { name: `${committee.name}: history`, read, refreshMs: () => REFRESH_MS };
+  return { name: `${committee.name}: history`, committee, read };
 }

@@ -1,7 +1,7 @@
 // Finds an item by what people have at hand: the start of its id, or its reference.
 
 import { committeeAddress } from "./addresses.js";
-import { Failure, failedWith, openProposals } from "./api.js";
+import { Failure, failedWith, itemsOf, openProposals } from "./api.js";
 import { el, reason } from "./dom.js";
 import { number } from "./format.js";
 import { latestItems } from "./past.js";
@@ -18,17 +18,15 @@ const MOST_PAGES = 200;
  * The API takes only whole ids, so this reads lists: what is open, what is new, then the rest.
  * A miss is remembered only of the rest, since the item may yet be opened.
  * @param {Committee} committee
- * @param {"decisions" | "proposals"} kind
  * @param {string} start
- * @returns {Promise<string>}
+ * @returns {Promise<string>} The item's path.
  */
-async function search(committee, kind, start) {
+async function search(committee, start) {
   /** @param {Item[]} items */
   const among = (items) => {
-    const [found, another] = items.filter(
-      (it) => it.id.startsWith(start) && "proposal" in it === (kind === "proposals"),
-    );
-    return another ? new Failure("several ids start so; give more digits", "invalid") : found?.id;
+    const [found, another] = items.filter((it) => it.id.startsWith(start));
+    if (another) return new Failure("several ids start so; give more digits", "invalid");
+    return found && `/${"proposal" in found ? "proposals" : "decisions"}/${found.id}`;
   };
   let doubt = "";
   /** @param {string} list */
@@ -39,7 +37,7 @@ async function search(committee, kind, start) {
       /** @type {Items} */
       const page = await committee.get(list, { after, limit: PAGE });
       if (page.gaps.length > 0) doubt ||= " among those that are still kept";
-      const found = among(page[kind]);
+      const found = among(itemsOf(page));
       if (found ?? page.next === null) return found;
       after = page.next;
     }
@@ -49,30 +47,37 @@ async function search(committee, kind, start) {
   const rest = async () =>
     (await scan("/history")) ?? new Failure(`no id starts with ${start}${doubt}`, "no_such_item");
   const found =
-    (kind === "decisions"
-      ? await scan("/pending")
-      : among((await openProposals({ committee: committee.name }, committee.signal)).proposals)) ??
+    among((await openProposals({ committee: committee.name }, committee.signal)).proposals) ??
+    (await scan("/pending")) ??
     among((await latestItems(committee, "/history", null, PAGE)).items) ??
-    (await committee.once(`older ${kind} ${start}`, rest));
+    (await committee.once(`older ${start}`, rest));
   if (found instanceof Failure) throw found;
   return found;
 }
 
 /**
- * @template {Item} T
+ * An id does not say whether it is a decision's or a proposal's, so this finds either.
  * @param {Committee} committee
- * @param {"decisions" | "proposals"} kind
  * @param {string} id Whole, or its start.
- * @returns {Promise<T>}
+ * @param {string} likely The kind to ask for first.
+ * @returns {Promise<Item>}
  */
-export async function byId(committee, kind, id) {
+export async function byId(committee, id, likely = "decisions") {
   if (id.length < SHOWN_DIGITS)
     throw new Failure(`give at least ${SHOWN_DIGITS} digits of the id`, "invalid");
-  const whole =
-    id.length < WHOLE_DIGITS
-      ? await committee.once(`${kind} ${id}`, () => search(committee, kind, id))
-      : id;
-  return committee.get(`/${kind}/${whole}`);
+  if (id.length < WHOLE_DIGITS)
+    return committee.get(await committee.once(`item ${id}`, () => search(committee, id)));
+  try {
+    return await committee.get(`/${likely}/${id}`);
+  } catch (miss) {
+    if (!failedWith(miss, "no_such_item", "interrupted", "past_retention")) throw miss;
+    try {
+      return await committee.get(`/${likely === "decisions" ? "proposals" : "decisions"}/${id}`);
+    } catch (error) {
+      // It is known not to exist only if both say so.
+      throw failedWith(error, "no_such_item") ? miss : error;
+    }
+  }
 }
 
 /**
@@ -94,20 +99,17 @@ export async function byReference(committee, reference) {
 }
 
 /**
- * The decision that has `text` as its id, the start of its id, or its reference.
+ * The item that has `text` as its id, the start of its id, or its reference.
  * @param {Committee} committee
  * @param {string} text
- * @returns {Promise<DecisionView>}
+ * @returns {Promise<Item>}
  */
 export async function byEither(committee, text) {
   const isHex = /^[0-9a-f]*$/i.test(text);
   if (!isHex || text.length < SHOWN_DIGITS || text.length > WHOLE_DIGITS)
     return byReference(committee, text);
-  /** @type {(() => Promise<DecisionView>)[]} */
-  const ways = [
-    () => byId(committee, "decisions", text.toLowerCase()),
-    () => byReference(committee, text),
-  ];
+  /** @type {(() => Promise<Item>)[]} */
+  const ways = [() => byId(committee, text.toLowerCase()), () => byReference(committee, text)];
   // An opener chooses its reference, which must not stand in for an id as we print it. Other hex is
   // more likely a reference, and that takes one read where the start of an id may take hundreds.
   if (text.length !== SHOWN_DIGITS && text.length !== WHOLE_DIGITS) ways.reverse();
@@ -124,12 +126,12 @@ export async function byEither(committee, text) {
 }
 
 /** @type {(committee: string, sought?: string) => HTMLElement} */
-export function decisionField(committee, sought = "") {
+export function findField(committee, sought = "") {
   const field = el("input", {
     type: "search",
     defaultValue: sought,
-    placeholder: "Find a decision by its id or reference",
-    ariaLabel: "Find a decision by its id or reference",
+    placeholder: "Find by id or reference",
+    ariaLabel: "Find a decision or a proposal by its id or reference",
     spellcheck: false,
     onkeydown({ key }) {
       const text = field.value.replace(/^ +| +$/g, "").toWellFormed();

@@ -5,16 +5,15 @@ import { Banner, alarmsPage } from "./alarms.js";
 import { Committees, REFRESH_MS, failedWith } from "./api.js";
 import { committeePage } from "./committee.js";
 import { committeesPage } from "./committees.js";
-import { decisionPage } from "./decision.js";
 import { div, link, notice, part, reason, title } from "./dom.js";
 import { epochPage } from "./epochs.js";
 import { fleetPage } from "./fleet.js";
 import { time } from "./format.js";
+import { itemPage } from "./found.js";
 import { historyPage } from "./history.js";
 import { byEither, byId, byReference } from "./lookup.js";
 import { patch } from "./patch.js";
 import { arrive } from "./place.js";
-import { proposalPage } from "./proposal.js";
 
 /** However many events come, a page is read no more often than this. */
 const REST_MS = 1000;
@@ -46,13 +45,12 @@ function pageAt(path, visit) {
   if (kind === "history") return historyPage(committee, visit);
   const text = parts[3];
   if (kind === "references" && text)
-    return decisionPage(committee, text, () => byReference(committee, text), visit);
+    return itemPage(committee, "decision", text, () => byReference(committee, text), visit);
   if (kind === "find" && text)
-    return decisionPage(committee, text, () => byEither(committee, text), visit);
+    return itemPage(committee, "find", text, () => byEither(committee, text), visit);
   if (!id || !/^[0-9a-f]+$/.test(id)) return null;
-  if (kind === "decisions")
-    return decisionPage(committee, id, () => byId(committee, kind, id), visit);
-  if (kind === "proposals") return proposalPage(committee, id);
+  if (kind === "decisions" || kind === "proposals")
+    return itemPage(committee, kind.slice(0, -1), id, () => byId(committee, id, kind), visit);
   return kind === "epochs" && Number(id) > 0 ? epochPage(committee, Number(id)) : null;
 }
 

@@ -20,7 +20,6 @@ import {
 import { madeEpoch, ruleTiles } from "./epochs.js";
 import { duration, number, time } from "./format.js";
 import { interruption, itemLink, outcomeBadge, titleWithin, voteCell, whoChose } from "./items.js";
-import { byId } from "./lookup.js";
 import {
   memberTable,
   nameCell,
@@ -198,76 +197,64 @@ export async function proposalRow(committee, view, { key, isAway = false } = {})
 
 /**
  * @param {Committee} committee
- * @param {string} wanted An id, or its start.
- * @returns {Page}
+ * @param {ProposalView} view
  */
-export function proposalPage(committee, wanted) {
+export async function wholeProposal(committee, view) {
   const { name } = committee;
-  async function read() {
-    // That drops what was read in an earlier generation.
-    await committee.live();
-    /** @type {ProposalView} */
-    const view = await byId(committee, "proposals", wanted);
-    const { id, outcome, votes, lock } = view;
-    const { next } = view.proposal.body;
-    const sides = await sidesOf(committee, view);
-    const { parent, author, changed, voters, everyone, vetoers, canVeto } = sides;
-    const isOpen = outcome === "open";
-    const takesApprovals = isOpen && !executesAt(view);
-    const rows = everyone.map((voter) => {
-      const isAsked = takesApprovals && voters.includes(voter);
-      const parts = [
-        voteCell(voter, votes, isAsked && muted(`yet to ${voter.old ? "approve" : "consent"}`)),
-        vetoers.includes(voter) && badge("bad", "✕ vetoed"),
-        canVeto.includes(voter) && badge("info", "can veto"),
-      ].filter(Boolean);
-      return [
-        nameCell(voter),
-        `${weightOf(voter.old)} → ${weightOf(voter.next)}`,
-        parts.length > 0 ? div("badges", parts) : muted("no vote"),
-        wholeKey(voter.key),
-      ];
-    });
-    const winner = async () => div("item stack", (await madeEpoch(committee, next.number)).story);
+  const { id, outcome, votes, lock } = view;
+  const { next } = view.proposal.body;
+  const sides = await sidesOf(committee, view);
+  const { parent, author, changed, voters, everyone, vetoers, canVeto } = sides;
+  const isOpen = outcome === "open";
+  const takesApprovals = isOpen && !executesAt(view);
+  const rows = everyone.map((voter) => {
+    const isAsked = takesApprovals && voters.includes(voter);
+    const parts = [
+      voteCell(voter, votes, isAsked && muted(`yet to ${voter.old ? "approve" : "consent"}`)),
+      vetoers.includes(voter) && badge("bad", "✕ vetoed"),
+      canVeto.includes(voter) && badge("info", "can veto"),
+    ].filter(Boolean);
     return [
-      titleWithin(name, "proposal", badges(view)),
-      lock && outcome === "interrupted"
-        ? notice(
-            "warn",
-            "Most of its shard restarted, which may have lost vetoes. Propose it again.",
-          )
-        : interruption(outcome),
-      card("Changes", null, div("item", changed)),
-      outcome === "stale" &&
-        card("What executed in its place", epochLink(name, next.number), await attempt(winner)),
-      card(
-        "Request",
-        null,
-        fields([
-          ["Id", code(id)],
-          ["Proposed by", [nameCell(author), " ", wholeKey(author.key)]],
-          ["Against", epochLink(name, parent.number)],
-          [
-            "Waits",
-            isOpen &&
-              lock !== null &&
-              `${duration(lock.delay_ms)} once approved, unless members of weight ${lock.veto_needed} veto it`,
-          ],
-          ending(view) ?? ["", false],
-          ["To veto", isOpen && lock !== null && code(`quorate rotation veto ${name} ${id}`)],
-          ["To vote", takesApprovals && code(`quorate rotation approve ${name} ${id}`)],
-        ]),
-      ),
-      card("Votes", progress(view), table(["Name", "Weight", "Vote", "Key"], rows)),
-      card(
-        "The proposed epoch",
-        null,
-        div("tiles", await ruleTiles(committee, next.config)),
-        memberTable(seats(next.config)),
-      ),
-      revokedCard("Revoked keys in the proposed epoch", next.config),
+      nameCell(voter),
+      `${weightOf(voter.old)} → ${weightOf(voter.next)}`,
+      parts.length > 0 ? div("badges", parts) : muted("no vote"),
+      wholeKey(voter.key),
     ];
-  }
-  const heading = () => titleWithin(name, "proposal");
-  return { name: `${name}: proposal ${wanted.slice(0, 12)}`, committee, heading, read };
+  });
+  const winner = async () => div("item stack", (await madeEpoch(committee, next.number)).story);
+  return [
+    titleWithin(name, "proposal", badges(view)),
+    lock && outcome === "interrupted"
+      ? notice("warn", "Most of its shard restarted, which may have lost vetoes. Propose it again.")
+      : interruption(outcome),
+    card("Changes", null, div("item", changed)),
+    outcome === "stale" &&
+      card("What executed in its place", epochLink(name, next.number), await attempt(winner)),
+    card(
+      "Request",
+      null,
+      fields([
+        ["Id", code(id)],
+        ["Proposed by", [nameCell(author), " ", wholeKey(author.key)]],
+        ["Against", epochLink(name, parent.number)],
+        [
+          "Waits",
+          isOpen &&
+            lock !== null &&
+            `${duration(lock.delay_ms)} once approved, unless members of weight ${lock.veto_needed} veto it`,
+        ],
+        ending(view) ?? ["", false],
+        ["To veto", isOpen && lock !== null && code(`quorate rotation veto ${name} ${id}`)],
+        ["To vote", takesApprovals && code(`quorate rotation approve ${name} ${id}`)],
+      ]),
+    ),
+    card("Votes", progress(view), table(["Name", "Weight", "Vote", "Key"], rows)),
+    card(
+      "The proposed epoch",
+      null,
+      div("tiles", await ruleTiles(committee, next.config)),
+      memberTable(seats(next.config)),
+    ),
+    revokedCard("Revoked keys in the proposed epoch", next.config),
+  ];
 }

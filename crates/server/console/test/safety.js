@@ -8,6 +8,7 @@ import {
   PHONE,
   banner,
   card,
+  find,
   fitsAPhone,
   follow,
   isOnScreen,
@@ -418,4 +419,52 @@ void test("a search by the start of an id finds a decision that opens after it",
   assert.match(before, /no id starts with/);
   await as("bob", "decision", "approve", "sought", id);
   await main.getByText("Later").waitFor({ timeout: 60_000 });
+});
+
+void test("the field finds a proposal, whatever the route for decisions says of its id", async () => {
+  await found("sought");
+  const ended = await propose("alice bob carol", "sought", "--drill");
+  const open = await propose("alice", "sought", "--remove", "erin");
+  for (const id of [ended, open]) {
+    for (const text of [id, id.slice(0, 12)]) {
+      await visit("committees/sought");
+      assert.match(await find(text), new RegExp(`^sought / proposal .* Id ${id}`));
+    }
+  }
+  await page.route(/\/decisions\/\w+$/, (request) =>
+    request.fulfill({ status: 410, json: { code: "interrupted", message: "it may be lost" } }),
+  );
+  await visit("committees/sought");
+  assert.match(await find("f".repeat(80)), /it may be lost/);
+  assert.match(await find(ended), /^sought \/ proposal executed/);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+void test("a key that has left is shown the proposal that would revoke it", async () => {
+  await found("departed");
+  await propose("alice bob carol", "departed", "--remove", "erin");
+  await propose("alice", "departed", "--revoke", "erin.pub");
+  await visit(`?q=${await keyIn("erin.pub")}&proposals=100`);
+  assert.match(
+    await textOf(card("Proposals that concern it")),
+    /departed: proposal \w+ pending revokes this key/,
+  );
+});
+
+void test("the history marks a held approval as soon as it hears of the freeze", async () => {
+  await found("chilled");
+  await as("alice bob carol", "decision", "open", "chilled", "Pay Yan", "--approve");
+  // On this page no long timer ends and no time passes, so only the event can bring the news.
+  await page.addInitScript(() => {
+    if (!location.hash.includes("chilled")) return;
+    const after = setTimeout;
+    /** @type {(act: () => void, ms: number) => unknown} */
+    const onlySoon = (act, ms) => ms <= 1000 && after(act, ms);
+    Object.assign(window, { setTimeout: onlySoon });
+    performance.now = () => 0;
+  });
+  await visit("committees/chilled/history");
+  assert.doesNotMatch(await textOf(item("Pay Yan")), /HELD/);
+  await propose("alice bob carol", "chilled", "--freeze");
+  await item("approved, but HELD").waitFor();
 });

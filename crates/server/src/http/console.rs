@@ -34,6 +34,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("epochs.js", SCRIPT),
     asset!("fleet.js", SCRIPT),
     asset!("format.js", SCRIPT),
+    asset!("found.js", SCRIPT),
     asset!("history.js", SCRIPT),
     asset!("inbox.js", SCRIPT),
     asset!("items.js", SCRIPT),
