@@ -104,7 +104,7 @@ impl Client {
             // The next page travels while this one is checked.
             let next = (from <= page.live).then(|| fetch(from));
             let trust = self.trust_for(&page.receipt).await?;
-            parent = Some(page.verify_with(&trust, parent.as_deref().or(trusted), &verifier)?);
+            parent = Some(page.verify_page(&trust, parent.as_deref().or(trusted), &verifier)?);
             links.extend(page.links);
             time_receipts.extend(page.time_receipts);
             match next {

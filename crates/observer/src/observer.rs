@@ -345,7 +345,7 @@ impl Observer {
                 let is_whole = chain.links.first().is_none_or(|link| link.epoch().number() == 1);
                 let epochs =
                     chain.links.iter().map(|link| translate::epoch(link.epoch())).collect();
-                match is_whole.then(|| chain.verify(trust, None)) {
+                match is_whole.then(|| chain.verify_page(trust, None, verifier)) {
                     Some(Err(flaw)) => To::BadProof(flaw.to_string()),
                     _ => To::Chain { epochs, live: chain.live },
                 }

@@ -47,6 +47,10 @@ pub enum ProofError {
     Epoch(EpochNumber, EpochError),
     #[error("the chain does not hold the trusted epoch {0}")]
     MissesTrusted(EpochNumber),
+    #[error(
+        "the chain is only a first page: it ends at epoch {last}, and says that {live} is live"
+    )]
+    CutShort { last: EpochNumber, live: EpochNumber },
     #[error("the receipt is not signed by a trusted node")]
     Receipt,
     #[error("the times of epoch {0} are not under a receipt")]
@@ -198,12 +202,16 @@ impl Chain {
 
     /// Returns the last epoch. The chain starts at its genesis, or just after `trusted`; a chain
     /// from the genesis must pass through `trusted`, if that is given.
+    ///
+    /// It must reach its own `live`, since the pages that it lacks may hold a freeze or a revocation.
     pub fn verify(&self, trust: &Trust, trusted: Option<&Epoch>) -> Result<Arc<Epoch>, ProofError> {
-        self.verify_with(trust, trusted, &BulkVerifier::default())
+        let epoch = self.verify_page(trust, trusted, &BulkVerifier::default())?;
+        let (last, live) = (epoch.number(), self.live);
+        if last < live { Err(ProofError::CutShort { last, live }) } else { Ok(epoch) }
     }
 
-    /// As [`Chain::verify`], for a caller who will meet the same keys again.
-    pub fn verify_with(
+    /// As [`Chain::verify`], but more pages may follow, so judge no approval by the result.
+    pub fn verify_page(
         &self,
         trust: &Trust,
         trusted: Option<&Epoch>,

@@ -178,7 +178,14 @@ impl Edits {
     /// The result is not yet checked: only the finished change is judged, when it becomes an epoch.
     pub fn apply(&self, to: &Config) -> Result<Config> {
         let settings = &self.settings;
-        let mut config = settings.file.as_deref().map_or_else(|| Ok(to.clone()), read_config)?;
+        let read = |path| read_config(path, to.frozen);
+        let mut config = settings.file.as_deref().map_or_else(|| Ok(to.clone()), read)?;
+        // A file is kept for years, so it cannot speak for whoever proposes it today.
+        if to.frozen && !(config.frozen || self.freeze || self.unfreeze) {
+            return Err(usage(
+                "the committee is frozen, and the file says `frozen = false`; pass --unfreeze to thaw it, or --freeze to keep it frozen",
+            ));
+        }
         let keeps_least = config.rotation_threshold == config.least_rotation_threshold();
         let (before, mut guardians) = (config.clone(), config.guardians().to_vec());
         for name in &self.remove {
@@ -254,8 +261,7 @@ struct CommitteeFile {
     threshold: Weight,
     rotation_threshold: Option<Weight>,
     max_life: Option<String>,
-    #[serde(default)]
-    frozen: bool,
+    frozen: Option<bool>,
     rotation_delay: Option<String>,
     veto_threshold: Option<Weight>,
     recovery_threshold: Option<Weight>,
@@ -282,7 +288,7 @@ struct MemberEntry {
     may_open: Option<bool>,
 }
 
-fn read_config(path: &Path) -> Result<Config> {
+fn read_config(path: &Path, is_frozen: bool) -> Result<Config> {
     let file: CommitteeFile = files::read_toml(path)?;
     let holder = |owner: &str, key: &str| {
         let beside = path.with_file_name(key.trim());
@@ -313,7 +319,7 @@ fn read_config(path: &Path) -> Result<Config> {
         anyhow::Ok(Config {
             rotation_threshold: file.rotation_threshold.unwrap_or(defaults.rotation_threshold),
             max_life_ms: span("max_life", &file.max_life, millis)?.unwrap_or(defaults.max_life_ms),
-            frozen: file.frozen,
+            frozen: file.frozen.unwrap_or(is_frozen),
             safeguards: safeguards.apply(&defaults, &defaults, Vec::new())?,
             ..defaults
         })

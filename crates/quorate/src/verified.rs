@@ -314,6 +314,9 @@ pub fn proof_error(why: quorate_protocol::proof::ProofError) -> anyhow::Error {
         quorate_protocol::proof::ProofError::Receipt => {
             "; unless its key is distrusted, run `quorate fleet trust` or give `verify` a node's /v1/roster first"
         }
+        quorate_protocol::proof::ProofError::CutShort { .. } => {
+            "; `quorate committee history NAME --out FILE` writes all of it"
+        }
         _ => "",
     };
     unverified(format!("{why}{hint}"))

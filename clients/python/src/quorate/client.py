@@ -24,7 +24,7 @@ from .messages import Genesis, Request
 from .position import Item, Memory, Position
 from .streams import Directory, InboxStream
 from .transport import Transport
-from .verify import Trust, verify_chain
+from .verify import Trust, verify_page
 from .views import Cursor, ItemPage, Network, ProposalView, Reply
 from .watch import Pending, Watch
 
@@ -91,7 +91,7 @@ class Client:
         """
         if trusted is None:
             first = chain_page(self.transport, check_name(name), 1, 1)
-            trusted = verify_chain(first, self.roster.trust_for(first.receipt)).head
+            trusted = verify_page(first, self.roster.trust_for(first.receipt)).head
         if (trusted.network, trusted.committee) != (self.trust.network, name):
             raise Invalid(f"the epoch is not one of {name} in this network")
         if genesis not in (None, trusted.genesis_hash):

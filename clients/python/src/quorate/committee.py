@@ -28,7 +28,7 @@ from .position import Position
 from .proofs import Certificate, Chain
 from .streams import Stream
 from .transport import attempts
-from .verify import VerifiedChain, verify_certificate, verify_chain
+from .verify import VerifiedChain, verify_certificate, verify_chain, verify_page
 from .views import DecisionView, LiveEpoch, Opened, ProposalView
 from .watch import Pending, Watch
 
@@ -87,7 +87,7 @@ class Committee:
         # Each page may have come from another node.
         histories = [roster.history_for(page.receipt) for page in pages]
         history = max(histories, key=lambda each: len(each.orders) if each else -1)
-        chain = Chain(links, pages[-1].receipt, pages[-1].live, time_receipts=dated)
+        chain = Chain(links, pages[-1].receipt, len(links), time_receipts=dated)
         verified = verify_chain(chain, roster.trust_for(chain.receipt), genesis=self.genesis)
         self.check_activated(verified.head.number, verified.head.hash)
         return replace(chain, roster=history)
@@ -306,7 +306,7 @@ class Committee:
             if number > chain.head.number:
                 for page in self._pages(chain.head.number + 1, number):
                     trust = self.client.roster.trust_for(page.receipt)
-                    newer = verify_chain(page, trust, trusted=chain.head)
+                    newer = verify_page(page, trust, trusted=chain.head)
                     self._chain = chain = VerifiedChain(newer.head, chain.hashes + newer.hashes[1:])
             elif 1 <= number < chain.first:
                 self._chain = self._with_ancestors(chain, number)

@@ -172,13 +172,17 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
         threshold: int,
         rotation_threshold: int | None = None,
         max_life: timedelta = timedelta(days=7),
-        frozen: bool = False,
+        frozen: bool | None = None,
     ) -> Config:
-        """The rotation threshold defaults to the least that is allowed."""
+        """The rotation threshold defaults to the least that is allowed.
+
+        Unless `frozen` is given, `Epoch.successor` leaves a frozen committee frozen.
+        """
         members = tuple(members)
         if rotation_threshold is None:
             rotation_threshold = _least_rotation_threshold(members, threshold)
-        return cls(members, threshold, rotation_threshold, max_life // MILLISECOND, frozen)
+        config = cls(members, threshold, rotation_threshold, max_life // MILLISECOND, bool(frozen))
+        return config._meaning(frozenset(), keeps_freeze=frozen is None)
 
     def changed(
         self,
@@ -220,7 +224,8 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
             safeguards,
             (*self.revoked, *sorted(stolen))[:MAX_REVOKED],
         )
-        return config._excusing(self._excused | self.keys if routine else self._excused)
+        excused = self._excused | self.keys if routine else self._excused
+        return config._meaning(excused, self._keeps_freeze and frozen is None)
 
     def safeguarded(
         self,
@@ -231,20 +236,26 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
     ) -> Config:
         """Replaces all safeguards. By default, a veto takes more weight than any one member has."""
         if not (rotation_delay or recovery) and veto_threshold is None:
-            return replace(self, safeguards=None)._excusing(self._excused)
+            return replace(self, safeguards=None)._meaning(self._excused, self._keeps_freeze)
         if veto_threshold is None:
             veto_threshold = _default_veto_threshold(self.members)
         safeguards = Safeguards(rotation_delay // MILLISECOND, veto_threshold, recovery)
         rules = (self.threshold, self.rotation_threshold, self.max_life_ms, self.frozen)
-        return Config(self.members, *rules, safeguards, self.revoked)._excusing(self._excused)
+        config = Config(self.members, *rules, safeguards, self.revoked)
+        return config._meaning(self._excused, self._keeps_freeze)
 
     @property
     def _excused(self) -> frozenset[str]:
         """The keys that `changed` dropped as `routine`. This is neither signed nor saved."""
         return frozenset(vars(self).get("excused", ()))
 
-    def _excusing(self, keys: frozenset[str]) -> Config:
-        vars(self)["excused"] = keys - self.keys
+    @property
+    def _keeps_freeze(self) -> bool:
+        """Whether its maker said nothing of `frozen`. This is neither signed nor saved."""
+        return bool(vars(self).get("keeps_freeze"))
+
+    def _meaning(self, excused: frozenset[str], keeps_freeze: bool) -> Config:
+        vars(self).update(excused=excused - self.keys, keeps_freeze=keeps_freeze)
         return self
 
     @property
@@ -325,8 +336,9 @@ class Epoch(Signable, frozen=True, dict=True):
         if (self.config.frozen or config.frozen) and not routine:
             leaving = self.config.keys - config.keys - config._excused - revoked
             revoked.update(sorted(leaving)[: max(MAX_REVOKED - len(revoked), 0)])
-        if len(revoked) > len(config.revoked):
-            config = Config(**{**asdict(config), "revoked": tuple(revoked)})
+        frozen = config.frozen or (self.config.frozen and config._keeps_freeze)
+        if len(revoked) > len(config.revoked) or frozen != config.frozen:
+            config = Config(**{**asdict(config), "revoked": tuple(revoked), "frozen": frozen})
         return Epoch(self.network, self.committee, self.genesis_hash, number, self.hash, config)
 
     @cached_property

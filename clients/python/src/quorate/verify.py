@@ -77,11 +77,21 @@ class VerifiedChain:
 def verify_chain(
     chain: Chain, trust: Trust, *, trusted: Epoch | None = None, genesis: str | None = None
 ) -> VerifiedChain:
-    """Checks a chain that starts at epoch 1 or just after `trusted`.
+    """Checks a chain that starts at epoch 1 or just after `trusted`, and reaches its own `live`.
 
     Anyone can found a committee under a free name, so pass the `genesis` hash that its members
     gave you.
     """
+    verified = verify_page(chain, trust, trusted=trusted, genesis=genesis)
+    ends = f"it ends at epoch {verified.head.number}, and says that {chain.live} is live"
+    _require(verified.head.number >= chain.live, f"the chain is only a first page: {ends}")
+    return verified
+
+
+def verify_page(
+    chain: Chain, trust: Trust, *, trusted: Epoch | None = None, genesis: str | None = None
+) -> VerifiedChain:
+    """As `verify_chain`, but more pages may follow, so judge no approval by its `head`."""
     _require(bool(chain.links), "the chain has no links")
     parent = trusted if chain.links[0].epoch.number > 1 else None
     hashes = [parent.hash] if parent else []

@@ -1,8 +1,8 @@
 //! Chains that clients have saved, which may be newer than a backup.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quorate_protocol::fleet::RosterHistory;
-use quorate_protocol::proof::{Chain, Trust};
+use quorate_protocol::proof::{Chain, ProofError, Trust};
 use serde_json::Value;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
@@ -28,7 +28,12 @@ pub fn read_chains(path: &Path, trust: &Trust) -> Result<Vec<Chain>> {
             let bare = value.contains_key("links").then(|| std::mem::take(&mut value).into());
             if let Some(chain) = bare.or(value.remove("chain")) {
                 let chain: Chain = serde_json::from_value(chain)?;
-                chain.verify(&trust, None)?;
+                match chain.verify(&trust, None) {
+                    Err(why @ ProofError::CutShort { last, .. }) => {
+                        bail!("{why}; if the rest is lost for good, change `live` to {last}")
+                    }
+                    verified => verified?,
+                };
                 chains.push(chain);
             }
         }
