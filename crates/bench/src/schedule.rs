@@ -27,7 +27,16 @@ pub struct Round {
     pub proposals: u32,
     /// Replaces the committee's rule.
     pub rule: Option<Rule>,
-    pub voted_down: bool,
+    pub reception: Reception,
+}
+
+/// What the members do about a round's proposals.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Reception {
+    Approved,
+    VotedDown,
+    /// They approve, and under a time lock every voter vetoes halfway through the wait.
+    Vetoed,
 }
 
 pub struct Schedule<'a> {
@@ -39,6 +48,7 @@ pub struct Schedule<'a> {
     storms: Vec<Arrival>,
     ranking: (u64, Vec<u32>),
     reads: u64,
+    rounds: u64,
 }
 
 impl<'a> Schedule<'a> {
@@ -52,7 +62,7 @@ impl<'a> Schedule<'a> {
         ]
         .map(|(phases, exponent)| Poisson::new(workload, phases, exponent, &mut rng));
         let (storms, ranking) = (storm_rounds(workload), (0, workload.ranking(0)));
-        Self { workload, rng, streams, storms, ranking, reads: 0 }
+        Self { workload, rng, streams, storms, ranking, reads: 0, rounds: 0 }
     }
 
     /// The committees, busiest first, as of the last arrival.
@@ -85,8 +95,15 @@ impl<'a> Schedule<'a> {
                 What::Read(self.reads)
             }
             _ => {
-                let voted_down = self.rng.random_bool(workload.rotation_fail_share);
-                What::Round(Round { proposals: workload.competing, rule: None, voted_down })
+                self.rounds += 1;
+                let reception = if self.rng.random_bool(workload.rotation_fail_share) {
+                    Reception::VotedDown
+                } else if self.rounds.is_multiple_of(workload.veto_every) {
+                    Reception::Vetoed
+                } else {
+                    Reception::Approved
+                };
+                What::Round(Round { proposals: workload.competing, rule: None, reception })
             }
         };
         Some(Arrival { due, committee, what })
@@ -96,7 +113,11 @@ impl<'a> Schedule<'a> {
 fn storm_rounds(workload: &Workload) -> Vec<Arrival> {
     let mut rounds = Vec::new();
     for storm in &workload.storms {
-        let round = Round { proposals: storm.proposals, rule: Some(storm.rule), voted_down: false };
+        let round = Round {
+            proposals: storm.proposals,
+            rule: Some(storm.rule),
+            reception: Reception::Approved,
+        };
         let ranking = workload.ranking(workload.period_at(storm.at_s));
         for (place, committee) in (0..storm.count).zip(ranking) {
             let due = micros(storm.at_s + storm.over_s * f64::from(place) / f64::from(storm.count));

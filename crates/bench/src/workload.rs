@@ -86,6 +86,8 @@ pub struct Workload {
     #[serde(default)]
     pub(crate) veto_share: f64,
     #[serde(default)]
+    pub(crate) veto_every: u64,
+    #[serde(default)]
     pub(crate) recovery_share: f64,
     #[serde(default = "one")]
     pub(crate) rotation_swap: u32,

@@ -9,7 +9,8 @@ use tempfile::TempDir;
 
 const WORKLOADS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
 
-/// Two cores carry one run that takes most of a core, beside one that takes under half.
+/// Two cores carry one run that takes most of a core, beside one that takes under half. These order the
+/// runs under `cargo test`, and `.config/nextest.toml` does where each test has its own process.
 static HEAVY: Mutex<()> = Mutex::new(());
 static LIGHT: Mutex<()> = Mutex::new(());
 
@@ -124,9 +125,12 @@ fn each_pile_up_has_one_winner() {
 #[test]
 fn time_locks_wait_and_vetoes_stop_them_across_a_failover() {
     in_turn(&LIGHT, |dir| {
+        // The random vetoes of that workload need not win, so some rounds are vetoed by script.
+        let locks = std::fs::read_to_string(format!("{WORKLOADS}/locks.toml")).unwrap();
+        std::fs::write(dir.join("locks.toml"), format!("veto_every = 3\n{locks}")).unwrap();
         let report = clean(
             dir,
-            "@locks.toml --nodes 3 --replicas 3 --duration 6 --fault-at 2:kill-leader,3:heal",
+            "locks.toml --nodes 3 --replicas 3 --duration 6 --fault-at 2:kill-leader,3:heal",
         );
         for figure in ["/proposals/executed", "/counts/vetoed"] {
             assert!(

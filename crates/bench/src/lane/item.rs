@@ -6,6 +6,7 @@ use super::news::News;
 use super::{Lane, Stage, Task, Timer};
 use crate::layout::Operator;
 use crate::measures::{Count, Kind};
+use crate::schedule::Reception;
 use crate::{MILLISECOND, Micros};
 use quorate_crypto::Hash;
 use quorate_protocol::reply::Outcome;
@@ -57,7 +58,7 @@ pub enum Role {
     Proposal {
         next: Rc<Seating>,
         round: usize,
-        voted_down: bool,
+        reception: Reception,
     },
     /// A proposal that names a replaced epoch.
     StaleProbe,
@@ -299,8 +300,8 @@ impl Lane<'_> {
         (self.items[slot].accepted, self.items[slot].ended) = (true, false);
         match (self.items[slot].role.clone(), captured) {
             (Role::Decision { probe }, Some(epoch)) => self.accept_decision(slot, epoch, probe),
-            (Role::Proposal { next, voted_down, .. }, _) => {
-                self.accept_proposal(slot, &next, voted_down);
+            (Role::Proposal { next, reception, .. }, _) => {
+                self.accept_proposal(slot, &next, reception);
             }
             _ => self.end(slot, None),
         }

@@ -5,7 +5,7 @@ use super::item::{Draft, Item, Planned, Role, Slot};
 use super::{Lane, Task};
 use crate::draw::Rule;
 use crate::measures::{Count, Ends, Kind};
-use crate::schedule::Round;
+use crate::schedule::{Reception, Round};
 use crate::{MILLISECOND, Micros};
 use quorate_protocol::{Choice, Config, EpochNumber, Proposal, Request, Signed};
 use rand::Rng;
@@ -23,7 +23,7 @@ impl Lane<'_> {
             let next =
                 self.draw_successor(committee, &named, plan.rule.unwrap_or(named.rule), freezes);
             self.committee(committee).candidates.push(next.clone());
-            let role = Role::Proposal { next: next.clone(), round, voted_down: plan.voted_down };
+            let role = Role::Proposal { next: next.clone(), round, reception: plan.reception };
             self.propose(committee, named.clone(), &next, role, due);
         }
     }
@@ -39,7 +39,8 @@ impl Lane<'_> {
             && state.thawing_until < now
         {
             state.thawing_until = until;
-            self.start_round(committee, Round { proposals: 1, rule: None, voted_down: false }, now);
+            let round = Round { proposals: 1, rule: None, reception: Reception::Approved };
+            self.start_round(committee, round, now);
         }
     }
 
@@ -84,7 +85,8 @@ impl Lane<'_> {
         self.submit(committee, draft, due);
     }
 
-    pub(super) fn accept_proposal(&mut self, slot: Slot, next: &Seating, voted_down: bool) {
+    pub(super) fn accept_proposal(&mut self, slot: Slot, next: &Seating, reception: Reception) {
+        let voted_down = reception == Reception::VotedDown;
         let named = self.items[slot].epoch.clone();
         let needed = named.epoch.config().rotation_threshold;
         let mut members = named.members.clone();
@@ -124,11 +126,15 @@ impl Lane<'_> {
         // Vetoes come before the approval, during the wait and after it.
         if let Some(safeguards) = &named.epoch.config().safeguards {
             for (voter, _) in named.seats().filter(|(_, member)| member.weight > 0) {
-                if self.chance(self.plan.layout.workload.veto_share) {
-                    let later = self.rng.random_range(0..=safeguards.rotation_delay_ms * 3 / 2);
-                    let due = self.after_delay(1) + later * MILLISECOND;
-                    planned.push(Planned { due, voter, choice: Choice::Veto, even_if_late: true });
-                }
+                let later = if reception == Reception::Vetoed {
+                    safeguards.rotation_delay_ms / 2
+                } else if self.chance(self.plan.layout.workload.veto_share) {
+                    self.rng.random_range(0..=safeguards.rotation_delay_ms * 3 / 2)
+                } else {
+                    continue;
+                };
+                let due = self.after_delay(1) + later * MILLISECOND;
+                planned.push(Planned { due, voter, choice: Choice::Veto, even_if_late: true });
             }
         }
         self.plan_votes(slot, planned);
