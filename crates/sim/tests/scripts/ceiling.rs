@@ -119,8 +119,19 @@ fn a_shard_is_not_rebuilt_by_witnesses_that_hold_the_end_of_its_move() {
 /// fleet committee's is on that side, so only the rebuild lacks a ceiling. With one, the write-off does too.
 #[test]
 fn a_rebuild_is_not_admitted_on_the_word_of_wiped_witnesses() {
+    order_among_wiped_witnesses(14, 4);
+}
+
+/// Here three are wiped. A bare majority of an odd fleet cannot tell half of the fleet of their starts,
+/// so even the write-off waits for the others.
+#[test]
+fn a_bare_majority_with_wiped_witnesses_admits_no_order_until_the_rest_return() {
+    order_among_wiped_witnesses(13, 3);
+}
+
+fn order_among_wiped_witnesses(nodes: u32, wipes: usize) {
     for shards in [1, 2] {
-        let mut scenario = Scenario::calm(14, 3, shards);
+        let mut scenario = Scenario::calm(nodes, 3, shards);
         scenario.tuning.heal_after_ms = 1500;
         let mut script = Script::new(scenario);
         let mut stale = Vec::new();
@@ -138,7 +149,7 @@ fn a_rebuild_is_not_admitted_on_the_word_of_wiped_witnesses() {
         }
         script.world.sleep(3000);
         let present = script.replicas(old[0]);
-        let wiped = script.others(&[&old[..], &stale, &present].concat())[..4].to_vec();
+        let wiped = script.others(&[&old[..], &stale, &present].concat())[..wipes].to_vec();
         script.wipe_disks(&wiped);
         script.world.drop_frames();
         script.world.cuts.clear();
@@ -150,12 +161,17 @@ fn a_rebuild_is_not_admitted_on_the_word_of_wiped_witnesses() {
         let mut is_admitted = |order: Order| {
             (0..3).any(|_| script.world.call(stale[0], signed(order.clone(), &first, 0)).is_ok())
         };
-        assert_eq!(is_admitted(Order::WriteOff { nodes: old[1..].to_vec() }), shards == 2);
+        let write_off = Order::WriteOff { nodes: old[1..].to_vec() };
+        let must_wait = shards == 1 || nodes % 2 == 1;
+        assert_eq!(is_admitted(write_off.clone()), !must_wait);
         assert!(!is_admitted(Order::Rebuild { shard, lineage: 1, replicas: stale[..3].to_vec() }));
         assert!(!script.fleet(stale[0]).network.shards[shard as usize].lost);
         script.world.cuts.clear();
         script.world.sleep(20_000);
         assert_eq!(script.outcome(stale[0], &approved), Ok(Outcome::Approved));
+        if must_wait {
+            script.order(stale[0], write_off).unwrap();
+        }
     }
 }
 

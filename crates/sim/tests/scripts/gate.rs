@@ -24,6 +24,31 @@ fn a_node_is_ready_only_once_its_witness_has_synced_what_it_copied() {
     assert_eq!(script.read(shard[0]).0, 2);
 }
 
+/// The same among nine, where the shard is a bare majority. A wiped node cannot tell half of the fleet of
+/// its start, so it waits until the cut heals.
+#[test]
+fn a_wiped_node_of_a_bare_majority_is_ready_only_once_the_rest_return() {
+    let mut script = Script::new(Scenario::calm(9, 5, 1));
+    let (shard, all) = (script.replicas(0), script.others(&[]));
+    script.world.isolate(&shard);
+    script.rotate(shard[0]);
+    for &node in &shard {
+        script.world.isolate(&shard);
+        script.wipe_disks(&[node]);
+        script.world.machine(node).slow_lanes_ms.insert(Lane::Witness, 20_000);
+        script.start(&[node]);
+        script.world.sleep(120_000);
+        assert!(!script.world.metrics(node).unwrap().ready);
+        script.world.cuts.clear();
+        script.await_that("it was ready", |it| it.world.metrics(node).unwrap().ready);
+    }
+    script.cut_power(&all);
+    script.world.machines.iter_mut().for_each(|it| it.slow_lanes_ms.clear());
+    script.start(&all);
+    script.world.sleep(5000);
+    assert_eq!(script.read(shard[0]).0, 2);
+}
+
 /// A wave ends once a majority has answered, and a voter may lie behind a relay that is silent.
 #[test]
 fn a_rotation_does_not_wait_for_gossip_to_reach_its_voters() {

@@ -174,6 +174,21 @@ fn a_witness_catches_up_to_records_queued_behind_an_open_gate() {
     world.expect_within(2_000, "both rotations", World::is_settled);
 }
 
+/// The same among five. The restarted witness cannot tell half of the fleet of its start until a fourth runs.
+#[test]
+fn rotations_behind_a_restart_in_a_bare_majority_wait_for_one_more_node() {
+    let mut world = World::founded(1, 5, 1);
+    world.elect(0, 0);
+    (2..5).for_each(|node| world.stop(node));
+    world.rotate(0);
+    world.run(10);
+    world.rotate(0);
+    world.start(2);
+    assert_eq!(world.run_until(10_000, |world| world.shards[0].is_at_rest()), None);
+    world.start(3);
+    world.expect_within(2_000, "both rotations", World::is_settled);
+}
+
 #[test]
 fn a_message_about_an_unknown_shard_is_ignored() {
     let (mut small, mut large) = (World::founded(1, 5, 1), World::founded(1, 5, 9));
