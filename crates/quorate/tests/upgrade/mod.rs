@@ -405,15 +405,32 @@ fn references_stay_held_for_just_those_committees_that_were_held() {
     }
 }
 
-/// That start is the upgrade.
-#[test]
-fn the_power_may_fail_at_any_write_of_the_first_start() {
-    [1, 3].map(Fleet::unpack).into_iter().for_each(cut_the_power_at_each_write);
+/// That start is the upgrade. Each test takes every fourth write, so that they can run side by side.
+mod the_power_may_fail_at_any_write_of_the_first_start {
+    macro_rules! quarters {
+        ($($name:ident: $version:literal, $first:literal;)*) => {$(
+            #[test]
+            fn $name() {
+                super::cut_the_power_at_every_fourth_write(super::Fleet::unpack($version), $first);
+            }
+        )*};
+    }
+
+    quarters! {
+        version_1_from_write_0: 1, 0;
+        version_1_from_write_1: 1, 1;
+        version_1_from_write_2: 1, 2;
+        version_1_from_write_3: 1, 3;
+        version_3_from_write_0: 3, 0;
+        version_3_from_write_1: 3, 1;
+        version_3_from_write_2: 3, 2;
+        version_3_from_write_3: 3, 3;
+    }
 }
 
-fn cut_the_power_at_each_write(mut fleet: Fleet) {
+fn cut_the_power_at_every_fourth_write(mut fleet: Fleet, first: u64) {
     let images: Vec<_> = fleet.disks.values().map(|disk| disk.snapshot()).collect();
-    for writes in 0.. {
+    for writes in (first..).step_by(4) {
         for (id, image) in fleet.ids().into_iter().zip(&images) {
             fleet.cut_power(id);
             fleet.disks[&id].restore(image);
