@@ -1,4 +1,4 @@
-"""Release 0.3.0's clients against today's nodes. `.ci/old-clients` runs this with that package.
+"""An earlier release's clients against today's nodes. `.ci/old-clients` runs this with that package.
 
 They must go on listing, watching, signing and paying. At a committee that has revoked a key they may
 stop, and must pay nothing that is held.
@@ -11,12 +11,13 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from importlib.metadata import version
 from pathlib import Path
 from typing import IO, Any
 
 import quorate
 
-OLD, NEW, DESK = sys.argv[1:]
+RELEASE, OLD, NEW, DESK = sys.argv[1:]
 KEYS = "-k alice.key -k bob.key -k carol.key"
 
 
@@ -162,8 +163,24 @@ def nothing_held_is_paid(client: quorate.Client, name: str, freeze: str) -> None
     assert paid(f"{name}-paid") == []
 
 
+def no_revoked_approval_is_paid(client: quorate.Client, name: str, freeze: str) -> None:
+    """These clients can read a revocation, so they hold the approval themselves."""
+    ask(OLD, f"committee found {name} alice.pub bob.pub carol.pub --threshold 2 {KEYS}")
+    held = open_decision(OLD, name, "early -k alice.key -k carol.key")
+    sound = open_decision(OLD, name, "sound -k alice.key -k bob.key")
+    revoke = f"rotation propose {name} --revoke carol.pub {freeze} --approve"
+    assert ask(OLD, f"{revoke} -k alice.key -k bob.key")["outcome"] == "executed"
+    payable = [] if freeze else [sound]
+
+    assert attempt(OLD, f"decision wait {name} {held}").returncode
+    with client.feed(committee=name, pinned=[client.committee(name)]) as feed:
+        assert approvals_so_far(feed) == payable
+    attempt(OLD, f"executor --committee {name} --state {name}.json --once -- tee -a {name}-paid")
+    assert paid(f"{name}-paid") == payable
+
+
 def main() -> None:
-    assert not hasattr(quorate, "Held"), "this is not the old package"
+    assert version("quorate") == RELEASE, "this is not the old package"
     os.chdir(DESK)
     os.environ.update(QUORATE_CLUSTER=f"{DESK}/net/cluster.toml")
     run(NEW, "cluster up --dir net --nodes 3 --replicas 3 --shards 2 --threads 1")
@@ -171,8 +188,9 @@ def main() -> None:
         run(OLD, f"key generate {who}.key")
     client = quorate.Client("net/cluster.toml", timeout=30)
     all_goes_on(client)
-    nothing_held_is_paid(client, "robbed", "")
-    nothing_held_is_paid(client, "frozen", "--freeze")
+    check = nothing_held_is_paid if RELEASE == "0.3.0" else no_revoked_approval_is_paid
+    check(client, "robbed", "")
+    check(client, "frozen", "--freeze")
 
     # They still serve the other committees.
     ask(OLD, "committee found other alice.pub --threshold 1 -k alice.key")
@@ -181,7 +199,7 @@ def main() -> None:
     assert paid("wages") == [wages]
     ask(OLD, "rotation propose other --add bob.pub --approve -k alice.key -k bob.key")
     assert client.committee("other").epoch.number == 2
-    print("the clients of 0.3.0 work, and pay nothing that is held")
+    print(f"the clients of {RELEASE} work, and pay nothing that is held")
 
 
 if __name__ == "__main__":
