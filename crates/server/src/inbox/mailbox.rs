@@ -2,7 +2,8 @@
 //!
 //! While the stream keeps up, that is one queue. Once it is a batch behind, each committee gets a
 //! *lane*, and the lanes take turns. A notice for which there is no room is not kept: its lane notes
-//! what is [`Owed`], and asks the shard for it as the stream is read.
+//! what is [`Owed`], and asks the shard for it as the stream is read. Only an alarm is always
+//! kept, since its proposal may have ended by then.
 
 use super::letter::{Draft, Form, Label, Letter};
 use bytes::Bytes;
@@ -32,6 +33,8 @@ pub(super) struct Mailbox {
     /// The shards that it is joining, or that owe it anything.
     arrears: HashMap<ShardId, Arrears>,
     letter_bytes: usize,
+    /// The part of those that is alarms.
+    alarm_bytes: usize,
     start: Start,
 }
 
@@ -66,9 +69,9 @@ impl Mailbox {
     pub fn new(form: Form, shards: &[ShardId]) -> Self {
         let joining =
             |shard: &ShardId| (*shard, Arrears { is_joining: true, ..Arrears::default() });
-        let (in_order, lanes, turns, letter_bytes) = Default::default();
+        let (in_order, lanes, turns, letter_bytes, alarm_bytes) = Default::default();
         let (arrears, start) = (shards.iter().map(joining).collect(), Start::Joining);
-        Self { form, in_order, lanes, turns, arrears, letter_bytes, start }
+        Self { form, in_order, lanes, turns, arrears, letter_bytes, alarm_bytes, start }
     }
 
     pub fn letter_bytes(&self) -> usize {
@@ -76,12 +79,12 @@ impl Mailbox {
     }
 
     pub fn bytes(&self) -> usize {
-        self.letter_bytes + self.debt_bytes()
+        self.letter_bytes + LANE_BYTES * self.lanes.len()
     }
 
-    /// What it takes to know which committees it is behind in.
+    /// What cannot be dropped: its alarms, and which committees it is behind in.
     pub fn debt_bytes(&self) -> usize {
-        LANE_BYTES * self.lanes.len()
+        self.alarm_bytes + LANE_BYTES * self.lanes.len()
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -113,6 +116,18 @@ impl Mailbox {
         }
     }
 
+    /// Says whether it could keep the alarm. If not, the stream must end.
+    #[must_use]
+    pub fn post_alarm(&mut self, draft: &mut Draft) -> bool {
+        let Some(letter) = draft.letter(self.form).filter(|_| self.alarm_bytes < WINDOW_BYTES)
+        else {
+            return false;
+        };
+        self.alarm_bytes += letter.bytes.len();
+        self.put(letter);
+        true
+    }
+
     fn put(&mut self, letter: Arc<Letter>) {
         self.letter_bytes += letter.bytes.len();
         self.in_order.push_back(letter);
@@ -139,14 +154,17 @@ impl Mailbox {
         lane.owed = lane.owed.and(owed);
     }
 
-    /// Turns its letters back into debts.
+    /// Turns its letters back into debts, but for the alarms.
     pub fn drop_letters(&mut self) {
         self.sort_into_lanes();
         for committee in std::mem::take(&mut self.turns) {
             let lane = self.lanes.get_mut(&committee).expect("it has a turn");
             for letter in std::mem::take(&mut lane.letters) {
                 self.letter_bytes -= letter.bytes.len();
-                self.owe(letter.label);
+                match letter.is_alarm {
+                    true => self.put(letter),
+                    false => self.owe(letter.label),
+                }
             }
         }
     }
@@ -206,7 +224,8 @@ impl Mailbox {
             arrears.owed.extend((lane.owed != Owed::NOTHING).then_some(committee));
             for (owed, notice) in notices.iter().filter(|_| is_next) {
                 let label = Label { shard, committee, owed: *owed };
-                self.put(Arc::new(Letter { label, bytes: self.form.encode(notice) }));
+                let bytes = self.form.encode(notice);
+                self.put(Arc::new(Letter { label, bytes, is_alarm: false }));
             }
             self.close_if_done(committee);
         }
@@ -214,7 +233,12 @@ impl Mailbox {
     }
 
     pub fn take_batch(&mut self) -> Vec<Bytes> {
-        let mut batch = Vec::from_iter(self.in_order.drain(..).map(|letter| letter.bytes.clone()));
+        let mut alarm_bytes = 0;
+        let mut send = |letter: &Letter| {
+            alarm_bytes += if letter.is_alarm { letter.bytes.len() } else { 0 };
+            letter.bytes.clone()
+        };
+        let mut batch = Vec::from_iter(self.in_order.drain(..).map(|letter| send(&letter)));
         let mut bytes: usize = batch.iter().map(Bytes::len).sum();
         while let Some(committee) = self.turns.pop_front_if(|_| bytes < BATCH_BYTES) {
             let lane = self.lanes.get_mut(&committee).expect("it has a turn");
@@ -222,7 +246,7 @@ impl Mailbox {
             while let Some(letter) = lane.letters.pop_front_if(|_| lane.credit > 0) {
                 lane.credit -= letter.bytes.len() as isize;
                 bytes += letter.bytes.len();
-                batch.push(letter.bytes.clone());
+                batch.push(send(&letter));
                 let serial = letter.label.owed.decisions;
                 if lane.start_ends_at.take_if(|end| serial >= Some(*end)).is_some() {
                     self.start.count_lane();
@@ -232,6 +256,7 @@ impl Mailbox {
             self.close_if_done(committee);
         }
         self.letter_bytes -= bytes;
+        self.alarm_bytes -= alarm_bytes;
         if self.start == Start::Lanes(0) {
             self.start = Start::Told;
             batch.push(self.form.encode(&Notice::CaughtUp {}));

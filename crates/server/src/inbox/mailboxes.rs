@@ -260,8 +260,13 @@ impl Mailboxes {
             if std::mem::replace(&mut stream.last_post, self.last_post) != self.last_post
                 && stream.follows(draft.label.shard)
             {
-                let draft = if stream.reader == Reader::Stalled { &mut debt } else { &mut draft };
-                stream.change(&mut self.books, |mailbox| mailbox.post(draft));
+                if !draft.is_alarm {
+                    let is_stalled = stream.reader == Reader::Stalled;
+                    let draft = if is_stalled { &mut debt } else { &mut draft };
+                    stream.change(&mut self.books, |mailbox| mailbox.post(draft));
+                } else if !stream.change(&mut self.books, |it| it.post_alarm(&mut draft)) {
+                    stream.end("this stream has missed an alarm", &mut self.books);
+                }
                 stream.ask_if_it_has_room(*id, &mut self.books);
             }
         }
@@ -311,8 +316,8 @@ impl Mailboxes {
         }
     }
 
-    /// Brings them back within their memory, which loses no notice. A stream is ended only if the
-    /// mere names of the committees that owe it do not fit, and it is not the one that is spared.
+    /// Brings them back within their memory, which loses no notice. A stream is ended only if its
+    /// alarms and the mere names of the committees that owe it do not fit, and it is not the one that is spared.
     pub fn shed(&mut self) {
         self.spared = self.spared.take().filter(|(id, ticket)| self.keeps_turn(*id, ticket));
         if self.books.bytes <= self.books.most_bytes {

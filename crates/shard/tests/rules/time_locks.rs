@@ -68,6 +68,24 @@ fn a_rotation_waits_out_the_old_epochs_delay_and_its_link_shows_that() {
 }
 
 #[test]
+fn a_node_that_lags_past_a_checkpoint_is_told_whose_alarm_it_has_missed() {
+    let mut shard = five();
+    let news = |shard: &mut Shard, after| {
+        let asked = stream::Subscription { after, ..Default::default() };
+        let Ok(Reply::Notices(page)) = shard.run(Request::Notices(asked.into())) else { panic!() };
+        (page.cursor, page.news.into_iter().find(|it| it.owed.proposals.is_some()))
+    };
+    let after = Some(news(&mut shard, None).0);
+    let proposal = shard.propose('a', config("abc", 1)).unwrap();
+    shard.approve(&proposal, "abc");
+    shard.serve(2 * DELAY_MS);
+    assert_eq!(shard.outcome(&proposal), Executed);
+    shard.restart();
+    let alarm = news(&mut shard, after).1.expect("the alarm is passed over in silence");
+    assert!(alarm.notice.is_none() && alarm.to.contains(&key('e').public_key()));
+}
+
+#[test]
 fn a_minority_vetoes_a_takeover_and_so_can_the_owners_of_copied_keys() {
     for vetoers in [['d', 'e'], ['a', 'b']] {
         let (mut shard, proposal) = takeover();
