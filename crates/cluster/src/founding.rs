@@ -76,6 +76,7 @@ impl Newcomer {
     pub fn write(&self, cluster: &Path, template: &Config) -> Result<()> {
         let dir = node_dir(cluster, self.node.id);
         files::create_private_dir(&dir)?;
+        quorate_node::make_data_dir(&dir.join(NODE_DATA))?;
         if let Some(secret) = &self.secret {
             quorate_keys::write_secret_key(dir.join(NODE_KEY), secret, None)?;
         }

@@ -34,6 +34,10 @@ pub struct Health {
     pub written_off: Vec<NodeId>,
     /// So many are written off that one more failure would stop every rotation.
     pub bare_majority: bool,
+    /// Nodes that have found their data directories empty, and have not caught up since.
+    pub blank: Vec<NodeId>,
+    /// With those that are written off they are half the roster, and so some shard cannot start.
+    pub lacks_disks: bool,
     /// Nodes whose witness has not caught up since they started.
     pub catching_up: Vec<NodeId>,
     /// Nodes that are copying history, each with about how many old log entries it still lacks.
@@ -198,8 +202,13 @@ impl Health {
         let short = silent.filter(|(size, silent)| 2 * silent.len() >= *size);
         let missing_witnesses = BTreeSet::from_iter(short.flat_map(|(_, silent)| silent));
         let witnesses = all_reports.iter().filter(|it| it.witness_sure && !it.stopping);
+        let serving = shards.iter().all(|shard| shard.state == ShardState::Serving);
+        let blank = reporting(|it| it.blank);
+        let lost_disks = BTreeSet::from_iter(blank.iter().chain(&written_off)).len();
         let mut health = Self {
-            serving: shards.iter().all(|shard| shard.state == ShardState::Serving),
+            serving,
+            lacks_disks: !serving && !blank.is_empty() && !are_most(size - lost_disks),
+            blank,
             healthy: false,
             takes_orders: fleet.order_epoch.is_some() && !would_strand,
             roster_version: network.roster_version,
@@ -270,6 +279,9 @@ impl Health {
         }
         if let Some(node) = first_of(&self.down) {
             return Err(format!("node {node} does not report"));
+        }
+        if self.lacks_disks {
+            return Err(format!("nodes {:?} have no data; see `quorate fleet status`", self.blank));
         }
         for ShardHealth { shard, state, waiting_for, .. } in &self.shards {
             match state {

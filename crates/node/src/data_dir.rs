@@ -7,8 +7,9 @@ use quorate_crypto::Hash;
 use quorate_protocol::NodeId;
 use quorate_store::{FileName, RealDisk, remove_twins};
 use rustix::io::Errno;
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::ErrorKind;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 const OWNER: &str = "owner";
@@ -18,7 +19,9 @@ const WITNESS_STORE: &str = "witness";
 /// Lies in the witness's store while that has no file of its own, which is until its node has met the others.
 const OPENED: &str = "opened";
 /// Lies in a directory from when it lacks ledgers until its node has learnt the roster.
-pub const BLANK: &str = "blank";
+const BLANK: &str = "blank";
+/// Lies in a directory from when its node is made until its first start. No other empty directory has it.
+const NEW: &str = "new";
 /// Recorded before anything else is written, so that an older release refuses the directory. It
 /// would take newer records for damage, and set them aside.
 const FORMAT: u32 = 5;
@@ -30,7 +33,7 @@ pub fn is_unclaimed(dir: &Path) -> bool {
 }
 
 /// Whether it is unclaimed, or its witness's store has no file. The log may rightly have none.
-pub fn lacks_ledgers(dir: &Path) -> bool {
+fn lacks_ledgers(dir: &Path) -> bool {
     let store = dir.join(WITNESS_STORE);
     is_unclaimed(dir) || !(has_own_file(&store) || store.join(OPENED).exists())
 }
@@ -40,18 +43,67 @@ fn has_own_file(store: &Path) -> bool {
     files.any(|file| file.file_name().to_str().and_then(FileName::parse).is_some())
 }
 
-pub fn is_blank(dir: &Path) -> bool {
+/// Says that a node which has never run is to find this directory empty.
+pub fn mark_new(dir: &Path) -> Result<()> {
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(dir);
+    created.with_context(|| format!("cannot create {}", dir.display()))?;
+    private::write(&dir.join(NEW), "")
+}
+
+/// Gives a node that has never run another directory. Refused if `old` holds anything else.
+pub fn move_unused(old: &Path, new: &Path) -> Result<()> {
+    if is_new(old) && fs::read_dir(old)?.count() == 1 {
+        mark_new(new)?;
+        fs::remove_dir_all(old)?;
+    }
+    ensure!(!old.exists(), "move {} to {} first", old.display(), new.display());
+    Ok(())
+}
+
+fn is_new(dir: &Path) -> bool {
+    dir.join(NEW).exists()
+}
+
+fn is_blank(dir: &Path) -> bool {
     dir.join(BLANK).exists()
 }
 
-/// If this is lost, the list of peers says as much.
-pub fn unmark_blank(dir: &Path) {
-    _ = fs::remove_file(dir.join(BLANK));
-    _ = mark_opened(dir);
+/// What a start finds in a directory that it has opened.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Contents {
+    /// What it held when its node was made.
+    New,
+    /// It has been found empty, and has not caught up since.
+    Lost,
+    Ledgers,
+}
+
+pub fn contents(dir: &Path) -> Contents {
+    match is_blank(dir) {
+        true if is_new(dir) => Contents::New,
+        true => Contents::Lost,
+        false => Contents::Ledgers,
+    }
+}
+
+/// From now on the directory counts as a disk of the fleet.
+pub fn unmark_blank(dir: &Path) -> Result<()> {
+    remove_mark(dir, BLANK)?;
+    mark_opened(dir)
+}
+
+fn remove_mark(dir: &Path, mark: &str) -> Result<()> {
+    match fs::remove_file(dir.join(mark)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed
+            .and_then(|()| File::open(dir)?.sync_all())
+            .with_context(|| format!("cannot remove {}", dir.join(mark).display())),
+    }
 }
 
 /// Call this only once the list of peers has any loss of data, since it hides that from the next start.
 pub fn mark_opened(dir: &Path) -> Result<()> {
+    remove_mark(dir, NEW)?;
     let store = dir.join(WITNESS_STORE);
     fs::create_dir_all(&store)?;
     if has_own_file(&store) {
@@ -271,14 +323,14 @@ mod tests {
         assert!(lacks_ledgers(dir.path()), "a start that fails early hides no loss");
         mark_opened(dir.path()).unwrap();
         assert!(is_blank(dir.path()) && !lacks_ledgers(dir.path()));
-        unmark_blank(dir.path());
+        unmark_blank(dir.path()).unwrap();
         start();
         assert!(!is_blank(dir.path()));
         fs::create_dir(dir.path().join(WITNESS_STORE).join("lost+found")).unwrap();
         mark_opened(dir.path()).unwrap();
         let segment = dir.path().join(WITNESS_STORE).join("000000000000.log");
         fs::write(&segment, "").unwrap();
-        unmark_blank(dir.path());
+        unmark_blank(dir.path()).unwrap();
         fs::remove_file(segment).unwrap();
         assert!(lacks_ledgers(dir.path()), "the mark or a stray file passed for the store's own");
     }

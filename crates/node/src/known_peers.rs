@@ -5,6 +5,7 @@
 //! beside the node's configuration, and outranks whatever older roster the core shows.
 
 use crate::config::read_checked;
+use crate::data_dir::Contents;
 use crate::private;
 use anyhow::{Context, Result};
 use quorate_core::FleetEpoch;
@@ -84,7 +85,7 @@ pub struct KnownPeers {
     /// It has lost one. So a shard that finds no history anywhere may still have had one.
     #[serde(default)]
     pub has_lost_data: bool,
-    /// It has lost this file and its data together, and has not caught up since.
+    /// It has lost its data, and has not caught up since.
     #[serde(default)]
     pub is_blank: bool,
     /// The number of its highest start.
@@ -138,19 +139,31 @@ impl KnownPeers {
         none
     }
 
-    /// Must come before the node writes to its data directory, which `is_empty` or `is_blank` or neither.
-    pub fn note_start(&mut self, path: &Path, is_empty: bool, is_blank: bool) -> Result<()> {
+    /// Must come before the node writes to its data directory.
+    ///
+    /// Only this file and the directory together show a first start. The file may be a fresh copy of the
+    /// founding's, and the directory's mark may lie under a disk that is not mounted.
+    pub fn note_start(&mut self, path: &Path, found: Contents) -> Result<()> {
         let before = self.clone();
-        self.is_blank &= is_blank;
-        self.has_lost_data |= std::mem::replace(&mut self.has_started, true) && is_empty;
+        self.is_blank = match found {
+            Contents::New => self.has_started || self.is_blank,
+            Contents::Lost => true,
+            Contents::Ledgers => false,
+        };
+        self.has_started = true;
         self.has_lost_data |= self.is_blank;
-        // A blank node finds its loss again at each start. Any other would forget it.
-        if self.has_lost_data && !before.has_lost_data && !self.is_blank {
-            self.save(path).context("this node has lost its data, and must note that first")?;
+        // A node without this file finds its loss again at each start. Any other would forget it.
+        if self.has_lost_data && !before.has_lost_data && !before.is_blank {
+            self.note_loss(path)?;
         } else if *self != before {
             self.save_or_warn(path);
         }
         Ok(())
+    }
+
+    pub fn note_loss(&mut self, path: &Path) -> Result<()> {
+        self.has_lost_data = true;
+        self.save(path).context("this node has lost its data, and must note that first")
     }
 
     /// Says whether it was saved.
@@ -260,9 +273,27 @@ fn a_start_is_refused_if_it_would_hide_a_loss_that_cannot_be_saved() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("missing/node.peers.json");
     let mut known = KnownPeers::none(Hash::ZERO, 3);
-    known.note_start(&path, true, true).expect("a first start has lost nothing");
-    known.note_start(&path, false, false).expect("nor has one that finds its data");
-    assert!(known.note_start(&path, true, true).is_err());
+    known.note_start(&path, Contents::New).expect("a first start has lost nothing");
+    known.note_start(&path, Contents::Ledgers).expect("nor has one that finds its data");
+    assert!(known.note_start(&path, Contents::Lost).is_err());
+}
+
+#[test]
+fn a_start_is_the_first_only_if_the_list_and_the_directory_both_say_so() {
+    let dir = tempfile::tempdir().unwrap();
+    let (config, path) = (dir.path().join("node.toml"), dir.path().join("node.peers.json"));
+    let is_blank = |found| {
+        let mut known = KnownPeers::load(&path, Hash::ZERO, 3);
+        known.note_start(&path, found).unwrap();
+        known.is_blank
+    };
+    assert!(is_blank(Contents::New), "it has no list");
+    introduce_founder(&config, Hash::ZERO, 3).unwrap();
+    assert!(is_blank(Contents::Lost), "its list is a fresh copy");
+    introduce_founder(&config, Hash::ZERO, 3).unwrap();
+    assert!(!is_blank(Contents::New));
+    assert!(is_blank(Contents::New), "the mark lay under its disk");
+    assert!(!is_blank(Contents::Ledgers));
 }
 
 #[test]

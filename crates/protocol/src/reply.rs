@@ -453,6 +453,9 @@ pub struct NodeReport {
     /// Its TLS certificate has expired or is not valid yet, so clients refuse it.
     #[serde(default)]
     pub bad_certificate: bool,
+    /// It has found its data directory empty, and has not caught up since.
+    #[serde(default)]
+    pub blank: bool,
 }
 
 /// A committee, or a member of it, that has lately used four fifths or more of a limit.

@@ -180,7 +180,7 @@ structs! {
     }
     NodeReport {
         node, version, disk_low, witness_sure, lacks, damaged, replicas, near_limits, access,
-        not_in_roster, stopping, prepared, bad_certificate
+        not_in_roster, stopping, prepared, bad_certificate, blank
     }
     NearLimit { name, committee, whose, used, limit }
     FeedQuery { shard, selection, after, from_now, wait_ms, may_lag }

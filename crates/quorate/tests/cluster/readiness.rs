@@ -173,6 +173,7 @@ fn runs_no_old_request_again(lose: fn(PathBuf)) {
     });
     network.kill(0..3);
     (0..3).for_each(|id| lose(network.data_dir(id)));
+    (0..3).for_each(|id| network.accept_empty(id));
     network.heal();
     network.with_client(async |client| {
         client.found(founding).await.unwrap();

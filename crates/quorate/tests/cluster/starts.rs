@@ -1,11 +1,22 @@
 //! Nodes that must not be believed: copies, earlier starts, and founders that begin again.
 
-use crate::harness::{BINARY, Network, run, until};
+use crate::harness::{BINARY, Committee, Network, run, until};
 use quorate_protocol::NodeId;
 use std::fs::{self, File};
 use std::process::{Child, Command};
 
 impl Network {
+    pub fn accept_empty(&self, id: NodeId) {
+        self.quorate(&format!("node --config nodes/{id}/node.toml --accept-empty"));
+    }
+
+    /// Starts all three nodes, which must serve nothing and say why.
+    fn start_and_wait_for_an_operator(&self, committees: &[Committee]) {
+        self.start_without(&[0, 1, 2], &[], committees);
+        until("it advises", || self.quorate("fleet status").contains("--accept-empty"));
+        assert!(self.log(0).contains("If its disk is not mounted"));
+    }
+
     /// They lose their data and their lists of peers, and the contacts name no later node.
     fn make_blank(&self, ids: &[NodeId]) {
         self.wipe(ids);
@@ -67,12 +78,44 @@ fn a_network_whose_nodes_are_all_blank_starts_only_on_an_operators_word() {
     let network = Network::up(3, 3);
     let committees = network.found_committees();
     network.make_blank(&[0, 1, 2]);
-    network.start_without(&[0, 1, 2], &[], &committees);
-    until("they are named", || network.quorate("fleet status").contains("nodes 0-2"));
-    assert!(network.log(0).contains("data/blank"));
+    network.start_and_wait_for_an_operator(&committees);
+    assert!(network.quorate("fleet status").contains("nodes 0-2"));
     network.kill(0..3);
-    (0..3).for_each(|id| fs::remove_file(network.data_dir(id).join("blank")).unwrap());
+    (0..3).for_each(|id| network.accept_empty(id));
     network.heal();
+}
+
+/// The second time, two of the mount points hold what the nodes wrote there while they waited.
+#[test]
+fn a_fleet_waits_while_all_or_most_of_its_disks_are_not_mounted_and_then_has_lost_nothing() {
+    let network = Network::up(3, 3);
+    let mut committees = network.found_committees();
+    network.work(&mut committees);
+    let beside = |id, name| network.data_dir(id).with_file_name(name);
+    let swap = |id, from, to| {
+        fs::rename(network.data_dir(id), beside(id, to)).unwrap();
+        fs::rename(beside(id, from), network.data_dir(id)).unwrap();
+    };
+    (0..3).for_each(|id| fs::create_dir(beside(id, "mount-point")).unwrap());
+    for unmounted in [0..3, 0..2] {
+        network.kill(0..3);
+        unmounted.clone().for_each(|id| swap(id, "mount-point", "disk"));
+        network.start_and_wait_for_an_operator(&committees);
+        network.kill(0..3);
+        unmounted.for_each(|id| swap(id, "disk", "mount-point"));
+        network.heal();
+        network.check(&committees);
+    }
+}
+
+/// As in containers, whose files outside the data directory are the image's at each start.
+#[test]
+fn empty_disks_beside_the_foundings_own_lists_of_peers_do_not_found_the_fleet_again() {
+    let network = Network::up(3, 3);
+    let committees = network.found_committees();
+    network.reinstall(&[0, 1, 2]);
+    network.wipe(&[0, 1, 2]);
+    network.start_and_wait_for_an_operator(&committees);
 }
 
 #[test]

@@ -40,6 +40,7 @@ impl Network {
     pub fn reinstall(&self, ids: &[NodeId]) {
         self.wipe(ids);
         for &id in ids {
+            quorate_node::make_data_dir(&self.data_dir(id)).unwrap();
             let config = self.cluster.node(id).unwrap().config;
             quorate_node::introduce_founder(&config, self.cluster.charter().network(), id).unwrap();
         }
@@ -280,6 +281,7 @@ fn a_grown_fleet_with_every_disk_empty_begins_again_once_all_its_nodes_have_said
     network.kill(0..4);
     for id in 0..4 {
         fs::remove_dir_all(network.data_dir(id)).unwrap();
+        network.accept_empty(id);
         network.cluster.start(id).unwrap();
     }
     until("a founder serves", || network.get(0, "/v1/committees/c0").starts_with("HTTP/1.1 404"));

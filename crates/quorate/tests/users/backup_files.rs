@@ -175,7 +175,7 @@ fn a_backup_replaces_none_that_holds_what_it_lacks() {
     restart("rm -r net/nodes/0/data && mv old net/nodes/0/data");
     approve_many(&desk, 20, 1);
     assert_kept("");
-    restart("rm -r net/nodes/0/data");
+    restart("rm -r net/nodes/0/data && quorate node --config net/nodes/0/node.toml --accept-empty");
     assert_kept("");
 }
 

@@ -107,7 +107,7 @@ fn a_rewind_a_fork_and_an_impostor_are_noticed() {
     rotate("elsewhere", "--max-life 3d");
     desk.exits(7, "quorate decision open treasury hello -y", "does not follow");
 
-    restart("rm -r net/nodes/0/data");
+    restart("rm -r net/nodes/0/data && quorate node --config net/nodes/0/node.toml --accept-empty");
     desk.json("QUORATE_HOME=impostor quorate committee found treasury alice.pub --threshold 1 -c net/cluster.toml -k alice.key");
     desk.exits(7, "quorate decision open treasury hello -y", "but the pin says");
     desk.ok("quorate committee forget treasury");

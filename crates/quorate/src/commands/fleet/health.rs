@@ -56,6 +56,7 @@ fn describe(health: &Health) -> String {
     let ailing = [
         ("down", &health.down),
         ("written off", &health.written_off),
+        ("empty disk", &health.blank),
         ("catching up", &health.catching_up),
         ("awaiting repair", &health.damaged),
         ("low on disk", &health.disk_low),
@@ -121,7 +122,11 @@ fn describe(health: &Health) -> String {
         let nodes = numbered("node", &health.still_witnessing);
         text += &format!("  removed, and still witnessing a shard: {nodes}; keep them running\n");
     }
-    if !health.mute.is_empty() {
+    if health.lacks_disks {
+        text += "  half the fleet or more has no data, so it WAITS for you. If disks are not mounted, stop those nodes and mount them.\n";
+        text += "    If they are lost, `quorate cluster restore` a backup. To go on with only what the other nodes hold, which can\n";
+        text += "    undo rotations and revocations, stop the empty nodes and run `quorate node --config node.toml --accept-empty` on each\n";
+    } else if !health.mute.is_empty() {
         let nodes = numbered("node", &health.mute);
         text += &format!(
             "  running, but not answering: {nodes}; if that lasts, read its log, free its disk or mend the link,\n"
