@@ -24,7 +24,7 @@ const BLANK: &str = "blank";
 const NEW: &str = "new";
 /// Recorded before anything else is written, so that an older release refuses the directory. It
 /// would take newer records for damage, and set them aside.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 const FIRST_FORMAT_WITH_TWINS: u32 = 4;
 
 /// Whether no node has claimed the directory.
@@ -122,20 +122,23 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
         let owner = |format| format!("quorate/{format} node {id} of network {network}");
         let (ours, path) = (owner(FORMAT), dir.join(OWNER));
         let text = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).trim().to_owned();
-        let has_copy = fs::read(dir.join(OWNER_COPY)).is_ok_and(|it| text(it) == ours);
+        let is_own = |claim: &String| (1..=FORMAT).any(|format| *claim == owner(format));
+        let copy = fs::read(dir.join(OWNER_COPY)).ok().map(text).filter(is_own);
         let found = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
-            Err(error) if has_copy && Errno::from_io_error(&error) == Some(Errno::IO) => {
+            Err(error) if copy.is_some() && Errno::from_io_error(&error) == Some(Errno::IO) => {
                 Some(Vec::new())
             }
             found => Some(found?),
         };
+        let has_seal_of =
+            |claim: &String| found.as_ref().is_some_and(|it| it.ends_with(seal(claim).as_bytes()));
+        let is_sealed = copy.iter().chain([&ours]).any(has_seal_of);
         let seal = seal(&ours);
-        let is_sealed = found.as_ref().is_some_and(|it| it.ends_with(seal.as_bytes()));
         let found = found.map(text);
         if let Some(found) = &found {
-            let mut is_ours = (1..=FORMAT).any(|format| *found == owner(format));
-            if !is_ours && has_copy && (is_sealed || is_damaged(found, &ours)) {
+            let mut is_ours = is_own(found);
+            if !is_ours && copy.as_ref().is_some_and(|copy| is_sealed || is_damaged(found, copy)) {
                 tracing::warn!("the file `{OWNER}` is damaged, and is written again from its copy");
                 is_ours = true;
             }
@@ -151,7 +154,7 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
         if lacks_ledgers(dir) {
             private::write(&dir.join(BLANK), "")?;
         }
-        if !has_copy {
+        if copy.as_ref() != Some(&ours) {
             // A full disk must not keep a node from starting.
             _ = private::write(&dir.join(OWNER_COPY), &format!("{ours}\n"));
         }

@@ -1,4 +1,4 @@
-//! A shard as this release stores it: what version 5 added, its last events, and then the layout of version 4.
+//! A shard as version 5 stores it: what version 5 added, its last events, and then the layout of version 4.
 //!
 //! An entry has the layout of version 4, with more commands, and its orders may name a restore.
 

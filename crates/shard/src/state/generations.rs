@@ -1,0 +1,94 @@
+//! How a generation begins, and gets its number and its [id](GenerationId).
+
+use super::ShardState;
+use super::ids::Spent;
+use super::recovery::Times;
+use quorate_protocol::ledger::Record;
+use quorate_protocol::{
+    Birth, Generation, GenerationCause, GenerationId, MAX_SUBMIT_WINDOW_MS, Millis, Salt,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// This bit is set in the generations that begin soon after a restore, and in no others.
+const AFTER_RESTORE: Generation = 1 << 15;
+/// Two restores of one backup take longer than this, so their numbers repeat only after hours.
+const RESTORES_APART_MS: Millis = 250;
+
+/// Version 6 stores it as it is.
+#[derive(Default, Clone, Serialize, Deserialize)]
+pub(super) struct Generations {
+    present: GenerationId,
+}
+
+impl ShardState {
+    /// The id of the present generation.
+    pub fn generation_id(&self) -> GenerationId {
+        self.saved.v6.generations.present
+    }
+
+    /// Gives an id to the generation that has none. It is not drawn, so that a backup or a disk from
+    /// before the upgrade comes to the same one again.
+    pub(super) fn name_origin(&mut self) {
+        let (generation, recovery) = (self.saved.generation.into(), &self.saved.recovery);
+        let numbers =
+            [self.shard.into(), generation, recovery.position, recovery.continuity.began_ms];
+        let bytes =
+            [&self.fleet_genesis.hash().0, numbers.map(u64::to_be_bytes).as_flattened()].concat();
+        self.enter_generation(Birth { cause: GenerationCause::Origin, salt: Salt::of(&bytes) });
+    }
+
+    /// Every generation's id begins here.
+    pub(super) fn enter_generation(&mut self, birth: Birth) {
+        let id = self.generation_id().child(birth);
+        self.saved.v6.generations.present = id;
+    }
+
+    /// Counting would not do. Copy a stopped fleet at generation 4, start it, and it serves under 5.
+    /// Put the copy back, and it would serve under 5 again, with no trace of the first 5's decisions.
+    /// So the number comes from the clock, which the copy does not hold.
+    pub(super) fn begin_generation(&mut self, cause: GenerationCause, times: Times) {
+        let Times { before_ms, clocks, salt } = times;
+        self.note_end_of_generation(clocks.likely_ms);
+        if self.saved.has_v6_entry {
+            self.enter_generation(Birth { cause, salt });
+        }
+        let first = self.first_choice_of_generation(clocks.likely_ms);
+        let saved = &mut self.saved;
+        // Spent ids tell what a short retention has dropped from what never ran. After the time is set
+        // back they might lie a year ahead, and would stay in memory until then.
+        if saved.has_v4_entry && saved.time_ms >= before_ms {
+            saved.spent_generations.insert(saved.generation);
+        } else {
+            (self.spent, saved.spent_generations) = (Spent::default(), BTreeSet::new());
+        }
+        saved.recovery.used.extend([0, saved.generation]);
+        let around = |step: Generation| match saved.has_v3_entry {
+            true => (first ^ step) & AFTER_RESTORE | first.wrapping_add(step) & !AFTER_RESTORE,
+            false => first.wrapping_add(step),
+        };
+        let mut candidates = (0..=Generation::MAX).map(around);
+        saved.generation = candidates
+            .find(|generation| !saved.recovery.used.contains(generation))
+            .expect("a generation used twice would let old requests run again");
+        saved.recovery.position = saved.ledger.append(Record::Generation(saved.generation));
+        self.saved.long_ids = Default::default();
+        self.count_usage_afresh();
+        self.events.clear();
+    }
+
+    /// Back up at generation 4, lose power, approve a payment under 9, and lose the fleet. If the restore
+    /// drew 9 too, that request would run again. So for as long as a lost request can be in time, a
+    /// restored shard draws from a half of the numbers that no other does.
+    fn first_choice_of_generation(&self, now_ms: Millis) -> Generation {
+        let saved = &self.saved;
+        let is_recent = |at: Millis| saved.time_ms <= at.saturating_add(MAX_SUBMIT_WINDOW_MS);
+        if !saved.has_v3_entry {
+            now_ms as Generation
+        } else if saved.restored_ms.is_some_and(is_recent) {
+            (now_ms / RESTORES_APART_MS) as Generation | AFTER_RESTORE
+        } else {
+            now_ms as Generation & !AFTER_RESTORE
+        }
+    }
+}
