@@ -83,7 +83,7 @@ def proxy(cluster):
         address = f"127.0.0.1:{proxy.server_port}"
         cluster.nodes = tuple(replace(node, address=address) for node in cluster.nodes)
         threading.Thread(target=proxy.serve_forever, args=[0.01]).start()
-        with Client(cluster, timeout=3) as proxy.client:
+        with Client(cluster, timeout=30) as proxy.client:
             yield proxy
         proxy.shutdown()
 

@@ -3,10 +3,16 @@
 import json
 from functools import partial
 from http.server import BaseHTTPRequestHandler
+from unittest.mock import patch
 
 JSON = {"Content-Type": "application/json"}
 BUSY = {"error": "unknown", "code": "busy", "message": "busy", "details": {}}
 LOCKED_OUT = {"error": "refused", "code": "unauthenticated", "message": "\x1b[2J", "details": {}}
+
+
+def hurried(proxy):
+    """Shortens the client's timeout, around a call that is meant to run into it."""
+    return patch.object(proxy.client.transport, "_timeout", 3)
 
 
 class Relay(BaseHTTPRequestHandler):

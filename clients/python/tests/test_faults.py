@@ -1,7 +1,7 @@
 """Lost answers and lies."""
 
 import pytest
-from proxy import BUSY, LOCKED_OUT, honest, script
+from proxy import BUSY, LOCKED_OUT, honest, hurried, script
 
 from quorate import Decision, Interrupted, Invalid, PastRetention, Refused, Unknown
 
@@ -22,7 +22,7 @@ def test_unknown_carries_the_request_and_outranks_a_later_lockout(
     proxy, proxied, client, committee, alice
 ):
     script(proxy, "/decisions", None, LOCKED_OUT)
-    with pytest.raises(Unknown) as unknown:
+    with hurried(proxy), pytest.raises(Unknown) as unknown:
         proxied.open(b"once", alice)
     request = unknown.value.request
     assert client.submit(request).tally.outcome == "open"
@@ -53,11 +53,12 @@ def test_a_batch_resends_only_what_is_unknown(proxy, proxied, alice):
 def test_a_list_is_partial_only_on_request(proxy, alice):
     script(proxy, "/committees", lambda page: page | {"unreachable": [2]})
     assert proxy.client.committees(alice.public_key, partial=True).unreachable == (2,)
-    with pytest.raises(Unknown):
+    with hurried(proxy), pytest.raises(Unknown):
         proxy.client.committees(alice.public_key)
     script(proxy, "/2", BUSY)
-    assert proxy.client.inbox(alice.public_key, partial=True).unreachable == (2,)
-    with pytest.raises(Unknown):
+    with hurried(proxy):
+        assert proxy.client.inbox(alice.public_key, partial=True).unreachable == (2,)
+    with hurried(proxy), pytest.raises(Unknown):
         proxy.client.inbox(alice.public_key)
 
 

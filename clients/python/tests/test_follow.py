@@ -4,7 +4,7 @@ import itertools
 import json
 
 import pytest
-from proxy import BUSY, script
+from proxy import BUSY, hurried, script
 
 from quorate import (
     Client,
@@ -156,7 +156,7 @@ def test_from_now_with_bookmarks_of_only_some_shards_is_a_gap(client, name):
 
 def test_from_now_does_not_begin_while_a_shard_is_away(proxy, name):
     script(proxy, "/outcomes/1", BUSY)
-    with pytest.raises(Unknown):
+    with hurried(proxy), pytest.raises(Unknown):
         proxy.client.feed(prefix=name, from_now=True).close()
 
 

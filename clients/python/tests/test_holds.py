@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 from conftest import REPOSITORY
+from proxy import hurried
 
 from quorate import Config, Held, Invalid, Member, Unknown, shard_of
 
@@ -115,7 +116,7 @@ def test_nothing_is_handed_over_while_the_live_epoch_cannot_be_read(
     approve(committee, b"pay", alice, carol)
     payer = Payer(proxy.client, committee=committee.name, pinned=[proxied])
     proxy.alter = lambda path, answer: None if path.endswith(committee.name) else answer
-    with pytest.raises(Unknown):
+    with hurried(proxy), pytest.raises(Unknown):
         payer.take(1)
     proxy.alter = lambda path, answer: answer
     assert payer.take(1) == [("pay", b"pay")]

@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 from conftest import REPOSITORY
 from msgspec.structs import replace
-from proxy import LOCKED_OUT, honest, script
+from proxy import LOCKED_OUT, honest, hurried, script
 
 import quorate
 from quorate import Client, Cluster, Failure, Member, PrivateKey, Refused, SignedOpen, Unknown
@@ -37,7 +37,8 @@ def test_a_refusal_is_unknown_while_a_delayed_copy_may_arrive(
 ):
     rotate(frozen=True)
     proxy.writes_to_delay = 1
-    result = open(proxied, alice)
+    with hurried(proxy):
+        result = open(proxied, alice)
     assert isinstance(result, Unknown) and result.code == "unsettled" and "frozen" in str(result)
 
     rotate(frozen=False)
@@ -48,7 +49,8 @@ def test_a_refusal_is_unknown_while_a_delayed_copy_may_arrive(
 
 def test_the_doubt_stays_with_a_request_that_is_sent_again_or_saved(cluster, proxy, proxied):
     proxy.writes_to_delay = 1
-    request = open_alone(proxied, PrivateKey.generate()).request
+    with hurried(proxy):
+        request = open_alone(proxied, PrivateKey.generate()).request
     saved = quorate.from_json(quorate.to_json(request), SignedOpen)
     with Client(cluster, timeout=1) as other:
         assert [type(result) for result in other.batch([request, saved])] == [Unknown, Unknown]
@@ -125,7 +127,7 @@ def test_the_doubt_stays_with_a_vote_that_is_signed_again(
     decision = committee.open(b"pay", alice)
     delayed = proxied.decision(decision.id)
     proxy.writes_to_delay = 1000
-    with pytest.raises(Unknown):
+    with hurried(proxy), pytest.raises(Unknown):
         delayed.approve(bob)
     rotate(frozen=True)
     with pytest.raises(Unknown, match="frozen"):
@@ -141,11 +143,11 @@ def test_the_doubt_stays_with_a_founding_that_is_signed_again(
 ):
     founders = [alice, bob, carol]
     proxy.writes_to_delay = 1000
-    with pytest.raises(Unknown):
+    with hurried(proxy), pytest.raises(Unknown):
         proxy.client.found(name, config, founders)
     node, proxy.writes_to_delay = proxy.node, 0
     proxy.node = SimpleNamespace(urlopen=lambda *_: SimpleNamespace(json=lambda: LOCKED_OUT))
-    with pytest.raises(Unknown, match="the latest was refused"):
+    with hurried(proxy), pytest.raises(Unknown, match="the latest was refused"):
         proxy.client.found(name, config, founders)
     with pytest.raises(Refused):
         proxy.client.found(f"{name}-2", config, founders)

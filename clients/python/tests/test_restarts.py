@@ -6,6 +6,7 @@ from collections import Counter
 from datetime import timedelta
 
 import pytest
+from proxy import hurried
 
 import quorate
 from quorate import CursorExpired, Interrupted, Member, Position, PrivateKey, Unknown
@@ -132,7 +133,7 @@ def test_a_restart_interrupts_and_nothing_is_signed_anew(
 ):
     kept, doubted = (approve(committee.open(b"pay", alice), alice) for _ in range(2))
     proxy.writes_to_delay = math.inf
-    with pytest.raises(Unknown) as unknown:
+    with hurried(proxy), pytest.raises(Unknown) as unknown:
         proxied.open(b"never arrives", alice)
     restart()
 

@@ -289,6 +289,8 @@ pub fn fleet_file(head: &str, nodes: usize) -> String {
 /// Runs a program, and returns what it printed.
 pub fn run(program: &str, args: &[&str], dir: &Path) -> String {
     let output = std::process::Command::new(program).args(args).current_dir(dir).output().unwrap();
-    assert!(output.status.success(), "{args:?}: {}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap()
+    let printed = String::from_utf8(output.stdout).unwrap();
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{args:?}: {complaint}{printed}");
+    printed
 }
