@@ -1,5 +1,6 @@
 //! `cluster.toml`: what a client knows and trusts before it asks anything.
 
+use quorate_api::is_loopback;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::{Charter, Node};
 use quorate_protocol::{NodeId, proof::Trust};
@@ -25,14 +26,14 @@ pub struct ClusterFile {
     pub orders_for: Option<Hash>,
     /// The hash of the fleet committee's first epoch.
     pub fleet_genesis: Hash,
-    /// Use TLS, with the system's certificate authorities.
+    /// Use TLS on loopback too. Without `ca_file`, the system's certificate authorities are trusted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub tls: bool,
     /// Use TLS, with only the authorities in this PEM file.
     pub ca_file: Option<PathBuf>,
     /// The bearer token. Give at most one of this and `token_file`.
     pub token: Option<String>,
-    /// A file whose first line is the token. It is read for each connection.
+    /// A file of tokens, of which the first is used. It is read for each connection.
     pub token_file: Option<PathBuf>,
     /// Keys that nodes once had. Their receipts still count.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -65,8 +66,6 @@ pub struct NodeEntry {
 pub enum ConfigError {
     #[error(transparent)]
     Read(#[from] quorate_keys::Error),
-    #[error("{path}, line {line}: {problem}")]
-    Parse { path: PathBuf, line: usize, problem: String },
     #[error("the cluster file has version {0}, and this program reads version {VERSION}")]
     Version(u32),
     #[error("the cluster file lists no nodes")]
@@ -77,6 +76,8 @@ pub enum ConfigError {
     TwoTokens,
     #[error("a token is ASCII, with no spaces")]
     Token,
+    #[error("{0} holds no token")]
+    NoToken(PathBuf),
     #[error("{0} holds no PEM certificate")]
     NoAuthority(String),
 }
@@ -107,13 +108,7 @@ impl ClusterFile {
     /// Reads and checks the file. Relative paths in it start at its directory.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
         let path = path.as_ref();
-        let text = quorate_keys::read_text(path)?;
-        // The library's own message quotes the line, which may hold the token.
-        let mut file: Self = toml::from_str(&text).map_err(|error| {
-            let before = text.bytes().take(error.span().map_or(0, |span| span.start));
-            let line = 1 + before.filter(|byte| *byte == b'\n').count();
-            ConfigError::Parse { path: path.into(), line, problem: error.message().into() }
-        })?;
+        let mut file: Self = quorate_keys::read_toml(path)?;
         if file.version != VERSION {
             return Err(ConfigError::Version(file.version));
         }
@@ -180,21 +175,40 @@ impl ClusterFile {
 
     /// The first, if there are several, as in a node's file while its token is being changed.
     pub fn read_token(&self) -> Result<Option<String>, ConfigError> {
-        let token = match (&self.token, &self.token_file) {
-            (Some(_), Some(_)) => return Err(ConfigError::TwoTokens),
-            (_, Some(path)) => Some(quorate_keys::read_text(self.directory.join(path))?),
-            (token, None) => token.clone(),
-        };
-        Ok(token.map(|token| token.trim().lines().next().unwrap_or_default().trim().into()))
+        match (&self.token, &self.token_file) {
+            (Some(_), Some(_)) => Err(ConfigError::TwoTokens),
+            (_, Some(path)) => {
+                let path = self.directory.join(path);
+                let text = quorate_keys::read_text(&path)?;
+                Ok(Some(
+                    quorate_keys::tokens(&text).next().ok_or(ConfigError::NoToken(path))?.into(),
+                ))
+            }
+            (token, None) => Ok(token
+                .as_ref()
+                .map(|it| it.trim().lines().next().unwrap_or_default().trim().into())),
+        }
     }
 
-    /// `None` if the cluster has no TLS.
+    /// Whether to speak TLS to `address`. No node off loopback speaks anything else, so nothing leaves
+    /// this machine in clear text, whatever the file or a node's map says.
+    pub fn uses_tls(&self, address: &str) -> bool {
+        self.tls || self.ca_file.is_some() || !is_loopback(address)
+    }
+
+    /// `None` if all of the file's nodes are reached without TLS.
     pub fn read_tls(&self) -> Result<Option<ClientConfig>, ConfigError> {
-        Ok(self.read_authorities()?.map(tls_trusting))
+        let secured = self.nodes.iter().find(|node| self.uses_tls(&node.address));
+        secured.map_or(Ok(None), |node| self.read_tls_for(&node.address))
     }
 
-    /// `None` if the cluster has no TLS.
-    pub fn read_authorities(&self) -> Result<Option<RootCertStore>, ConfigError> {
+    /// `None` unless it [uses TLS](Self::uses_tls).
+    pub fn read_tls_for(&self, address: &str) -> Result<Option<ClientConfig>, ConfigError> {
+        self.uses_tls(address).then(|| self.read_authorities().map(tls_trusting)).transpose()
+    }
+
+    /// Those of `ca_file`, or else the system's.
+    pub fn read_authorities(&self) -> Result<RootCertStore, ConfigError> {
         let mut roots = RootCertStore::empty();
         let source = match &self.ca_file {
             Some(path) => {
@@ -205,13 +219,12 @@ impl ClusterFile {
                 );
                 path.display().to_string()
             }
-            None if self.tls => {
+            None => {
                 roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
                 "the system's store".into()
             }
-            None => return Ok(None),
         };
-        if roots.is_empty() { Err(ConfigError::NoAuthority(source)) } else { Ok(Some(roots)) }
+        if roots.is_empty() { Err(ConfigError::NoAuthority(source)) } else { Ok(roots) }
     }
 }
 

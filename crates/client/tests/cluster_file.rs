@@ -46,3 +46,15 @@ async fn errors_name_the_cause_and_never_the_token() {
         assert!(message.contains(cause) && !message.contains("secret"), "{message}");
     }
 }
+
+#[test]
+fn only_loopback_is_spoken_to_in_clear_text() {
+    let directory = TempDir::new().unwrap();
+    let [silent, strict] = ["", "tls = true"].map(|it| load(&directory, &text(it)).unwrap());
+    for address in ["127.0.0.2:1", "LocalHost:1", "[::1]:1"] {
+        assert!(!silent.uses_tls(address) && strict.uses_tls(address), "{address}");
+    }
+    for address in ["192.0.2.1:1", "127.0.0.1.example:1", "localhost:1@node.example:1"] {
+        assert!(silent.uses_tls(address), "{address}");
+    }
+}

@@ -60,7 +60,7 @@ impl Access {
         }
         let (_, credentials) = first.context("no node says whom it lets in")?;
         let lines = read_text(dir.join(TOKEN)).unwrap_or_default();
-        Ok(Self::new(credentials, lines.split_whitespace().map(String::from).collect()))
+        Ok(Self::new(credentials, quorate_keys::tokens(&lines).map(String::from).collect()))
     }
 
     /// Puts a new token into `out`, for a new or restored network. Every lost machine had the tokens
@@ -95,7 +95,9 @@ impl Access {
     pub fn write(&self, dir: &Path) -> Result<()> {
         let (tokens, path) = (self.token_lines(), dir.join(TOKEN));
         let text = read_text(&path).unwrap_or_default();
-        if !tokens.is_empty() && hashes(text.split_whitespace()) != hashes(tokens.iter().copied()) {
+        if !tokens.is_empty()
+            && hashes(quorate_keys::tokens(&text)) != hashes(tokens.iter().copied())
+        {
             private::write(&path, &(tokens.join("\n") + "\n"))?;
         }
         let path = dir.join(CREDENTIALS);

@@ -20,22 +20,20 @@ const QUOTA_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Source {
     http: Client,
-    scheme: &'static str,
+    file: ClusterFile,
     token: Option<String>,
     network: Hash,
 }
 
 impl Source {
     pub fn new(file: &ClusterFile) -> Result<Self> {
-        let tls = file.read_tls()?;
-        let scheme = if tls.is_some() { "https" } else { "http" };
-        // The library wants settings even where it will not use them.
-        let tls =
-            tls.unwrap_or_else(|| quorate_client::tls_trusting(rustls::RootCertStore::empty()));
+        // The library wants settings even where it will not use them, and a system may have no authority.
+        let system = || file.read_authorities().unwrap_or_else(|_| rustls::RootCertStore::empty());
+        let tls = file.read_tls()?.unwrap_or_else(|| quorate_client::tls_trusting(system()));
         let http = Client::builder().use_preconfigured_tls(tls).no_proxy().timeout(PATIENCE);
         Ok(Self {
             http: http.build()?,
-            scheme,
+            file: file.clone(),
             token: file.read_token()?,
             network: file.fleet_id(),
         })
@@ -75,15 +73,20 @@ impl Source {
     }
 
     fn get<T: DeserializeOwned>(&self, node: &Node, path: &str) -> Result<T> {
-        let request = self.http.get(format!("{}://{}/{path}", self.scheme, node.client_address));
+        let request = self.http.get(self.url(node, path));
         Ok(serde_json::from_reader(accepted(self.send(request)?)?)?)
     }
 
     fn ask(&self, node: &Node, asked: &Asked) -> Result<Response> {
-        let request = self.http.post(format!("{}://{}/backup", self.scheme, node.client_address));
+        let request = self.http.post(self.url(node, "backup"));
         self.send(
             request.header("content-type", "application/json").body(serde_json::to_vec(asked)?),
         )
+    }
+
+    fn url(&self, node: &Node, path: &str) -> String {
+        let scheme = if self.file.uses_tls(&node.client_address) { "https" } else { "http" };
+        format!("{scheme}://{}/{path}", node.client_address)
     }
 
     fn send(&self, request: RequestBuilder) -> Result<Response> {

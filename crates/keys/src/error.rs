@@ -31,6 +31,8 @@ pub enum Problem {
     Utf16,
     #[error("line {line} is not valid UTF-8")]
     NotUtf8 { line: usize },
+    #[error("{0}")]
+    Setting(String),
     #[error("the {0} is damaged")]
     Damaged(&'static str),
     #[error(
@@ -84,5 +86,5 @@ pub(crate) fn about<T>(
     subject: impl Display,
     work: impl FnOnce() -> Result<T, Problem>,
 ) -> Result<T> {
-    work().map_err(|problem| Error { subject: subject.to_string(), problem })
+    work().map_err(|problem| Error { subject: crate::shown(&subject.to_string()), problem })
 }

@@ -12,6 +12,7 @@
 mod agent;
 mod command;
 mod error;
+mod misplaced;
 mod outside;
 mod pem;
 mod public;
@@ -21,9 +22,10 @@ mod unnamed_curve;
 
 pub use agent::Agent;
 pub use error::{Error, Problem, Result};
+pub use misplaced::{conceal, holds_secret_key, redact, shown};
 pub use public::{parse_public_key, read_public_key};
 pub use secret::{public_key_path, read_secret_key, write_secret_key};
-pub use text::read_text;
+pub use text::{parse_toml, read_text, read_toml, tokens};
 
 use quorate_crypto::{PublicKey, SecretKey, Signature};
 use std::{io, path::Path};
@@ -60,24 +62,11 @@ pub fn open_signer(
         Box::new(agent::Agent::from_environment(read_public_key(key)?)?)
     } else if let Some(line) = spec.strip_prefix("command:") {
         Box::new(command::SignerCommand::open(line)?)
-    } else if spec.contains(pem::BEGIN) {
-        // Taken for a path, it would be quoted in the error.
+    } else if spec.contains(pem::BEGIN) || holds_secret_key(spec) {
         return Err(Error { subject: "the signer given".into(), problem: Problem::SecretForPath });
     } else {
         Box::new(read_secret_key(Path::new(spec), passphrase)?)
     })
-}
-
-/// `spec` as it may be shown: without a signer command's arguments, which may hold a PIN.
-pub fn redact(spec: &str) -> String {
-    let mut words = spec.split_whitespace();
-    match words.next() {
-        Some("command:") => format!("command:{} ...", words.next().unwrap_or_default()),
-        Some(first) if first.starts_with("command:") && words.next().is_some() => {
-            format!("{first} ...")
-        }
-        _ => spec.into(),
-    }
 }
 
 /// The passphrase callback of a caller that has nobody to ask.

@@ -1,6 +1,7 @@
 //! Text files as editors and shells leave them.
 
-use crate::error::{Problem, Result, about};
+use crate::error::{Error, Problem, Result, about};
+use serde::de::DeserializeOwned;
 use std::{fs::File, io::Read, path::Path};
 use zeroize::Zeroizing;
 
@@ -41,5 +42,46 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<&str, Problem> {
     let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes);
     str::from_utf8(bytes).map_err(|error| Problem::NotUtf8 {
         line: bytes[..error.valid_up_to()].split(|&byte| byte == b'\n').count(),
+    })
+}
+
+/// The tokens in the text of a token file, one to a line. Nodes and clients must agree on this.
+///
+/// Comments and rulers are passed over. To refuse them would fail a reload, and so keep alive the
+/// very token that was commented out.
+pub fn tokens(text: &str) -> impl Iterator<Item = &str> {
+    let lines = text.lines().map(|line| {
+        let starts_remark = |(at, _): &(usize, &str)| line[..*at].ends_with(char::is_whitespace);
+        line.match_indices('#').find(starts_remark).map_or(line, |(at, _)| &line[..at]).trim()
+    });
+    let is_comment = |line: &str| ["#", ";", "//"].iter().any(|mark| line.starts_with(mark));
+    lines.filter(move |line| line.contains(char::is_alphanumeric) && !is_comment(line))
+}
+
+/// Reads a TOML file. An error names the line and the setting, but no value, which may be a secret.
+pub fn read_toml<T: DeserializeOwned>(path: impl AsRef<Path>) -> Result<T> {
+    parse_toml(path.as_ref(), &read_text(&path)?)
+}
+
+/// The same, for a caller that has the file's text.
+pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
+    toml::from_str(text).map_err(|error| {
+        let before = &text.as_bytes()[..error.span().map_or(0, |span| span.start)];
+        let before = String::from_utf8_lossy(before);
+        let is_name = |it: &&str| it.chars().all(|c| c.is_ascii_lowercase() || "_.".contains(c));
+        let setting =
+            before.rsplit('\n').next().and_then(|line| Some(line.split_once('=')?.0.trim()));
+        let setting = setting.filter(is_name).map(|it| format!(" ({it})")).unwrap_or_default();
+        let mut message = error.message().to_owned();
+        if let Some((first, last)) =
+            message.find('"').zip(message.rfind('"')).filter(|it| it.0 < it.1)
+        {
+            message.replace_range(first + 1..last, "...");
+        }
+        let (path, line) = (path.display(), before.split('\n').count());
+        Error {
+            subject: format!("{path}, line {line}{setting}"),
+            problem: Problem::Setting(message),
+        }
     })
 }

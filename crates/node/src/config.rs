@@ -177,7 +177,7 @@ pub fn read_charter(path: &Path) -> Result<Charter> {
 
 /// Errors name the file, the line and the field.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_str(&read_text(path)?).with_context(|| path.display().to_string())
+    Ok(quorate_keys::read_toml(path)?)
 }
 
 /// Errors name the file and the line.

@@ -5,12 +5,11 @@ use crate::certificate::Validity;
 use crate::config::Config;
 use crate::input::Input;
 use crate::{make_durable, private};
-use anyhow::{Context, Result, anyhow};
-use quorate_keys::read_text;
-use quorate_protocol::Name;
-use quorate_server::{Credential, Credentials, Security, Tls};
-use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use anyhow::{Context, Result};
+use quorate_keys::{read_text, read_toml, tokens};
+use quorate_server::{Credentials, Security, Tls};
+use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 use tokio::signal::unix::Signal;
 use tracing::{error, info, warn};
@@ -70,23 +69,13 @@ impl Reloader {
 
 pub fn read_security(config: &Config) -> Result<Security> {
     let token = config.token_file.as_ref().map(read_text).transpose()?;
+    let token = token.map(|text| Vec::from_iter(tokens(&text)).join("\n"));
     let tls = config.tls.as_ref().map(|tls| {
         let (certificate_pem, key_pem) = (read_text(&tls.certificate)?, read_text(&tls.key)?);
         anyhow::Ok(Tls { certificate_pem, key_pem })
     });
-    let named = config.credentials_file.as_deref().map(read_credentials).transpose()?;
+    let named = config.credentials_file.as_deref().map(read_toml).transpose()?;
     Ok(Security { tls: tls.transpose()?, token, named })
-}
-
-/// The parser's errors quote the line and the value, either of which may be a token.
-fn read_credentials(path: &Path) -> Result<BTreeMap<Name, Credential>> {
-    let text = read_text(path)?;
-    toml::from_str(&text).map_err(|error| {
-        let before = &text.as_bytes()[..error.span().map_or(0, |span| span.start)];
-        let line = 1 + before.iter().filter(|byte| **byte == b'\n').count();
-        let unquoted: Vec<_> = error.message().split('"').step_by(2).collect();
-        anyhow!("{}, line {line}: {}", path.display(), unquoted.join("..."))
-    })
 }
 
 /// A secret on a read-only mount cannot be mended, and is no reason to stay down.
@@ -107,6 +96,9 @@ fn needing_restart(old: &Config, new: &Config) -> Result<BTreeSet<String>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use quorate_protocol::Name;
+    use quorate_server::Credential;
+    use std::collections::BTreeMap;
 
     #[test]
     fn a_mistake_in_the_credentials_is_located_and_shows_no_token() {
@@ -115,7 +107,7 @@ mod tests {
             let path = dir.path().join("credentials.toml");
             std::fs::write(&path, format!("\u{feff}[acme]\r\nread = ['acme-*']\r\n{line}\r\n"))
                 .unwrap();
-            read_credentials(&path)
+            read_toml::<BTreeMap<Name, Credential>>(&path)
         };
         assert_eq!(
             read("tokens = ['s3cret']").unwrap().values().next().unwrap().tokens,

@@ -1,6 +1,6 @@
 //! The caller's own id for a decision: promise U.
 
-use crate::MAX_REFERENCE_BYTES;
+use crate::{MAX_REFERENCE_BYTES, Refusal};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
 use std::{borrow::Cow, fmt, str::FromStr};
@@ -30,19 +30,31 @@ impl Reference {
         text.trim_matches(|c: char| c == ' ' || c.is_control()).parse()
     }
 
-    /// The same, but it refuses other unseen characters at the ends. Kept, a file's byte order mark
-    /// would make a second reference of the first. Dropped, it would too, if the API had been given it.
-    pub fn pasted_for_open(text: &str) -> Result<Self, String> {
-        let reference = Self::pasted(text).map_err(|why| why.to_string())?;
-        let ends = [reference.as_str().chars().next(), reference.as_str().chars().next_back()];
-        match ends.into_iter().flatten().find(|c| c.is_whitespace() || *c == '\u{feff}') {
-            None => Ok(reference),
-            Some(unseen) => Err(format!(
-                "it has the unseen character U+{:04X} at an end; before you open it without that, \
-                 check that `decision find` has no decision with it",
-                u32::from(unseen)
-            )),
+    /// Refuses a reference that looks like another, since it holds a character that nobody sees, such
+    /// as a file's byte order mark. One that is on record stays valid.
+    pub fn check_new(&self) -> Result<(), Refusal> {
+        if self.0.is_ascii() {
+            return Ok(());
         }
+        let text = self.as_str();
+        let is_stray = |&(at, c): &(usize, char)| {
+            let (before, after) = (text[..at].chars().next_back(), &text[at + c.len_utf8()..]);
+            // Persian, the Indic scripts and emoji are spelt with joiners and selectors.
+            let may_shape = before.is_some_and(|it| !it.is_ascii());
+            match c {
+                '\u{200c}' | '\u{200d}' => {
+                    !may_shape || after.chars().next().is_none_or(|it| it.is_ascii())
+                }
+                '\u{fe00}'..='\u{fe0f}' | '\u{e0100}'..='\u{e01ef}' => !may_shape,
+                // The wide space of Chinese and Japanese is seen, except at an end.
+                '\u{3000}' => before.is_none() || after.is_empty(),
+                _ => (c.is_whitespace() && c != ' ') || is_ignorable(c),
+            }
+        };
+        text.char_indices().find(is_stray).map_or(Ok(()), |(_, unseen)| {
+            let unseen = u32::from(unseen);
+            Err(Refusal::invalid(format!("the reference has the unseen character U+{unseen:04X}")))
+        })
     }
 
     /// It may hold any printable character, so escape it before it is shown.
@@ -54,6 +66,14 @@ impl Reference {
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
+}
+
+/// Unicode's `Default_Ignorable_Code_Point`, which also covers the places that it keeps for more.
+fn is_ignorable(c: char) -> bool {
+    matches!(u32::from(c),
+        0xad | 0x34f | 0x61c | 0x115f..=0x1160 | 0x17b4..=0x17b5 | 0x180b..=0x180f | 0x200b..=0x200f
+        | 0x202a..=0x202e | 0x2060..=0x206f | 0x3164 | 0xfe00..=0xfe0f | 0xfeff | 0xffa0
+        | 0xfff0..=0xfff8 | 0x1bca0..=0x1bca3 | 0x1d173..=0x1d17a | 0xe0000..=0xe0fff)
 }
 
 impl fmt::Debug for Reference {
@@ -101,4 +121,19 @@ impl schemars::JsonSchema for Reference {
     fn json_schema(_: &mut schemars::SchemaGenerator) -> schemars::Schema {
         schemars::json_schema!({"type": "string", "minLength": 1, "maxLength": MAX_REFERENCE_BYTES})
     }
+}
+
+#[test]
+fn a_new_reference_may_be_in_any_script_but_hides_nothing() {
+    let is_taken = |text: &str| text.parse::<Reference>().unwrap().check_new().is_ok();
+    for text in ["w 17", "ü", "請求\u{3000}17", "می\u{200c}خواهم", "❤\u{fe0f}", "👨\u{200d}👩"]
+    {
+        assert!(is_taken(text), "{text:?}");
+    }
+    for unseen in "\u{feff}\u{a0}\u{ad}\u{200b}\u{200d}\u{200e}\u{2028}\u{202e}\u{fe0f}".chars() {
+        for text in [format!("{unseen}w1"), format!("w{unseen}1"), format!("w1{unseen}")] {
+            assert!(!is_taken(&text), "{text:?}");
+        }
+    }
+    assert!(!is_taken("請求\u{3000}") && !is_taken("می\u{200c}"));
 }

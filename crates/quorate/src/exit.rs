@@ -6,6 +6,7 @@ pub use votes::{KeyVote, Votes};
 
 use crate::terminal;
 use quorate_api::ErrorBody;
+use quorate_keys::conceal;
 use quorate_protocol::{Failure, Refusal};
 use serde_json::{Value, json};
 use std::{io, process::ExitCode};
@@ -135,7 +136,7 @@ pub fn to_json(error: &anyhow::Error) -> Value {
         }
         _ => bare("local"),
     };
-    body["message"] = format!("{error:#}").into();
+    body["message"] = conceal(format!("{error:#}")).into();
     body
 }
 
@@ -149,7 +150,7 @@ pub fn report(result: anyhow::Result<()>, json: bool) -> ExitCode {
         // The message on standard error is enough if this fails.
         terminal::print_json(&to_json(&error)).ok();
     }
-    terminal::note(format!("error: {error:#}"));
+    terminal::note(conceal(format!("error: {error:#}")));
     if let Some(Failure::Refused(Refusal::Unauthenticated { .. })) = error.downcast_ref() {
         terminal::note(
             "the token is wrong or missing: see `token` or `token_file` in the cluster file",

@@ -1,7 +1,7 @@
 //! `profiles.toml`: a cluster file and a key, saved under a name.
 
 use crate::files::{self, Version};
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use quorate_crypto::Hash;
 use quorate_protocol::Name;
 use serde::{Deserialize, Serialize};
@@ -46,11 +46,7 @@ impl Profiles {
             return Ok(Self::default());
         }
         let text = quorate_keys::read_text(&path)?;
-        // The library's own message quotes the line, which may hold a PIN.
-        let profiles: Self = toml::from_str(&text).map_err(|why| {
-            let line = text[..why.span().map_or(0, |span| span.start)].split('\n').count();
-            anyhow!("{}, line {line}: {}", path.display(), why.message())
-        })?;
+        let profiles: Self = quorate_keys::parse_toml(&path, &text)?;
         if let Some(stated) = text.lines().find_map(|line| line.strip_prefix(Self::CHECKSUM)) {
             let path = path.display();
             ensure!(

@@ -245,7 +245,10 @@ pub fn public_key(spec: &str) -> Result<PublicKey> {
 pub fn passphrase(prompt: &str) -> io::Result<String> {
     match env::var_os("QUORATE_PASSPHRASE_FILE") {
         Some(path) => {
-            let text = quorate_keys::read_text(path).map_err(io::Error::other)?;
+            // It may have been set to the passphrase itself.
+            let text = quorate_keys::read_text(path).map_err(|why| {
+                io::Error::other(format!("QUORATE_PASSPHRASE_FILE: {}", why.problem))
+            })?;
             Ok(text.lines().next().unwrap_or_default().into())
         }
         None => rpassword::prompt_password(prompt).map_err(|why| {

@@ -11,14 +11,14 @@ use crate::setup_error::MIN_TOKEN_CHARS;
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::{HeaderMap, Uri, uri::Authority};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use quorate_api::NETWORK_HEADER;
+use quorate_api::{NETWORK_HEADER, is_loopback};
 use quorate_crypto::Hash;
 use quorate_protocol::Name;
 use rustls::crypto::ring;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
@@ -267,12 +267,4 @@ fn presented_token_digest(authorization: &str) -> Option<Hash> {
     } else {
         None
     }
-}
-
-fn is_loopback(authority: &str) -> bool {
-    authority.parse::<Authority>().is_ok_and(|authority| {
-        let host = authority.host().trim_matches(['[', ']']);
-        host.eq_ignore_ascii_case("localhost")
-            || host.parse::<IpAddr>().is_ok_and(|ip| ip.to_canonical().is_loopback())
-    })
 }

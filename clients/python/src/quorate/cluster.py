@@ -3,16 +3,20 @@
 from __future__ import annotations
 
 import os
+import re
 import ssl
+from ipaddress import ip_address
 from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 import tomli
 from msgspec import Meta, Struct
+from urllib3.util import parse_url
 
 from .encoding import Address, Hash, PublicKey
 from .errors import Invalid
+from .misplaced import secret_file
 from .verify import Trust
 
 
@@ -57,18 +61,39 @@ class Cluster(Struct, forbid_unknown_fields=True):
 
     def headers(self) -> dict[str, str]:
         headers = {"Quorate-Network": self.restore or self.network}
-        token = Path(self.token_file).read_text("utf-8-sig") if self.token_file else self.token
+        token = _first_token(self.token_file) if self.token_file else self.token
         if token is not None:
-            # A node's file has several lines while its token is being changed.
             token = token.strip().partition("\n")[0].strip()
             if not (token and token.isascii() and token.isprintable()):
                 raise Invalid("the token is not ASCII text")
             headers["Authorization"] = f"Bearer {token}"
         return headers
 
+    def uses_tls(self, address: str) -> bool:
+        """Nothing leaves this machine in clear text, whatever the file or a node's map says."""
+        return self.tls or bool(self.ca_file) or not _is_loopback(address)
+
     def tls_context(self) -> ssl.SSLContext | None:
+        """`None` if the file says nothing of TLS, which leaves the system's authorities."""
         return ssl.create_default_context(cafile=self.ca_file) if self.ca_file or self.tls else None
 
     def __repr__(self) -> str:
         """Leaves out the token."""
         return f"<Cluster {self.network} of {len(self.nodes)} nodes>"
+
+
+def _first_token(path: str) -> str:
+    """A node's file has several while its token is being changed, and may have comments."""
+    for line in secret_file(path).read_text("utf-8-sig").splitlines():
+        token = re.sub(r"\s#.*", "", line).strip()
+        if any(map(str.isalnum, token)) and not token.startswith(("#", ";", "//")):
+            return token
+    raise Invalid(f"{path} holds no token")
+
+
+def _is_loopback(address: str) -> bool:
+    try:
+        host = (parse_url(f"http://{address}").host or "").strip("[]")
+        return host == "localhost" or ip_address(host.removeprefix("::ffff:")).is_loopback
+    except ValueError:
+        return False

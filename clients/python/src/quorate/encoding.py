@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Meta
 
 from .errors import Invalid
+from .misplaced import quoted
 
 T = TypeVar("T")
 
@@ -61,7 +62,7 @@ def check_id(id: str) -> str:
 
 def _check(pattern: re.Pattern[str], value: str, what: str) -> str:
     if not pattern.fullmatch(value):
-        raise Invalid(f"{value!r} is not {what}")
+        raise Invalid(f"{quoted(value)} is not {what}")
     return value
 
 
@@ -87,7 +88,7 @@ def listed(items: Sequence[bytes]) -> bytes:
 def fixed(digits: str, size: int = 32) -> bytes:
     """A field with no length prefix. A wrong size would shift the fields after it."""
     if len(digits) != 2 * size or len(data := bytes.fromhex(digits)) != size:
-        raise Invalid(f"{digits!r} is not {size} bytes of hex")
+        raise Invalid(f"{quoted(digits)} is not {size} bytes of hex")
     return data
 
 

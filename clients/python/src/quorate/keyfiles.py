@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives import serialization
 
 from .encoding import BOM
 from .errors import Invalid
+from .misplaced import secret_file
 
 MAX_KEY_FILE_BYTES = 64 * 1024
 UNREADABLE = (ValueError, TypeError, UnsupportedAlgorithm)
@@ -24,7 +25,7 @@ _Field = tuple[int, bytes]
 
 
 def read(path: str | os.PathLike[str]) -> bytes:
-    with open(path, "rb") as file:
+    with open(secret_file(path), "rb") as file:
         data = file.read(MAX_KEY_FILE_BYTES + 1)
     if len(data) > MAX_KEY_FILE_BYTES:
         raise Invalid(f"{path} is too large to be a key")

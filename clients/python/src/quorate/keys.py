@@ -70,6 +70,11 @@ class PrivateKey:
             file.write(pem)
             file.flush()
             os.fsync(file.fileno())
+        folder = os.open(os.path.dirname(path) or ".", os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)
 
     def sign(self, message: bytes, /) -> bytes:
         if isinstance(self._key, ed25519.Ed25519PrivateKey):

@@ -20,7 +20,7 @@ class Nodes:
     """The nodes in the order in which they are tried. Threads may share it."""
 
     def __init__(self, cluster: Cluster, via: int | None) -> None:
-        self._tls = cluster.tls_context()
+        self._tls, self._uses_tls = cluster.tls_context(), cluster.uses_tls
         self._changing = threading.Lock()
         self._by_id = {node.id: self._connect(node.address) for node in cluster.nodes}
         self._listed_at: dict[int, str] = {}
@@ -67,7 +67,9 @@ class Nodes:
                 self.current = random.choice(list(by_id.values()))
 
     def _connect(self, address: str) -> Node:
-        scheme, options = ("https", {"ssl_context": self._tls}) if self._tls else ("http", {})
+        scheme, options = (
+            ("https", {"ssl_context": self._tls}) if self._uses_tls(address) else ("http", {})
+        )
         return urllib3.connection_from_url(
             f"{scheme}://{address}", maxsize=IDLE_CONNECTIONS_PER_NODE, **options
         )

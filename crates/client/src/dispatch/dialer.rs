@@ -57,7 +57,9 @@ pub(crate) struct Dialer {
 
 impl Dialer {
     pub fn new(file: &ClusterFile) -> Result<Self, ConfigError> {
-        file.read_authorities()?;
+        if file.tls || file.ca_file.is_some() {
+            file.read_authorities()?;
+        }
         metadata(file)?;
         let has_port = |address: &str| {
             let authority = address.parse::<tonic::codegen::http::uri::Authority>();
@@ -94,12 +96,12 @@ impl Dialer {
 
     /// The token and the authorities are read for each stream, so that a running client follows a change of them.
     async fn connect(&self, address: &str) -> Result<Channel, BoxError> {
-        connect(address, self.file.read_tls()?.map(connector)).await
+        connect(address, self.file.read_tls_for(address)?.map(connector)).await
     }
 
     /// Whether the certificate at `address` is accepted, unless no handshake gets that far.
     pub async fn accepts_certificate(&self, address: &str) -> Option<bool> {
-        let tls = connector(self.file.read_tls().ok()??);
+        let tls = connector(self.file.read_tls_for(address).ok()??);
         let Err(error) = shake_hands(tls, format!("http://{address}").parse().ok()?).await else {
             return Some(true);
         };

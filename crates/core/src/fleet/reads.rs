@@ -143,12 +143,11 @@ fn names_in<'a>(
     after: Option<Name>,
 ) -> impl Iterator<Item = Name> {
     let prefixes = scope.starts().map_or(vec![None], |all| all.iter().copied().map(Some).collect());
-    prefixes.into_iter().flat_map(move |prefix: Option<Name>| {
-        let start = match prefix.filter(|prefix| Some(*prefix) > after) {
+    prefixes.into_iter().flat_map(move |prefix| {
+        let start = match prefix.map(|it| it.first).filter(|first| Some(*first) > after) {
             Some(prefix) => Included(prefix),
             None => after.map_or(Unbounded, Excluded),
         };
-        view.names_from(key, start)
-            .take_while(move |name| prefix.is_none_or(|it| name.starts_with(&it)))
+        view.names_from(key, start).take_while(move |name| prefix.is_none_or(|it| it.covers(name)))
     })
 }

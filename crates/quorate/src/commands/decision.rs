@@ -83,7 +83,7 @@ pub struct Open {
     hex: Option<String>,
     /// Your own id for it, of up to 128 bytes. At most one decision with this reference is ever approved,
     /// and opening it again with the same payload gives the first
-    #[arg(long, value_name = "TEXT", value_parser = Reference::pasted_for_open)]
+    #[arg(long, value_name = "TEXT", value_parser = Reference::pasted)]
     reference: Option<Reference>,
     /// How long it stays open [default: 1d, or as long as the epoch allows]
     #[arg(long, value_name = "DURATION", value_parser = edits::millis)]

@@ -303,7 +303,7 @@ fn a_changed_scope_or_another_shards_bookmark_is_refused_and_skips_nothing() {
     desk.write(
         "who.toml",
         "[wide]\ntokens = ['wide-0123456789abcdef']\nread = ['*']\nwrite = ['*']\n\
-         [narrow]\ntokens = ['narrow-0123456789abcdef']\nread = ['treas']\n",
+         [narrow]\ntokens = ['narrow-0123456789abcdef']\nread = ['treas*']\n",
     );
     let (config, who) = (node.config.display(), desk.path("who.toml"));
     desk.ok(&format!(

@@ -55,18 +55,21 @@ fn opening_again_gives_the_first_decision_even_after_a_restart() {
 fn no_text_names_another_reference_than_it_does_in_the_api() {
     let desk = treasury(ONE_NODE);
     let id = desk.id("quorate decision open treasury pay --reference w-1");
-    for (text, unseen) in
-        [("\u{feff}w-1", "FEFF"), ("w-1\u{a0}", "00A0"), ("w-1\u{3000}\r", "3000")]
-    {
+    for (text, unseen) in [
+        ("\u{feff}w-1", "FEFF"),
+        ("w-1\u{a0}", "00A0"),
+        ("w\u{200b}-1", "200B"),
+        ("w-1\u{3000}\r", "3000"),
+    ] {
         desk.exits(4, &format!("quorate decision find treasury '{text}'"), "no such decision");
         desk.exits(
-            2,
+            3,
             &format!("quorate decision open treasury pay --reference '{text}' -y"),
             unseen,
         );
     }
-    let inner = desk.json("quorate decision open treasury pay --reference 'w\u{a0}-1'");
-    assert!(inner["id"] != id && inner["reference"] == "w\u{a0}-1", "{inner}");
+    let inner = desk.json("quorate decision open treasury pay --reference 'w\u{3000}-1'");
+    assert!(inner["id"] != id && inner["reference"] == "w\u{3000}-1", "{inner}");
 }
 
 #[test]

@@ -372,8 +372,8 @@ void test("an address takes the start of an id, as the console and the command l
 });
 
 void test("a reference shows with its payload, stays text, and can be looked up", async () => {
-  const reference = "W/7?a=1+2#%41 <img src=x>\u202e";
-  const shown = "Reference W/7?a=1+2#%41 <img src=x>\\u{202e}";
+  const reference = "W/7?a=1+2#%41 <img src=x>\ue000";
+  const shown = "Reference W/7?a=1+2#%41 <img src=x>\\u{e000}";
   const id = await as("alice", "decision", "open", "vault-15", "Pay Zoe", "--reference", reference);
   for (const route of ["committees/vault-15/history", "committees/vault-15"]) {
     await visit(route);

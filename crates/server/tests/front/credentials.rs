@@ -61,10 +61,10 @@ pub async fn gauge(node: &TestNode, family: &str, name: &str) -> usize {
 #[tokio::test]
 async fn each_scope_opens_its_own_requests_and_no_others() {
     let named = json!({
-        "reader": {"read": ["trea"]},
+        "reader": {"read": ["trea*"]},
         "writer": {"write": ["other-", "treasury*"]},
-        "founder": {"found": ["t"]},
-        "neighbour": {"read": ["treasury-"], "write": ["u"], "found": ["s"]},
+        "founder": {"found": ["t*"]},
+        "neighbour": {"read": ["treasury-", "treas"], "write": ["u*", "t"], "found": ["s*", "t"]},
         "operator": {"read": ["fleet"]},
         "scraper": {"metrics": true},
     });

@@ -1,0 +1,13 @@
+# Y14: A comment in the token file was a token
+
+**Found by** a tester, a model that did not write the code.
+
+**How it showed.** A ruler of twenty `#` opened the node with every scope, and so did `#` followed by the token that had been commented out. With a space after the `#`, the reload failed, and the old token itself stayed good.
+
+**Cause.** Every line was a token. The node, the client and `cluster prepare` each split the file in a way of their own.
+
+**Fix.** One function, `quorate_keys::tokens`, passes over comments and rulers, and Python has its like. To refuse such lines looked stricter, but a failed reload keeps the old credentials, which is the second half of the bug.
+
+**Cost.** One random base64 token in 4,096 starts with `//`, and is now a comment. The tokens that Quorate makes are hex.
+
+**Test.** `a_comment_in_a_token_file_opens_nothing`, in [`secrets.rs`](../../../crates/quorate/tests/users/secrets.rs). It failed without the fix.
