@@ -296,7 +296,13 @@ impl Samples {
                 ..Default::default()
             }
         };
-        NodeReport { node: self.any(), replicas: self.some(replica), ..Default::default() }
+        let branch = |it: &Self| {
+            let [timeline, witnessed, rival, hash] = [(); 4].map(|()| it.epoch().hash());
+            let epochs = vec![BranchEpoch { committee: it.name(), number: it.any(), hash }];
+            Branch { shard: it.any(), timeline, witnessed, rival: it.maybe(rival), epochs }
+        };
+        let (replicas, branches) = (self.some(replica), self.some(branch));
+        NodeReport { node: self.any(), replicas, branches, ..Default::default() }
     }
 
     fn history(&self) -> RosterHistory {

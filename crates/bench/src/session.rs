@@ -24,8 +24,6 @@ use std::{fs::File, io::BufWriter, io::IsTerminal};
 /// Chunks of history that may wait for the disk before the lanes do.
 const HISTORY_BACKLOG: usize = 8192;
 const SURVEY_PATIENCE: Duration = Duration::from_secs(5);
-/// An election by every replica leaps far ahead in terms, and hides the others of its shard.
-const LEAP: u64 = 1000;
 
 pub struct Session<'a> {
     pub plan: &'a Plan,
@@ -114,10 +112,11 @@ impl Session<'_> {
             writer.map(join).transpose()?;
             ensure!(!cues.abort.load(SeqCst), "interrupted");
             let elections = terms_before.zip(self.terms()).map(|(before, after)| {
+                // The upper half of a term counts elections.
                 let rise = |(shard, term): (&ShardId, &u64)| {
-                    Some(term.saturating_sub(*before.get(shard)?))
+                    Some((term >> u32::BITS).saturating_sub(before.get(shard)? >> u32::BITS))
                 };
-                after.iter().filter_map(rise).map(|rise| if rise > LEAP { 1 } else { rise }).sum()
+                after.iter().filter_map(rise).sum()
             });
             let verdict = judge(findings, 0);
             Ok(Results { measures, verdict, usage, faults, elections })

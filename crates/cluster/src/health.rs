@@ -1,8 +1,10 @@
 //! From every node's report to what an operator must know. `quorate fleet status` shows this, and
 //! `quorate cluster` waits on it.
 
+mod forks;
 mod stopping;
 
+pub use forks::{Fork, Timeline};
 pub use stopping::Obstacle;
 
 use quorate_protocol::reply::{FleetView, NodeReport, ReplicaReport, ShardView};
@@ -66,6 +68,8 @@ pub struct Health {
     pub prepared: u32,
     /// These harm nobody else, so they leave the fleet healthy.
     pub near_limits: Vec<quorate_protocol::reply::NearLimit>,
+    /// Where an operator must choose between timelines.
+    pub forks: Vec<Fork>,
     /// By shard number.
     pub shards: Vec<ShardHealth>,
     #[serde(skip)]
@@ -129,6 +133,8 @@ pub enum ShardState {
     Waiting,
     /// A majority of its replicas are written off.
     Lost,
+    /// Its witnesses hold two timelines, and none knows which is live.
+    Forked,
 }
 
 /// What the judgement of each shard needs of the whole fleet.
@@ -176,12 +182,18 @@ impl Health {
                 by_shard.entry(*shard).or_default().lacking.insert(report.node);
             }
         }
-        let shards: Vec<_> = (0..)
+        let mut shards: Vec<_> = (0..)
             .zip(&network.shards)
             .map(|(shard, view)| {
                 ShardHealth::of(shard, view, by_shard.remove(&shard).unwrap_or_default(), &nodes)
             })
             .collect();
+        let forks = Fork::all_in(all_reports);
+        for shard in shards.iter_mut().filter(|it| it.state != ShardState::Serving) {
+            if forks.iter().any(|fork| fork.shards.contains(&shard.shard)) {
+                (shard.state, shard.waiting_for) = (ShardState::Forked, Vec::new());
+            }
+        }
         let reporting = |ails: fn(&NodeReport) -> bool| {
             Vec::from_iter(reports.iter().filter(|it| ails(it)).map(|it| it.node))
         };
@@ -237,6 +249,7 @@ impl Health {
             later: awaited.range(network.next_node..).copied().collect(),
             prepared: reports.iter().map(|it| it.prepared).max().unwrap_or(0),
             near_limits: all_reports.iter().flat_map(|it| it.near_limits.clone()).collect(),
+            forks,
             shards,
             roster: nodes.roster,
             older_rosters,
@@ -288,6 +301,11 @@ impl Health {
                 ShardState::Serving => {}
                 ShardState::Waiting => {
                     return Err(format!("shard {shard} waits for nodes {waiting_for:?}"));
+                }
+                ShardState::Forked => {
+                    return Err(format!(
+                        "shard {shard} has two timelines; see `quorate fleet status`"
+                    ));
                 }
                 _ => return Err(format!("shard {shard} has no serving leader")),
             }

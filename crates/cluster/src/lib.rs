@@ -37,7 +37,7 @@ mod source;
 pub use backup::{BackupSummary, read_chains, take_backup, verify_backup};
 pub use command::{Args, run};
 pub use founding::LocalOptions;
-pub use health::{Health, Obstacle, ShardHealth, ShardState};
+pub use health::{Fork, Health, Obstacle, ShardHealth, ShardState, Timeline};
 pub use local::{LocalCluster, NodeStatus};
 pub use ports::reserve_ports;
 pub use retention::Retention;

@@ -30,9 +30,10 @@ pub enum Stop {
     #[error("the fleet committee has written this node off; it can only join again as a new node")]
     WrittenOff,
     #[error(
-        "other nodes lack reported records of shard {shard} that this node holds, and have gone on, \
-         so one side has lost most of its disks. Nothing was changed. If this node went back, empty \
-         its disk or use `--give-up-ledger {shard}`. If the others did, empty theirs"
+        "this disk holds another timeline of shard {shard} than the running fleet, which has gone on \
+         from older disks or a backup. Nothing was changed. To rejoin that fleet, run this node once with \
+         `--give-up-timeline`, which sets its data aside, and start it again. To keep this timeline \
+         instead, stop every node, start them all, and follow `quorate fleet status`"
     )]
     Contradicted { shard: ShardId },
     #[error("every ledger loads again")]

@@ -1,5 +1,9 @@
 //! Everything that the service can answer.
 
+mod branch;
+
+pub use branch::{Branch, BranchEpoch};
+
 use crate::fleet::{Node, RosterHistory};
 use crate::proof::{Certificate, Chain};
 use crate::stream::{Notices, Outcomes};
@@ -456,6 +460,9 @@ pub struct NodeReport {
     /// It has found its data directory empty, and has not caught up since.
     #[serde(default)]
     pub blank: bool,
+    /// Its side of each shard in which disks from two timelines have met.
+    #[serde(default)]
+    pub branches: Vec<Branch>,
 }
 
 /// A committee, or a member of it, that has lately used four fifths or more of a limit.

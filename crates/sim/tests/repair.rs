@@ -684,7 +684,8 @@ fn damage_is_repaired_after_a_power_cut_beside_a_lost_disk() {
                 quorate_sim::operator(1 + node as usize).0.public_key().as_bytes(),
             );
             if nodes.contains(&node) {
-                let (path, _) = &aged.files(node, "log", ".log")[1 + node as usize % 5];
+                let segments = aged.files(node, "log", ".log");
+                let (path, _) = &segments[(1 + node as usize % 5).min(segments.len() - 1)];
                 aged.smash(node, path, 4000 + 500 * u64::from(node));
             }
         }

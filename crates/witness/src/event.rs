@@ -51,7 +51,7 @@ pub enum Event {
     Polled { token: Token, ceilings: Vec<Option<Ceiling>> },
     /// [`crate::Witness::witnessed`] has changed for this shard.
     LedgerChanged { shard: ShardId },
-    /// The fleet has gone on without a record of this shard that is witnessed here. Stop the node.
+    /// This copy of the shard's ledger is from another timeline than the live one. Stop the node.
     Contradicted { shard: ShardId },
     /// [`crate::Witness::roster`] has changed.
     RosterChanged,

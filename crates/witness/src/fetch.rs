@@ -16,6 +16,9 @@ const MAX_IN_FLIGHT: usize = 32;
 /// The wait after a peer had nothing to give, most often because it is still fetching too.
 const RETRY_MS: u64 = 10;
 const MAX_RETRY_DOUBLINGS: u32 = 7;
+/// A stamp of an abandoned timeline is never reached, and would hide every lower one. Whoever still
+/// needs a fetch that is given up asks for it again.
+const MAX_FAILURES: u32 = 10;
 
 struct Fetch {
     wanted: Stamp,
@@ -42,7 +45,7 @@ impl Fetches {
             if fetch.asked.is_none() {
                 fetch.due = 0;
             }
-        } else if stamp == fetch.wanted && fetch.failures > 0 {
+        } else if fetch.failures > 0 {
             // The first may have lost it, and this one may be in no roster to draw from.
             fetch.holder = holder.or(fetch.holder);
         }
@@ -77,7 +80,9 @@ pub(crate) fn handle_piece(cx: &mut Context, from: NodeId, offer: &Offer) -> Res
 
 pub(crate) fn advance(cx: &mut Context, changes: &Changes) {
     let mut wanted = std::mem::take(&mut cx.fetches.wanted);
-    wanted.retain(|&shard, fetch| cx.ledgers.get(shard).accepted < fetch.wanted);
+    wanted.retain(|&shard, fetch| {
+        cx.ledgers.get(shard).accepted < fetch.wanted && fetch.failures < MAX_FAILURES
+    });
     for fetch in wanted.values_mut() {
         if fetch
             .asked

@@ -14,3 +14,5 @@ The shard later lost all its disks, and began again below it. When one old disk 
 **Cost.** The cases of C14 that it had cured are open again.
 
 **What is left.** The leap stays unseen until something causes a mark, which C14 lists. In a trial, a leader whose term was far past its ballot's round logged a mark at once, and that cured it. But it needs ballots that carry terms.
+
+**Since then,** [terms hold no clock](../timelines.md#terms) and never leap, so that fix and its test are gone.

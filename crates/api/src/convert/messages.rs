@@ -180,8 +180,10 @@ structs! {
     }
     NodeReport {
         node, version, disk_low, witness_sure, lacks, damaged, replicas, near_limits, access,
-        not_in_roster, stopping, prepared, bad_certificate, blank
+        not_in_roster, stopping, prepared, bad_certificate, blank, branches
     }
+    Branch { shard, timeline, witnessed, rival, epochs }
+    BranchEpoch { committee, number, hash }
     NearLimit { name, committee, whose, used, limit }
     FeedQuery { shard, selection, after, from_now, wait_ms, may_lag }
     Ending { number, committee, id, tally, opened_ms, proof }

@@ -3,6 +3,7 @@
 mod behaviour;
 mod checker;
 mod host;
+mod lives;
 mod moves;
 mod network;
 mod random;

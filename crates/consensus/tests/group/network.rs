@@ -58,6 +58,7 @@ pub struct Group {
     pub written_off: BTreeSet<NodeId>,
     /// How long a provisional leader's host takes to ask the witnesses.
     pub sweep_ms: u64,
+    pub lets_terms_repeat: bool,
     founding: Membership,
     /// By arrival time, then by order of sending.
     wire: BTreeMap<(u64, u64), Packet>,
@@ -90,6 +91,7 @@ impl Group {
             published: None,
             written_off: BTreeSet::new(),
             sweep_ms: 5,
+            lets_terms_repeat: true,
             founding,
             wire: BTreeMap::new(),
             packets_sent: 0,
@@ -125,8 +127,9 @@ impl Group {
     /// Starts the node afresh from its disk. If it was running, its unsynced writes are lost.
     pub fn restart(&mut self, id: NodeId) {
         self.crash(id);
+        let lets_terms_repeat = self.lets_terms_repeat;
         let config = Config::new(id, self.rng.random(), self.rng.random());
-        let config = Config { limits: self.limits.clone(), ..config };
+        let config = Config { limits: self.limits.clone(), lets_terms_repeat, ..config };
         let mut process = Process::start(config, &self.nodes[id as usize].disk, self.now);
         process.raft.set_known_membership(self.founding.clone());
         process.raft.set_published_membership(self.published.clone());

@@ -226,15 +226,17 @@ fn an_intact_quorum_drops_nothing() {
     assert!(group.raft(A).had_intact_quorum() && group.is_committed("x"));
 }
 
-/// Every disk goes back, and so do the clocks. Then C returns on a disk from a term that was lost.
+/// Every disk goes back. Then C returns on a disk from a term that was lost.
 /// Its log has neither x nor the election that told of the loss.
 #[test]
 fn an_intact_quorum_does_not_vouch_for_a_log_from_a_lost_term() {
     let mut group = Group::led_by_a(3, 3);
     let early = group.copy_disks();
-    group.cut_power();
-    group.raft(A).set_time_of_day(1_000_000);
-    group.elect(A, &[A, B, C]);
+    group.lets_terms_repeat = false;
+    for _ in 0..3 {
+        group.cut_power();
+        group.elect(A, &[A, B, C]);
+    }
     let late = group.copy_disk(C);
     group.commit(A, "x");
 

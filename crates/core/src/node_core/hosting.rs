@@ -33,6 +33,17 @@ impl Core {
         self.shards.remove(&shard).map_or(Ok(()), |closed| closed.close(&mut self.host))
     }
 
+    /// Sets aside a log from another life of its shard, and starts that replica empty.
+    pub(super) fn replace_if_contradicted(&mut self, shard: ShardId) -> Result<(), Stop> {
+        let contradicted = self.shards.get(&shard).filter(|it| it.raft().is_contradicted());
+        let Some(group) = contradicted.map(|it| it.group()) else { return Ok(()) };
+        tracing::error!(shard, "the shard lost what this replica holds; copying it anew");
+        self.close(shard)?;
+        self.host.disk.store.set_aside(group.id())?;
+        self.host.disk.store.drop_group(group.id());
+        self.host_group(group).map(drop)
+    }
+
     /// Starts, informs or closes the local replica, as the fleet's record of a shard's placement asks.
     pub(super) fn follow_placement(
         &mut self,
@@ -73,21 +84,24 @@ impl Core {
         is_whole: bool,
         committed: Option<Position>,
         votes_as_of: Option<Position>,
+        began: u64,
     ) -> Result<(), Stop> {
         let Self { host, shards, repairs, .. } = self;
         let need = repairs.borrow_from_leaver(host, shards, leaver, group)?;
         let (local, disk) = (shards.get(&group.shard).filter(|it| it.group() == group), &host.disk);
         let holds_as_much =
             if is_whole { disk.store.is_whole(group.id()) } else { disk.has_history(group) };
-        let may_go =
-            |it: &&Shard| votes_as_of.is_none_or(|last| it.has_gone_on_without(leaver, last));
+        let may_go = |it: &&Shard| {
+            votes_as_of.is_none_or(|last| it.has_gone_on_without(leaver, last, began))
+        };
         let raft = local.filter(may_go).map(|it| it.raft());
         let Some(raft) = raft.filter(|it| holds_as_much && it.is_sure()) else {
             return Ok(());
         };
         let kept = committed.filter(|it| it.index >= disk.store.first_index(group.id()));
         let has_lost_some = !kept.map_or(Ok(true), |it| holds(group, host, shards, it))?;
-        let is_only_behind = has_lost_some && raft.position(raft.last_index()) < kept;
+        let is_later = local.is_some_and(|it| it.has_begun_since(began));
+        let is_only_behind = has_lost_some && !is_later && raft.position(raft.last_index()) < kept;
         if !is_only_behind && need != Need::Kept {
             let has_lost_some = has_lost_some || need == Need::SetAside;
             host.outbox.send(leaver, Message::Succeeded { group, has_lost_some });
@@ -119,10 +133,12 @@ impl Core {
                 if 2 * successors <= voters.len() && local.raft().last_index() > 0 {
                     if self.housekeeping_at.is_multiple_of(GREET_EVERY_MS) {
                         let committed = local.raft().position(local.raft().commit_index());
+                        let began = local.raft().beginning().length;
                         shards.entry(shard).and_modify(|it| it.successors.clear());
                         let is_whole = host.disk.store.is_whole(group.id());
                         for voter in voters {
-                            let ask = Message::Leaving { group, is_whole, committed, votes_as_of };
+                            let ask =
+                                Message::Leaving { group, is_whole, committed, votes_as_of, began };
                             host.outbox.send(voter, ask);
                         }
                     }

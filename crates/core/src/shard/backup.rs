@@ -152,7 +152,9 @@ impl BackedUp {
     /// node's report. A leader that was paused and cut off reports that it serves, and its followers
     /// that they are up to date, while the others have gone on without them.
     pub fn reaches(&self, floor: Progress) -> bool {
-        self.replay.reached().0.progress() >= floor
+        // A log from another life may have any term and length.
+        let own = self.replay.reached().0.progress();
+        own >= floor && quorate_consensus::follows_in_one_life(own.term, floor.term)
     }
 
     /// The newest roster, if this is the fleet committee's shard.

@@ -66,9 +66,7 @@ impl InternalCommands {
         if follows_roster {
             commands.push(Command::WitnessBy { roster_version });
         }
-        // A sweep follows a leap of terms. Whoever leads after a loss must know how far that went.
-        let shows_term = !ledger.is_established() && ledger.lacks_mark_of_term();
-        if shows_term || self.mark_at(shard, gate) <= cx.clock() {
+        if self.mark_at(shard, gate) <= cx.clock() {
             let lease_ms = LEASE_MS_PER_SHARD * u64::from(cx.settings.charter.shards);
             commands.push(Command::Mark { lease_ms });
         }

@@ -137,3 +137,19 @@ pub fn give_up(store: &mut Store, shard: ShardId) -> Result<(), Error> {
     store.set_state(group, &encode(&state));
     store.flush()
 }
+
+/// Whether the stored ledger is known to have that prefix.
+pub fn holds(store: &Store, shard: ShardId, prefix: Head) -> Result<bool, Error> {
+    Ok(prefix.length == 0 || head(store, shard, prefix.length)? == Some(prefix))
+}
+
+/// Sets aside the ledgers of `shards`, out of `count`, and the detached orders. Their promises go too,
+/// since those may be to a rebuild that only the abandoned time has had.
+pub fn give_up_timeline(store: &mut Store, shards: &[ShardId], count: u32) -> Result<(), Error> {
+    let goes = |it: &GroupId| *it >= count.into() || shards.contains(&(*it as ShardId));
+    for group in Vec::from_iter(store.groups().filter(goes)) {
+        store.set_aside(group)?;
+        store.drop_group(group);
+    }
+    store.flush()
+}

@@ -1,5 +1,6 @@
 //! Reading one prefix of a ledger.
 
+use std::collections::BinaryHeap;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use quorate_protocol::{Epoch, EpochNumber, Generation, Link, Name, ShardId};
 use quorate_store::{Snapshot, Store};
 
 use super::directory::{Directory, Place};
-use super::format::{Entry, Stored, decode};
+use super::format::{Entry, Header, Stored, decode};
 use crate::Error;
 
 /// A shard's ledger as of one head. It reveals nothing that came later.
@@ -63,6 +64,24 @@ impl<'a> View<'a> {
     pub fn epoch(&self, committee: &Name) -> Result<Option<Arc<Epoch>>, Error> {
         let Some(place) = self.newest(committee)? else { return Ok(None) };
         Ok(Some(Entry::read_link(self.store, self.shard, place.position)?.0.epoch().clone()))
+    }
+
+    /// The newest epochs of the last `count` committees to change, the latest first. It walks them all.
+    pub fn latest_epochs(&self, count: usize) -> Result<Vec<Arc<Epoch>>, Error> {
+        let within = self.directory.newest_links().filter(|at| *at <= self.head.length);
+        let mut positions = BinaryHeap::from_iter(within);
+        let read = |at| Ok(Entry::read_link(self.store, self.shard, at)?.0.epoch().clone());
+        std::iter::from_fn(|| positions.pop()).take(count).map(read).collect()
+    }
+
+    /// The prefix up to its last generation, or else up to its first record.
+    pub fn beginning(&self) -> Result<Head, Error> {
+        match self.directory.last_generation(self.head.length).unwrap_or(self.head.length.min(1)) {
+            0 => Ok(Head::EMPTY),
+            length => {
+                Ok(Head { length, digest: Header::read(self.store, self.shard, length)?.digest })
+            }
+        }
     }
 
     /// The link that made this epoch, if the view reaches it.

@@ -76,6 +76,8 @@ fn a_paused_relay_delays_no_rotation() {
 #[test]
 fn a_rotation_costs_two_packets_a_node_and_idling_one_a_second() {
     let mut world = World::founded(1, 301, 20);
+    // A ledger's first record is a founding, and costs a second wave.
+    world.rotate_and_wait(0);
     world.expect_within(20_000, "gossip", World::has_converged);
     world.run(10_000);
     let before = world.traffic.packets;

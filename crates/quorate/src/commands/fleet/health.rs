@@ -105,6 +105,7 @@ fn describe(health: &Health) -> String {
         text += "  if a repair never ends, start every node, and replace that disk if `quorate fleet can-stop --wipe` allows;\n";
         text += "    otherwise the node's log names the `quorate node --give-up-...` that ends the wait\n";
     }
+    text += &super::forks::describe(&health.forks);
     // Shards of one cell fail alike, so they share a line.
     let mut troubles = BTreeMap::<_, Vec<_>>::new();
     for shard in health.shards.iter().filter(|shard| !shard.is_sound()) {
@@ -158,6 +159,7 @@ fn describe(health: &Health) -> String {
 fn trouble(health: &Health, shard: &ShardHealth) -> String {
     let state = match shard.state {
         ShardState::Lost => return "LOST; run `quorate fleet rebuild --lost`".into(),
+        ShardState::Forked => return "WAITING for you to choose a timeline".into(),
         ShardState::Waiting => {
             let nodes = numbered("node", &shard.waiting_for);
             let any_of = |nodes: &[_]| shard.waiting_for.iter().any(|node| nodes.contains(node));

@@ -2,6 +2,7 @@
 
 mod backup;
 mod can_stop;
+mod forks;
 mod health;
 mod limits;
 mod rebuild;

@@ -1,0 +1,83 @@
+//! Which shards wait for an operator to choose between timelines, and which nodes hold each.
+
+use quorate_protocol::reply::{Branch, BranchEpoch, NodeReport};
+use quorate_protocol::{NodeId, ShardId};
+use serde::Serialize;
+use std::collections::BTreeMap;
+
+/// Shards whose witnesses are split between timelines in the same way.
+#[derive(Debug, Serialize)]
+pub struct Fork {
+    /// In order.
+    pub shards: Vec<ShardId>,
+    /// Two or more, in the order of their first nodes.
+    pub timelines: Vec<Timeline>,
+    /// Nodes that report, and have yet to say which they hold.
+    pub unplaced: Vec<NodeId>,
+}
+
+/// One side of a [`Fork`].
+#[derive(Debug, Serialize)]
+pub struct Timeline {
+    /// The nodes that hold it.
+    pub nodes: Vec<NodeId>,
+    /// The latest epochs of each shard, but for those that every side names.
+    pub epochs: Vec<BranchEpoch>,
+}
+
+impl Fork {
+    /// Finds them in the nodes' reports.
+    pub fn all_in(reports: &[NodeReport]) -> Vec<Self> {
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        for report in reports {
+            for branch in &report.branches {
+                by_shard.entry(branch.shard).or_default().push((report.node, branch));
+            }
+        }
+        let mut forks = Vec::<Self>::new();
+        for (shard, branches) in by_shard {
+            let Some(timelines) = timelines(&branches) else { continue };
+            let nodes = |it: &[Timeline]| Vec::from_iter(it.iter().map(|it| it.nodes.clone()));
+            if let Some(fork) =
+                forks.iter_mut().find(|it| nodes(&it.timelines) == nodes(&timelines))
+            {
+                fork.shards.push(shard);
+                for (known, more) in fork.timelines.iter_mut().zip(timelines) {
+                    known.epochs.extend(more.epochs);
+                }
+            } else {
+                let is_unplaced = |node: &NodeId| branches.iter().all(|(by, _)| by != node);
+                let unplaced = reports.iter().map(|it| it.node).filter(is_unplaced).collect();
+                forks.push(Self { shards: vec![shard], timelines, unplaced });
+            }
+        }
+        forks
+    }
+
+    /// The nodes that must give up their timeline, for `kept` to go on.
+    pub fn rivals_of(&self, kept: &Timeline) -> Vec<NodeId> {
+        let all = self.timelines.iter().flat_map(|it| &it.nodes).copied();
+        let mut rivals = Vec::from_iter(all.filter(|node| !kept.nodes.contains(node)));
+        rivals.sort_unstable();
+        rivals
+    }
+}
+
+/// Those of one shard, unless every copy that a node has found in conflict has since been given up.
+fn timelines(branches: &[(NodeId, &Branch)]) -> Option<Vec<Timeline>> {
+    let mut timelines = BTreeMap::new();
+    for &(node, branch) in branches {
+        let new = || Timeline { nodes: Vec::new(), epochs: branch.epochs.clone() };
+        timelines.entry(branch.timeline).or_insert_with(new).nodes.push(node);
+    }
+    let held = BTreeMap::from_iter(branches.iter().map(|(_, it)| (it.witnessed, it.timeline)));
+    let has_rival = |it: &Branch| {
+        it.rival.and_then(|rival| held.get(&rival)).is_some_and(|other| *other != it.timeline)
+    };
+    let mut timelines = Vec::from_iter(timelines.into_values());
+    timelines.sort_by_key(|it| it.nodes[0]);
+    let mut shared = timelines[0].epochs.clone();
+    shared.retain(|epoch| timelines.iter().all(|it| it.epochs.contains(epoch)));
+    timelines.iter_mut().for_each(|it| it.epochs.retain(|epoch| !shared.contains(epoch)));
+    branches.iter().any(|(_, it)| has_rival(it)).then_some(timelines)
+}

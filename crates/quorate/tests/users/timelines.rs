@@ -1,0 +1,58 @@
+//! A whole fleet goes back to old disks and goes on. Then a disk from the abandoned time starts.
+
+use crate::desk::{Desk, treasury};
+
+const RUNBOOK: &str = include_str!("../../../../docs/recovery.md");
+const RESTART: &str = "quorate cluster down --dir net && quorate cluster up --dir net";
+
+/// Leaves node 0's abandoned disk in `abandoned`. Returns a decision that the live time has approved.
+fn two_timelines() -> (Desk, String) {
+    let desk = treasury("--nodes 5 --shards 4 --threads 1");
+    let remove = "quorate rotation propose treasury --threshold 2 --approve --yes -k alice.key";
+    desk.ok("quorate cluster down --dir net");
+    desk.ok("for n in 0 1 2 3 4; do cp -a net/nodes/$n/data old$n; done");
+    desk.ok(&format!("quorate cluster up --dir net && {RESTART} && {RESTART}"));
+    // A client that has seen the abandoned epoch would refuse the live one.
+    let elsewhere = "QUORATE_HOME=elsewhere QUORATE_CLUSTER=net/cluster.toml";
+    desk.ok(&format!("{elsewhere} {remove} -k bob.key --remove Carol"));
+    desk.ok("quorate cluster down --dir net && cp -a net/nodes/0/data abandoned");
+    desk.ok("for n in 0 1 2 3 4; do rm -r net/nodes/$n/data && mv old$n net/nodes/$n/data; done");
+    desk.ok("quorate cluster up --dir net");
+    desk.ok(&format!("{remove} -k carol.key --remove bob"));
+    let paid = desk.id("quorate decision open treasury pay --approve -k alice.key -k carol.key");
+    (desk, paid)
+}
+
+fn assert_the_live_time_goes_on(desk: &Desk, paid: &str) {
+    desk.ok("quorate fleet status --healthy --wait 120s");
+    assert_eq!(desk.json(&format!("quorate decision show treasury {paid}"))["outcome"], "approved");
+    let committee = desk.ok("quorate committee show treasury");
+    assert!(committee.contains("carol") && !committee.contains("bob"), "{committee}");
+    for store in ["log", "witness"] {
+        assert!(desk.path(&format!("net/nodes/0/data/{store}.aside-1")).is_dir());
+    }
+}
+
+#[test]
+fn beside_a_running_fleet_the_abandoned_disk_stops_its_own_node() {
+    let (desk, paid) = two_timelines();
+    desk.ok("quorate cluster stop --dir net 0");
+    desk.ok("rm -r net/nodes/0/data && mv abandoned net/nodes/0/data");
+    let node = "quorate node --config net/nodes/0/node.toml";
+    desk.exits(1, node, "`--give-up-timeline`");
+    desk.exits(1, &format!("{node} --give-up-timeline 2,4"), "there is no shard 4");
+    desk.ok(&format!("{node} --give-up-timeline && quorate cluster start --dir net 0"));
+    assert_the_live_time_goes_on(&desk, &paid);
+}
+
+#[test]
+fn after_a_power_cut_the_operator_chooses_by_the_runbook() {
+    let (desk, paid) = two_timelines();
+    desk.ok("quorate cluster down --dir net");
+    desk.ok("rm -r net/nodes/0/data && mv abandoned net/nodes/0/data");
+    desk.cluster().start_all().unwrap();
+    let is_known = "quorate fleet status | grep -A7 'shards 0-3: FORKED' | grep -q 'on nodes 1-4'";
+    desk.ok(&format!("for _ in $(seq 300); do {is_known} && exit; sleep 0.2; done; exit 1"));
+    desk.follow(RUNBOOK, "When two timelines meet");
+    assert_the_live_time_goes_on(&desk, &paid);
+}

@@ -1,0 +1,71 @@
+//! What a witness does when it meets another timeline of a ledger.
+//!
+//! The whole fleet goes back to old disks, and goes on. Then one disk from the abandoned time turns up.
+//! Each copy lacks a record that the other holds as witnessed. Their ballots do not say which is live,
+//! and nor does anything else on the disks: with the two timelines exchanged, the disks could be the same.
+//! Only a running process knows, if a leader has confirmed it since it started.
+//!
+//! | Sure | What happens |
+//! |---|---|
+//! | One side | The other stops, and keeps its data |
+//! | Neither | Both note the fork, and no poll finds a ceiling until an operator has chosen |
+//! | Both | The one with the older roster stops, or else the one with the lower stamp |
+
+use quorate_protocol::ShardId;
+use quorate_protocol::ledger::Head;
+use quorate_store::unless_damaged;
+
+use super::{Ledger, Ledgers, Stamp};
+use crate::Error;
+use crate::message::Offer;
+
+/// What an unsure witness knows of a second timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fork {
+    /// A neighbour says that there is one.
+    Rumoured,
+    /// It has met a copy with this witnessed head.
+    Met(Head),
+}
+
+impl Ledger {
+    pub fn fork(&self) -> Option<Fork> {
+        self.fork
+    }
+}
+
+impl Ledgers {
+    /// Whether the local copy is known not to have that prefix. A damaged record is taken on trust.
+    pub fn lacks(&self, shard: ShardId, head: Head) -> Result<bool, Error> {
+        Ok(unless_damaged(self.holds(shard, head))? == Some(false))
+    }
+
+    /// Whether the local copy outranks `stamp` without holding it. One of them is an orphan, or abandoned.
+    pub fn has_passed_by(&self, shard: ShardId, stamp: Stamp) -> Result<bool, Error> {
+        Ok(self.get(shard).accepted >= stamp && self.lacks(shard, stamp.head)?)
+    }
+
+    /// One of this copy and the offered one lacks a record that is witnessed in the other.
+    pub(super) fn meet_timeline(&mut self, offer: &Offer) {
+        let (shard, ledger) = (offer.shard, self.get(offer.shard));
+        let yields = match (ledger.is_sure(), offer.is_live) {
+            (false, false) => return self.note_fork(shard, Fork::Met(offer.witnessed.head)),
+            (true, true) => {
+                (ledger.rosters_up_to(0)[0], ledger.accepted) < (offer.roster, offer.accepted)
+            }
+            (is_sure, _) => !is_sure,
+        };
+        *(if yields { &mut self.contradicted } else { &mut self.to_show }) = Some(shard);
+    }
+
+    /// This only informs the operator. It is the poll that waits.
+    pub fn note_fork(&mut self, shard: ShardId, fork: Fork) {
+        let ledger = self.get_mut(shard);
+        if ledger.is_sure() || fork == Fork::Rumoured && ledger.fork.is_some() {
+            return;
+        }
+        if !matches!(ledger.fork.replace(fork), Some(Fork::Met(_))) && fork != Fork::Rumoured {
+            tracing::error!(shard, "disks from two timelines have met; see `quorate fleet status`");
+        }
+    }
+}
