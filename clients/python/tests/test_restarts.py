@@ -4,6 +4,7 @@ import json
 import math
 from collections import Counter
 from datetime import timedelta
+from unittest.mock import ANY
 
 import pytest
 from proxy import hurried
@@ -110,14 +111,16 @@ def test_what_cannot_be_recovered_is_reported_once(proxy, proxied, committee, al
     gone = committee.open(b"dropped since", alice)
     watch = proxied.watch()
     gone.withdraw(alice)
-    gap = {"from_ms": 0, "until_ms": 2**47, "cause": "retention"}
+    gap = {"from_ms": 0, "until_ms": ANY, "cause": "retention"}
 
     def forget(path, answer):
         if "sequence=" in path:
             return EXPIRED
         if gone.id in path:
             return EXPIRED | {"code": "past_retention"}
-        return answer | {"decisions": [], "gaps": [gap]} if "/history" in path else answer
+        if "/locate" in path:
+            return answer | {"gap": "retention", "from_ms": 0}
+        return answer | {"decisions": []} if "/history" in path else answer
 
     proxy.alter = forget
     with pytest.raises(CursorExpired) as missed:

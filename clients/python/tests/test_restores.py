@@ -11,6 +11,7 @@ from conftest import Cli
 from test_restarts import EXPIRED, approve, told
 
 from quorate import Client, CursorExpired, Invalid, Position, Refused, from_json, to_json
+from quorate.bookmarks import sealed
 
 LIMITED = {"error": "refused", "code": "limit_reached", "message": "", "details": {}}
 
@@ -42,6 +43,20 @@ def restart_with_clock(fleet, monkeypatch, offset):
         fast.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
         fast.setenv("FAKETIME", offset)
         fleet("cluster", "up", "--dir", "net")
+
+
+def back_up_a_branch_and_leave_it(fleet, on_the_branch):
+    data, old = fleet.directory / "net/nodes/0/data", fleet.directory / "old"
+    fleet("cluster", "down", "--dir", "net")
+    shutil.copytree(data, old)
+    fleet("cluster", "up", "--dir", "net")
+    made = on_the_branch()
+    fleet("fleet", "backup", "--out", "backup")
+    fleet("cluster", "down", "--dir", "net")
+    shutil.rmtree(data)
+    old.rename(data)
+    fleet("cluster", "up", "--dir", "net")
+    return made
 
 
 def propose(committee, *keys, **changes):
@@ -162,9 +177,9 @@ def test_a_watch_outlasts_a_limit_that_refuses_every_other_read(proxy, committee
     assert told(next(proxy.client.watch(position))) == (decision.id, "open")
 
 
-@pytest.mark.parametrize("is_of_an_earlier_release", [False, True])
+@pytest.mark.parametrize("release", ["this", "0.7.0", "0.6.0"])
 def test_a_feed_from_now_withholds_what_a_restore_brings_from_before_it_began(
-    fleet, config, alice, bob, carol, is_of_an_earlier_release
+    fleet, config, alice, bob, carol, release
 ):
     def pay(committee, payload):
         decision = committee.open(payload, alice)
@@ -180,19 +195,18 @@ def test_a_feed_from_now_withholds_what_a_restore_brings_from_before_it_began(
         vault = client.found("vault", config, [alice, bob, carol])
         # More than a page.
         old = vault.open_many([b"%d" % nth for nth in range(300)], alice)
-        client.batch(each.sign_vote("approve", key) for each in old for key in (alice, bob))
-        fleet("fleet", "backup", "--out", "backup")
-        fleet("cluster", "down", "--dir", "net")
-        fleet("cluster", "up", "--dir", "net")
+        votes = [each.sign_vote("approve", key) for each in old for key in (alice, bob)]
+        back_up_a_branch_and_leave_it(fleet, lambda: client.batch(votes))
         with client.feed(from_now=True) as feed:
             bookmark = next(feed).bookmark
-        if is_of_an_earlier_release:
-            bookmark = client.transport.get("/outcomes/0", dict, 0, from_now="true")["bookmark"]
+        if release != "this":
+            start = "-s1a3185c5000-0" if release == "0.7.0" else ""
+            bookmark = sealed(bookmark.partition("_")[0] + start)
         with pytest.raises((Invalid, Refused), match="damaged"):
             next_page(client, "1" + bookmark)
     with restore(fleet) as client:
         new = [pay(client.committee("vault"), payload) for payload in (b"first", b"second")]
-        pages = [next_page(client, bookmark, allow_gaps=True, from_now=is_of_an_earlier_release)]
+        pages = [next_page(client, bookmark, allow_gaps=True, from_now=release == "0.6.0")]
         while not pages[-1].caught_up:
             pages.append(next_page(client, pages[-1].bookmark, allow_gaps=True))
         assert [each.id for page in pages for each in page.certificates] == new
@@ -207,7 +221,8 @@ def test_a_feed_from_now_withholds_what_fast_clocks_dated_before_it_began(
     restart_with_clock(fleet, monkeypatch, "+1h")
     with Client(fleet.cluster, timeout=30, submit_within=timedelta(hours=2)) as client:
         vault = client.found("vault", config, [alice, bob, carol])
-        old = approve(vault.open(b"pay", alice), alice, bob)
+        old = approve(vault.open(b"pay", alice), alice)
+        last_vote = old.sign_vote("approve", bob)
     fleet("cluster", "down", "--dir", "net")
     fleet("cluster", "up", "--dir", "net")
     with Client(fleet.cluster, timeout=30) as client:
@@ -215,9 +230,7 @@ def test_a_feed_from_now_withholds_what_fast_clocks_dated_before_it_began(
         while client.transport.get("/committees/vault/events", dict)["time_ms"] > 1000 * deadline:
             assert time.time() < deadline, "the time is not set back"
             time.sleep(0.1)
-        fleet("fleet", "backup", "--out", "backup")
-        fleet("cluster", "down", "--dir", "net")
-        fleet("cluster", "up", "--dir", "net")
+        back_up_a_branch_and_leave_it(fleet, lambda: client.batch([last_vote]))
         with client.feed(from_now=True) as feed:
             bookmark = next(feed).bookmark
     with restore(fleet) as client, client.feed(after={0: bookmark}, allow_gaps=True) as feed:

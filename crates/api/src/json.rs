@@ -99,6 +99,7 @@ pub enum ReplyBody {
     Ordered(Ordered),
     Roster(Box<RosterHistory>),
     Outcomes(Box<stream::Outcomes>),
+    Located(Box<stream::Located>),
 }
 
 impl From<Reply> for ReplyBody {
@@ -120,6 +121,7 @@ impl From<Reply> for ReplyBody {
             Reply::Network(view) => Self::Network(view),
             Reply::Fleet(view) => Self::Fleet(view),
             Reply::Outcomes(page) => Self::Outcomes(page),
+            Reply::Located(located) => Self::Located(located),
             Reply::Notices(_) | Reply::Progress(_) => unreachable!("no route of the API asks"),
             Reply::Roster(history) => Self::Roster(history),
             Reply::Ordered { roster_version } => Self::Ordered(Ordered { roster_version }),

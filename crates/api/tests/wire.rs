@@ -201,6 +201,7 @@ impl Samples {
             Request::Pending { topic, after: self.maybe(id), limit },
             Request::History { committee, after: self.maybe(id), limit },
             Request::Events { topic, after: self.maybe(self.cursor()), wait_ms },
+            Request::Locate { topic, bookmark: Bookmark::default().starting_here().into() },
             Request::Committees { key: self.maybe(voter), after: self.maybe(committee), limit },
             Request::Proposals {
                 shard,
@@ -383,6 +384,7 @@ impl Samples {
                     scope: 7,
                     cursor,
                     time_ms: 7,
+                    bookmark: Bookmark::default().starting_here(),
                 }
                 .into(),
             ),
@@ -562,6 +564,8 @@ fn notices_and_endings_are_written_as_prost_reads_them_at_every_width_of_a_lengt
             endings: samples.some(ending),
             bookmark: Bookmark { number: samples.any(), ..Bookmark::default() },
             newest: samples.any(),
+            withheld: samples.some(ending),
+            other_gap: samples.maybe(GapCause::Restart),
         };
         let response = Response { answer: Ok(Reply::Outcomes(page.into())), served_by: 3 };
         let mut written = batch::Responses::new(0, 0);
@@ -612,10 +616,11 @@ fn codes_are_the_names_of_the_cases_and_only_unknowns_invite_a_retry() {
 }
 
 #[test]
-fn both_bookmarks_of_a_page_name_their_feed() {
+fn both_bookmarks_of_a_page_name_their_feed_and_that_for_old_clients_has_no_trail() {
     let feed = Some(stream::FeedName::new(Hash::ZERO, 3, None));
-    let bookmark = Bookmark { number: 12, feed, ..Bookmark::default() };
-    let page = Outcomes { shard: 3, gap: None, endings: Vec::new(), bookmark, newest: 12 };
+    let old = Bookmark { number: 12, feed, ..Bookmark::default() };
+    let bookmark = old.starting_here();
+    let page = Outcomes { shard: 3, bookmark, newest: 12, ..Outcomes::default() };
     let pb::Outcomes { bookmark: first, named_bookmark: second, .. } = page.to_wire();
-    assert_eq!((first.parse(), second), (Ok(bookmark), Some(bookmark.to_string())));
+    assert_eq!((first.parse(), second), (Ok(bookmark), Some(old.to_string())));
 }

@@ -1,14 +1,14 @@
 //! Following the outcomes of decisions, from a position that can be saved.
 
 use crate::Client;
-use crate::client::of_kind;
+use crate::client::{ask, of_kind};
 use crate::limits::time_per_request;
 use futures_util::future::{BoxFuture, join_all, try_join_all};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{GapCause, Outcome};
-use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes, Proof, Selection, Start};
-use quorate_protocol::{Failure, Refusal, Reply, Request, ShardId};
+use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Located, Outcomes, Proof, Selection};
+use quorate_protocol::{Failure, Refusal, Reply, Request, ShardId, Topic};
 use std::collections::{BTreeMap, BTreeSet};
 
 const WAIT_MS: u32 = 20_000;
@@ -54,8 +54,6 @@ pub struct Feed {
     newest: BTreeMap<ShardId, u64>,
     /// Those that will start from a later "now" than the reader did, unless that is allowed.
     late: Option<BTreeSet<ShardId>>,
-    /// False if its reader sees to what a loss brings from before `from_now`.
-    withholds: bool,
     withheld: Vec<Ending>,
     asked: FuturesUnordered<BoxFuture<'static, Answered>>,
 }
@@ -73,13 +71,16 @@ impl Client {
         self.start_page(query).await
     }
 
+    /// Where to list the history from, for all that has opened since `bookmark`, and whether any is gone.
+    pub async fn locate(&self, topic: Topic, bookmark: Bookmark) -> Result<Located, Failure> {
+        ask!(self, Request::Locate { topic, bookmark: bookmark.into() }, Reply::Located(it) => *it)
+    }
+
     /// Sends it now. A proof that the service has fenced off is taken from its certificate.
     fn start_page(
         &self,
-        mut query: FeedQuery,
+        query: FeedQuery,
     ) -> impl Future<Output = Result<Outcomes, Failure>> + use<> {
-        // A node of 0.6.0 or earlier would take a start for damage.
-        query.after = query.after.map(|it| Bookmark { start: None, ..it });
         let (client, wants_proofs) = (self.clone(), query.selection.proofs);
         let response = self.start_call(Request::Outcomes(query.into()));
         async move {
@@ -91,8 +92,8 @@ impl Client {
                     && it.tally.outcome == Outcome::Approved
                     && !it.tally.may_act()
             };
-            try_join_all(page.endings.iter_mut().filter(is_fenced).map(|it| client.add_proof(it)))
-                .await?;
+            let all = page.endings.iter_mut().chain(&mut page.withheld);
+            try_join_all(all.filter(is_fenced).map(|it| client.add_proof(it))).await?;
             Ok(page)
         }
     }
@@ -123,12 +124,12 @@ impl Client {
             late: Some(shards.iter().copied().filter(is_late).collect()),
             shards,
             newest: BTreeMap::new(),
-            withholds: true,
             withheld: Vec::new(),
             asked: FuturesUnordered::new(),
         };
         for &shard in &feed.shards {
-            let (selection, after) = (selection.clone(), after.get(&shard).copied());
+            let after = after.get(&shard).map(|it| if from_now { it.with_start() } else { *it });
+            let selection = selection.clone();
             let query = FeedQuery { shard, selection, after, from_now, wait_ms: 0, may_lag: false };
             feed.ask(self, query, Vec::new());
         }
@@ -147,14 +148,7 @@ impl Feed {
         Self { late: None, ..self }
     }
 
-    /// For a reader that must see all that a loss brings, also from before [`FeedOptions::from_now`].
-    pub fn withholding_nothing(self) -> Self {
-        Self { withholds: false, ..self }
-    }
-
-    /// What was kept out of the last page, since a loss may have brought it from before
-    /// [`FeedOptions::from_now`]. It may instead have been open then, so let a person decide.
-    /// If one is an approval, that page has the gap `Loss`.
+    /// The [`Outcomes::withheld`] of the last page.
     pub fn withheld(&self) -> &[Ending] {
         &self.withheld
     }
@@ -188,7 +182,6 @@ impl Feed {
             Some(_) => self.ask(&self.client.outlasting_limits(), query.clone(), Vec::new()),
             None => self.ask(&self.client, query.clone(), Vec::new()),
         })?;
-        let start = start_as_of(&query, &page).filter(|_| self.withholds);
         if self.late.as_mut().is_some_and(|late| late.remove(&query.shard)) {
             page.gap = Some(GapCause::Loss);
         }
@@ -196,7 +189,6 @@ impl Feed {
         for (after, later) in ahead {
             later.into_iter().for_each(|later| join(&mut page, after, later));
         }
-        page.bookmark.start = start;
         let known = self.newest.get(&query.shard).filter(|_| page.gap.is_none());
         page.newest = page.newest.max(known.copied().unwrap_or(0));
         self.newest.insert(query.shard, page.newest);
@@ -206,32 +198,9 @@ impl Feed {
         } else {
             self.ask(&self.client, query, starts_ahead(&page, span));
         }
-        self.withheld = withhold(&mut page);
+        self.withheld.clone_from(&page.withheld);
         Ok(page)
     }
-}
-
-/// An earlier release's bookmark has not kept the start, so its own place stands in.
-fn start_as_of(query: &FeedQuery, page: &Outcomes) -> Option<Start> {
-    let Bookmark { start, number, time_ms, .. } = query.after.unwrap_or(page.bookmark);
-    let mut start =
-        start.or(query.from_now.then_some(Start { number, time_ms, has_met_loss: false }))?;
-    if page.gap == Some(GapCause::Loss) {
-        (start.has_met_loss, start.number) = (true, start.number.min(page.newest));
-    }
-    Some(start)
-}
-
-fn withhold(page: &mut Outcomes) -> Vec<Ending> {
-    let Bookmark { start, generation, .. } = page.bookmark;
-    let Some(Start { number, time_ms, has_met_loss: true }) = start else { return Vec::new() };
-    let older = Vec::from_iter(
-        page.endings.extract_if(.., |it| it.may_precede(number, time_ms, generation)),
-    );
-    if older.iter().any(|it| it.tally.outcome == Outcome::Approved) {
-        page.gap = Some(GapCause::Loss);
-    }
-    older
 }
 
 /// Where the pages after the next will start, if each passes about `span` outcomes. They overlap a
@@ -247,8 +216,8 @@ fn starts_ahead(page: &Outcomes, span: u64) -> Vec<u64> {
 /// Otherwise the next request asks for it again, and is told of any gap.
 fn join(page: &mut Outcomes, after: u64, later: Outcomes) {
     let (end, history) =
-        (page.bookmark.number, |it: &Outcomes| (it.bookmark.generation, it.bookmark.term));
-    let has_gap = page.gap.is_some() || later.gap.is_some();
+        (page.bookmark.number, |it: &Outcomes| (it.bookmark.trail.tag, it.bookmark.term));
+    let has_gap = page.gap.is_some() || later.gap.is_some() || !later.withheld.is_empty();
     if !has_gap && history(page) == history(&later) && (after..later.bookmark.number).contains(&end)
     {
         page.endings.extend(later.endings.into_iter().filter(|it| it.number > end));
@@ -262,6 +231,7 @@ mod tests {
     use quorate_crypto::Hash;
     use quorate_protocol::Id;
     use quorate_protocol::reply::Tally;
+    use quorate_protocol::stream::Tag;
 
     /// Outcomes `after + 1` to `last`, of 1,000.
     fn page(after: u64, last: u64) -> Outcomes {
@@ -282,11 +252,10 @@ mod tests {
         };
         let bookmark = Bookmark { number: last, ..Bookmark::default() };
         Outcomes {
-            shard: 0,
-            gap: None,
             endings: (after + 1..=last).map(ending).collect(),
             bookmark,
             newest: 1000,
+            ..Outcomes::default()
         }
     }
 
@@ -299,7 +268,8 @@ mod tests {
         };
         assert_eq!([joined(8, page(8, 18)), joined(10, page(10, 18))], [page(0, 18), page(0, 18)]);
         let (mut of_next_term, mut of_next_generation) = (page(8, 18), page(8, 18));
-        (of_next_term.bookmark.term, of_next_generation.bookmark.generation) = (1, 1);
+        (of_next_term.bookmark.term, of_next_generation.bookmark.trail.tag) = (1, Tag::of(&[1; 6]));
+        let withholding = Outcomes { withheld: page(10, 11).endings, ..page(11, 18) };
         let with_gap = Outcomes { gap: Some(GapCause::Retention), ..page(12, 18) };
         for (after, later) in [
             (11, page(11, 18)),
@@ -307,6 +277,7 @@ mod tests {
             (8, of_next_term),
             (8, of_next_generation),
             (8, with_gap),
+            (10, withholding),
         ] {
             assert_eq!(joined(after, later), page(0, 10));
         }

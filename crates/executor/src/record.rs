@@ -1,8 +1,8 @@
 //! What an executor stores: small records, each under a key of its own.
 
 use quorate_crypto::{Hash, PublicKey};
-use quorate_protocol::stream::{Bookmark, Ending, Selection};
-use quorate_protocol::{EpochNumber, Generation, Id, Millis, Name, ShardId};
+use quorate_protocol::stream::{Bookmark, Selection};
+use quorate_protocol::{EpochNumber, Id, Millis, Name, ShardId};
 use serde::{Deserialize, Serialize};
 use std::{collections::HashMap, fmt};
 
@@ -17,16 +17,16 @@ pub type Changes = Vec<(Key, Option<Record>)>;
 pub enum Record {
     Origin(Origin),
     /// Each approval before it is done, has a record, or lies after its committee's `more_after`.
-    Bookmark(ShardId, Bookmark),
-    /// What lay before it was passed over on purpose, by `--from-now` or a rescope, and so has no record.
+    Bookmark(ShardId, Box<Bookmark>),
+    /// Only format 6 writes one. The next run moves it into the shard's bookmarks.
     Floor(ShardId, Floor),
-    Backlog(Name, Backlog),
+    Backlog(Name, Box<Backlog>),
     Waiting(Approval),
     Held(Approval, Hold),
     /// It has acted for this committee. So if that has no pin, the pin was lost, and it is no stranger.
     Served(Name),
-    /// The shard lost outcomes after it had been read at this time. What opened by then may come a second time.
-    Rewound(ShardId, Millis),
+    /// The shard has lost outcomes, so an approval may come a second time. The number is no longer used.
+    Rewound(ShardId, u64),
     /// The payment with this number is done, so a loss that brings it again is passed over. It replaces the oldest.
     Paid(u64, Id),
     /// Only an operator's command writes one. It is kept for good, since a restore can bring its approval again.
@@ -69,36 +69,10 @@ pub struct Followed {
     pub part: (u32, u32),
 }
 
-/// A place in a shard's feed that a restore may send its reader back behind.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+/// Where `--from-now` or a rescope began.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Floor {
-    number: u64,
-    pub(crate) time_ms: Millis,
-}
-
-impl Floor {
-    pub fn at(Bookmark { number, time_ms, .. }: Bookmark) -> Self {
-        Self { number, time_ms }
-    }
-
-    /// At a rescope. A loss before it casts no doubt on what has come since, so the number then stays.
-    pub fn raised(self, to: Bookmark, follows_loss: bool) -> Self {
-        let number = if follows_loss { self.number } else { self.number.max(to.number) };
-        Self { number, time_ms: self.time_ms.max(to.time_ms) }
-    }
-
-    /// At a loss, which has brought back nothing past the shard's `newest` outcome.
-    pub fn lowered(self, newest: u64) -> Self {
-        Self { number: self.number.min(newest), ..self }
-    }
-
-    /// Whether it may have been passed over, if its shard last went back after being read at `rewound_ms`.
-    /// The floor's number counts after any loss, and its time only after a later one.
-    pub fn may_cover(&self, ending: &Ending, present: Generation, rewound_ms: Millis) -> bool {
-        ending.may_precede(self.number, self.time_ms, present)
-            && (rewound_ms >= self.time_ms || ending.number <= self.number)
-    }
+    pub number: u64,
 }
 
 /// A committee that has fallen behind. One that keeps up has no such record.
@@ -153,13 +127,13 @@ pub struct Hold {
 }
 
 impl Hold {
-    /// For an approval that a [`Floor`] may cover. It names no epoch, so any release answers it.
-    pub fn at_floor() -> Self {
+    /// For an approval that the feed has withheld. It names no epoch, so any release answers it.
+    pub fn withheld() -> Self {
         let why = "its shard has gone back, and it may be from before --from-now or a rescope";
         Self { why: why.into(), ..Self::default() }
     }
 
-    fn is_at_floor(&self) -> bool {
+    fn is_withheld(&self) -> bool {
         self.since == 0
     }
 }
@@ -191,7 +165,7 @@ impl Order {
             self.excused.iter_mut().for_each(|keys| keys.extend(&hold.revoked));
             self.answered.iter_mut().for_each(|epochs| epochs.extend(hold.since_hash));
             // That hold spoke of no revoked key, so its release excuses none.
-            if hold.is_at_floor() {
+            if hold.is_withheld() {
                 *epoch = hold.since;
             }
         }

@@ -147,7 +147,7 @@ impl Executor {
                 failures: BTreeMap::new(),
                 began: Instant::now(),
             };
-            shell.machine.start(0, shards);
+            shell.machine.start(0);
             let ended = tokio::select! {
                 ended = shell.work(feed, stopped) => ended,
                 _ = guardian.wait() => Err(anyhow!("the programs' guard has gone")),
@@ -167,11 +167,9 @@ impl Executor {
         if from_now && self.is_new {
             self.start_from_now(host, &selection).await?;
         }
-        if from_now {
-            self.machine.handle_from_now();
-        }
         let count =
             persist(host, once, async || Ok(client.network().await?.shards.len() as u32)).await?;
+        self.machine.handle_origin(count, from_now);
         if let Some(committee) = follows.committee {
             persist(host, once, async || host.live(committee).await).await?;
         }
@@ -191,7 +189,7 @@ impl Executor {
         // A daemon's reader waits out a limit itself, and says so.
         let reader = if once { client.clone() } else { client.stopping_at_limits() };
         let feed = persist(host, once, async || Ok(reader.feed(options.clone()).await?)).await?;
-        Ok((feed.allowing_late_starts().withholding_nothing(), count))
+        Ok((feed.allowing_late_starts(), count))
     }
 
     async fn drop_lost_holds(&mut self, client: &Client) -> Result<()> {
@@ -230,7 +228,7 @@ impl Executor {
                     "shard {shard} was slow, so --from-now begins {late} s late there"
                 ));
             }
-            let record = Record::Bookmark(page.shard, page.bookmark);
+            let record = Record::Bookmark(page.shard, page.bookmark.into());
             let orders = save(&self.store, [(record.key(), Some(record.clone()))].into()).await?;
             anyhow::Ok(orders.into_iter().map(|it| Record::Order(0, it)).chain([record]).collect())
         };

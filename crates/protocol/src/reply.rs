@@ -6,7 +6,7 @@ pub use branch::{Branch, BranchEpoch};
 
 use crate::fleet::{Node, RosterHistory};
 use crate::proof::{Certificate, Chain};
-use crate::stream::{Notices, Outcomes};
+use crate::stream::{Bookmark, Located, Notices, Outcomes};
 use crate::{
     Alarm, Choice, Clearance, Cursor, Epoch, EpochNumber, Failure, Generation, Id, JointTally,
     Limits, Millis, Name, NodeId, Proposal, Reference, ShardId, Signed, Subject, Weight,
@@ -58,6 +58,7 @@ pub enum Reply {
         clearance: Clearance,
     },
     Progress(Progress),
+    Located(Box<Located>),
 }
 
 /// How far a shard's log has come. A copy that has come as far holds all that was acknowledged by then.
@@ -339,6 +340,8 @@ pub struct Events {
     pub time_ms: Millis,
     /// A fingerprint of the scope that it was cut down to, or 0. If that changes, a cursor passes over events.
     pub scope: u32,
+    /// The shard's place at `time_ms`. Once the cursor has expired, `Locate` says what followed this.
+    pub bookmark: Bookmark,
 }
 
 /// One page of live epochs, by name.

@@ -2,7 +2,7 @@
 
 use crate::fleet::SignedOrder;
 use crate::proof::Chain;
-use crate::stream::{FeedQuery, Subscription};
+use crate::stream::{Bookmark, FeedQuery, Subscription};
 use crate::{
     EpochNumber, Generation, Id, Link, Name, Open, Proposal, Reference, ShardId, Signed, Subject,
     Vote,
@@ -70,6 +70,8 @@ pub enum Request {
     },
     /// `Progress`. Only a node asks this, for a backup.
     Progress { shard: ShardId },
+    /// `Located`: where a bookmark lies in the history of the topic's shard.
+    Locate { topic: Topic, bookmark: Box<Bookmark> },
 }
 
 /// What a list or a watch is about.
@@ -130,7 +132,9 @@ impl Request {
             Self::Found(link) => Some(link.epoch().committee()),
             Self::Prove(chain) => chain.links.first().map(|link| link.epoch().committee()),
             Self::Order(signed) => (!signed.order.is_detached()).then(Name::fleet),
-            Self::Pending { topic, .. } | Self::Events { topic, .. } => topic.committee(),
+            Self::Pending { topic, .. }
+            | Self::Events { topic, .. }
+            | Self::Locate { topic, .. } => topic.committee(),
             Self::Outcomes(query) => query.selection.committee,
             Self::Proposals { committee, .. } => *committee,
             Self::Notices(_)
@@ -148,6 +152,7 @@ impl Request {
             Self::Pending { topic: Topic::Inbox { shard, .. }, .. }
             | Self::Proposals { shard, committee: None, .. }
             | Self::Progress { shard }
+            | Self::Locate { topic: Topic::Inbox { shard, .. }, .. }
             | Self::Events { topic: Topic::Inbox { shard, .. }, .. } => Route::Shard(*shard),
             Self::Outcomes(query) if query.selection.committee.is_none() => {
                 Route::Shard(query.shard)

@@ -18,7 +18,7 @@ from typing import TYPE_CHECKING, Literal
 
 from msgspec import Raw, Struct
 
-from .bookmarks import Start, generation_at, sealed
+from .bookmarks import generation_at, sealed, with_start
 from .committee import Committee
 from .encoding import Id, Name, check_id, check_name, shard_of
 from .errors import CursorExpired, Held, Interrupted, Invalid, NotFound, PastRetention, Unrecognized
@@ -63,6 +63,8 @@ class _Outcomes(Struct):
     endings: list[_Ending]
     bookmark: str
     newest: int
+    withheld: list[_Ending] = []
+    other_gap: GapCause | None = None
 
     @property
     def is_caught_up(self) -> bool:
@@ -157,13 +159,12 @@ class Feed:
         """The service's part of each shard's last bookmark."""
         self._owed: dict[int, dict[str, deque[str]]] = {shard: {} for shard in chosen}
         """The rest of it: by committee, the approvals that wait for a thaw."""
-        self._starts: dict[int, Start | None] = dict.fromkeys(chosen)
         bookmarks = _by_shard(after, count)
         for shard in chosen & bookmarks.keys():
             if not bookmarks[shard].strip():
                 raise Invalid(f"the bookmark of shard {shard} is empty")
             place, *owed = bookmarks[shard].split()
-            self._places[shard], self._starts[shard] = Start.split_from(place)
+            self._places[shard] = with_start(place) if from_now else place
             for name, *ids in (each.split(",") for each in owed):
                 self._owed[shard][check_name(name)] = deque(map(check_id, ids))
         self._may_have_thawed: deque[tuple[int, str]] = deque()
@@ -323,31 +324,20 @@ class Feed:
 
     def _bookmark(self, shard: int) -> str:
         owed = (",".join([name, *ids]) for name, ids in self._owed[shard].items())
-        place, start = self._places[shard], self._starts[shard]
-        return " ".join([start.added_to(place) if start else place, *owed])
-
-    def _start_as_of(self, shard: int, page: _Outcomes) -> Start | None:
-        """An earlier release's bookmark has not kept the start, so its own place stands in."""
-        if self._from_now and not self._starts[shard]:
-            self._starts[shard] = Start.at(self._places[shard])
-        start = self._starts[shard]
-        # The gap of a late start leaves the reader where it is.
-        if start and page.gap == "loss" and page.bookmark != self._places[shard]:
-            start.has_met_loss, start.number = True, min(start.number, page.newest)
-        return start
+        return " ".join([self._places[shard], *owed])
 
     def _verified(self, shard: int, page: _Outcomes) -> _Verified:
-        rest, start = _Verified(shard, page, page.gap), self._start_as_of(shard, page)
-        for ending in page.endings:
+        rest = _Verified(shard, page, page.other_gap if page.withheld else page.gap)
+        for ending in page.withheld:
             if not self._is_trusted(ending.committee):
                 rest.unpinned += (ending.id,)
                 continue
-            if start and start.may_follow(
-                ending.id, ending.number, ending.opened_ms, page.bookmark
-            ):
-                rest.withheld += ((ending.committee, ending.id),)
-                if ending.tally.outcome == "approved":
-                    rest.gap = "loss"
+            rest.withheld += ((ending.committee, ending.id),)
+            if ending.tally.outcome == "approved":
+                rest.gap = "loss"
+        for ending in page.endings:
+            if not self._is_trusted(ending.committee):
+                rest.unpinned += (ending.id,)
                 continue
             try:
                 found = self._certificate(ending)

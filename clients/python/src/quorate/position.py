@@ -88,13 +88,15 @@ class Memory(Struct, forbid_unknown_fields=True):
     epochs: dict[Name, int] = {}
     items: dict[Id, Item] = {}
     gaps: tuple[Gap, ...] = ()
-    """Gaps in the history that are no news."""
+    """Releases up to 0.7.0 filled it, and their checksums cover it."""
     scope: int | None = None
     """That of its pages, which must not change."""
     hashes: dict[Name, Hash] | UnsetType = UNSET
     """Of `epochs`, since a restore can give a number to another. Release 0.3.0 saved none."""
     early: dict[Id, Heard] | UnsetType = UNSET
     """Alarms that were heard ahead of their turn. It is replaced, and never changed in place."""
+    bookmark: str | UnsetType = UNSET
+    """The shard's place at `since_ms`. Releases up to 0.7.0 saved none."""
 
     def copy(self) -> Memory:
         hashes = dict(self.hashes or {})
@@ -151,8 +153,8 @@ class Memory(Struct, forbid_unknown_fields=True):
             self.early = early | {id: heard}
         return bool(heard)
 
-    def advance(self, since_ms: int) -> None:
-        self.since_ms = since_ms
+    def advance(self, since_ms: int, bookmark: str) -> None:
+        self.since_ms, self.bookmark, self.gaps = since_ms, bookmark, ()
         self.items = {
             id: item
             for id, item in self.items.items()

@@ -8,24 +8,22 @@ from dataclasses import dataclass
 
 from msgspec import to_builtins
 
+from .bookmarks import tag_at
 from .errors import CursorExpired, Interrupted, NotFound, PastRetention, Unknown, Unrecognized
 from .lists import Links, item_pages
 from .messages import DecisionOutcome, Link, ProposalOutcome
 from .novel import warn_of
 from .position import Item, Memory, Stage, generation_of
 from .streams import Live, Stream
-from .views import Alarm, Cursor, DecisionView, Event, Gap, ItemView, ProposalView
-
-_END_UNKNOWN_MS = 253_370_764_800_000
+from .views import Alarm, Cursor, DecisionView, Event, EventPage, Gap, ItemView, ProposalView
 
 
 @dataclass
 class Recovered:
     events: list[Event]
     """Openings and alarms, then epochs, then endings. The watcher may have heard some of them."""
-    cursor: Cursor
-    since_ms: int
-    """The shard's time at `cursor`."""
+    start: EventPage
+    """Where the shard stood before anything was read."""
     time_ms: int
     """The shard's time once all was read."""
     epochs: Live
@@ -33,7 +31,6 @@ class Recovered:
     """Committees whose chain lacks the epoch that was heard of. None of theirs counts as heard."""
     reopened: list[str]
     """Items that the watcher has heard the end of, and that a rollback has opened again."""
-    gaps: tuple[Gap, ...]
     lost: list[str]
     """Items whose outcome the service no longer has."""
     missed: CursorExpired | None
@@ -49,7 +46,8 @@ def _has(links: Links, live: Live, number: int, hash: str | None) -> bool:
 
 class Recovery:
     def __init__(self, stream: Stream, expired: Cursor, memory: Memory) -> None:
-        self._stream, self._expired, self._memory = stream, expired, memory.copy()
+        self._stream, self._memory = stream, memory.copy()
+        self._bookmark = memory.bookmark or f"0.{expired.generation}.0.{memory.since_ms}"
         self._transport = stream.client.transport
         self._openings: list[Event] = []
         self._activations: list[Event] = []
@@ -63,9 +61,8 @@ class Recovery:
         start = stream.events()
         self._cursor = start.cursor
         live, concerned = stream.live_epochs()
-        gaps = stream.gaps(live)
-        self._new_gaps = self._news_among(gaps)
-        has_lost = any(gap.cause == "loss" for gap in gaps)
+        self._since = stream.locate(self._bookmark)
+        has_lost = self._since.gap == "loss"
         rewound = [name for name in memory.epochs if name not in live]
         views: dict[str, list[ItemView]] = defaultdict(list)
         for view in stream.open_items(concerned):
@@ -87,16 +84,13 @@ class Recovery:
                     self._find_items(links, live, views[name], remembered[name])
             except Unrecognized as why:
                 warn_of(f"what the watch missed of {name}", why)
-        # What was dropped while the history was being read is missing from it too.
-        gaps = stream.gaps(live)
         events = [*self._openings, *self._activations, *self._endings]
         end = stream.events()
-        if end.cursor.generation != start.cursor.generation:
+        if tag_at(end.bookmark) != tag_at(start.bookmark):
             raise Unknown("incomplete", "the shard restarted again while its history was read")
-        times = (start.time_ms, end.time_ms)
-        missed = self._missed(gaps)
+        missed = self._missed(end.time_ms)
         return Recovered(
-            events, start.cursor, *times, live, rewound, self._reopened, gaps, self._lost, missed
+            events, start, end.time_ms, live, rewound, self._reopened, self._lost, missed
         )
 
     def _find_epochs(self, links: Links, live: int) -> bool:
@@ -152,25 +146,22 @@ class Recovery:
             last = live[committee][0] if committee in live else 0
             epochs = (links.link(number, last - number).epoch for number in range(1, last + 1))
             since_ms -= max((epoch.config.max_life_ms for epoch in epochs), default=since_ms)
-        # After its time was set back, the shard opens items earlier than it has before.
-        restarts = (gap.from_ms for gap in self._new_gaps if gap.cause != "retention")
-        start_ms = min([since_ms, *restarts])
+        start_ms = min(since_ms, self._since.from_ms)
         for page in item_pages(self._transport, f"/committees/{committee}/history", start_ms):
             yield from page.items
 
     def _is_new(self, view: ItemView) -> bool:
         """Whether an item that the watcher does not remember may be news to it."""
-        memory = self._memory
-        if view.outcome == "open" or self._is_of_new_generation(view.id):
+        since, generation = self._since, generation_of(view.id)
+        if view.outcome == "open" or generation in since.generations[1:] or not since.generations:
             return True
+        if self._memory.surveyed and generation != since.generations[0]:
+            return False
         if isinstance(view, DecisionView):
-            return view.opened_ms >= memory.since_ms
+            return view.opened_ms >= since.shared_ms
         # A proposal shows no opening time.
-        proposal, told = view.proposal.body, memory.epochs.get(view.committee, 0)
-        is_coeval = generation_of(view.id) == self._expired.generation
-        if not is_coeval and any(gap.cause == "loss" for gap in self._new_gaps):
-            told = 0  # The epoch that was told may have been lost, and made again.
-        return proposal.terms.submit_by_ms >= memory.since_ms and proposal.next.number > told
+        proposal, told = view.proposal.body, self._memory.epochs.get(view.committee, 0)
+        return proposal.terms.submit_by_ms >= since.shared_ms and proposal.next.number > told
 
     def _was_unlisted(self, view: ItemView, links: Links) -> bool:
         """Whether an old item may have been open at the start, where only a survey would show."""
@@ -180,9 +171,6 @@ class Recovery:
             and view.deadline_ms >= memory.since_ms
             and not self._stream.would_list(view, links.epoch(Item.of(view, "due").epoch))
         )
-
-    def _is_of_new_generation(self, id: str) -> bool:
-        return generation_of(id) == self._cursor.generation != self._expired.generation
 
     def _look_up(self, links: Links, id: str, item: Item) -> None:
         path = f"/committees/{item.committee}/{item.subject}s/{id}"
@@ -212,22 +200,11 @@ class Recovery:
         if outcome != "open":
             self._endings.append(item.event(id, outcome, self._cursor))
 
-    def _news_among(self, gaps: tuple[Gap, ...]) -> list[Gap]:
-        memory = self._memory
-        unseen = [gap for gap in gaps if gap not in memory.gaps]
-        news = [gap for gap in unseen if gap.until_ms >= memory.since_ms]
-        # Each generation begins with a gap. If none is late enough, the position's time was false.
-        has_restarted = self._cursor.generation != self._expired.generation
-        if has_restarted and not any(map(self._explains_restart, news)):
-            return [gap for gap in unseen if gap in news or gap.cause != "retention"]
-        return news
-
-    def _explains_restart(self, gap: Gap) -> bool:
-        is_hold = gap.cause == "loss" and gap.until_ms == _END_UNKNOWN_MS
-        return gap.from_ms >= self._memory.since_ms if is_hold else gap.cause != "retention"
-
-    def _missed(self, gaps: tuple[Gap, ...]) -> CursorExpired | None:
-        holes = [gap for gap in self._news_among(gaps) if gap.is_certain]
+    def _missed(self, now_ms: int) -> CursorExpired | None:
+        """It asks again, since what was dropped while the history was read is missing too."""
+        since = self._stream.locate(self._bookmark)
+        gap = Gap(since.from_ms, now_ms, since.gap or "restart")
+        holes = [gap] if gap.is_certain else []
         if not (holes or self._lost):
             return None
         message = "some of what happened since this position is lost, or past the retention"

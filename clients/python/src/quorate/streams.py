@@ -5,7 +5,9 @@ from __future__ import annotations
 import threading
 import time
 from collections.abc import Iterable, Iterator
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Literal
+
+from msgspec import Struct
 
 from .encoding import shard_of
 from .epochs import Epoch
@@ -13,7 +15,7 @@ from .errors import Invalid, Unknown
 from .lists import Links, Listing, all_committees, all_items
 from .position import Item, Memory
 from .transport import attempts
-from .views import Cursor, EventPage, Gap, ItemPage, ItemView, LiveEpoch, ProposalView
+from .views import Cursor, EventPage, ItemPage, ItemView, LiveEpoch, ProposalView
 
 if TYPE_CHECKING:
     from .client import Client
@@ -23,6 +25,18 @@ FULL_PAGE = 1_000
 
 Live = dict[str, tuple[int, str]]
 """The number and the hash of each committee's live epoch."""
+
+
+class Located(Struct, frozen=True):
+    """Where a bookmark lies in its shard's history."""
+
+    gap: Literal["retention", "loss", "restart"] | None
+    from_ms: int
+    """Nothing that opened since has an earlier date."""
+    generations: tuple[int, ...]
+    """The last that the reader shares with the shard, if there is one, and then each later one."""
+    shared_ms: int
+    """In the first of those, the reader has passed whatever opened before this date."""
 
 
 class Stream:
@@ -80,11 +94,8 @@ class Stream:
         """Everything open that this stream will tell the end of."""
         return list(self.listed().items)
 
-    def gaps(self, committees: Iterable[str]) -> tuple[Gap, ...]:
-        """Gaps are the shard's, so any of its committees tells them."""
-        for name in committees:
-            return self.client.transport.get(f"/committees/{name}/history", ItemPage, limit=1).gaps
-        return ()
+    def locate(self, bookmark: str) -> Located:
+        return self.client.transport.get(f"{self.path}/locate", Located, bookmark=bookmark)
 
     def survey(self, cursor: Cursor) -> tuple[Memory, list[ItemView]]:
         """What a watcher at `cursor` must remember, and the open items. The cursor must be good."""
@@ -93,11 +104,6 @@ class Stream:
         hashes = {name: hash for name, (_, hash) in live.items()}
         views = self.open_items(concerned)
         items = {view.id: Item.of(view, "open") for view in views}
-        try:
-            gaps = self.gaps(epochs)
-        except Unknown:
-            # The leader may lack the history. At worst, a recovery takes an old gap for news.
-            gaps = ()
         # The lists are newer than the cursor, so undo what the watcher has yet to hear.
         while True:
             page = self.events(cursor)
@@ -113,7 +119,9 @@ class Stream:
                 else:
                     items.setdefault(change.id, Item.told_by(event, change.subject, "open"))
             if len(page.events) < FULL_PAGE:
-                return Memory(page.time_ms, True, epochs, items, gaps, page.scope, hashes), views
+                memory = Memory(0, True, epochs, items, scope=page.scope, hashes=hashes)
+                memory.advance(page.time_ms, page.bookmark)
+                return memory, views
             cursor = page.cursor
 
 

@@ -158,6 +158,8 @@ class EventPage(Struct, frozen=True):
     alarms: tuple[Event, ...] = ()
     scope: int = 0
     """A fingerprint of the credential's scope, if that cut the page down."""
+    bookmark: str = ""
+    """The shard's place at `time_ms`."""
 
     @property
     def merged(self) -> list[Event]:

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from .bookmarks import tag_at
 from .encoding import shard_of
 from .errors import (
     CursorExpired,
@@ -72,15 +73,17 @@ class _Follower:
 
     def ask(self) -> _Answer:
         patience_with_limits_s.set(PATIENCE_WITH_LIMITS_S)
-        try:
+        with suppress(CursorExpired):
             if not self.memory.surveyed:
                 return self.stream.survey(self.cursor)[0]
-            return (
+            page = (
                 self.stream.events(self.cursor, LONG_POLL_S) if self.has_resumed else self._resume()
             )
-        except CursorExpired:
-            self.is_behind = True
-            return Recovery(self.stream, self.cursor, self.memory).run()
+            # Otherwise the shard has lost the cursor's generation, and drawn its number again.
+            if tag_at(page.bookmark) == tag_at(self.memory.bookmark or page.bookmark):
+                return page
+        self.is_behind = True
+        return Recovery(self.stream, self.cursor, self.memory).run()
 
     def _resume(self) -> EventPage:
         """The next page, with the earlier alarms of the proposals that were open at the cursor."""
@@ -107,7 +110,7 @@ class _Follower:
                     yield event
             self.cursor = answer.cursor
             if len(answer.events) < FULL_PAGE:
-                self.memory.advance(answer.time_ms)
+                self.memory.advance(answer.time_ms, answer.bookmark)
         else:
             yield from self._take_recovered(answer)
         self.has_resumed = True
@@ -125,9 +128,9 @@ class _Follower:
             del memory.items[id]
         for name, live in found.epochs.items():
             memory.add_epoch(name, *live)
-        self.restarts += found.cursor.generation != self.cursor.generation
-        memory.gaps, memory.surveyed, self.cursor = found.gaps, True, found.cursor
-        memory.advance(found.since_ms)
+        self.restarts += found.start.cursor.generation != self.cursor.generation
+        memory.surveyed, self.cursor = True, found.start.cursor
+        memory.advance(found.start.time_ms, found.start.bookmark)
         if found.missed:
             raise found.missed
 

@@ -163,7 +163,8 @@ structs! {
     Gap { from_ms, until_ms, cause }
     Event { cursor, committee, epoch, epoch_hash, change, alarm }
     Alarm { cause, lock }
-    Events { events, alarms, cursor, time_ms, scope }
+    Events { events, alarms, cursor, time_ms, scope, bookmark }
+    Located { gap, from_ms, generations, shared_ms }
     Committees { epochs, next, unreachable }
     Limits {
         max_life_ms, open_per_member, proposals_per_member, decisions_per_shard, foundings_per_min,
@@ -195,21 +196,23 @@ structs! {
 
 impl Wire<pb::Outcomes> for Outcomes {
     fn to_wire(&self) -> pb::Outcomes {
-        let Self { shard, gap, ref endings, bookmark, newest } = *self;
+        let Self { shard, gap, ref endings, bookmark, newest, ref withheld, other_gap } = *self;
         pb::Outcomes {
             shard,
             gap: gap.to_wire(),
             endings: endings.to_wire(),
             bookmark: bookmark.to_wire(),
             newest,
-            named_bookmark: Some(bookmark.to_wire()),
+            named_bookmark: Some(bookmark.without_trail().to_wire()),
+            withheld: withheld.to_wire(),
+            other_gap: other_gap.to_wire(),
         }
     }
     fn from_wire(wire: pb::Outcomes) -> Result<Self, Malformed> {
-        let pb::Outcomes { shard, gap, endings, bookmark, newest, named_bookmark } = wire;
-        let bookmark = named_bookmark.unwrap_or(bookmark);
+        let pb::Outcomes { shard, gap, endings, bookmark, newest, withheld, other_gap, .. } = wire;
+        let (withheld, other_gap) = (field!(withheld), field!(other_gap));
         let (gap, endings, bookmark) = (field!(gap), field!(endings), field!(bookmark));
-        Ok(Self { shard, gap, endings, bookmark, newest })
+        Ok(Self { shard, gap, endings, bookmark, newest, withheld, other_gap })
     }
 }
 nested!(Outcomes, Outcomes);
@@ -226,6 +229,7 @@ oneofs! {
         History { committee, after, limit }
         Proposals { shard, committee, key, alarming, after, limit }
         Events { topic, after, wait_ms }
+        Locate { topic, bookmark }
         Committees { key, after, limit }
         Network {}
         Fleet {}
@@ -250,7 +254,7 @@ oneofs! {
     }
     Reply in reply {
         Voted, Opened, Committee, Decision, Proposal, Chain, Certificate, Items, Events, Committees,
-        Network, Fleet, Roster, Outcomes;
+        Network, Fleet, Roster, Outcomes, Located;
         Ordered { roster_version }
         HeldCertificate { certificate, clearance },
         not Notices, not Progress

@@ -169,5 +169,6 @@ fn outcomes(mut page: pb::Outcomes) -> Result<Outcomes, Malformed> {
         Ok(Ending { proof, ..Ending::from_wire(wire)? })
     };
     let endings = page.endings.drain(..).map(ending).collect::<Result<_, Malformed>>()?;
-    Ok(Outcomes { endings, ..Outcomes::from_wire(page)? })
+    let withheld = page.withheld.drain(..).map(ending).collect::<Result<_, Malformed>>()?;
+    Ok(Outcomes { endings, withheld, ..Outcomes::from_wire(page)? })
 }

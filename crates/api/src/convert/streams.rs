@@ -28,7 +28,8 @@ pub fn encode_notice(notice: &Notice) -> Vec<u8> {
 
 /// Appends a `Response` of a batch.
 pub(crate) fn write_outcomes(tag: u32, served_by: NodeId, page: &Outcomes, to: &mut Vec<u8>) {
-    let head: pb::Outcomes = Outcomes { endings: Vec::new(), ..*page }.to_wire();
+    let head: pb::Outcomes =
+        Outcomes { endings: Vec::new(), withheld: page.withheld.clone(), ..*page }.to_wire();
     let votes = page.endings.iter().flat_map(|it| &it.proof).map(|it| 6 + it.approvals.len());
     to.reserve(128 * (page.endings.len() + votes.sum::<usize>()));
     let outcomes = |to: &mut Fields| {

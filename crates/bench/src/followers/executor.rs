@@ -74,7 +74,7 @@ impl<'a> Executor<'a> {
         let shards = Some(self.followers.shards.clone());
         let options =
             FeedOptions { from_now: true, shards, ..FeedOptions::new(self.selection(true)) };
-        let mut feed = self.client.feed(options).await?.withholding_nothing();
+        let mut feed = self.client.feed(options).await?;
         loop {
             let is_behind = self.seen.len() < feed.shards().len();
             match feed.next().await {
@@ -87,7 +87,8 @@ impl<'a> Executor<'a> {
         }
     }
 
-    fn handle_page(&mut self, page: Outcomes) {
+    fn handle_page(&mut self, mut page: Outcomes) {
+        page.take_in_withheld();
         let at = self.clock.now();
         self.record(|observer, now| observer.outcomes(now, &page));
         if lacks_some(&page) {
@@ -124,6 +125,7 @@ impl<'a> Executor<'a> {
         };
         while query.after.is_some_and(|it| it.number < seen.last) {
             let mut page = self.client.outcomes(query.clone()).await?;
+            page.take_in_withheld();
             page.endings.retain(|it| it.number <= seen.last);
             self.record(|observer, now| observer.outcomes(now, &page));
             if lacks_some(&page) || page.is_caught_up() && !query.may_lag {

@@ -3,7 +3,7 @@
 //!
 //! After a cursor has expired, whatever ended unseen either was open at that cursor, and so is in
 //! the memory, or opened later. The history is ordered by `submit_by_ms`, which is after an item's
-//! opening, so everything of the second kind lies past the memory's time.
+//! opening, and the shard says from which date to list it for the memory's bookmark.
 //!
 //! After a restore the chain may lack the epoch that was told. Then none of that committee's counts as told.
 
@@ -16,6 +16,7 @@ use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{
     Change, Committees, DecisionView, Event, Events, Gap, GapCause, Items, Outcome, ProposalView,
 };
+use quorate_protocol::stream::{Bookmark, Located};
 use quorate_protocol::{
     Alarm, AlarmCause, Cursor, Epoch, EpochNumber, Failure, Id, MAX_PAGE, MAX_WAIT_MS, Millis,
     Name, Refusal, Reply, Request, Subject, Topic, Unknown,
@@ -54,7 +55,6 @@ impl From<Events> for Finding {
 pub(super) struct Survey {
     pub epochs: Vec<Arc<Epoch>>,
     pub open: Vec<Sighting>,
-    pub gaps: Vec<Gap>,
 }
 
 /// An item as a list shows it.
@@ -164,15 +164,9 @@ pub(super) struct Reader {
 
 /// What all the committees of a topic share in one recovery.
 struct Recovery {
-    /// The expired cursor, and the one that takes its place.
-    old: Option<Cursor>,
-    new: Cursor,
-    /// Where to start for another generation than the old cursor's, whose time may be set back.
-    floor_ms: Millis,
-    /// The shard is known to have lost something, at any time.
-    has_lost: bool,
-    /// It has since the old cursor, so an epoch that was told may have been lost, and made again.
-    has_lost_lately: bool,
+    /// It takes the place of the one that has expired.
+    cursor: Cursor,
+    since: Located,
 }
 
 /// What a recovery finds of one committee.
@@ -189,18 +183,13 @@ impl Reader {
         if self.memory.is_whole {
             return Ok(self.events(after, MAX_WAIT_MS).await?.into());
         }
-        // In this order, no epoch or gap that follows the page counts as told, and no item is lacking.
+        // In this order, no epoch that follows the page counts as told, and no item is lacking.
         let live = self.live_epochs(asked).await?;
-        let gaps = match self.gaps(&live).await {
-            // The leader may lack the history. At worst, a later recovery takes an old gap for news.
-            Err(Failure::Unknown(_)) => Vec::new(),
-            gaps => gaps?,
-        };
         let page = self.events(after, 0).await?;
         if page.events.len() >= MAX_PAGE as usize {
             return Ok(page.into());
         }
-        let survey = Survey { open: self.open(&live).await?, epochs: live, gaps };
+        let survey = Survey { open: self.open(&live).await?, epochs: live };
         Ok(Finding { survey: Some(survey), ..page.into() })
     }
 
@@ -232,40 +221,20 @@ impl Reader {
 
     /// What has happened since `old`, as a page of events.
     pub async fn recover(&self, old: Option<Cursor>) -> Result<Finding, Failure> {
-        let Events { cursor: new, time_ms, scope, .. } = self.events(None, 0).await?;
-        let live = self.live_epochs(Instant::now()).await?;
-        let since_ms = self.memory.since_ms;
-        let gaps = self.gaps(&live).await?;
-        let is_late = |gap: &Gap| gap.from_ms.max(gap.until_ms) >= since_ms;
-        let is_break = |gap: &Gap| gap.cause != GapCause::Retention;
-        let is_unseen = |gap: &Gap| !self.memory.gaps.contains(gap);
-        let is_earlier_hold = |gap: &Gap| {
-            gap.cause == GapCause::Loss
-                && gap.until_ms == Gap::END_UNKNOWN_MS
-                && gap.from_ms < since_ms
-        };
-        // Each generation begins with a new gap. If none is late enough, the memory's time was false.
-        let is_misdated = old.is_some_and(|old| old.generation != new.generation)
-            && !gaps.iter().any(|gap| {
-                is_break(gap) && is_late(gap) && is_unseen(gap) && !is_earlier_hold(gap)
-            });
-        let is_news = |gap: &Gap| (is_late(gap) || is_misdated && is_break(gap)) && is_unseen(gap);
-        let has_lost = gaps.iter().any(|gap| gap.cause == GapCause::Loss);
-        let has_lost_lately = gaps.iter().any(|gap| gap.cause == GapCause::Loss && is_news(gap));
-        let breaks = gaps.into_iter().filter(is_news).filter(is_break);
-        let floor_ms = breaks.map(|gap| gap.from_ms.min(gap.until_ms)).fold(since_ms, Millis::min);
+        let start = self.events(None, 0).await?;
+        let (cursor, live) = (start.cursor, self.live_epochs(Instant::now()).await?);
+        let recovery = Recovery { cursor, since: self.locate(old, &live).await? };
         let mut open = BTreeMap::<_, Vec<_>>::new();
         for item in self.open(&live).await? {
             open.entry(item.committee).or_default().push(item);
         }
 
-        let recovery = Recovery { old, new, floor_ms, has_lost, has_lost_lately };
         let each = live.iter().map(|live| {
             let open = open.remove(&live.committee()).unwrap_or_default();
             self.recover_one(&recovery, live, open).map(move |part| match part {
                 // Something has happened there, and the other committees must not wait for an upgrade.
                 Err(Failure::Refused(Refusal::Unrecognized { .. })) => {
-                    let events = vec![about_epoch(new, live, Change::Unrecognized)];
+                    let events = vec![about_epoch(cursor, live, Change::Unrecognized)];
                     Ok(Part { events, ..Part::default() })
                 }
                 part => part,
@@ -281,20 +250,43 @@ impl Reader {
         }
 
         // The retention may have moved on while we read.
-        let gaps = self.gaps(&live).await?;
+        let Located { gap, from_ms, .. } = self.locate(old, &live).await?;
         let end = self.events(None, 0).await?;
-        if end.cursor.generation != new.generation {
+        if end.bookmark.trail.tag != start.bookmark.trail.tag {
             return Err(Unknown::Busy.into());
         }
-        let lost = gaps.iter().filter(|gap| is_news(gap) && gap.cause != GapCause::Restart);
+        let cause = gap.filter(|it| *it != GapCause::Restart);
+        let period =
+            cause.map(|cause| Missing::Period(Gap { from_ms, until_ms: end.time_ms, cause }));
         Ok(Finding {
-            page: Events { events, alarms: Vec::new(), cursor: new, time_ms, scope },
+            page: Events { events, ..start },
             standing: Some(Vec::new()),
             rewound,
-            missing: lost.copied().map(Missing::Period).chain(missing).collect(),
-            survey: Some(Survey { epochs: live, open: Vec::new(), gaps }),
+            missing: period.into_iter().chain(missing).collect(),
+            survey: Some(Survey { epochs: live, open: Vec::new() }),
             recovered_at: Some(end),
         })
+    }
+
+    async fn locate(&self, old: Option<Cursor>, live: &[Arc<Epoch>]) -> Result<Located, Failure> {
+        let time_ms = self.memory.since_ms;
+        if let Some(Cursor { generation, .. }) = old {
+            let bare = Bookmark { generation, time_ms, ..Bookmark::default() };
+            let mut since =
+                self.client.locate(self.topic, self.memory.bookmark.unwrap_or(bare)).await?;
+            // What was open at the cursor may be of any generation.
+            since.generations.retain(|_| self.memory.is_whole);
+            return Ok(since);
+        }
+        // The shard has never given this watch a place, so it has only the time at which it began.
+        let mut since = Located { from_ms: time_ms, ..Located::default() };
+        if let Some(any) = live.first() {
+            let end = Id::from_parts(Hash::ZERO, u64::MAX);
+            let gaps = self.client.history(any.committee(), Some(end), 1).await?.gaps.into_iter();
+            let mut causes = gaps.filter(|it| it.until_ms >= time_ms).map(|it| it.cause);
+            since.gap = causes.rfind(|it| *it != GapCause::Restart);
+        }
+        Ok(since)
     }
 
     /// The committees that the shard no longer has, and what was open in them.
@@ -316,13 +308,14 @@ impl Reader {
         let mut chain = Epochs::new(&self.client, live);
         let mut told = self.memory.epochs.get(&committee).copied().unwrap_or(0);
         let hash = self.memory.hashes.get(&committee).copied();
+        let has_lost = recovery.since.gap == Some(GapCause::Loss);
         let is_rewound =
-            told > 0 && ((hash.is_none() && recovery.has_lost) || !chain.has(told, hash).await?);
+            told > 0 && ((hash.is_none() && has_lost) || !chain.has(told, hash).await?);
         if is_rewound {
             told = 0;
         }
         let mut found: BTreeMap<_, _> = open.into_iter().map(|item| (item.id, item)).collect();
-        let untold = self.untold(recovery, committee, told).await?;
+        let untold = self.untold(&recovery.since, committee, told).await?;
         found.extend(untold.into_iter().map(|it| (it.id, it)));
         let missing = self.look_up_the_rest(&mut chain, &mut found).await?;
 
@@ -332,7 +325,7 @@ impl Reader {
             if self.concerns(&epoch)
                 || (number > 1 && self.concerns(&*chain.get(number - 1).await?))
             {
-                events.push(about_epoch(recovery.new, &epoch, Change::EpochActivated));
+                events.push(about_epoch(recovery.cursor, &epoch, Change::EpochActivated));
             }
         }
         let mut found = Vec::from_iter(found.into_values());
@@ -348,9 +341,9 @@ impl Reader {
             }
             let is_open = item.outcome == Outcome::Open;
             let has_opened = known.is_none_or(|known| is_open && known.has_ended());
-            events.extend(has_opened.then(|| item.event(recovery.new, Outcome::Open, None)));
-            events.extend(item.alarm_events(recovery.new));
-            events.extend((!is_open).then(|| item.event(recovery.new, item.outcome, None)));
+            events.extend(has_opened.then(|| item.event(recovery.cursor, Outcome::Open, None)));
+            events.extend(item.alarm_events(recovery.cursor));
+            events.extend((!is_open).then(|| item.event(recovery.cursor, item.outcome, None)));
         }
         events.sort_by_key(|event| event.epoch);
         Ok(Part { events, rewound: is_rewound.then_some(committee), missing })
@@ -359,22 +352,20 @@ impl Reader {
     /// The items of the history that may have opened or changed since the old cursor.
     async fn untold(
         &self,
-        recovery: &Recovery,
+        since: &Located,
         committee: Name,
         told_epoch: EpochNumber,
     ) -> Result<Vec<Sighting>, Failure> {
         let is_untold = |item: &Sighting| {
-            let is_coeval = recovery.old.is_some_and(|old| old.generation == item.id.generation());
-            let since_ms = if is_coeval { self.memory.since_ms } else { recovery.floor_ms };
-            // An epoch ends every proposal that names an earlier one.
+            // An epoch ends every proposal that names an earlier one. But one that was lost may be made again.
             let had_ended = item.subject == Subject::Proposal
                 && item.epoch < told_epoch
-                && (is_coeval || !recovery.has_lost_lately);
+                && (since.gap != Some(GapCause::Loss)
+                    || since.generations.first() == Some(&item.id.generation()));
             self.memory.items.contains_key(&item.id)
-                || (item.opened_by_ms >= since_ms && !had_ended)
+                || (since.is_new(&item.id, item.opened_by_ms) && !had_ended)
         };
-        let (mut untold, mut after) =
-            (Vec::new(), Id::from_parts(Hash::ZERO, recovery.floor_ms << 16));
+        let (mut untold, mut after) = (Vec::new(), Id::from_parts(Hash::ZERO, since.from_ms << 16));
         loop {
             let page = self.client.history(committee, Some(after), MAX_PAGE).await?;
             let next = page.next;
@@ -464,6 +455,11 @@ impl Reader {
                           put the credential's scope back, or start a new watch";
             return Err(Refusal::invalid(reason).into());
         }
+        // The shard has lost the cursor's generation, and drawn its number again.
+        let is_namesake = |it: Bookmark| it.trail.tag != page.bookmark.trail.tag;
+        if after.is_some() && self.memory.bookmark.is_some_and(is_namesake) {
+            return Err(Refusal::CursorExpired.into());
+        }
         Ok(page)
     }
 
@@ -500,13 +496,6 @@ impl Reader {
         let lists = Vec::from_iter(topics.map(|topic| self.client.pending(topic)));
         let lists: Vec<_> = stream::iter(lists).buffered(FAN_OUT).try_collect().await?;
         Ok(lists.into_iter().flat_map(sightings).collect())
-    }
-
-    /// They are the shard's, so any of its committees shows them.
-    async fn gaps(&self, live: &[Arc<Epoch>]) -> Result<Vec<Gap>, Failure> {
-        let Some(epoch) = live.first() else { return Ok(Vec::new()) };
-        let end = Id::from_parts(Hash::ZERO, u64::MAX);
-        Ok(self.client.history(epoch.committee(), Some(end), 1).await?.gaps)
     }
 }
 

@@ -6,7 +6,8 @@
 use super::catch_up::{Finding, Sighting};
 use super::{Missing, Progress};
 use quorate_crypto::Hash;
-use quorate_protocol::reply::{Change, Event, Gap, LockView, Outcome};
+use quorate_protocol::reply::{Change, Event, LockView, Outcome};
+use quorate_protocol::stream::Bookmark;
 use quorate_protocol::{
     Alarm, AlarmCause, Cursor, Epoch, EpochNumber, Id, MAX_PAGE, Millis, Name, Subject, Weight,
 };
@@ -19,6 +20,9 @@ pub(super) struct Memory {
     pub is_whole: bool,
     /// On the shard's clock. Whatever opens after the cursor opens no earlier.
     pub since_ms: Millis,
+    /// The shard's place at that time. Releases up to 0.7.0 saved none.
+    #[serde(default)]
+    pub bookmark: Option<Bookmark>,
     /// For an inbox, of every committee in the shard: the key may come and go in any of them.
     pub epochs: BTreeMap<Name, EpochNumber>,
     /// Of those epochs, since a restore can give a number to another. Release 0.3.0 saved none.
@@ -26,8 +30,6 @@ pub(super) struct Memory {
     pub hashes: BTreeMap<Name, Hash>,
     /// What is open, and what has ended so lately that it could be taken for new.
     pub items: BTreeMap<Id, Item>,
-    /// Those of the history's gaps that are no news.
-    pub gaps: Vec<Gap>,
     /// The last recovery may have told the events up to here. Of later ones, only an alarm is ever dropped.
     overlap: Option<Cursor>,
     /// That of its pages, which must not change.
@@ -149,16 +151,15 @@ impl Memory {
             for Sighting { id, committee, subject, epoch, epoch_hash, .. } in survey.open {
                 self.items.entry(id).or_insert(Item::new(committee, subject, epoch, epoch_hash));
             }
-            (self.gaps, self.is_whole) = (survey.gaps, true);
+            self.is_whole = true;
         }
         if self.is_whole && !is_full {
-            self.since_ms = page.time_ms;
+            (self.since_ms, self.bookmark) = (page.time_ms, Some(page.bookmark));
             self.items.retain(|_, it| !it.has_ended() || it.keep_until_ms >= page.time_ms);
             self.early.retain(|id, _| match self.items.get(id) {
                 Some(item) => !item.has_ended(),
                 None => id.submit_by_ms() >= page.time_ms,
             });
-            self.gaps.retain(|gap| gap.from_ms.max(gap.until_ms) >= page.time_ms);
         }
         events.splice(..0, standing);
         Progress { events, recovered, missing, restarted: false }

@@ -7,7 +7,7 @@ use crate::record::{Approval, Hold, Obstacle, Record};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, Outcomes};
 use quorate_protocol::{Generation, Id, Millis, Name, ShardId};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::rc::Rc;
 
 /// Counts its own clones, so that no path can forget to count one down.
@@ -89,6 +89,13 @@ impl Context {
         self.timers.pop_first().map(|(_, committee)| committee)
     }
 
+    /// Puts what the page withholds among its endings. Returns those that no operator has released.
+    pub fn take_in_withheld(&self, page: &mut Outcomes) -> HashSet<Id> {
+        let mut withheld = page.take_in_withheld();
+        withheld.retain(|id| !self.ledger.excuses(*id, &Hold::withheld()));
+        withheld
+    }
+
     /// An operator's leave is for what was missing when the run began. A newer gap ends it.
     pub fn check_leave(&mut self, page: &Outcomes) {
         let end = Bookmark { number: page.newest, ..page.bookmark };
@@ -98,7 +105,7 @@ impl Context {
         let skipped = page.gap.filter(|it| *it != GapCause::Restart).map(|_| skipped);
         let approvals = page.endings.iter().filter(|it| it.tally.outcome == Outcome::Approved);
         let unproven = approvals.filter(|it| it.proof.is_none()).map(|it| it.number);
-        let is_new = |last| last > first_end.number || end.generation != first_end.generation;
+        let is_new = |last| last > first_end.number || end.trail.tag != first_end.trail.tag;
         if unproven.chain(skipped).any(is_new) {
             self.rules.allow_gaps = false;
         }
@@ -120,7 +127,11 @@ impl Context {
             }
             _ => "has dropped outcomes that this executor had not reached",
         };
-        self.pass_gap(format!("shard {shard} {what}"))
+        let may_pass = self.pass_gap(format!("shard {shard} {what}"));
+        if may_pass && page.gap == Some(GapCause::Loss) {
+            self.ledger.note_loss(shard);
+        }
+        may_pass
     }
 
     /// Whether the feed's reader is in this generation of the shard, and so has passed any loss before it.

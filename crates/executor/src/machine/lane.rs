@@ -141,7 +141,14 @@ impl Lane {
     }
 
     /// Takes an approval from the feed. `place` lies just after it.
-    pub fn admit(&mut self, ending: Ending, place: Bookmark, is_stranger: bool, cx: &mut Context) {
+    pub fn admit(
+        &mut self,
+        ending: Ending,
+        place: Bookmark,
+        is_withheld: bool,
+        is_stranger: bool,
+        cx: &mut Context,
+    ) {
         if self.backlog.more_after.is_some() {
             return;
         }
@@ -153,16 +160,21 @@ impl Lane {
             self.set_obstacle(Some(Obstacle::Unpinned), cx);
             // No operator need rule on it, unless its committee is chosen.
             if let Some(number) = ending.number.checked_sub(1)
-                && cx.ledger.doubts(self.shard(cx), &ending, place.generation)
+                && is_withheld
             {
                 return self.set_more_after(Some(Bookmark { number, ..place }), cx);
             }
         }
         let is_stuck = self.obstacle().is_some();
-        self.push(ending, place.generation, !is_stuck, cx);
+        self.push(ending, place.generation, is_withheld, !is_stuck, cx);
         if is_stranger || is_stuck && self.queue.len() >= cx.rules.long_queue {
             self.set_more_after(Some(place), cx);
         }
+    }
+
+    /// Changes the bookmark of what it has left in the feed.
+    pub fn amend(&mut self, change: impl Fn(ShardId, Bookmark) -> Bookmark, cx: &mut Context) {
+        self.set_more_after(self.backlog.more_after.map(|it| change(self.shard(cx), it)), cx);
     }
 
     /// Queues an approval that was held.
@@ -239,7 +251,7 @@ impl Lane {
             _ if cx.is_stopping => self.enter(Step::Parked, None, cx),
             (None, Some(after)) => {
                 self.enter(Step::Rereading, None, cx);
-                cx.effects.push_back(Effect::Reread(self.committee, after));
+                cx.effects.push_back(Effect::Reread(self.committee, after.into()));
             }
             (Some(first), _) if !first.is_proven() => self.prove(cx),
             (Some(first), _) if !first.is_marked => self.mark(cx),
@@ -259,20 +271,21 @@ impl Lane {
         // may have passed other outcomes under the same numbers.
         let reader = cx.ledger.bookmarks().get(&self.shard(cx)).copied();
         let Some(reader) =
-            reader.filter(|it| it.generation == page.bookmark.generation && it.inherited.is_none())
+            reader.filter(|it| it.trail.tag == page.bookmark.trail.tag && it.inherited.is_none())
         else {
             return self.wait_for_reader(cx);
         };
+        let withheld = cx.take_in_withheld(&mut page);
         page.endings.retain(|it| it.number <= reader.number);
         page.gap.take_if(|gap| *gap == GapCause::Restart);
         page.gap.into_iter().for_each(|cause| self.check_leave(cause, cx));
         if !cx.keep_approvals(&mut page, false) {
             return self.fail(Trouble::Gone(page.gap.unwrap_or(GapCause::Retention)), cx);
         }
-        if page.gap == Some(GapCause::Loss) {
-            cx.ledger.rewind(self.shard(cx));
+        for ending in page.endings {
+            let is_withheld = withheld.contains(&ending.id);
+            self.push(ending, reader.generation, is_withheld, true, cx);
         }
-        page.endings.into_iter().for_each(|ending| self.push(ending, reader.generation, true, cx));
         self.set_more_after(Some(page.bookmark).filter(|it| !it.has_passed(reader.number)), cx);
         self.go_on(cx);
     }
@@ -579,14 +592,21 @@ impl Lane {
         cx.timers.extend(self.due.map(|due| (due, self.committee)));
     }
 
-    fn push(&mut self, ending: Ending, present: Generation, keeps_proof: bool, cx: &mut Context) {
+    fn push(
+        &mut self,
+        ending: Ending,
+        present: Generation,
+        is_withheld: bool,
+        keeps_proof: bool,
+        cx: &mut Context,
+    ) {
         let (number, committee) = (cx.ledger.next_number(), self.committee);
-        let may_have_started = cx.ledger.may_repeat(self.shard(cx), ending.opened_ms);
+        let may_have_started = cx.ledger.may_repeat(self.shard(cx), ending.id, present);
         let approval = Approval { number, committee, id: ending.id, may_have_started };
-        if cx.ledger.doubts(self.shard(cx), &ending, present) {
+        if is_withheld {
             // One that has a record was not passed over, and is only repeated.
             if !cx.ledger.is_held(ending.id) && self.queue.iter().all(|it| it.id != ending.id) {
-                cx.hold(approval, Hold::at_floor());
+                cx.hold(approval, Hold::withheld());
             }
             return;
         }
@@ -629,7 +649,7 @@ impl Lane {
         if backlog == Backlog::default() {
             cx.ledger.delete(Key::Backlog(self.committee));
         } else {
-            cx.ledger.put(Record::Backlog(self.committee, backlog.clone()));
+            cx.ledger.put(Record::Backlog(self.committee, backlog.clone().into()));
         }
         self.load_backlog(backlog, cx);
     }

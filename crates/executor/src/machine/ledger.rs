@@ -1,21 +1,20 @@
 //! The machine's memory of bookmarks, holds, payments and orders, and the changes that it has yet to save.
 
-use crate::record::{Approval, Changes, Floor, Hold, Key, Order, Record, Rulings};
+use crate::record::{Approval, Changes, Hold, Key, Order, Record, Rulings};
 use quorate_client::Bookmarks;
-use quorate_protocol::stream::{Bookmark, Ending};
-use quorate_protocol::{Generation, Id, Millis, Name, ShardId};
+use quorate_protocol::stream::Bookmark;
+use quorate_protocol::{Generation, Id, Name, ShardId};
 use std::collections::{HashMap, HashSet};
 
 #[derive(Default)]
 pub struct Ledger {
     changes: Changes,
     bookmarks: Bookmarks,
-    floors: HashMap<ShardId, Floor>,
     /// Each with whether it may have started.
     holds: HashMap<Id, (Hold, bool)>,
     rulings: Rulings,
     served: HashSet<Name>,
-    rewound: HashMap<ShardId, Millis>,
+    rewound: HashSet<ShardId>,
     /// The payments that are remembered, and each by its key.
     paid: HashSet<Id>,
     paid_under: HashMap<Key, Id>,
@@ -26,13 +25,12 @@ pub struct Ledger {
 impl Ledger {
     pub fn load(&mut self, record: &Record) {
         match record {
-            Record::Bookmark(shard, bookmark) => drop(self.bookmarks.insert(*shard, *bookmark)),
-            Record::Floor(shard, floor) => drop(self.floors.insert(*shard, *floor)),
+            Record::Bookmark(shard, bookmark) => drop(self.bookmarks.insert(*shard, **bookmark)),
             Record::Held(approval, hold) => {
                 self.holds.insert(approval.id, (hold.clone(), approval.may_have_started));
             }
             Record::Served(committee) => drop(self.served.insert(*committee)),
-            Record::Rewound(shard, time_ms) => drop(self.rewound.insert(*shard, *time_ms)),
+            Record::Rewound(shard, _) => drop(self.rewound.insert(*shard)),
             Record::Paid(number, id) => {
                 if let Some(oldest) = self.paid_under.insert(record.key(), *id) {
                     self.paid.remove(&oldest);
@@ -70,33 +68,20 @@ impl Ledger {
     }
 
     pub fn advance(&mut self, shard: ShardId, bookmark: Bookmark) {
-        self.put(Record::Bookmark(shard, bookmark));
+        self.put(Record::Bookmark(shard, bookmark.into()));
     }
 
-    pub fn floor(&self, shard: ShardId) -> Option<Floor> {
-        self.floors.get(&shard).copied()
+    pub fn note_loss(&mut self, shard: ShardId) {
+        self.put(Record::Rewound(shard, 0));
     }
 
-    /// Whether a loss may have brought back an approval that was passed over on purpose. It may as well be new.
-    pub fn doubts(&self, shard: ShardId, ending: &Ending, present: Generation) -> bool {
-        let both = self.floor(shard).zip(self.rewound.get(&shard));
-        both.is_some_and(|(floor, rewound_ms)| floor.may_cover(ending, present, *rewound_ms))
-            && !self.excuses(ending.id, &Hold::at_floor())
-    }
-
-    /// Call it at a loss, before the shard's bookmark moves on.
-    pub fn rewind(&mut self, shard: ShardId) {
-        let read_ms = self.bookmarks.get(&shard).map(|it| it.time_ms);
-        // The time may have been set back since the floor was laid.
-        let floor_ms = self.floor(shard).map(|it| it.time_ms);
-        if let Some(time_ms) = read_ms.max(floor_ms).max(self.rewound.get(&shard).copied()) {
-            self.put(Record::Rewound(shard, time_ms));
-        }
+    pub fn has_met_loss(&self, shard: ShardId) -> bool {
+        self.rewound.contains(&shard)
     }
 
     /// Whether an approval that the feed gives now may have been given, and paid, before a loss.
-    pub fn may_repeat(&self, shard: ShardId, opened_ms: Millis) -> bool {
-        self.rewound.get(&shard).is_some_and(|time_ms| opened_ms <= *time_ms)
+    pub fn may_repeat(&self, shard: ShardId, id: Id, present: Generation) -> bool {
+        self.has_met_loss(shard) && id.generation() != present
     }
 
     pub fn note_paid(&mut self, id: Id) {

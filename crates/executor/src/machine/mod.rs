@@ -19,7 +19,7 @@ mod lane;
 mod ledger;
 mod places;
 
-use crate::record::{Changes, Floor, Hold, Obstacle, Order, Record};
+use crate::record::{Changes, Floor, Hold, Key, Obstacle, Order, Record};
 use context::{Context, Intake};
 use lane::Lane;
 use quorate_client::Bookmarks;
@@ -74,7 +74,7 @@ pub enum Effect {
     /// Read the committee's live epoch, now: [`Machine::handle_word`].
     Ask(Name),
     /// Read one page of the committee's own feed: [`Machine::handle_reread`].
-    Reread(Name, Bookmark),
+    Reread(Name, Box<Bookmark>),
     /// Verify these, and fetch each that has no ending: [`Machine::handle_proofs`].
     Prove(Name, Vec<(Id, Option<Box<Ending>>)>),
     /// Give the program these lines, now: [`Machine::handle_answer`] for each.
@@ -158,13 +158,13 @@ pub struct Machine {
     /// Since when the feed has waited for room.
     full_since: Option<Millis>,
     stored_orders: Vec<Order>,
-    is_from_now: bool,
+    stored_floors: Vec<(ShardId, Floor)>,
 }
 
 impl Machine {
-    /// [`Self::load`] each stored record in the order of their keys, and then [`Self::start`].
+    /// [`Self::load`] each stored record in the order of their keys, and then [`Self::handle_origin`] and [`Self::start`].
     pub fn new(rules: Rules) -> Self {
-        let (lanes, stored_orders) = Default::default();
+        let (lanes, stored_orders, stored_floors) = Default::default();
         let cx = Context::new(rules);
         Self {
             lanes,
@@ -173,7 +173,7 @@ impl Machine {
             next_save: 0,
             full_since: None,
             stored_orders,
-            is_from_now: false,
+            stored_floors,
         }
     }
 
@@ -181,13 +181,13 @@ impl Machine {
         self.cx.ledger.load(&record);
         match record {
             Record::Backlog(committee, backlog) => {
-                lane(&mut self.lanes, committee).load_backlog(backlog, &mut self.cx);
+                lane(&mut self.lanes, committee).load_backlog(*backlog, &mut self.cx);
             }
             Record::Waiting(approval) => lane(&mut self.lanes, approval.committee).load(approval),
             Record::Order(_, order) => self.stored_orders.push(order),
+            Record::Floor(shard, floor) => self.stored_floors.push((shard, floor)),
             Record::Origin(_)
             | Record::Bookmark(..)
-            | Record::Floor(..)
             | Record::Held(..)
             | Record::Served(_)
             | Record::Rewound(..)
@@ -202,24 +202,36 @@ impl Machine {
         }
     }
 
-    /// Before the start: what lies before the bookmarks was passed over, and no loss may have it paid.
-    /// A state of format 5 or earlier has not kept its first bookmarks, so the present ones stand in.
-    pub fn handle_from_now(&mut self) {
-        self.is_from_now = true;
-        for (shard, bookmark) in self.bookmarks().clone() {
-            self.lay_floor(shard, bookmark);
+    /// Before the feed is opened. The network has so many `shards`.
+    ///
+    /// With `from_now`, no loss may have it pay what it has passed over. The nodes see to that, by a start in
+    /// each bookmark. A state of format 6 has kept that apart, and an older one has not kept it at all.
+    pub fn handle_origin(&mut self, shards: u32, from_now: bool) {
+        self.cx.shards = shards;
+        for (shard, Floor { number }) in std::mem::take(&mut self.stored_floors) {
+            let has_met_loss = self.cx.ledger.has_met_loss(shard);
+            self.amend(
+                |of, it| if of == shard { it.with_old_start(number, has_met_loss) } else { it },
+            );
+            self.cx.ledger.delete(Key::Floor(shard));
+        }
+        if from_now {
+            self.amend(|_, it| it.with_start());
         }
     }
 
-    fn lay_floor(&mut self, shard: ShardId, bookmark: Bookmark) {
-        if self.is_from_now && self.cx.ledger.floor(shard).is_none() {
-            self.cx.ledger.put(Record::Floor(shard, Floor::at(bookmark)));
+    fn amend(&mut self, change: impl Fn(ShardId, Bookmark) -> Bookmark) {
+        let changed = self.bookmarks().iter().filter_map(|(&shard, old)| {
+            Some((shard, change(shard, *old))).filter(|(_, new)| new != old)
+        });
+        for (shard, bookmark) in Vec::from_iter(changed) {
+            self.cx.ledger.advance(shard, bookmark);
         }
+        self.each_lane(|lane, cx| lane.amend(&change, cx));
     }
 
-    /// The network has so many `shards`.
-    pub fn start(&mut self, now: Millis, shards: u32) {
-        (self.cx.now, self.cx.shards) = (now, shards);
+    pub fn start(&mut self, now: Millis) {
+        self.cx.now = now;
         let orders = std::mem::take(&mut self.stored_orders);
         self.obey(orders);
         self.each_lane(Lane::wake);
@@ -243,15 +255,10 @@ impl Machine {
 
     /// `is_chosen` says whether somebody gave the executor a committee's genesis.
     pub fn handle_page(&mut self, mut page: Outcomes, is_chosen: impl Fn(Name) -> bool) {
+        let withheld = self.cx.take_in_withheld(&mut page);
         self.cx.check_leave(&page);
         if self.cx.is_closing || !self.cx.keep_approvals(&mut page, true) {
             return self.close();
-        }
-        if page.gap == Some(GapCause::Loss) {
-            self.cx.ledger.rewind(page.shard);
-            if let Some(floor) = self.cx.ledger.floor(page.shard) {
-                self.cx.ledger.put(Record::Floor(page.shard, floor.lowered(page.newest)));
-            }
         }
         let mut committees = BTreeSet::new();
         for ending in page.endings {
@@ -259,10 +266,16 @@ impl Machine {
             let is_known =
                 self.lanes.contains_key(&committee) || self.cx.ledger.has_served(committee);
             let is_stranger = !is_known && !is_chosen(committee);
-            lane(&mut self.lanes, committee).admit(ending, place, is_stranger, &mut self.cx);
+            let is_withheld = withheld.contains(&ending.id);
+            lane(&mut self.lanes, committee).admit(
+                ending,
+                place,
+                is_withheld,
+                is_stranger,
+                &mut self.cx,
+            );
             committees.insert(committee);
         }
-        self.lay_floor(page.shard, page.bookmark);
         self.cx.ledger.advance(page.shard, page.bookmark);
         committees.into_iter().for_each(|it| self.in_lane(it, Lane::begin));
     }

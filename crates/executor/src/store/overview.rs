@@ -32,7 +32,9 @@ impl Overview {
             | Record::Served(_)
             | Record::Rewound(..)
             | Record::Paid(..) => {}
-            Record::Backlog(name, backlog) => committees.entry(name).or_default().backlog = backlog,
+            Record::Backlog(name, backlog) => {
+                committees.entry(name).or_default().backlog = *backlog
+            }
             Record::Waiting(it) => committees.entry(it.committee).or_default().waiting.push(it),
             Record::Held(it, hold) => {
                 committees.entry(it.committee).or_default().held.push((it, hold))

@@ -77,7 +77,7 @@ pub fn read(location: &Location) -> Result<Option<Vec<Record>>> {
     ensure!(version == 1, "{} is of an unknown version", location.given.display());
     let upgraded_ms = Some(UNIX_EPOCH.elapsed()?.as_millis() as Millis);
     let mut records = vec![Record::Origin(Origin { follows, from_now: false, upgraded_ms })];
-    records.extend(bookmarks.into_iter().map(|(shard, it)| Record::Bookmark(shard, it)));
+    records.extend(bookmarks.into_iter().map(|(shard, it)| Record::Bookmark(shard, it.into())));
     let mut number = 0;
     for (committee, Committee { queue, more_after, obstacle, held }) in committees {
         let mut approval = |id, may_have_started| {
@@ -91,8 +91,9 @@ pub fn read(location: &Location) -> Result<Option<Vec<Record>>> {
         }));
         records.extend(queue.into_iter().map(|id| Record::Waiting(approval(id, true))));
         let backlog = Backlog { more_after, obstacle };
-        records
-            .extend((backlog != Backlog::default()).then_some(Record::Backlog(committee, backlog)));
+        records.extend(
+            (backlog != Backlog::default()).then(|| Record::Backlog(committee, backlog.into())),
+        );
     }
     records.extend(orders(location)?);
     Ok(Some(records))

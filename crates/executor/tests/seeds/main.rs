@@ -116,7 +116,7 @@ fn a_leave_to_pass_gaps_does_not_cover_one_that_opens_during_the_run() {
         let mut service = Service { shards: vec![Default::default()], ..Service::default() };
         let committee = service.found(Temper::Sound);
         let mut machine = Machine::new(Rules { allow_gaps: true, ..Rules::per_payment(1) });
-        machine.start(0, 1);
+        machine.start(0);
         let mut meets_gap = |service: &Service| {
             let page = service.page(0, None, machine.bookmarks().get(&0).copied(), 10);
             assert!(page.gap.is_some());
@@ -144,7 +144,7 @@ fn a_leave_to_pass_gaps_covers_a_queued_approval_only_if_it_was_lost_before_the_
         let mut machine = Machine::new(rules);
         let queued = Approval { number: 0, committee, id, may_have_started: false };
         machine.load(Record::Waiting(queued));
-        machine.start(0, 1);
+        machine.start(0);
         let after = Some(service.page(0, None, None, 10).bookmark);
         let early = is_lost_later.then(|| service.page(0, None, after, 10));
         service.lose_newest(0, 1);
@@ -164,8 +164,8 @@ fn a_page_from_before_a_rollback_does_not_pass_for_what_came_after() {
     let committee = service.found(Temper::Sound);
     let mut machine = Machine::new(Rules { allow_gaps: true, ..Rules::per_payment(1) });
     let behind = Backlog { more_after: Some(Bookmark::default()), obstacle: None };
-    machine.load(Record::Backlog(committee, behind.clone()));
-    machine.start(0, 1);
+    machine.load(Record::Backlog(committee, behind.clone().into()));
+    machine.start(0);
     service.end(committee, None);
     let late = service.page(0, Some(committee), None, 10);
 

@@ -4,7 +4,7 @@ use quorate_crypto::{Hash, PublicKey, SecretKey};
 use quorate_executor::machine::{Proofs, Proven, Trouble, Word};
 use quorate_executor::record::Hold;
 use quorate_protocol::reply::{GapCause, Outcome, Tally};
-use quorate_protocol::stream::{Bookmark, Ending, Outcomes, Proof};
+use quorate_protocol::stream::{Bookmark, Ending, Outcomes, Proof, Tag, Trail};
 use quorate_protocol::{Endorsement, EpochNumber, Id, Millis, Name, Open, Payload, ShardId, Terms};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
@@ -211,14 +211,20 @@ impl Service {
             Ending { number, committee, id: id.unwrap_or(Id::ZERO), tally, opened_ms: 0, proof }
         };
         let wanted = (from..end).filter(|at| only.is_none_or(|it| it == feed[*at].0));
-        let bookmark =
-            Bookmark { number: end as u64, generation: cuts.len() as _, ..Bookmark::default() };
+        let trail = Trail { tag: Tag::of(&(cuts.len() + 1).to_le_bytes()), ..Trail::default() };
+        let bookmark = Bookmark {
+            number: end as u64,
+            generation: cuts.len() as _,
+            trail,
+            ..Bookmark::default()
+        };
         Outcomes {
             shard,
             gap,
             endings: wanted.map(ending).collect(),
             bookmark,
             newest: feed.len() as u64,
+            ..Outcomes::default()
         }
     }
 

@@ -31,7 +31,7 @@ enum Event {
     Saved(Vec<Order>),
     ServeWord(Name),
     Word(Name, Result<Word, Trouble>),
-    ServeReread(Name, Bookmark),
+    ServeReread(Name, Box<Bookmark>),
     Reread(Name, Result<Box<Outcomes>, Trouble>),
     ServeProofs(Name, Vec<(Id, bool)>),
     Proofs(Name, Result<Proofs, Trouble>),
@@ -105,7 +105,8 @@ impl World {
     pub fn start(&mut self) {
         let (mut machine, shards) = (Machine::new(self.rules), self.service.shards.len() as u32);
         self.disk.values().for_each(|record| machine.load(record.clone()));
-        machine.start(self.now, shards);
+        machine.handle_origin(shards, false);
+        machine.start(self.now);
         let reads_from = self.now + self.pause_of_program();
         self.life = Some(Life {
             machine,
@@ -344,7 +345,7 @@ impl World {
             Event::ServeReread(committee, after) => {
                 let shard = self.service.shard_of(committee);
                 let page =
-                    self.service.page(shard, Some(committee), Some(after), 4 * self.page_span);
+                    self.service.page(shard, Some(committee), Some(*after), 4 * self.page_span);
                 self.serve(committee, Ok(page.into()), Event::Reread);
             }
             Event::Reread(committee, page) => {

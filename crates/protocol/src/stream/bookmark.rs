@@ -3,8 +3,9 @@
 //! A bookmark passes over every outcome before it, so a wrong one skips payments in silence. Its
 //! text therefore names the feed that it is a place in, and ends with a checksum.
 
-use super::{Ending, Selection};
+use super::{Ending, Selection, Start, Tag, Trail};
 use crate::prefixes::fingerprint;
+use crate::stored::append;
 use crate::{Generation, Id, Millis, Name, Prefixes, Refusal, ShardId};
 use quorate_crypto::Hash;
 use schemars::JsonSchema;
@@ -28,19 +29,8 @@ pub struct Bookmark {
     pub inherited: Option<(Name, Id)>,
     /// What it is a place in. Release 0.2.0 did not say, and such a bookmark is taken on trust.
     pub feed: Option<FeedName>,
-    /// A client's feed adds it, if that began with `from_now`. No node gives or heeds it.
-    pub start: Option<Start>,
-}
-
-/// When a reader began, so that no loss gives it what came before.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Start {
-    /// Of the newest outcome then.
-    pub number: u64,
-    /// By the shard's time.
-    pub time_ms: Millis,
-    /// It has been told of a loss since, which may have sent it back behind that time.
-    pub has_met_loss: bool,
+    /// The history that led here. Releases up to 0.7.0 did not say.
+    pub trail: Trail,
 }
 
 /// A selection of one shard's feed, as one credential sees it.
@@ -101,41 +91,87 @@ impl Bookmark {
         self.inherited.is_none() && self.number >= number
     }
 
-    /// The bare place, which any feed accepts.
+    /// The same place, which any feed accepts.
     pub fn unnamed(self) -> Self {
-        Self { feed: None, start: None, ..self }
+        Self { feed: None, ..self }
+    }
+
+    /// The form that a client of 0.7.0 or earlier can read.
+    pub fn without_trail(self) -> Self {
+        Self { trail: Trail::default(), ..self }
+    }
+
+    /// For a reader that has passed over everything before it on purpose.
+    pub fn starting_here(self) -> Self {
+        let start = Some(Start { tag: self.trail.tag, number: self.number });
+        Self { trail: Trail { start, ..self.trail }, ..self }
+    }
+
+    /// This place, for the reader that was at `earlier`.
+    pub fn keeping_start_of(self, earlier: &Self) -> Self {
+        let Trail { start, fence, .. } = earlier.trail;
+        Self { trail: Trail { start, fence, ..self.trail }, ..self }
+    }
+
+    /// For a reader that began with `from_now`. If this has not kept where, its own place stands in.
+    pub fn with_start(self) -> Self {
+        if self.trail.start.is_some() || self.trail.fence.is_some() {
+            return self;
+        }
+        self.starting_here()
+    }
+
+    /// Takes over a start that a reader of 0.7.0 kept itself: after the outcome `number`, in this
+    /// generation or an earlier one. A loss that the reader has met since may have taken that place.
+    pub fn with_old_start(self, number: u64, has_met_loss: bool) -> Self {
+        let mut trail = Self { number: number.min(self.number), ..self }.with_start().trail;
+        trail.fence = trail.fence.or(has_met_loss.then_some(trail.tag));
+        Self { trail, ..self }
     }
 }
 
 /// Places in feeds that have one network and scope, or that name none. Users keep these bytes.
 type Run = (Option<(u32, u32)>, Vec<(ShardId, u64, Generation, u64, Millis, Option<(Name, Id)>)>);
 
+/// Packed bookmarks leave out the oldest ancestors, until they take no more than this many with none.
+const PACKED_ROOM: usize = 128;
+
 impl Bookmark {
-    /// A bookmark for each of several shards, in a third of the room that their texts take.
-    /// Each must be [of its shard](Self::is_of).
+    /// A bookmark for each of several shards, with only what a feed needs of it. Each must be
+    /// [of its shard](Self::is_of).
     pub fn pack(all: &BTreeMap<ShardId, Self>) -> Vec<u8> {
-        let mut runs = Vec::<Run>::new();
-        for (&shard, &Self { number, generation, term, time_ms, inherited, feed, .. }) in all {
+        let (mut runs, mut trails) = (Vec::<Run>::new(), Vec::new());
+        for (&shard, &Self { number, generation, term, time_ms, inherited, feed, trail }) in all {
+            let (generation, time_ms) =
+                if trail.tag == Tag::UNSTATED { (generation, time_ms) } else { (0, 0) };
             let place = (shard, number, generation, term, time_ms, inherited);
             let name = feed.map(|it| (it.network, it.scope));
             match runs.last_mut().filter(|run| run.0 == name) {
                 Some((_, places)) => places.push(place),
                 None => runs.push((name, vec![place])),
             }
+            let kept = trail.ancestors.iter().take((PACKED_ROOM / all.len()).saturating_sub(1));
+            trails.push(Trail { ancestors: kept.copied().collect(), ..trail });
         }
         let mut bytes = postcard::to_stdvec(&runs).expect("it serialises");
+        if trails.iter().any(|it| *it != Trail::default()) {
+            append(&trails, &mut bytes);
+        }
         bytes.extend(fingerprint(Hash::of(&bytes)).to_be_bytes());
         bytes
     }
 
     /// What was [packed](Self::pack), unless it is damaged.
     pub fn unpack(bytes: &[u8]) -> Option<BTreeMap<ShardId, Self>> {
+        let (body, _checksum) = bytes.split_last_chunk::<4>()?;
+        let (runs, rest) = postcard::take_from_bytes::<Vec<Run>>(body).ok()?;
+        let mut trails = postcard::from_bytes::<Vec<Trail>>(rest).unwrap_or_default().into_iter();
         let mut all = BTreeMap::new();
-        for (name, places) in postcard::from_bytes::<Vec<Run>>(bytes).ok()? {
+        for (name, places) in runs {
             for (shard, number, generation, term, time_ms, inherited) in places {
                 let feed = name.map(|(network, scope)| FeedName { network, shard, scope });
-                let bookmark =
-                    Self { number, generation, term, time_ms, inherited, feed, start: None };
+                let trail = trails.next().unwrap_or_default();
+                let bookmark = Self { number, generation, term, time_ms, inherited, feed, trail };
                 all.insert(shard, bookmark.is_in_range().then_some(bookmark)?);
             }
         }
@@ -153,54 +189,80 @@ impl Bookmark {
     }
 }
 
+/// `[~committee~id~]number.generation.term.time[.[network-shard-scope][_trail]-checksum]`
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { number, generation, term, time_ms, inherited, feed, start } = self;
+        let Self { number, generation, term, time_ms, inherited, feed, trail } = self;
         let inherited = inherited.map_or(String::new(), |(name, id)| format!("~{name}~{id}~"));
         let place = format!("{inherited}{number}.{generation}.{term}.{time_ms}");
-        let Some(FeedName { network, shard, scope }) = feed else { return f.write_str(&place) };
-        let start = start.map_or(String::new(), |Start { number, time_ms, has_met_loss }| {
-            format!("-{}{time_ms:x}-{number:x}", if has_met_loss { 'l' } else { 's' })
+        let mut rest = feed.map_or(String::new(), |FeedName { network, shard, scope }| {
+            format!("{network:x}-{shard:x}-{scope:x}")
         });
-        let named = format!("{place}.{network:x}-{shard:x}-{scope:x}{start}");
-        write!(f, "{named}-{:x}", fingerprint(Hash::of(named.as_bytes())))
+        if *trail != Trail::default() {
+            rest = rest + "_" + &hex::encode(postcard::to_stdvec(trail).expect("it serialises"));
+        }
+        if rest.is_empty() {
+            return f.write_str(&place);
+        }
+        let body = format!("{place}.{rest}");
+        write!(f, "{body}-{}", checksum(&body))
+    }
+}
+
+fn checksum(body: &str) -> String {
+    format!("{:x}", fingerprint(Hash::of(body.as_bytes())))
+}
+
+impl Bookmark {
+    /// Also returns the text after its numbers, if there is any.
+    fn parse_place(text: &str) -> Option<(Self, Option<&str>)> {
+        let (inherited, numbers) = match Vec::from_iter(text.splitn(4, '~'))[..] {
+            [numbers] => (None, numbers),
+            ["", name, id, numbers] => (Some((name.parse().ok()?, id.parse().ok()?)), numbers),
+            _ => return None,
+        };
+        let mut parts = numbers.splitn(5, '.');
+        let mut next = || parts.next()?.parse::<u64>().ok();
+        let (number, generation) = (next()?, next()?.try_into().ok()?);
+        let (term, time_ms) = (next()?, next()?);
+        let place = Self { number, generation, term, time_ms, inherited, ..Self::default() };
+        place.is_in_range().then(|| (place, parts.next()))
+    }
+
+    /// Adds what stands between the numbers and the checksum. A library of 0.7.0 put its start last, as
+    /// `-sTIME-NUMBER`, or with an `l` once it had met a loss.
+    fn parse_rest(mut self, text: &str) -> Option<Self> {
+        let (text, old_start) =
+            text.split_at(text.find("-s").or(text.find("-l")).unwrap_or(text.len()));
+        let (name, trail) = text.split_once('_').unwrap_or((text, ""));
+        if !name.is_empty() {
+            let mut parts = name.splitn(3, '-').map(|it| u32::from_str_radix(it, 16).ok());
+            let mut next = || parts.next()?;
+            self.feed = Some(FeedName { network: next()?, shard: next()?, scope: next()? });
+        }
+        if !trail.is_empty() {
+            self.trail = postcard::from_bytes(&hex::decode(trail).ok()?).ok()?;
+        }
+        if let Some((_, number)) = old_start.rsplit_once('-') {
+            let number = u64::from_str_radix(number, 16).ok()?;
+            self = self.with_old_start(number, old_start.starts_with("-l"));
+        }
+        Some(self)
     }
 }
 
 impl FromStr for Bookmark {
     type Err = &'static str;
     fn from_str(text: &str) -> Result<Self, Self::Err> {
+        const FOREIGN: &str = "it is not a bookmark that a feed gave";
         let text = text.trim();
-        let parse_feed = |text: &str| {
-            let mut parts = text.split('-').map(|it| u32::from_str_radix(it, 16).ok());
-            let mut next = || parts.next()?;
-            Some(FeedName { network: next()?, shard: next()?, scope: next()? })
-        };
-        let parse_start = |text: &str| {
-            let part = text.split('-').nth(3)?;
-            let time_ms = Millis::from_str_radix(part.strip_prefix(['s', 'l'])?, 16).ok()?;
-            let number = u64::from_str_radix(text.split('-').nth(4)?, 16).ok()?;
-            Some(Start { number, time_ms, has_met_loss: part.starts_with('l') })
-        };
-        let parse = || {
-            let (inherited, numbers) = match Vec::from_iter(text.splitn(4, '~'))[..] {
-                [numbers] => (None, numbers),
-                ["", name, id, numbers] => (Some((name.parse().ok()?, id.parse().ok()?)), numbers),
-                _ => return None,
-            };
-            let mut parts = numbers.splitn(5, '.');
-            let mut next = || parts.next()?.parse::<u64>().ok();
-            let (number, generation) = (next()?, next()?.try_into().ok()?);
-            let (term, time_ms) = (next()?, next()?);
-            let name = parts.next();
-            let start = name.and_then(parse_start);
-            let feed = name.map_or(Some(None), |name| parse_feed(name).map(Some))?;
-            Some(Self { number, generation, term, time_ms, inherited, feed, start })
-                .filter(Self::is_in_range)
-        };
-        let bookmark = parse().ok_or("it is not a bookmark that a feed gave")?;
-        let is_whole = bookmark.feed.is_none() || bookmark.to_string() == text;
-        is_whole.then_some(bookmark).ok_or("the bookmark is damaged: its checksum does not match")
+        let (place, rest) = Self::parse_place(text).ok_or(FOREIGN)?;
+        let Some(rest) = rest else { return Ok(place) };
+        let (rest, sum) = rest.rsplit_once('-').ok_or(FOREIGN)?;
+        if checksum(&text[..text.len() - sum.len() - 1]) != sum {
+            return Err("the bookmark is damaged: its checksum does not match");
+        }
+        place.parse_rest(rest).ok_or(FOREIGN)
     }
 }
 
@@ -220,6 +282,7 @@ impl From<Bookmark> for String {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::stream::Position;
 
     fn feed(network: &str, shard: ShardId, cut_to: Option<&str>) -> FeedName {
         let cut_to = cut_to.map(|it| Prefixes::parse([it]).unwrap());
@@ -230,16 +293,32 @@ mod tests {
         Bookmark { feed: Some(feed("ours", 3, None)), .."900.2.7.1800000000000".parse().unwrap() }
     }
 
+    /// With as many ancestors as it can have, and the largest numbers that a shard reaches.
+    fn with_trail(bookmark: Bookmark) -> Bookmark {
+        let (tag, term, number, time_ms) = (Tag::of(&[0xfe; 6]), 1 << 55, 1 << 41, 1 << 42);
+        let ancestors = std::iter::repeat(Position { tag, term, number, time_ms }).collect();
+        Bookmark { trail: Trail { tag, ancestors, ..Trail::default() }, ..bookmark }.starting_here()
+    }
+
+    #[test]
+    fn a_start_that_a_library_of_0_7_0_kept_becomes_the_nodes() {
+        let read = |start: &str| {
+            let body = format!("900.2.7.1800000000000.a1-3-0{start}");
+            let trail = format!("{body}-{}", checksum(&body)).parse::<Bookmark>().unwrap().trail;
+            (trail.start.map(|it| it.number), trail.fence)
+        };
+        assert_eq!(read(""), (None, None));
+        assert_eq!(read("-s1a3185c5000-46"), (Some(70), None));
+        // A loss has sent it behind its start, and those numbers have been given out again.
+        assert_eq!(read("-l1a3185c5000-fff"), (Some(900), Some(Tag::UNSTATED)));
+    }
+
     #[test]
     fn every_flipped_bit_of_a_bookmark_is_refused() {
         let inherited = Some(("a.b".parse().unwrap(), Id::ZERO));
-        let [begun, sent_back] = [false, true].map(|has_met_loss| Bookmark {
-            start: Some(Start { number: 70, time_ms: 1 << 40, has_met_loss }),
-            ..bookmark()
-        });
-        for bookmark in
-            [bookmark(), Bookmark { number: 0, inherited, ..bookmark() }, begun, sent_back]
-        {
+        let (old, new) = (Bookmark { number: 0, inherited, ..bookmark() }, with_trail(bookmark()));
+        assert!(new.to_string().len() < 600);
+        for bookmark in [bookmark(), old, new, new.unnamed()] {
             let text = bookmark.to_string();
             assert_eq!(format!(" {text}\r\n").parse(), Ok(bookmark));
             for bit in 0..text.len() * 8 {
@@ -270,13 +349,23 @@ mod tests {
 
     /// A proxy allows 8 KiB for a header, and the node 16 KiB for the header and the URL together.
     #[test]
-    fn the_bookmarks_of_128_old_shards_take_under_5000_characters_of_base64() {
+    fn the_bookmarks_of_up_to_128_old_shards_take_under_7500_characters_of_base64() {
         let (number, generation, term, time_ms) = (1 << 41, u16::MAX, 1 << 55, 1 << 42);
         let old = |shard| {
             let feed = Some(feed("ours", shard, Some("acme-")));
             (shard, Bookmark { number, generation, term, time_ms, feed, ..Bookmark::default() })
         };
         assert!(Bookmark::pack(&(3968..4096).map(old).collect()).len() * 4 / 3 < 5000);
+        for count in 1..=128 {
+            let all = (4096 - count..4096).map(old).map(|(shard, it)| (shard, with_trail(it)));
+            let bytes = Bookmark::pack(&all.collect());
+            assert!(bytes.len() * 4 / 3 < 7500, "{count} shards");
+            let (packed, whole) =
+                (Bookmark::unpack(&bytes).unwrap(), with_trail(old(4095).1).trail);
+            let Trail { tag, start, ancestors, .. } = packed[&4095].trail;
+            assert_eq!((tag, start), (whole.tag, whole.start));
+            assert!(count > 14 || ancestors == whole.ancestors);
+        }
     }
 
     #[test]

@@ -358,8 +358,13 @@ fn a_locked_proposal_that_a_restart_interrupts_or_a_rollback_loses_is_an_alarm()
     revoke();
     assert_eq!(gist(&paged(&desk, "vault", 2)), [["waiting", "open"]]);
     restart("rm -r net/nodes/0/data && mv backup net/nodes/0/data");
-    let alarms = paged(&desk, "vault", 1);
-    assert_eq!(gist(&alarms), [[&json!("interrupted"), &Value::Null]]);
+    let watch = "timeout 60 quorate watch vault --state 'pager vault' --count 1";
+    desk.exits(6, &format!(": > paged; {watch} -- sh -c 'cat >> paged'"), "lost data");
+    let paged =
+        Vec::from_iter(desk.read("paged").lines().map(|it| serde_json::from_str(it).unwrap()));
+    let (gaps, alarms): (Vec<Value>, _) =
+        paged.into_iter().partition(|it: &Value| it["missing"].is_object());
+    assert_eq!((gaps.len(), gist(&alarms)), (1, vec![[&json!("interrupted"), &Value::Null]]));
 }
 
 #[test]

@@ -102,7 +102,7 @@ impl Desk {
 }
 
 #[track_caller]
-fn until(what: &str, holds: impl FnMut() -> bool) {
+pub fn until(what: &str, holds: impl FnMut() -> bool) {
     within(Duration::from_secs(120), what, holds);
 }
 

@@ -392,29 +392,33 @@ fn a_saved_watch_tells_each_outcome_once_across_a_restart_of_everything() {
 }
 
 #[test]
-fn a_running_watch_and_signer_outlast_a_rollback_of_everything() {
-    let desk = treasury(ONE_NODE);
+fn a_running_watch_tells_of_a_rollback_of_everything_and_a_signer_outlasts_it() {
+    let desk = treasury("--nodes 1 --shards 1");
     let open = || desk.id("quorate decision open treasury pay --approve");
     let restart = |between: &str| desk.ok(&RESTART.replace("&&", &format!("&& {between} &&")));
     restart("cp -R net/nodes/0/data backup");
     desk.ok("quorate watch --state state.json --count 0");
-    let mut watch = Running::start(&desk, "quorate watch --state state.json --json");
-    let mut expect = |id: &str, outcome: &str| {
+    let start_watch = || Running::start(&desk, "quorate watch --state state.json --json");
+    let mut watch = start_watch();
+    let expect = |watch: &mut Running, id: &str, outcome: &str| {
         let item = &watch.next()["change"]["item"];
         assert_eq!([&item["id"], &item["outcome"]], [id, outcome]);
     };
     let lost = open();
-    expect(&lost, "open");
+    expect(&mut watch, &lost, "open");
     let policy = format!("if grep -q {lost}; then echo abstain; else echo approve; fi");
     let mut signer =
         Running::start(&desk, &format!("quorate signer -p bob --json -- sh -c '{policy}'"));
     assert_eq!(signer.next()["action"], "abstain");
 
     restart("rm -r net/nodes/0/data && mv backup net/nodes/0/data");
-    expect(&lost, "interrupted");
+    expect(&mut watch, &lost, "interrupted");
+    assert_eq!(watch.next()["missing"]["period"]["cause"], "loss");
+    crate::executor::until("it exits at the gap", || !watch.is_alive());
+    let mut watch = start_watch();
     let later = open();
-    expect(&later, "open");
-    expect(&later, "approved");
+    expect(&mut watch, &later, "open");
+    expect(&mut watch, &later, "approved");
 }
 
 #[test]

@@ -208,7 +208,7 @@ fn the_id_of_128_shards_is_short_and_outlasts_an_outage() {
         (id.to_owned(), event.contains(&"event: failure".into()))
     };
     let (id, failed) = follow("", "");
-    assert!(!failed && (1..4000).contains(&id.len()), "{id}");
+    assert!(!failed && (1..5000).contains(&id.len()), "{id}");
     let (after, header) = (format!("&after={id}"), format!("Last-Event-ID: {id}\r\n"));
     assert!(!follow(&after, &header).1);
 

@@ -8,14 +8,14 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::*;
-use quorate_protocol::stream::{Bookmark, FeedQuery, Notice, Outcomes, Selection};
+use quorate_protocol::stream::{Bookmark, FeedQuery, Located, Notice, Outcomes, Selection};
 use quorate_protocol::*;
 use schemars::JsonSchema;
 use serde::Deserialize;
 use std::num::NonZeroU64;
 
 pub(super) fn table() -> Table {
-    [committees, decisions, proposals, lists, streams, fleet]
+    [committees, decisions, proposals, lists, streams, places, fleet]
         .iter()
         .fold(Table::default(), |all, add| add(all))
 }
@@ -172,6 +172,21 @@ fn streams(table: Table) -> Table {
     })
 }
 
+fn places(table: Table) -> Table {
+    const SUMMARY: &str = "Find where a bookmark lies in the history";
+    let own = Route("locate", "/v1/committees/{committee}/locate", SUMMARY);
+    let inbox = Route("locateInInbox", "/v1/inbox/{key}/{shard}/locate", SUMMARY);
+    table
+        .get::<_, Located>(own, |Place { committee, bookmark }| Request::Locate {
+            topic: Topic::Committee(committee),
+            bookmark,
+        })
+        .get::<_, Located>(inbox, |InboxPlace { key, shard, bookmark }| Request::Locate {
+            topic: Topic::Inbox { key, shard },
+            bookmark,
+        })
+}
+
 fn fleet(table: Table) -> Table {
     let order = Route("order", "/v1/orders", "Submit an order of the fleet committee");
     let network = Route("getNetwork", "/v1/network", "Read the limits, roster and map of shards");
@@ -282,6 +297,8 @@ parameters! {
         #[serde(default)] may_lag: bool,
         #[serde(default)] wait_ms: WaitMs,
     }
+    Place { committee: Name, bookmark: Box<Bookmark> }
+    InboxPlace { key: PublicKey, shard: ShardId, bookmark: Box<Bookmark> }
     Watch {
         committee: Name,
         #[serde(default)] generation: Generation,

@@ -234,6 +234,9 @@ impl Feed {
             return Err(Refusal::invalid(reason).into());
         }
         self.bookmarks.retain(|shard, _| shards.contains(shard));
+        if from_now {
+            self.bookmarks.values_mut().for_each(|it| *it = it.with_start());
+        }
         // Every id must hold these, or a stream that is resumed would start from a later now.
         let unmarked = shards.iter().filter(|it| from_now && !self.bookmarks.contains_key(it));
         let nows = try_join_all(unmarked.map(|shard| self.ask(*shard, true, 0))).await?;

@@ -256,12 +256,27 @@ async fn a_watch_follows_every_shard_and_resumes_from_a_saved_position() {
                 alarm: None,
             };
             Some(Ok(Reply::Events(
-                Events { events: vec![event], alarms: Vec::new(), cursor, time_ms: 0, scope: 0 }
-                    .into(),
+                Events {
+                    events: vec![event],
+                    alarms: Vec::new(),
+                    cursor,
+                    time_ms: 0,
+                    scope: 0,
+                    bookmark: Default::default(),
+                }
+                .into(),
             )))
         }
         Request::Events { after: Some(cursor), wait_ms: 0, .. } => Some(Ok(Reply::Events(
-            Events { events: Vec::new(), alarms: Vec::new(), cursor, time_ms: 0, scope: 0 }.into(),
+            Events {
+                events: Vec::new(),
+                alarms: Vec::new(),
+                cursor,
+                time_ms: 0,
+                scope: 0,
+                bookmark: Default::default(),
+            }
+            .into(),
         ))),
         Request::Committees { .. } => {
             let none = Committees { epochs: Vec::new(), next: None, unreachable: Vec::new() };

@@ -32,7 +32,7 @@ async fn serve_shards(node: &TestNode, count: usize) {
             Request::Outcomes(query) if query.wait_ms > 0 => return None,
             Request::Outcomes(query) => {
                 let (shard, bookmark) = (query.shard, "900.2.7.1800000000000".parse().unwrap());
-                let page = Outcomes { shard, gap: None, endings: Vec::new(), bookmark, newest: 0 };
+                let page = Outcomes { shard, bookmark, ..Outcomes::default() };
                 Reply::Outcomes(page.into())
             }
             _ => {

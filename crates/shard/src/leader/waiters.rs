@@ -63,7 +63,7 @@ pub(super) struct Quiet {
 
 impl Quiet {
     fn of(state: &ShardState) -> Self {
-        Self { events: state.cursor(), outcomes: state.bookmark() }
+        Self { events: state.cursor(), outcomes: state.place() }
     }
 
     /// The same read from here, since what it first named may have left memory while it waited.
@@ -73,7 +73,8 @@ impl Quiet {
                 Request::Events { topic, after: Some(self.events), wait_ms }
             }
             Request::Outcomes(ref query) => {
-                Request::Outcomes(FeedQuery { after: Some(self.outcomes), ..*query.clone() }.into())
+                let after = Some(self.outcomes.keeping_start_of(&query.after.unwrap_or_default()));
+                Request::Outcomes(FeedQuery { after, ..*query.clone() }.into())
             }
             Request::Notices(ref asked) => {
                 Request::Notices(Subscription { after: Some(self.events), ..*asked.clone() }.into())
@@ -119,9 +120,7 @@ impl Waiters {
             Ok(Reply::Decision(decision)) => decision.tally.outcome != Outcome::Open,
             Ok(Reply::Proposal(proposal)) => proposal.outcome != Outcome::Open,
             Ok(Reply::Events(page)) => !page.events.is_empty() || !page.alarms.is_empty(),
-            Ok(Reply::Outcomes(page)) => {
-                !page.endings.is_empty() || page.gap.is_some() || !page.is_caught_up()
-            }
+            Ok(Reply::Outcomes(page)) => page.is_news(),
             Ok(Reply::Notices(page)) => {
                 !page.news.is_empty() || page.has_more || !page.withheld.is_empty()
             }

@@ -126,6 +126,7 @@ impl ShardState {
                 Ok(Answering::Done(self.answer_events(topic, scope, after)))
             }
             Request::Outcomes(ref query) => Ok(self.answer_feed(query, scope)),
+            Request::Locate { ref bookmark, .. } => Ok(self.locate(bookmark)),
             Request::Notices(ref asked) => self.answer_subscription(asked, scope),
             Request::Progress { .. } => {
                 Ok(self.done(request, Ok(Some(Reply::Progress(self.progress())))))

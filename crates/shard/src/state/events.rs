@@ -273,6 +273,7 @@ impl ShardState {
             cursor,
             time_ms,
             scope: scope.fingerprint(),
+            bookmark: self.bookmark(),
         };
         for event in all.filter(move |&(_, record)| is_wanted(record)).map(event) {
             let cursor = event.cursor;

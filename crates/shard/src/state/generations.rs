@@ -42,6 +42,7 @@ impl ShardState {
     pub(super) fn enter_generation(&mut self, birth: Birth) {
         let id = self.generation_id().child(birth);
         self.saved.v6.generations.present = id;
+        self.note_beginning(id, birth.cause);
     }
 
     /// Counting would not do. Copy a stopped fleet at generation 4, start it, and it serves under 5.

@@ -132,7 +132,7 @@ fn a_generation_that_is_drawn_again_denies_nothing_that_was_too_late_by_then() {
         shard.lose_power();
         shard
     });
-    let [bookmark, repeated] = [&lost, &again].map(|shard| shard.state.bookmark());
+    let [bookmark, repeated] = [&lost, &again].map(|shard| shard.state.bookmark().without_trail());
     assert_eq!(bookmark.generation, repeated.generation);
     let mut open = lost.opening('a').body;
     open.terms.generation = bookmark.generation;

@@ -91,7 +91,7 @@ fn a_reader_who_passes_over_what_the_retention_took_is_still_told_of_a_later_los
         script.world.sleep(5000);
     }
     script.world.sleep(200_000);
-    assert_eq!(gaps(&mut script), [GapCause::Restart, GapCause::Retention].map(Some));
+    assert_eq!(gaps(&mut script), [GapCause::Restart, GapCause::Loss].map(Some));
 }
 
 /// A freeze may be among what was lost, so a payer must not first be given the approvals that were kept.

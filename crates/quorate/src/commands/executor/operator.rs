@@ -11,7 +11,7 @@ use crate::{edits, terminal};
 use anyhow::{Result, ensure};
 use quorate_executor::Past;
 use quorate_executor::machine::Stay;
-use quorate_executor::record::{Approval, Floor, Obstacle, Order, Record, Ruling};
+use quorate_executor::record::{Approval, Obstacle, Order, Record, Ruling};
 use quorate_executor::store::{Location, Overview};
 use quorate_protocol::{Failure, Id, Name, Refusal, Subject};
 use serde_json::json;
@@ -245,19 +245,12 @@ fn rescope(session: &Session, path: &Path) -> Result<()> {
     let state = Location::of(path)?;
     let (mut store, _lock, mut changes) = (state.open()?, state.lock()?, Vec::new());
     session.confirm("Pass over whatever the old scope hid, and the new one hides?")?;
-    let (mut bookmarks, mut floors, mut rewound) = (Vec::new(), BTreeMap::new(), Vec::new());
-    store.read(|record| match record {
-        Record::Bookmark(shard, bookmark) => bookmarks.push((shard, bookmark)),
-        Record::Floor(shard, floor) => drop(floors.insert(shard, floor)),
-        Record::Rewound(shard, _) => rewound.push(shard),
-        _ => {}
+    store.read(|record| {
+        if let Record::Bookmark(shard, bookmark) = record {
+            let record = Record::Bookmark(shard, bookmark.unnamed().starting_here().into());
+            changes.push((record.key(), Some(record)));
+        }
     })?;
-    for (shard, bookmark) in bookmarks {
-        let floor: Floor = floors.remove(&shard).unwrap_or_default();
-        let floor = Record::Floor(shard, floor.raised(bookmark, rewound.contains(&shard)));
-        let records = [Record::Bookmark(shard, bookmark.unnamed()), floor];
-        changes.extend(records.map(|it| (it.key(), Some(it))));
-    }
     store.save(changes)?;
     session.print(&json!({"state": path}), || {
         format!("{} now suits any scope, until its next run", path.display())

@@ -2,23 +2,47 @@
 
 #[cfg(feature = "outside-tools")]
 mod clocks;
+mod positions;
 
 use super::{EXECUTOR, HELD, NOTHING, until};
 use crate::backup::{RESTORED, close_proving, connect};
 use crate::desk::{Desk, Running, treasury};
 use crate::restores::lose_and_restore;
 use quorate_client::{Bookmarks, FeedOptions, Owing, Turn};
-use quorate_executor::{record::Key, store::Location};
+use quorate_executor::record::{Key, Record};
+use quorate_executor::store::Location;
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes, Selection};
 
 const ONE_SHARD: &str = "--nodes 1 --shards 1";
 const OTHER: &str = "QUORATE_HOME=other QUORATE_CLUSTER=net/cluster.toml quorate";
 
-/// The restored fleet never had the generation of a later bookmark, so its feed goes back to the start.
+/// The restored fleet never had the generation of a later bookmark.
 fn back_up_and_restart(desk: &Desk) {
     desk.json("quorate fleet backup --out backup");
     desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+}
+
+/// As after more restarts than a bookmark remembers. A shard that lacks its generation then sends it back to the start.
+fn without_ancestors(mut bookmark: Bookmark) -> Bookmark {
+    bookmark.trail.ancestors = Default::default();
+    bookmark
+}
+
+pub(super) fn forget_ancestors(desk: &Desk) {
+    rewrite_bookmark(desk, |it| vec![Record::Bookmark(0, without_ancestors(it).into())]);
+}
+
+fn rewrite_bookmark(desk: &Desk, replace: impl Fn(Bookmark) -> Vec<Record>) {
+    let mut store = Location::of(&desk.path("state.json")).unwrap().open().unwrap();
+    let mut records = Vec::new();
+    let visit = |record| {
+        if let Record::Bookmark(_, bookmark) = record {
+            records = replace(*bookmark);
+        }
+    };
+    store.read(visit).unwrap();
+    store.save(records.into_iter().map(|it| (it.key(), Some(it))).collect()).unwrap();
 }
 
 fn copy_disks(desk: &Desk) {
@@ -72,6 +96,7 @@ fn what_came_before_from_now_or_a_rescope_is_not_paid_after_a_restore() {
             desk.approve("treasury", "lost", "alice bob");
             desk.ok(&format!("{EXECUTOR} --once -- true"));
         }
+        forget_ancestors(&desk);
         let _stopper = lose_and_restore(&desk);
         close_proving(&desk, "restored");
         let both = "-k alice.key -k bob.key";
@@ -144,6 +169,7 @@ fn a_committee_that_is_not_paid_does_not_lower_the_floor_of_a_rescope() {
     assert_eq!(desk.execute(0, "", "left alone"), ["hidden"]);
     forget_first_payment(&desk);
     desk.order("rescope");
+    forget_ancestors(&desk);
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
     assert_eq!(desk.execute(HELD, &format!("{RESTORED} --allow-gaps"), "GAP"), NOTHING);
@@ -171,6 +197,7 @@ fn a_loss_before_a_rescope_holds_only_what_came_before_from_now() {
         let old = from_now.then(|| desk.approve("vault", "old", "dana"));
         copy_disks(&desk);
         assert_eq!(desk.execute(0, if from_now { "--from-now" } else { "" }, ""), NOTHING);
+        forget_ancestors(&desk);
         go_back_to_old_disks(&desk);
         assert_eq!(desk.execute(0, "--allow-gaps", "GAP"), NOTHING);
         let due = ["first", "second"];
@@ -191,6 +218,7 @@ fn a_strangers_approval_from_before_from_now_is_held_only_once_its_committee_is_
     let old = desk.approve("vault", "old", "dana");
     back_up_and_restart(&desk);
     assert_eq!(desk.execute(0, "--from-now", ""), NOTHING);
+    forget_ancestors(&desk);
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
     desk.json(&format!("quorate decision open vault new --approve -k dana.key {RESTORED}"));
@@ -205,12 +233,12 @@ fn a_librarys_feed_from_now_gives_nothing_older_after_a_restore() {
     let desk = treasury(ONE_SHARD);
     let by_hand = desk.approve("treasury", "by-hand", "alice bob");
     back_up_and_restart(&desk);
-    let now = next_page(&desk, "net", None, true).0.bookmark;
+    let now = without_ancestors(next_page(&desk, "net", None, true).0.bookmark);
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
     let both = "-k alice.key -k bob.key";
     let new = desk.id(&format!("quorate decision open treasury new --approve {both} {RESTORED}"));
-    let of_earlier_release = Bookmark { start: None, ..now };
+    let of_earlier_release = now.without_trail();
     for (after, from_now) in [(now, true), (now, false), (of_earlier_release, true)] {
         let (page, withheld) = next_page(&desk, "restored", Some(after), from_now);
         assert_eq!([ids(&page.endings), withheld], [[&*new], [&by_hand]]);
@@ -238,7 +266,6 @@ fn a_librarys_feed_names_an_approval_that_was_open_on_old_disks_and_gives_one_ac
 }
 
 #[test]
-#[should_panic(expected = "open bug P32")]
 fn the_bare_feed_from_now_gives_nothing_older_after_a_restore() {
     let desk = treasury(ONE_SHARD);
     let by_hand = desk.approve("treasury", "by-hand", "alice bob");
@@ -251,9 +278,11 @@ fn the_bare_feed_from_now_gives_nothing_older_after_a_restore() {
     let now = read("net", None).bookmark;
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
-    let page = read("restored", Some(now));
-    assert_eq!(page.gap, Some(GapCause::Loss));
-    assert!(!ids(&page.endings).contains(&by_hand), "open bug P32: it is from before the start");
+    for (after, withheld) in [(now, vec![]), (without_ancestors(now), vec![by_hand])] {
+        let page = read("restored", Some(after));
+        assert_eq!(page.gap, Some(GapCause::Loss));
+        assert_eq!((page.endings, ids(&page.withheld)), (vec![], withheld));
+    }
 }
 
 /// The first page of a reader that has stored its bookmark as text, and the ids that are withheld.

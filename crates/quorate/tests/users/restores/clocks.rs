@@ -57,7 +57,6 @@ fn so_it_does_if_an_older_gap_has_no_end() {
 }
 
 #[test]
-#[should_panic(expected = "open bug C20")]
 fn so_it_does_if_the_restored_fleet_has_restarted_since_the_false_date() {
     let restart = |desk: &Desk| {
         desk.ok("quorate cluster down --dir restored");
@@ -65,7 +64,7 @@ fn so_it_does_if_the_restored_fleet_has_restarted_since_the_false_date() {
     };
     assert!(
         watch_goes_on_after_fast_clocks(treasury(ONE_NODE), restart),
-        "open bug C20: the watch skipped an approval"
+        "the watch skipped an approval"
     );
 }
 
@@ -73,7 +72,15 @@ fn so_it_does_if_the_restored_fleet_has_restarted_since_the_false_date() {
 fn a_watch_that_resumes_during_the_hold_also_names_the_loss_before_it() {
     let desk = treasury(ONE_NODE);
     back_up_and_watch_under_fast_clocks(&desk);
+    let watched_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     let _stopper = lose_and_restore(&desk);
     let said = desk.exits(6, &format!("timeout 120 {WATCH} {RESTORED} 2>/dev/null"), "");
-    assert_eq!(said.lines().filter(|line| line.contains("\"loss\"")).count(), 2, "{said}");
+    let lines = said.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+    let periods =
+        Vec::from_iter(lines.filter_map(|it| Some(it.get("missing")?.get("period")?.clone())));
+    let [period] = &periods[..] else { panic!("{said}") };
+    assert!(
+        period["cause"] == "loss" && period["from_ms"].as_u64().unwrap() <= watched_ms,
+        "{said}"
+    );
 }

@@ -1,8 +1,10 @@
 //! A page of outcomes, in the order of their numbers: promise O.
 
 use super::inherited::Inherited;
-use super::{Cache, Continuity, PAGE_BYTES};
+use super::locate::{Fence, Resumption};
+use super::{Cache, PAGE_BYTES};
 use crate::state::decision::Decision;
+use crate::state::lineage::Continuity;
 use crate::state::stored::Row;
 use crate::state::{Answering, ArchiveReader, LogIndex, Lookup, OutcomeNumber, ShardState, Slot};
 use quorate_protocol::reply::{GapCause, Outcome, Tally};
@@ -29,6 +31,7 @@ pub(super) struct Page {
     is_first: bool,
     /// Where the last salvage's hole ends, if this page takes its reader into a new generation.
     hole_end: Option<OutcomeNumber>,
+    fence: Option<Fence>,
 }
 
 enum Source {
@@ -75,18 +78,26 @@ fn choose<'a>(
     Ok(chosen)
 }
 
+fn fenced(mut page: Outcomes, fence: &Option<Fence>) -> Reply {
+    if let Some(Fence { generations, .. }) = fence {
+        page.withhold(|it| !generations.contains(&it.id.generation()));
+    }
+    Reply::Outcomes(page.into())
+}
+
 impl ShardState {
     /// The next page of the feed, cut down to the committees in `scope`.
     pub fn answer_feed(&self, query: &FeedQuery, scope: &Prefixes) -> Answering {
-        let head = match self.name_feed(query, scope) {
+        let mut head = match self.name_feed(query, scope) {
             Ok(name) => Bookmark { feed: Some(name), ..self.bookmark() },
             Err(refusal) => return Answering::Done(self.gated_by(Err(refusal.into()), 0)),
         };
-        let (mut number, mut gap) = match query.after {
+        let Resumption { mut number, mut gap, start, fence } = match &query.after {
             Some(bookmark) => self.resume(bookmark),
-            None if query.from_now => (head.number, None),
-            None => (0, self.first_notice()),
+            None if query.from_now => self.resume(&head.starting_here()),
+            None => Resumption { gap: self.first_notice(), ..Resumption::default() },
         };
+        (head.trail.start, head.trail.fence) = (start, fence.as_ref().map(|it| it.tag));
         let wanted = |slot: Slot| {
             let live = &self.saved.committees.get(slot.0 as usize)?.epochs.last()?.epoch;
             let name = live.committee();
@@ -124,7 +135,8 @@ impl ShardState {
             },
         };
         let (shard, bookmark) = (query.shard, Bookmark { number, ..head });
-        let mut reply = Outcomes { shard, gap, endings: Vec::new(), bookmark, newest: head.number };
+        let mut reply =
+            Outcomes { shard, gap, bookmark, newest: head.number, ..Outcomes::default() };
         let proofs = query.selection.proofs;
         proofs.then(|| self.streams.recent.want());
         let gives_clearances = !query.may_lag;
@@ -134,7 +146,7 @@ impl ShardState {
             Source::Memory(chosen) if !chosen.iter().any(needs_reader) => {
                 reply.endings =
                     chosen.iter().map(|it| it.ending(it.tally(gives_clearances))).collect();
-                Answering::Done(self.gated_by(Ok(Reply::Outcomes(Box::new(reply))), reveals))
+                Answering::Done(self.gated_by(Ok(fenced(reply, &fence)), reveals))
             }
             source => {
                 let page = Page {
@@ -145,6 +157,7 @@ impl ShardState {
                     gives_clearances,
                     is_first: query.after.is_none(),
                     hole_end: gap.and(self.saved.recovery.continuity.end_of_last_hole()),
+                    fence,
                 };
                 self.hand_to_reader(super::Page::Feed(page.into()), reveals)
             }
@@ -184,8 +197,11 @@ impl ShardState {
     /// Whether `query` may be answered late, and this state holds its bookmark. One that it lacks
     /// may be a newer leader's, and then it is no loss.
     pub(super) fn continues_feed(&self, query: &FeedQuery) -> bool {
-        let is_held = |it: Bookmark| it.inherited.is_none() && self.resume(it) == (it.number, None);
-        query.may_lag && query.after.is_some_and(is_held)
+        let is_held = |it: &Bookmark| {
+            let Resumption { number, gap, .. } = self.resume(it);
+            (number, gap, it.inherited) == (it.number, None, None)
+        };
+        query.may_lag && query.after.as_ref().is_some_and(is_held)
     }
 
     /// The next page, if any replica may give it, and with no gate.
@@ -345,6 +361,6 @@ impl Page {
                 .map(|(signed, captured)| signed.with_receipt(&each.decision, &captured, archive));
             reply.endings.push(Ending { proof, ..each.ending(tally) });
         }
-        Ok(Reply::Outcomes(Box::new(reply)))
+        Ok(fenced(reply, &self.fence))
     }
 }

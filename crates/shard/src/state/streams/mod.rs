@@ -4,14 +4,12 @@
 //! the log, through a [`Cache`] that all the pages of a shard share. An inbox that keeps up needs no
 //! reader, since its opens are [`Recent`].
 
-mod continuity;
 mod feed;
 mod inbox;
 mod inherited;
+mod locate;
 mod recent;
 mod windows;
-
-pub(super) use continuity::Continuity;
 
 pub(super) use feed::MOST_SCANNED;
 pub(super) use recent::Recent;
@@ -82,18 +80,23 @@ pub(super) struct Unfinished {
 enum Page {
     Feed(Box<feed::Page>),
     Inbox(inbox::Page),
+    Located(Box<locate::Page>),
 }
 
 impl Unfinished {
     pub fn needs_archive(&self) -> bool {
-        matches!(&self.page, Page::Feed(page) if page.needs_archive())
+        match &self.page {
+            Page::Feed(page) => page.needs_archive(),
+            Page::Inbox(_) => false,
+            Page::Located(_) => true,
+        }
     }
 
     /// Those whose old epochs it may need.
     pub fn committees(&self) -> Vec<Name> {
         match &self.page {
             Page::Feed(page) => page.committees(),
-            Page::Inbox(_) => Vec::new(),
+            Page::Inbox(_) | Page::Located(_) => Vec::new(),
         }
     }
 
@@ -101,6 +104,7 @@ impl Unfinished {
         let mut cache = self.cache.lock().expect("no holder of this lock panics");
         match &self.page {
             Page::Feed(page) => page.finish(cache, archive),
+            Page::Located(page) => page.finish(archive),
             Page::Inbox(page) => page.finish(|it: &Decision, captured: &Epoch| {
                 match cache.evidence.open_of(it, captured, archive) {
                     Err(Failure::Refused(Refusal::Interrupted)) => Ok(None),

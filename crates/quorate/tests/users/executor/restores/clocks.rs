@@ -1,6 +1,7 @@
 //! Approvals from before a reader began, which fast clocks have dated after it.
 
 use super::{ONE_SHARD, back_up_and_restart, copy_disks, go_back_to_old_disks, ids, next_page};
+use super::{forget_ancestors, without_ancestors};
 use crate::backup::{RESTORED, close_proving};
 use crate::desk::{Desk, treasury};
 use crate::executor::{EXECUTOR, HELD, NOTHING, until};
@@ -24,7 +25,8 @@ fn what_fast_clocks_dated_before_from_now_is_held_and_withheld_after_a_restore()
     let by_hand = open_under_a_fast_clock(&desk, "-k alice.key -k bob.key");
     back_up_and_restart(&desk);
     assert_eq!(desk.execute(0, "--from-now", ""), NOTHING);
-    let now = next_page(&desk, "net", None, true).0.bookmark;
+    let now = without_ancestors(next_page(&desk, "net", None, true).0.bookmark);
+    forget_ancestors(&desk);
     let _stopper = lose_and_restore(&desk);
     close_proving(&desk, "restored");
     let (code, ..) = desk.run(&format!("{EXECUTOR} {RESTORED} --once --allow-gaps -- true"));
@@ -34,7 +36,6 @@ fn what_fast_clocks_dated_before_from_now_is_held_and_withheld_after_a_restore()
 }
 
 #[test]
-#[should_panic(expected = "open bug P28")]
 fn what_fast_clocks_dated_before_from_now_is_held_if_it_is_approved_again_on_old_disks() {
     let desk = treasury(ONE_SHARD);
     let twice = open_under_a_fast_clock(&desk, "-k alice.key");
@@ -48,5 +49,34 @@ fn what_fast_clocks_dated_before_from_now_is_held_if_it_is_approved_again_on_old
     finish();
     let (code, ..) = desk.run(&format!("{EXECUTOR} --once --allow-gaps -- true"));
     let (page, _) = next_page(&desk, "net", Some(now), false);
-    assert!(code != 0 && !ids(&page.endings).contains(&twice), "open bug P28: it is paid again");
+    assert!(code != 0 && !ids(&page.endings).contains(&twice), "it is paid again");
+}
+
+#[test]
+fn a_bookmark_that_fast_clocks_dated_skips_nothing_of_a_restored_fleet() {
+    let desk = treasury(ONE_SHARD);
+    let both = "-k alice.key -k bob.key";
+    desk.json("quorate fleet backup --out backup");
+    let clock = set_clock_ahead(&desk, "1h");
+    for _ in 0..3 {
+        desk.json(&format!("{clock} quorate decision open treasury lost --approve {both}"));
+    }
+    assert_eq!(desk.execute(0, "", ""), ["lost"; 3]);
+    let _stopper = lose_and_restore(&desk);
+    close_proving(&desk, "restored");
+    let open = |clock: &str| {
+        desk.json(&format!(
+            "{clock} quorate decision open treasury due --approve {both} {RESTORED}"
+        ))
+    };
+    open("");
+    // The false date passes. A restart before that has the approval in an ended generation.
+    for clock in ["", &clock.replace("+1h", "+2h")] {
+        desk.ok(&format!(
+            "quorate cluster down --dir restored && {clock} quorate cluster up --dir restored"
+        ));
+        open(clock);
+    }
+    assert_eq!(desk.execute(6, RESTORED, "has lost outcomes"), NOTHING);
+    assert_eq!(desk.execute(0, &format!("{RESTORED} --allow-gaps"), "GAP"), ["due"; 3]);
 }
