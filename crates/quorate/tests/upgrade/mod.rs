@@ -80,7 +80,7 @@ impl Fleet {
     fn chain(&mut self, committee: Name, limit: u32) -> Chain {
         let reply = self.ask(Request::Chain { committee, from: 1, limit, times: true });
         let Reply::Chain(chain) = reply else { panic!() };
-        chain.verify(&self.trust(), None).unwrap();
+        chain.verify_page(&self.trust(), None, &BulkVerifier::default()).unwrap();
         *chain
     }
 
