@@ -18,6 +18,9 @@ const BOXED: &[&str] = &[
     "Reply.kind.network",
     "Reply.kind.fleet",
     "Request.kind.outcomes",
+    "Request.kind.report",
+    "Request.kind.enact",
+    "Reply.kind.reports",
 ];
 
 fn main() -> Result<(), Box<dyn Error>> {

@@ -105,6 +105,8 @@ def test_the_refusals_that_can_clear_are_those_of_the_api_page(committee, config
         "Yes": [True, True],
         "": [False, False],
         "For an order": [False, False],
+        "For a report": [False, False],
+        "For an order or a report": [False, False],
         "For a proposal or a vote on one": [False, True],
     }
     page = (REPOSITORY / "docs/api.md").read_text()

@@ -54,6 +54,7 @@ fn classify(failure: &Failure) -> (&'static str, Class) {
             AlreadyApproved => ("already_approved", CONFLICT),
             Frozen { .. } => ("frozen", CONFLICT),
             OnHold { .. } => ("on_hold", CONFLICT),
+            Reported { .. } => ("reported", CONFLICT),
             TooLate { .. } => ("too_late", CONFLICT),
             OrderRefused { .. } => ("order_refused", CONFLICT),
             Unrecognized { .. } => ("unrecognized", CONFLICT),

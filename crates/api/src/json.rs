@@ -34,6 +34,12 @@ pub struct LiveEpoch {
     pub safeguards: Option<Safeguards>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked: BTreeSet<PublicKey>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stop_threshold: Option<Weight>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reported: Option<Reported>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pardon: Option<Pardon>,
 }
 
 impl From<&CommitteeView> for LiveEpoch {
@@ -46,6 +52,9 @@ impl From<&CommitteeView> for LiveEpoch {
             frozen,
             safeguards,
             revoked,
+            stop_threshold,
+            reported,
+            pardon,
         } = epoch.config().clone();
         Self {
             committee: epoch.committee(),
@@ -62,6 +71,9 @@ impl From<&CommitteeView> for LiveEpoch {
             frozen,
             safeguards,
             revoked,
+            stop_threshold,
+            reported,
+            pardon,
         }
     }
 }
@@ -100,6 +112,7 @@ pub enum ReplyBody {
     Roster(Box<RosterHistory>),
     Outcomes(Box<stream::Outcomes>),
     Located(Box<stream::Located>),
+    Reports(Box<Reports>),
 }
 
 impl From<Reply> for ReplyBody {
@@ -123,6 +136,7 @@ impl From<Reply> for ReplyBody {
             Reply::Outcomes(page) => Self::Outcomes(page),
             Reply::Located(located) => Self::Located(located),
             Reply::Notices(_) | Reply::Progress(_) => unreachable!("no route of the API asks"),
+            Reply::Reports(reports) => Self::Reports(reports),
             Reply::Roster(history) => Self::Roster(history),
             Reply::Ordered { roster_version } => Self::Ordered(Ordered { roster_version }),
         }
@@ -139,6 +153,8 @@ pub enum BatchRequest {
     Propose(Box<Signed<Proposal>>),
     Found(Arc<Link>),
     Order(Arc<SignedOrder>),
+    Report(Box<Report>),
+    Enact(Box<Approved>),
 }
 
 impl From<BatchRequest> for Request {
@@ -149,6 +165,8 @@ impl From<BatchRequest> for Request {
             BatchRequest::Propose(proposal) => Self::Propose(proposal),
             BatchRequest::Found(link) => Self::Found(link),
             BatchRequest::Order(order) => Self::Order(order),
+            BatchRequest::Report(report) => Self::Report(report),
+            BatchRequest::Enact(approved) => Self::Enact(approved),
         }
     }
 }

@@ -103,7 +103,7 @@ impl Ends {
     pub fn add(&mut self, outcome: Option<Outcome>) {
         *match outcome {
             Some(Outcome::Approved | Outcome::Executed) => &mut self.passed,
-            Some(Outcome::Rejected | Outcome::Vetoed) => &mut self.rejected,
+            Some(Outcome::Rejected | Outcome::Vetoed | Outcome::Barred) => &mut self.rejected,
             Some(Outcome::Stale) => &mut self.stale,
             Some(Outcome::Expired) => &mut self.expired,
             Some(Outcome::Withdrawn) => &mut self.withdrawn,

@@ -274,7 +274,7 @@ impl Decision {
                 self.possible_when_interrupted =
                     self.possible_when_interrupted.or(Some(self.may_be_decided()));
             }
-            Outcome::Executed | Outcome::Stale | Outcome::Vetoed => {
+            Outcome::Executed | Outcome::Stale | Outcome::Vetoed | Outcome::Barred => {
                 return Err(breach!(Protocol, "only a proposal is {outcome:?}"));
             }
             _ => {}

@@ -97,7 +97,7 @@ impl Proposal {
         self.succession().is_some_and(|it| it.is_vetoed_if(vetoes))
     }
 
-    fn may_be_approved(&self) -> bool {
+    pub fn may_be_approved(&self) -> bool {
         self.passes_if(|key| self.item.ballots.may_count((key, Choice::Approve)))
     }
 
@@ -208,7 +208,10 @@ impl Proposal {
         let passes = self.passes_if(chose(Choice::Approve));
         let is_in_reach = self.passes_if(|key| !chose(Choice::Reject)(key));
         let may_wait = self.delay().is_some()
-            && matches!(outcome, Outcome::Open | Outcome::Stale | Outcome::Vetoed);
+            && matches!(
+                outcome,
+                Outcome::Open | Outcome::Stale | Outcome::Vetoed | Outcome::Barred
+            );
         let follows = (passes == (outcome == Outcome::Executed) || may_wait)
             && is_in_reach != (outcome == Outcome::Rejected)
             && self.is_vetoed_if(chose(Choice::Veto)) == (outcome == Outcome::Vetoed);
@@ -286,6 +289,7 @@ impl Proposal {
                 self.item.refuse(true, moment.sent)?;
                 chain.show_live(epoch, moment.sent, moment.at)
             }
+            (Ask::Submit(_), Refusal::Reported) => self.item.refuse(!chain.is_void(), moment.sent),
             _ => self.item.handle_refusal(ask, refusal, moment),
         }
     }

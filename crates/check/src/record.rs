@@ -127,6 +127,25 @@ pub enum Fact {
         item: ItemId,
         clearance: Option<Clearance>,
     },
+    /// One well-signed send of a report.
+    Reporting(Report),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Report {
+    pub since: u64,
+    pub reporter: Key,
+    pub stolen: Key,
+}
+
+/// An epoch's fields about reports.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reporting {
+    pub stop_threshold: Option<u32>,
+    /// A key, and who reported it.
+    pub reported: Option<(Key, Vec<Key>)>,
+    /// An epoch's number, and the keys that it pardoned.
+    pub pardon: Option<(u64, Vec<Key>)>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,6 +177,7 @@ pub struct Epoch {
     pub frozen: bool,
     pub safeguards: Option<Box<Safeguards>>,
     pub revoked: Vec<Key>,
+    pub reporting: Reporting,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -169,11 +189,15 @@ enum Rest {
     Plain,
     Safeguarded(Box<Safeguards>),
     Revoking(Option<Box<Safeguards>>, Vec<Key>),
+    Reporting(Option<Box<Safeguards>>, Vec<Key>, Reporting),
 }
 
 impl From<Epoch> for StoredEpoch {
     fn from(it: Epoch) -> Self {
         let rest = match it.safeguards {
+            safeguards if it.reporting != Reporting::default() => {
+                Rest::Reporting(safeguards, it.revoked, it.reporting)
+            }
             safeguards if !it.revoked.is_empty() => Rest::Revoking(safeguards, it.revoked),
             safeguards => safeguards.map_or(Rest::Plain, Rest::Safeguarded),
         };
@@ -190,10 +214,11 @@ impl From<StoredEpoch> for Epoch {
     fn from(StoredEpoch(plain, rest): StoredEpoch) -> Self {
         let (number, hash, parent, members, threshold, rotation_threshold, max_life, frozen) =
             plain;
-        let (safeguards, revoked) = match rest {
-            Rest::Plain => (None, Vec::new()),
-            Rest::Safeguarded(safeguards) => (Some(safeguards), Vec::new()),
-            Rest::Revoking(safeguards, revoked) => (safeguards, revoked),
+        let (safeguards, revoked, reporting) = match rest {
+            Rest::Plain => (None, Vec::new(), Reporting::default()),
+            Rest::Safeguarded(safeguards) => (Some(safeguards), Vec::new(), Reporting::default()),
+            Rest::Revoking(safeguards, revoked) => (safeguards, revoked, Reporting::default()),
+            Rest::Reporting(safeguards, revoked, reporting) => (safeguards, revoked, reporting),
         };
         Self {
             number,
@@ -206,6 +231,7 @@ impl From<StoredEpoch> for Epoch {
             frozen,
             safeguards,
             revoked,
+            reporting,
         }
     }
 }
@@ -276,6 +302,11 @@ pub enum Ask {
     Certificate(ItemId),
     /// Read the latest decision with this reference.
     Referenced(Digest),
+    Report(Report),
+    /// Read the reports that stand.
+    Reports,
+    /// Send a proposal with its approvals.
+    Enact(ItemId),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -331,6 +362,12 @@ pub enum Answer {
     Holder {
         item: ItemId,
         shown: Option<Box<Answer>>,
+    },
+    Reports {
+        epoch: Box<Epoch>,
+        stop_threshold: u32,
+        /// Each with whether it is signed, and not only implied.
+        standing: Vec<(Report, bool)>,
     },
 }
 
@@ -403,6 +440,7 @@ pub enum Refusal {
     CursorExpired,
     PastRetention,
     AlreadyApproved,
+    Reported,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -427,6 +465,7 @@ pub enum Outcome {
     Stale,
     Interrupted,
     Vetoed,
+    Barred,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -213,6 +213,7 @@ impl Epoch {
             frozen,
             safeguards: None,
             revoked: Vec::new(),
+            reporting: Default::default(),
         }
     }
 }

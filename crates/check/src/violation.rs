@@ -44,6 +44,8 @@ pub enum Promise {
     U,
     /// An approval comes with the clearance that a fresh epoch gives it.
     S,
+    /// A report stands until it is settled, bars every thaw until then, and enough of them freeze.
+    T,
 }
 
 /// One answer that breaks a promise.

@@ -37,6 +37,7 @@ mod inbox;
 mod limits;
 mod lists;
 mod options;
+mod reports;
 mod roster;
 mod tray;
 mod watch;

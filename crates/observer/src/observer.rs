@@ -166,7 +166,7 @@ impl Observer {
             (Some(name), _) => {
                 let committee = self.number(at, name);
                 let referring = fact.as_ref().and_then(|fact| referring(request, fact));
-                let facts = fact.into_iter().chain(referring);
+                let facts = fact.into_iter().chain(referring).chain(approvals(request, ask));
                 self.records.extend(facts.map(|fact| Record::About { committee, at, fact }));
                 Scope::One(committee)
             }
@@ -215,12 +215,18 @@ impl Observer {
                 let terms = self.origin.terms(&open.body.opener, &open.body.terms, &id);
                 Some((Ask::Submit(item), Some(Fact::Opening { item, terms })))
             }
-            Request::Propose(proposal) => {
-                let (body, id) = (&proposal.body, proposal.body.id());
+            Request::Report(signed) => {
+                let report = translate::report(signed);
+                Some((Ask::Report(report), Some(Fact::Reporting(report))))
+            }
+            Request::Reports { .. } => read(Ask::Reports),
+            Request::Propose(_) | Request::Enact(_) => {
+                let (body, id) = request.proposal().map(|it| (&it.body, it.body.id()))?;
+                let ask = if let Request::Enact(_) = request { Ask::Enact } else { Ask::Submit };
                 let item = translate::item(Subject::Proposal, &id);
                 let terms = self.origin.terms(&body.proposer, &body.terms, &id);
                 let next = Box::new(translate::epoch(&body.next));
-                Some((Ask::Submit(item), Some(Fact::Proposing { item, terms, next })))
+                Some((ask(item), Some(Fact::Proposing { item, terms, next })))
             }
             Request::Found(link) => {
                 let epoch = translate::epoch(link.epoch());
@@ -309,7 +315,7 @@ impl Observer {
     fn reply(&self, name: &Name, ask: Ask, reply: &Reply) -> record::Answer {
         use record::Answer as To;
         let Network { trust, verifier, .. } = &self.network;
-        let is_asked = |subject, id: &Id| matches!(ask, Ask::Submit(item) | Ask::Vote(item, _) | Ask::Item(item) | Ask::Certificate(item) if item == translate::item(subject, id));
+        let is_asked = |subject, id: &Id| matches!(ask, Ask::Submit(item) | Ask::Enact(item) | Ask::Vote(item, _) | Ask::Item(item) | Ask::Certificate(item) if item == translate::item(subject, id));
         match reply {
             Reply::Voted(tally) => To::Voted(translate::tally(tally)),
             Reply::Opened(opened) => {
@@ -350,6 +356,7 @@ impl Observer {
                     _ => To::Chain { epochs, live: chain.live },
                 }
             }
+            Reply::Reports(all) if all.epoch.committee() == *name => translate::reports(all),
             Reply::Items(page) => self.page(name, page),
             Reply::Events(page) => {
                 let own = page.events.iter().filter(|event| event.committee == *name);
@@ -390,6 +397,14 @@ fn referring(request: &Request, fact: &Fact) -> Option<Fact> {
     let (Request::Open(open), &Fact::Opening { item, .. }) = (request, fact) else { return None };
     let reference = translate::text(open.body.reference.as_ref()?.as_str());
     Some(Fact::Referring { item, reference, payload: translate::text(&open.body.payload.0) })
+}
+
+/// The votes that come with a proposal.
+fn approvals(request: &Request, ask: Ask) -> Vec<Fact> {
+    let (Request::Enact(approved), Ask::Enact(item)) = (request, ask) else { return Vec::new() };
+    let casts =
+        approved.approvals.iter().map(|by| (translate::key(&by.key), record::Choice::Approve));
+    casts.map(|cast| Fact::Voting { item, vote: record::Vote { cast, epoch: None } }).collect()
 }
 
 fn holder(id: &Id, shown: record::Answer) -> record::Answer {

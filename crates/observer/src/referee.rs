@@ -109,6 +109,7 @@ impl Referee {
             Request::Vote(vote) => (vote.voter, vote.message().to_vec(), vote.signature),
             Request::Open(open) => (open.body.opener, open.body.message(), open.signature),
             Request::Propose(it) => (it.body.proposer, it.body.message(), it.signature),
+            Request::Report(it) => (it.reporter, it.message(), it.signature),
             _ => return false,
         };
         let verdict = self.verdicts.entry((key, message, signature.0));

@@ -7,8 +7,8 @@ use quorate_protocol::reply::{
     Cast, Change, DecisionView, Event, Gap, GapCause, Outcome, ProposalView, Tally,
 };
 use quorate_protocol::{
-    Choice, Clearance, Cursor, Endorsement, Epoch, Id, JointTally, Limits, Millis, Refusal,
-    Safeguards, Subject, Terms, Vote,
+    Choice, Clearance, Cursor, Endorsement, Epoch, Id, JointTally, Limits, Millis, Refusal, Report,
+    Reports, Safeguards, Subject, Suspect, Terms, Vote,
 };
 
 /// A 64-bit fingerprint, which sorts as the hash does.
@@ -87,7 +87,43 @@ pub fn epoch(epoch: &Epoch) -> record::Epoch {
         frozen: config.frozen,
         safeguards: config.safeguards.as_ref().map(safeguards).map(Box::new),
         revoked: config.revoked.iter().map(key).collect(),
+        reporting: record::Reporting {
+            stop_threshold: config.stop_threshold,
+            reported: config
+                .reported
+                .as_ref()
+                .map(|it| (key(&it.key), it.by.iter().map(key).collect())),
+            pardon: config
+                .pardon
+                .as_ref()
+                .map(|it| (it.epoch, it.keys.iter().map(suspect).collect())),
+        },
     }
+}
+
+fn suspect(suspect: &Suspect) -> Key {
+    suspect.key().map_or_else(|| text(suspect.as_bytes()), key)
+}
+
+pub fn report(report: &Report) -> record::Report {
+    record::Report {
+        since: report.since,
+        reporter: key(&report.reporter),
+        stolen: key(&report.stolen),
+    }
+}
+
+pub fn reports(all: &Reports) -> Answer {
+    let standing = all.keys.iter().flat_map(|it| {
+        let (since, stolen) = (all.epoch.reports_since(), suspect(&it.key));
+        let reporters =
+            it.by.iter().map(|by| (by, true)).chain(it.implied_by.iter().map(|by| (by, false)));
+        reporters.map(move |(by, is_signed)| {
+            (record::Report { since, reporter: key(by), stolen }, is_signed)
+        })
+    });
+    let (epoch, standing) = (Box::new(epoch(&all.epoch)), standing.collect());
+    Answer::Reports { epoch, stop_threshold: all.stop_threshold, standing }
 }
 
 pub fn clearance(clearance: Clearance) -> record::Clearance {
@@ -197,6 +233,7 @@ pub fn refusal(refusal: &Refusal, limits: &Limits) -> Answer {
         Refusal::ProposalEnded { outcome: last } => To::ProposalEnded(outcome(last)),
         Refusal::Frozen { epoch } => To::Frozen { epoch },
         Refusal::OnHold { .. } => To::OnHold,
+        Refusal::Reported { .. } => To::Reported,
         Refusal::TooLate { .. } => To::TooLate,
         Refusal::TooFarAhead { .. } => To::TooFarAhead,
         Refusal::LimitReached { ref name, .. } => match limit(name, limits) {
@@ -225,7 +262,9 @@ fn limit(name: &str, limits: &Limits) -> Option<(Limit, u32)> {
         "decisions_per_shard" => (Limit::DecisionsPerShard, limits.decisions_per_shard),
         "foundings_per_min" => (Limit::FoundingsPerMin, limits.foundings_per_min),
         "rotations_per_min" => (Limit::RotationsPerMin, limits.rotations_per_min),
-        "decision_bytes" | "proposal_bytes" | "committee_bytes" => (Limit::OfNode, 0),
+        "decision_bytes" | "proposal_bytes" | "committee_bytes" | "report_bytes" => {
+            (Limit::OfNode, 0)
+        }
         "requests_per_s" | "foundings_per_day" | "memory_mib" | "connections" => (Limit::OfNode, 0),
         _ => return None,
     })
@@ -269,6 +308,7 @@ pub fn outcome(outcome: Outcome) -> record::Outcome {
         Outcome::Stale => To::Stale,
         Outcome::Interrupted => To::Interrupted,
         Outcome::Vetoed => To::Vetoed,
+        Outcome::Barred => To::Barred,
         Outcome::Unrecognized => panic!("{TOO_NEW}"),
     }
 }

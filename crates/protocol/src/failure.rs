@@ -1,7 +1,7 @@
 //! The two ways in which a request is not done.
 
 use crate::reply::{Outcome, Tally};
-use crate::{Choice, EpochNumber, Generation, Id, Millis, NodeId, Request, ShardId};
+use crate::{Choice, EpochNumber, Generation, Id, Millis, NodeId, Request, ShardId, Suspect};
 use quorate_crypto::Hash;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -86,10 +86,22 @@ pub enum Refusal {
     /// A restore or a loss may have taken what would forbid it, and nobody who knows has spoken yet.
     #[error("{reason}")]
     OnHold { reason: String },
+    /// A thaw or a pardon leaves these keys unsettled. It lists up to 1,000.
+    #[error(
+        "reported as stolen, and neither revoked nor pardoned by this proposal: {}",
+        some_of(keys)
+    )]
+    Reported { keys: Vec<Suspect> },
     /// Made by a client, for a refusal or the reply to a read that only a newer release knows.
     #[error("{reason}")]
     #[schemars(skip)]
     Unrecognized { reason: String },
+}
+
+fn some_of(keys: &[Suspect]) -> String {
+    const SHOWN: usize = 4;
+    let more = (keys.len() > SHOWN).then(|| format!("and {} more", keys.len() - SHOWN));
+    Vec::from_iter(keys.iter().take(SHOWN).map(Suspect::to_string).chain(more)).join(", ")
 }
 
 impl Refusal {
@@ -128,6 +140,12 @@ impl Refusal {
                 | Self::Unauthenticated { .. }
                 | Self::Unrecognized { .. }
                 | Self::Forbidden { .. } => true,
+                // A report names no one epoch, so its key may yet get a seat.
+                Self::NotAVoter { .. } | Self::WrongEpoch { .. }
+                    if matches!(request, Request::Report(_)) =>
+                {
+                    true
+                }
                 // An order names no generation, and may name an epoch that is yet to come.
                 Self::TooLate { .. } | Self::WrongEpoch { .. } => is_order,
                 // A proposal that is yet to come looks like one that has been dropped.
@@ -139,6 +157,7 @@ impl Refusal {
                 | Self::Stale { .. }
                 | Self::NotAVoter { .. }
                 | Self::NotTheAuthor
+                | Self::Reported { .. }
                 | Self::AlreadyVoted { .. }
                 | Self::AlreadyApproved
                 | Self::DecisionEnded { .. }
@@ -161,6 +180,10 @@ impl Failure {
             }
             // Links are taken one at a time, and proving may be closed between two.
             Self::Refused(Refusal::Invalid { .. }) if matches!(request, Request::Prove(_)) => {
+                Refusal::Interrupted.into()
+            }
+            // The other copy may have counted, and been pardoned since.
+            Self::Refused(Refusal::Stale { .. }) if matches!(request, Request::Report(_)) => {
                 Refusal::Interrupted.into()
             }
             settled => settled,

@@ -11,6 +11,12 @@ const DAY_MS: Millis = 24 * 60 * 60 * 1000;
 pub const MAX_MEMBERS: usize = 1000;
 /// Revoked keys that one epoch lists.
 pub const MAX_REVOKED: usize = 1000;
+/// Keys that one epoch pardons.
+pub const MAX_PARDONED: usize = 1000;
+/// Standing reports by one key in one committee, besides that of itself.
+pub const MAX_REPORTS: usize = 64;
+/// How many of those may be of keys without a seat.
+pub const MAX_REPORTS_OF_STRANGERS: usize = 16;
 /// Bytes of one decision's payload.
 pub const MAX_PAYLOAD_BYTES: usize = 128 * 1024;
 /// Bytes of one decision's reference.

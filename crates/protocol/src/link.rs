@@ -1,6 +1,8 @@
 //! A link of a committee's chain: an epoch, and the signatures that put it there.
 
-use crate::{Choice, Epoch, Millis, Name, Proposal, Signed, Subject, Succession, Vote};
+use crate::{
+    Choice, Epoch, Millis, Name, Proposal, Report, Reported, Signed, Subject, Succession, Vote,
+};
 use quorate_crypto::{BulkVerifier, Claim, PublicKey, SecretKey, Signature};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -60,8 +62,57 @@ pub enum Link {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         activated_ms: Option<Millis>,
     },
+    /// The epoch before, frozen, with the signatures of the [`Report`]s that froze it.
+    Stop {
+        epoch: Arc<Epoch>,
+        reports: Vec<Endorsement>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        activated_ms: Option<Millis>,
+    },
 }
 crate::stored::in_json_or_stored_layout!(Link);
+
+/// A proposal with all its approvals and consents. The service applies it whole, or refuses it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Approved {
+    /// It need not have been sent before.
+    pub proposal: Signed<Proposal>,
+    /// Each is the key and the signature of a vote to approve it.
+    pub approvals: Vec<Endorsement>,
+}
+
+impl Approved {
+    /// Approves `proposal` with keys held in memory.
+    pub fn by<'a>(
+        proposal: Signed<Proposal>,
+        keys: impl IntoIterator<Item = &'a SecretKey>,
+    ) -> Self {
+        let mut approved = Self { proposal, approvals: Vec::new() };
+        let message = approved.message();
+        approved.approvals.extend(keys.into_iter().map(|key| Endorsement::new(key, &message)));
+        approved
+    }
+
+    /// What each approver signs.
+    pub fn message(&self) -> [u8; Vote::MESSAGE_BYTES] {
+        vote_on(&self.proposal.body, Choice::Approve)
+    }
+
+    /// The first key whose signature is not valid, the proposer's included.
+    pub fn first_forged(&self, verifier: &BulkVerifier) -> Option<PublicKey> {
+        first_forged(&self.proposal, &self.approvals, verifier)
+    }
+
+    /// Whether the approvals pass it as the successor of `parent`, and each could be counted.
+    pub fn check_approvals(&self, parent: &Epoch) -> Result<(), LinkError> {
+        let succession = Succession::of(parent, &self.proposal.body);
+        if let Some(key) = first_stray(&self.approvals, |key| succession.has_a_say(key)) {
+            return Err(LinkError::StrayVote(key));
+        }
+        succession.tally(keys(&self.approvals)).passes().then_some(()).ok_or(LinkError::NotApproved)
+    }
+}
 
 /// How a rotation or a recovery sat out its delay.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -97,6 +148,14 @@ pub enum LinkError {
     StrayVote(PublicKey),
     #[error("the signature of {0} is not valid")]
     BadSignature(PublicKey),
+    #[error("it neither keeps the last pardon nor gives one")]
+    DropsPardon,
+    #[error("its `reported` is not what it leaves unsettled of the epoch before it")]
+    Misreported,
+    #[error("it is not the freeze that its reports would make")]
+    NotAStop,
+    #[error("its reports are short of the stop threshold")]
+    FewReports,
 }
 
 impl Link {
@@ -120,14 +179,16 @@ impl Link {
     /// The epoch that it made live.
     pub fn epoch(&self) -> &Arc<Epoch> {
         match self {
-            Self::Genesis { epoch, .. } => epoch,
+            Self::Genesis { epoch, .. } | Self::Stop { epoch, .. } => epoch,
             Self::Rotation { proposal, .. } => &proposal.body.next,
         }
     }
 
-    /// Its founders, or its approvals and consents.
+    /// Its founders, its approvals and consents, or its reports.
     pub fn signers(&self) -> &[Endorsement] {
-        let (Self::Genesis { founders: all, .. } | Self::Rotation { approvals: all, .. }) = self;
+        let (Self::Genesis { founders: all, .. }
+        | Self::Rotation { approvals: all, .. }
+        | Self::Stop { reports: all, .. }) = self;
         all
     }
 
@@ -139,22 +200,25 @@ impl Link {
     /// Present if it waited out a time lock or a recovery delay.
     pub fn wait(&self) -> Option<&Wait> {
         match self {
-            Self::Genesis { .. } => None,
+            Self::Genesis { .. } | Self::Stop { .. } => None,
             Self::Rotation { wait, .. } => wait.as_ref(),
         }
     }
 
     /// Absent if release 0.1.0 activated it, or if the chain was read without times.
     pub fn activated_ms(&self) -> Option<Millis> {
-        let (Self::Genesis { activated_ms, .. } | Self::Rotation { activated_ms, .. }) = self;
+        let (Self::Genesis { activated_ms, .. }
+        | Self::Rotation { activated_ms, .. }
+        | Self::Stop { activated_ms, .. }) = self;
         *activated_ms
     }
 
     /// The same link with another time of activation, or none.
     pub fn dated(mut self: Arc<Self>, time_ms: Option<Millis>) -> Arc<Self> {
         if self.activated_ms() != time_ms {
-            let (Self::Genesis { activated_ms, .. } | Self::Rotation { activated_ms, .. }) =
-                Arc::make_mut(&mut self);
+            let (Self::Genesis { activated_ms, .. }
+            | Self::Rotation { activated_ms, .. }
+            | Self::Stop { activated_ms, .. }) = Arc::make_mut(&mut self);
             *activated_ms = time_ms;
         }
         self
@@ -168,15 +232,18 @@ impl Link {
                 Endorsement::first_forged(founders, &epoch.founding_message(), verifier)
             }
             Self::Rotation { proposal, approvals, wait, .. } => {
-                let (body, id) = (&proposal.body, proposal.body.id());
-                let forged = |votes: &[Endorsement], choice| {
-                    let vote =
-                        Vote::message_for(Subject::Proposal, &body.next.parent(), &id, choice);
-                    Endorsement::first_forged(votes, &vote, verifier)
-                };
-                Endorsement::first_forged(&[proposal.endorsement()], &body.message(), verifier)
-                    .or_else(|| forged(approvals, Choice::Approve))
-                    .or_else(|| forged(&wait.as_ref()?.vetoes, Choice::Veto))
+                first_forged(proposal, approvals, verifier).or_else(|| {
+                    let vetoes = &wait.as_ref()?.vetoes;
+                    Endorsement::first_forged(
+                        vetoes,
+                        &vote_on(&proposal.body, Choice::Veto),
+                        verifier,
+                    )
+                })
+            }
+            Self::Stop { epoch, reports, .. } => {
+                let stolen = &epoch.config().reported.as_ref().ok_or(LinkError::NotAStop)?.key;
+                Endorsement::first_forged(reports, &Report::message_for(epoch, stolen), verifier)
             }
         };
         forged.map_or(Ok(()), |key| Err(LinkError::BadSignature(key)))
@@ -199,11 +266,15 @@ impl Link {
                 if !parent.may_propose(&proposal.body.proposer) {
                     return Err(LinkError::ProposerNotVoter);
                 }
+                proposal.body.check_carried(parent)?;
                 let succession = Succession::of(parent, &proposal.body);
                 if !succession.tally(keys(approvals)).passes() {
                     return Err(LinkError::NotApproved);
                 }
                 self.check_wait(succession)
+            }
+            (Self::Stop { epoch, reports, .. }, Some(parent)) if epoch.follows(parent) => {
+                check_stop(parent, epoch, reports)
             }
             _ => Err(LinkError::NotNext),
         }
@@ -241,6 +312,48 @@ impl Link {
             }
         }
     }
+}
+
+impl Proposal {
+    /// Whether it carries on the pardon and the reported key of `parent`.
+    pub fn check_carried(&self, parent: &Epoch) -> Result<(), LinkError> {
+        let next = &self.next;
+        if next.pardoned().is_none() && next.config().pardon != parent.config().pardon {
+            return Err(LinkError::DropsPardon);
+        }
+        let standing = next.still_reported(parent);
+        let is_barred = standing.is_some() && next.must_settle(parent);
+        if is_barred || next.config().reported.as_ref() != standing {
+            return Err(LinkError::Misreported);
+        }
+        Ok(())
+    }
+}
+
+fn check_stop(parent: &Epoch, epoch: &Epoch, reports: &[Endorsement]) -> Result<(), LinkError> {
+    if let Some(key) = first_stray(reports, |key| parent.weight_of(key) > 0) {
+        return Err(LinkError::StrayVote(key));
+    }
+    let key = epoch.config().reported.as_ref().ok_or(LinkError::NotAStop)?.key;
+    let stopped = parent.stopped(Reported { key, by: keys(reports).copied().collect() });
+    if parent.config().frozen || parent.has_revoked(&key) || stopped.as_ref() != Ok(epoch) {
+        return Err(LinkError::NotAStop);
+    }
+    parent.is_stopped_by(keys(reports), false).then_some(()).ok_or(LinkError::FewReports)
+}
+
+fn vote_on(proposal: &Proposal, choice: Choice) -> [u8; Vote::MESSAGE_BYTES] {
+    Vote::message_for(Subject::Proposal, &proposal.next.parent(), &proposal.id(), choice)
+}
+
+fn first_forged(
+    proposal: &Signed<Proposal>,
+    approvals: &[Endorsement],
+    verifier: &BulkVerifier,
+) -> Option<PublicKey> {
+    let approval = vote_on(&proposal.body, Choice::Approve);
+    Endorsement::first_forged(&[proposal.endorsement()], &proposal.body.message(), verifier)
+        .or_else(|| Endorsement::first_forged(approvals, &approval, verifier))
 }
 
 /// The first key that may not vote, or does so again.

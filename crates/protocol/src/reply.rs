@@ -59,6 +59,7 @@ pub enum Reply {
     },
     Progress(Progress),
     Located(Box<Located>),
+    Reports(Box<crate::Reports>),
 }
 
 /// How far a shard's log has come. A copy that has come as far holds all that was acknowledged by then.
@@ -96,9 +97,11 @@ pub enum Outcome {
     Interrupted = 7,
     /// Proposals only.
     Vetoed = 8,
+    /// A thaw or a pardon only: a key that it neither revokes nor pardons was reported while it was open.
+    Barred = 9,
     /// Made by a client: it has ended in a way that only a newer release knows.
     #[schemars(skip)]
-    Unrecognized = 9,
+    Unrecognized = 10,
 }
 
 impl fmt::Display for Outcome {

@@ -4,8 +4,8 @@ use crate::fleet::SignedOrder;
 use crate::proof::Chain;
 use crate::stream::{Bookmark, FeedQuery, Subscription};
 use crate::{
-    EpochNumber, Generation, Id, Link, Name, Open, Proposal, Reference, ShardId, Signed, Subject,
-    Vote,
+    Approved, EpochNumber, Generation, Id, Link, Name, Open, Proposal, Reference, Report, ShardId,
+    Signed, Subject, Vote,
 };
 use quorate_crypto::PublicKey;
 use schemars::JsonSchema;
@@ -72,6 +72,12 @@ pub enum Request {
     Progress { shard: ShardId },
     /// `Located`: where a bookmark lies in the history of the topic's shard.
     Locate { topic: Topic, bookmark: Box<Bookmark> },
+    /// `Reports`, with the live epoch, which is frozen if there are now enough.
+    Report(Box<Report>),
+    /// `Reports`: those that stand.
+    Reports { committee: Name },
+    /// `Proposal`, which has executed or begun its wait.
+    Enact(Box<Approved>),
 }
 
 /// What a list or a watch is about.
@@ -122,6 +128,7 @@ impl Request {
         match self {
             Self::Vote(Vote { committee, .. })
             | Self::Committee { committee }
+            | Self::Reports { committee }
             | Self::Chain { committee, .. }
             | Self::Item { committee, .. }
             | Self::Certificate { committee, .. }
@@ -129,6 +136,8 @@ impl Request {
             | Self::History { committee, .. } => Some(*committee),
             Self::Open(open) => Some(open.body.committee),
             Self::Propose(proposal) => Some(proposal.body.next.committee()),
+            Self::Report(report) => Some(report.committee),
+            Self::Enact(approved) => Some(approved.proposal.body.next.committee()),
             Self::Found(link) => Some(link.epoch().committee()),
             Self::Prove(chain) => chain.links.first().map(|link| link.epoch().committee()),
             Self::Order(signed) => (!signed.order.is_detached()).then(Name::fleet),
@@ -143,6 +152,15 @@ impl Request {
             | Self::Network
             | Self::Fleet
             | Self::Roster => None,
+        }
+    }
+
+    /// The proposal that it submits, with or without approvals.
+    pub fn proposal(&self) -> Option<&Signed<Proposal>> {
+        match self {
+            Self::Propose(proposal) => Some(proposal),
+            Self::Enact(approved) => Some(&approved.proposal),
+            _ => None,
         }
     }
 
@@ -170,6 +188,8 @@ impl Request {
                 | Self::Open(_)
                 | Self::Propose(_)
                 | Self::Found(_)
+                | Self::Report(_)
+                | Self::Enact(_)
                 | Self::Order(_)
                 | Self::Prove(_)
         )
@@ -182,6 +202,8 @@ impl Request {
             Self::Propose(_)
                 | Self::Order(_)
                 | Self::Prove(_)
+                | Self::Report(_)
+                | Self::Enact(_)
                 | Self::Vote(Vote { subject: Subject::Proposal, .. })
         )
     }

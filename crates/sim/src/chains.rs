@@ -35,6 +35,7 @@ impl Chains {
                 self.show(&view.epoch, now)
             }
             (_, Reply::Committee(view)) => self.show_live(&view.epoch, sent_at, now),
+            (_, Reply::Reports(all)) => self.show_live(&all.epoch, sent_at, now),
             (_, Reply::Committees(page)) => {
                 page.epochs.iter().for_each(|epoch| self.show_live(epoch, sent_at, now))
             }

@@ -1,6 +1,7 @@
 //! The members of the committees: what they ask for, and what they do with the answers.
 
 mod references;
+mod thefts;
 
 use crate::client::Client;
 use crate::executor::{Executor, SignedAt};
@@ -47,7 +48,7 @@ pub(crate) struct Load {
     signed_at: SignedAt,
     /// The same.
     inboxes: Vec<Inbox>,
-    /// Every epoch that was founded or proposed.
+    /// Every epoch that was founded or proposed, or that reports were seen to make.
     epochs: BTreeMap<Hash, Arc<Epoch>>,
     /// Those that were proposed before the last restore, and so may have come back by a proof.
     old_epochs: BTreeSet<Hash>,
@@ -63,6 +64,7 @@ pub(crate) struct Load {
     /// Topics with a poll under way.
     watched: Vec<Topic>,
     references: References,
+    suspects: thefts::Suspects,
 }
 
 /// A committee as its members last read it.
@@ -93,6 +95,7 @@ impl Load {
             signed: Vec::new(),
             watched: Vec::new(),
             references: References::new(world),
+            suspects: BTreeMap::new(),
         };
         for number in 0..world.scenario.committees {
             let name = format!("c{number}").parse().expect("a valid name");
@@ -216,6 +219,9 @@ impl Load {
     /// Starts one random piece of work.
     pub fn arrive(&mut self, world: &mut World) {
         let committee = *self.committees.keys().choose(&mut world.rng).expect("a committee");
+        if self.report(world, committee) {
+            return;
+        }
         match world.rng.random_range(0..24) {
             0..7 => _ = self.open(world, committee),
             7..11 => _ = self.propose(world, committee),
@@ -366,12 +372,13 @@ impl Load {
         };
         let config =
             if self.is_calm { configs::plain() } else { configs::changed(world, epoch.config()) };
-        let next = Arc::new(epoch.successor(config).expect("a valid epoch"));
+        let next = Arc::new(self.successor(world, &epoch, config));
         self.epochs.insert(next.hash(), next.clone());
         let proposal = Proposal { next, proposer, terms };
         let id = proposal.id();
         self.items.insert(id, (committee, Subject::Proposal));
-        self.send_signed(world, 0, Request::Propose(Box::new(proposal.sign(secret(&proposer)))));
+        let request = self.submission(world, &epoch, proposal.sign(secret(&proposer)));
+        self.send_signed(world, 0, request);
         Some(id)
     }
 
@@ -494,6 +501,9 @@ impl Load {
                 self.watch(world, Topic::Committee(committee), None);
             }
             (Request::Committee { committee }, Reply::Committee(view)) => {
+                if self.epochs.insert(view.epoch.hash(), view.epoch.clone()).is_none() {
+                    self.client.summary.add("runs", "stops", 1);
+                }
                 let known = Some((view.epoch, view.generation));
                 self.committees.entry(committee).and_modify(|it| it.known = known);
             }

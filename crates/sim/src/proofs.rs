@@ -62,8 +62,10 @@ impl Proofs {
     }
 
     pub fn note_sent(&mut self, request: &Request) {
-        if let (Request::Found(_) | Request::Propose(_), Some(name)) =
-            (request, request.committee())
+        if let (
+            Request::Found(_) | Request::Propose(_) | Request::Enact(_) | Request::Report(_),
+            Some(name),
+        ) = (request, request.committee())
         {
             self.untouched.remove(&name);
         }
@@ -178,7 +180,11 @@ fn padded(world: &mut World, chain: &Chain) -> Option<Chain> {
 fn takeover(world: &mut World, parent: &Epoch, is_approved: bool, voucher: &SecretKey) -> Chain {
     let (now, mut config) = (world.time_of_day(), configs::plain());
     config.max_life_ms -= 1;
-    let next = Arc::new(parent.successor(config).expect("a valid epoch"));
+    let next = Arc::new(
+        parent
+            .pardoning(config, parent.config().reported.as_ref().map(|it| it.key.into()))
+            .expect("a valid epoch"),
+    );
     let nonce = Nonce(world.rng.random());
     let terms = Terms { generation: 12_345, nonce, submit_by_ms: now, deadline_ms: now };
     let proposer = parent.members().iter().find(|it| it.weight > 0).expect("a voter").key;

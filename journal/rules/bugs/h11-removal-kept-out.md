@@ -1,4 +1,4 @@
-# H11: A member could keep out its own removal, by waits or by old proposals (partly open)
+# H11: A member could keep out its own removal, by waits or by old proposals
 
 **Found by** a tester of 0.3.0, a model that did not write the code.
 
@@ -43,3 +43,8 @@ also with 1,000 members and on low disks. It fails without the fix. `sizes::a_fi
 As it is first sent it has one signature, like each hostile proposal. To take it the leader must have room for every seat's, or drop one that it has acknowledged, which D forbids. The cure is a request that carries its approvals, which is a new feature.
 
 **What I dropped.** Counting the members who propose the same epoch needs no file, but a hostile seat can propose that epoch too, take the place, and withdraw. Freeing the place of a rejected proposal only starts a race.
+
+## Closed in 0.8.0
+
+A proposal can now [bring its approvals](../reports.md#enactments-and-room), and a freeze is made by reports. Neither needs room among the proposals, so the places and the noted approvals are deleted.
+`shares::a_removal_is_taken_as_it_is_sent_though_a_minority_has_overdrawn_the_pool` sends the removal in one such request, and is an ordinary test. A proposal with one signature can still be refused for room, for the reason above.

@@ -22,3 +22,11 @@ up to 50 no longer has a place for each seat.
 `shares::backed_proposals_stay_within_the_memory_however_often_the_leader_changes` is expected to fail. A mark in the stored proposal would carry a place across leaders. That needs a new format, and was not tried.
 A new leader cannot work it out from what is stored: a holder whose approvals were never sent again looks like a minority's proposal, and to count those would let a minority take the places.
 Without any such place, other committees could keep a removal out. Committees with no founder can together use up the reserve, as they can the other pools.
+
+## Narrowed in 0.8.0
+
+The places are deleted, and `shares::a_quorums_proposals_stay_within_the_memory_however_often_the_leader_changes` is an ordinary test. A proposal that [brings its approvals](../reports.md#enactments-and-room) and executes at once is archived by the next checkpoint.
+
+What is left concerns only committees with a time lock or guardians. An approved proposal that waits must be held somewhere, and promise I says that others cannot keep it out. So two rotations and two recoveries for each committee come on top of the budget,
+whoever leads. `enactments::those_that_wait_stay_within_the_memory` is expected to fail. No rule of admission can both always take one and keep to a budget that others have filled. The room would have to be charged at the founding, which
+would let a shard hold about a thirteenth as many such committees, and could not be asked of those that are stored.

@@ -1,4 +1,4 @@
-# H21: a withdrawn proposal kept its place (partly open)
+# H21: a withdrawn proposal kept its place
 
 **Found by** a tester, a model that did not write the code, on real processes.
 
@@ -21,3 +21,8 @@ To free the place at each rotation would let a quorum fill the memory by rotatin
 
 No rule of admission cures that. With room for any fixed number of holders, that many members can fill it, and with no bound a quorum can fill the memory. A further place for a proposal that removes the holders' proposers only asks for a third member.
 The whole fix is to keep only the id of a proposal that has ended, and to let a quorum end one that is open. That changes what a checkpoint stores and what an entry does, and was not tried.
+
+## Closed in 0.8.0
+
+There are no places to hold any more. A proposal that [brings its approvals](../reports.md#enactments-and-room) is never open without them, so it can neither be withdrawn nor left open.
+`shares::members_who_hold_signed_files_and_withdraw_them_keep_out_no_removal` replaces the expected failure.

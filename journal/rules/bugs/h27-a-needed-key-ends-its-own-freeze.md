@@ -16,3 +16,8 @@ For a file, a request that carries a proposal with its approvals, and is applied
 | The leader keeps approvals that came first, and logs them behind their proposal | A vote that was answered `no_such_item` would count later without being sent again, and a new leader would lack it |
 
 **Test.** `where_every_key_is_needed_a_copy_of_one_cannot_end_the_freeze` is expected to fail.
+
+## The service's part, in 0.8.0
+
+Either key of a new 2-of-2 freezes it with a [report](../reports.md), which nobody can end. The removal can come with its approvals, and `enactments::a_thief_with_a_copy_of_a_needed_key_can_neither_reject_nor_withdraw_nor_crowd_it_out` shows that.
+Such a committee still needs the owner's copy of the stolen key to rotate. That has no fix, since one key alone must not be able to evict the other.

@@ -47,6 +47,7 @@ _FINAL = {
     "not_the_author",
     "proposal_ended",
     "reference_taken",
+    "reported",
     "stale",
     "too_late",
     "wrong_epoch",

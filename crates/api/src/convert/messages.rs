@@ -121,7 +121,7 @@ type SignedProposal = Signed<Proposal>;
 enumerations! {
     Subject { Decision, Proposal }
     Choice { Approve, Reject, Withdraw, Veto }
-    Outcome { Open, Approved, Rejected, Withdrawn, Expired, Executed, Stale, Interrupted, Vetoed },
+    Outcome { Open, Approved, Rejected, Withdrawn, Expired, Executed, Stale, Interrupted, Vetoed, Barred },
         else Unrecognized { Unrecognized }
     AlarmCause { Recovery, Waiting, Veto, Interrupted }
     GapCause { Retention, Loss, Restart }, else Loss {}
@@ -138,7 +138,16 @@ structs! {
     SignedProposal { body, signature }
     Endorsement { key, signature }
     Member { name, key, weight, may_open }
-    Config { members, threshold, rotation_threshold, max_life_ms, frozen, safeguards, revoked }
+    Config {
+        members, threshold, rotation_threshold, max_life_ms, frozen, safeguards, revoked,
+        stop_threshold, reported, pardon
+    }
+    Approved { proposal, approvals }
+    Report { committee, genesis, since, stolen, reporter, signature }
+    Reported { key, by }
+    Pardon { epoch, keys }
+    Reports { epoch, stop_threshold, keys }
+    ReportedKey { key, weight, by, implied_by }
     Safeguards { rotation_delay_ms, veto_threshold, recovery }
     RecoveryQuorum { guardians, threshold, delay_ms }
     Guardian { name, key }
@@ -219,7 +228,8 @@ nested!(Outcomes, Outcomes);
 
 oneofs! {
     Request in request {
-        Vote, Open, Propose, Found, Order, Prove, Outcomes;
+        Vote, Open, Propose, Found, Order, Prove, Outcomes, Report, Enact;
+        Reports { committee }
         Committee { committee }
         Chain { committee, from, limit, times }
         Item { committee, subject, id, wait_ms }
@@ -243,6 +253,7 @@ oneofs! {
     Link in link {;
         Genesis { epoch, founders, activated_ms }
         Rotation { proposal, approvals, wait, activated_ms }
+        Stop { epoch, reports, activated_ms }
     }
     Order in order {;
         ChangeRoster { from_version, put, remove }
@@ -254,7 +265,7 @@ oneofs! {
     }
     Reply in reply {
         Voted, Opened, Committee, Decision, Proposal, Chain, Certificate, Items, Events, Committees,
-        Network, Fleet, Roster, Outcomes, Located;
+        Network, Fleet, Roster, Outcomes, Located, Reports;
         Ordered { roster_version }
         HeldCertificate { certificate, clearance },
         not Notices, not Progress
@@ -297,6 +308,7 @@ oneofs! {
         AlreadyApproved {}
         Forbidden { reason }
         OnHold { reason }
+        Reported { keys }
         ReferenceTaken { id },
         not Unrecognized
     }

@@ -4,7 +4,7 @@ use super::{Malformed, Wire};
 use bytes::Bytes;
 use quorate_crypto::{Hash, PublicKey, Signature};
 use quorate_protocol::stream::Bookmark;
-use quorate_protocol::{Id, Name, Nonce, Payload, Reference};
+use quorate_protocol::{Id, Name, Nonce, Payload, Reference, Suspect};
 use std::{collections::BTreeSet, sync::Arc};
 
 macro_rules! unchanged {
@@ -53,6 +53,15 @@ impl Wire<Bytes> for PublicKey {
     fn from_wire(wire: Bytes) -> Result<Self, Malformed> {
         Self::from_bytes(&wire)
             .map_err(|_| Malformed::new("a key is 32 bytes, or 33 that start with 2 or 3"))
+    }
+}
+
+impl Wire<Bytes> for Suspect {
+    fn to_wire(&self) -> Bytes {
+        Bytes::copy_from_slice(self.as_bytes())
+    }
+    fn from_wire(wire: Bytes) -> Result<Self, Malformed> {
+        Self::from_bytes(&wire).map_err(|_| Malformed::new("it is neither a key nor 8 bytes"))
     }
 }
 

@@ -56,13 +56,31 @@ impl Committee {
         let is_unseen = |epoch: &Epoch| !self.chain.epochs.contains_key(&epoch.number);
         let passes =
             move |each: &&Proposal| is_unseen(&each.next) && each.may_have_passed(self.now);
-        let foundings = self.foundings.iter().filter(move |epoch| is_unseen(epoch));
+        let foundings =
+            self.foundings.iter().chain(&self.reports.stops).filter(move |epoch| is_unseen(epoch));
         foundings.chain(self.proposals.values().filter(passes).map(|each| &each.next))
+    }
+
+    /// The freezes that reports may have made, and that no answer has shown whole.
+    pub(super) fn unseen_stops(&self) -> impl Iterator<Item = Epoch> {
+        let parents =
+            self.has_reports().then(|| self.chain.epochs.values().chain(self.contenders()));
+        let lacks_next = |it: &&Arc<Epoch>| !self.chain.epochs.contains_key(&(it.number + 1));
+        parents.into_iter().flatten().filter(lacks_next).filter_map(|it| self.possible_stop(it))
+    }
+
+    /// The epoch that was founded, proposed or seen as a stop, and has this number and hash.
+    pub(super) fn sent(&self, number: u64, hash: Digest) -> Option<&Arc<Epoch>> {
+        let proposed = self.proposals.values().map(|each| &each.next);
+        let made = self.foundings.iter().chain(&self.reports.stops);
+        let mut sent = self.chain.epochs.get(&number).into_iter().chain(made).chain(proposed);
+        sent.find(|epoch| (epoch.number, epoch.hash) == (number, hash))
     }
 
     /// The highest number that the live epoch can have by now.
     pub(super) fn highest_possible(&self) -> u64 {
         let numbers = self.contenders().map(|epoch| epoch.number);
+        let numbers = numbers.chain(self.unseen_stops().map(|epoch| epoch.number));
         numbers.fold(self.chain.reported_by(Micros::MAX), u64::max)
     }
 
@@ -72,7 +90,10 @@ impl Committee {
             Some(known) => fits(known),
             None if self.chain.is_void() => true,
             None if self.began.is_none_or(|first| number <= first) => true,
-            None => self.contenders().any(|epoch| epoch.number == number && fits(epoch)),
+            None => {
+                self.contenders().any(|epoch| epoch.number == number && fits(epoch))
+                    || self.unseen_stops().any(|epoch| epoch.number == number && fits(&epoch))
+            }
         }
     }
 
@@ -85,11 +106,7 @@ impl Committee {
     }
 
     pub(super) fn parent_of(&self, next: &Epoch) -> Option<Arc<Epoch>> {
-        let number = next.number.checked_sub(1)?;
-        let proposed = self.proposals.values().map(|each| &each.next);
-        let mut sent =
-            self.chain.epochs.get(&number).into_iter().chain(&self.foundings).chain(proposed);
-        sent.find(|epoch| (epoch.number, epoch.hash) == (number, next.parent)).cloned()
+        self.sent(next.number.checked_sub(1)?, next.parent).cloned()
     }
 
     /// Of the proposals that name one epoch, at most one executes, and only then are others stale.
@@ -120,6 +137,7 @@ impl Committee {
         let Some(epoch) = self.chain.epochs.get(&number) else { return Ok(()) };
         let made = self.began.is_none_or(|first| number <= first)
             || self.winners.contains_key(&number)
+            || self.reports.stops.contains(epoch)
             || self
                 .proposals
                 .values()
@@ -140,8 +158,8 @@ impl Committee {
             return Ok(known);
         }
         let is_it = |epoch: &&Arc<Epoch>| (epoch.number, epoch.hash) == (number, hash);
-        let mut sent = self.foundings.iter().chain(self.proposals.values().map(|each| &each.next));
-        let sent = sent.find(is_it).ok_or_else(|| breach!(P2, "nobody proposed epoch {number}"))?;
+        let sent =
+            self.sent(number, hash).ok_or_else(|| breach!(P2, "nobody proposed epoch {number}"))?;
         if self.chain.is_void() {
             return Ok(sent.clone());
         }
@@ -157,9 +175,12 @@ impl Committee {
     }
 
     /// An answer gives a whole epoch.
-    fn show_epoch(&mut self, epoch: &Epoch, at: Micros) -> Checked {
+    pub(super) fn show_epoch(&mut self, epoch: &Epoch, at: Micros) -> Checked {
         if self.began.is_none_or(|first| epoch.number < first) {
             return self.chain.link(&Arc::new(epoch.clone()));
+        }
+        if self.sent(epoch.number, epoch.hash).is_none() {
+            self.admit_stop(epoch)?;
         }
         let proposed = self.resolve(epoch.number, epoch.hash, at)?;
         require!(*proposed == *epoch, P2, "what was proposed is {proposed:?}");

@@ -5,6 +5,7 @@ mod epochs;
 mod lists;
 mod references;
 mod refusals;
+mod reports;
 mod watch;
 
 pub(crate) use refusals::Totals;
@@ -15,7 +16,7 @@ use crate::generations::{Claim, Generations};
 use crate::item::Item;
 use crate::moment::Moment;
 use crate::proposal::Proposal;
-use crate::record::{Answer, Ask, Digest, Epoch, Fact, ItemId, Micros, Refusal, Upset};
+use crate::record::{Answer, Ask, Choice, Digest, Epoch, Fact, ItemId, Micros, Refusal, Upset};
 use crate::violation::{Checked, breach, require};
 use foldhash::HashMap;
 use std::sync::Arc;
@@ -41,6 +42,7 @@ pub(crate) struct Committee {
     now: Micros,
     generations: Generations,
     watches: Watches,
+    reports: reports::Reports,
 }
 
 impl Committee {
@@ -89,16 +91,22 @@ impl Committee {
                 let named = self.parent_of(next);
                 let new = || Proposal::new(Item::new(moment.at, terms), named, (**next).clone());
                 self.proposals.entry(item).or_insert_with(new).item.send();
+                self.note_backer(item, terms.author);
             }
+            Fact::Reporting(report) => self.note_report(report),
             Fact::Voting { item, vote } => {
                 if let Some(decision) = self.decisions.get_mut(&item) {
                     decision.handle_voting(vote, moment.at);
                 } else if let Some(proposal) = self.proposals.get_mut(&item) {
                     proposal.handle_voting(vote, moment.at);
+                    if let (key, Choice::Approve) = vote.cast {
+                        self.note_backer(item, key);
+                    }
                 }
             }
             Fact::Answered { ask, ref answer, .. } => {
                 self.handle_answer(ask, answer, moment)?;
+                self.check_thaws()?;
                 if let Answer::Refused(Refusal::LimitReached(limit, allowed)) = *answer {
                     self.check_limit(ask, limit, allowed, moment, totals)?;
                 }
@@ -128,8 +136,10 @@ impl Committee {
         match (ask, answer) {
             (Ask::Forgery, Answer::Refused(Refusal::BadSignature)) => Ok(()),
             (Ask::Forgery, _) => Err(breach!(Justification, "a bad signature went unnoticed")),
+            (Ask::Enact(item), _) => self.handle_enactment(item, answer, moment),
             (_, Answer::BadProof(_)) => Err(breach!(Proof, "the proof does not verify")),
             (_, Answer::Refused(Refusal::NoSuchCommittee)) => self.handle_absence(ask, moment),
+            (Ask::Report(_) | Ask::Reports, _) => self.handle_reports(ask, answer, moment),
             // A loss may take a decision's signatures, and leave the rest.
             (Ask::Certificate(item), Answer::Refused(Refusal::Interrupted))
                 if self.decisions.get(&item).is_some_and(|it| it.item.may_be_lost(moment)) =>
@@ -226,6 +236,7 @@ impl Committee {
         } else if let Some(proposal) = self.proposals.get_mut(&item) {
             proposal.handle_answer(ask, answer, moment, &mut self.chain)?;
             self.check_rivals(item, moment.at)?;
+            self.check_bar(item, answer, moment.at)?;
         } else {
             use Refusal::{Interrupted, NoSuchItem, PastRetention};
             let denies =

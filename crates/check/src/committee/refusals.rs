@@ -109,7 +109,7 @@ impl Committee {
         totals: Totals,
     ) -> Checked {
         let misfit = || breach!(Protocol, "{limit:?} does not bind this request");
-        let refused = if let Ask::Submit(id) = ask { Some(id) } else { None };
+        let refused = if let Ask::Submit(id) | Ask::Enact(id) = ask { Some(id) } else { None };
         let decision = refused.and_then(|id| self.decisions.get(&id));
         let proposal = refused.and_then(|id| self.proposals.get(&id));
         let competes = |it: &Item, with: &Item| {

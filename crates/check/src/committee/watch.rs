@@ -134,6 +134,15 @@ impl Committee {
         event: &Event,
         moment: &Moment,
     ) -> Checked {
+        // An event gives only the hash of a freeze that reports have made.
+        if event.change == Change::Activated
+            && self.has_reports()
+            && self.sent(event.epoch, event.epoch_hash).is_none()
+            && (self.chain.is_void() || self.unseen_stops().any(|it| it.number == event.epoch))
+        {
+            self.chain.report(event.epoch, moment.at);
+            return watch.map_or(Ok(()), |watch| watch.tell_epoch(event.epoch, &self.chain));
+        }
         let epoch = self.resolve(event.epoch, event.epoch_hash, moment.at)?;
         let Change::Item(id, outcome) = event.change else {
             return watch.map_or(Ok(()), |watch| watch.tell_epoch(event.epoch, &self.chain));

@@ -20,6 +20,7 @@ pub fn epoch(number: u64, keys: &[Key], threshold: u32, rotation_threshold: u32)
         frozen: false,
         safeguards: None,
         revoked: Vec::new(),
+        reporting: Default::default(),
     }
 }
 

@@ -4,8 +4,8 @@
 //! further cases of a tag that was already there, or on a length.
 
 use super::{Read, V1, Write, layouts};
-use crate::{Endorsement, Epoch, Member, Name, Proposal, Signed, fleet};
-use quorate_crypto::{Hash, PublicKey};
+use crate::{Endorsement, Epoch, Member, Name, Proposal, Signed, Suspect, fleet};
+use quorate_crypto::{Hash, PublicKey, Signature};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -15,6 +15,11 @@ layouts! {
     crate::RecoveryQuorum => RecoveryQuorum,
     crate::Guardian => Guardian,
     crate::Wait => Wait,
+    crate::Reported => Reported,
+    crate::Pardon => Pardon,
+    crate::Report => Report,
+    crate::Approved => Approved,
+    crate::ledger::Filing => Filing,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,6 +40,22 @@ enum Rest {
     Safeguarded(bool, #[serde(with = "V1")] crate::Safeguards),
     /// Since version 4.
     Revoking(bool, #[serde(with = "V1")] Option<crate::Safeguards>, BTreeSet<PublicKey>),
+    /// Since version 6.
+    Reporting(
+        bool,
+        #[serde(with = "V1")] Option<crate::Safeguards>,
+        BTreeSet<PublicKey>,
+        Reporting,
+    ),
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Reporting {
+    stop_threshold: Option<u32>,
+    #[serde(with = "V1")]
+    reported: Option<crate::Reported>,
+    #[serde(with = "V1")]
+    pardon: Option<crate::Pardon>,
 }
 
 impl<const N: u8> Write<N> for crate::Config {
@@ -47,8 +68,15 @@ impl<const N: u8> Write<N> for crate::Config {
             frozen,
             safeguards,
             revoked,
+            stop_threshold,
+            reported,
+            pardon,
         } = self.clone();
+        let reporting = Reporting { stop_threshold, reported, pardon };
         let rest = match (safeguards, frozen) {
+            (safeguards, _) if reporting != Reporting::default() => {
+                Rest::Reporting(frozen, safeguards, revoked, reporting)
+            }
             (safeguards, _) if !revoked.is_empty() => Rest::Revoking(frozen, safeguards, revoked),
             (None, false) => Rest::Plain,
             (None, true) => Rest::Frozen,
@@ -62,12 +90,18 @@ impl<const N: u8> Read<N> for crate::Config {
     fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let Config { members, threshold, rotation_threshold, max_life_ms, rest } =
             Config::deserialize(from)?;
+        let mut reporting = Reporting::default();
         let (frozen, safeguards, revoked) = match rest {
             Rest::Plain => (false, None, BTreeSet::new()),
             Rest::Frozen => (true, None, BTreeSet::new()),
             Rest::Safeguarded(frozen, safeguards) => (frozen, Some(safeguards), BTreeSet::new()),
             Rest::Revoking(frozen, safeguards, revoked) => (frozen, safeguards, revoked),
+            Rest::Reporting(frozen, safeguards, revoked, stored) => {
+                reporting = stored;
+                (frozen, safeguards, revoked)
+            }
         };
+        let Reporting { stop_threshold, reported, pardon } = reporting;
         Ok(Self {
             members,
             threshold,
@@ -76,6 +110,9 @@ impl<const N: u8> Read<N> for crate::Config {
             frozen,
             safeguards,
             revoked,
+            stop_threshold,
+            reported,
+            pardon,
         })
     }
 }
@@ -93,6 +130,8 @@ enum Link {
     Rotation(Rotation),
     DatedGenesis(Genesis, u64),
     DatedRotation(Rotation, Option<u64>, #[serde(with = "V1")] Option<crate::Wait>),
+    /// Since version 6.
+    Stop(#[serde(with = "V1")] Arc<Epoch>, #[serde(with = "V1")] Vec<Endorsement>, Option<u64>),
 }
 
 impl<const N: u8> Write<N> for crate::Link {
@@ -110,6 +149,7 @@ impl<const N: u8> Write<N> for crate::Link {
             Self::Rotation { proposal, approvals, wait, activated_ms } => {
                 Link::DatedRotation(Rotation(proposal, approvals), activated_ms, wait)
             }
+            Self::Stop { epoch, reports, activated_ms } => Link::Stop(epoch, reports, activated_ms),
         }
         .serialize(to)
     }
@@ -126,6 +166,7 @@ impl<const N: u8> Read<N> for crate::Link {
             Link::DatedRotation(Rotation(proposal, approvals), activated_ms, wait) => {
                 Self::Rotation { proposal, approvals, wait, activated_ms }
             }
+            Link::Stop(epoch, reports, activated_ms) => Self::Stop { epoch, reports, activated_ms },
         })
     }
 }
@@ -192,4 +233,48 @@ struct Wait {
     approved_ms: u64,
     #[serde(with = "V1")]
     vetoes: Vec<Endorsement>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "crate::Reported")]
+struct Reported {
+    key: PublicKey,
+    by: BTreeSet<PublicKey>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "crate::Pardon")]
+struct Pardon {
+    epoch: u64,
+    keys: BTreeSet<Suspect>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "crate::Report")]
+struct Report {
+    committee: Name,
+    genesis: Hash,
+    since: u64,
+    stolen: PublicKey,
+    reporter: PublicKey,
+    signature: Signature,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "crate::ledger::Filing")]
+struct Filing {
+    committee: Name,
+    since: u64,
+    stolen: Suspect,
+    reporter: PublicKey,
+    signature: Option<Signature>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "crate::Approved")]
+struct Approved {
+    #[serde(with = "V1")]
+    proposal: Signed<Proposal>,
+    #[serde(with = "V1")]
+    approvals: Vec<Endorsement>,
 }

@@ -175,7 +175,7 @@ async fn propose(session: &Session, args: &Propose) -> Result<()> {
     if describe::changes(view.epoch.config(), &config).is_empty() && !args.drill {
         return Err(usage("this changes nothing; pass --drill if that is what you want"));
     }
-    let next = Arc::new(view.epoch.successor(config).map_err(usage)?);
+    let next = Arc::new(args.thaw.successor(session, &view.epoch, config).await?);
     let warnings = lingering_votes(session, &view.epoch, &next).await?;
     let fresh_terms = || args.offline.terms(session, &view, args.life, USUAL_LIFE_MS);
     let by_file = args.approve && args.offline.out.is_some();

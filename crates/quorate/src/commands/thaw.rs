@@ -13,7 +13,9 @@ use crate::verified::timeline::bounds;
 use anyhow::{Result, ensure};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Gap, GapCause, Outcome, ProposalView};
-use quorate_protocol::{Choice, Epoch, EpochNumber, Id, Link, Millis, Name, Proposal, Terms};
+use quorate_protocol::{
+    Choice, Config, Epoch, EpochNumber, Id, Link, Millis, Name, Proposal, Terms,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -47,6 +49,22 @@ pub struct Checked {
 }
 
 impl Thaw {
+    /// With `--thaw-anyway`, a thaw pardons each reported key that would bar it.
+    pub async fn successor(
+        &self,
+        session: &Session,
+        live: &Epoch,
+        config: Config,
+    ) -> Result<Epoch> {
+        let mut pardoned = Vec::new();
+        if self.thaw_anyway && live.config().frozen && !config.frozen {
+            let frozen =
+                live.successor(Config { frozen: true, ..config.clone() }).map_err(usage)?;
+            pardoned = session.client()?.reports(live.committee()).await?.unsettled_by(&frozen);
+        }
+        live.pardoning(config, pardoned).map_err(usage)
+    }
+
     /// Checks `item` now, and has it checked again when its approval is sent.
     pub async fn check(&self, session: &Session, item: &mut Signable) -> Result<()> {
         if !self.thaw_anyway {

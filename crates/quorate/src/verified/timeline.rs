@@ -168,7 +168,7 @@ fn overlaps(gap: &Gap, times: &RangeInclusive<Millis>) -> bool {
 pub fn bounds(link: &Link) -> RangeInclusive<Millis> {
     match (link.activated_ms(), link) {
         (Some(at), _) => at..=at,
-        (None, Link::Genesis { .. }) => 0..=Millis::MAX,
+        (None, Link::Genesis { .. } | Link::Stop { .. }) => 0..=Millis::MAX,
         (None, Link::Rotation { wait: Some(wait), .. }) => wait.approved_ms..=Millis::MAX,
         (None, Link::Rotation { proposal, .. }) => {
             let terms = &proposal.body.terms;

@@ -3,7 +3,7 @@
 #[cfg(target_os = "linux")]
 mod extremes;
 
-use crate::harness::{BINARY, Network};
+use crate::harness::Network;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use quorate_api::{Wire, encode_request, pb};
@@ -81,11 +81,10 @@ fn proposals_that_name_a_thousand_guardians_stop_no_node_and_are_listed_in_pages
 }
 
 #[test]
-fn a_file_of_approvals_freezes_a_committee_whose_hostile_seats_have_overdrawn_the_pool() {
+fn a_proposal_with_its_approvals_freezes_a_committee_whose_hostile_seats_have_overdrawn_the_pool() {
     const SEATS: usize = 300;
     let network = Network::up(1, 1);
     network.restart_with("memory_mib = 128");
-    let dir = network.dir.path();
     // The first two seats outweigh all the others, but only together.
     let keys = Vec::from_iter((0..SEATS).map(key));
     let member = |(seat, key): (usize, &SecretKey)| Member {
@@ -97,26 +96,23 @@ fn a_file_of_approvals_freezes_a_committee_whose_hostile_seats_have_overdrawn_th
         let first = Epoch::first(client.trust().network, "vault".parse().unwrap(), config.clone());
         let live = client.found(Link::found(first.unwrap(), &keys)).await.unwrap();
         let next = std::sync::Arc::new(live.epoch.successor(config).unwrap());
-        for by in &keys[2..] {
+        let sign = |next: &std::sync::Arc<Epoch>, by: &SecretKey| {
             let (proposer, terms) = (by.public_key(), quorate_client::terms(&live, 3_600_000));
-            match client.propose(Proposal { next: next.clone(), proposer, terms }.sign(by)).await {
-                Err(Failure::Refused(Refusal::LimitReached { .. })) => return,
+            Proposal { next: next.clone(), proposer, terms }.sign(by)
+        };
+        for by in &keys[2..] {
+            match client.propose(sign(&next, by)).await {
+                Err(Failure::Refused(Refusal::LimitReached { .. })) => break,
                 taken => drop(taken.unwrap()),
             }
         }
-        panic!("every seat has had a place");
+        let frozen = live.epoch.successor(Config { frozen: true, ..next.config().clone() });
+        let freeze = sign(&frozen.unwrap().into(), &keys[0]);
+        let refusal = client.propose(freeze.clone()).await.unwrap_err().to_string();
+        assert!(refusal.contains("with all its approvals"), "{refusal}");
+        let enacted = client.enact(Approved::by(freeze, &keys[..2])).await.unwrap();
+        assert_eq!(enacted.outcome, reply::Outcome::Executed);
     });
-
-    network.quorate("rotation propose vault --freeze --approve --out freeze.json");
-    for (seat, key) in keys[..2].iter().enumerate() {
-        quorate_keys::write_secret_key(dir.join(format!("{seat}.key")), key, None).unwrap();
-        network.quorate(&format!("sign freeze.json --key {seat}.key --yes"));
-    }
-    let mut submit = std::process::Command::new(BINARY);
-    submit.args(["submit", "-c", "cluster.toml", "freeze.json"]).env("QUORATE_HOME", "home");
-    let first = String::from_utf8(submit.current_dir(dir).output().unwrap().stdout).unwrap();
-    assert!(first.contains("send it and them again"), "{first}");
-    assert!(network.quorate("submit freeze.json").contains("executed"));
 }
 
 #[test]

@@ -131,13 +131,13 @@ fn a_thaw_is_refused_while_a_revocation_is_open() {
     let id = desk.id("quorate rotation propose treasury --revoke carol.pub");
 
     let advice = format!("quorate rotation wait treasury {}", &id[..12]);
-    for command in [THAW, &format!("{approve} --yes"), "quorate submit vote.json"] {
-        desk.exits(2, command, &advice);
-        desk.ok(&format!("{command} --thaw-anyway"));
+    desk.exits(2, THAW, &advice);
+    for command in [&format!("{approve} --yes"), "quorate submit vote.json"] {
+        desk.exits(3, &format!("{command} --thaw-anyway"), "barred");
     }
-    desk.ok(&format!("quorate rotation reject treasury {thaw} -k bob.key --yes"));
     desk.ok(&format!("quorate rotation withdraw treasury {id} --yes"));
-    desk.ok(THAW);
+    desk.exits(3, THAW, "reported as stolen");
+    desk.ok(&format!("{THAW} --thaw-anyway"));
 }
 
 #[test]
@@ -319,10 +319,10 @@ fn a_revocation_stops_a_thaw_that_the_stolen_key_could_finish() {
     let desk = treasury(ONE_NODE);
     rotate(&desk, "--freeze");
     let thaw = desk.id("quorate rotation propose treasury --unfreeze --approve");
-    // Bob's rejection is not enough, and he lacks a second vote for the removal.
-    desk.exits(10, "quorate key revoke carol.pub -p bob --yes", "would THAW");
+    // Bob lacks a second vote for the removal.
+    desk.ok("quorate key revoke carol.pub -p bob --yes");
+    assert_eq!(desk.json(&format!("quorate rotation show treasury {thaw}"))["outcome"], "barred");
     desk.exits(0, "quorate key revoke carol.pub --yes", "is executed as epoch 3");
-    assert_eq!(desk.json(&format!("quorate rotation show treasury {thaw}"))["outcome"], "stale");
 }
 
 #[test]

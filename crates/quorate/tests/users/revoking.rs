@@ -201,7 +201,7 @@ fn a_signer_who_comes_after_the_key_is_out_still_rejects_what_it_opened() {
 }
 
 #[test]
-fn a_waiting_thaw_is_named_where_the_key_has_already_left() {
+fn a_waiting_thaw_is_barred_where_the_key_has_already_left() {
     let desk = Desk::with_cluster(ONE_NODE, &["alice", "bob", "carol"]);
     desk.json(&format!(
         "quorate committee found vault alice.pub bob.pub carol.pub --threshold 2 {ALL}"
@@ -213,9 +213,11 @@ fn a_waiting_thaw_is_named_where_the_key_has_already_left() {
     };
     rotate("--remove carol --rotation-delay 1h");
     rotate("--freeze");
-    let named = format!("proposal {} would make the revocation stale", &rotate("--unfreeze")[..12]);
+    let thaw = rotate("--unfreeze");
+    let named = format!("proposal {thaw:.12} would make the revocation stale");
     desk.exits(10, "quorate key revoke carol.pub --freeze --out revoke.json", &named);
-    desk.exits(10, "quorate key revoke carol.pub --freeze -k alice.key -k bob.key -y", &named);
+    desk.ok("quorate key revoke carol.pub --freeze -k alice.key -k bob.key -y");
+    assert_eq!(desk.json(&format!("quorate rotation show vault {thaw}"))["outcome"], "barred");
 }
 
 const THAW: &str = "quorate rotation propose vault --unfreeze --approve -k alice.key -k bob.key -y";
@@ -300,10 +302,10 @@ fn a_thaw_is_refused_for_a_revocation_that_began_at_its_prompt() {
              }} | {thaw} -k alice.key -k bob.key >> asked 2>&1"
         ));
         let asked = desk.read("asked");
-        // Its own proposal stands, which is part of what it was asked for.
-        let refused = if is_own { 10 } else { 2 };
+        let (refused, why) =
+            if is_own { (3, "reported as stolen") } else { (2, "would revoke carol") };
         assert_eq!((code, approvals_of_the_thaw(&desk)), (refused, 0), "{said}{asked}");
-        assert!(asked.contains("y/N") && asked.contains("would revoke carol"), "{asked}");
+        assert!(asked.contains("y/N") && asked.contains(why), "{asked}");
     }
 }
 

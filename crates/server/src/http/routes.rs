@@ -15,7 +15,7 @@ use serde::Deserialize;
 use std::num::NonZeroU64;
 
 pub(super) fn table() -> Table {
-    [committees, decisions, proposals, lists, streams, places, fleet]
+    [committees, decisions, proposals, reports, lists, streams, places, fleet]
         .iter()
         .fold(Table::default(), |all, add| add(all))
 }
@@ -83,6 +83,7 @@ fn proposals(table: Table) -> Table {
         "/v1/committees/{committee}/proposals/{id}",
         "Read a proposal, or wait for its end",
     );
+    let enact = Route("enact", "/v1/rotations", "Apply a proposal with all its approvals");
     let all = Route("listProposals", "/v1/proposals", "List the open proposals of every committee");
     let own = Route(
         "listCommitteeProposals",
@@ -91,12 +92,22 @@ fn proposals(table: Table) -> Table {
     );
     table
         .post::<_, ProposalView>(propose, Request::Propose)
+        .post::<_, ProposalView>(enact, Request::Enact)
         .gather::<ProposalsPage, Proposals>(all, get(super::proposals::list))
         .get::<_, Items>(own, |OwnProposalsPage { committee, alarming, after, limit }| {
             let committee = Some(committee);
             Request::Proposals { shard: 0, committee, key: None, alarming, after, limit: limit.0 }
         })
         .get::<_, ProposalView>(read, |item: Item| item.request(Subject::Proposal))
+}
+
+fn reports(table: Table) -> Table {
+    let report = Route("report", "/v1/reports", "Report that a key is stolen");
+    let list =
+        Route("listReports", "/v1/committees/{committee}/reports", "List the reports that stand");
+    table
+        .post::<_, Reports>(report, Request::Report)
+        .get::<_, Reports>(list, |Named { committee }| Request::Reports { committee })
 }
 
 fn lists(table: Table) -> Table {

@@ -6,10 +6,10 @@ use super::lookup::Search;
 use super::references::{Referenced, Screened};
 use super::{Clocks, Lookup, Novelty, ProposalState, ShardState};
 use quorate_protocol::fleet::SignedOrder;
-use quorate_protocol::reply::{Change, CommitteeView};
+use quorate_protocol::reply::{Change, CommitteeView, Outcome};
 use quorate_protocol::{
-    Answer, Cursor, Epoch, Failure, Id, Millis, Name, Prefixes, Proposal, Refusal, Reply, Request,
-    Signed, Subject, Topic, Unknown, Vote,
+    Answer, Approved, Cursor, Epoch, Failure, Id, Link, Millis, Name, Prefixes, Proposal, Refusal,
+    Reply, Report, Request, Signed, Subject, Topic, Unknown, Vote,
 };
 use std::sync::Arc;
 
@@ -69,6 +69,14 @@ impl ShardState {
                 self.answer_proposal_item(request, committee, id, Refusal::NoSuchItem)
             }
             Request::Propose(ref proposal) => self.answer_proposal(request, proposal, now),
+            Request::Enact(ref approved) => self.answer_enactment(request, approved, now),
+            Request::Report(ref report) => self.answer_report(request, report),
+            Request::Reports { .. } if self.awaits_inquiry(request).is_some() => {
+                Ok(Answering::NotYet)
+            }
+            Request::Reports { committee } => self
+                .slot_of(committee)
+                .map(|slot| self.done(request, Ok(Some(self.reports_reply(slot))))),
             Request::Found(ref link) => {
                 Ok(self.done(request, self.answer_founding(link.epoch(), now.reached_ms)))
             }
@@ -88,10 +96,8 @@ impl ShardState {
                 )
             }),
             Request::Chain { committee, from, limit, times } => {
-                let links =
-                    self.saved.ledger.links().filter(|it| it.epoch().committee() == committee);
-                let search =
-                    Search::Chain { from, limit, times, at_the_gate: links.cloned().collect() };
+                let at_the_gate = self.links_at_the_gate(committee);
+                let search = Search::Chain { from, limit, times, at_the_gate };
                 self.lookup(committee, search, self.reveals(Some(committee)))
             }
             Request::Pending { ref topic, after, limit } => {
@@ -136,7 +142,7 @@ impl ShardState {
             }
         };
         match answering {
-            Ok(Answering::NotYet) => match request.committee().zip(self.vetting_for(request)) {
+            Ok(Answering::NotYet) => match request.committee().zip(self.search_before(request)) {
                 Some((name, search)) => self
                     .lookup(name, search, self.reveals(Some(name)))
                     .expect("its committee was found"),
@@ -145,6 +151,21 @@ impl ShardState {
             Ok(answering) => answering,
             Err(refusal) => self.done(request, Err(refusal.into())),
         }
+    }
+
+    /// What must be read before a request that the rules allow is carried out.
+    fn search_before(&self, request: &Request) -> Option<Search> {
+        self.vetting_for(request).or_else(|| self.inquiry_for(request))
+    }
+
+    /// Those of a committee that the fleet may not have witnessed.
+    pub(super) fn links_at_the_gate(&self, committee: Name) -> Vec<Arc<Link>> {
+        self.saved
+            .ledger
+            .links()
+            .filter(|it| it.epoch().committee() == committee)
+            .cloned()
+            .collect()
     }
 
     /// An answer that reveals the live epoch of the request's committee.
@@ -236,10 +257,11 @@ impl ShardState {
         self.gated(answer, self.reveals(topic.committee()))
     }
 
-    /// The position of a committee's live epoch, or with no committee, of everything.
+    /// The position of a committee's live epoch and reports, or with no committee, of everything.
     pub(super) fn reveals(&self, committee: Option<Name>) -> u64 {
         let Some(name) = committee else { return self.saved.ledger.last_change() };
-        self.slot_of(name).map_or(0, |slot| self.committee(slot).live().ledger_position)
+        let live = self.slot_of(name).map_or(0, |slot| self.committee(slot).live().ledger_position);
+        live.max(self.gate_of_reports(name))
     }
 
     pub(super) fn committee_reply(&self, epoch: &Arc<Epoch>) -> Reply {
@@ -328,9 +350,6 @@ impl ShardState {
     ) -> Result<Answering, Refusal> {
         let reveals = self.reveals(Some(committee));
         let Some(proposal) = self.proposal_of(committee, &id) else {
-            if let Request::Vote(vote) = request {
-                self.note_backing(vote);
-            }
             if self.is_known_unarchived(&id) {
                 self.slot_of(committee)?;
                 return Err(otherwise);
@@ -362,6 +381,32 @@ impl ShardState {
             return Ok(Answering::NotYet);
         };
         self.answer_proposal_item(request, proposal.next.committee(), proposal.id(), refusal)
+    }
+
+    fn answer_enactment(
+        &self,
+        request: &Request,
+        approved: &Approved,
+        now: Clocks,
+    ) -> Result<Answering, Refusal> {
+        let Err(refusal) = self.check_enactment(approved, now) else {
+            let forged = approved.first_forged(&self.verifier);
+            return forged.map_or(Ok(Answering::NotYet), |_| Err(Refusal::BadSignature));
+        };
+        let proposal = &approved.proposal.body;
+        let earlier = self.proposal_of(proposal.next.committee(), &proposal.id());
+        if earlier.is_some_and(|it| it.outcome == Outcome::Open && !it.is_waiting()) {
+            return Err(refusal);
+        }
+        self.answer_proposal_item(request, proposal.next.committee(), proposal.id(), refusal)
+    }
+
+    fn answer_report(&self, request: &Request, report: &Report) -> Result<Answering, Refusal> {
+        let (slot, false) = self.check_report(report)? else {
+            self.check_signature(report.endorsement(), &report.message())?;
+            return Ok(Answering::NotYet);
+        };
+        Ok(self.done(request, Ok(Some(self.reports_reply(slot)))))
     }
 
     fn answer_founding(&self, epoch: &Arc<Epoch>, now: Millis) -> Standing {

@@ -2,8 +2,8 @@
 
 use quorate_protocol::reply::Outcome::{self, *};
 
-const ENDINGS: [Outcome; 8] =
-    [Approved, Rejected, Withdrawn, Expired, Executed, Stale, Interrupted, Vetoed];
+const ENDINGS: [Outcome; 9] =
+    [Approved, Rejected, Withdrawn, Expired, Executed, Stale, Interrupted, Vetoed, Barred];
 
 /// A count for each outcome.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

@@ -185,7 +185,7 @@ impl ShardState {
     }
 
     /// What proposals leave of `whole`. A founder can draw only half of what larger ones leave, and
-    /// whatever it holds beyond that has come by its backing, at no other founder's cost.
+    /// whatever it holds beyond that came with all its approvals, at no other founder's cost.
     pub(super) fn left_by_proposals(&self, whole: u64) -> u64 {
         let (holdings, used) = (&self.totals.holdings, self.totals.all.proposal_bytes);
         if used <= whole / 2 {

@@ -172,6 +172,7 @@ pub(super) enum Search {
     History(HistoryPage),
     Stream(Unfinished),
     Vetting(Vetting),
+    Inquiry(super::reports::Inquiry),
 }
 
 impl Lookup {
@@ -228,6 +229,7 @@ impl Lookup {
             Search::Referenced(search) => search.finish(&self, request, &mut links),
             Search::Stream(page) => page.finish(archive),
             Search::History(page) => page.finish(&self, &mut links),
+            Search::Inquiry(inquiry) => Err(inquiry.advance(&self, &mut links).err()?),
             Search::Vetting(vetting) => Err(vetting.advance(&self.live, &mut links).err()?),
         };
         Some(Gated { answer, reveals })
@@ -290,12 +292,8 @@ impl Lookup {
         }
         // The chain outlasts a retention and a rebuild, so a retried winner says "executed" for ever,
         // and whoever waited on one while its shard was lost does not hear that it was interrupted.
-        let named = match request {
-            Request::Propose(it) => {
-                Some(it.body.next.number()).filter(|it| *it <= self.live.number())
-            }
-            _ => None,
-        };
+        let named = request.proposal().map(|it| it.body.next.number());
+        let named = named.filter(|it| *it <= self.live.number());
         let searched = if self.recall.is_present(id) { 0 } else { WINNERS_SEARCHED };
         for number in named.into_iter().chain((2..=self.live.number()).rev().take(searched)) {
             let Some(link) = archive.links(self.committee, number, number)?.pop() else { continue };

@@ -81,16 +81,15 @@ fn added<'a>(live: &'a Epoch, next: &'a Epoch) -> impl Iterator<Item = &'a Publi
 
 impl ShardState {
     /// The proposal that `request` brings nearer to executing.
-    fn furthered_by<'a>(&'a self, request: &'a Request) -> Option<&'a Proposal> {
+    pub(super) fn furthered_by<'a>(&'a self, request: &'a Request) -> Option<&'a Proposal> {
         match request {
-            Request::Propose(proposal) => Some(&proposal.body),
             Request::Vote(it)
                 if (it.subject, it.choice) == (Subject::Proposal, Choice::Approve) =>
             {
                 let proposal = self.proposal_of(it.committee, &it.id)?;
                 (proposal.outcome == Outcome::Open).then_some(&proposal.proposal.body)
             }
-            _ => None,
+            _ => request.proposal().map(|it| &it.body),
         }
     }
 
@@ -106,8 +105,7 @@ impl ShardState {
         let place =
             self.sightings.vettings.borrow_mut().entry(slot).or_default().place_of(proposal);
         (place.load(Relaxed) < live.number()).then(|| {
-            let links = self.saved.ledger.links().filter(|it| it.epoch().committee() == name);
-            let at_the_gate = links.cloned().collect();
+            let at_the_gate = self.links_at_the_gate(name);
             Search::Vetting(Vetting { next: next.clone(), place, at_the_gate })
         })
     }

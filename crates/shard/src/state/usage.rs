@@ -15,6 +15,8 @@ use std::collections::BTreeMap;
 pub(super) const SEAT_BYTES: u64 = 128;
 /// An id's fingerprint, and at worst an entry of [`LongIds`] of its own.
 pub(super) const ID_BYTES: u64 = 32;
+/// A report, in a map that may be half empty.
+pub(super) const REPORT_BYTES: u64 = 256;
 /// The shipped clients leave a minute to submit. Such ids are soon forgotten, and charged to nobody.
 const SHORT_WINDOW_MS: Millis = 75_000;
 const PERIOD_MS: Millis = 600_000;
@@ -51,6 +53,7 @@ pub(super) struct Usage {
     pub proposal_bytes: u64,
     /// Live epochs, which are never freed.
     pub committee_bytes: u64,
+    pub report_bytes: u64,
 }
 
 impl Usage {
@@ -60,6 +63,7 @@ impl Usage {
         self.long_ids += other.long_ids;
         self.proposal_bytes += other.proposal_bytes;
         self.committee_bytes += other.committee_bytes;
+        self.report_bytes += other.report_bytes;
     }
 
     /// Towards the limit `decisions_per_shard`. An open decision may be among the long ids too.
@@ -109,7 +113,7 @@ impl ShardState {
         let ended = ENDED_BYTES * (self.ended.last() - self.ended.archived());
         let ended = ended + ENDED_BYTES * self.saved.duplicates.len() as u64;
         let unowned = ended + FINGERPRINT_BYTES * self.spent.len() as u64 + self.events.bytes();
-        let unowned = unowned + self.references.bytes();
+        let unowned = unowned + self.references.bytes() + all.report_bytes;
         all.bytes_for_decisions() + all.proposal_bytes + all.committee_bytes + unowned
     }
 
@@ -183,6 +187,12 @@ impl ShardState {
         });
     }
 
+    /// For a change in the number of a committee's reports.
+    pub(super) fn charge_reports(&mut self, slot: Slot, before: usize, after: usize) {
+        let [before, after] = [before, after].map(|count| REPORT_BYTES * count as u64);
+        self.charge(slot, |it| it.report_bytes = (it.report_bytes + after).saturating_sub(before));
+    }
+
     pub(super) fn charge_new_proposals(&mut self) {
         let from = std::mem::replace(&mut self.totals.next_proposal, self.saved.next_proposal);
         if from == self.saved.next_proposal {
@@ -215,6 +225,8 @@ impl ShardState {
                 it.decision_bytes += bytes + old;
                 it.committee_bytes += live;
             });
+            let name = self.committee(slot).epochs.last().map(|it| it.epoch.committee());
+            self.charge_reports(slot, 0, name.map_or(0, |name| self.count_reports(name)));
         }
         for (key, count) in self.saved.long_ids.0.clone() {
             self.charge_long_ids(key, count.into());

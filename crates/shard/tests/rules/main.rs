@@ -3,12 +3,14 @@
 mod audits;
 mod bounds;
 mod effects;
+mod enactments;
 mod feed;
 mod horizons;
 mod model;
 mod proofs;
 mod public_bugs;
 mod reconciling;
+mod reports;
 mod restores;
 mod returners;
 mod roster;

@@ -1,5 +1,7 @@
 //! A shortage falls on whoever caused it, and never on a removal.
 
+use crate::enactments::{approved, enact};
+use crate::reports::{locked, revoking};
 use crate::shard::*;
 use quorate_crypto::{BulkVerifier, Hash, SecretKey};
 use quorate_protocol::reply::Items;
@@ -191,14 +193,7 @@ fn a_minority_of_a_large_committee_keeps_out_no_removal_on_low_disks() {
     }
 }
 
-#[test]
-#[should_panic(expected = "open bug H11: ")]
-fn a_removal_is_taken_as_it_is_sent_though_a_minority_has_overdrawn_the_pool() {
-    let (_, is_taken) = litter_and_remove(100, Room { share_bytes: 512 << 10, ..Room::default() });
-    assert!(is_taken, "open bug H11: a removal is refused until its approvals have been sent");
-}
-
-/// A committee of which a third has overdrawn the pool, and taken every place that it can.
+/// A committee of which a third has overdrawn the pool.
 struct Littered {
     shard: Shard,
     keys: Vec<SecretKey>,
@@ -228,17 +223,35 @@ impl Littered {
         self.shard.run_unchecked(&Request::Propose(proposal.clone().into())).unwrap().is_ok()
     }
 
-    /// Returns the answer to the last.
-    fn approve(&mut self, proposal: &Signed<Proposal>, seats: std::ops::Range<usize>) -> Answer {
-        let id = proposal.body.id();
-        let vote = |key| Vote::sign(Subject::Proposal, &self.live, id, Choice::Approve, key);
-        let votes = self.keys[seats].iter().map(vote).map(Request::Vote);
-        votes.map(|it| self.shard.run_unchecked(&it).unwrap()).last().unwrap()
+    fn enact(&mut self, proposal: Signed<Proposal>, seats: std::ops::Range<usize>) -> Answer {
+        let approved = Approved::by(proposal, &self.keys[seats]);
+        self.shard.run_unchecked(&Request::Enact(approved.into())).unwrap()
+    }
+
+    /// Returns whether the honest seats could remove the first.
+    fn remove_first(&mut self) -> bool {
+        let (mut next, honest) = (self.live.config().clone(), self.hostile..self.keys.len());
+        next.members.retain(|member| member.key != self.keys[0].public_key());
+        let removal = self.proposal(honest.end - 1, next);
+        self.enact(removal, honest).is_ok_and(|it| outcome_of(&it) == reply::Outcome::Executed)
+    }
+
+    /// The honest seats have signed a file of seat `by`, who sends it in every way but whole.
+    fn send_in_parts(&mut self, by: usize, next: Config, withdraws: bool) {
+        let file = self.proposal(by, next);
+        let vote = |key, choice| {
+            Request::Vote(Vote::sign(Subject::Proposal, &self.live, file.body.id(), choice, key))
+        };
+        let mut parts =
+            Vec::from_iter(self.keys[self.hostile..].iter().map(|it| vote(it, Choice::Approve)));
+        parts.push(Request::Propose(file.clone().into()));
+        parts.extend(withdraws.then(|| vote(&self.keys[by], Choice::Withdraw)));
+        parts.iter().for_each(|it| drop(self.shard.run_unchecked(it)));
     }
 }
 
 #[test]
-fn a_minority_of_a_large_committee_keeps_out_no_removal_from_an_overdrawn_pool() {
+fn a_removal_is_taken_as_it_is_sent_though_a_minority_has_overdrawn_the_pool() {
     let low = Room { disk_tight: Some(2), disk_low: Some(2), ..Room::default() };
     for (size, room, freezes) in
         [(100, Room::default(), false), (100, low, true), (1000, Room::default(), false)]
@@ -250,93 +263,38 @@ fn a_minority_of_a_large_committee_keeps_out_no_removal_from_an_overdrawn_pool()
             let ousted = Vec::from_iter(it.keys[..hostile].iter().map(SecretKey::public_key));
             next.members.retain(|member| !ousted.contains(&member.key));
         }
-        let removal = it.proposal(size - 1, next.clone());
-        assert_eq!(it.approve(&removal, hostile..size), Err(Refusal::NoSuchItem.into()));
-        // Neither their own approvals nor those of the same epoch by another proposer get them a place.
-        let copy = it.proposal(hostile - 1, next);
-        it.approve(&copy, 0..hostile).unwrap_err();
-        assert!(!it.is_taken(&copy));
+        // Their own approvals get them no room.
+        let copy = it.proposal(hostile - 1, next.clone());
+        it.enact(copy, 0..hostile).unwrap_err();
+        let removal = it.proposal(size - 1, next);
+        assert!(!it.is_taken(&removal), "the pool is not overdrawn");
         assert_eq!(it.shard.state.bytes(), held);
-
-        assert!(it.is_taken(&removal), "a third of {size} seats keep out a removal");
-        let item = Item {
-            subject: Subject::Proposal,
-            id: removal.body.id(),
-            epoch: it.live.clone().into(),
-        };
-        let Reply::Proposal(view) = it.shard.read(&item) else { panic!("not a proposal") };
-        assert!(view.votes.is_empty(), "a refused vote has counted");
         assert_eq!(
-            outcome_of(&it.approve(&removal, hostile..size).unwrap()),
+            outcome_of(&it.enact(removal, hostile..size).unwrap()),
             reply::Outcome::Executed
         );
     }
 }
 
 #[test]
-fn whoever_holds_all_the_keys_gets_only_two_more_places_in_an_overdrawn_pool() {
-    let mut it = Littered::new(100, Room::default());
-    let short = it.proposal(99, it.live.config().clone());
-    it.approve(&short, 34..100).unwrap_err();
-    assert!(!it.is_taken(&short), "it is one approval short");
-    let is_taken = |by: &usize| {
-        it.shard.now += 1;
-        let proposal = it.proposal(*by, it.live.config().clone());
-        it.approve(&proposal, 0..100).unwrap_err();
-        it.is_taken(&proposal)
-    };
-    assert_eq!((50..70).filter(is_taken).count(), 2);
-}
-
-impl Littered {
-    /// The honest seats approve a file of seat `by`, who takes a place with it and withdraws it.
-    /// Returns whether it got one.
-    fn place_and_withdraw(&mut self, by: usize) -> bool {
-        self.shard.now += 1;
-        let file = self.proposal(by, self.live.config().clone());
-        self.approve(&file, self.hostile..self.keys.len()).unwrap_err();
-        let (is_taken, id) = (self.is_taken(&file), file.body.id());
-        let vote = Vote::sign(Subject::Proposal, &self.live, id, Choice::Withdraw, &self.keys[by]);
-        assert_eq!(self.shard.run(Request::Vote(vote)).is_ok(), is_taken);
-        is_taken
+fn reports_freeze_a_committee_whose_minority_has_overdrawn_the_pool() {
+    let mut it = Littered::new(100, Room { disk_low: Some(2), free_bytes: 0, ..Room::default() });
+    for by in &it.keys[it.hostile..] {
+        let report = Report::sign(&it.live, it.keys[0].public_key(), by);
+        it.shard.run(Request::Report(report.into())).unwrap();
     }
-
-    /// Returns whether the honest seats could remove the first.
-    fn remove_first(&mut self) -> bool {
-        self.shard.now += 1;
-        let (mut next, honest) = (self.live.config().clone(), self.hostile..self.keys.len());
-        next.members.retain(|member| member.key != self.keys[0].public_key());
-        let removal = self.proposal(honest.end - 1, next);
-        self.approve(&removal, honest.clone()).unwrap_err();
-        self.is_taken(&removal)
-            && outcome_of(&self.approve(&removal, honest).unwrap()) == reply::Outcome::Executed
-    }
+    assert!(it.shard.live().config().frozen);
 }
 
 #[test]
-fn a_member_who_takes_places_and_withdraws_keeps_out_no_removal() {
+fn members_who_hold_signed_files_and_withdraw_them_keep_out_no_removal() {
     let mut it = Littered::new(100, Room::default());
-    assert!(it.place_and_withdraw(0));
-    assert!(!it.place_and_withdraw(0));
-    assert!(it.remove_first(), "a withdrawn proposal keeps out the removal");
+    (0..3).for_each(|by| it.send_in_parts(by, it.live.config().clone(), true));
+    assert!(it.remove_first(), "withdrawn proposals keep out the removal");
 }
 
 #[test]
-#[should_panic(expected = "open bug H21: ")]
-fn two_members_who_take_places_and_withdraw_keep_out_no_removal() {
-    let mut it = Littered::new(100, Room::default());
-    (0..2).for_each(|by| _ = it.place_and_withdraw(by));
-    assert!(it.remove_first(), "open bug H21: two withdrawn proposals keep out the removal");
-}
-
-#[test]
-fn withdrawals_get_whoever_holds_all_the_keys_only_a_spare_place() {
-    let mut it = Littered::new(100, Room::default());
-    assert_eq!((50..70).filter(|by| it.place_and_withdraw(*by)).count(), 2);
-}
-
-#[test]
-fn one_founders_backed_proposals_leave_room_for_another_founders() {
+fn one_founders_waiting_proposals_leave_room_for_another_founders() {
     const MEMBERS: &str = "abcdefghijklmnopqrst";
     let room = Room { share_bytes: 512 << 10, ..Room::default() };
     let mut shard = Shard::new("ab", 2);
@@ -345,15 +303,13 @@ fn one_founders_backed_proposals_leave_room_for_another_founders() {
     let names = (0..80).map(|number| format!("greedy-{number}").parse().unwrap());
     for name in names.clone() {
         shard.name = name;
-        shard.found_as("greedy", config(MEMBERS, 1)).unwrap();
+        shard.found_as("greedy", locked(config(MEMBERS, 1))).unwrap();
     }
     shard.state.set_room(room);
     for name in names {
         shard.name = name;
-        let live = shard.live();
-        let (request, item) = shard.proposing(&live, 'a', config(MEMBERS, 2));
-        MEMBERS.chars().for_each(|by| drop(shard.vote(&item, by, Choice::Approve).unwrap_err()));
-        shard.run(request).unwrap();
+        let (whole, _) = approved(&mut shard, MEMBERS, config(MEMBERS, 2));
+        enact(&mut shard, &whole).unwrap();
     }
     // A new leader knows nothing of who had a place.
     shard.restart();
@@ -389,18 +345,15 @@ fn a_founders_committees_share_one_reserve_and_leave_some_to_others() {
 }
 
 #[test]
-#[should_panic(expected = "open bug H14: ")]
-fn backed_proposals_stay_within_the_memory_however_often_the_leader_changes() {
+fn a_quorums_proposals_stay_within_the_memory_however_often_the_leader_changes() {
     let mut it = Littered::new(100, Room::default());
     for by in 50..70 {
         it.shard.restart();
         measure(&mut it.shard, 512 << 10);
-        let proposal = it.proposal(by, it.live.config().clone());
-        it.approve(&proposal, 0..100).unwrap_err();
-        it.is_taken(&proposal);
+        it.send_in_parts(by, it.live.config().clone(), false);
     }
     let held = it.shard.state.bytes();
-    assert!(held < 512 << 10, "open bug H14: backed proposals bring the shard to {held} bytes");
+    assert!(held < 512 << 10, "they bring the shard to {held} bytes");
 }
 
 #[test]
@@ -435,10 +388,6 @@ fn neither_a_thiefs_proposals_nor_other_founders_keep_out_a_revocation() {
         shard.name = "acme-0".parse().unwrap();
         shard.rotate(Config { revoked: [key('b').public_key()].into(), ..config("ac", 2) });
     }
-}
-
-fn revoking(revoked: &str, config: Config) -> Config {
-    Config { revoked: revoked.chars().map(|who| key(who).public_key()).collect(), ..config }
 }
 
 /// A founder of all that it may proposes eight marks in each committee, and only then approves them.
@@ -779,14 +728,10 @@ fn the_largest_rotation_costs_a_replica_one_check_of_each_signature() {
 #[test]
 fn a_member_whose_new_key_never_consents_keeps_out_no_removal() {
     let mut it = Littered::new(100, Room::default());
-    it.shard.now += 1;
-    let (mut next, honest) = (it.live.config().clone(), it.hostile..it.keys.len());
+    let mut next = it.live.config().clone();
     let own = next.members.iter_mut().find(|member| member.key == it.keys[0].public_key());
     own.unwrap().key = key('z').public_key();
-    let file = it.proposal(0, next);
-    it.approve(&file, honest.clone()).unwrap_err();
-    assert!(it.is_taken(&file));
-    it.approve(&file, honest).unwrap();
+    it.send_in_parts(0, next, false);
     assert!(it.remove_first(), "a proposal that stays open keeps out the removal");
 }
 

@@ -171,6 +171,7 @@ fn links<'a>(chain: &'a Chain, key: &'a PublicKey) -> impl Iterator<Item = Row> 
             Link::Genesis { founders, .. } => {
                 ("genesis", None, vec![("found", is_among(founders))])
             }
+            Link::Stop { reports, .. } => ("stop", None, vec![("report", is_among(reports))]),
             Link::Rotation { proposal, approvals, wait, .. } => {
                 let deeds = vec![
                     ("propose", proposal.body.proposer == *key),

@@ -69,11 +69,12 @@ fn a_rotation_that_the_first_answer_did_not_cover_is_not_signed_on_it() {
 }
 
 #[test]
-fn a_thaw_is_withdrawn_after_a_removal_that_is_short_of_votes() {
+fn a_thaw_is_barred_after_a_removal_that_is_short_of_votes() {
     let desk = treasury(ONE_NODE);
     desk.json("quorate rotation propose treasury --freeze --approve -k alice.key -k bob.key");
     let thaw = desk.id("quorate rotation propose treasury --unfreeze --approve");
-    desk.exits(0, "quorate key revoke carol.pub --yes", &format!("{thaw:.12} is withdrawn"));
+    desk.ok("quorate key revoke carol.pub --yes");
+    assert_eq!(desk.json(&format!("quorate rotation show treasury {thaw}"))["outcome"], "barred");
 }
 
 #[test]

@@ -63,4 +63,17 @@ enum Command {
     Hold {
         closed_by_ms: Option<u64>,
     },
+    /// Since version 6.
+    Report(#[serde(with = "V2")] Box<quorate_protocol::Report>),
+    Enact {
+        #[serde(with = "V2")]
+        approved: Box<quorate_protocol::Approved>,
+        has_room: bool,
+    },
+    Implied(Box<(Name, Vec<(quorate_crypto::PublicKey, quorate_protocol::Suspect)>)>),
+    StageReports {
+        #[serde(with = "V2")]
+        ballot: Ballot,
+        piece: Vec<state::Witnessed>,
+    },
 }

@@ -1,0 +1,295 @@
+//! Reports of stolen keys: none is lost, enough of them freeze and fewer do not, and no thaw passes one.
+
+use super::Committee;
+use crate::moment::Moment;
+use crate::proposal::Proposal;
+use crate::record::{
+    Answer, Ask, Cast, Choice, Epoch, ItemId, Key, Micros, Outcome, Refusal, Report, Reporting,
+    Upset,
+};
+use crate::violation::{Checked, breach, require};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// A key that has implied more than this many may have found no place for some.
+const MOST_IMPLIED: usize = 16;
+const IMPLYING_APPROVERS: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Reports {
+    signed: BTreeSet<Report>,
+    /// By a proposal or an approval that was sent.
+    implied: BTreeSet<Report>,
+    /// When each was first shown to stand, and the earliest epoch under which it was.
+    standing: BTreeMap<Report, (Micros, u64)>,
+    /// The epochs that reports were seen to make.
+    pub stops: Vec<Arc<Epoch>>,
+}
+
+impl Epoch {
+    fn reports_since(&self) -> u64 {
+        self.reporting.pardon.as_ref().map_or(1, |(number, _)| *number)
+    }
+
+    fn pardoned(&self) -> &[Key] {
+        self.reporting.pardon.as_ref().filter(|it| it.0 == self.number).map_or(&[], |it| &it.1)
+    }
+
+    fn must_settle(&self, parent: &Self) -> bool {
+        parent.frozen && !self.frozen || !self.pardoned().is_empty()
+    }
+
+    fn revokes_either(&self, report: &Report) -> bool {
+        self.has_revoked(report.stolen) || self.has_revoked(report.reporter)
+    }
+
+    fn is_barred_by(&self, report: &Report, parent: &Self) -> bool {
+        self.must_settle(parent)
+            && report.since == parent.reports_since()
+            && !self.revokes_either(report)
+            && !self.pardoned().contains(&report.stolen)
+    }
+
+    /// That of a committee which this release has founded.
+    fn stop_threshold(&self) -> u32 {
+        let blocking = (self.weight_where(|_| true) + 1).saturating_sub(self.threshold);
+        self.reporting.stop_threshold.unwrap_or(blocking.min(self.rotation_threshold))
+    }
+
+    /// The most weight that these reports bring against any one key.
+    fn heaviest<'a>(&self, reports: impl IntoIterator<Item = &'a Report>) -> u32 {
+        let mut weights = BTreeMap::<Key, u32>::new();
+        for report in reports {
+            if report.since == self.reports_since() && !self.revokes_either(report) {
+                *weights.entry(report.stolen).or_default() += self.weight_of(report.reporter);
+            }
+        }
+        weights.into_values().max().unwrap_or(0)
+    }
+}
+
+impl Proposal {
+    /// What `reporter` implies by making or approving it.
+    fn implies(&self, reporter: Key) -> impl Iterator<Item = Report> {
+        self.named.iter().flat_map(move |parent| {
+            let revoked = self.next.revoked.iter().filter(|key| !parent.has_revoked(**key));
+            revoked.map(move |&stolen| Report { since: parent.reports_since(), reporter, stolen })
+        })
+    }
+}
+
+impl Committee {
+    pub(super) fn note_report(&mut self, report: Report) {
+        self.reports.signed.insert(report);
+    }
+
+    pub(super) fn note_backer(&mut self, item: ItemId, key: Key) {
+        let proposal = self.proposals.get(&item);
+        self.reports.implied.extend(proposal.into_iter().flat_map(|it| it.implies(key)));
+    }
+
+    /// The freeze that the reports sent so far may have made of `parent`. Its hash is unknown.
+    pub(super) fn possible_stop(&self, parent: &Epoch) -> Option<Epoch> {
+        let is_due =
+            !parent.frozen && parent.heaviest(&self.reports.signed) >= parent.stop_threshold();
+        is_due.then(|| Epoch {
+            number: parent.number + 1,
+            parent: parent.hash,
+            frozen: true,
+            ..parent.clone()
+        })
+    }
+
+    pub(super) fn has_reports(&self) -> bool {
+        !self.reports.signed.is_empty()
+    }
+
+    /// An answer gives a whole epoch that nobody has proposed, and that lists a reported key.
+    pub(super) fn admit_stop(&mut self, epoch: &Epoch) -> Checked {
+        let Some((stolen, by)) = epoch.reporting.reported.clone() else { return Ok(()) };
+        let parent = self.parent_of(epoch).ok_or_else(|| breach!(P3, "its parent is no epoch"))?;
+        let reports =
+            by.iter().map(|&reporter| Report { since: parent.reports_since(), reporter, stolen });
+        let reports = BTreeSet::from_iter(reports);
+        require!(reports.is_subset(&self.reports.signed), Justification, "nobody sent its reports");
+        require!(
+            parent.heaviest(&reports) >= parent.stop_threshold(),
+            Justification,
+            "too few reported"
+        );
+        let reporting = Reporting { reported: Some((stolen, by)), ..parent.reporting.clone() };
+        let due = self.possible_stop(&parent).map(|it| Epoch { hash: epoch.hash, reporting, ..it });
+        require!(due.as_ref() == Some(epoch), P2, "reports would make {due:?}");
+        self.reports.stops.push(Arc::new(epoch.clone()));
+        Ok(())
+    }
+
+    pub(super) fn handle_reports(&mut self, ask: Ask, answer: &Answer, moment: &Moment) -> Checked {
+        let Moment { sent, at, .. } = *moment;
+        match (ask, answer) {
+            (_, Answer::Reports { epoch, stop_threshold, standing }) => {
+                self.show_epoch(epoch, at)?;
+                self.chain.show_live(epoch.number, sent, at)?;
+                if let Ask::Report(own) = ask {
+                    let counts = epoch.has_revoked(own.stolen) || standing.contains(&(own, true));
+                    require!(counts, T, "it lacks the report that it answers");
+                }
+                let is_elders =
+                    !moment.header.is_whole && *stop_threshold == epoch.rotation_threshold;
+                require!(
+                    *stop_threshold == epoch.stop_threshold() || is_elders,
+                    P2,
+                    "it has another stop threshold"
+                );
+                let weight = epoch.heaviest(standing.iter().filter(|it| it.1).map(|it| &it.0));
+                // A restored fleet freezes nothing until proving is closed.
+                let is_excused = epoch.frozen || self.chain.is_void();
+                require!(
+                    weight < *stop_threshold || is_excused,
+                    T,
+                    "enough have reported, yet it is not frozen"
+                );
+                self.check_standing(epoch, standing, moment)
+            }
+            (Ask::Report(own), &Answer::Refused(Refusal::NotAVoter { epoch })) => {
+                require!(
+                    self.may_be(epoch, |it| !it.holds(own.reporter)),
+                    Justification,
+                    "its reporter has a seat"
+                );
+                self.chain.show_live(epoch, sent, at)
+            }
+            (Ask::Report(own), &Answer::Refused(Refusal::Stale { live })) => {
+                require!(
+                    self.may_be(live, |it| it.reports_since() != own.since),
+                    Justification,
+                    "no pardon has voided it"
+                );
+                self.chain.show_live(live, sent, at)
+            }
+            (Ask::Report(own), Answer::Refused(Refusal::Interrupted)) => {
+                let may_be_void = self.may_be_live(sent, |it| it.reports_since() != own.since);
+                require!(may_be_void, Justification, "no pardon has voided it");
+                Ok(())
+            }
+            (Ask::Report(_), Answer::Refused(Refusal::WrongEpoch { .. } | Refusal::OnHold)) => {
+                require!(
+                    moment.upset_since(Upset::FleetLoss, 0),
+                    Justification,
+                    "nothing was lost"
+                );
+                Ok(())
+            }
+            _ => Err(breach!(Protocol, "the answer does not fit the request")),
+        }
+    }
+
+    fn check_standing(
+        &mut self,
+        live: &Epoch,
+        listed: &[(Report, bool)],
+        moment: &Moment,
+    ) -> Checked {
+        let Reports { signed, implied, standing, .. } = &self.reports;
+        for (report, is_signed) in listed {
+            let was_sent = if *is_signed { signed } else { implied }.contains(report);
+            require!(was_sent || !moment.header.is_whole, Justification, "nobody sent {report:x?}");
+            require!(!live.revokes_either(report), Justification, "{report:x?} is settled");
+        }
+        for (report, (at, _)) in standing.iter().filter(|_| !self.chain.is_void()) {
+            let is_due = *at <= moment.sent
+                && report.since == live.reports_since()
+                && !live.revokes_either(report);
+            require!(
+                !is_due || listed.iter().any(|it| it.0 == *report),
+                T,
+                "{report:x?} is missing"
+            );
+        }
+        listed.iter().for_each(|(report, _)| self.note_standing(*report, live.number, moment.at));
+        Ok(())
+    }
+
+    fn note_standing(&mut self, report: Report, number: u64, at: Micros) {
+        let (_, earliest) = self.reports.standing.entry(report).or_insert((at, number));
+        *earliest = number.min(*earliest);
+    }
+
+    pub(super) fn may_be_barred(&self, proposal: &Proposal) -> bool {
+        let mut sent = self.reports.signed.iter().chain(&self.reports.implied);
+        proposal
+            .named
+            .as_ref()
+            .is_some_and(|parent| sent.any(|it| proposal.next.is_barred_by(it, parent)))
+    }
+
+    /// What an answer about a proposal says of reports.
+    pub(super) fn check_bar(&mut self, item: ItemId, answer: &Answer, at: Micros) -> Checked {
+        let proposal = &self.proposals[&item];
+        if let Answer::Proposal { outcome: Outcome::Barred, .. }
+        | Answer::Refused(Refusal::Reported | Refusal::ProposalEnded(Outcome::Barred)) = answer
+        {
+            require!(self.may_be_barred(proposal), Justification, "no report bars it");
+        }
+        let Answer::Proposal { votes, .. } = answer else { return Ok(()) };
+        let approvers = votes.iter().filter(|(_, choice): &&Cast| *choice == Choice::Approve);
+        let backers = approvers
+            .take(IMPLYING_APPROVERS)
+            .map(|(key, _)| *key)
+            .chain([proposal.item.terms.author]);
+        let has_place = |own: &Report| {
+            self.reports.implied.iter().filter(|it| it.reporter == own.reporter).count()
+                <= MOST_IMPLIED
+        };
+        let number = proposal.named_number();
+        for report in
+            Vec::from_iter(backers.flat_map(|key| proposal.implies(key)).filter(has_place))
+        {
+            self.note_standing(report, number, at);
+        }
+        Ok(())
+    }
+
+    /// Neither an epoch that is known, nor a report that is, may have come first.
+    pub(super) fn check_thaws(&self) -> Checked {
+        for (report, (_, number)) in &self.reports.standing {
+            for (number, parent) in self.chain.epochs.range(number..) {
+                let next = self.chain.epochs.get(&(number + 1));
+                let passes = next.is_some_and(|next| next.is_barred_by(report, parent));
+                require!(!passes, T, "the epoch after {number} leaves {report:x?} unsettled");
+            }
+        }
+        Ok(())
+    }
+
+    /// A proposal that came with its approvals is applied whole, or refused.
+    pub(super) fn handle_enactment(
+        &mut self,
+        item: ItemId,
+        answer: &Answer,
+        moment: &Moment,
+    ) -> Checked {
+        let proposal =
+            self.proposals.get_mut(&item).ok_or_else(|| breach!(Protocol, "it was never sent"))?;
+        match answer {
+            Answer::Other(_) => {
+                require!(!proposal.may_be_approved(), Justification, "it has its approvals");
+                return proposal.item.refuse(false, moment.sent);
+            }
+            Answer::Refused(Refusal::AlreadyVoted(Choice::Reject)) => {
+                require!(
+                    proposal.item.ballots.most(Choice::Reject) > 0,
+                    Justification,
+                    "nobody rejected it"
+                );
+                return Ok(());
+            }
+            Answer::Proposal { outcome: Outcome::Open, tally, .. } => {
+                let waits = tally.and_then(|it| it.lock).is_some_and(|it| it.is_approved);
+                require!(waits, Durability, "only a part of it was applied");
+            }
+            _ => {}
+        }
+        self.handle_answer(Ask::Submit(item), answer, moment)
+    }
+}

@@ -1,0 +1,234 @@
+//! How a committee stops a stolen key, and how it goes on.
+//!
+//! A member signs a [`Report`]. It has no nonce, proposer or deadline, so the reports of one key are
+//! signatures over one message, and add up in any order. Once they [suffice](Epoch::is_stopped_by), they
+//! prove the next epoch: the same one, frozen. A thaw must then [settle](Epoch::settlement) each report.
+//! `journal/rules/reports.md` says why.
+
+use crate::canonical::Canonical;
+use crate::{
+    Config, Endorsement, Epoch, EpochError, EpochNumber, MAX_MEMBERS, MAX_PARDONED, Name, Suspect,
+    Weight,
+};
+use quorate_crypto::{Hash, PublicKey, SecretKey, Signature};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, sync::Arc};
+
+/// A member's or a guardian's word that a key is stolen. Nobody can withdraw or reject it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Report {
+    /// The committee's name. It only routes the report, and is not signed.
+    pub committee: Name,
+    /// The committee's genesis hash, which also binds the network.
+    pub genesis: Hash,
+    /// The epoch of the committee's last pardon, or 1. So no report can be used again after a pardon.
+    pub since: EpochNumber,
+    /// The key that is stolen. It need not have a seat, and may be the reporter's own.
+    pub stolen: PublicKey,
+    /// A member or a guardian.
+    pub reporter: PublicKey,
+    /// Over `genesis`, `since` and `stolen`.
+    pub signature: Signature,
+}
+
+impl Report {
+    /// What a reporter signs, given any epoch since the last pardon.
+    pub fn message_for(epoch: &Epoch, stolen: &PublicKey) -> Vec<u8> {
+        message(&epoch.genesis(), epoch.reports_since(), stolen)
+    }
+
+    /// The bytes that the reporter signs.
+    pub fn message(&self) -> Vec<u8> {
+        message(&self.genesis, self.since, &self.stolen)
+    }
+
+    /// `by` is over [`Self::message_for`].
+    pub fn new(epoch: &Epoch, stolen: PublicKey, by: Endorsement) -> Self {
+        let (committee, genesis, since) =
+            (epoch.committee(), epoch.genesis(), epoch.reports_since());
+        Self { committee, genesis, since, stolen, reporter: by.key, signature: by.signature }
+    }
+
+    /// Signs with a key held in memory.
+    pub fn sign(epoch: &Epoch, stolen: PublicKey, key: &SecretKey) -> Self {
+        Self::new(epoch, stolen, Endorsement::new(key, &Self::message_for(epoch, &stolen)))
+    }
+
+    /// The reporter's key and signature.
+    pub fn endorsement(&self) -> Endorsement {
+        Endorsement { key: self.reporter, signature: self.signature }
+    }
+}
+
+fn message(genesis: &Hash, since: EpochNumber, stolen: &PublicKey) -> Vec<u8> {
+    Canonical::new("quorate/1/report").raw(&genesis.0).number(since).key(stolen).finish()
+}
+
+/// The reports that froze a committee. Each later epoch keeps this, until one settles them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Reported {
+    /// The key that is said to be stolen.
+    pub key: PublicKey,
+    /// The voters who said so.
+    pub by: BTreeSet<PublicKey>,
+}
+
+/// A committee's word that some reported keys are not stolen. Each later epoch keeps this, until the next.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Pardon {
+    /// The epoch that gave it.
+    pub epoch: EpochNumber,
+    /// From 1 to 1,000. Any of them can be reported anew.
+    pub keys: BTreeSet<Suspect>,
+}
+
+/// The reports that stand in a committee.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Reports {
+    /// The live epoch, which says whether the committee is frozen.
+    pub epoch: Arc<Epoch>,
+    /// The weight of one key's reports that freezes it.
+    pub stop_threshold: Weight,
+    /// A thaw must revoke or pardon each, or revoke all who reported it.
+    pub keys: Vec<ReportedKey>,
+}
+
+/// All the reports of one key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ReportedKey {
+    /// The key that is said to be stolen.
+    pub key: Suspect,
+    /// That of `by`, in the live epoch.
+    pub weight: Weight,
+    /// Those who signed a report.
+    pub by: Vec<PublicKey>,
+    /// Those who only made or approved a proposal that would revoke the key, or that accuses it.
+    pub implied_by: Vec<PublicKey>,
+}
+
+impl Reports {
+    /// The keys that bar `next`, if it thaws or pardons.
+    pub fn unsettled_by(&self, next: &Epoch) -> Vec<Suspect> {
+        let settlement = next.settlement();
+        let bars = |it: &&ReportedKey| {
+            it.by.iter().chain(&it.implied_by).any(|by| !settlement.settles(&it.key, by))
+        };
+        self.keys.iter().filter(bars).map(|it| it.key).collect()
+    }
+}
+
+impl Config {
+    /// The weight that could block every decision anyway, and at most the rotation threshold.
+    pub fn default_stop_threshold(&self) -> Weight {
+        let spare = self.total_weight().saturating_sub(self.threshold);
+        spare.saturating_add(1).min(self.rotation_threshold)
+    }
+
+    /// What its fields about reports add to the number that holds `frozen`.
+    pub(crate) fn flags_of_reports(&self) -> u8 {
+        u8::from(self.stop_threshold.is_some()) << 3
+            | u8::from(self.reported.is_some()) << 4
+            | u8::from(self.pardon.is_some()) << 5
+    }
+
+    pub(crate) fn write_reports(&self, to: Canonical) -> Canonical {
+        let to = self.stop_threshold.into_iter().fold(to, Canonical::number);
+        let to = self.reported.iter().fold(to, |to, Reported { key, by }| {
+            to.key(key).list(&Vec::from_iter(by), |to, key| to.key(key))
+        });
+        self.pardon.iter().fold(to, |to, Pardon { epoch, keys }| {
+            to.number(*epoch).list(&Vec::from_iter(keys), |to, key| key.write(to))
+        })
+    }
+
+    /// How many keys those fields name.
+    pub(crate) fn size_of_reports(&self) -> usize {
+        self.reported.as_ref().map_or(0, |it| 1 + it.by.len())
+            + self.pardon.as_ref().map_or(0, |it| it.keys.len())
+    }
+
+    /// For the epoch of this `number`.
+    pub(crate) fn check_reports(&self, number: EpochNumber) -> Result<(), EpochError> {
+        let most = self.rotation_threshold;
+        if let Some(threshold) = self.stop_threshold.filter(|it| !(1..=most).contains(it)) {
+            return Err(EpochError::StopThreshold { threshold, most });
+        }
+        if let Some(Reported { key, by }) = &self.reported {
+            if number == 1 || !(1..=MAX_MEMBERS).contains(&by.len()) {
+                return Err(EpochError::Reporters);
+            }
+            if !self.frozen {
+                return Err(EpochError::Reported(*key));
+            }
+        }
+        let is_sound = |Pardon { epoch, keys }: &Pardon| {
+            (2..=number).contains(epoch) && (1..=MAX_PARDONED).contains(&keys.len())
+        };
+        self.pardon.as_ref().is_none_or(is_sound).then_some(()).ok_or(EpochError::Pardon)
+    }
+}
+
+impl Epoch {
+    /// What a [`Report`] must name: the epoch of the last pardon, or else the first.
+    pub fn reports_since(&self) -> EpochNumber {
+        self.config().pardon.as_ref().map_or(1, |pardon| pardon.epoch)
+    }
+
+    /// The keys that this very epoch pardons, if it pardons any.
+    pub fn pardoned(&self) -> Option<&BTreeSet<Suspect>> {
+        self.config().pardon.as_ref().filter(|it| it.epoch == self.number()).map(|it| &it.keys)
+    }
+
+    /// The weight of one key's reports that freezes it.
+    ///
+    /// An *elder* is a committee that was founded before there were reports, and so never agreed to the
+    /// default. No signature shows that, so only the service can tell one.
+    pub fn stop_threshold(&self, is_elder: bool) -> Weight {
+        let config = self.config();
+        config.stop_threshold.unwrap_or_else(|| match is_elder {
+            true => config.rotation_threshold,
+            false => config.default_stop_threshold(),
+        })
+    }
+
+    /// Whether these keys' reports of one key are enough to freeze it.
+    pub fn is_stopped_by<'a>(
+        &self,
+        reporters: impl IntoIterator<Item = &'a PublicKey>,
+        is_elder: bool,
+    ) -> bool {
+        self.weight_among(reporters) >= self.stop_threshold(is_elder)
+    }
+
+    /// The epoch that these reports would make of this one.
+    pub fn stopped(&self, reported: Reported) -> Result<Self, EpochError> {
+        self.child(Config { frozen: true, reported: Some(reported), ..self.config().clone() })
+    }
+
+    /// A [successor](Self::successor) that pardons `keys`. With none, it gives no pardon.
+    pub fn pardoning(
+        &self,
+        config: Config,
+        keys: impl IntoIterator<Item = Suspect>,
+    ) -> Result<Self, EpochError> {
+        let pardon =
+            Pardon { epoch: self.number().wrapping_add(1), keys: BTreeSet::from_iter(keys) };
+        self.successor(Config { pardon: Some(pardon).filter(|it| !it.keys.is_empty()), ..config })
+    }
+
+    /// Whether it may follow `parent` only if it settles every report. A pardon voids them all, so it must too.
+    pub fn must_settle(&self, parent: &Epoch) -> bool {
+        parent.config().frozen && !self.config().frozen || self.pardoned().is_some()
+    }
+
+    /// What it must list as [`Config::reported`], if a proposal makes it follow `parent`.
+    pub fn still_reported<'a>(&self, parent: &'a Epoch) -> Option<&'a Reported> {
+        let stands =
+            |it: &&Reported| it.by.iter().any(|by| !self.settlement().settles(&it.key.into(), by));
+        parent.config().reported.as_ref().filter(stands)
+    }
+}

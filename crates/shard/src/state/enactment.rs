@@ -1,0 +1,75 @@
+//! A proposal that comes with all its approvals, and is applied in one step or not at all.
+//!
+//! Nothing can come between its submission and its last approval, so nobody can withdraw or reject it.
+//! It needs no room among the open proposals, since the next checkpoint archives one that has executed.
+//! One that has to wait stays in memory, so only a few of those are let in without room.
+
+use super::{Clocks, ShardState, Slot};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Approved, Choice, Proposal, Refusal, Succession};
+
+/// Of a committee's rotations, and again of its recoveries. One that was vetoed counts while it is in memory.
+const WAITS_WITHOUT_ROOM: usize = 2;
+
+impl ShardState {
+    /// Whether it would now execute, or begin its wait.
+    pub(super) fn check_enactment(
+        &self,
+        approved: &Approved,
+        now: Clocks,
+    ) -> Result<Slot, Refusal> {
+        let body = &approved.proposal.body;
+        let earlier = self.proposal_of(body.next.committee(), &body.id());
+        let slot = match earlier {
+            Some(it) if it.is_waiting() => return Err(Refusal::AlreadyApproved),
+            Some(it) if it.outcome == Outcome::Open => it.slot,
+            Some(it) => return Err(Refusal::ProposalEnded { outcome: it.outcome }),
+            None => self.check_succession(body, now)?,
+        };
+        let live = self.live_in(slot);
+        approved.check_approvals(live).map_err(Refusal::invalid)?;
+        let Some(earlier) = earlier else { return self.check_rotations(slot, now).map(|()| slot) };
+        let new =
+            approved.approvals.iter().map(|by| &by.key).filter(|it| !earlier.votes.has_judged(it));
+        let tally = Succession::of(live, body).tally(new.chain(earlier.votes.approvers()));
+        tally.passes().then_some(slot).ok_or(Refusal::AlreadyVoted { choice: Choice::Reject })
+    }
+
+    /// Whether it can be enacted however many proposals the shard holds.
+    pub(super) fn needs_no_room(&self, slot: Slot, proposal: &Proposal) -> bool {
+        let succession = Succession::of(self.live_in(slot), proposal);
+        let rivals = self.committee(slot).rivals.iter().map(|serial| &self.saved.proposals[serial]);
+        let waits = rivals.filter(|it| it.timer.is_some());
+        let like = waits.filter(|it| it.succession().is_recovery() == succession.is_recovery());
+        succession.delay_ms().is_none()
+            || self.proposal_serials.contains_key(&proposal.id())
+            || like.count() < WAITS_WITHOUT_ROOM
+    }
+
+    pub(super) fn apply_enactment(&mut self, approved: Approved, has_room: bool, clocks: Clocks) {
+        let id = approved.proposal.body.id();
+        let earlier = self.proposal_serials.get(&id).copied();
+        if earlier.is_some_and(|serial| !self.passes_audit(serial)) {
+            return;
+        }
+        let Ok(slot) = self.check_enactment(&approved, self.no_earlier(clocks)) else { return };
+        if !(has_room || self.needs_no_room(slot, &approved.proposal.body))
+            || approved.first_forged(&self.verifier).is_some()
+        {
+            return;
+        }
+        let Approved { proposal, approvals } = approved;
+        let serial = earlier.unwrap_or_else(|| self.open_proposal(slot, proposal, true));
+        let state = self.proposal_mut(serial);
+        let succession = Succession::of(&state.parent, &state.proposal.body);
+        state.votes.count_checked(succession, &approvals);
+        if state.delay_ms.is_none() {
+            return self.execute(serial);
+        }
+        let (backers, suspects) = (Vec::from_iter(state.backers()), state.suspects());
+        self.begin_wait(serial);
+        for by in backers {
+            self.imply(slot, by, &suspects);
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! Reports of stolen keys: how they add up to a freeze, and bar a thaw.
+//!
+//! Each report is a record of the ledger, and no answer about its committee passes the gate before it.
+//! So a report outlasts the loss of its shard, as the freeze does.
+//!
+//! No open proposal is ever barred. One that would be is refused, and a report ends those that it bars.
+//! They could not pass later either: only a rotation settles a report, and that makes them stale.
+
+mod docket;
+mod elders;
+mod salvage;
+
+pub(super) use elders::{Inquiries, Inquiry};
+pub use salvage::Witnessed;
+
+use super::share::Holder;
+use super::{ShardState, Slot};
+use docket::Docket;
+use quorate_crypto::{PublicKey, Signature};
+use quorate_protocol::ledger::{Filing, Record};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{
+    Epoch, Link, MAX_PARDONED, Name, Proposal, Refusal, Reply, Report, Reported, Reports, Suspect,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// A leaver's reports stand. Past this many, a committee must settle them before it seats another key.
+const MAX_REPORTS_BY_LEAVERS: usize = 1000;
+
+/// So many of a proposal's approvers, the first, imply what its proposer does. All those of a large
+/// committee would find no room for that.
+pub(super) const IMPLYING_APPROVERS: usize = 4;
+
+/// Version 6 stores it as it is.
+#[derive(Default, Clone, Serialize, Deserialize)]
+pub(super) struct Reporting {
+    /// None is empty.
+    dockets: BTreeMap<Name, Docket>,
+    elders: elders::Elders,
+    staged: Option<salvage::Staged>,
+}
+
+/// What a link's proposer and approvers have implied, each with the key that it is about.
+fn implied_by(link: &Link, parent: &Epoch) -> Vec<(PublicKey, Suspect)> {
+    let Link::Rotation { proposal, approvals, .. } = link else { return Vec::new() };
+    let settlement = link.epoch().settlement();
+    let suspects = proposal.body.suspects(parent).into_iter().filter(|it| !settlement.covers(it));
+    let backers = || {
+        approvals.iter().take(IMPLYING_APPROVERS).map(|by| by.key).chain([proposal.body.proposer])
+    };
+    suspects.flat_map(|stolen| backers().map(move |by| (by, stolen))).collect()
+}
+
+impl ShardState {
+    fn docket(&self, committee: Name) -> &Docket {
+        static EMPTY: Docket = Docket::new();
+        self.saved.v6.reporting.dockets.get(&committee).unwrap_or(&EMPTY)
+    }
+
+    pub(super) fn count_reports(&self, committee: Name) -> usize {
+        self.docket(committee).len()
+    }
+
+    /// The ledger position of a committee's last report, unless a rotation has settled them all.
+    pub(super) fn gate_of_reports(&self, committee: Name) -> u64 {
+        self.docket(committee).position
+    }
+
+    /// The committees in which a signed report stands.
+    pub fn reported(&self) -> impl Iterator<Item = Name> {
+        let dockets = self.saved.v6.reporting.dockets.iter();
+        dockets.filter(|(_, docket)| docket.has_any_signed()).map(|(name, _)| *name)
+    }
+
+    pub(super) fn reports_reply(&self, slot: Slot) -> Reply {
+        let epoch = self.live_in(slot).clone();
+        let stop_threshold = epoch.stop_threshold(self.is_elder(epoch.committee()));
+        let keys = self.docket(epoch.committee()).view(&epoch);
+        Reply::Reports(Box::new(Reports { epoch, stop_threshold, keys }))
+    }
+
+    /// Also returns whether it would change anything.
+    pub(super) fn check_report(&self, report: &Report) -> Result<(Slot, bool), Refusal> {
+        let Report { committee, since, reporter, .. } = *report;
+        let slot = self.slot_of(committee)?;
+        let (live, docket) = (self.live_in(slot), self.docket(committee));
+        if report.genesis != live.genesis() {
+            return Err(Refusal::NameTaken { genesis: live.genesis() });
+        }
+        if since > live.number() {
+            return Err(Refusal::WrongEpoch { epoch: live.reports_since() });
+        }
+        if live.has_revoked(&report.stolen) {
+            return Ok((slot, false));
+        }
+        if since != live.reports_since() {
+            return Err(Refusal::Stale { named: since, live: live.number() });
+        }
+        let stolen = report.stolen.into();
+        if docket.has(&reporter, &stolen, true) {
+            return Ok((slot, false));
+        }
+        if !live.holds(&reporter) {
+            return Err(Refusal::NotAVoter { epoch: live.number() });
+        }
+        let member = Holder(slot, live.seat_of(&reporter));
+        for (name, used, limit) in docket.limits(live, &reporter, &stolen, true) {
+            self.check_limit(name, member, used as u64, limit as u64)?;
+        }
+        Ok((slot, true))
+    }
+
+    /// Whether a leader has room for these reports. It always has for a key's report of itself.
+    pub(super) fn check_room_to_report(
+        &self,
+        slot: Slot,
+        by: &PublicKey,
+        suspects: &[Suspect],
+        is_signed: bool,
+    ) -> Result<(), Refusal> {
+        if suspects.is_empty() {
+            return Ok(());
+        }
+        let docket = self.docket(self.live_in(slot).committee());
+        let earlier = docket.count_before_last(by, suspects, is_signed);
+        earlier.map_or(Ok(()), |earlier| self.check_share_of_reports(slot, by, earlier))
+    }
+
+    pub(super) fn apply_report(&mut self, report: &Report) {
+        if let Ok((slot, true)) = self.check_report(report) {
+            self.file(slot, report.reporter, report.stolen.into(), Some(report.signature));
+            self.stop_if_due(slot);
+        }
+    }
+
+    /// Whoever makes or approves a proposal says that its [suspects](Proposal::suspects) are stolen.
+    /// That bars a thaw however the proposal ends, since a thief may be who ends it.
+    pub(super) fn imply(&mut self, slot: Slot, by: PublicKey, suspects: &[Suspect]) {
+        if self.saved.has_v6_entry {
+            suspects.iter().for_each(|stolen| self.file(slot, by, *stolen, None));
+        }
+    }
+
+    fn file(&mut self, slot: Slot, by: PublicKey, stolen: Suspect, signature: Option<Signature>) {
+        let live = self.live_in(slot).clone();
+        let (committee, is_signed) = (live.committee(), signature.is_some());
+        let docket = self.docket(committee);
+        if docket.has(&by, &stolen, is_signed)
+            || live.has_revoked(&by)
+            || !docket.has_place(&live, &by, &stolen, is_signed)
+        {
+            return;
+        }
+        let filing =
+            Filing { committee, since: live.reports_since(), stolen, reporter: by, signature };
+        let position = self.saved.ledger.append(Record::Report(Box::new(filing)));
+        self.edit_docket(slot, |docket| docket.add(&filing, position));
+
+        let is_barred = |serial: &_| {
+            let rival = &self.saved.proposals[serial];
+            rival.outcome == Outcome::Open
+                && rival.parent.hash() == live.hash()
+                && rival.next().must_settle(&live)
+                && !rival.next().settlement().settles(&stolen, &by)
+        };
+        for serial in Vec::from_iter(self.committee(slot).rivals.iter().copied().filter(is_barred))
+        {
+            self.end_proposal(serial, Outcome::Barred);
+        }
+    }
+
+    fn edit_docket(&mut self, slot: Slot, edit: impl FnOnce(&mut Docket)) {
+        let committee = self.live_in(slot).committee();
+        let dockets = &mut self.saved.v6.reporting.dockets;
+        let mut docket = dockets.remove(&committee).unwrap_or(Docket::new());
+        let before = docket.len();
+        edit(&mut docket);
+        let after = docket.len();
+        dockets.extend((after > 0).then_some((committee, docket)));
+        self.charge_reports(slot, before, after);
+    }
+
+    /// Refuses a thaw or a pardon that leaves a report standing, even one that it implies itself.
+    pub(super) fn check_not_barred(
+        &self,
+        proposal: &Proposal,
+        live: &Epoch,
+    ) -> Result<(), Refusal> {
+        let (next, docket) = (&proposal.next, self.docket(live.committee()));
+        let is_overdue = || {
+            docket.len() > MAX_REPORTS_BY_LEAVERS
+                && docket.all().filter(|(by, _)| !live.holds(by)).count() > MAX_REPORTS_BY_LEAVERS
+                && next.keys().any(|key| !live.holds(key))
+        };
+        if next.must_settle(live) || is_overdue() {
+            let own = proposal.suspects(live).into_iter().map(|it| (proposal.proposer, it));
+            let settlement = next.settlement();
+            let standing = docket.all().chain(own).filter(|(by, it)| !settlement.settles(it, by));
+            let keys = BTreeSet::from_iter(standing.map(|(_, stolen)| stolen));
+            if !keys.is_empty() {
+                return Err(Refusal::Reported {
+                    keys: keys.into_iter().take(MAX_PARDONED).collect(),
+                });
+            }
+        }
+        proposal.check_carried(live).map_err(Refusal::invalid)
+    }
+
+    /// Must follow the activation of `link`. One that is proved may show reports that the backup lacked.
+    pub(super) fn settle_reports(&mut self, slot: Slot, link: &Link, parent: &Epoch) {
+        let (live, settlement) = (link.epoch(), link.epoch().settlement());
+        if self.count_reports(live.committee()) > 0 {
+            let stands =
+                |by: &_, stolen: &_| live.pardoned().is_none() && !settlement.settles(stolen, by);
+            self.edit_docket(slot, |docket| docket.retain(stands));
+        }
+        implied_by(link, parent).into_iter().for_each(|(by, it)| self.imply(slot, by, &[it]));
+        if let (Link::Stop { reports, .. }, Some(Reported { key, .. })) =
+            (link, &live.config().reported)
+        {
+            reports
+                .iter()
+                .for_each(|by| self.file(slot, by.key, (*key).into(), Some(by.signature)));
+        }
+    }
+
+    /// A frozen committee gets no further epoch by reports, so a thief cannot keep making its thaw stale.
+    pub(super) fn stop_if_due(&mut self, slot: Slot) {
+        let live = self.live_in(slot);
+        if live.config().frozen {
+            return;
+        }
+        let name = live.committee();
+        let due = self.docket(name).by_voters_of(live).into_iter().find(|(_, reports)| {
+            live.is_stopped_by(reports.iter().map(|by| &by.key), self.is_elder(name))
+        });
+        let Some((key, reports)) = due else { return };
+        let reported = Reported { key, by: reports.iter().map(|by| by.key).collect() };
+        let epoch = Arc::new(live.stopped(reported).expect("voters have reported it"));
+        self.extend_chain(slot, Arc::new(Link::Stop { epoch, reports, activated_ms: None }));
+        self.make_rivals_stale(slot);
+    }
+
+    /// A salvage or a proof may end between a report, or a rotation, and the freeze that it brought.
+    pub(super) fn stop_all_due(&mut self) {
+        for slot in Vec::from_iter(self.reported().filter_map(|name| self.slot_of(name).ok())) {
+            self.stop_if_due(slot);
+        }
+    }
+}

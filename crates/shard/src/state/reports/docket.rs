@@ -1,0 +1,130 @@
+//! The reports that stand in one committee.
+//!
+//! Every limit is a reporter's own, so nobody's reports crowd out another's. A thief shares the limits of
+//! the key that he has copied, so that key's report of itself counts towards none.
+
+use quorate_crypto::{PublicKey, Signature};
+use quorate_protocol::ledger::Filing;
+use quorate_protocol::{
+    Endorsement, Epoch, MAX_REPORTS, MAX_REPORTS_OF_STRANGERS, ReportedKey, Suspect,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Version 6 stores it as it is.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Docket {
+    /// By reporter. One that a proposal or an approval implied has no signature.
+    reports: BTreeMap<(PublicKey, Suspect), Option<Signature>>,
+    /// That of the last, in the ledger.
+    pub position: u64,
+}
+
+impl Docket {
+    pub const fn new() -> Self {
+        Self { reports: BTreeMap::new(), position: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.reports.len()
+    }
+
+    /// Each reporter, with the key that it reported.
+    pub fn all(&self) -> impl Iterator<Item = (PublicKey, Suspect)> {
+        self.reports.keys().copied()
+    }
+
+    pub fn has_any_signed(&self) -> bool {
+        self.reports.values().any(Option::is_some)
+    }
+
+    /// Whether such a report would add nothing.
+    pub fn has(&self, by: &PublicKey, stolen: &Suspect, is_signed: bool) -> bool {
+        self.reports.get(&(*by, *stolen)).is_some_and(|own| own.is_some() || !is_signed)
+    }
+
+    pub fn add(&mut self, filing: &Filing, position: u64) {
+        let own = self.reports.entry((filing.reporter, filing.stolen)).or_default();
+        *own = own.or(filing.signature);
+        self.position = position;
+    }
+
+    pub fn retain(&mut self, stands: impl Fn(&PublicKey, &Suspect) -> bool) {
+        self.reports.retain(|(by, stolen), _| stands(by, stolen));
+    }
+
+    /// Signed reports and implied ones are counted apart, so that no approval uses up the former.
+    fn counted(&self, by: PublicKey, is_signed: bool) -> impl Iterator<Item = &Suspect> {
+        let own = self.reports.range((by, Suspect::FIRST)..).take_while(move |(it, _)| it.0 == by);
+        let own = own.filter(move |(_, signature)| signature.is_some() == is_signed);
+        own.map(|((_, stolen), _)| stolen).filter(move |stolen| **stolen != by.into())
+    }
+
+    /// How many `by` would hold as the last of these is added, if any of them counts.
+    pub fn count_before_last(
+        &self,
+        by: &PublicKey,
+        suspects: &[Suspect],
+        is_signed: bool,
+    ) -> Option<usize> {
+        let is_new = |it: &&Suspect| **it != (*by).into() && !self.has(by, it, is_signed);
+        let before = suspects.iter().filter(is_new).take(MAX_REPORTS).count().checked_sub(1)?;
+        Some(MAX_REPORTS.min(before + self.counted(*by, is_signed).count()))
+    }
+
+    /// Each limit that a new report must be under: its name, its use and its size.
+    pub fn limits(
+        &self,
+        live: &Epoch,
+        by: &PublicKey,
+        stolen: &Suspect,
+        is_signed: bool,
+    ) -> impl Iterator<Item = (&'static str, usize, usize)> + use<> {
+        let is_stranger = |it: &&Suspect| !matches!(it, Suspect::Key(key) if live.holds(key));
+        let own = || self.counted(*by, is_signed);
+        let all = || ("reports_per_member", own().count(), MAX_REPORTS);
+        let strangers = || {
+            ("reports_of_strangers", own().filter(is_stranger).count(), MAX_REPORTS_OF_STRANGERS)
+        };
+        let all = (*stolen != (*by).into()).then(all);
+        all.into_iter().chain(is_stranger(&stolen).then(strangers))
+    }
+
+    pub fn has_place(
+        &self,
+        live: &Epoch,
+        by: &PublicKey,
+        stolen: &Suspect,
+        is_signed: bool,
+    ) -> bool {
+        self.limits(live, by, stolen, is_signed).all(|(_, used, limit)| used < limit)
+    }
+
+    /// The signed reports that have weight in `live`, by the key that they are about.
+    pub fn by_voters_of(&self, live: &Epoch) -> BTreeMap<PublicKey, Vec<Endorsement>> {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for (&(key, stolen), &signature) in &self.reports {
+            if let (Suspect::Key(stolen), Some(signature)) = (stolen, signature)
+                && live.weight_of(&key) > 0
+            {
+                all.entry(stolen).or_default().push(Endorsement { key, signature });
+            }
+        }
+        all
+    }
+
+    pub fn view(&self, live: &Epoch) -> Vec<ReportedKey> {
+        let mut all = BTreeMap::new();
+        for (&(by, key), signature) in &self.reports {
+            let none = || ReportedKey { key, weight: 0, by: Vec::new(), implied_by: Vec::new() };
+            let reported = all.entry(key).or_insert_with(none);
+            if signature.is_some() {
+                reported.weight += live.weight_of(&by);
+                reported.by.push(by);
+            } else {
+                reported.implied_by.push(by);
+            }
+        }
+        all.into_values().collect()
+    }
+}

@@ -1,0 +1,82 @@
+//! Where each committee's reports are. They form a list on disk, so memory holds only its end.
+
+use super::directory::Directory;
+use super::format::{Entry, Header, unreadable};
+use super::view::View;
+use crate::Error;
+use quorate_protocol::ledger::{Filing, Record};
+use quorate_protocol::{Epoch, Name, ShardId};
+use quorate_store::Store;
+use serde::{Deserialize, Deserializer, Serialize};
+use std::collections::BTreeMap;
+
+/// The part of a [`Directory`] that concerns reports.
+#[derive(Default, Serialize)]
+pub(super) struct Reports {
+    /// The position of each committee's last.
+    newest: BTreeMap<Name, u64>,
+    /// That of the first [`Record::EndOfElders`].
+    end_of_elders: Option<u64>,
+}
+
+impl<'de> Deserialize<'de> for Reports {
+    /// A directory that was saved before there were reports ends where this would begin.
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let (newest, end_of_elders) = Deserialize::deserialize(from).unwrap_or_default();
+        Ok(Self { newest, end_of_elders })
+    }
+}
+
+impl Reports {
+    /// Zero if it has none.
+    pub fn newest(&self, committee: &Name) -> u64 {
+        self.newest.get(committee).copied().unwrap_or(0)
+    }
+
+    pub fn add(&mut self, position: u64, filing: &Filing) {
+        self.newest.insert(filing.committee, position);
+    }
+
+    pub fn end_elders(&mut self, position: u64) {
+        self.end_of_elders.get_or_insert(position);
+    }
+
+    /// What it was after the first `length` records.
+    pub fn within(&self, store: &Store, shard: ShardId, length: u64) -> Result<Self, Error> {
+        let mut newest = self.newest.clone();
+        for position in newest.values_mut() {
+            while *position > length {
+                *position = Header::read(store, shard, *position)?.earlier.parent;
+            }
+        }
+        newest.retain(|_, position| *position > 0);
+        Ok(Self { newest, end_of_elders: self.end_of_elders.filter(|it| *it <= length) })
+    }
+}
+
+impl<'a> View<'a> {
+    /// The committees that were founded before there were reports.
+    pub fn elders(&self) -> impl Iterator<Item = Name> + 'a {
+        let Directory { reports, .. } = self.directory;
+        self.directory.committees(self.head.length.min(reports.end_of_elders.unwrap_or(u64::MAX)))
+    }
+
+    /// A committee's reports since the last pardon that `live` shows, the newest first.
+    pub fn reports(&self, live: &Epoch) -> Result<Vec<Filing>, Error> {
+        let (mut position, mut all) =
+            (self.directory.reports.newest(&live.committee()), Vec::new());
+        while position > 0 {
+            let Entry { header, record: Record::Report(filing) } =
+                Entry::read(self.store, self.shard, position)?
+            else {
+                return Err(unreadable(format!("record {position} should be a report")));
+            };
+            if filing.since < live.reports_since() {
+                break;
+            }
+            all.extend((position <= self.head.length).then_some(*filing));
+            position = header.earlier.parent;
+        }
+        Ok(all)
+    }
+}
