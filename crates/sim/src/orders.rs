@@ -109,7 +109,8 @@ impl Orders {
     fn crowds_a_zone(&self, world: &World, order: &Order) -> bool {
         let is_crowded = |roster: &Roster, shard| {
             let planned = roster.planned(shard);
-            let beside = |id| planned.iter().filter(|it| node(**it).zone == node(id).zone).count();
+            let zone = |id| roster.node(id).map(|it| &it.zone);
+            let beside = |id| planned.iter().filter(|it| zone(**it) == zone(id)).count();
             planned.iter().any(|id| 2 * beside(*id) >= planned.len())
         };
         let newly = |new: Roster| {

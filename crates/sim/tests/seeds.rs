@@ -15,7 +15,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("refusals", "Reported"),
     ("runs", "cutoffs stops"),
     ("clearances", "Clear Frozen Revoked"),
-    ("modes", "paced spaced_syncs"),
+    ("modes", "paced spaced_syncs stand_ins"),
     ("proofs", "taken"),
     ("unknowns", "Unsettled"),
     ("orders", "ChangeRoster SetRetention WriteOff Rebuild"),

@@ -1,6 +1,7 @@
 //! Which nodes make up a network, and how its fleet committee changes that.
 
 mod charter;
+mod chooser;
 mod history;
 mod news;
 mod order;
@@ -9,9 +10,10 @@ mod roster;
 mod spread;
 
 pub use charter::Charter;
+pub use chooser::Chooser;
 pub use history::{RosterHistory, RosterReceipt};
 pub use news::RosterNews;
 pub use order::{Order, SignedOrder};
 pub(crate) use plan::{Derived, Plan};
 pub use roster::{FleetError, MAX_NODES, Node, Roster};
-pub use spread::{Domain, crowds, half_or_more, outlive_any_machine};
+pub use spread::{Domain, half_or_more, outlive_any_machine};

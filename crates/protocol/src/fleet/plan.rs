@@ -156,20 +156,22 @@ fn leaders(shards: &[Vec<NodeId>], nodes: &[Node]) -> Vec<NodeId> {
 
 /// Orders nodes so that neighbours differ in zone, and then in machine.
 fn interleave<'a>(nodes: impl Iterator<Item = &'a Node>) -> VecDeque<&'a Node> {
-    fn deal<'a>(
-        nodes: impl Iterator<Item = &'a Node>,
-        pile: impl Fn(&'a Node) -> &'a str,
-    ) -> Vec<&'a Node> {
-        let mut heights = BTreeMap::new();
-        let mut dealt: Vec<_> = nodes
-            .map(|node| {
-                (*heights.entry(pile(node)).and_modify(|height| *height += 1).or_insert(0), node)
-            })
-            .collect();
-        dealt.sort_by_key(|(height, _)| *height);
-        dealt.into_iter().map(|(_, node)| node).collect()
-    }
     deal(deal(nodes, Node::machine).into_iter(), |node| &node.zone).into()
+}
+
+/// Lets the piles take turns, each in its own order.
+pub(super) fn deal<'a>(
+    nodes: impl Iterator<Item = &'a Node>,
+    pile: impl Fn(&'a Node) -> &'a str,
+) -> Vec<&'a Node> {
+    let mut heights = BTreeMap::new();
+    let mut dealt: Vec<_> = nodes
+        .map(|node| {
+            (*heights.entry(pile(node)).and_modify(|height| *height += 1).or_insert(0), node)
+        })
+        .collect();
+    dealt.sort_by_key(|(height, _)| *height);
+    dealt.into_iter().map(|(_, node)| node).collect()
 }
 
 /// Grows `group` to `size` from `free`, avoiding a shared machine first and a shared zone second.

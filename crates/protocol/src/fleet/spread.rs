@@ -3,7 +3,7 @@
 //! A plan keeps its cells as the fleet changes, and a new cell takes whatever nodes are left. Plans
 //! are stored and replayed, so a crowded one is put right here, each time that it is read.
 
-use super::{Node, Roster};
+use super::{Chooser, Node, Roster};
 use crate::{NodeId, ShardId};
 use std::collections::BTreeMap;
 
@@ -44,20 +44,6 @@ pub fn half_or_more<'a>(
     held.into_iter().find(|(_, held)| 2 * held >= all)
 }
 
-/// Whether `node` would give its machine more than half of a shard of `replicas` that has `others`.
-pub fn crowds<'a>(node: &Node, others: impl Iterator<Item = &'a Node>, replicas: usize) -> bool {
-    crowds_in(Node::machine, node, others, replicas)
-}
-
-fn crowds_in<'a>(
-    domain: Domain,
-    node: &Node,
-    others: impl Iterator<Item = &'a Node>,
-    replicas: usize,
-) -> bool {
-    others.filter(|it| domain(it) == domain(node)).count() >= replicas / 2
-}
-
 /// Whether these nodes keep a majority without any one machine, and so could each shard.
 pub fn outlive_any_machine<'a>(nodes: impl Iterator<Item = &'a Node>, replicas: usize) -> bool {
     let sizes = sizes(nodes, Node::machine);
@@ -74,27 +60,12 @@ pub(super) fn spread(shards: &[Vec<NodeId>], nodes: &[Node]) -> Vec<Vec<NodeId>>
         can_bear(&sizes(nodes.iter(), Node::zone), replicas).then_some(Node::zone as Domain);
     let by_id = BTreeMap::from_iter(nodes.iter().map(|node| (node.id, node)));
     let spread_one = |shard: u64, planned: &[NodeId], domains: [Option<Domain>; 2]| {
-        let mut kept: Vec<&Node> = Vec::new();
-        let fits = |node: &Node, kept: &[&Node]| {
-            let crowds = |domain| crowds_in(domain, node, kept.iter().copied(), replicas);
-            kept.iter().all(|it| it.id != node.id) && !domains.into_iter().flatten().any(crowds)
-        };
-        for node in planned.iter().map(|id| by_id[id]) {
-            if fits(node, &kept) {
-                kept.push(node);
-            }
-        }
-        while kept.len() < replicas {
-            // The last key lets shards differ, and keeps a shard's choice as other nodes come and go.
-            let rank = |node: &&Node| {
-                let machines = kept.iter().filter(|it| it.machine() == node.machine()).count();
-                let zones = kept.iter().filter(|it| it.zone == node.zone).count();
-                (machines, zones, (shard << 32 | u64::from(node.id)).wrapping_mul(GOLDEN_RATIO))
-            };
-            let best = nodes.iter().filter(|node| fits(node, &kept)).min_by_key(rank);
-            kept.push(best?);
-        }
-        Some(kept.into_iter().map(|node| node.id).collect())
+        let mut choice = Chooser::new(replicas, domains.into_iter().flatten());
+        choice.keep(planned.iter().map(|id| by_id[id]));
+        // This lets shards differ, and keeps a shard's choice as other nodes come and go.
+        let rank = |node: &Node| (shard << 32 | u64::from(node.id)).wrapping_mul(GOLDEN_RATIO);
+        choice.fill(nodes.iter(), rank);
+        choice.is_full().then(|| choice.ids())
     };
     let spread_best = |(shard, planned): (u64, &Vec<NodeId>)| {
         let choices = [[machines, zones], [machines, None]];

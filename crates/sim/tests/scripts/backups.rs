@@ -125,7 +125,7 @@ fn a_backup_passes_over_a_ready_node_that_lacks_what_was_acknowledged() {
 
 /// Four nodes with shards of three replicas, and an archived approval in each shard.
 fn spread(shards: u32) -> (Script, Vec<Item>) {
-    let mut scenario = Scenario::calm(4, 3, shards);
+    let mut scenario = Scenario { has_one_zone: true, ..Scenario::calm(4, 3, shards) };
     (scenario.tuning.checkpoint_ms, scenario.tuning.heal_after_ms) = (1000, 1500);
     let mut script = Script::new(scenario);
     let approve = |shard| {

@@ -245,7 +245,7 @@ fn a_leader_that_loses_the_segment_of_an_entry_with_no_good_copy_serves_the_rest
 
 /// The shard leaves a node that is cut off. Then the approval is damaged on all of its replicas.
 fn with_a_leaver() -> (Script, NodeId, Item) {
-    leave(Scenario::calm(4, 3, 1))
+    leave(Scenario { has_one_zone: true, ..Scenario::calm(4, 3, 1) })
 }
 
 fn leave(mut scenario: Scenario) -> (Script, NodeId, Item) {
@@ -284,7 +284,7 @@ fn a_replica_that_the_shard_has_left_lends_the_last_good_copy_before_it_is_dropp
 /// A start forgets what was found, and their scrubbers take long to find it again.
 #[test]
 fn voters_that_have_restarted_keep_the_last_good_copy_until_they_have_read_their_own() {
-    let mut scenario = Scenario::calm(4, 3, 1);
+    let mut scenario = Scenario { has_one_zone: true, ..Scenario::calm(4, 3, 1) };
     // A start reads only the open segment.
     scenario.tuning.segment_bytes = 4096;
     let (mut script, leaver, item) = leave(scenario);

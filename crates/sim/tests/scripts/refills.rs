@@ -11,7 +11,7 @@ pub const SLOW_DISK_MS: u64 = 40;
 
 /// Returns the oldest decision. Each of the others adds 100 kB.
 pub fn with_history(nodes: u32, replicas: u32, decisions: usize) -> (Script, Item) {
-    let mut scenario = Scenario::calm(nodes, replicas, 1);
+    let mut scenario = Scenario { has_one_zone: true, ..Scenario::calm(nodes, replicas, 1) };
     (scenario.tuning.checkpoint_ms, scenario.tuning.heal_after_ms) = (1000, 1500);
     let mut script = Script::new(scenario);
     let oldest = script.approved(0);

@@ -10,7 +10,7 @@ use quorate_sim::{Lane, Scenario};
 /// One disk of three is lost, so the stand-in has the best log.
 #[test]
 fn a_stand_in_that_wins_an_election_can_bring_back_a_voter_whose_log_ends_at_its_base() {
-    let mut scenario = Scenario { refusals: false, ..Scenario::calm(4, 3, 1) };
+    let mut scenario = Scenario { refusals: false, has_one_zone: true, ..Scenario::calm(4, 3, 1) };
     (scenario.tuning.heal_after_ms, scenario.tuning.checkpoint_ms) = (1500, 300);
     (scenario.tuning.spare_log_bytes, scenario.tuning.consensus.tail_bytes) = (0, 0);
     let mut script = Script::new(scenario);
@@ -44,7 +44,7 @@ fn a_stand_in_that_wins_an_election_can_bring_back_a_voter_whose_log_ends_at_its
 #[test]
 fn a_stand_in_that_wins_an_election_leaves_the_catching_up_to_a_whole_replica() {
     for seed in 0..10 {
-        let mut scenario = Scenario::calm(4, 3, 1);
+        let mut scenario = Scenario { has_one_zone: true, ..Scenario::calm(4, 3, 1) };
         (scenario.tuning.heal_after_ms, scenario.tuning.checkpoint_ms) = (1500, 300);
         (scenario.tuning.spare_log_bytes, scenario.tuning.consensus.tail_bytes) = (0, 0);
         let mut script = Script::seeded(scenario, seed);
