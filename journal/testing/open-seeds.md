@@ -55,9 +55,20 @@ with a probe whose answer releases the rest. That costs them one round trip. The
 **The voter by a lost entry** now asks the recorded voters, as any retired replica does, and names the end of its log. They agree only once they have applied a later entry and do not count it as a member.
 To ask whether they hold its entry would fail on a trimmed log. To wait until nobody has addressed it failed too: two such replicas poll each other for ever.
 
+## The four stalls of 0.7.0
+
+Each seed fails at `0984e731`, and passes there with these four cures. The last then takes 54 s of processor time.
+
+| Seed | Cause | Cure | Test |
+|---|---|---|---|
+| 64000268 | A refill spent three barren rounds of its holders, 1.8 s, on each of 88 entries that had no good copy | After one hole, the next costs one round and no rest. A prototype took it from the first lender, and so would skip an entry that another holder has | `lost_entries::a_refill_does_not_rest…` |
+| 65007448 | With 5% of frames lost, a first sweep missed one node in try after try. A relayed answer needs four frames or more | Each retry of a roll call also asks its last four unheard nodes directly. Over 500 such starts, the time until all shards serve fell from 1.8 to 1.4 s at the median, and from 7.9 to 3.8 s at worst | `past_seeds::every_shard_soon_serves…` |
+| 65002406 | An open with a reference first reads the index, so a slow disk showed only at the sync after that. Seed 31002260 of f028d34 was the same | A search of over 100 ms counts as a sync. Shorter ones must not, or their speed would hide slow syncs | `past_seeds::a_leader_whose_slow_disk…` |
+| 64028069 | Under a retention of 2 s, one open decision kept 2,900 checkpoints as future bases, and each segment's head lists them all | Past the retention, checkpoints are thinned to an eighth of their age apart. So the log can outlast a long decision by an eighth of its life | In the store, `a_decision_that_stays_open…` |
+
 ## Not mended
 
-Of 100,000 seeds at f028d34, eight failed. Two are above. **These six are traced and not mended**, and the first is the gravest.
+Of 100,000 seeds at f028d34, eight failed. Three are above. **These five are traced and not mended**, and the first is the gravest.
 
 | Seed | Whose fault | Cause | What would mend it |
 |---|---|---|---|
@@ -65,7 +76,6 @@ Of 100,000 seeds at f028d34, eight failed. Two are above. **These six are traced
 | 30900390 | Simulator, and a gap in the product | A node lost the segment with entries 5 to 23, and the other two voters were wiped. It stayed unready and advised `--give-up-history`, as documented, but the simulator's operator knows only the other two ways to give up. With that step added, the seed passes. Meanwhile the node leads, and says `busy` of a certificate: of a lost run of entries, only the first counts as lost | Teach the operator that step, with a check that no replica has the entries |
 | 31601743 | Judge | Entry 3 rotted after its node had started and read it. The node waited for entry 12, which nobody had. After 20 s the judge opened a copy of the disk, found entry 3 too, and blamed the node for damage that it had not yet met. Given 40 s, the node repairs it and the seed passes | Have the operator wait for a pass of the scrubber |
 | 30902485 | Product | A leader's disk stuck, and consensus handed over by itself, to the first voter with every entry. Unlike the rebalancer it does not know who is catching up. That voter had just had a full disk for 130 s, and its stored checkpoints were 100 entries behind. Its index waits for them, so an open with a reference waited too, for 720 ms when the judge stopped it. We first guessed that another shard's checkpoint hid the backlog; it did not | Let the host tell consensus which successors to prefer |
-| 31002260 | Product | A leader's disk took 2 s for each job. Its only writes were opens with references, which first read the index, so it synced nothing. Only syncs and round trips count towards being slow, so it kept the shard. The promise runs from the first slow *write*, while the judge runs from the fault | Count the time of those reads too |
 | 31601808 | Judge | In a growth, founders 2 and 3 missed it, 1 lost its list of peers, 0 and 4 were wiped, destroyed and written off, and the later nodes were cut off. [promises.md](../../docs/promises.md) lists that case, whose twin is a fleet that never grew. The simulator's bounds do not know it, so it reports P1 | Teach the bounds that case |
 
 Of 100,000 more at `ea2da43`, three fail:
@@ -99,9 +109,6 @@ These fail at `4e320eb5`. The two from 61000000 are the only ones of 30,000 fres
 Of 8,000 from 62005000, near `f079cfd5`, none fails. Nor did any from 62000000 at `0c908b22`, in a run that was stopped after about 6,000, judging by its time.
 
 Of 10,000 from 63000000 at `89b5489d`, one fails. That was [C24](../rules/bugs/c24-a-slow-link-passes-for-a-slow-clock.md).
-
-Of 10,000 from 64000000 at `55a7d029`, one fails. In 64000268 a leader has dozens of entries with no good copy, and its two followers have not finished copying its history when the judge stops waiting.
-It was still finding them one at a time. Whether that would have ended was not traced.
 
 The rest come from reading.
 

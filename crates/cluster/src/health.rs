@@ -202,8 +202,10 @@ impl Health {
         let written_off: Vec<_> = nodes.roster.intersection(&nodes.gone).copied().collect();
         let size = nodes.roster.len();
         let awaited = BTreeSet::from_iter(shards.iter().flat_map(|it| it.waiting_for.clone()));
-        let would_strand =
-            older_rosters.iter().any(|it| it.would_end(&nodes.gone, &(&awaited - &nodes.up)));
+        let would_strand = older_rosters.iter().any(|it| {
+            let silent = &BTreeSet::from_iter(it.nodes.iter().copied()) - &nodes.up;
+            !silent.is_disjoint(&awaited) && it.would_end(&nodes.gone, &silent)
+        });
         let may_relapse = shards.iter().flat_map(|it| &it.rosters).any(|&version| {
             version < network.roster_version && older_rosters.iter().all(|it| it.version != version)
         });

@@ -826,7 +826,7 @@ fn a_node_advises_giving_up_only_what_it_cannot_compute_again() {
             let (newest, _) = aged.files(node, "log", ".checkpoint").pop().unwrap();
             aged.smash(node, &newest, 40);
             if !has_its_log {
-                aged.spoil(node, "log", &aged.script.name.to_string().into_bytes());
+                aged.spoil(node, "log", script::signer(&aged.script.epoch).public_key().as_bytes());
             }
         }
         aged.script.start(&ALL);

@@ -1,4 +1,4 @@
-# L4: A write-off of a minority stopped shards for good (partly open)
+# L4: A write-off of a minority stopped shards for good
 
 **Found by** a tester, a model that did not write the code, on 0.6.0.
 
@@ -17,11 +17,20 @@ In both of the tester's scripts the order is now refused. In the first, the way 
 **"No shard is lost."** While that roster had no majority, `fleet rebuild --lost` said so and exited with 0, even of a shard whose replicas were all written off.
 It now exits with 6. `a_rebuild_does_not_say_that_no_shard_is_lost_while_its_witnesses_cannot_tell` failed before.
 
-## Still open
+## Two orders at once
 
-Each node judges a write-off by those that it has heard of. Two orders that enter at different nodes, each before the news of the other, both pass and can add up to half.
-In the simulator, orders 2 ms apart did so, and at 3 ms the second was refused. Slower links would widen that. The fleet committee must have signed both, so give one write-off at a time.
+Each node judged a write-off by those that it had heard of. Two orders that entered at different nodes 2 ms apart both passed, and added up to half.
+A write-off must work while no shard serves, so no log puts two in order.
 
-A write-off must work while no shard serves, so no log puts two in order. A cure needs a round in which most nodes first promise to take no rival, and a way to end a promise whose order never came. That is a new protocol, and it was not tried.
+| Option | Verdict |
+|---|---|
+| Judge an order as if it named every silent node of that roster | A prototype did, and it is enough while write-offs are true. It fails if one order's nodes answer the other's survey. As a refusal it also failed our test on processes, where the order follows the start of a node at once |
+| A promise by most nodes to take no rival, kept on disk | An order that never comes must not block for ever, and only another round can end its promise |
+| **Most of that roster first repeat the order's names in their statuses** | Chosen. Two such majorities share a node, so the later order is judged with the earlier one's names. Until then the answer is `unknown`, and the client's retry is the second round |
 
-`two_write_offs_at_once_strand_no_shard_that_an_older_roster_witnesses` is expected to fail.
+The names are kept in memory for ten minutes. So two orders could still add up if the first is untrue, its nodes come back, the node that took it stays cut off, and those minutes pass
+or the nodes that were told restart. The promises exclude untrue write-offs.
+
+**Tests.** `two_write_offs_at_once_strand_no_shard_that_an_older_roster_witnesses`, and `nor_do_two_write_offs_of_nodes_that_come_and_go`.
+
+**Cost.** No node of an older roster is written off until most of that roster answers. Two rivals can hold each other up for ten minutes.

@@ -238,10 +238,15 @@ fn removed_nodes_are_needed_until_every_replica_has_synced_the_change_of_roster(
 
 #[test]
 fn no_write_off_is_advised_that_would_end_an_older_roster() {
-    for (awaited, is_advised) in [(vec![5, 6], true), (vec![5, 6, 7], false)] {
+    let (two, three) = (&[5, 6][..], &[5, 6, 7][..]);
+    for (awaited, silent, is_advised) in
+        [(two, two, true), (two, three, false), (three, three, false)]
+    {
+        let awaited = awaited.to_vec();
         let health = health_after(|it| {
             add_older_roster(it);
-            it.reports.truncate(5);
+            it.reports.push(NodeReport { node: 7, ..it.reports[6].clone() });
+            it.reports.retain(|it| !silent.contains(&it.node));
             let member = Member::voter("a".parse().unwrap(), it.network.nodes[0].key);
             let epoch = Epoch::first(Hash::ZERO, Name::fleet(), Config::new(vec![member], 1));
             it.order_epoch = Some(epoch.unwrap().into());

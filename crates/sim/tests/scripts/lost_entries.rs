@@ -99,6 +99,27 @@ fn two_entries_with_no_good_copy_cost_two_proofs_however_many_disks_are_replaced
 }
 
 #[test]
+fn a_refill_does_not_rest_between_consecutive_entries_with_no_good_copy() {
+    let mut script = archiving();
+    let items = [(); 88].map(|()| script.sign_open(0, 100_000));
+    items.iter().for_each(|it| _ = script.send(0, it.request.clone()).unwrap());
+    items.iter().for_each(|it| _ = script.send(0, it.vote(Choice::Approve)).unwrap());
+    script.world.sleep(5000);
+    let lent = &items[40];
+    for (node, item) in items.iter().flat_map(|item| [(0, item), (1, item)]) {
+        if node == 0 || item.id != lent.id {
+            spoil_approval(&mut script, node, item);
+        }
+    }
+    script.world.kill(2);
+    scrub(&mut script);
+    script.replace_disk(2);
+    script.world.sleep(60_000);
+    assert_eq!(script.world.metrics(2).unwrap().entries_to_copy, 0);
+    assert_eq!(script.certify(2, lent), Ok(Outcome::Approved));
+}
+
+#[test]
 fn a_lost_file_that_no_peer_can_fill_keeps_its_node_unready() {
     let mut script = archiving();
     let [lost, _] = archived(&mut script);

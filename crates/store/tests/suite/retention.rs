@@ -47,6 +47,26 @@ fn disk_use_levels_off_and_an_idle_group_pins_only_its_own_segment() {
 }
 
 #[test]
+fn a_decision_that_stays_open_keeps_few_of_the_checkpoints_past_the_retention() {
+    let disk = SimDisk::new(3);
+    let mut store = open(&disk);
+    let mut advance_needing = |oldest_needed| {
+        let index = store.last_index(1) + 1;
+        fill(&mut store, 1, index);
+        store.checkpoint(1, index, 10 * index, oldest_needed, entry(index), run_of([index]));
+        store.flush().unwrap();
+        store.trim(1, (10 * index).saturating_sub(160)).unwrap();
+        store.flush().unwrap();
+        store.first_index(1)
+    };
+    assert!((0..1000).all(|_| advance_needing(1) == 1));
+    assert!(files_ending(&disk, ".checkpoint").len() < 100);
+    // Once only a later decision is open, most of the log before that still goes.
+    let first = (0..20).map(|_| advance_needing(500)).max().unwrap();
+    assert!((430..=500).contains(&first), "{first}");
+}
+
+#[test]
 fn no_file_outlives_the_groups_that_needed_it() {
     for seed in 0..100 {
         let mut player = Player::new(seed);

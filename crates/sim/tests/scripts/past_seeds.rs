@@ -1,0 +1,37 @@
+//! The schedules of random seeds that once stalled.
+
+use crate::script::Script;
+use quorate_protocol::{Choice, Reply};
+use quorate_sim::{Scenario, World};
+
+#[test]
+fn a_leader_whose_slow_disk_only_searches_for_references_hands_over() {
+    // An idle shard writes now and then, which would give the disk away.
+    for idle_ms in [0, 700, 1400] {
+        let mut script = Script::new(Scenario::calm(5, 5, 1));
+        script.ended(0, "first", Choice::Approve);
+        script.world.sleep(3 * script.world.scenario.tuning.checkpoint_ms);
+        let replicas = script.replicas(0);
+        let item = script.refer(replicas[1], "second", "pay");
+        script.world.sleep(idle_ms);
+        script.world.machine(replicas[0]).slow_disk_ms = 2000;
+        let began = script.world.now();
+        assert!(matches!(script.insist(replicas[1], item.request), Ok(Reply::Opened(_))));
+        let took_ms = script.world.now() - began;
+        assert!(took_ms < 2000, "it took {took_ms} ms");
+    }
+}
+
+/// Each first sweep must hear all eleven nodes.
+#[test]
+fn every_shard_soon_serves_in_a_fleet_that_starts_while_frames_are_lost() {
+    for seed in 0..500 {
+        let lossy =
+            Scenario { loss: 0.05, latency_ms: 5, refusals: false, ..Scenario::calm(11, 3, 3) };
+        let mut world = World::new(lossy, seed);
+        while !world.ids().any(|id| world.metrics(id).unwrap().witness_sure) {
+            assert!(world.now() < 5000, "seed {seed}");
+            world.sleep(100);
+        }
+    }
+}
