@@ -50,7 +50,7 @@ class Executor:
         self.folder = Path(tempfile.mkdtemp(dir=cluster.directory))
         command = [cluster.binary, "executor", "--state", "state", "--cluster", cluster.file]
         command += ["--prefix", prefix, "--trust-prefix", *MODES[mode][0]]
-        env = os.environ | {"QUORATE_HOME": str(cluster.directory / "home")}
+        env = os.environ | {"QUORATE_HOME": str(self.folder / "home")}
         with open(self.folder / "notes", "w") as notes:
             self.process = subprocess.Popen(command, cwd=self.folder, env=env, stderr=notes)
 

@@ -3,6 +3,7 @@
 import asyncio
 import json
 from contextlib import suppress
+from shutil import rmtree
 
 from . import faults
 from .cluster import CommandFailed
@@ -38,6 +39,8 @@ async def _release(stage: Stage, state: str) -> list[str]:
 
 async def _live(stage: Stage, state: str, kill_after_s: float | None) -> int | None:
     cluster, start, long_lived = stage.cluster, now(), stage.rng.random() < 0.5
+    # Each state stands for an executor on a machine of its own.
+    rmtree(cluster.beside("home") / "executors", ignore_errors=True)
     (given := cluster.beside(f"given-{start}")).touch()
     options = ["--cluster", cluster.file, "--state", cluster.beside(state), *_FOLLOWED]
     options += ["--long-lived", "--batches"][: stage.rng.randint(1, 2)] if long_lived else []

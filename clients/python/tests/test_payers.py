@@ -91,7 +91,7 @@ class Payer:
         binaries = Path(os.environ["QUORATE_BIN"]).absolute().parent
         self.env = os.environ | {
             "PATH": f"{binaries}:{binaries}/examples:{os.environ['PATH']}",
-            "QUORATE_HOME": str(cli.directory / "home"),
+            "QUORATE_HOME": str((self.folder if self.is_executor else cli.directory) / "home"),
             "QUORATE_CLUSTER": str(cli.cluster),
         }
         self.folder.mkdir()
@@ -275,6 +275,7 @@ def test_no_payer_pays_a_thief_or_through_a_freeze_or_twice(stage):
 
     def executor(name, body, *options):
         words = "quorate", "executor", "--committee", "withdrawals", "--state", "state", *options
+        words += "--genesis", genesis
         return Payer(cli, name, *words, "--", "sh", "-c", EACH_LINE.replace("BODY", body))
 
     answer = '../pay "$reference" && echo "$id"'

@@ -2,11 +2,11 @@
 
 use anyhow::{Context, Result};
 use quorate_client::ClusterFile;
+use quorate_files::For;
 use quorate_node::private;
 use quorate_protocol::NodeId;
 use serde::Serialize;
-use std::fs::{self, DirBuilder};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::fs;
 use std::path::{Path, PathBuf};
 
 pub const CHARTER: &str = "charter.json";
@@ -38,14 +38,22 @@ pub fn node_dir(cluster: &Path, id: NodeId) -> PathBuf {
 
 /// For a directory that holds keys, or will. Missing parents become private too.
 pub fn create_private_dir(path: &Path) -> Result<()> {
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    let created = quorate_files::create_folders(path, For::Writer);
     created.with_context(|| format!("cannot create {}", path.display()))
 }
 
 /// A file that is replaced keeps its mode, which may guard a token.
 pub fn write(path: &Path, text: &str) -> Result<()> {
-    let mode = fs::metadata(path).map_or(0o644, |old| old.permissions().mode());
-    quorate_node::replace_file(path, text, mode)
+    quorate_files::replace(path, text, For::Everyone)
+}
+
+/// Changes the `cluster.toml` of `dir`, and loses no change that another command makes meanwhile.
+pub fn change_cluster_file(dir: &Path, change: impl FnOnce(&mut ClusterFile)) -> Result<()> {
+    let path = dir.join(CLUSTER_FILE);
+    let _lock = quorate_files::lock(&path)?;
+    let mut file = ClusterFile::load(&path)?;
+    change(&mut file);
+    write(&path, &file.to_toml())
 }
 
 /// Makes the secrets of a cluster's directory private again, as after a copy that dropped their modes.

@@ -77,11 +77,8 @@ impl Contacts {
     /// Tells the nodes and the clients of `dir` about `joining`, and lists them for the order.
     pub fn write(&self, dir: &Path, joining: &[Node]) -> Result<()> {
         let nodes = [&self.nodes, joining].concat();
-        let path = dir.join(CLUSTER_FILE);
-        let mut clients = ClusterFile::load(&path)?;
-        clients.add_nodes(&nodes);
         files::guard_secrets(dir)?;
-        files::write(&path, &clients.to_toml())?;
+        files::change_cluster_file(dir, |clients| clients.add_nodes(&nodes))?;
         files::write(&dir.join(CONTACTS), &contacts_text(&[&nodes[..], &self.lingering].concat()))?;
         files::write_json(&dir.join(JOINING), &joining)
     }
@@ -170,10 +167,7 @@ impl LocalCluster {
 
     /// Only for nodes that never joined. The others have signed receipts.
     fn drop_from_cluster_file(&self, ids: &[NodeId]) -> Result<()> {
-        let path = self.dir.join(CLUSTER_FILE);
-        let mut clients = ClusterFile::load(&path)?;
-        clients.nodes.retain(|node| !ids.contains(&node.id));
-        files::write(&path, &clients.to_toml())
+        files::change_cluster_file(&self.dir, |it| it.nodes.retain(|node| !ids.contains(&node.id)))
     }
 
     /// Writes the files of `count` new nodes, configured like the newest one.

@@ -1,25 +1,8 @@
 //! Files that survive a power cut.
 
-use anyhow::{Context, Result};
 use std::collections::BTreeSet;
-use std::fs::{File, Permissions};
-use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::fs::File;
 use std::path::Path;
-
-/// A reader meanwhile, or after a power cut, finds the old text or the new.
-pub fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
-    let attempt = || {
-        let mut file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(mode))
-            .tempfile_in(path.with_file_name("."))?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        anyhow::Ok(File::open(path.with_file_name("."))?.sync_all()?)
-    };
-    attempt().with_context(|| format!("cannot write {}", path.display()))
-}
 
 /// Syncs files that somebody else wrote, perhaps a moment ago with a plain copy, and the directories
 /// that lead to them. A node that had its data but an empty key file would be lost all the same.

@@ -8,8 +8,8 @@ use crate::session::Session;
 use crate::terminal;
 use quorate_crypto::Hash;
 use quorate_protocol::{Epoch, Payload};
-use std::fs::{self, DirBuilder, File, TryLockError};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::fs::{self, File, TryLockError};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -26,7 +26,7 @@ impl Turn {
     pub async fn take(session: &Session, epoch: &Epoch, payload: &Payload) -> Option<Self> {
         let name = Hash::of(&[&epoch.genesis().0[..], &payload.0].concat());
         let (path, mut has_told) = (session.home.join(format!("opening/{name:.32}")), false);
-        DirBuilder::new().recursive(true).mode(0o700).create(path.parent()?).ok()?;
+        crate::files::create_at_home(path.parent()?).ok()?;
         loop {
             let file = File::options().append(true).create(true).mode(0o600).open(&path).ok()?;
             let began = Instant::now();

@@ -3,17 +3,15 @@
 //! What we create is its owner's alone: it may hold a PIN or a payload, or decide what is trusted.
 
 use anyhow::{Context, Result, anyhow};
+use quorate_files::For;
 use quorate_protocol::checked;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use std::fs::{self, DirBuilder, Permissions};
-use std::io::{BufRead, BufReader, BufWriter, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use tempfile::NamedTempFile;
 
+pub use quorate_files::{Draft, lock};
 pub use quorate_node::config::read_toml;
-
-const OWNER_ONLY: u32 = 0o600;
 
 /// The `version` field of each of our files. Reading any other version fails.
 #[derive(Debug, Clone, Copy, Default)]
@@ -48,11 +46,8 @@ pub fn read_checked<T: de::DeserializeOwned>(path: &Path) -> Result<T> {
     read(&quorate_keys::read_text(path)?).with_context(|| path.display().to_string())
 }
 
-/// Returns once the file would survive a power cut.
 pub fn write_checked(path: &Path, value: &impl Serialize) -> Result<()> {
-    write(path, checked::seal(value))?;
-    let folder = fs::canonicalize(path)?.with_file_name("");
-    fs::File::open(folder)?.sync_all().with_context(|| cannot_write(path))
+    write(path, checked::seal(value))
 }
 
 /// For a file too large to hold in memory.
@@ -77,75 +72,29 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     write(path, serde_json::to_string_pretty(value)? + "\n")
 }
 
-/// A file that exists keeps its mode, since its owner may have chosen to share it.
+/// A file that exists keeps its owner and its mode, since it may be shared.
 pub fn write(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
-    let draft = Draft::new(path)?;
-    if let Ok(old) = fs::metadata(path) {
-        let file = draft.file.get_ref().as_file();
-        file.set_permissions(old.permissions()).with_context(|| cannot_write(path))?;
-    }
-    draft.fill(contents.as_ref())
+    fill(Draft::new(path)?, contents.as_ref())
 }
 
-pub fn write_private(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
-    Draft::new(path)?.fill(contents.as_ref())
+/// For a file under `QUORATE_HOME`, which stays its user's even if root writes there.
+pub fn write_at_home(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    fill(draft_at_home(path)?, contents.as_ref())
 }
 
-/// A file that takes its name only once it is complete, and that only its owner can read.
-pub struct Draft {
-    path: PathBuf,
-    file: BufWriter<NamedTempFile>,
+pub fn draft_at_home(path: &Path) -> Result<Draft> {
+    create_at_home(&path.with_file_name("."))?;
+    Draft::beside(path, For::Household)
 }
 
-impl Draft {
-    pub fn new(path: &Path) -> Result<Self> {
-        let create = || {
-            let old = fs::metadata(path).ok();
-            anyhow::ensure!(old.as_ref().is_none_or(|old| old.is_file()), "it is not a plain file");
-            // Replacing a file keeps any link to it.
-            let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
-            let folder = path.parent().context("it names no file")?;
-            DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-            let mode = Permissions::from_mode(OWNER_ONLY);
-            let file = tempfile::Builder::new().permissions(mode).tempfile_in(folder)?;
-            Ok(Self { path, file: BufWriter::new(file) })
-        };
-        create().with_context(|| cannot_write(path))
-    }
-
-    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
-        self.file.write_all(bytes).with_context(|| cannot_write(&self.path))
-    }
-
-    /// Starts to write out what a long file holds so far, and frees the memory of what has been.
-    /// Otherwise all of it would wait for the sync at the end.
-    pub fn write_behind(&self) {
-        // The sync reports any failure.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(self.file.get_ref(), 0, None, rustix::fs::Advice::DontNeed);
-    }
-
-    fn fill(mut self, contents: &[u8]) -> Result<()> {
-        self.append(contents)?;
-        self.publish()
-    }
-
-    /// A crash leaves the old contents or the new.
-    pub fn publish(mut self) -> Result<()> {
-        let synced = self.file.flush().and_then(|()| self.file.get_ref().as_file().sync_data());
-        synced.with_context(|| cannot_write(&self.path))?;
-        self.publish_unsynced()
-    }
-
-    /// For a file that is written by the thousand, and whose reader reports damage.
-    pub fn publish_unsynced(self) -> Result<()> {
-        let publish = || anyhow::Ok(self.file.into_inner()?.persist(&self.path)?);
-        publish().map(drop).with_context(|| cannot_write(&self.path))
-    }
+pub fn create_at_home(folder: &Path) -> Result<()> {
+    let created = quorate_files::create_folders(folder, For::Household);
+    created.with_context(|| format!("cannot write {}", folder.display()))
 }
 
-fn cannot_write(path: &Path) -> String {
-    format!("cannot write {}", path.display())
+fn fill(mut draft: Draft, contents: &[u8]) -> Result<()> {
+    draft.append(contents)?;
+    draft.publish()
 }
 
 /// Guards a path given for output, which might name a key or a file full of signatures by mistake.

@@ -2,9 +2,10 @@
 //!
 //! The genesis stops a server from passing off another committee under the same name. The last
 //! verified epoch saves checking a long chain again, and exposes a rewind or a fork.
-//! A mere look at a committee pins it, so a pin also says whether the user chose it.
+//! A mere look at a committee pins it, so it is noted apart whether the user chose it.
 //! Beside them lies the last history of the roster, which is checked again whenever it is read.
 
+mod choices;
 mod lineage;
 
 use crate::exit::unverified;
@@ -13,11 +14,10 @@ use anyhow::{Context, Result};
 use quorate_client::ClusterFile;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::RosterHistory;
-use quorate_protocol::{Epoch, Name};
-use serde::{Deserialize, Serialize};
+use quorate_protocol::{Epoch, Name, checked};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 use std::collections::BTreeSet;
-use std::fs::{DirBuilder, File};
-use std::{os::unix::fs::DirBuilderExt, path::PathBuf, sync::Arc};
+use std::{fs::File, path::PathBuf, sync::Arc};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,13 +26,11 @@ pub struct Pin {
     pub genesis: Hash,
     /// Absent on a machine that has only signed files.
     pub verified: Option<Arc<Epoch>>,
-    /// The genesis is only what a server showed first: it was neither founded here nor given with `--genesis`.
+    /// No release has taken the genesis for a choice. Otherwise one has, perhaps wrongly: see [`choices`].
     #[serde(default)]
-    pub is_first_sight: bool,
-    /// Release 0.2.0 did not record a choice, and 0.3.0 copied its pins as chosen. So beside a pin of
-    /// 0.2.0 only this shows one. Elsewhere it is left out, since 0.3.0 cannot read it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_chosen_anew: bool,
+    is_first_sight: bool,
+    #[serde(default, skip_serializing, rename = "is_chosen_anew")]
+    _no_longer_used: IgnoredAny,
 }
 
 #[derive(Clone)]
@@ -55,18 +53,7 @@ impl Pins {
                 format!("the pin is unreadable; `quorate committee forget {committee}` drops it")
             })
         };
-        let paths = self.paths(network, committee);
-        let is_inherited = paths[1].exists();
-        let pin: Option<Pin> = paths.into_iter().find(|it| it.exists()).map(read).transpose()?;
-        Ok(pin.map(|pin| {
-            let is_first_sight = pin.is_first_sight || is_inherited && !pin.is_chosen_anew;
-            Pin { is_first_sight, ..pin }
-        }))
-    }
-
-    /// Whether the committee was founded on this machine, or its genesis was given by hand.
-    pub fn is_chosen(&self, network: Hash, committee: Name) -> Result<bool> {
-        Ok(self.get(network, committee)?.is_some_and(|pin| !pin.is_first_sight))
+        self.paths(network, committee).into_iter().find(|it| it.exists()).map(read).transpose()
     }
 
     /// Checks the genesis that `epoch` names. Returns false if there was nothing to check it against.
@@ -88,21 +75,6 @@ impl Pins {
         self.save(epoch, None, is_founder)
     }
 
-    /// If the last draft of a name is ever pinned, it was chosen. Nobody has signed it, so it bars no other.
-    pub fn note_draft(&self, epoch: &Epoch) -> Result<()> {
-        let path = self.draft_path(epoch.network(), epoch.committee());
-        files::write(&path, epoch.genesis().to_string())
-    }
-
-    fn is_drafted(&self, epoch: &Epoch) -> bool {
-        let noted = std::fs::read_to_string(self.draft_path(epoch.network(), epoch.committee()));
-        noted.is_ok_and(|genesis| genesis == epoch.genesis().to_string())
-    }
-
-    fn draft_path(&self, network: Hash, committee: Name) -> PathBuf {
-        self.folder.join(format!("{network}/{committee}.draft"))
-    }
-
     pub fn pin_verified(&self, epoch: &Arc<Epoch>) -> Result<()> {
         self.save(epoch, Some(epoch.clone()), false)
     }
@@ -111,10 +83,8 @@ impl Pins {
     fn lock(&self, committee: Name) -> Result<File> {
         const LOCKS: u32 = 64;
         let folder = self.folder.join(format!("locks/{}", committee.shard(LOCKS)));
-        DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-        let lock = File::open(folder)?;
-        lock.lock()?;
-        Ok(lock)
+        files::create_at_home(&folder)?;
+        files::lock(&folder)
     }
 
     /// Another command may have pinned a later epoch, or a choice, since the caller looked. Those stay.
@@ -124,15 +94,22 @@ impl Pins {
         let is_kept = |it: &Pin| it.verified.is_some() || it.genesis == epoch.genesis();
         let old = self.get(epoch.network(), epoch.committee())?.filter(is_kept);
         self.check(epoch, old.as_ref())?;
-        let is_chosen = is_chosen || self.is_drafted(epoch);
-        let is_chosen = is_chosen || old.as_ref().is_some_and(|it| !it.is_first_sight);
+        let is_chosen = is_chosen || self.is_drafted(epoch) || self.demanded.is_some();
+        if is_chosen {
+            self.note_choice(epoch)?;
+        }
+        let is_first_sight = !is_chosen && old.as_ref().is_none_or(|it| it.is_first_sight);
         let known = verified.into_iter().chain(old.and_then(|it| it.verified));
-        let verified = known.max_by_key(|it| it.number());
-        let is_first_sight = !is_chosen && self.demanded.is_none();
-        let [path, inherited] = self.paths(epoch.network(), epoch.committee());
-        let (genesis, is_chosen_anew) = (epoch.genesis(), !is_first_sight && inherited.exists());
-        let pin = Pin { version: Version, genesis, verified, is_first_sight, is_chosen_anew };
-        files::write_checked(&path, &pin)?;
+        let (genesis, verified) = (epoch.genesis(), known.max_by_key(|it| it.number()));
+        let pin = Pin {
+            version: Version,
+            genesis,
+            verified,
+            is_first_sight,
+            _no_longer_used: IgnoredAny,
+        };
+        let [path, _] = self.paths(epoch.network(), epoch.committee());
+        files::write_at_home(&path, checked::seal(&pin))?;
         // A pin may have made its folders. Only a choice cannot be made again after a power cut.
         for folder in self.folder.ancestors().take(3).filter(|_| !is_first_sight) {
             // The last may be a folder that this user cannot list.
@@ -185,12 +162,12 @@ impl Pins {
             || !stand_ins_of(history).is_empty();
         let (shared, bytes) =
             ((!is_restored).then(|| self.shared_roster_path(file)), serde_json::to_vec(history)?);
-        shared.into_iter().chain([own]).try_for_each(|path| files::write(&path, &bytes))
+        shared.into_iter().chain([own]).try_for_each(|path| files::write_at_home(&path, &bytes))
     }
 
     pub fn forget(&self, network: Hash, committee: Name) -> Result<()> {
         let all =
-            self.paths(network, committee).into_iter().chain([self.draft_path(network, committee)]);
+            self.paths(network, committee).into_iter().chain(self.note_paths(network, committee));
         let found = Vec::from_iter(all.filter(|it| it.exists()));
         anyhow::ensure!(!found.is_empty(), "cannot forget {committee}: it is not pinned");
         // What it holds stays true, so it does no harm if it is left.
@@ -318,6 +295,7 @@ mod tests {
         pins(None).pin_verified(early).unwrap();
         pins(None).pin_genesis(early, false).unwrap();
         let pin = pins(None).get(late.network(), late.committee()).unwrap().unwrap();
-        assert_eq!((pin.verified.as_ref(), pin.is_first_sight), (Some(late), false));
+        assert_eq!(pin.verified.as_ref(), Some(late));
+        assert!(pins(None).is_chosen(late.network(), late.committee()).unwrap());
     }
 }

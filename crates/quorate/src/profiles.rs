@@ -57,9 +57,17 @@ impl Profiles {
         Ok(profiles)
     }
 
+    /// To be held from before they are loaded until they are saved.
+    pub fn lock(home: &Path) -> Result<std::fs::File> {
+        files::create_at_home(home)?;
+        files::lock(home)
+    }
+
     pub fn save(&self, home: &Path) -> Result<()> {
         let text = format!("{}\n{}{}\n", toml::to_string(self)?, Self::CHECKSUM, self.checksum()?);
-        files::write_private(&home.join(Self::FILE), text)
+        let path = home.join(Self::FILE);
+        quorate_node::private::restrict(&path)?;
+        files::write_at_home(&path, text)
     }
 
     pub fn get(&self, name: Name) -> Result<&Profile> {

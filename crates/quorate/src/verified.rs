@@ -31,8 +31,8 @@ impl Session {
         self.check_name(&view.epoch, committee)?;
         self.remember_roster().await?;
         let pinned = self.pins.check(&view.epoch, pin.as_ref())?;
-        let is_confirmed =
-            self.pins.demanded.is_some() && pin.as_ref().is_some_and(|it| it.is_first_sight);
+        let is_confirmed = self.pins.demanded.is_some()
+            && !self.pins.is_chosen(view.epoch.network(), committee)?;
         let known = pin.and_then(|pin| pin.verified);
         match &known {
             Some(known) if *known == view.epoch && is_confirmed => {

@@ -283,6 +283,6 @@ fn a_backup_and_the_files_of_version_2_are_still_read() {
     desk.write("done", "");
     execute("executor.json");
     assert_eq!(desk.read("done"), "", "its bookmark is past the approval");
-    execute("new.json");
+    execute("new.json --from-start");
     assert!(desk.read("done").contains("paid"));
 }

@@ -1,4 +1,4 @@
-# P26: A genesis that 0.4.0's `submit` pinned is still one to pay for (open)
+# P26: A genesis that 0.4.0's `submit` pinned was still one to pay for
 
 **Found by** the author of the fix for [P4](p4-a-relayed-genesis-is-paid.md).
 
@@ -6,7 +6,7 @@
 
 **Cause.** That pin says that the genesis was chosen.
 
-**Why it is open.** It has the same bytes as the pin that 0.4.0 writes for a founder, or for `--genesis`. So no later program can tell them apart.
+**Why it stayed open for three releases.** It has the same bytes as the pin that 0.4.0 writes for a founder, or for `--genesis`. So no later program can tell them apart.
 
 | Option | Why not |
 |---|---|
@@ -22,4 +22,10 @@ If it pays, that is this bug. If not, a pin that was chosen has lost its meaning
 An operator who copies those from the pins, the only quick way for thousands, chooses the stranger anew. So it helps only one who looks through the pins, and that operator can as well run `committee forget`.
 This was reasoned, and not coded.
 
-**Test.** `executor::state::nor_is_one_that_the_submit_of_an_earlier_release_pinned` is expected to fail.
+**Fix.** The first option after all. To stop and ask costs each operator one step, and to guess pays a stranger. A choice is now a note beside the pin, which no earlier release wrote.
+An executor does not start while a committee that it follows has only the old mark, and it names each. To leave those alone, as it does a stranger's, would have ended all payments at the upgrade with exit code 0.
+The special case for pins of 0.2.0 is gone, since this covers it.
+
+A new field in the pin was the other way to record it. But 0.7.0 refuses a pin with a field that it does not know, so a daemon of that release would stop when a newer command shared its home.
+
+**Test.** `executor::state::nor_is_one_that_the_submit_of_an_earlier_release_pinned`. It failed without the fix.

@@ -1,4 +1,4 @@
-# P62: `verify` passed a fork that ends before the pin (partly open)
+# P62: `verify` passed a fork that ends before the pin
 
 **Found by** a tester, a model that did not write the code.
 
@@ -10,7 +10,9 @@
 
 **Cost.** 143 bytes for each epoch after the second.
 
-**Still open.** Earlier releases recorded no such hashes, and a power cut can take the newest. `verify` uses no network, and a hash does not reveal its ancestors, so it cannot then judge a chain that ends two or more epochs before the pin.
-To refuse would fail every honest old export. It passes, and says that only the genesis was checked. A newer chain among the files settles it.
+**What that left.** Earlier releases recorded no such hashes, and a power cut can take the newest. `verify` uses no network, and a hash does not reveal its ancestors, so it cannot then judge a chain that ends two or more epochs before the pin.
+Release 0.7.0 passed such a chain with a note, because to refuse would fail every honest old export. But a script reads only the exit code.
 
-**Tests**, in [`restored_fleets.rs`](../../../crates/quorate/tests/users/restored_fleets.rs): `a_fork_that_ends_before_the_pin_does_not_verify`, and, expected to fail, `a_fork_that_ends_well_before_an_earlier_releases_pin_does_not_verify`.
+**Second fix.** `verify` exits with 6 and asks for the chain. A newer one among the files settles it, and so does one `committee history`, since a whole chain now fills any gap in the record. The hashes are synced, and before the pin moves.
+
+**Tests**, in [`restored_fleets.rs`](../../../crates/quorate/tests/users/restored_fleets.rs): `a_fork_that_ends_before_the_pin_does_not_verify`, and `a_fork_that_ends_well_before_an_earlier_releases_pin_does_not_verify`.

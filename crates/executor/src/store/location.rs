@@ -3,9 +3,11 @@
 use super::{Store, upgrade};
 use crate::record::{Origin, Record};
 use anyhow::{Context, Result, ensure};
+use quorate_files::{Draft, For, copy_access};
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -31,6 +33,12 @@ impl Location {
                 (real, _) => break real.with_context(|| given.display().to_string())?,
             }
         };
+        // SQLite's log and our lock would lie outside the mount, and be lost with the container.
+        ensure!(
+            !is_mount_point(&real),
+            "{} is mounted by itself, so its newest changes would be lost; mount its folder",
+            given.display()
+        );
         Ok(Self { given: given.into(), real })
     }
 
@@ -84,32 +92,21 @@ impl Location {
 
     /// Gives a new file the state's owner and mode, if there is a state.
     fn share_owner(&self, file: &File) -> io::Result<()> {
-        let Ok(state) = fs::metadata(&self.real) else { return Ok(()) };
-        if file.metadata()?.uid() != state.uid() {
-            fchown(file, Some(state.uid()), Some(state.gid()))?;
-        }
-        file.set_permissions(state.permissions())
+        if self.exists() { copy_access(&self.real, file) } else { Ok(()) }
     }
 
     /// Makes the state, or replaces that of an earlier release. A crash leaves it as it was, or whole.
     /// The caller holds the lock.
     fn create(&self, records: Vec<Record>) -> Result<()> {
-        let draft = tempfile::Builder::new().prefix(".executor").tempfile_in(self.folder())?;
+        let draft = Draft::beside(&self.real, For::Writer)?;
         Store::fill(draft.path(), records)?;
-        self.share_owner(draft.as_file())?;
         // SQLite would apply the log of a state that was deleted to this one.
         for suffix in ["-wal", "-shm"] {
             let mut name = self.real.clone().into_os_string();
             name.push(suffix);
             remove_if_present(name.as_ref())?;
         }
-        draft.as_file().sync_all()?;
-        draft.persist(&self.real)?;
-        Ok(File::open(self.folder())?.sync_all()?)
-    }
-
-    fn folder(&self) -> &Path {
-        self.real.parent().unwrap_or(&self.real)
+        draft.publish()
     }
 
     /// Visits the records in the order of their keys. It leaves an earlier release's state as it is.
@@ -144,6 +141,11 @@ impl Location {
         let _lock = self.lock().context("restart the executor with this release first")?;
         self.open_locked(None)
     }
+}
+
+fn is_mount_point(path: &Path) -> bool {
+    let found = statx(CWD, path, AtFlags::empty(), StatxFlags::empty());
+    found.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
 pub(super) fn remove_if_present(path: &Path) -> io::Result<()> {

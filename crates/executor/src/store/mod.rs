@@ -127,6 +127,8 @@ impl Store {
             write(&transaction, records.map(|it| (it.key(), Some(it))).collect())?;
             let found = find(&transaction, orders)?;
             transaction.commit()?;
+            // All else can be read from the feed again, so an order must not lie only in the `-wal` file.
+            self.connection.query_one("PRAGMA wal_checkpoint(FULL)", [], |_| Ok(()))?;
             anyhow::Ok(found)
         };
         order().with_context(|| format!("cannot write {}", self.name))

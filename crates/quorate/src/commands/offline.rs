@@ -6,12 +6,12 @@ use crate::exit::{failure, usage};
 use crate::pins::Pin;
 use crate::session::Session;
 use crate::signing::{Act, Bundle, Done, Signable, review};
-use crate::{terminal, verified};
+use crate::{files, terminal, verified};
 use anyhow::{Result, ensure};
 use quorate_protocol::{Failure, Unknown};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct Sign {
@@ -33,7 +33,7 @@ pub struct Submit {
 
 pub async fn sign(session: &Session, args: Sign) -> Result<()> {
     let mut items = Bundle::read(&args.file)?;
-    let mut shown = String::new();
+    let (mut shown, count_read) = (String::new(), items.len());
     let mut unpinned = BTreeMap::new();
     for item in &mut items {
         let mut pin = session.pins.get(item.epoch.network(), item.epoch.committee())?;
@@ -71,7 +71,7 @@ pub async fn sign(session: &Session, args: Sign) -> Result<()> {
     let unsigned = Vec::from_iter((0..items.len()).filter(|at| items[*at].signatures.is_empty()));
     session.sign(&mut items)?;
     session.add_approvals(&mut items, &unsigned)?;
-    Bundle::write(&args.file, &items)?;
+    save_signed(&args.file, &mut items, count_read)?;
     for epoch in unpinned.into_values() {
         let is_ours = |it: &&Signable| it.signed_by().iter().any(|key| keys.contains(key));
         let is_founder =
@@ -97,6 +97,22 @@ pub async fn sign(session: &Session, args: Sign) -> Result<()> {
         let names = items.iter().flat_map(signers).filter(|name| seen.insert(name.clone()));
         format!("{} is signed by {}; {next}", args.file.display(), list(names))
     })
+}
+
+/// Others may have signed the file during the review, and their signatures stay.
+fn save_signed(path: &Path, items: &mut [Signable], count_read: usize) -> Result<()> {
+    let _lock = files::lock(path)?;
+    let present = Bundle::read(path)?;
+    let absorbs = |(ours, theirs): (&mut Signable, &Signable)| {
+        let (is_same, kept) = (ours.merge(theirs), ours.signed_by());
+        is_same && theirs.signed_by().iter().all(|key| kept.contains(key))
+    };
+    ensure!(
+        present.len() == count_read && items.iter_mut().zip(&present).all(absorbs),
+        "{} has changed during the review, so your signature was not saved; run this again",
+        path.display()
+    );
+    Bundle::write(path, items)
 }
 
 pub async fn submit(session: &Session, args: Submit) -> Result<()> {

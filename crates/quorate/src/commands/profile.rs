@@ -29,6 +29,8 @@ pub struct Named {
 }
 
 pub async fn run(session: &Session, command: Command) -> Result<()> {
+    let is_change = !matches!(command, Command::List);
+    let _lock = is_change.then(|| Profiles::lock(&session.home)).transpose()?;
     let mut all = Profiles::load(&session.home)?;
     match command {
         Command::Add(Named { name }) => {

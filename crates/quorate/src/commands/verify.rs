@@ -129,6 +129,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     if committees.is_empty() {
         return Err(unverified("these files hold no proof"));
     }
+    committees.values().try_for_each(|it| session.pins.check_descent(it.last()))?;
     if args.approved && seen.is_empty() {
         return Err(usage("--approved needs a certificate, and these files hold none"));
     }
@@ -268,17 +269,6 @@ impl Verifier<'_> {
         };
         if let Some(known) = pin.and_then(|pin| pin.verified) {
             agrees(&chain, &known)?;
-            if last.number() < known.number() {
-                match self.session.pins.ancestor_of(&known, last.number()) {
-                    Some(hash) if hash == last.hash() => {}
-                    Some(_) => return Err(contradiction(&last, &known)),
-                    None => terminal::note(format!(
-                        "only the genesis of {committee} is checked against the pin: this machine has no record of epoch {}; add a chain that reaches epoch {} to rule out a fork",
-                        last.number(),
-                        known.number()
-                    )),
-                }
-            }
         }
         if let Some(earlier) = self.committees.get_mut(&committee) {
             agrees(&earlier.chain, &last)?;

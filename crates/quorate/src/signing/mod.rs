@@ -18,7 +18,7 @@ pub use unsettled::Unsettled;
 
 use crate::clock::now_ms;
 use crate::exit::{failure, unverified, usage};
-use crate::files::{self, Draft, Version};
+use crate::files::{self, Version};
 use crate::session::Session;
 use crate::{describe, terminal};
 use anyhow::{Context, Result};
@@ -101,7 +101,7 @@ impl Bundle {
     /// Saves a request that is about to be sent. Retiring a key sends thousands, and may safely be
     /// run again, so those are not worth an fsync each.
     fn keep(path: &Path, item: &Signable) -> Result<()> {
-        let mut file = Draft::new(path)?;
+        let mut file = files::draft_at_home(path)?;
         let bundle = Self { version: Version, items: vec![item.clone()] };
         file.append(quorate_protocol::checked::seal(&bundle).as_bytes())?;
         if item.approve { file.publish_unsynced() } else { file.publish() }

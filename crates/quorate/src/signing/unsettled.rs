@@ -9,7 +9,7 @@ use crate::files;
 use crate::session::Session;
 use anyhow::Result;
 use quorate_crypto::Hash;
-use std::fs::{self, File};
+use std::fs;
 use std::path::PathBuf;
 
 const NOTES: &str = "unsettled-opens";
@@ -27,12 +27,7 @@ impl Unsettled {
     pub fn save(&self, item: &Signable) -> Result<()> {
         Bundle::keep(&self.path, item)?;
         let Some(note) = &self.note else { return Ok(()) };
-        files::write(note, &*self.path.to_string_lossy())?;
-        // Either folder may be new, and the last may be one that this user cannot list.
-        for folder in self.path.parent().into_iter().chain(note.ancestors().skip(1).take(2)) {
-            File::open(folder.join(".")).map_or(Ok(()), |folder| folder.sync_all())?;
-        }
-        Ok(())
+        files::write_at_home(note, &*self.path.to_string_lossy())
     }
 
     pub fn forget(self) {

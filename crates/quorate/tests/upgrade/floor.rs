@@ -32,6 +32,7 @@ fn its_executor_keeps_its_floor_and_its_release_and_its_watch_the_invited_alarm(
     let id = |payment: &str| desk.read(&format!("{payment}.id")).trim().to_owned();
     let pay =
         "executor --committee treasury --state executor.db --once --allow-gaps -- tee -a paid";
+    super::restored::choose_anew(&desk, quorate, &format!("{quorate} {pay}"));
     desk.exits(11, &format!("{quorate} {pay}"), "before --from-now");
     let paid = desk.read("paid");
     assert!(paid.lines().count() == 1 && paid.contains(&id("released")), "{paid}");

@@ -108,6 +108,7 @@ fn check_files(version: u32) {
     let pay = format!(
         "{quorate} executor --committee treasury --state executor.db --once --allow-gaps -- tee -a paid"
     );
+    choose_anew(&desk, quorate, &pay);
     // Such a release names no epoch by its hash, so after a restore it must be given again.
     desk.exits(11, &pay, "approvals are held");
     assert!(!desk.path("paid").exists());
@@ -134,6 +135,13 @@ pub fn restore(desk: &Desk) -> &'static str {
     desk.json(&format!("{quorate} fleet close-proving -k operator.key --timeout 60s"));
     desk.ok(&format!("{quorate} fleet status --healthy --wait 120s"));
     quorate
+}
+
+/// The step of the upgrade: an old pin proves no choice, so `pay` asks for the genesis once.
+pub fn choose_anew(desk: &Desk, quorate: &str, pay: &str) {
+    desk.exits(2, pay, "--genesis");
+    let genesis = desk.json(&format!("{quorate} committee show treasury"))["genesis"].take();
+    desk.json(&format!("{quorate} committee show treasury --genesis {genesis}"));
 }
 
 #[test]

@@ -123,7 +123,7 @@ fn a_restore_is_a_loss_to_an_executor_whether_it_was_behind_the_backup_or_ahead(
     let open = ["a", "b"].map(|it| desk.id(&format!("quorate decision open treasury {it}")));
     desk.json("quorate fleet backup --out backup");
     desk.json(&format!("quorate decision approve treasury {} -k alice.key -k bob.key", open[0]));
-    desk.ok(&executor("ahead", ""));
+    desk.ok(&executor("ahead", "--from-start"));
     desk.ok(
         "quorate cluster down --dir net && quorate cluster restore --from backup --dir restored",
     );
@@ -132,7 +132,7 @@ fn a_restore_is_a_loss_to_an_executor_whether_it_was_behind_the_backup_or_ahead(
 
     let paid = approve(&desk, RESTORED);
     for state in ["behind", "ahead", "new"] {
-        desk.exits(6, &executor(state, RESTORED), "has lost outcomes");
+        desk.exits(6, &executor(state, &format!("{RESTORED} --from-start")), "has lost outcomes");
         desk.ok(&executor(state, &format!("{RESTORED} --allow-gaps")));
         assert_eq!(desk.read(&format!("{state}.given")).matches(&paid).count(), 1);
         desk.ok(&executor(state, RESTORED));

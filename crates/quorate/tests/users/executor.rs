@@ -1,5 +1,6 @@
 //! What the executor pays, what it holds, and what it leaves alone.
 
+mod lost_states;
 mod programs;
 mod rates;
 mod restores;
@@ -138,10 +139,10 @@ fn a_stranger_is_not_paid_until_its_genesis_is_given_and_then_misses_nothing() {
     assert_eq!(desk.execute(0, "", ""), numbers(3));
 
     let ours = desk.json("quorate committee show treasury")["genesis"].take();
-    desk.ok("rm -r state.json home/pins");
+    desk.ok("rm -rf state.json home/executors home/pins");
     assert_eq!(desk.execute(0, "--prefix treasury-", "not pinned"), NOTHING);
     assert_eq!(desk.execute(0, "--prefix treasury- --trust-prefix", ""), numbers(3));
-    desk.ok("rm state.json");
+    desk.ok("rm -rf state.json home/executors");
     // To name a committee is not to say whose it is.
     assert_eq!(desk.execute(2, "--committee treasury", "--genesis"), NOTHING);
     assert_eq!(
@@ -186,7 +187,7 @@ fn a_freeze_holds_every_approval_and_those_of_the_revoked_key_wait_for_an_operat
     assert_eq!(desk.given()[0]["retired_keys"], json!([desk.read("carol.pub").trim()]));
 
     // An executor that was off throughout has only the chain to go by.
-    desk.ok("rm state.json");
+    desk.ok("rm -rf state.json home/executors");
     let mut paid = desk.execute(HELD, "--long-lived", "");
     paid.sort();
     assert_eq!(paid, ["elsewhere", "honest", "new"]);
@@ -221,7 +222,7 @@ fn a_failing_payment_blocks_only_its_committee_until_it_is_skipped() {
     desk.flood(["a-stuck".into()], &payloads);
     desk.flood((0..8).map(|it| format!("a-{it}")), &["fine".into()]);
     for mode in ["", "--long-lived", "--long-lived --batches"] {
-        desk.ok("rm -f state.json*");
+        desk.ok("rm -rf state.json* home/executors");
         let options = format!("--prefix a- --trust-prefix {mode}");
         assert_eq!(desk.execute(1, &options, "a-stuck: decision"), ["fine"; 8]);
         assert_eq!(desk.execute(1, &options, "a-stuck: decision"), NOTHING);
@@ -330,7 +331,7 @@ fn a_changed_scope_or_another_shards_bookmark_is_refused_and_skips_nothing() {
     desk.approve("treasury", "seen", "alice bob");
     assert_eq!(desk.execute(0, "-c narrow.toml", ""), ["seen"]);
     assert_eq!(desk.execute(3, "", "another scope"), NOTHING);
-    desk.ok("rm state.json");
+    desk.ok("rm -rf state.json home/executors");
     desk.execute(3, "-c narrow.toml --prefix oth", "no committee that starts with `oth`");
 }
 

@@ -53,3 +53,13 @@ fn a_first_backup_syncs_the_folders_that_it_makes() {
         2,
     );
 }
+
+#[test]
+fn a_file_that_is_said_to_be_written_is_synced_with_its_name() {
+    let desk = desk_that_logs_syncs();
+    desk.json("quorate committee found vault alice.pub --threshold 1");
+    assert_synced(&desk, "audit export vault --out a/audit", "a/audit", "a/audit", 1);
+    assert_synced(&desk, "committee history vault --out b/chain", "b/chain", "b/chain", 1);
+    assert_synced(&desk, "decision open vault pay --out c/open", "wrote", "c/open", 1);
+    assert_synced(&desk, "sign c/open -k alice.key -y", "is signed by", "c/open", 0);
+}

@@ -643,19 +643,28 @@ fn a_fork_that_ends_before_the_pin_does_not_verify() {
         drill(&desk, &UNPINNED.replace("elsewhere", home), times);
         desk.ok(&format!("{UNPINNED} committee show treasury"));
         desk.exits(7, &format!("{UNPINNED} verify lost.json"), "a fork");
-        assert!(!desk.ok(&format!("{UNPINNED} verify kept.json")).contains("only the genesis"));
+        desk.ok(&format!("{UNPINNED} verify kept.json"));
     }
 }
 
 #[test]
-#[should_panic(expected = "open bug P62")]
 fn a_fork_that_ends_well_before_an_earlier_releases_pin_does_not_verify() {
     let desk = treasury(ONE_NODE);
     let _stopper = fork_at_epoch_2(&desk);
     drill(&desk, UNPINNED, 2);
     desk.ok("rm elsewhere/pins/*/_lineage-treasury");
-    desk.exits(0, &format!("{UNPINNED} verify kept.json"), "only the genesis");
-    assert_eq!(desk.run(&format!("{UNPINNED} verify lost.json")).0, 7, "open bug P62");
+    for old in ["lost.json", "kept.json"] {
+        desk.exits(6, &format!("{UNPINNED} verify {old}"), "may be a fork");
+    }
+    let judges_with = |newer: &str| {
+        desk.exits(7, &format!("{UNPINNED} verify lost.json {newer}"), "a fork");
+        desk.ok(&format!("{UNPINNED} verify kept.json {newer}"));
+    };
+    let online = UNPINNED.replace("elsewhere", "third");
+    desk.ok(&format!("{online} committee history treasury --out newer.json"));
+    judges_with("newer.json");
+    desk.ok(&format!("{UNPINNED} committee history treasury"));
+    judges_with("");
 }
 
 /// Wherever the order lands, the exit code must fit what became of the chain.

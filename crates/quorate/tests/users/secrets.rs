@@ -11,7 +11,7 @@ fn guard_with(desk: &Desk, setting: &str, text: &str) {
     let (node, clients) = ("net/nodes/0/node.toml", "net/cluster.toml");
     desk.ok("quorate cluster down --dir net; cp net/cluster.toml open.toml");
     desk.write("net/nodes/0/guard", text);
-    desk.write("net/own.token", format!("# Since May\n{TOKEN} # ours\n"));
+    desk.write("net/own.token", TOKEN);
     desk.write(node, format!("{setting} = 'guard'\n{}", desk.read(node)));
     desk.write(clients, format!("token_file = 'own.token'\n{}", desk.read(clients)));
     desk.ok("quorate cluster up --dir net");
@@ -33,6 +33,8 @@ fn a_comment_in_a_token_file_opens_nothing() {
     for token in comments.iter().map(String::as_str).chain([old]) {
         desk.exits(3, &format!("{} committee list", bearing(&desk, token)), "token");
     }
+    desk.write("net/own.token", format!("# Since May\n{TOKEN} # ours\n"));
+    desk.ok("quorate committee show treasury");
 }
 
 #[test]

@@ -40,7 +40,7 @@ fn a_flipped_bit_in_any_file_of_a_client_is_repaired_or_refused_by_name() {
     desk.ok("quorate watch treasury --state watch.json --count 0");
     for (file, command) in [
         ("watch.json", "quorate watch treasury --state watch.json --count 0"),
-        ("home/pins/*/treasury.*", "quorate committee show treasury"),
+        ("home/pins/*/treasury.pin", "quorate committee show treasury"),
     ] {
         assert!(flip_bits(&desk, file, command) > 35, "{file} has bits that nothing checks");
     }

@@ -60,7 +60,7 @@ fn an_executor_is_given_each_approval_in_order_until_its_program_succeeds() {
 
     let program = r#"sh -c 'tee lines | sed -u "s/.*\"id\":\"\([0-9a-f]*\)\".*/\1/"'"#;
     desk.ok(&format!(
-        "quorate executor --state other.json --once --long-lived --certificate -- {program}"
+        "quorate executor --state other.json --once --from-start --long-lived --certificate -- {program}"
     ));
     let lines = desk.read("lines");
     let last: Value = serde_json::from_str(lines.lines().last().unwrap()).unwrap();
@@ -68,7 +68,7 @@ fn an_executor_is_given_each_approval_in_order_until_its_program_succeeds() {
     desk.write("certificate.json", last["certificate"].to_string());
     desk.ok("quorate committee history treasury --out chain.json");
     desk.ok("quorate verify chain.json certificate.json");
-    let chatty = "quorate executor --state third.json --once --long-lived -- sh -c 'read it; echo done; cat'";
+    let chatty = "quorate executor --state third.json --once --from-start --long-lived -- sh -c 'read it; echo done; cat'";
     desk.exits(1, chatty, "does not start with an id");
 }
 

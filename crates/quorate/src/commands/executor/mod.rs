@@ -1,5 +1,6 @@
 //! `quorate executor`: the command line of [`quorate_executor`], and the pinned chains that it pays by.
 
+mod known_states;
 mod monitor;
 mod operator;
 
@@ -49,6 +50,9 @@ pub struct Args {
     /// With a new state file, skip what has already been approved
     #[arg(long)]
     from_now: bool,
+    /// With --once, make a new state that pays from the start, though another here has paid for these committees
+    #[arg(long, requires = "once", conflicts_with = "from_now")]
+    from_start: bool,
     /// Exit once it has done all that it can
     #[arg(long)]
     once: bool,
@@ -111,8 +115,12 @@ async fn execute(session: &Session, args: Args) -> Result<()> {
         (true, false) => Rules::long_lived(),
         (true, true) => Rules::batches(),
     };
+    let follows = Followed { network: session.cluster()?.network, committee, prefix, part };
+    if committee.is_none() && !trust_prefix {
+        check_choices(session, follows)?;
+    }
     let options = Options {
-        follows: Followed { network: session.cluster()?.network, committee, prefix, part },
+        follows,
         from_now,
         rules: Rules { once, allow_gaps, ..rules },
         with_certificate: args.certificate,
@@ -122,8 +130,13 @@ async fn execute(session: &Session, args: Args) -> Result<()> {
     // Under a name of its own, so that a `killall quorate` leaves it to do its work.
     let mut guard = Command::new("/proc/self/exe");
     guard.arg0("guard").arg("guard");
-    let state = Location::of(&args.state.expect("it is required without a subcommand"))?;
+    let path = args.state.expect("it is required without a subcommand");
+    let (state, is_meant) = (Location::of(&path)?, once && (from_now || args.from_start));
+    if !state.exists() && !is_meant {
+        known_states::check_first(&session.home, &path, follows)?;
+    }
     let executor = Executor::open(&state, options, guard)?;
+    known_states::note(&session.home, &path, follows)?;
     if let Some(address) = args.listen {
         let address = daemon::monitor::serve(host.monitor.clone(), address).await?;
         terminal::note(format!("health and metrics are at http://{address}"));
@@ -142,6 +155,18 @@ async fn execute(session: &Session, args: Args) -> Result<()> {
     ensure!(left.failing == 0, Stop::Partly { code: exit::UNKNOWN, summary });
     let summary = "approvals are held; `quorate executor status` lists them".into();
     ensure!(left.frozen + left.held == 0, Stop::Partly { code: exit::HELD, summary });
+    Ok(())
+}
+
+/// To leave these committees alone would stop their payments, with nothing to show for it but a note.
+fn check_choices(session: &Session, follows: Followed) -> Result<()> {
+    let doubted = session.pins.doubted(follows.network, |it| follows.selection().covers(it));
+    let names = Vec::from_iter(doubted.iter().map(Name::as_str)).join(" ");
+    let ask = format!(
+        "the pins of an earlier release do not prove that you chose a committee. Get each genesis from a member and run \
+         `quorate committee show NAME --genesis HASH`, or else `quorate committee forget NAME`, for: {names}"
+    );
+    ensure!(doubted.is_empty(), usage(ask));
     Ok(())
 }
 

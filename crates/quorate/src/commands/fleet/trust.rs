@@ -81,6 +81,9 @@ pub async fn run(session: &Session, prune: bool) -> Result<()> {
         };
         terminal::note(shown);
         session.confirm("Update the cluster file?")?;
+        let _lock = files::lock(path)?;
+        let is_as_read = ClusterFile::load(path)? == *old;
+        anyhow::ensure!(is_as_read, "{} has changed meanwhile; run this again", path.display());
         files::write(path, new.to_toml())?;
     }
     let json = json!({
@@ -99,6 +102,7 @@ impl Session {
             return Ok(());
         }
         let path = self.cluster_path()?;
+        let _lock = files::lock(path)?;
         let mut file = ClusterFile::load(path)?;
         file.add_nodes(nodes);
         match files::write(path, file.to_toml()) {

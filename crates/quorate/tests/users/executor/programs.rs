@@ -135,7 +135,7 @@ fn a_long_lived_program_that_is_not_reading_is_given_no_line() {
     let pay = format!(r#"{ID}; echo "$line" >> given; rm -f gate; echo $id"#);
     // It starts slowly, or it pauses after an answer.
     for (mode, first) in [("", None), ("--batches", None), ("", Some("first"))] {
-        desk.ok("rm -f state.json gate; : > given; : > notes");
+        desk.ok("rm -rf state.json home/executors gate; : > given; : > notes");
         desk.write("pay", format!("while {wait}; read -r line; do {pay}; done"));
         let run = format!("{EXECUTOR} --from-now --long-lived {mode} -- sh pay 2> notes");
         let _executor = Running::start(&desk, &run);
@@ -218,7 +218,7 @@ fn more_committees_than_there_are_jobs_hang_and_another_is_still_paid() {
     let hang = r#"case $line in *'"bad"'*) mkdir tried-$id 2>/dev/null && exit 1; echo >> hung; exec sleep 600;; esac"#;
     let never_answer = r#"case $line in *'"bad"'*) echo >> hung; continue;; esac"#;
     for (mode, body) in [("", hang), ("--long-lived", never_answer)] {
-        desk.ok("rm -f state.json; : > hung; : > given");
+        desk.ok("rm -rf state.json home/executors; : > hung; : > given");
         let command = desk.program(mode, &format!("{body}\necho \"$line\" >> given"));
         let command = command.replace(" -- ", " --prefix t --trust-prefix -- ");
         let _executor = Running::start(&desk, &command);

@@ -139,7 +139,7 @@ fn one_run_of_an_executor_pays_many_committees_under_a_rate() {
     desk.flood((0..20).map(|it| format!("c{it}")), &super::numbers(2));
     limit_rate(&desk, 10);
     for mode in ["", "--long-lived"] {
-        desk.ok("rm -f state.json*");
+        desk.ok("rm -rf state.json* home/executors");
         assert_eq!(desk.execute(0, &format!("--prefix c --trust-prefix {mode}"), "").len(), 40);
     }
 }

@@ -1,0 +1,39 @@
+//! A skip outlasts the ways in which a state, or a part of it, goes missing.
+
+use super::{EXECUTOR, NOTHING, until};
+use crate::desk::{ONE_NODE, Running, treasury};
+
+#[test]
+fn a_missing_state_is_made_anew_only_when_asked() {
+    let desk = treasury(ONE_NODE);
+    assert_eq!(desk.execute(0, "--prefix tre", ""), NOTHING);
+    let fraud = desk.approve("treasury", "fraud", "alice bob");
+    desk.order(&format!("skip treasury {fraud}"));
+    desk.ok("mkdir unmounted; mv state.json* unmounted");
+    for options in ["--prefix tre", "", "--prefix t", "--committee treasury", "--part 0/2"] {
+        assert_eq!(desk.execute(2, options, "there is no state at state.json"), NOTHING);
+    }
+    desk.exits(2, &format!("{EXECUTOR} --from-now -- true"), "there is no state");
+    desk.ok("quorate executor --state others.db --prefix vault- --once -- true");
+    assert_eq!(desk.execute(0, "--from-start", ""), ["fraud"]);
+}
+
+#[test]
+fn a_skip_is_in_the_states_own_file() {
+    let desk = treasury(ONE_NODE);
+    let fraud = desk.approve("treasury", "fraud", "alice bob");
+    let executor = Running::start(&desk, &format!("{EXECUTOR} -- sh -c 'touch tried; false'"));
+    until("it tries", || desk.path("tried").exists());
+    desk.order(&format!("skip treasury {fraud}"));
+    drop(executor);
+    desk.ok("flock state.json.lock rm state.json-wal state.json-shm");
+    desk.approve("treasury", "next", "alice bob");
+    assert_eq!(desk.execute(0, "", ""), ["next"]);
+}
+
+/// It takes privileges to mount a file, but every system has this mount.
+#[test]
+fn a_state_that_is_a_mount_of_its_own_is_refused() {
+    let why = quorate_executor::store::Location::of("/proc".as_ref()).err().unwrap();
+    assert!(why.to_string().contains("mount its folder"), "{why}");
+}

@@ -1,0 +1,23 @@
+# Y12: A skipped approval was paid, since its state had gone missing
+
+**Found by** a tester, a model that did not write the code.
+
+**How it showed.** In one case the state was mounted into a container as one file. The skip lay in SQLite's `-wal`, which went with the container. In the other the executor was started once from another folder, and made a new state without a word.
+
+**Fix.**
+
+- A state that is a mount of its own is refused. Its lock would not be shared either.
+- An order is moved into the state's own file as it is given. So a copy that forgets the `-wal` repeats payments, which a program must bear, and loses no skip.
+- The home lists each state that was used, and the committees that it followed. A missing state is refused if one of those covered any of the same.
+  The way out is `--once` with `--from-start` or `--from-now`, which does not belong in a supervisor's unit.
+
+| Option | Why not |
+|---|---|
+| A rollback journal in place of the `-wal` | It too would lie outside the mount, and each commit would take more syncs |
+| A flag that every new state needs | It would stay in the unit for ever, and make the next missing state too |
+| A separate `executor init`, and no state made by a run | It alone covers a machine that has lost both its home and its state. But every first run that follows an earlier manual would fail |
+| Copy the skips into a new state | A new state also repeats every payment. And an executor that only notifies must not take a payer's skips |
+
+**What it does not do.** A machine with neither home nor state looks new. It pays nothing unless its command has `--genesis` or `--trust-prefix`, and then it starts from the beginning.
+
+**Tests**, in [`lost_states.rs`](../../../crates/quorate/tests/users/executor/lost_states.rs). Those for the missing state and for the `-wal` failed without the fix. Some older tests deleted a state or made a second, and now say so.
