@@ -92,6 +92,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="quorate",instance="a"}', values: 1x40 }
+      - { series: 'quorate_clock_behind_seconds{instance="a"}', values: 60x40 }
       - { series: 'quorate_disk_low{instance="a"}', values: 1x40 }
       - { series: 'quorate_damaged_records{instance="a"}', values: 0x5 2x34 }
       - { series: 'quorate_repairs_total{instance="a"}', values: 0x5 1x34 }
@@ -99,6 +100,7 @@ tests:
       - expr: *firing
         eval_time: 40m
         exp_samples:
+          - { labels: '{alertname="QuorateClockBehind"}', value: 1 }
           - { labels: '{alertname="QuorateDiskLow"}', value: 1 }
           - { labels: '{alertname="QuorateDiskDamaged"}', value: 1 }
           - { labels: '{alertname="QuorateDamageNotRepaired"}', value: 1 }

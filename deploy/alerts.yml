@@ -89,6 +89,13 @@ groups:
         annotations:
           summary: "A member of {{ $labels.committee }} has vetoed a proposal, and more vetoes are needed to stop it."
 
+      - alert: QuorateClockBehind
+        expr: quorate_clock_behind_seconds >= 5
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value }} s behind its peers'. With more nodes down, its shards would expire nothing and open no lock. Set it right."
+
       - alert: QuorateDiskLow
         expr: quorate_disk_low == 1
         labels: { severity: critical }

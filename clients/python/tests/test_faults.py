@@ -117,7 +117,7 @@ def test_a_history_names_its_gaps_and_fails_if_asked_for_more(cause, error, prox
         {"from_ms": 0, "until_ms": 999, "cause": cause},
         {"from_ms": 2000, "until_ms": 2999, "cause": "restart"},
     ]
-    script(proxy, "/history", lambda page: page | {"gaps": gaps})
+    script(proxy, "/history", lambda page: page | {"gaps": gaps, "dating": None})
     assert [gap.cause for gap in proxied.history().gaps] == [cause, "restart"]
     assert [view.id for view in proxied.history(since_ms=1000)] == [decision.id]
     with pytest.raises(error, match="complete only from 1000 ms"):

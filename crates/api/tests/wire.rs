@@ -370,6 +370,12 @@ impl Samples {
             Reply::Items(
                 Items {
                     gaps: vec![Gap { from_ms: 1, until_ms: 2, cause: GapCause::Loss }],
+                    dating: self.maybe(dating::Dating {
+                        now_ms: 3,
+                        uptime_ms: 4,
+                        offsets: vec![dating::DateOffset { uptime_ms: 5, offset_ms: -6 }],
+                        trusted_until_ms: 7,
+                    }),
                     decisions,
                     proposals,
                     next: self.maybe(self.id()),

@@ -314,7 +314,8 @@ impl Client {
         after: Option<Id>,
         limit: u32,
     ) -> Result<Items, Failure> {
-        ask!(self, Request::History { committee, after, limit }, Reply::Items(page) => *page)
+        let request = Request::History { committee, after, limit };
+        ask!(self, request, Reply::Items(page) => page.received_at(crate::clock::now_ms()))
     }
 
     /// Returns the roster's version.

@@ -4,6 +4,7 @@ mod branch;
 
 pub use branch::{Branch, BranchEpoch};
 
+use crate::dating::Dating;
 use crate::fleet::{Node, RosterHistory};
 use crate::proof::{Certificate, Chain};
 use crate::stream::{Bookmark, Located, Notices, Outcomes};
@@ -265,11 +266,31 @@ pub struct Items {
     pub next: Option<Id>,
     /// A watch from the first page's cursor misses nothing that the list lacks.
     pub cursor: Cursor,
-    /// In a history: when items may have opened that it lacks. Oldest first.
+    /// In a history: when items may have opened that it lacks.
     pub gaps: Vec<Gap>,
+    /// In a history: how its dates relate to the true time.
+    pub dating: Option<Dating>,
+}
+
+impl Items {
+    /// Allows for a shard whose clocks are slow now. `now_ms` is the reader's time once it has the page.
+    pub fn received_at(mut self, now_ms: Millis) -> Self {
+        // Less may be the page's journey.
+        let is_slow = |it: &&mut Dating| now_ms.saturating_sub(it.now_ms) > Dating::SLACK_MS / 2;
+        if let Some(dating) = self.dating.as_mut().filter(is_slow) {
+            let slow_ms = now_ms - std::mem::replace(&mut dating.now_ms, now_ms);
+            for gap in self.gaps.iter_mut().filter(|it| it.cause != GapCause::Restart) {
+                gap.until_ms = gap.until_ms.saturating_add(slow_ms).min(Gap::END_UNKNOWN_MS);
+            }
+        }
+        self
+    }
 }
 
 /// Items that opened from `from_ms` to `until_ms`, both included, may be missing.
+///
+/// A loss and the retention run from 0 to a true time, which may move later from one read to the next.
+/// A restart has the shard's dates.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Gap {
     /// Its start.
@@ -281,7 +302,7 @@ pub struct Gap {
 }
 
 impl Gap {
-    /// The end of a gap that no clock can date: the start of the year 9999.
+    /// The end of a gap that has not ended yet: the start of the year 9999.
     pub const END_UNKNOWN_MS: Millis = 253_370_764_800_000;
 }
 

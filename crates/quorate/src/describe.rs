@@ -98,6 +98,10 @@ pub fn gap(gap: &Gap) -> String {
     let (from, until) = (exact_time(gap.from_ms), exact_time(gap.until_ms));
     match gap.cause {
         GapCause::Retention => format!("what opened up to {until} is past the retention"),
+        GapCause::Loss if gap.until_ms == Gap::END_UNKNOWN_MS => {
+            "this fleet was restored, and all is a gap until its committee runs `quorate fleet close-proving`".into()
+        }
+        GapCause::Loss if gap.from_ms == 0 => format!("the shard lost data on what opened up to {until}"),
         GapCause::Loss => format!("the shard lost data on what opened from {from} to {until}"),
         GapCause::Restart => format!(
             "most of the shard restarted from {from} to {until}, which loses nothing unless most of its disks were rolled back"

@@ -1,4 +1,4 @@
-# A33: Slow clocks end a loss too early (open)
+# A33: Slow clocks end a loss too early
 
 **Found by** a tester, a model that did not write the code. Release 0.6.0 has it too.
 
@@ -15,3 +15,5 @@ An approval from that hour reads `interrupted`, which is right. But `audit expor
 **The way out.** Set the clocks before starting nodes on empty disks. Otherwise export without `--since`, which names the loss, and take it to last until that start.
 
 **Test.** `no_export_is_complete_over_a_loss_that_slow_clocks_dated` runs it on processes, and is expected to fail.
+
+**Closed in 0.8.0,** by [the uptime](../uptime.md), which replaces all the above. A loss ends at an uptime, and the reader takes the later of its clock and the shard's for the present. The tests that were expected to fail now pass.

@@ -1,4 +1,4 @@
-# C10: fast clocks left the retention's horizon in the future (partly open)
+# C10: fast clocks left the retention's horizon in the future
 
 **Found by** a tester, a model that did not write the code, on real processes.
 
@@ -19,3 +19,5 @@ What is stored and replayed is unchanged, so this also mends a shard to which it
 **A second way.** A tester corrected the clocks in two steps, and a lost approval read `no_such_item` again. The fix took only the step that spanned the false date, so the loss seemed to precede the correction. It now takes every later step too. `a_reference_is_not_denied_after_fast_clocks_were_corrected_in_two_steps` failed before.
 
 **Left.** Exports are still refused until the false date, unless they allow gaps. We had shortened the history's gap too. That gave a wrong answer, [C16](c16-a-lowered-horizon-hides-an-approval.md), and was undone. `a_history_does_not_say_that_the_present_is_past_the_retention` is expected to fail.
+
+**Closed in 0.8.0,** by [the uptime](../uptime.md), which replaces all the above. What is dropped ends at the uptime of the checkpoint that archived it, and a loss is held against that uptime. The tests that were expected to fail now pass.

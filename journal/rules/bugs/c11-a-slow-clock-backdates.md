@@ -1,4 +1,4 @@
-# C11: one slow clock beside stopped nodes backdates epochs and decisions (partly open)
+# C11: one slow clock beside stopped nodes backdates epochs and decisions
 
 **Found by** a tester, a model that did not write the code, on real processes.
 
@@ -23,3 +23,5 @@ A second tester showed that a leader which starts during the spell has no time t
 | Go on counting the last readings of the stopped nodes | That was [B19](b19-stale-clock-readings.md) |
 | Record the span with an entry that exists | Each that adds a gap also interrupts open items, begins a generation or needs a restore |
 | Record it as a new kind of gap | It needs a new entry, a new cause that every client understands, and a place in the chain's receipts for `verify --at`. That is a new data format, and was not begun |
+
+**Closed in 0.8.0,** by [the uptime](../uptime.md), which replaces all the above. The reckoning is deleted, so dates are early again in such a spell. Exports and `--at` allow for that, in every case above. The tests that were expected to fail now pass.

@@ -1,4 +1,4 @@
-# C13: A loss that fast clocks have dated refuses later exports (partly open)
+# C13: A loss that fast clocks have dated refuses later exports
 
 **Found by** a tester, a model that did not write the code.
 
@@ -13,3 +13,5 @@
 **Cost.** One blocking read of the log on each node that comes to lead such a shard.
 
 **Still refused until the false date.** A loss whose recovery ran under the fast clocks too, one that only the restoring machine's clock dated, and a rollback that also dropped rightly dated items. Each has a twin in which the dates are true and the clocks are now slow, so a shorter gap could hide a loss. `no_loss_reaches_into_the_future_after_a_restore_under_fast_clocks` is expected to fail.
+
+**Closed in 0.8.0,** by [the uptime](../uptime.md), which replaces all the above. A loss or a hold ends at an uptime, which no false date moves. The tests that were expected to fail now pass.

@@ -1,4 +1,4 @@
-# C15: a loss that went back into a spell of fast clocks left lost approvals in no gap (partly open)
+# C15: a loss that went back into a spell of fast clocks left lost approvals in no gap
 
 **Found by** a tester, a model that did not write the code, on real processes.
 
@@ -21,3 +21,5 @@ The first two change only answers (`state/holds/misdated.rs`), so they also mend
 **Cost.** After either of the first two signs, `--at` has no answer for any earlier time, and exports of one need `--allow-gaps`. The second also follows a rollback past a mere power cut, and any rollback of a rebuilt shard that had begun a generation before its rebuild. A backup that takes over 10 s to reach a shard has its loss begin that much earlier.
 
 **Left.** If the machine that took the backup was as fast, and the restore comes after the false date, there is no sign. In the twin all clocks were right, and the backup was taken at that date. `a_loss_covers_what_followed_a_backup_that_every_clock_misdated` is expected to fail.
+
+**Closed in 0.8.0,** by [the uptime](../uptime.md), which replaces all the above. A loss has no start, so no sign is needed. The tests that were expected to fail now pass.

@@ -1,4 +1,4 @@
-# C24: A slow link passed for a slow clock, and put a shard's time ahead (partly open)
+# C24: A slow link passed for a slow clock, and put a shard's time ahead
 
 **Found by** the simulator, with seed 63004580 at `89b5489d`. It came with the fix of [C11](c11-a-slow-clock-backdates.md), and the seed passes with that turned off.
 
@@ -15,3 +15,5 @@
 **Cost.** Beside stopped nodes, a clock that is under a second slow can date items that much too early, as in 0.6.0.
 
 **Left.** If that replica's clock is really slow as well, the delay is part of a lag that counts. `nor_is_it_added_to_one` is expected to fail. A reading does not say how long it travelled. It takes a fast clock, a slow one, a slow link and a leap together, where C11 took one slow clock and hid approvals, so that fix stays.
+
+**Closed in 0.8.0,** by [the uptime](../uptime.md), which replaces all the above. The reckoning that added the lag is deleted. The tests that were expected to fail now pass.

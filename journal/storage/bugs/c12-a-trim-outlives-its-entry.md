@@ -1,4 +1,4 @@
-# C12: a trim outlives the entry that allowed it, and a history omits items with no gap (partly open)
+# C12: a trim outlives the entry that allowed it, and a history omits items with no gap
 
 **Found by** the simulator, with seed 52019826 at `0a2ef924`, and 53022150 at `4e320eb5`.
 
@@ -29,3 +29,5 @@ A dropped decision reads `interrupted` by its id, and the feed names a retention
 | The second row without the clocks | Not tried. After any power cut, a shard that began quietly would call its first items past the retention |
 | Trim only once a stored checkpoint has the entry | Not tried. A full follower must trim before it can store anything |
 | Have the store keep the highest stamp that it has trimmed by | It would close the rest. The stamp must also go with copies of the history and with backups. That is a new data format, and was not begun |
+
+**Closed in 0.8.0,** by [the uptime](../../rules/uptime.md), which replaces all the above. Each cohort notes the index of its first checkpoint that archived anything, and is a gap once the store's archive begins after that. The tests that were expected to fail now pass.

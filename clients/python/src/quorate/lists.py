@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from .encoding import ZERO_HASH, u64
 from .epochs import Epoch
 from .errors import Interrupted, Invalid, PastRetention, Unknown
@@ -15,6 +17,7 @@ from .transport import Transport, attempts
 from .views import CommitteePage, Gap, ItemPage, ItemView, ProposalPage, ProposalView
 
 PAGE = 1_000
+_END = ZERO_HASH + "f" * 16
 
 
 @dataclass(frozen=True)
@@ -118,8 +121,11 @@ class History(Iterator[ItemView]):
     """A committee's decisions and proposals, on the server's word."""
 
     def __init__(self, transport: Transport, committee: str, since_ms: int | None) -> None:
-        self._since_ms = since_ms
-        self._pages = item_pages(transport, f"/committees/{committee}/history", since_ms or 0)
+        self._since_ms, path = since_ms, f"/committees/{committee}/history"
+        dating = transport.get(path, ItemPage, limit=1, after=_END).dating if since_ms else None
+        if since_ms and dating:
+            since_ms = dating.earliest_date_ms(since_ms - dating.slow_by_ms())
+        self._pages = item_pages(transport, path, since_ms or 0)
         self._gaps: tuple[Gap, ...] = ()
         self._items = self._take(next(self._pages))
 
@@ -134,8 +140,12 @@ class History(Iterator[ItemView]):
         return item
 
     def _take(self, page: ItemPage) -> Iterator[ItemView]:
-        self._gaps = page.gaps
-        for gap in reversed(page.gaps):
+        slow_ms = page.dating.slow_by_ms() if page.dating else 0
+        self._gaps = tuple(
+            replace(gap, until_ms=gap.until_ms + slow_ms) if gap.is_certain else gap
+            for gap in page.gaps
+        )
+        for gap in reversed(self._gaps):
             if self._since_ms is not None and gap.is_certain and gap.until_ms >= self._since_ms:
                 message = f"the history is complete only from {gap.until_ms + 1} ms"
                 details = {"complete_from_ms": gap.until_ms + 1}

@@ -7,6 +7,7 @@ from typing import Literal, get_args
 
 from msgspec import Struct
 
+from .dating import Dating
 from .encoding import Address, Hash, Id, Name, PublicKey
 from .epochs import Clearance, Epoch
 from .messages import Choice, DecisionOutcome, ProposalOutcome, SignedProposal, Subject
@@ -185,6 +186,7 @@ class ItemPage(Struct, frozen=True):
     cursor: Cursor
     next: Id | None = None
     gaps: tuple[Gap, ...] = ()
+    dating: Dating | None = None
 
     @property
     def items(self) -> tuple[ItemView, ...]:

@@ -3,6 +3,7 @@
 use super::{Malformed, Wire};
 use crate::pb;
 use quorate_crypto::Hash;
+use quorate_protocol::dating::{DateOffset, Dating};
 use quorate_protocol::fleet::{Charter, Node, Order, RosterHistory, RosterReceipt, SignedOrder};
 use quorate_protocol::proof::{Certificate, Chain, TimeReceipt};
 use quorate_protocol::reply::*;
@@ -168,7 +169,9 @@ structs! {
     Chain { links, receipt, live, time_receipts }
     TimeReceipt { first, last, receipt }
     Certificate { open, epoch, opened_ms, outcome, approvals, rejections, withdrawal, receipt }
-    Items { decisions, proposals, next, cursor, gaps }
+    Items { decisions, proposals, next, cursor, gaps, dating }
+    Dating { now_ms, uptime_ms, offsets, trusted_until_ms }
+    DateOffset { uptime_ms, offset_ms }
     Gap { from_ms, until_ms, cause }
     Event { cursor, committee, epoch, epoch_hash, change, alarm }
     Alarm { cause, lock }

@@ -21,7 +21,7 @@ macro_rules! unchanged {
         }
     )*};
 }
-unchanged!(bool, u32, u64, String);
+unchanged!(bool, u32, u64, i64, String);
 
 macro_rules! fixed_length {
     ($($type:ty),*) => {$(

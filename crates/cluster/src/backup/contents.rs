@@ -83,8 +83,6 @@ impl Contents {
         for (shard, head) in (0..).zip(shards.iter().map(BackedUp::ledger_head)) {
             ensure!(ledgers.holds(shard, head)?, "the ledger of shard {shard} lags behind its log");
         }
-        let closed_by_ms = ledgers.proving_closed_by_ms()?;
-        shards.iter_mut().for_each(|shard| shard.closed_by_ms = closed_by_ms);
         Ok(Self { shards, ledgers })
     }
 

@@ -6,7 +6,6 @@
 //! that log has it. To the nodes, that is a power cut. An entry behind the cut says that it was not.
 
 use super::Group;
-use super::closing::Closing;
 use super::log::{self, Log};
 use crate::fleet::readiness;
 use crate::host::Host;
@@ -93,8 +92,6 @@ pub struct Extent {
 pub struct BackedUp {
     extent: Extent,
     replay: Replay,
-    /// If it comes from a restored fleet, the time by which that had closed proving.
-    pub closed_by_ms: Option<Millis>,
 }
 
 impl BackedUp {
@@ -128,7 +125,7 @@ impl BackedUp {
             last_entry: hash_of_entry(store, cut)?,
             last_loss_ms: state.last_loss_ms(),
         };
-        Ok(Self { extent, replay, closed_by_ms: None })
+        Ok(Self { extent, replay })
     }
 
     /// A later cut than `cut`, if more of the store is known to be committed. A busy shard's log says
@@ -214,12 +211,6 @@ impl BackedUp {
         roster: &Roster,
         lost: Range<Millis>,
     ) -> Result<(), Stop> {
-        if self.replay.reached().0.lacks_hold_of_version_4() {
-            let log = Log { store, group: Group::from_id(self.extent.cut.group()) };
-            let closed_by_ms =
-                Closing::default().by_ms(&log, self.replay.reached().0, self.closed_by_ms);
-            self.command(store, Command::Hold { closed_by_ms })?;
-        }
         self.command(store, Command::Restored { taken_ms: lost.start, until_ms: lost.end })?;
         // The shard's time may have been ahead, and then set back. This begins the loss with the backup.
         if lost.start.saturating_add(MAX_TIME_AHEAD_MS) <= self.replay.reached().0.time_ms() {

@@ -13,7 +13,7 @@ use crate::hindsight::Hindsight;
 use crate::session::Session;
 use crate::terminal;
 use crate::verified::portable::{learn_roster, unpack};
-use crate::verified::timeline::{self, Signers, When};
+use crate::verified::timeline::{self, Past, Signers, When};
 use crate::verified::{contradiction, epoch_in, proof_error};
 use anyhow::{Context, Result, bail};
 use quorate_crypto::{BulkVerifier, Hash, PublicKey};
@@ -40,6 +40,9 @@ pub struct Args {
     /// Also show who could sign at this time, such as 2027-01-01T09:30:00Z, or on this day in UTC
     #[arg(long, value_name = "TIME", value_parser = When::parse)]
     at: Option<When>,
+    /// With --at, answer although the shard may have lost part of that time
+    #[arg(long, requires = "at")]
+    allow_gaps: bool,
 }
 
 /// Tells the kinds of value apart.
@@ -85,7 +88,7 @@ struct Findings {
     at: Option<Arc<Epoch>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     signers: Option<Signers>,
-    /// Whether an export covers all time, and so lists every restore.
+    /// Whether an export lists every restore. One by a release before 0.8.0 must cover all time for that.
     states_all_gaps: bool,
     /// When the first decision under each epoch was opened.
     #[serde(skip)]
@@ -144,14 +147,19 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         let findings = committees.get_mut(committee).expect("a certificate follows its chain");
         *findings.decisions.entry(outcome.to_string()).or_default() += 1;
     }
-    let was_restored = session.cluster()?.was_restored();
     for findings in committees.values_mut() {
         let links = &findings.chain.links;
         findings.activated_ms = links.iter().map(|link| link.activated_ms()).collect();
         let seen_live = |number| findings.first_opened_ms.get(&number).copied();
-        let gaps = Vec::from_iter(findings.exports.iter().flatten().flat_map(|it| it.gaps.clone()));
+        let exports = || findings.exports.iter().flatten();
+        let past = Past {
+            gaps: exports().flat_map(|it| it.gaps.iter().chain(&it.other_gaps)).copied().collect(),
+            datings: exports().filter_map(|it| it.dating.clone()).collect(),
+            allow_gaps: args.allow_gaps,
+        };
+        findings.states_all_gaps |= !past.datings.is_empty();
         findings.signers =
-            args.at.map(|at| Signers::of(links, &gaps, was_restored, at, seen_live)).transpose()?;
+            args.at.map(|at| Signers::of(links, &past, at, seen_live)).transpose()?;
         findings.at = findings.signers.as_ref().map(|it| links[it.place].epoch().clone());
     }
     let only = latest.filter(|_| seen.len() == 1);
@@ -445,16 +453,13 @@ impl Findings {
         };
         let restores = match self.states_all_gaps {
             true => "",
-            false => {
-                "A restore would change this. Only an export with no --since or --until lists them all.\n"
-            }
+            false => "A restore would change this. A new audit export lists them all.\n",
         };
         format!(
-            "{} epoch {} was live{unless}:\n{}{}{restores}",
-            signers.when.phrase(),
-            epoch.number(),
+            "{}{unless}:\n{}{}{restores}",
+            signers.phrase(),
             describe::epoch(epoch),
-            signers.describe_earlier_keys()
+            signers.describe_the_rest()
         )
     }
 }

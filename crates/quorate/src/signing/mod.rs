@@ -25,7 +25,7 @@ use anyhow::{Context, Result};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::reply::{Cast, CommitteeView};
-use quorate_protocol::stream::{FeedQuery, Selection};
+use quorate_protocol::stream::{Bookmark, FeedQuery, Selection};
 use quorate_protocol::{Choice, MAX_SUBMIT_WINDOW_MS, Millis, Name, Refusal, Reply, Terms};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -166,9 +166,13 @@ impl Session {
 
     /// Nothing that opens in the committee from now on is dated before this.
     pub async fn shard_time(&self, committee: Name) -> Result<Millis> {
+        Ok(self.bookmark_of_now(committee).await?.time_ms)
+    }
+
+    pub async fn bookmark_of_now(&self, committee: Name) -> Result<Bookmark> {
         let selection = Selection { committee: Some(committee), ..Selection::default() };
         let query = FeedQuery { selection, from_now: true, ..FeedQuery::default() };
-        Ok(self.client()?.outcomes(query).await.context(committee)?.bookmark.time_ms)
+        Ok(self.client()?.outcomes(query).await.context(committee)?.bookmark)
     }
 
     pub fn write_unsigned(&self, path: &Path, items: &[Signable]) -> Result<()> {

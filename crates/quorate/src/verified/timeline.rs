@@ -3,6 +3,8 @@
 //! The answer may name a key that had nothing left to sign, but never omits one. It rests on the chain
 //! and not on the decisions, since nothing proves that a list of those is whole.
 //!
+//! Slow clocks may have dated an epoch early. So it covers every date that the shard may have shown at that time.
+//!
 //! Release 0.1.0 did not record when it activated an epoch. Such a time is still bounded: a proposal
 //! is accepted at most a day before its `submit_by_ms`, and executes by its deadline, unless it has to wait.
 
@@ -12,6 +14,7 @@ use crate::exit::{Stop, failure};
 use crate::terminal::{indent, table};
 use anyhow::Result;
 use quorate_crypto::PublicKey;
+use quorate_protocol::dating::Dating;
 use quorate_protocol::reply::{Gap, GapCause};
 use quorate_protocol::{EpochNumber, Link, MAX_SUBMIT_WINDOW_MS, Millis, Name, Refusal};
 use serde::Serialize;
@@ -33,23 +36,29 @@ impl When {
         let from_ms = time(text)?;
         Ok(Self { from_ms, until_ms: from_ms + if is_day { DAY_MS - 1 } else { 0 } })
     }
+}
 
-    /// It begins a sentence about the live epoch.
-    pub fn phrase(self) -> &'static str {
-        match self.from_ms == self.until_ms {
-            true => "At that time",
-            false => "At the end of that day, in UTC,",
-        }
-    }
+/// What is known of the shard's history.
+pub struct Past {
+    pub gaps: Vec<Gap>,
+    /// One from each source that has any. A bare chain has none.
+    pub datings: Vec<Dating>,
+    pub allow_gaps: bool,
 }
 
 #[derive(Serialize)]
 pub struct Signers {
     #[serde(flatten)]
     pub when: When,
-    /// The place in the chain of the epoch that was live at the end.
+    /// The place in the chain of the epoch that was live at the end, by the recorded dates.
     #[serde(skip)]
     pub place: usize,
+    /// If those were early, any epoch back to this one may have been live instead.
+    earliest_epoch: EpochNumber,
+    /// No uptime bounds how early they were.
+    dates_on_trust: bool,
+    /// The losses that `--allow-gaps` has passed over.
+    gaps: Vec<Gap>,
     /// Keys that could sign although that epoch does not let them.
     earlier_keys: Vec<EarlierKey>,
 }
@@ -65,68 +74,68 @@ struct EarlierKey {
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Because {
+    MayHaveBeenLive,
     LiveThatDay,
     OpenDecision,
-    /// A restored fleet serves its backup's epoch until it is shown the later ones, and does not record when that was.
+    /// A restored fleet serves its backup's epoch until it is shown the later ones, and releases before 0.8.0 did not record when that was.
     Restore,
 }
 
 impl Signers {
-    /// `links` is a whole chain, and `gaps` are those of its history. `seen_live` may give a time by
-    /// which an undated epoch is known to have been activated.
+    /// `links` is a whole chain. `seen_live` may give a time by which an undated epoch is known to have been activated.
     pub fn of(
         links: &[Arc<Link>],
-        gaps: &[Gap],
-        was_restored: bool,
+        Past { gaps, datings, allow_gaps }: &Past,
         when: When,
         seen_live: impl Fn(EpochNumber) -> Option<Millis>,
     ) -> Result<Self> {
         let losses = || gaps.iter().filter(|gap| gap.cause == GapCause::Loss);
-        let has_later_epoch = |gap: &Gap| {
-            let later = when.until_ms + 1..=gap.until_ms;
-            links.iter().any(|it| it.activated_ms().is_some_and(|at| later.contains(&at)))
-        };
-        // A backup lacks the epochs that followed it. A later one within the gap settles nothing, since
-        // it may be the restored fleet's own. Only a shard that has lost its disks has a gap from 0, and
-        // its chain is the witnesses'. But it has forgotten the gap of any restore.
-        let is_whole = |gap: &Gap| gap.from_ms == 0 && !was_restored && has_later_epoch(gap);
-        let committee = links[0].epoch().committee();
-        if let Some(gap) =
-            losses().find(|gap| overlaps(gap, &(when.from_ms..=when.until_ms)) && !is_whole(gap))
-        {
-            let gap = describe::gap(gap);
-            let summary =
-                format!("a restore may have lost the epoch that {committee} had then: {gap}");
+        let lost = Vec::from_iter(
+            losses().filter(|gap| overlaps(gap, &(when.from_ms..=when.until_ms))).copied(),
+        );
+        if let Some(gap) = lost.first().filter(|_| !allow_gaps) {
+            let (committee, gap) = (links[0].epoch().committee(), describe::gap(gap));
+            let summary = format!(
+                "the shard may have lost or misdated the epoch that {committee} had then: {gap}; --allow-gaps answers from the chain as it is"
+            );
             return Err(Stop::Undecided(summary).into());
         }
         // No epoch is activated during an outage. So the shard's time was set back over this one, which
         // may have been live already when the shard came to the time in question again.
         let was_set_back = |gap: &Gap| {
-            gap.cause == GapCause::Restart && gap.from_ms <= when.until_ms && has_later_epoch(gap)
+            let later = when.until_ms + 1..=gap.until_ms;
+            gap.cause == GapCause::Restart
+                && gap.from_ms <= when.until_ms
+                && links.iter().any(|it| it.activated_ms().is_some_and(|at| later.contains(&at)))
         };
         // A loss leaves such a gap too.
-        let is_in_loss = losses().any(|gap| overlaps(gap, &(when.until_ms..=when.until_ms)));
-        if !is_in_loss && gaps.iter().any(was_set_back) {
+        if lost.is_empty() && gaps.iter().any(was_set_back) {
             let summary =
                 "the shard's time was set back, so it may have had two epochs at that time";
             return Err(Stop::Undecided(summary.into()).into());
         }
         let place = live_at(links, when.until_ms, seen_live)?;
         let live = links[place].epoch();
+        let earliest = |ms| datings.iter().map(|it| it.earliest_date_ms(ms)).fold(ms, Millis::min);
+        let (first_ms, last_ms) = (earliest(when.from_ms), earliest(when.until_ms + 1));
+        let mut earliest_epoch = live.number();
         let (mut earlier_keys, mut named) = (Vec::new(), HashSet::new());
         // A restored fleet takes no proofs for a committee once it has rotated that itself.
         let restores = Vec::from_iter(losses().filter(|gap| {
             let has_rotated =
                 |it: &Arc<Link>| (gap.until_ms + 1..=when.from_ms).contains(bounds(it).start());
-            gap.until_ms < when.until_ms && !links.iter().any(has_rotated)
+            datings.is_empty() && gap.until_ms < when.until_ms && !links.iter().any(has_rotated)
         }));
         for [link, successor] in links[..=place].array_windows().rev() {
             let (epoch, retired) = (link.epoch(), bounds(successor));
-            let because = if when.from_ms < when.until_ms && when.from_ms < *retired.end() {
+            let because = if successor.activated_ms().is_some_and(|at| at >= last_ms) {
+                earliest_epoch = epoch.number();
+                Because::MayHaveBeenLive
+            } else if when.from_ms < when.until_ms && first_ms < *retired.end() {
                 Because::LiveThatDay
             } else if restores.iter().any(|gap| overlaps(gap, &retired)) {
                 Because::Restore
-            } else if when.from_ms <= retired.end().saturating_add(epoch.config().max_life_ms) {
+            } else if first_ms <= retired.end().saturating_add(epoch.config().max_life_ms) {
                 Because::OpenDecision
             } else {
                 continue;
@@ -139,24 +148,45 @@ impl Signers {
                 }
             }
         }
-        Ok(Self { when, place, earlier_keys })
+        let vouches = |it: &Dating| when.from_ms <= it.now_ms && !it.trusts_dates_at(when.from_ms);
+        let dates_on_trust = !datings.iter().any(vouches);
+        Ok(Self { when, place, earliest_epoch, dates_on_trust, gaps: lost, earlier_keys })
     }
 
-    pub fn describe_earlier_keys(&self) -> String {
+    /// It begins a sentence that goes on to describe the live epoch.
+    pub fn phrase(&self) -> String {
+        let is_day = self.when.from_ms < self.when.until_ms;
+        let when = if is_day { "At the end of that day, in UTC," } else { "At that time" };
+        match (self.earliest_epoch, self.place as EpochNumber + 1) {
+            (first, last) if first == last => format!("{when} epoch {last} was live"),
+            (first, last) => format!(
+                "{when} any of epochs {first} to {last} may have been live. By the recorded dates, epoch {last} was live"
+            ),
+        }
+    }
+
+    pub fn describe_the_rest(&self) -> String {
         let row = |EarlierKey { name, key, epoch, because }: &EarlierKey| {
             let because = match because {
+                Because::MayHaveBeenLive => format!("if epoch {epoch} was still live"),
                 Because::LiveThatDay => format!("epoch {epoch} was live earlier that day"),
                 Because::OpenDecision => format!("on any open decision of epoch {epoch}"),
                 Because::Restore => format!("if a restore had put epoch {epoch} back"),
             };
             [name.to_string(), because, key.to_string()]
         };
-        match self.earlier_keys.is_empty() {
-            true => String::new(),
-            false => {
-                format!("Could also sign:\n{}", indent(&table(self.earlier_keys.iter().map(row))))
-            }
+        let mut text = String::new();
+        if !self.earlier_keys.is_empty() {
+            text +=
+                &format!("Could also sign:\n{}", indent(&table(self.earlier_keys.iter().map(row))));
         }
+        for gap in &self.gaps {
+            text += &format!("An epoch may be missing or misdated: {}.\n", describe::gap(gap));
+        }
+        if self.dates_on_trust {
+            text += "This takes the recorded dates on trust, since no uptime of that time is known here.\n";
+        }
+        text
     }
 }
 
@@ -227,46 +257,64 @@ fn the_last_undated_epoch_is_live_from_when_it_was_seen_to_be() {
     assert!(live_at(&links[..1], 4, |_| Some(5)).is_err(), "it may not have been founded yet");
 }
 
-#[test]
-fn a_time_that_the_shard_has_had_twice_names_no_epoch() {
-    let chain = include_str!("../../tests/fixtures/v1/chain.json");
-    let links = serde_json::from_str::<quorate_protocol::proof::Chain>(chain).unwrap().links;
-    let dated = [(0, 100), (1, 900)].map(|(at, ms)| links[at].clone().dated(Some(ms)));
-    let place = |from_ms, until_ms, at| {
-        let (gap, when) = (
-            Gap { from_ms, until_ms, cause: GapCause::Restart },
-            When { from_ms: at, until_ms: at },
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quorate_protocol::dating::DateOffset;
+
+    /// For epochs that are dated 100 and 900: the first and the last that may have been live.
+    fn epochs(past: &Past, at: Millis) -> Option<(EpochNumber, usize)> {
+        let chain = include_str!("../../tests/fixtures/v1/chain.json");
+        let links = serde_json::from_str::<quorate_protocol::proof::Chain>(chain).unwrap().links;
+        let dated = [(0, 100), (1, 900)].map(|(at, ms)| links[at].clone().dated(Some(ms)));
+        let signers = Signers::of(&dated, past, When { from_ms: at, until_ms: at }, |_| None);
+        signers.ok().map(|it| (it.earliest_epoch, it.place + 1))
+    }
+
+    fn with_gap(from_ms: Millis, until_ms: Millis, cause: GapCause) -> Past {
+        Past {
+            gaps: vec![Gap { from_ms, until_ms, cause }],
+            datings: Vec::new(),
+            allow_gaps: false,
+        }
+    }
+
+    #[test]
+    fn a_time_that_the_shard_has_had_twice_names_no_epoch() {
+        let past = with_gap(200, 1000, GapCause::Restart);
+        assert_eq!([150, 500, 950].map(|at| epochs(&past, at)), [Some((1, 1)), None, Some((2, 2))]);
+        assert_eq!(
+            epochs(&with_gap(200, 800, GapCause::Restart), 500),
+            Some((1, 1)),
+            "that was an outage"
         );
-        Signers::of(&dated, &[gap], false, when, |_| None).ok().map(|it| it.place)
-    };
-    assert_eq!([150, 500, 950].map(|at| place(200, 1000, at)), [Some(0), None, Some(1)]);
-    assert_eq!(place(200, 800, 500), Some(0), "that was an outage");
-}
+    }
 
-/// The later epoch may be the restored fleet's own, dated by a slow clock.
-#[test]
-fn a_later_epoch_within_a_loss_does_not_show_that_none_is_missing() {
-    let chain = include_str!("../../tests/fixtures/v1/chain.json");
-    let links = serde_json::from_str::<quorate_protocol::proof::Chain>(chain).unwrap().links;
-    let dated = [(0, 100), (1, 900)].map(|(at, ms)| links[at].clone().dated(Some(ms)));
-    let gap = Gap { from_ms: 200, until_ms: 1000, cause: GapCause::Loss };
-    let place = |at| {
-        let when = When { from_ms: at, until_ms: at };
-        Signers::of(&dated, &[gap], false, when, |_| None).ok().map(|it| it.place)
-    };
-    assert_eq!([150, 500, 950, 1050].map(place), [Some(0), None, None, Some(1)]);
-}
+    /// The later epoch may be the restored fleet's own, dated by a slow clock.
+    #[test]
+    fn a_later_epoch_within_a_loss_does_not_show_that_none_is_missing() {
+        let past = with_gap(200, 1000, GapCause::Loss);
+        assert_eq!(
+            [150, 500, 950, 1050].map(|at| epochs(&past, at)),
+            [Some((1, 1)), None, None, Some((2, 2))]
+        );
+        assert_eq!(epochs(&with_gap(0, 1000, GapCause::Loss), 500), None);
+        assert_eq!(epochs(&Past { allow_gaps: true, ..past }, 500), Some((1, 1)));
+    }
 
-#[test]
-fn a_shard_that_has_lost_all_its_history_still_knows_its_earlier_epochs_unless_it_was_restored() {
-    let chain = include_str!("../../tests/fixtures/v1/chain.json");
-    let links = serde_json::from_str::<quorate_protocol::proof::Chain>(chain).unwrap().links;
-    let dated = [(0, 100), (1, 900)].map(|(at, ms)| links[at].clone().dated(Some(ms)));
-    let gap = Gap { from_ms: 0, until_ms: 1000, cause: GapCause::Loss };
-    let when = When { from_ms: 500, until_ms: 500 };
-    let place = |was_restored| {
-        Signers::of(&dated, &[gap], was_restored, when, |_| None).ok().map(|it| it.place)
-    };
-    assert_eq!(place(false), Some(0));
-    assert_eq!(place(true), None, "that gap may hide a restore's");
+    #[test]
+    fn an_epoch_that_may_have_been_dated_early_does_not_hide_the_one_before() {
+        let offsets = vec![DateOffset { uptime_ms: 0, offset_ms: -300 }];
+        let dating = Dating {
+            now_ms: 5000,
+            uptime_ms: 5000 + Dating::SLACK_MS,
+            offsets,
+            trusted_until_ms: 0,
+        };
+        let past = Past { gaps: Vec::new(), datings: vec![dating], allow_gaps: false };
+        assert_eq!(
+            [899, 900, 1199, 1200].map(|at| epochs(&past, at).unwrap()),
+            [(1, 1), (1, 2), (1, 2), (2, 2)]
+        );
+    }
 }

@@ -6,6 +6,7 @@
 use crate::desk::Desk;
 use crate::{FIXTURE, Node, exported, key, name};
 use quorate_client::ClusterFile;
+use quorate_protocol::dating::Dating;
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::{Millis, Nonce, Open, Reply, Request, Terms};
 
@@ -68,7 +69,7 @@ fn check_node(desk: Desk) {
 }
 
 #[test]
-fn the_time_of_its_hold_becomes_a_gap_and_the_time_since_does_not() {
+fn the_time_of_its_hold_becomes_a_gap_and_the_time_since_the_upgrade_does_not() {
     VERSIONS.into_iter().for_each(check_gap);
 }
 
@@ -79,9 +80,9 @@ fn check_gap(version: u32) {
         let history = Request::History { committee: name("treasury"), after: None, limit: 1 };
         let Reply::Items(page) = node.ask(history) else { panic!() };
         let losses = Vec::from_iter(page.gaps.iter().filter(|it| it.cause == GapCause::Loss));
-        let (on_hold, closed) = (time(&desk, "on-hold"), closed_ms(&desk, version));
+        let (on_hold, upgraded) = (time(&desk, "on-hold"), node.now().wall_ms + Dating::SLACK_MS);
         assert!(losses.iter().any(|it| (it.from_ms..it.until_ms).contains(&on_hold)), "{losses:?}");
-        assert!(losses.iter().all(|it| it.until_ms < closed), "{losses:?}");
+        assert!(losses.iter().all(|it| it.until_ms <= upgraded), "{losses:?}");
         node = node.restart(&desk);
     }
 }
@@ -102,7 +103,7 @@ fn check_files(version: u32) {
         format!("{quorate} committee show treasury --at {at}")
     };
     desk.exits(6, &show_at(time(&desk, "on-hold")), "may have lost");
-    desk.ok(&show_at(closed_ms(&desk, version) + 500));
+    desk.ok(&(show_at(closed_ms(&desk, version) + 500) + " --allow-gaps"));
 
     let id = |payment: &str| desk.read(&format!("{payment}.id")).trim().to_owned();
     let pay = format!(

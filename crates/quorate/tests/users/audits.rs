@@ -13,6 +13,20 @@ fn time(ms: i64) -> String {
     jiff::Timestamp::from_millisecond(ms).unwrap().to_string()
 }
 
+/// Waits for a time that is well past the end of every gap, since a stalled node moves that end on.
+pub fn after_the_gaps(desk: &Desk, quorate: &str) -> String {
+    let export = format!("rm -f probe; {quorate} audit export treasury --allow-gaps --out probe");
+    for _ in 0..200 {
+        let from_ms = desk.json(&export)["coverage"]["complete_from_ms"].as_i64().unwrap();
+        let now_ms = jiff::Timestamp::now().as_millisecond();
+        if from_ms + 8000 < now_ms {
+            return time(now_ms);
+        }
+        desk.ok("sleep 0.5");
+    }
+    panic!("a gap never ends");
+}
+
 #[test]
 fn an_export_is_never_verified_as_complete() {
     let desk = treasury(ONE_NODE);
@@ -49,12 +63,18 @@ fn an_export_shows_offline_who_could_sign_at_a_time() {
         .unwrap();
     let at = |ms| format!("quorate verify audit.jsonl --at {}", time(ms));
     assert!(desk.exits(0, &at(rotated_ms - 1), "epoch 1 was live:").contains("carol"));
+    let answer = desk.exits(0, &at(rotated_ms), "any of epochs 1 to 2 may have been live");
+    assert!(answer.contains("carol  if epoch 1 was still live") && !answer.contains("on trust"));
     // Her last decision can stay open for a week.
-    let answer = desk.exits(0, &at(rotated_ms), "epoch 2 was live, unless");
+    let answer = desk.exits(0, &at(rotated_ms + DAY_MS), "epoch 2 was live, unless");
     let (live, earlier) = answer.split_once("Could also sign:").unwrap();
     assert!(!live.contains("carol") && earlier.contains("carol  on any open decision of epoch 1"));
     assert!(desk.ok(&at(rotated_ms + 7 * DAY_MS)).contains("carol"));
-    assert!(!desk.exits(0, &at(rotated_ms + 7 * DAY_MS + 1), "epoch 2 was live").contains("carol"));
+    assert!(
+        !desk
+            .exits(0, &at(rotated_ms + 7 * DAY_MS + 600_000), "epoch 2 was live")
+            .contains("carol")
+    );
     desk.exits(4, &at(1), "founded later");
 
     let moved =
@@ -120,7 +140,12 @@ fn after_a_restore_no_key_that_could_sign_is_left_out() {
     check(rotated_ms, None);
     check(later_ms, None);
     crate::backup::close_proving(&desk, "restored");
-    check(later_ms, Some(json!([2, [["carol", "restore"]]])));
+    check(later_ms, Some(json!([2, []])));
+    desk.exits(6, &show(rotated_ms - 1), "--allow-gaps");
+    for asking in [show(rotated_ms - 1), verify(rotated_ms - 1)] {
+        assert!(desk.exits(0, &(asking + " --allow-gaps"), "may be missing").contains("carol"));
+    }
+    desk.exits(0, &format!("quorate verify chain.json --at {}", time(later_ms)), "on trust");
     desk.exits(0, &format!("quorate verify chain.json --at {}", time(later_ms)), "A restore would");
 
     desk.json(&format!("{UNPINNED} {rotate} --drill"));

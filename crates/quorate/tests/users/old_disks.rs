@@ -29,7 +29,6 @@ fn one_old_disk_does_not_outrank_a_shard_that_began_again_by_slow_clocks() {
 }
 
 #[test]
-#[should_panic(expected = "open bug A33")]
 fn no_export_is_complete_over_a_loss_that_slow_clocks_dated() {
     let desk = treasury("--nodes 7 --replicas 3 --shards 1 --threads 1");
     let await_health = "quorate fleet status --healthy --wait 120s";
@@ -49,5 +48,5 @@ fn no_export_is_complete_over_a_loss_that_slow_clocks_dated() {
 
     let export = format!("quorate audit export treasury --since {} --out log", since.trim());
     let said = desk.ok(&format!("{export}; echo exit $?"));
-    assert!(!said.contains("exit 0") || desk.read("log").contains(&paid), "open bug A33: {said}");
+    assert!(!said.contains("exit 0") || desk.read("log").contains(&paid), "{said}");
 }

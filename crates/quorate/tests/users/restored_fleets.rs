@@ -438,11 +438,17 @@ fn no_export_is_complete_for_the_time_in_which_the_old_fleet_ran_beside_the_rest
         desk.ok(&format!("{UNPINNED} fleet backup --out second --timeout 60s"));
     };
     assert_in_doubt("close-proving");
+    desk.ok(&format!("{UNPINNED} audit export treasury --allow-gaps --out on-hold"));
     close_proving(&desk, "restored");
-    let after = in_a_later_second();
     assert_in_doubt("lost");
+    desk.exits(
+        3,
+        &format!("{UNPINNED} audit export treasury --after on-hold --out export"),
+        "lost",
+    );
     desk.ok("quorate cluster down --dir restored && quorate cluster up --dir restored");
     assert_in_doubt("lost");
+    let after = crate::audits::after_the_gaps(&desk, UNPINNED);
     desk.json(&format!("{UNPINNED} decision open treasury pay --approve -k alice.key -k bob.key"));
     desk.ok(&export(&after));
     assert!(desk.read("export").contains("approved"));

@@ -234,6 +234,7 @@ async fn a_watch_follows_every_shard_and_resumes_from_a_saved_position() {
             Some(Ok(Reply::Items(
                 Items {
                     gaps: Vec::new(),
+                    dating: None,
                     decisions: Vec::new(),
                     proposals: Vec::new(),
                     next: None,

@@ -38,7 +38,9 @@ async fn serve_shards(node: &TestNode, count: usize) {
             _ => {
                 let (decisions, proposals, next, gaps) = Default::default();
                 let cursor = Cursor { generation: 0, sequence: 0 };
-                Reply::Items(Items { decisions, proposals, next, cursor, gaps }.into())
+                Reply::Items(
+                    Items { decisions, proposals, next, cursor, gaps, dating: None }.into(),
+                )
             }
         };
         Some(Response { answer: Ok(reply), served_by: 0 })

@@ -71,7 +71,7 @@ impl InternalCommands {
             commands.push(Command::Mark { lease_ms });
         }
         let begins_hold = cx.is_restored && state.lacks_hold();
-        commands.extend(begins_hold.then_some(Command::Hold { closed_by_ms: cx.closed_by_ms }));
+        commands.extend(begins_hold.then_some(Command::Hold { closed_by_ms: None }));
         if cx.has_closed_proving && (begins_hold || state.awaits_closing()) {
             commands.push(Command::CloseProving);
         }
@@ -96,7 +96,7 @@ impl InternalCommands {
         }
         let wants_checkpoint = shard.checkpoints.is_due(cx, &shard.state);
         let expires = shard.state.next_deadline().is_some_and(|it| it <= shard.time_reached(cx));
-        (!commands.is_empty() || wants_checkpoint || expires)
+        (!commands.is_empty() || wants_checkpoint || expires || shard.owes_tick())
             .then_some(Due { commands, wants_checkpoint })
     }
 

@@ -61,9 +61,7 @@ impl ShardState {
                 self.answer_decision(request, open.body.committee, open.body.id(), now, screened)
             }
             Request::Referenced { committee, ref reference } => {
-                let absence =
-                    if self.has_hidden_loss() { Refusal::Interrupted } else { Refusal::NoSuchItem };
-                self.answer_by_reference(committee, reference, None, absence.into())
+                self.answer_by_reference(committee, reference, None, Refusal::NoSuchItem.into())
             }
             Request::Vote(Vote { committee, id, .. }) | Request::Item { committee, id, .. } => {
                 self.answer_proposal_item(request, committee, id, Refusal::NoSuchItem)
@@ -120,7 +118,7 @@ impl ShardState {
             }
             Request::History { committee, after, limit } => {
                 self.slot_of(committee).and_then(|slot| {
-                    let (page, gate) = self.begin_history(slot, Window { after, limit });
+                    let (page, gate) = self.begin_history(slot, Window { after, limit }, clocks);
                     self.lookup(
                         committee,
                         Search::History(page),

@@ -54,6 +54,9 @@ impl ShardState {
         if self.saved.has_v6_entry {
             self.enter_generation(Birth { cause, salt });
         }
+        if !matches!(cause, GenerationCause::Restart | GenerationCause::TimeSetBack) {
+            self.note_end_of_loss();
+        }
         let first = self.first_choice_of_generation(clocks.likely_ms);
         let saved = &mut self.saved;
         // Spent ids tell what a short retention has dropped from what never ran. After the time is set

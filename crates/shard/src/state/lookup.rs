@@ -85,8 +85,8 @@ pub trait ArchiveReader {
         Ok(self.is_whole())
     }
     /// How far it has been trimmed, which may be further than the state knows.
-    fn trimmed(&self) -> Trimmed {
-        Trimmed::default()
+    fn trimmed(&self) -> Option<Trimmed> {
+        None
     }
     /// What is missing, if no replica has the older history any more.
     fn lost(&self) -> Option<LostHistory> {
@@ -101,8 +101,10 @@ pub trait ArchiveReader {
 /// The older part of a history, which no replica has.
 #[derive(Debug, Clone, Copy)]
 pub struct LostHistory {
-    /// All of it had opened by this time.
+    /// All of it had opened by this date.
     pub until_ms: Millis,
+    /// And by this uptime.
+    pub uptime_ms: Millis,
     /// Its ids, unless the checkpoint that follows it cannot be read.
     pub ids: Option<Archived>,
     /// The archive lacks what the checkpoints up to this entry put there. Zero if only the log is lost.

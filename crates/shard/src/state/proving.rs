@@ -236,6 +236,7 @@ impl ShardState {
         self.interrupt(|of| of == slot);
         self.committee_mut(slot).rivals.clear();
         self.hold_proved(slot);
+        self.note_end_of_loss();
         self.append_link(slot, link);
     }
 }

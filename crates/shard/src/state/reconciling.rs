@@ -50,7 +50,7 @@ impl ShardState {
         self.takes_proofs()
             && !self.saved.reconciling.holds_proved
             && live.ledger_position <= self.saved.recovery.position
-            && (self.has_lost_some() || self.has_hidden_loss())
+            && self.has_lost_some()
     }
 
     /// Holds the references of each committee whose live epoch is in the ledger up to `position`.

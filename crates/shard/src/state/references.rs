@@ -22,7 +22,7 @@ use super::{
 };
 use foldhash::HashMap;
 use quorate_crypto::Hash;
-use quorate_protocol::reply::{GapCause, Outcome};
+use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
     Answer, Epoch, Failure, Id, MAX_REFERENCE_BYTES, Name, Open, Reference, Refusal, Request,
     Subject, Unknown,
@@ -180,12 +180,6 @@ impl ShardState {
     pub(crate) fn keeper_of(&self, open: &Open) -> Option<Keeper> {
         let (latest, _) = self.latest_in_memory(&self.key_of(open)?.1)?;
         latest.keeps_reference_for_good().then(|| Keeper(latest.into()))
-    }
-
-    /// Whether the log knows that it has lost decisions that it would still keep.
-    pub(super) fn has_lost_some(&self) -> bool {
-        let kept_from_ms = self.recall().retention_gap(true).map_or(0, |gap| gap.until_ms);
-        self.gaps().any(|it| it.cause == GapCause::Loss && it.until_ms >= kept_from_ms)
     }
 
     pub(crate) fn key_of(&self, open: &Open) -> Option<(Slot, Digest)> {
@@ -455,7 +449,7 @@ impl Referenced {
                 }
             };
             let may_be_dropped =
-                archive.lost().is_none() && lookup.recall.retention_gap(true).is_some();
+                archive.lost().is_none() && lookup.recall.horizon(true).opened_ms > 0;
             let gone = if may_be_dropped { Refusal::PastRetention } else { Refusal::Interrupted };
             let gone = match met {
                 Met::Decision(id) => lookup.absence(Subject::Decision, &id, &gone.into(), archive),

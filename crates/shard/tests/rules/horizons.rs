@@ -1,9 +1,10 @@
-//! What the retention has dropped may have been dated by clocks that ran ahead.
+//! What is lost or past the retention may have been dated by wrong clocks, and so may all the rest.
 
 use crate::shard::*;
-use quorate_protocol::reply::GapCause;
+use quorate_protocol::dating::Dating;
+use quorate_protocol::reply::{GapCause, Items};
 use quorate_protocol::*;
-use quorate_shard::state::{Clocks, Command, Draft, Room};
+use quorate_shard::state::{Clocks, Command, Draft, FORMAT};
 
 const DAY_MS: Millis = 86_400_000;
 
@@ -28,28 +29,31 @@ fn after_fast_clocks(ahead_ms: Millis) -> (Shard, Millis) {
     (shard, opened_ms)
 }
 
-fn dropped_until_ms(shard: &mut Shard) -> Millis {
+fn history(shard: &mut Shard) -> Box<Items> {
     let history = Request::History { committee: shard.name, after: None, limit: 10 };
     let Ok(Reply::Items(page)) = shard.run(history) else { panic!("no page") };
-    page.gaps.iter().find(|it| it.cause == GapCause::Retention).unwrap().until_ms
+    page
+}
+
+fn end_of(shard: &mut Shard, cause: GapCause) -> Millis {
+    history(shard).gaps.iter().find(|it| it.cause == cause).unwrap().until_ms
 }
 
 #[test]
 fn a_history_owns_up_to_what_was_dropped_under_a_false_date() {
     let (mut shard, opened_ms) = after_fast_clocks(400 * DAY_MS);
-    assert!(dropped_until_ms(&mut shard) >= opened_ms + 400 * DAY_MS);
+    assert!(end_of(&mut shard, GapCause::Retention) >= opened_ms);
 }
 
 #[test]
-#[should_panic(expected = "open bug C10")]
 fn a_history_does_not_say_that_the_present_is_past_the_retention() {
     let (mut shard, opened_ms) = after_fast_clocks(400 * DAY_MS);
     shard.restart();
     age(&mut shard, LIFE_MS, 90 * DAY_MS);
     let settled_ms = shard.now;
     for _ in 0..3 {
-        let until_ms = dropped_until_ms(&mut shard);
-        assert!((opened_ms..=settled_ms).contains(&until_ms), "open bug C10: until {until_ms}");
+        let until_ms = end_of(&mut shard, GapCause::Retention);
+        assert!((opened_ms..=settled_ms).contains(&until_ms), "until {until_ms}");
         age(&mut shard, DAY_MS, 90 * DAY_MS);
     }
 }
@@ -99,14 +103,12 @@ fn a_reference_is_not_denied_after_fast_clocks_were_corrected_in_two_steps() {
 
 fn end_of_loss_once_corrected(shard: &mut Shard) -> Millis {
     shard.command(Command::SetTimeBack);
+    shard.wait(LIFE_MS);
     shard.command(Command::CloseProving);
-    shard.state.set_room(Room { closed_by_ms: Some(shard.now), ..Room::default() });
+    let closed_ms = shard.now;
     shard.wait(DAY_MS);
-    let history = Request::History { committee: shard.name, after: None, limit: 10 };
-    let Ok(Reply::Items(page)) = shard.run(history) else { panic!("no page") };
-    let losses = page.gaps.iter().filter(|it| it.cause == GapCause::Loss);
-    let until_ms = losses.map(|it| it.until_ms).max().unwrap();
-    assert!(until_ms < reply::Gap::END_UNKNOWN_MS);
+    let until_ms = end_of(shard, GapCause::Loss);
+    assert!(until_ms >= closed_ms, "the old fleet may have run until then");
     until_ms
 }
 
@@ -124,7 +126,6 @@ fn no_loss_reaches_into_the_future_after_a_backup_under_fast_clocks() {
 }
 
 #[test]
-#[should_panic(expected = "open bug C13: ")]
 fn no_loss_reaches_into_the_future_after_a_restore_under_fast_clocks() {
     let mut shard = Shard::new("ab", 2);
     let taken_ms = shard.now;
@@ -133,5 +134,73 @@ fn no_loss_reaches_into_the_future_after_a_restore_under_fast_clocks() {
     shard.command(Command::Hold { closed_by_ms: None });
     shard.now -= 400 * DAY_MS;
     let until_ms = end_of_loss_once_corrected(&mut shard);
-    assert!(until_ms <= shard.now, "open bug C13: the loss ends at a false date");
+    assert!(until_ms <= shard.now, "the loss ends at a false date");
+}
+
+#[test]
+fn a_loss_that_slow_clocks_dated_lasts_until_it_truly_ended() {
+    let mut shard = Shard::new("ab", 2);
+    let taken_ms = shard.now;
+    restore_now(&mut shard, taken_ms);
+    shard.now += DAY_MS;
+    let ended_ms = shard.now;
+    shard.wait(LIFE_MS);
+    assert_eq!(end_of(&mut shard, GapCause::Loss), ended_ms + Dating::SLACK_MS);
+}
+
+#[test]
+fn a_loss_of_an_earlier_format_ends_at_the_upgrade_and_what_it_dropped_keeps_its_date() {
+    let mut shard = Shard::of_format(5, Limits::default(), config("ab", 2));
+    let (opened_ms, item) = (shard.now, shard.open('a').unwrap());
+    shard.approve(&item, "ab");
+    shard.restart();
+    (0..4).for_each(|_| age(&mut shard, LIFE_MS, LIFE_MS));
+    let taken_ms = shard.now;
+    restore_now(&mut shard, taken_ms);
+    shard.wait(DAY_MS);
+    let upgraded_ms = shard.now;
+    shard.format = FORMAT;
+    shard.lose_power();
+    shard.wait(DAY_MS);
+    assert_eq!(end_of(&mut shard, GapCause::Loss), upgraded_ms + Dating::SLACK_MS);
+    assert!((opened_ms..taken_ms).contains(&end_of(&mut shard, GapCause::Retention)));
+    let dating = history(&mut shard).dating.unwrap();
+    assert_eq!(
+        [upgraded_ms, upgraded_ms + LIFE_MS].map(|at| dating.trusts_dates_at(at)),
+        [true, false]
+    );
+}
+
+#[test]
+fn no_date_is_before_the_earliest_of_its_true_time_however_often_the_clocks_are_set() {
+    use rand::{Rng, SeedableRng};
+    let (mut shard, mut rng) = (Shard::new("ab", 2), rand::rngs::SmallRng::seed_from_u64(1));
+    let (mut true_ms, mut dated) = (shard.now, Vec::new());
+    for _ in 0..1000 {
+        let most_ms = [500, 5000, 500_000, true_ms as i64 - 1][rng.random_range(0..301usize) / 100];
+        shard.now = true_ms.saturating_add_signed(rng.random_range(-most_ms..most_ms));
+        shard.command(Command::SetTimeBack);
+        for _ in 0..3 {
+            let span_ms = rng.random_range(0..20_000);
+            shard.wait(span_ms);
+            true_ms += span_ms;
+            dated.push((true_ms, shard.state.time_ms()));
+        }
+    }
+    shard.now = true_ms;
+    shard.restart();
+    let dating = history(&mut shard).dating.unwrap();
+    assert_eq!(dating.offsets.len(), 128);
+    // This uptime is exact, so it needs no slack.
+    for (at_ms, date_ms) in dated {
+        assert!(dating.earliest_date_ms(at_ms + Dating::SLACK_MS) <= date_ms);
+    }
+}
+
+#[test]
+fn a_reader_is_not_told_of_what_was_dropped_before_its_place_under_a_false_date() {
+    let (mut shard, _) = after_fast_clocks(400 * DAY_MS);
+    let (topic, bookmark) = (Topic::Committee(shard.name), shard.state.bookmark().into());
+    let located = shard.run(Request::Locate { topic, bookmark });
+    assert!(matches!(&located, Ok(Reply::Located(it)) if it.gap.is_none()), "{located:?}");
 }

@@ -76,7 +76,7 @@ fn a_refilled_node_offers_no_shard_to_a_backup_until_its_files_hold_the_history(
     assert!(stored(&mut script, 2).is_whole(0));
 }
 
-fn restore(script: &mut Script, backup: Backup) {
+pub fn restore(script: &mut Script, backup: Backup) {
     script.world.cuts.clear();
     script.world.drop_frames();
     for id in script.world.ids() {

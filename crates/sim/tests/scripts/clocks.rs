@@ -170,16 +170,20 @@ fn one_fast_clock_of_two_holds_no_lock_shut() {
     assert_eq!(script.outcome(leader, &waiting), Ok(Outcome::Executed));
 }
 
-/// Opens a decision. Returns by how much its date is early, unless a gap owns up to that.
-fn backdated_ms(script: &mut Script, node: NodeId) -> i64 {
-    const LIFE_MS: Millis = 60_000;
-    let Request::Open(open) = script.open(node, LIFE_MS).request else { unreachable!() };
-    let (committee, now_ms) = (open.body.committee, script.world.time_of_day());
-    let history = Request::History { committee, after: None, limit: MAX_PAGE };
-    let Ok(Reply::Items(page)) = script.insist(node, history) else { panic!("no page") };
-    let opened_ms = page.decisions.iter().find(|it| it.id == open.body.id()).unwrap().opened_ms;
-    let is_told = page.gaps.iter().any(|it| (it.from_ms..=it.until_ms).contains(&now_ms));
-    if is_told { 0 } else { now_ms as i64 - opened_ms as i64 }
+/// Opens a decision, whose date must not be ahead. An export from its true time on must list it, now and later.
+fn assert_listed_by_true_time(script: &mut Script, node: NodeId) {
+    let item = script.sign_open(node, 60_000);
+    let sent_ms = script.world.time_of_day();
+    script.send(node, item.request.clone()).unwrap();
+    let Ok(Reply::Decision(view)) = script.insist(node, item.reading()) else {
+        panic!("no decision")
+    };
+    assert!(view.opened_ms <= script.world.time_of_day(), "its date is ahead");
+    for _ in 0..2 {
+        let earliest_ms = script.history(node).dating.unwrap().earliest_date_ms(sent_ms);
+        assert!(earliest_ms <= view.opened_ms, "it is dated {} ms early", sent_ms - view.opened_ms);
+        script.world.sleep(5000);
+    }
 }
 
 #[test]
@@ -188,8 +192,7 @@ fn one_slow_clock_beside_two_stopped_nodes_backdates_no_decision_in_silence() {
     script.cut_power(&FIVE[3..]);
     script.skew(&[1], -YEAR_MS);
     script.world.sleep(600_000);
-    let early_ms = backdated_ms(&mut script, 0);
-    assert!((0..2000).contains(&early_ms), "it is dated {early_ms} ms early");
+    assert_listed_by_true_time(&mut script, 0);
 }
 
 #[test]
@@ -215,8 +218,7 @@ fn a_minority_of_slow_clocks_backdates_nothing_whoever_leads_and_whenever_they_f
             script.world.sleep(5000);
             script.skew(slow, -3_600_000);
             script.world.sleep(30_000);
-            let early_ms = backdated_ms(&mut script, slow[0]);
-            assert!((0..2000).contains(&early_ms), "{slow:?} slow, {down:?} down: {early_ms}");
+            assert_listed_by_true_time(&mut script, slow[0]);
         }
     }
 }
@@ -233,7 +235,7 @@ fn a_fast_clock_beside_a_slow_one_and_two_stopped_nodes_postdates_nothing() {
         let machine = script.world.machine(shard[0]);
         (machine.clock_error_ms, machine.monotonic_error_ms) = (YEAR_MS, round * 3_600_000);
         script.world.sleep(3000);
-        assert!((0..2000).contains(&backdated_ms(&mut script, shard[0])));
+        assert_listed_by_true_time(&mut script, shard[0]);
     }
 }
 
@@ -248,11 +250,10 @@ fn a_link_that_is_slow_by_turns_does_not_let_a_fast_clock_pull_the_time_ahead() 
         script.world.machine(shard[1]).slow_link_ms = slow_link_ms;
         script.world.sleep(15_000);
     }
-    assert!((0..2000).contains(&backdated_ms(&mut script, shard[0])));
+    assert_listed_by_true_time(&mut script, shard[0]);
 }
 
 #[test]
-#[should_panic(expected = "open bug C11: ")]
 fn a_clock_that_runs_slowly_beside_two_stopped_nodes_backdates_no_decision_in_silence() {
     let mut script = Script::new(Scenario::calm(5, 5, 1));
     script.cut_power(&FIVE[3..]);
@@ -260,8 +261,7 @@ fn a_clock_that_runs_slowly_beside_two_stopped_nodes_backdates_no_decision_in_si
         script.world.sleep(100);
         script.world.machine(1).clock_error_ms -= 60;
     }
-    let early_ms = backdated_ms(&mut script, 0);
-    assert!(early_ms < 60_000, "open bug C11: it is dated {early_ms} ms early");
+    assert_listed_by_true_time(&mut script, 0);
 }
 
 #[test]
@@ -305,12 +305,11 @@ fn a_false_time_in_the_log_waits_for_the_true_one_beside_a_minority_of_fast_cloc
             script.restart(&shard[..1]);
         }
         script.world.sleep(130_000);
-        assert!((0..2000).contains(&backdated_ms(&mut script, shard[0])));
+        assert_listed_by_true_time(&mut script, shard[0]);
     }
 }
 
 #[test]
-#[should_panic(expected = "open bug C11: ")]
 fn a_leader_that_starts_beside_slow_clocks_backdates_no_decision_in_silence() {
     let mut script = Script::new(Scenario::calm(5, 5, 1));
     let shard = script.replicas(0);
@@ -321,8 +320,7 @@ fn a_leader_that_starts_beside_slow_clocks_backdates_no_decision_in_silence() {
     script.approved(shard[0]);
     script.restart(&shard[..1]);
     script.world.sleep(130_000);
-    let early_ms = backdated_ms(&mut script, shard[0]);
-    assert!(early_ms < 60_000, "open bug C11: it is dated {early_ms} ms early");
+    assert_listed_by_true_time(&mut script, shard[0]);
 }
 
 #[test]
@@ -355,9 +353,7 @@ fn a_rebuilt_shard_that_is_rolled_back_into_a_spell_of_fast_clocks_owns_up_to_wh
     assert!(losses().any(|it| (it.from_ms..it.until_ms).contains(&opened_ms)), "{gaps:?}");
 }
 
-/// Nothing tells this from a clock that was right, and is set back.
 #[test]
-#[should_panic(expected = "open bug C21: ")]
 fn one_fast_clock_does_not_carry_on_a_false_time_that_most_nodes_started_with() {
     let mut script = Script::new(Scenario::calm(3, 3, 1));
     let shard = script.replicas(0);
@@ -370,5 +366,70 @@ fn one_fast_clock_does_not_carry_on_a_false_time_that_most_nodes_started_with() 
     script.world.sleep(120_000);
     let item = script.sign_open(shard[0], 60_000);
     let answer = script.send(shard[0], item.request);
-    assert!(!matches!(answer, Err(Refusal::TooLate { .. })), "open bug C21: {answer:?}");
+    assert!(!matches!(answer, Err(Refusal::TooLate { .. })), "{answer:?}");
+}
+
+#[test]
+fn a_node_whose_clock_is_slow_says_so_and_no_other_does() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    script.cut_power(&FIVE[3..]);
+    script.skew(&[1], -60_500);
+    script.world.sleep(5000);
+    let behind_s = [0, 1, 2].map(|id| script.world.metrics(id).unwrap().clock_behind_s);
+    assert!(matches!(behind_s, [0, 59..=60, 0]), "{behind_s:?}");
+}
+
+#[test]
+fn an_idle_shard_logs_its_uptime_once_a_minute_and_so_loses_no_more_at_a_power_cut() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let entries = |it: &Script| it.world.core(0).unwrap().replicas().next().unwrap().1.last_index();
+    let before = entries(&script);
+    script.world.sleep(630_000);
+    assert_eq!(entries(&script) - before, 10);
+    script.restart(&FIVE[..3]);
+    let uptime_ms = script.history(0).dating.unwrap().uptime_ms;
+    assert!((600_000..script.world.now()).contains(&uptime_ms), "{uptime_ms}");
+}
+
+/// Whether an entry that is made now still seems no older than it is, once `upset` is over.
+fn keeps_its_age(
+    script: &mut Script,
+    leader: NodeId,
+    upset: impl FnOnce(&mut Script) -> NodeId,
+) -> bool {
+    let sent_ms = script.world.time_of_day();
+    script.open(leader, DAY_MS);
+    let uptime_ms = script.world.core(leader).unwrap().uptime_ms(0).unwrap();
+    let node = upset(script);
+    sent_ms <= script.history(node).dating.unwrap().latest_time_ms(uptime_ms)
+}
+
+#[test]
+fn a_leap_of_every_clock_adds_nothing_to_the_uptime() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let shard = script.replicas(0);
+    assert!(keeps_its_age(&mut script, shard[0], |script| {
+        script.skew(&shard, 30_000);
+        shard.iter().for_each(|id| script.world.machine(*id).monotonic_error_ms += 30_000);
+        script.world.sleep(3000);
+        script.skew(&shard, 0);
+        script.world.sleep(3000);
+        shard[0]
+    }));
+}
+
+/// Two replicas count for a minute while they wait for the third, which then leads.
+#[test]
+fn a_new_leader_counts_on_from_the_last_entry_and_not_from_its_own_higher_count() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let shard = script.replicas(0);
+    script.cut_power(&shard);
+    script.start(&shard[1..]);
+    script.world.sleep(60_000);
+    script.start(&shard[..1]);
+    script.await_that("the first replica leads", |it| it.replicas(0)[0] == shard[0]);
+    assert!(keeps_its_age(&mut script, shard[0], |script| {
+        script.cut_power(&shard[..1]);
+        shard[1]
+    }));
 }

@@ -134,6 +134,7 @@ fn history_owns_up(
     let opened_ms = page.decisions.iter().find(|it| it.id == first.id).unwrap().opened_ms;
     script.trim_and_roll_back([leader, other, small], clock_error_ms);
     let Ok(Reply::Items(page)) = script.insist(small, history) else { panic!() };
+    let page = page.received_at(script.world.time_of_day());
     let is_listed = page.decisions.iter().any(|it| it.id == first.id);
     let is_told = page.gaps.iter().any(|it| (it.from_ms..=it.until_ms).contains(&opened_ms));
     is_listed || is_told
@@ -169,12 +170,11 @@ fn a_history_owns_up_to_a_lost_trim_though_the_clocks_go_back() {
 }
 
 #[test]
-#[should_panic(expected = "open bug C12: a history omits")]
 fn a_history_owns_up_to_a_lost_trim_though_the_log_is_whole_and_the_clocks_go_back() {
     let (mut script, replicas) = keeping(20_000);
     script.open(replicas[0], 3_600_000);
     let owns_up = history_owns_up(script, replicas, -60_000);
-    assert!(owns_up, "open bug C12: a history omits a decision, with no gap for it");
+    assert!(owns_up, "a history omits a decision, with no gap for it");
 }
 
 #[test]

@@ -112,9 +112,14 @@ impl Script {
     }
 
     pub fn gaps(&mut self, node: NodeId) -> Vec<Gap> {
+        self.history(node).gaps
+    }
+
+    /// Its first page, as a client with a right clock takes it.
+    pub fn history(&mut self, node: NodeId) -> reply::Items {
         let history = Request::History { committee: self.name, after: None, limit: 1 };
         let Ok(Reply::Items(page)) = self.insist(node, history) else { panic!("no history") };
-        page.gaps
+        page.received_at(self.world.time_of_day())
     }
 
     pub fn back_up(&mut self, nodes: &[NodeId]) -> Vec<(NodeId, SimImage)> {

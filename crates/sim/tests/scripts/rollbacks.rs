@@ -161,8 +161,12 @@ fn a_history_owns_up_to_a_rollback_though_the_clocks_come_back_slow() {
     let opened_ms = script.approved(0).id.submit_by_ms() - 2000;
     script.skew(&FIVE, -60_000);
     script.restore(&backups);
-    let gaps = script.gaps(0);
-    assert!(gaps.iter().any(|gap| (gap.from_ms..=gap.until_ms).contains(&opened_ms)), "{gaps:?}");
+    let reply::Items { gaps, dating, .. } = script.history(0);
+    let earliest_ms = dating.unwrap().earliest_date_ms(opened_ms);
+    assert!(
+        gaps.iter().any(|gap| gap.from_ms <= opened_ms && earliest_ms <= gap.until_ms),
+        "{gaps:?}"
+    );
 }
 
 #[test]

@@ -17,6 +17,11 @@ fn before(time: Millis) -> Id {
     Id::from_parts(Hash::ZERO, time << 16)
 }
 
+/// The history's last page, which is empty, for its gaps and its dating.
+pub async fn end(client: &Client, committee: Name) -> Result<Items, Failure> {
+    client.history(committee, Some(Id::from_parts(Hash::ZERO, u64::MAX)), 1).await
+}
+
 /// No proposal that was open at `time` or later opened before this.
 ///
 /// It ends with the epoch that it names, or else at its deadline. But one that waits has no such end.

@@ -6,25 +6,29 @@
 //! The history says what belongs in it. Most certificates are taken from the feed meanwhile, which reads
 //! the disk in order; those that the feed did not give are then fetched one by one.
 
+mod coverage;
 pub mod listing;
 mod spans;
 
+pub use coverage::Coverage;
+
 use crate::clock::now_ms;
-use crate::describe::{self, count, exact_time, is_certain};
-use crate::exit::{Stop, usage};
+use crate::describe::{self, count};
+use crate::exit::usage;
 use crate::files::{self, Draft, Version};
 use crate::session::{IN_FLIGHT, Session};
 use crate::verified::epoch_in;
 use crate::{edits, terminal};
 use anyhow::{Context, Result};
+use coverage::Period;
 use futures_util::{StreamExt, stream};
 use indicatif::ProgressBar;
 use jiff::{Timestamp, civil, tz::Offset};
 use quorate_client::Client;
-use quorate_crypto::{Hash, PublicKey};
+use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, Receipt};
-use quorate_protocol::reply::{DecisionView, Gap, GapCause, Items, Outcome, ProposalView};
+use quorate_protocol::reply::{DecisionView, Items, Outcome, ProposalView};
 use quorate_protocol::stream::Ending;
 use quorate_protocol::{EpochNumber, Failure, Id, Millis, Name, Refusal};
 use serde::{Deserialize, Serialize};
@@ -44,10 +48,13 @@ pub enum Command {
         committee: Name,
         #[arg(long, value_name = "FILE", value_parser = files::new_path)]
         out: PathBuf,
-        /// Only decisions opened at or after this time, such as 2027-01-01 (UTC) or 2027-01-01T09:30:00+01:00
+        /// Only decisions that may have opened at or after this time, such as 2027-01-01 (UTC) or 2027-01-01T09:30:00+01:00
         #[arg(long, value_name = "TIME", value_parser = time)]
         since: Option<Millis>,
-        /// Only decisions opened before this time
+        /// Only decisions that this earlier export lacks, or has as open. It rests on no clock
+        #[arg(long, value_name = "EXPORT", conflicts_with = "since")]
+        after: Option<PathBuf>,
+        /// Only decisions whose opening is dated before this time
         #[arg(long, value_name = "TIME", value_parser = time)]
         until: Option<Millis>,
         /// Write what there is, although part of the period is lost or past the retention
@@ -75,67 +82,6 @@ pub enum Entry {
         /// Absent from an export by version 0.1.0.
         coverage: Option<Coverage>,
     },
-}
-
-/// The opening times of which an export holds every decision, on the service's word.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Coverage {
-    complete_from_ms: Millis,
-    /// Not included. It is no later than the opening of any decision that had yet to end, or whose
-    /// epoch the export lacks, so that an export which starts here has its outcome.
-    complete_until_ms: Millis,
-    /// The history's gaps within the period that was asked for.
-    pub gaps: Vec<Gap>,
-}
-
-impl Coverage {
-    fn of(period: &Range<Millis>, gaps: &[Gap], began_ms: Millis) -> Self {
-        let overlaps = |gap: &&Gap| gap.from_ms < period.end && gap.until_ms >= period.start;
-        let gaps: Vec<_> = gaps.iter().filter(overlaps).copied().collect();
-        let ends = gaps.iter().filter(|gap| is_certain(gap)).map(|gap| gap.until_ms + 1);
-        let complete_from_ms = ends.max().unwrap_or(period.start);
-        Self { complete_from_ms, complete_until_ms: period.end.min(began_ms), gaps }
-    }
-
-    /// Fails if any part of the period is known to be missing.
-    fn check(&self) -> Result<()> {
-        let Some(gap) = self.gaps.iter().rfind(|gap| is_certain(gap)) else { return Ok(()) };
-        let refusal = match gap.cause {
-            GapCause::Retention => Refusal::PastRetention,
-            _ => Refusal::Interrupted,
-        };
-        let why = match self
-            .gaps
-            .iter()
-            .find(|it| is_certain(it) && it.until_ms == Gap::END_UNKNOWN_MS)
-        {
-            Some(hold) => format!(
-                "this fleet was restored, and all since {} is a gap until its committee runs \
-                 `quorate fleet close-proving`; pass --allow-gaps",
-                exact_time(hold.from_ms)
-            ),
-            None => format!(
-                "{}; pass --since {}, or --allow-gaps",
-                describe::gap(gap),
-                exact_time(self.complete_from_ms)
-            ),
-        };
-        let stop = anyhow::Error::from(Stop::Incomplete(refusal));
-        Err(stop.context(format!("nothing is written, because {why}")))
-    }
-
-    /// Pairs of a label and a value. `label` is that of the period, and says whose word it is.
-    pub fn facts(&self, label: &'static str) -> Vec<(&'static str, String)> {
-        let until = exact_time(self.complete_until_ms);
-        let complete = match self.complete_from_ms {
-            from if from >= self.complete_until_ms => "for NO period".into(),
-            0 => format!("from the founding until {until}"),
-            from => format!("from {} until {until}", exact_time(from)),
-        };
-        let gap = |gap: &Gap| (if is_certain(gap) { "GAP" } else { "restart" }, describe::gap(gap));
-        std::iter::once((label, complete)).chain(self.gaps.iter().map(gap)).collect()
-    }
 }
 
 /// With no offset, it is in UTC.
@@ -225,8 +171,7 @@ fn append_line(value: &impl Serialize, to: &mut Vec<u8>) -> Result<()> {
 struct Contents {
     client: Client,
     committee: Name,
-    period: Range<Millis>,
-    began_ms: Millis,
+    period: Period,
     /// The history is listed from here, for the proposals that were open as the period began.
     listed_from_ms: Millis,
     /// The chain may have lacked a later epoch that was already in use as the export began.
@@ -253,19 +198,19 @@ impl Listed {
 }
 
 impl Contents {
-    fn check(&self, gaps: &[Gap]) -> Result<Coverage> {
-        let coverage = Coverage::of(&self.period, gaps, self.began_ms);
+    fn check(&self, page: &Items) -> Result<Coverage> {
+        let coverage = Coverage::of(&self.period, page);
         if self.allow_gaps { Ok(coverage) } else { coverage.check().map(|()| coverage) }
     }
 
     async fn list(&self) -> Result<(Listed, Vec<ProposalView>)> {
         let (mut decisions, mut proposals) = (Listed::default(), Vec::new());
         let visit = |page: Items| {
-            for view in page.decisions.iter().filter(|it| self.period.contains(&it.opened_ms)) {
+            for view in page.decisions.iter().filter(|it| self.period.dates.contains(&it.opened_ms))
+            {
                 decisions.add(view.id, view.opened_ms, view.tally.epoch <= self.last_epoch);
             }
-            proposals.extend(page.proposals);
-            self.check(&page.gaps).map(drop)
+            self.check(&page).map(|_| proposals.extend(page.proposals))
         };
         listing::read(&self.client, self.committee, self.listed_from_ms, visit).await?;
         proposals.sort_by_key(|view| view.id.stamp());
@@ -274,22 +219,31 @@ impl Contents {
 
     /// Gaps only grow, so those at the end cover all that was read before.
     async fn coverage(&self) -> Result<Coverage> {
-        let end = Id::from_parts(Hash::ZERO, u64::MAX);
-        self.check(&self.client.history(self.committee, Some(end), 1).await?.gaps)
+        self.check(&listing::end(&self.client, self.committee).await?)
     }
 }
 
 pub async fn run(session: &Session, command: Command) -> Result<()> {
-    let Command::Export { committee, out, since, until, allow_gaps } = command;
-    let period = since.unwrap_or(0)..until.unwrap_or(Millis::MAX);
-    if period.is_empty() {
-        return Err(usage("--since must be before --until"));
+    let Command::Export { committee, out, since, after, until, allow_gaps } = command;
+    let read = |path: PathBuf| Coverage::read(&path, committee).context(path.display().to_string());
+    let previous = after.map(read).transpose()?;
+    let since = previous.as_ref().map(|it| it.complete_until_ms).or(since);
+    let asked = since.unwrap_or(0)..until.unwrap_or(Millis::MAX);
+    if asked.is_empty() {
+        let start = if previous.is_some() { "the end of the earlier export" } else { "--since" };
+        return Err(usage(format!("{start} must be before --until")));
     }
     let client = session.client()?;
+    let began = session.bookmark_of_now(committee).await?;
     // Our own clock counts in case the shard's time is ahead, and is then set back.
-    let began_ms = session.shard_time(committee).await?.min(now_ms());
+    let began_ms = began.time_ms.min(now_ms());
     let chain = session.whole_chain(committee, true).await?;
     let epochs = chain.links.len();
+    let period = match previous {
+        Some(previous) => Period::after(asked, previous, client, committee).await?,
+        None => Period::of(asked, &listing::end(client, committee).await?),
+    };
+    let dates = period.dates.clone();
     let mut export =
         Export { file: Draft::new(&out)?, lines: 0, shown: HashSet::new(), history: None };
     export.add(&Entry::Export { version: Version, committee, since_ms: since, until_ms: until })?;
@@ -302,15 +256,14 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     let contents = Arc::new(Contents {
         client: client.clone(),
         committee,
-        period: period.clone(),
-        began_ms,
-        listed_from_ms: listing::start_of_proposals(&chain.links, period.start),
+        period,
+        listed_from_ms: listing::start_of_proposals(&chain.links, dates.start),
         last_epoch: epochs as u64,
         allow_gaps,
     });
     let lister = contents.clone();
     let listing = tokio::spawn(async move { lister.list().await });
-    let from_feed = export.add_from_feed(session, (committee, &chain), &period, &progress);
+    let from_feed = export.add_from_feed(session, (committee, &chain), &dates, &progress);
     let (written, (listed, views)) = tokio::try_join!(from_feed, async { listing.await? })?;
 
     let (mut certificates, mut unproven, proposals) = (written.len(), 0, views.len());
@@ -355,7 +308,8 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     }
     views.into_iter().try_for_each(|view| export.add(&Entry::Proposal(view.into())))?;
     let mut coverage = contents.coverage().await?;
-    coverage.complete_until_ms = coverage.complete_until_ms.min(first_lacking_ms);
+    coverage.complete_until_ms = coverage.complete_until_ms.min(began_ms).min(first_lacking_ms);
+    coverage.bookmark = Some(began.into());
     export.add(&Entry::End { lines: export.lines, coverage: Some(coverage.clone()) })?;
     export.file.publish()?;
     drop(progress);
@@ -378,6 +332,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use quorate_crypto::Hash;
 
     #[test]
     fn a_time_may_have_any_offset_or_none() {
@@ -402,26 +357,5 @@ mod tests {
             listed.add(id(opened_ms), opened_ms, has_epoch);
         }
         assert_eq!((listed.ids, listed.first_left_out_ms), (vec![id(10)], Some(20)));
-    }
-
-    #[test]
-    fn only_a_certain_gap_within_the_period_fails_an_export() {
-        let gaps = [
-            (0, 99, GapCause::Retention),
-            (200, 299, GapCause::Loss),
-            (400, 499, GapCause::Restart),
-        ]
-        .map(|(from_ms, until_ms, cause)| Gap { from_ms, until_ms, cause });
-        for (period, complete_from, stated) in [
-            (99..150, 100, 1),
-            (100..200, 100, 0),
-            (100..201, 300, 1),
-            (0..1000, 300, 3),
-            (300..1000, 300, 1),
-        ] {
-            let coverage = Coverage::of(&period, &gaps, 2000);
-            assert_eq!((coverage.complete_from_ms, coverage.gaps.len()), (complete_from, stated));
-            assert_eq!(coverage.check().is_ok(), complete_from == period.start);
-        }
     }
 }

@@ -1,6 +1,6 @@
 //! Exports from fleets whose clocks were wrong.
 
-use super::time;
+use super::{after_the_gaps, time};
 use crate::backup::{RESTORED, Stopper, UNPINNED, approve, remove_carol};
 use crate::desk::{Desk, treasury};
 
@@ -14,6 +14,11 @@ fn quiet_moment(desk: &Desk) -> String {
     let now = now();
     desk.ok("sleep 3");
     now
+}
+
+fn clock(offset: &str) -> String {
+    let library = quorate_bench::LIBFAKETIME;
+    format!("LD_PRELOAD='{library}' FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME={offset}")
 }
 
 #[test]
@@ -37,7 +42,12 @@ fn one_slow_clock_beside_two_stopped_nodes_hides_no_approval_and_no_signer() {
     let export =
         desk.json(&format!("quorate audit export treasury --since {before} --out a.jsonl"));
     let shown = desk.json(&format!("quorate committee show treasury --at {before}"));
-    assert_eq!([&export["certificates"], &shown["epoch"]], [1, 1]);
+    let verified = desk.json(&format!("quorate verify a.jsonl --at {before}"));
+    assert_eq!(export["certificates"], 1);
+    for signers in [&shown["signers"], &verified["committees"][0]["signers"]] {
+        assert_eq!(signers["earliest_epoch"], 1);
+        assert_eq!(signers["earlier_keys"][0]["name"], "carol");
+    }
 }
 
 #[test]
@@ -48,8 +58,7 @@ fn a_backup_under_a_fast_clock_bars_exports_of_what_was_lost_and_of_nothing_late
         let wait = format!("until grep -rq \"setting it back\" {dir}/nodes/0; do sleep 0.1; done");
         desk.ok(&format!("quorate cluster up --dir {dir} && timeout 120 sh -c '{wait}'"));
     };
-    let library = quorate_bench::LIBFAKETIME;
-    let clock = format!("LD_PRELOAD='{library}' FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME=+400d");
+    let clock = clock("+400d");
     desk.ok(&format!("quorate cluster down --dir net && {clock} quorate cluster up --dir net"));
     desk.json("quorate fleet backup --out backup");
     desk.ok("quorate cluster down --dir net");
@@ -66,5 +75,52 @@ fn a_backup_under_a_fast_clock_bars_exports_of_what_was_lost_and_of_nothing_late
     let export = |period| format!("{UNPINNED} audit export treasury {period} --out a.jsonl");
     while desk.exits(3, &export(&on_hold), "nothing is written").contains("close-proving") {}
     desk.exits(3, &export(&lost), "lost data");
-    desk.ok(&export(&format!("--since {}", quiet_moment(&desk))));
+    desk.ok(&export(&format!("--since {}", after_the_gaps(&desk, UNPINNED))));
+}
+
+#[test]
+fn an_export_after_another_has_all_that_followed_it_though_the_clocks_went_back() {
+    let desk = treasury("--nodes 1 --shards 1");
+    let export = |rest: &str| desk.json(&format!("quorate audit export treasury {rest}"));
+    approve(&desk, "");
+    let open = desk.id("sleep 0.01; quorate decision open treasury slow --approve");
+    assert_eq!(export("--out first")["certificates"], 2);
+    desk.json(&format!("quorate decision approve treasury {open} -p bob"));
+    desk.ok("sleep 1.1");
+    assert_eq!(export("--after first --out second")["certificates"], 1);
+    desk.exits(0, "quorate verify second", "1 approved");
+    assert_eq!(export("--after second --out third")["certificates"], 0);
+
+    let wait = "until grep -rq \"setting it back\" net/nodes/0; do sleep 0.1; done";
+    desk.ok(&format!(
+        "quorate cluster down --dir net && {} quorate cluster up --dir net",
+        clock("-1h")
+    ));
+    desk.ok(&format!("timeout 120 sh -c '{wait}'"));
+    approve(&desk, "");
+    export("--after third --out fourth");
+    let verified = desk.json("quorate verify fourth");
+    assert_eq!(verified["committees"][0]["decisions"]["approved"], 3);
+}
+
+#[test]
+fn an_export_after_another_is_refused_if_disks_went_back_past_that_one() {
+    let desk = treasury("--nodes 1 --shards 1");
+    let while_down = |act| {
+        desk.ok(&format!("quorate cluster down --dir net && {act} && quorate cluster up --dir net"))
+    };
+    while_down("cp -R net/nodes/0/data old");
+    approve(&desk, "");
+    desk.json("quorate audit export treasury --out first");
+    while_down("true");
+    desk.json("quorate audit export treasury --after first --out second");
+    while_down("rm -r net/nodes/0/data && mv old net/nodes/0/data");
+    let export = "quorate audit export treasury --after second --out third";
+    desk.exits(3, export, "lost data");
+    desk.exits(0, &format!("{export} --allow-gaps"), "GAP");
+    desk.json("quorate audit export treasury --after third --out fourth");
+
+    desk.exits(2, "quorate audit export fleet --after first --out x", "an export of treasury");
+    desk.ok("head -n -1 first > cut");
+    desk.exits(2, "quorate audit export treasury --after cut --out x", "not a whole audit export");
 }

@@ -1,8 +1,8 @@
 //! Where a bookmark lies in the shard's [lineage](crate::state::lineage). Feeds, watches and exports all resume by this.
 
 use crate::state::lineage::Row;
-use crate::state::lost_trims::LostTrims;
 use crate::state::retention::Recall;
+use crate::state::trims::KnownTrims;
 use crate::state::{Answering, ArchiveReader, OutcomeNumber, ShardState};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, Located, Position, Start, Tag};
@@ -124,7 +124,7 @@ impl ShardState {
             located.from_ms =
                 search.after(at).map(|it| it.first_ms).fold(located.shared_ms, u64::min);
         }
-        let page = Page { located, recall: self.recall(), lost_trims: self.lost_trims() };
+        let page = Page { located, recall: self.recall(), trims: self.known_trims() };
         self.hand_to_reader(super::Page::Located(page.into()), 0)
     }
 }
@@ -133,14 +133,13 @@ impl ShardState {
 pub(super) struct Page {
     located: Located,
     recall: Recall,
-    lost_trims: LostTrims,
+    trims: KnownTrims,
 }
 
 impl Page {
     pub fn finish(&self, archive: &impl ArchiveReader) -> Answer {
         let mut located = self.located.clone();
-        let known = self.recall.retention_gap(self.recall.is_whole_in(archive)?);
-        let dropped_ms = self.lost_trims.widen(known, archive.trimmed()).map(|it| it.until_ms);
+        let dropped_ms = self.trims.dropped(&self.recall, archive)?.map(|it| it.date_ms);
         if archive.lost().is_some_and(|it| it.until_ms >= located.from_ms) {
             located.gap = Some(GapCause::Loss);
         } else if dropped_ms >= Some(located.from_ms) && located.gap != Some(GapCause::Loss) {

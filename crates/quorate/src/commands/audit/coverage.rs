@@ -1,0 +1,191 @@
+//! Of which time an export holds every decision.
+
+use super::Entry;
+use crate::clock::now_ms;
+use crate::describe::{self, exact_time, is_certain};
+use crate::exit::{Stop, usage};
+use crate::files::{self, parse_json};
+use anyhow::Result;
+use quorate_client::Client;
+use quorate_protocol::dating::Dating;
+use quorate_protocol::reply::{Gap, GapCause, Items};
+use quorate_protocol::stream::Bookmark;
+use quorate_protocol::{Millis, Name, Refusal, Topic};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use std::ops::Range;
+
+/// What an export is asked for.
+pub(super) struct Period {
+    /// A true time.
+    since_ms: Millis,
+    /// The dates that a decision of the period may have.
+    pub dates: Range<Millis>,
+    /// After an earlier export: the kinds of gap that there have been since.
+    missed: Option<Vec<GapCause>>,
+}
+
+impl Period {
+    /// `page` is any of the history that was read after the export began.
+    pub fn of(asked: Range<Millis>, page: &Items) -> Self {
+        let since_ms = asked.start;
+        let first_ms = page.dating.as_ref().map_or(since_ms, |it| it.earliest_date_ms(since_ms));
+        Self { since_ms, dates: first_ms..asked.end, missed: None }
+    }
+
+    /// By the place that `previous` has in the shard's lineage, so no outage or older loss matters.
+    pub async fn after(
+        asked: Range<Millis>,
+        previous: Coverage,
+        client: &Client,
+        committee: Name,
+    ) -> Result<Self> {
+        let Some(bookmark) = previous.bookmark else {
+            let since = exact_time(asked.start);
+            return Err(usage(format!(
+                "an export by a release before 0.8.0 has no bookmark; pass --since {since}"
+            )));
+        };
+        let place = Bookmark { time_ms: asked.start, ..*bookmark };
+        let located = client.locate(Topic::Committee(committee), place).await?;
+        // Any other gap that it names had ended by its place.
+        let (hold, since_ms) = match previous.complete_from_ms {
+            Gap::END_UNKNOWN_MS.. => (Some(GapCause::Loss), asked.start),
+            from_ms => (None, from_ms.max(asked.start)),
+        };
+        let missed = Some(hold.into_iter().chain(located.gap).collect());
+        Ok(Self { since_ms, dates: located.from_ms..asked.end, missed })
+    }
+
+    fn has(&self, gap: &Gap) -> bool {
+        let since_ms = if is_certain(gap) { self.since_ms } else { self.dates.start };
+        let overlaps = gap.from_ms < self.dates.end && gap.until_ms >= since_ms;
+        match self.missed.as_ref().filter(|_| is_certain(gap)) {
+            // The lineage tells only of the gravest cause.
+            Some(missed) => {
+                missed.contains(&gap.cause) || overlaps && missed.contains(&GapCause::Loss)
+            }
+            None => overlaps,
+        }
+    }
+}
+
+/// The opening times of which an export holds every decision, on the service's word.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Coverage {
+    complete_from_ms: Millis,
+    /// Not included. It is no later than the opening of any decision that had yet to end, or whose
+    /// epoch the export lacks, so that an export which starts here has its outcome.
+    pub(super) complete_until_ms: Millis,
+    /// The history's gaps within the period that was asked for.
+    pub gaps: Vec<Gap>,
+    /// Those outside it. This and the dating are for `verify --at`. Releases before 0.8.0 wrote nothing from here on.
+    #[serde(default)]
+    pub other_gaps: Vec<Gap>,
+    pub dating: Option<Dating>,
+    /// Where the shard was when the export began, for `--after`.
+    pub(super) bookmark: Option<Box<Bookmark>>,
+}
+
+impl Coverage {
+    pub(super) fn of(period: &Period, page: &Items) -> Self {
+        let (mut gaps, other_gaps): (Vec<Gap>, _) = page.gaps.iter().partition(|it| period.has(it));
+        // Only the earlier export shows this rollback, which the shard took for a restart.
+        let is_lost = period.missed.as_ref().is_some_and(|it| it.contains(&GapCause::Loss));
+        if is_lost
+            && !gaps.iter().any(|it| it.cause == GapCause::Loss && it.until_ms >= period.since_ms)
+        {
+            gaps.push(Gap {
+                from_ms: 0,
+                until_ms: page.dating.as_ref().map_or(now_ms(), |it| it.now_ms),
+                cause: GapCause::Loss,
+            });
+        }
+        let ends = gaps.iter().filter(|gap| is_certain(gap)).map(|gap| gap.until_ms + 1);
+        Self {
+            complete_from_ms: ends.fold(period.since_ms, Millis::max),
+            complete_until_ms: period.dates.end,
+            gaps,
+            other_gaps,
+            dating: page.dating.clone(),
+            bookmark: None,
+        }
+    }
+
+    /// That of an export of `committee`, which is taken at its word.
+    pub(super) fn read(path: &std::path::Path, committee: Name) -> Result<Self> {
+        let values = serde_json::Deserializer::from_reader(files::open_text(path)?).into_iter();
+        let mut values = values.map_while(Result::ok);
+        let entry = |value: Option<Box<RawValue>>| parse_json(value?.get()).ok();
+        match (entry(values.next()), entry(values.last())) {
+            (Some(Entry::Export { committee: other, .. }), _) if other != committee => {
+                Err(usage(format!("it is an export of {other}")))
+            }
+            (Some(Entry::Export { .. }), Some(Entry::End { coverage: Some(it), .. })) => Ok(it),
+            _ => Err(usage("it is not a whole audit export")),
+        }
+    }
+
+    /// Fails if any part of the period is known to be missing.
+    pub(super) fn check(&self) -> Result<()> {
+        let Some(gap) = self.gaps.iter().rfind(|gap| is_certain(gap)) else { return Ok(()) };
+        let refusal = match gap.cause {
+            GapCause::Retention => Refusal::PastRetention,
+            _ => Refusal::Interrupted,
+        };
+        let since = match gap.until_ms {
+            Gap::END_UNKNOWN_MS => String::new(),
+            // The gap's end moves by whatever time the shard fails to count before the next try.
+            _ => format!("--since {}, or ", exact_time(self.complete_from_ms + Dating::SLACK_MS)),
+        };
+        let (stop, why) = (anyhow::Error::from(Stop::Incomplete(refusal)), describe::gap(gap));
+        Err(stop.context(format!("nothing is written, because {why}; pass {since}--allow-gaps")))
+    }
+
+    /// Pairs of a label and a value. `label` is that of the period, and says whose word it is.
+    pub fn facts(&self, label: &'static str) -> Vec<(&'static str, String)> {
+        let (from_ms, until) = (self.complete_from_ms, exact_time(self.complete_until_ms));
+        let complete = match from_ms {
+            from if from >= self.complete_until_ms => "for NO period".into(),
+            0 => format!("from the founding until {until}"),
+            from => format!("from {} until {until}", exact_time(from)),
+        };
+        let gap = |gap: &Gap| (if is_certain(gap) { "GAP" } else { "restart" }, describe::gap(gap));
+        let trusted = self.dating.iter().filter(|it| from_ms > 0 && it.trusts_dates_at(from_ms));
+        let trusted = trusted.map(|it| {
+            let until = exact_time(it.trusted_until_ms);
+            ("on trust", format!("the dates up to {until}, which a release before 0.8.0 gave"))
+        });
+        std::iter::once((label, complete)).chain(self.gaps.iter().map(gap)).chain(trusted).collect()
+    }
+}
+
+#[test]
+fn only_a_certain_gap_within_the_period_fails_an_export() {
+    use quorate_protocol::dating::DateOffset;
+    let gaps =
+        [(0, 99, GapCause::Retention), (0, 299, GapCause::Loss), (400, 499, GapCause::Restart)];
+    // Each date is 100 early.
+    let offsets = vec![DateOffset { uptime_ms: 0, offset_ms: -100 }];
+    let (now_ms, uptime_ms) = (2000, 2000 + Dating::SLACK_MS);
+    let page = Items {
+        decisions: Vec::new(),
+        proposals: Vec::new(),
+        next: None,
+        cursor: quorate_protocol::Cursor { generation: 0, sequence: 0 },
+        gaps: gaps.map(|(from_ms, until_ms, cause)| Gap { from_ms, until_ms, cause }).into(),
+        dating: Some(Dating { now_ms, uptime_ms, offsets, trusted_until_ms: 0 }),
+    };
+    for (asked, complete_from, stated) in [
+        (99..150, 300, 2),
+        (100..200, 300, 1),
+        (0..1000, 300, 3),
+        (599..1000, 599, 1),
+        (600..1000, 600, 0),
+    ] {
+        let coverage = Coverage::of(&Period::of(asked.clone(), &page), &page);
+        assert_eq!((coverage.complete_from_ms, coverage.gaps.len()), (complete_from, stated));
+        assert_eq!(coverage.check().is_ok(), complete_from == asked.start);
+    }
+}

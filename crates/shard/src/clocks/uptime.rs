@@ -1,0 +1,72 @@
+//! Counts the *uptime*: time that has surely passed. See [`quorate_protocol::dating`] for its use.
+//!
+//! The count rises by no more than this node has [lived](crate::Peers::lived_ms), and by no more than each of a
+//! quorum's clocks has advanced. So it may lose time, as in an outage, but one machine cannot make it gain any.
+//!
+//! Every replica counts, since any may come to lead. It counts on from the last entry, never from a
+//! higher count of its own: the difference would look like time that has passed since that entry.
+
+use super::Span;
+use crate::Context;
+use crate::replicated::Replicated;
+use quorate_protocol::Millis;
+use quorate_protocol::dating::Dating;
+
+/// An idle shard logs its count this often. A restart of all its replicas loses what is not logged.
+const TICK_MS: Millis = 60_000;
+/// A replica counts this often, and a leader also for each entry and each round.
+const COUNT_EVERY_MS: u64 = 1000;
+/// Each span loses the jitter of the links, so they are long.
+const LONGEST_SPAN_MS: Millis = 60_000;
+/// A span ends once the count is this far behind a clock. Another could otherwise race to catch up.
+const LONGEST_LAG_MS: Millis = Dating::SLACK_MS / 2;
+
+pub(crate) struct Uptime {
+    count_ms: Millis,
+    /// What the node had lived at that count.
+    lived_ms: Millis,
+    span: Span,
+    /// The count when the span began.
+    began_ms: Millis,
+}
+
+impl Uptime {
+    fn from(count_ms: Millis, cx: &Context<'_>, shard: &Replicated) -> Self {
+        let (lived_ms, span) = (cx.peers.lived_ms(), Span::begin(cx, shard));
+        Self { count_ms, lived_ms, span, began_ms: count_ms }
+    }
+
+    fn advanced(self, cx: &Context<'_>, shard: &Replicated) -> Self {
+        let (lived_ms, lengths_ms) = (cx.peers.lived_ms(), self.span.lengths_ms(cx, shard));
+        let most_ms = self.count_ms + lived_ms - self.lived_ms;
+        let count_ms = (self.began_ms + lengths_ms.start()).clamp(self.count_ms, most_ms);
+        let lag_ms = lengths_ms.end().saturating_sub(count_ms - self.began_ms);
+        match lag_ms > LONGEST_LAG_MS || *lengths_ms.end() > LONGEST_SPAN_MS {
+            true => Self::from(count_ms, cx, shard),
+            false => Self { count_ms, lived_ms, ..self },
+        }
+    }
+}
+
+impl Replicated {
+    /// It must [know the time](Self::knows_the_time).
+    pub(super) fn count_uptime(&mut self, cx: &Context<'_>) -> Millis {
+        let uptime = match self.uptime.take() {
+            Some(uptime) => uptime.advanced(cx, self),
+            None => Uptime::from(self.state.uptime_ms(), cx, self),
+        };
+        self.uptime.insert(uptime).count_ms
+    }
+
+    pub(crate) fn tick_uptime(&mut self, cx: &Context<'_>) {
+        let is_due = |it: &Uptime| it.lived_ms + COUNT_EVERY_MS <= cx.peers.lived_ms();
+        if self.uptime.as_ref().is_none_or(is_due) && self.knows_the_time(cx) {
+            self.count_uptime(cx);
+        }
+    }
+
+    /// Whether the count is so far ahead of the log that it needs an entry of its own.
+    pub(crate) fn owes_tick(&self) -> bool {
+        self.uptime.as_ref().is_some_and(|it| it.count_ms >= self.state.uptime_ms() + TICK_MS)
+    }
+}

@@ -1,0 +1,124 @@
+//! How far the retention has dropped a history.
+//!
+//! The log does not always know. A replica trims as soon as it applies the entry that allows it. If most disks
+//! are then rolled back, a leader whose log lacks that entry can overwrite it. So the store is asked too, by
+//! index: whatever a checkpoint archived before the store's archive begins is gone.
+
+use super::retention::Recall;
+use super::{ArchiveReader, LogIndex, ShardState};
+use quorate_protocol::{Failure, Millis};
+use serde::{Deserialize, Serialize};
+
+/// A checkpoint up to which a store's archive has nothing. There may have been nothing.
+#[derive(Debug, Clone, Copy)]
+pub struct Trimmed {
+    /// Its entry.
+    pub index: LogIndex,
+    /// See [`ShardState::forgotten_before`].
+    pub stamp: u64,
+}
+
+/// Version 6 stores it as it is.
+#[derive(Default, Clone, Serialize, Deserialize)]
+pub(super) struct Trims {
+    /// One for each cohort that has archived anything, and one for what is in no cohort yet.
+    kept: Vec<Archiving>,
+    /// The last that has passed the retention.
+    forgotten: Option<Archiving>,
+}
+
+/// Some checkpoints that have each archived something. All fields but the first are the last one's.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Archiving {
+    first: LogIndex,
+    stamp: u64,
+    uptime_ms: Millis,
+    date_ms: Millis,
+}
+
+/// The end of what is dropped.
+#[derive(Clone, Copy)]
+pub(super) struct Dropped {
+    /// A reader has missed none of it, if every date since its place is later than this.
+    pub date_ms: Millis,
+    /// None if an earlier format archived all of it.
+    pub uptime_ms: Option<Millis>,
+}
+
+/// What memory knows of that.
+pub(super) struct KnownTrims {
+    trims: Trims,
+    /// The stamp and the latest date of each cohort that an earlier format archived. It noted no index.
+    earlier: Vec<(u64, Millis)>,
+}
+
+impl Trims {
+    /// The log has dropped nothing that was archived after this uptime.
+    pub fn kept_from_ms(&self) -> Millis {
+        self.forgotten.map_or(0, |it| it.uptime_ms)
+    }
+
+    /// A date from before the time was set back must not seem to be after every later reader's place.
+    pub fn set_back_to(&mut self, time_ms: Millis) {
+        let all = self.kept.iter_mut().chain(&mut self.forgotten);
+        all.for_each(|it| it.date_ms = it.date_ms.min(time_ms));
+    }
+
+    /// Joins the neighbours whose stamps have the same `key`.
+    fn join(&mut self, key: impl Fn(u64) -> u64) {
+        self.kept.dedup_by(|later, earlier| {
+            let is_same = key(later.stamp) == key(earlier.stamp);
+            if is_same {
+                *earlier = Archiving { first: earlier.first, ..*later };
+            }
+            is_same
+        });
+    }
+}
+
+impl ShardState {
+    /// The checkpoint of this entry archives something.
+    pub(super) fn note_archiving(&mut self) {
+        if self.saved.has_v6_entry {
+            let (first, uptime_ms) = (self.progress().index, self.uptime_ms());
+            let (retention, trims) = (&self.saved.retention, &mut self.saved.v6.trims);
+            let date_ms = retention.released.opened_ms.min(self.saved.time_ms);
+            trims.kept.push(Archiving { first, stamp: retention.age_ms, uptime_ms, date_ms });
+            trims.join(|stamp| stamp);
+        }
+    }
+
+    /// Call this once the cohorts have changed.
+    pub(super) fn follow_cohorts(&mut self) {
+        let (retention, trims) = (&self.saved.retention, &mut self.saved.v6.trims);
+        let past = trims.kept.partition_point(|it| it.stamp < retention.forgotten_before);
+        trims.forgotten = trims.kept.drain(..past).next_back().or(trims.forgotten);
+        trims.join(|stamp| retention.cohorts.partition_point(|it| it.stamp < stamp) as u64);
+    }
+
+    pub(super) fn known_trims(&self) -> KnownTrims {
+        let trims = self.saved.v6.trims.clone();
+        let first_stamp = trims.kept.first().map_or(u64::MAX, |it| it.stamp);
+        let earlier = self.saved.retention.cohorts.iter().take_while(|it| it.stamp < first_stamp);
+        KnownTrims { earlier: earlier.map(|it| (it.stamp, it.horizon.opened_ms)).collect(), trims }
+    }
+}
+
+impl KnownTrims {
+    pub fn dropped(
+        &self,
+        recall: &Recall,
+        archive: &impl ArchiveReader,
+    ) -> Result<Option<Dropped>, Failure> {
+        let cut = archive.trimmed();
+        let gone = self.trims.kept.iter().rfind(|it| cut.is_some_and(|cut| it.first <= cut.index));
+        if let Some(Archiving { uptime_ms, date_ms, .. }) = gone.copied().or(self.trims.forgotten) {
+            return Ok(Some(Dropped { date_ms, uptime_ms: Some(uptime_ms) }));
+        }
+        let gone =
+            self.earlier.iter().filter(|(stamp, _)| cut.is_some_and(|cut| *stamp <= cut.stamp));
+        let known_ms = recall.horizon(recall.is_whole_in(archive)?).opened_ms;
+        let date_ms = gone.map(|(_, date_ms)| *date_ms).fold(known_ms, Millis::max);
+        Ok((date_ms > 0).then_some(Dropped { date_ms, uptime_ms: None }))
+    }
+}

@@ -1,0 +1,228 @@
+//! Random wrong clocks beside losses, restores, rollbacks and trims. Each history is held against the true time.
+
+use crate::backups;
+use crate::items::DAY_MS;
+use crate::script::{Script, signer};
+use quorate_protocol::fleet::Order;
+use quorate_protocol::reply::{Gap, GapCause, Items};
+use quorate_protocol::*;
+use quorate_sim::{Backup, Scenario};
+use quorate_store::SimImage;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use std::collections::BTreeMap;
+
+const RETENTION_MS: Millis = 20_000;
+
+/// A decision whose open was acknowledged.
+struct Opened {
+    id: Id,
+    /// The true time at which it was sent.
+    sent_ms: Millis,
+    /// Its leader's, just after the answer.
+    uptime_ms: Option<Millis>,
+}
+
+struct Play {
+    script: Script,
+    rng: SmallRng,
+    all: Vec<NodeId>,
+    opened: Vec<Opened>,
+    disks: Option<Vec<(NodeId, SimImage)>>,
+    backup: Option<Backup>,
+    /// What the judge has had to allow for.
+    met: Vec<&'static str>,
+}
+
+impl Play {
+    fn pick<T: Copy>(&mut self, from: &[T]) -> T {
+        *from.choose(&mut self.rng).unwrap()
+    }
+
+    fn any_node(&mut self) -> NodeId {
+        let world = &self.script.world;
+        world.ids().filter(|id| world.is_up(*id)).choose(&mut self.rng).unwrap_or(0)
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        let world = &self.script.world;
+        let term = |id| {
+            let (_, raft) = world.core(id)?.replicas().next()?;
+            (raft.leader() == Some(id)).then_some((raft.term(), id))
+        };
+        world.ids().filter_map(term).max().map(|(_, id)| id)
+    }
+
+    fn upset_clocks(&mut self) {
+        let error_ms =
+            self.pick(&[0, 1500, 5000, 40_000, 400 * DAY_MS as i64]) * self.pick(&[-1, 1]);
+        let node = self.leader().filter(|_| self.rng.random()).unwrap_or_else(|| self.any_node());
+        match self.rng.random_range(0..5) {
+            0 | 1 => self.script.skew(&self.all, error_ms),
+            2 => self.script.skew(&[node], error_ms),
+            3 => self.script.world.machine(node).monotonic_error_ms += error_ms.abs().min(40_000),
+            // Its time of day stands still, and then both its clocks race.
+            _ => {
+                for (wall_ms, monotonic_ms, steps) in [(-20, 0, 400), (400, 400, 20)] {
+                    for _ in 0..steps {
+                        self.script.world.sleep(20);
+                        let machine = self.script.world.machine(node);
+                        machine.clock_error_ms += wall_ms;
+                        machine.monotonic_error_ms += monotonic_ms;
+                    }
+                    self.decide();
+                }
+            }
+        }
+    }
+
+    fn upset_nodes(&mut self) {
+        let (node, all) = (self.any_node(), self.all.clone());
+        let off_ms = self.pick(&[0, 3000, 60_000]);
+        match self.rng.random_range(0..10) {
+            0 => self.script.cut_power(&[node]),
+            1 => self.script.restart(&[self.leader().unwrap_or(node)]),
+            2 => self.script.start(&all),
+            3 => self.disks = Some(self.script.back_up(&all)),
+            4 => self.backup = Backup::take(&mut self.script.world, node),
+            kind => {
+                self.script.cut_power(&all);
+                self.script.world.sleep(off_ms);
+                self.lose_data(kind);
+                self.script.start(&all);
+            }
+        }
+    }
+
+    /// No disk comes back from a timeline that was abandoned, since a shard may then wait for an operator.
+    fn lose_data(&mut self, kind: u32) {
+        match (kind, self.disks.take()) {
+            (5 | 6, Some(disks)) => self.script.restore(&disks),
+            (7 | 8, _) if let Some(backup) = self.backup.take() => {
+                backups::restore(&mut self.script, backup)
+            }
+            (9, _) if self.all.len() == 7 => {
+                let planned = self.script.world.first_roster.planned(0).to_vec();
+                planned.iter().for_each(|id| self.script.world.machine(*id).disk.wipe());
+            }
+            _ => {}
+        }
+    }
+
+    /// Its terms go by the shard's clocks, so that it opens however wrong they are.
+    fn decide(&mut self) {
+        let Some(page) = self.history() else { return };
+        let (node, epoch) = (self.any_node(), self.script.epoch.clone());
+        let deadline_ms = page.dating.unwrap().now_ms + 10_000;
+        let terms = Terms {
+            generation: page.cursor.generation,
+            nonce: Nonce(self.rng.random()),
+            submit_by_ms: deadline_ms,
+            deadline_ms,
+        };
+        let (committee, genesis, key) = (self.script.name, epoch.genesis(), signer(&epoch));
+        let (payload, reference) = Default::default();
+        let open = Open { committee, genesis, opener: key.public_key(), terms, payload, reference };
+        let (id, sent_ms) = (open.id(), self.script.world.time_of_day());
+        if self.script.world.call(node, Request::Open(open.sign(key).into())).is_ok() {
+            let uptime_ms = self.leader().and_then(|it| self.script.world.core(it)?.uptime_ms(0));
+            self.opened.push(Opened { id, sent_ms, uptime_ms });
+            let vote = Vote::sign(Subject::Decision, &epoch, id, Choice::Approve, key);
+            let _ = self.script.world.call(node, Request::Vote(vote));
+        }
+    }
+
+    /// Reads and judges it, if the shard answers.
+    fn history(&mut self) -> Option<Items> {
+        let (node, committee) = (self.any_node(), self.script.name);
+        let request = Request::History { committee, after: None, limit: MAX_PAGE };
+        let Ok(Reply::Items(page)) = self.script.world.call(node, request) else { return None };
+        self.judge(&page.clone().received_at(self.script.world.time_of_day()));
+        Some(*page)
+    }
+
+    /// An export since the true time of any decision lists it, or names a gap.
+    fn judge(&mut self, page: &Items) {
+        let dating = page.dating.as_ref().unwrap();
+        for &Opened { id, sent_ms, uptime_ms } in &self.opened {
+            let earliest_ms = dating.earliest_date_ms(sent_ms);
+            let owns_up = |gap: &&Gap| {
+                gap.until_ms >= if gap.cause == GapCause::Restart { earliest_ms } else { sent_ms }
+            };
+            let Some(view) = page.decisions.iter().find(|it| it.id == id) else {
+                self.met.push(match page.gaps.iter().find(owns_up).map(|it| it.cause) {
+                    Some(GapCause::Retention) => "dropped",
+                    Some(GapCause::Loss) => "lost",
+                    Some(GapCause::Restart) => "rolled back",
+                    None => panic!("no gap has {sent_ms}: {:?}, {dating:?}", page.gaps),
+                });
+                continue;
+            };
+            assert!(
+                earliest_ms <= view.opened_ms,
+                "{sent_ms} is dated {}: {dating:?}",
+                view.opened_ms
+            );
+            let latest_ms = uptime_ms.map_or(Millis::MAX, |it| dating.latest_time_ms(it));
+            assert!(
+                sent_ms <= latest_ms,
+                "the uptime has gained {} ms too much",
+                sent_ms - latest_ms
+            );
+            self.met.extend((view.opened_ms + 5000 < sent_ms).then_some("dated early"));
+        }
+    }
+
+    /// Once the clocks are right, no false date bars or blurs what is recent.
+    fn recover(&mut self) {
+        self.script.skew(&self.all, 0);
+        self.script.start(&self.all);
+        self.script.world.sleep(15_000);
+        self.script.order(0, Order::CloseProving {}).unwrap();
+        self.script.world.sleep(2 * RETENTION_MS);
+        let (since_ms, page) = (self.script.world.time_of_day() - 10_000, self.history().unwrap());
+        let is_past = |gap: &Gap| gap.cause == GapCause::Restart || gap.until_ms < since_ms;
+        assert!(page.gaps.iter().all(is_past), "at {since_ms}: {:?}", page.gaps);
+        assert!(page.dating.unwrap().earliest_date_ms(since_ms) + 4500 > since_ms);
+    }
+}
+
+fn play(seed: u64) -> Vec<&'static str> {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let (nodes, replicas) = *[(3, 3), (5, 5), (7, 3)].choose(&mut rng).unwrap();
+    let mut scenario = Scenario::calm(nodes, replicas, 1);
+    scenario.retention_ms = rng.random_bool(0.3).then_some(RETENTION_MS);
+    (scenario.tuning.checkpoint_ms, scenario.tuning.heal_after_ms) = (1000, DAY_MS);
+    let (script, all) = (Script::seeded(scenario, seed), Vec::from_iter(0..nodes));
+    let (opened, disks, backup, met) = Default::default();
+    let mut play = Play { script, rng, all, opened, disks, backup, met };
+    for _ in 0..16 {
+        if play.rng.random() {
+            play.upset_clocks()
+        } else {
+            play.upset_nodes()
+        }
+        let span_ms = play.pick(&[0, 500, 3000, 3000, 12_000]);
+        play.script.world.sleep(span_ms);
+        play.decide();
+    }
+    play.recover();
+    play.met
+}
+
+#[test]
+fn every_history_is_true_to_the_true_time_whatever_the_clocks_did() {
+    let text = std::env::var("TIME_SEEDS").unwrap_or("0..60".into());
+    let (first, end) = text.split_once("..").expect("TIME_SEEDS is FIRST..END");
+    let (mut met, mut failed) = (BTreeMap::<_, u64>::new(), Vec::new());
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        match std::panic::catch_unwind(|| play(seed)) {
+            Ok(cases) => cases.into_iter().for_each(|it| *met.entry(it).or_default() += 1),
+            Err(_) => failed.push(seed),
+        }
+    }
+    println!("{met:?}");
+    assert!(failed.is_empty(), "failed with the seeds {failed:?}");
+    assert_eq!(Vec::from_iter(met.into_keys()), ["dated early", "dropped", "lost", "rolled back"]);
+}
