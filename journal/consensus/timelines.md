@@ -83,6 +83,17 @@ A log remembers its last 64 terms, and took any older one for a match. Reading s
 | Choosing a single disk lost its last approval, if that node had led | Only followers recorded an idle commit. Now leaders do too |
 | A fetch for an abandoned stamp never ended, and slowed every later one | A fetch ends after ten failures |
 
+## What checks it
+
+The simulator's plot `Timelines` copies disks at any moment, rolls the fleet back or wipes a shard, and then puts a minority of disks back from any time, with or without a power cut.
+Its operator reads the nodes' branches and keeps the one that a sure witness last held. Giving up a timeline excuses no loss.
+The checker used to excuse every loss for the rest of a run once the fleet had gone back. That now ends when every node is ready.
+Ending it after a restore too was a wrong guess: about one seed in 45 then failed, and the two that were traced showed proofs reviving what the restore had lost, as they should.
+
+`ledger::forks::tests` runs three real copies of a ledger through every order of four gossips. Writing it showed a hole in the first version, which 1,700 seeds of the plot had not:
+a sure witness could adopt an abandoned ledger that was a mere *prefix* of its own, under a higher ballot. It cut no record, so it stayed sure, and would have stopped the fleet.
+The abstract model of the witnesses still has one timeline.
+
 ## What is left
 
 - A disk can hold an order of the abandoned time and no ledger record of it, if nothing at all was witnessed since the copy. It then passes that order on. Its twin took a true order just before a power cut.

@@ -91,16 +91,16 @@ impl Core {
         let (local, disk) = (shards.get(&group.shard).filter(|it| it.group() == group), &host.disk);
         let holds_as_much =
             if is_whole { disk.store.is_whole(group.id()) } else { disk.has_history(group) };
-        let may_go = |it: &&Shard| {
-            votes_as_of.is_none_or(|last| it.has_gone_on_without(leaver, last, began))
-        };
+        let may_go =
+            |it: &&Shard| votes_as_of.is_none_or(|last| it.has_gone_on_without(leaver, last));
         let raft = local.filter(may_go).map(|it| it.raft());
         let Some(raft) = raft.filter(|it| holds_as_much && it.is_sure()) else {
             return Ok(());
         };
         let kept = committed.filter(|it| it.index >= disk.store.first_index(group.id()));
         let has_lost_some = !kept.map_or(Ok(true), |it| holds(group, host, shards, it))?;
-        let is_later = local.is_some_and(|it| it.has_begun_since(began));
+        // A log from an earlier life may have any term.
+        let is_later = raft.applied_beginning().length > began;
         let is_only_behind = has_lost_some && !is_later && raft.position(raft.last_index()) < kept;
         if !is_only_behind && need != Need::Kept {
             let has_lost_some = has_lost_some || need == Need::SetAside;

@@ -31,8 +31,13 @@ pub(super) struct Bounds {
     machines_seen: NodeId,
     /// Until when a node may not have heard from another lately.
     split_until: u64,
-    /// The checker cannot follow a chain after that, and leaves it to [`Chains`](crate::chains::Chains).
+    /// Disks may be from two timelines.
+    pub has_gone_back: bool,
+    /// Until every node is ready again. The checker then judges new decisions in full, but leaves the
+    /// chains to [`Chains`](crate::chains::Chains).
     pub has_lost_fleet: bool,
+    /// A proof may bring back what was lost at any later time, so that loss never ends.
+    pub is_restored: bool,
     /// Until when most clocks were wrong, if they ever were.
     pub clocks_wrong_until: Option<u64>,
 }
@@ -51,7 +56,9 @@ impl Bounds {
             founders: world.scenario.nodes,
             machines_seen: 0,
             split_until: 0,
+            has_gone_back: false,
             has_lost_fleet: false,
+            is_restored: false,
             clocks_wrong_until: None,
         }
     }
@@ -83,7 +90,7 @@ impl Bounds {
 
     /// Every disk is empty, as at the first start.
     pub fn refound(&mut self) {
-        self.has_lost_fleet = false;
+        (self.has_gone_back, self.has_lost_fleet) = (false, false);
         self.newborn.append(&mut self.lost);
         self.restarted.clear();
     }
@@ -111,6 +118,7 @@ impl Bounds {
         for weak in [&mut self.newborn, &mut self.restarted, &mut self.lost] {
             weak.retain(|id| !is_well(*id));
         }
+        self.has_lost_fleet &= self.is_restored || !self.lost.is_empty();
         self.hosts.update(world, is_well);
     }
 

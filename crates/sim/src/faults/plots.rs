@@ -63,6 +63,11 @@ pub(super) enum Act {
     Lag(Vec<NodeId>, Lane, u64),
     LosePieces(f64),
     Lose(Vec<NodeId>),
+    LoseShard(Vec<NodeId>),
+    GoBack,
+    PutBack(Vec<NodeId>),
+    /// Waits until an approval is reported.
+    Decide,
     WriteOff(NodeId),
     /// Waits until a rotation is reported.
     Rotate,
@@ -93,6 +98,8 @@ pub(crate) struct Plot {
     since: Option<u64>,
     /// The latest try at a rotation, and its time.
     proposal: Option<(Id, u64)>,
+    /// Every try at an approval, with its time.
+    decisions: Vec<(Option<Id>, u64)>,
     /// With the time when it began.
     backup: Option<(Backup, u64)>,
     /// The leader that was deposed, and then its followers.
@@ -118,6 +125,7 @@ impl Plot {
             acts,
             since: None,
             proposal: None,
+            decisions: Vec::new(),
             backup: None,
             deposed: Vec::new(),
             is_alone,
@@ -162,6 +170,7 @@ impl Plot {
                 BreakMove { after_ms, spares_old } => {
                     self.break_move(world, faults, after_ms, spares_old) || waited_ms >= PATIENCE_MS
                 }
+                Decide => self.decide(world, load) || waited_ms >= PATIENCE_MS,
                 Rotate => self.rotate(world, load) || waited_ms >= PATIENCE_MS,
                 AwaitReplacement(id) => self.is_replaced(world, id) || waited_ms >= PATIENCE_MS,
                 _ => true,
@@ -176,11 +185,16 @@ impl Plot {
     fn begin(&mut self, act: &Act, world: &mut World, faults: &mut Faults, load: &mut Load) {
         match act {
             Begin(theme) => {
+                faults.is_founded = load.is_founded();
                 faults.spares_disks = *theme == Theme::Restore;
                 self.acts.extend(Cast::draw(world, faults, self.shard).play(*theme, world));
                 self.acts.push_back(Mend);
             }
             Rotate => self.proposal = None,
+            Decide => self.decisions.clear(),
+            LoseShard(hosts) => faults.lose_shard(world, hosts),
+            GoBack => faults.go_back(world),
+            PutBack(nodes) => faults.put_back(world, nodes),
             SaveChains => {
                 for &committee in load.committees.keys() {
                     let times = world.rng.random();
@@ -258,6 +272,17 @@ impl Plot {
             self.proposal = load.hurry_rotation(world, committee).map(|id| (id, now));
         }
         false
+    }
+
+    /// Opens anew until two are approved. The first only shows that the shard's upset is over.
+    fn decide(&mut self, world: &mut World, load: &mut Load) -> bool {
+        let (now, committee) = (world.now(), self.committee);
+        if self.decisions.last().is_none_or(|(_, at)| now >= at + RETRY_MS) {
+            load.client.send(world, 0, Request::Committee { committee });
+            self.decisions.push((load.open(world, committee), now));
+        }
+        let outcomes = self.decisions.iter().filter_map(|(id, _)| load.outcomes.get(id.as_ref()?));
+        outcomes.filter(|it| **it == Outcome::Approved).count() > 1
     }
 
     fn depose(&mut self, world: &mut World, faults: &Faults, span_ms: u64) {

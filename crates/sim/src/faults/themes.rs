@@ -33,6 +33,8 @@ pub enum Theme {
     Move,
     /// The last holder of a record has damage further back, and so has the best of its lenders.
     LastCopy,
+    /// The fleet goes back, or a shard loses every disk, and goes on. Then a disk from any time returns.
+    Timelines,
 }
 
 /// The standing nodes in a random order: those of a shard, and the rest.
@@ -59,6 +61,10 @@ impl Cast {
             Theme::Growth => self.growth(world),
             Theme::Move if world.rng.random() => self.broken_move(world),
             Theme::Move => self.end_of_a_move(world),
+            Theme::Timelines => {
+                let all = [self.hosts.clone(), self.others].concat();
+                super::timelines::plot(world, &self.hosts, &all)
+            }
             Theme::LastCopy => self.last_copy(world),
             Theme::Restore => {
                 (0..pick(&mut world.rng, &[1, 1, 1, 2])).flat_map(|_| restore(world)).collect()

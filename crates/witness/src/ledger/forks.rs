@@ -35,9 +35,10 @@ impl Ledger {
 }
 
 impl Ledgers {
-    /// Whether the local copy is known not to have that prefix. A damaged record is taken on trust.
+    /// Whether the accepted prefix is known not to have this one. A damaged record is taken on trust.
     pub fn lacks(&self, shard: ShardId, head: Head) -> Result<bool, Error> {
-        Ok(unless_damaged(self.holds(shard, head))? == Some(false))
+        let is_longer = head.length > self.get(shard).accepted.head.length;
+        Ok(is_longer || unless_damaged(self.holds(shard, head))? == Some(false))
     }
 
     /// Whether the local copy outranks `stamp` without holding it. One of them is an orphan, or abandoned.
@@ -69,3 +70,6 @@ impl Ledgers {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
