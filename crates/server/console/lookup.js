@@ -13,6 +13,9 @@ const WHOLE_DIGITS = 80;
 const SHOWN_DIGITS = 12;
 const PAGE = 1000;
 const MOST_PAGES = 200;
+/** How a private key starts: in PEM, as that block's base64, or as the whole file in base64. */
+const PRIVATE_KEY =
+  /PRIVATE KEY-----|^(M..CAQ[AE][wE]|MI..AgEAM|b3BlbnNzaC1r|LS0tLS1CRUdJTi)[\w+/]{32}/;
 
 /**
  * The API takes only whole ids, so this reads lists: what is open, what is new, then the rest.
@@ -135,7 +138,12 @@ export function findField(committee, sought = "") {
     spellcheck: false,
     onkeydown({ key }) {
       const text = field.value.replace(/^ +| +$/g, "").toWellFormed();
-      if (key === "Enter" && text) location.hash = committeeAddress(committee, "find", text);
+      // The address would keep it in the browser's history, and the read would put it in a proxy's log.
+      field.setCustomValidity(
+        PRIVATE_KEY.test(text) ? "This is a private key, so it was not sent." : "",
+      );
+      if (key === "Enter" && text && field.reportValidity())
+        location.hash = committeeAddress(committee, "find", text);
     },
   });
   return field;

@@ -15,6 +15,7 @@
 | TOML | One reader, in place of four, gives the line and the setting, and no value |
 | A bad name | A long one is cut to eight characters. It had been folded to lower case, so no filter would have known it |
 | Any other error | It is cut off where a private key begins |
+| The console | Find puts no private key into the address or into a request |
 | Python | It quotes no long value, and no missing path that looks like a secret |
 
 One filter on all output was the first idea. It would let an opener hide a part of a payload from the review, and would miss a key that had been split at `=` or folded.

@@ -10,4 +10,4 @@
 
 Searching at each event was the simpler way for the history. It was not taken, since a busy committee would then be searched every second by every open tab.
 
-**Tests.** The last three of [`safety.js`](../../../crates/server/console/test/safety.js). Each failed without the fix.
+**Tests.** One for each row, in [`safety.js`](../../../crates/server/console/test/safety.js). Each failed without the fix.

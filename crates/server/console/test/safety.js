@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { as, run } from "./cluster.js";
+import { as, read, run } from "./cluster.js";
 import {
   DESK,
   PHONE,
@@ -467,4 +467,16 @@ void test("the history marks a held approval as soon as it hears of the freeze",
   assert.doesNotMatch(await textOf(item("Pay Yan")), /HELD/);
   await propose("alice bob carol", "chilled", "--freeze");
   await item("approved, but HELD").waitFor();
+});
+
+void test("a private key that is pasted into the field goes nowhere", async () => {
+  await visit("committees/treasury");
+  for (const file of ["alice.key", "grace.key"]) {
+    const pem = await read(file);
+    for (const text of [pem, pem.split("\n")[1] ?? "", btoa(pem)]) {
+      await page.getByRole("searchbox").fill(text);
+      await page.keyboard.press("Enter");
+      assert.equal(await page.evaluate(() => location.hash), "#/committees/treasury");
+    }
+  }
 });
