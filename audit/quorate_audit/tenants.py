@@ -101,7 +101,7 @@ def _scoped(committee: str) -> Json:
         "reader": {"read": [committee]},
         "writer": {"write": [committee]},
         "founder": {"found": [TENANT_PREFIX]},
-        "elsewhere": dict.fromkeys(("read", "write", "found"), (committee + "x",)),
+        "elsewhere": dict.fromkeys(("read", "write", "found"), (committee + "x*",)),
         "operator": {"read": ["fleet"]},
         "auditor": {"read": ["*"]},
         "prometheus": {"metrics": True},

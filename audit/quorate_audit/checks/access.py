@@ -31,7 +31,10 @@ def check(record: Record, findings: Findings) -> None:
 
 
 def _covers(granted: Json, scope: str, committee: str) -> bool:
-    return any(each == "*" or committee.startswith(each) for each in granted.get(scope, []))
+    return any(
+        committee.startswith(each.removesuffix("*")) if each[-1] in "*-._@" else committee == each
+        for each in granted.get(scope, [])
+    )
 
 
 def _is_list(call: Call) -> bool:

@@ -36,6 +36,12 @@ def reader_is_forbidden_its_own(history: History) -> None:
     refuse(calls(history, "reader", "epoch")[0], 403, "forbidden")
 
 
+@breaks(Rule.SCOPE, "tenants")
+def name_covers_its_neighbour(history: History) -> None:
+    scope = history.record.credentials[0].named["reader"]["read"]
+    scope[0] = scope[0].removesuffix("*")
+
+
 @breaks(Rule.REFUSAL, "tenants")
 def forbidden_open_takes_effect(history: History) -> None:
     item = calls(history, "writer", "open")[0].item
