@@ -1,0 +1,39 @@
+# CI that builds once, and runs its stages side by side
+
+> From 42 to 47 minutes to under twelve, with no test dropped.
+
+**Decision:** one build serves every stage. Stages run side by side, each with its own log, and the Rust tests run under nextest with no retries.
+
+## The problem
+
+CI took 42 to 47 minutes on 32 cores, and most of the cores were idle for most of that time. Each stage waited for the last, and Cargo ran 49 test programs in turn.
+Two stages rebuilt the workspace, because each selected other features. One test took 4.2 minutes by itself.
+
+## What was changed
+
+The gains of single changes are from a review of 0.7.0 on a busy 32-core machine, one run each. They rank the changes and no more.
+
+| Change | Gain by itself | Commit |
+|---|---|---|
+| Macros and build scripts are not optimised in the dev profile | The binary's build fell from 1,599 to 1,183 CPU seconds | `f255d80a` |
+| nextest runs all Rust tests as one pool | The command line's tests fell from 13.7 minutes to 4.2 | `d5903b5e` |
+| pytest runs eight at a time | Python's tests fell from 6.1 minutes to 2.0, and the audit's from 6 to 1 | `d5903b5e` |
+| Every stage calls `.ci/build`, with the same features | Two rebuilds, 3.4 minutes, are gone | `d5903b5e` |
+| The longest test is eight tests, which cover the same writes | It had set the floor of 4.2 minutes | `e6ac4530` |
+| Lints have their own target folder, and start at once | They no longer wait for Cargo's lock | `d5903b5e` |
+| Stages that only compute run under `nice` | Not measured alone | `bfd477b7` |
+
+## Options that were not taken
+
+- **Keep `cargo test` for the README and nextest for CI.** Then the README's command would not be the one that CI checks. `.ci/test` is both.
+- **Retries, which nextest offers.** They would hide the faults that these tests exist to find.
+- **A mutex between heavy tests, as before.** Under nextest each test is a process, so a mutex does nothing. `threads-required` says the same to the runner.
+- **`parallel` or `make -j` for the stages.** Either would be one more thing to install. The shell's `wait` does it in forty lines, and prints failed stages last.
+
+## What went wrong
+
+- A shell without job control starts background stages with SIGINT ignored, and children inherit that. The tests of Ctrl-C failed until `stages.sh` turned job control on.
+- At a load of 340 to 700, a Python test failed because its client had a timeout of 3 s for all calls, although only some were meant to time out. Only those have it now (`90dddb8c`).
+- In that run `a_running_node_hands_over_its_shards_and_then_serves_nothing` failed once: `fleet remove` "did not wholly succeed", and the harness had dropped the reason.
+  It passed 60 times of 60 on one starved core, so a stalled disk is a guess and no more. The harness now prints the command's output.
+- The test of time locks demanded a veto that chance had to supply. The workload now scripts one (`veto_every`).
