@@ -198,6 +198,18 @@ tests:
         exp_samples:
           - { labels: '{alertname="QuorateLimitNear"}', value: 1 }
 
+  - name: a key is reported, and then revoked
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x10 }
+      - { series: 'quorate_key_reported{instance="a",committee="vault"}', values: 1x4 stale }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="QuorateKeyReported"}', value: 1 }
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+
   - name: a recovery waits, is vetoed once, outlasts a change of leader, and ends
     interval: 1m
     input_series:

@@ -83,6 +83,12 @@ groups:
         annotations:
           summary: "A guardian has proposed to replace {{ $labels.committee }}. See `quorate rotation alarms`."
 
+      - alert: QuorateKeyReported
+        expr: max by (committee) (max_over_time(quorate_key_reported[2m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A key is reported as stolen in {{ $labels.committee }}. Its members must revoke or pardon it."
+
       - alert: QuorateProposalContested
         expr: max by (committee) (max_over_time(quorate_proposals_contested[2m])) > 0
         labels: { severity: warning }

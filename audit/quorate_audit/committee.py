@@ -54,6 +54,8 @@ class Committee:
         self._generation = 0
         self._epochs = {wire.epoch_hash(self.live): self.live}
         self._removed: list[str] = []
+        self._suspects: set[str] = set()
+        self._gone: dict[str, set[str]] = {}
         self._slots = asyncio.Semaphore(DECISIONS_IN_FLIGHT)
 
         self.submitted: list[Request] = []
@@ -110,10 +112,9 @@ class Committee:
         self, parent: Json, life_ms: int = LONG_LIFE_MS, window_ms: int = 0
     ) -> Request:
         frozen = self._rng.random() < self.freeze_share
-        stolen = None
-        if self._rng.random() < self.revoke_share:
-            stolen = set(self._removed[-3:-2]) - set(wire.holders(parent))
-        proposed = configs.successor(parent, self._keys, self._rng, frozen, stolen)
+        gone, are_stolen = self._gone_after(parent), self._rng.random() < self.revoke_share
+        proposed = configs.successor(parent, self._keys, self._rng, frozen, gone, are_stolen)
+        self._suspects.update(wire.revoked(proposed))
         proposers = wire.voters(parent)
         if self._guarded:
             proposed = configs.guarded(
@@ -130,6 +131,12 @@ class Committee:
             proposed, self._rng.choice(proposers), self._generation, life_ms, window_ms
         )
         return Request("propose", self.name, wire.proposal_id(signed["body"]), signed)
+
+    def _gone_after(self, parent: Json) -> set[str]:
+        """A thaw must revoke each key that any proposal would have, so rivals drop the same."""
+        earlier = set(self._removed[-3:-2] if self.revoke_share else ()) - set(wire.holders(parent))
+        gone = configs.leavers(parent, self._rng) | earlier | self._suspects
+        return self._gone.setdefault(wire.epoch_hash(parent), gone)
 
     def sign_vote(self, pending: Pending, voter: str, choice: str) -> Request:
         item = pending.request.item

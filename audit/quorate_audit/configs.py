@@ -41,23 +41,31 @@ def locked(network: str, committee: str, keys: Keyring, delay_ms: int) -> Json:
     return epoch
 
 
-def successor(
-    parent: Json, keys: Keyring, rng: Random, frozen: bool, stolen: Collection[str] | None = None
-) -> Json:
-    """Replaces one or two members, and redraws the weights and thresholds.
+def leavers(parent: Json, rng: Random) -> set[str]:
+    return set(rng.sample(list(wire.weights(parent)), rng.randint(1, 2)))
 
-    The keys that leave with or during a freeze are revoked. With `stolen`, so are
-    those keys, which left earlier, and all that leave now.
+
+def successor(
+    parent: Json,
+    keys: Keyring,
+    rng: Random,
+    frozen: bool,
+    gone: Collection[str] = (),
+    are_stolen: bool = False,
+) -> Json:
+    """Replaces the members who are `gone`, or one or two, and redraws the weights and thresholds.
+
+    Those keys are revoked if they `are_stolen`, and with or during a freeze.
     """
-    old = parent["config"]["members"]
-    staying = rng.sample(old, len(old) - rng.randint(1, 2))
+    gone = gone or leavers(parent, rng)
+    staying = [member for member in parent["config"]["members"] if member["key"] not in gone]
+    rng.shuffle(staying)
     members = [member | {"weight": rng.randint(1, 3), "may_open": True} for member in staying]
     members += [_newcomer(keys, rng) for _ in range(max(1, rng.randint(3, 5) - len(members)))]
     if rng.random() < 0.3:
         members[0] |= rng.choice([{"weight": 0}, {"may_open": False}])
-    left = {member["key"] for member in old} - {member["key"] for member in members}
-    is_incident = frozen or parent["config"]["frozen"] or stolen is not None
-    revoked = sorted({*wire.revoked(parent), *(stolen or ()), *(left if is_incident else ())})
+    is_incident = frozen or parent["config"]["frozen"] or are_stolen
+    revoked = sorted({*wire.revoked(parent), *(gone if is_incident else ())})
     return _child(parent, _config(members, rng, frozen) | ({"revoked": revoked} if revoked else {}))
 
 

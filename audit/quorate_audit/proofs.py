@@ -5,6 +5,8 @@ from .record import Trust
 from .signing import is_valid
 from .wire import Json
 
+MOST_REVOKED = 1000
+
 
 def approves_rotation(
     parent: Json, proposed: Json, approvers: set[str], proposer: str = ""
@@ -81,19 +83,65 @@ def link_is_valid(link: Json, parent: Json | None, trust: Trust) -> bool:
             and sorted(founder["key"] for founder in founders) == sorted(wire.holders(epoch))
             and _all_sign(founders, wire.message("found", wire.epoch_hash(epoch)))
         )
+    if not _follows(epoch, parent):
+        return False
+    if "stop" in link:
+        return _is_stop(epoch, link["stop"]["reports"], parent)
     proposal, approvals = link["rotation"]["proposal"], link["rotation"]["approvals"]
     proposer, item = proposal["body"]["proposer"], wire.proposal_id(proposal["body"])
     return (
-        epoch["committee"] == parent["committee"]
-        and epoch["genesis"] == wire.genesis_hash(parent)
-        and epoch["number"] == parent["number"] + 1
-        and epoch["parent"] == wire.epoch_hash(parent)
+        _carries_reports_on(epoch, parent)
         and (wire.weight(parent, {proposer}) > 0 or proposer in wire.guardians(parent))
         and is_valid(proposer, proposal["signature"], wire.message("propose", item))
         and _all_sign(approvals, wire.vote_message("proposal", epoch["parent"], item, "approve"))
         and approves_rotation(parent, epoch, signers(approvals), proposer)
         and _waited(link["rotation"], parent)
     )
+
+
+def _follows(epoch: Json, parent: Json) -> bool:
+    return bool(
+        epoch["committee"] == parent["committee"]
+        and epoch["genesis"] == wire.genesis_hash(parent)
+        and epoch["number"] == parent["number"] + 1
+        and epoch["parent"] == wire.epoch_hash(parent)
+        and set(wire.revoked(parent)) <= set(wire.revoked(epoch))
+    )
+
+
+def _is_revoked(epoch: Json, key: str) -> bool:
+    listed = wire.revoked(epoch)
+    return key in listed or (len(listed) == MOST_REVOKED and key not in wire.holders(epoch))
+
+
+def _is_stop(epoch: Json, reports: list[Json], parent: Json) -> bool:
+    old, new = map(wire.without_nulls, (parent["config"], epoch["config"]))
+    blocking = sum(wire.weights(parent).values()) - old["threshold"] + 1
+    needed = old.get("stop_threshold", min(blocking, old["rotation_threshold"]))
+    return bool(
+        (reported := new.get("reported"))
+        and not old["frozen"]
+        and new == old | {"frozen": True, "reported": reported}
+        and not _is_revoked(parent, reported["key"])
+        and sorted(each["key"] for each in reports) == sorted(set(reported["by"]))
+        and signers(reports) <= set(wire.voters(parent))
+        and _all_sign(reports, wire.report_message(parent, reported["key"]))
+        and wire.weight(parent, signers(reports)) >= needed
+    )
+
+
+def _carries_reports_on(epoch: Json, parent: Json) -> bool:
+    reported, pardon = parent["config"].get("reported"), epoch["config"].get("pardon")
+    pardoned = pardon["keys"] if pardon and pardon["epoch"] == epoch["number"] else []
+    if not pardoned and pardon != parent["config"].get("pardon"):
+        return False
+    is_settled = not reported or (
+        reported["key"] in pardoned
+        or _is_revoked(epoch, reported["key"])
+        or all(_is_revoked(epoch, key) for key in reported["by"])
+    )
+    kept = epoch["config"].get("reported")
+    return kept is None if is_settled else kept == reported and not pardoned
 
 
 def _waited(rotation: Json, parent: Json) -> bool:

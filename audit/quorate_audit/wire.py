@@ -7,7 +7,7 @@ Json = Any
 """A parsed JSON value. The record keeps requests and replies exactly as they travelled."""
 
 ZERO_HASH = "00" * 32
-_ALGORITHMS = {"ed25519": b"\x01", "p256": b"\x02"}
+_ALGORITHMS = {"fingerprint": b"\x00", "ed25519": b"\x01", "p256": b"\x02"}
 _SUBJECTS = {"decision": 1, "proposal": 2}
 _CHOICES = {"approve": 1, "reject": 2, "withdraw": 3, "veto": 4}
 _OUTCOMES = {
@@ -19,7 +19,8 @@ _OUTCOMES = {
     "interrupted": 7,
 }
 _CONFIG_NUMBERS = ("threshold", "rotation_threshold", "max_life_ms", "frozen")
-_CONFIG_FIELDS = ("members", *_CONFIG_NUMBERS, "safeguards", "revoked")
+_CONFIG_FLAGS = {"safeguards": 2, "revoked": 4, "stop_threshold": 8, "reported": 16, "pardon": 32}
+_CONFIG_FIELDS = ("members", *_CONFIG_NUMBERS, *_CONFIG_FLAGS)
 
 
 def _tag(name: str) -> bytes:
@@ -46,6 +47,10 @@ def _member(member: Json) -> bytes:
 
 def _list(items: list[bytes]) -> bytes:
     return _u64(len(items)) + b"".join(items)
+
+
+def _key_set(keys: list[str]) -> bytes:
+    return _list(sorted(set(map(_key, keys))))
 
 
 def _safeguards(safeguards: Json) -> bytes:
@@ -75,6 +80,8 @@ def generation_of(item_id: str) -> int:
 
 def epoch_hash(epoch: Json) -> str:
     config, safeguards = epoch["config"], epoch["config"].get("safeguards")
+    reported, pardon = config.get("reported"), config.get("pardon")
+    flags = sum(flag for field, flag in _CONFIG_FLAGS.items() if config.get(field))
     fields = [
         _tag("epoch"),
         bytes.fromhex(epoch["network"]),
@@ -84,9 +91,12 @@ def epoch_hash(epoch: Json) -> str:
         bytes.fromhex(epoch["parent"]),
         _list(list(map(_member, config["members"]))),
         *(_u64(config[field]) for field in _CONFIG_NUMBERS[:-1]),
-        _u64(config["frozen"] + (2 if safeguards else 0) + (4 if revoked(epoch) else 0)),
+        _u64(config["frozen"] + flags),
         _safeguards(safeguards) if safeguards else b"",
-        _list(list(map(_key, revoked(epoch)))) if revoked(epoch) else b"",
+        _key_set(revoked(epoch)) if revoked(epoch) else b"",
+        _u64(config["stop_threshold"]) if config.get("stop_threshold") else b"",
+        _key(reported["key"]) + _key_set(reported["by"]) if reported else b"",
+        _u64(pardon["epoch"]) + _key_set(pardon["keys"]) if pardon else b"",
     ]
     return sha256(b"".join(fields)).hexdigest()
 
@@ -125,9 +135,8 @@ def read_of_epoch(epoch: Json) -> Json:
 
 
 def epoch_of_link(link: Json) -> Json:
-    if "genesis" in link:
-        return link["genesis"]["epoch"]
-    return link["rotation"]["proposal"]["body"]["next"]
+    [fields] = link.values()
+    return fields["proposal"]["body"]["next"] if "rotation" in link else fields["epoch"]
 
 
 def weights(epoch: Json) -> dict[str, int]:
@@ -190,6 +199,11 @@ def message(tag: str, subject_hex: str) -> bytes:
 def vote_message(subject: str, judge_hash: str, item_id: str, choice: str) -> bytes:
     named = bytes.fromhex(judge_hash + item_id)
     return _tag("vote") + bytes([_SUBJECTS[subject]]) + named + bytes([_CHOICES[choice]])
+
+
+def report_message(live: Json, stolen: str) -> bytes:
+    since = (live["config"].get("pardon") or {"epoch": 1})["epoch"]
+    return message("report", genesis_hash(live)) + _u64(since) + _key(stolen)
 
 
 def decision_receipt_message(judge_hash: str, item_id: str, opened_ms: int, outcome: str) -> bytes:

@@ -30,6 +30,8 @@ fn save_request(request: &Request) {
         Request::Propose(proposal) => BatchRequest::Propose(proposal),
         Request::Found(link) => BatchRequest::Found(link),
         Request::Order(order) => BatchRequest::Order(order),
+        Request::Report(report) => BatchRequest::Report(report),
+        Request::Enact(approved) => BatchRequest::Enact(approved),
         _ => return,
     };
     save("json", &serde_json::to_vec(&signed).unwrap());

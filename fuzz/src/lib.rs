@@ -107,14 +107,29 @@ impl Story {
             Request::Propose(Box::new(proposal(1).sign(author))),
             vote(Subject::Proposal, rotation, 0),
             vote(Subject::Proposal, rotation, 1),
+            Request::Report(Report::sign(&first, key, &KEYS[1]).into()),
         ];
         let (topic, limit) = (Topic::Committee(committee), 10);
+        let report = |by: usize| Request::Report(Report::sign(&first, key, &KEYS[by]).into());
+        let second = proposal(1).next;
+        let by = KEYS[1..4].iter().map(SecretKey::public_key).collect();
+        let stopped = second.stopped(Reported { key, by }).unwrap();
+        let thawed = Config { stop_threshold: Some(1), ..config(0..4, 2) };
+        let pardoned = [key.into(), Suspect::Fingerprint(Fingerprint::ZERO)];
+        let thaw = Proposal { next: stopped.pardoning(thawed, pardoned).unwrap().into(), ..proposal(3) };
+        let enact = |it: Proposal| Request::Enact(Approved::by(it.sign(author), &KEYS[..4]).into());
         let next = vec![
             found("other"),
             Request::Open(Box::new(open(3).sign(author))),
             Request::Propose(Box::new(proposal(2).sign(author))),
             vote(Subject::Decision, pending, 1),
             vote(Subject::Proposal, rotation, 3),
+            enact(proposal(1)),
+            report(1),
+            report(2),
+            report(3),
+            Request::Reports { committee },
+            enact(thaw),
             order(Order::ChangeRoster {
                 from_version: charter.roster().version(),
                 put: vec![node(NODES)],
@@ -319,6 +334,12 @@ fn sign_again(request: &mut Request) -> Option<()> {
             open.signature = secret(&open.body.opener)?.sign(&open.body.message())
         }
         Request::Propose(it) => it.signature = secret(&it.body.proposer)?.sign(&it.body.message()),
+        Request::Report(it) => it.signature = secret(&it.reporter)?.sign(&it.message()),
+        Request::Enact(it) => {
+            it.proposal.signature = secret(&it.proposal.body.proposer)?.sign(&it.proposal.body.message());
+            let message = it.message();
+            endorse(&mut it.approvals, &message)?;
+        }
         Request::Found(link) => {
             if let Link::Genesis { epoch, founders, .. } = Arc::make_mut(link) {
                 endorse(founders, &epoch.founding_message())?;

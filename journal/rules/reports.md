@@ -100,3 +100,14 @@ a key which does not exist, and nothing could settle that. A revocation that the
 
 One that executes is archived at the next checkpoint, which the bytes of the log bring on, so it needs no room. One that has to wait stays in memory. Two of those for each committee, and two recoveries, are let in without room,
 and every replica checks that count, so no change of leader adds to it.
+
+## Through a full node
+
+A node that is full takes further governance only from a connection that others have crowded out of its line. A test with a backend that answered nothing showed the gap: once a thief's requests have passed that line, and wait for a shard that is away,
+nobody counts as crowded out, and a report was told `busy`. So each stream now has a small part of the reserve for reports and enactments. A thief with the same credential and thousands of streams or calls can still use that up,
+and the others then get in as places come free.
+
+## What checks it
+
+A third of the simulator's runs report keys, pardon them and enact proposals. The checker has its own copy of the rules. It cannot compute the hash of a stop, so it lets an event name an unknown epoch only where the reports sent so far could have made one.
+It does not judge the events of reports, and the simulator draws neither elders nor accusations in nonces: the tests of the rules cover those.

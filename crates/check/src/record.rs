@@ -129,6 +129,8 @@ pub enum Fact {
     },
     /// One well-signed send of a report.
     Reporting(Report),
+    /// Reports made this epoch before the whole network was wiped, and copies of them may make it again.
+    Stopped(Epoch),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -111,6 +111,11 @@ impl Observer {
         self.record(at, epoch.committee(), Fact::Began(translate::epoch(epoch)));
     }
 
+    /// Reports made `epoch` before the whole network was wiped.
+    pub fn recall_stop(&mut self, at: Micros, epoch: &Epoch) {
+        self.record(at, epoch.committee(), Fact::Stopped(translate::epoch(epoch)));
+    }
+
     /// No later request names this item.
     pub fn forget(&mut self, at: Micros, committee: Name, subject: Subject, id: &Id) {
         self.record(at, committee, Fact::Forgot { item: translate::item(subject, id) });
@@ -361,7 +366,7 @@ impl Observer {
             Reply::Events(page) => {
                 let own = page.events.iter().filter(|event| event.committee == *name);
                 let (events, cursor) =
-                    (own.map(translate::event).collect(), translate::cursor(page.cursor));
+                    (own.filter_map(translate::event).collect(), translate::cursor(page.cursor));
                 To::Events { events, cursor, is_complete: page.events.is_empty() }
             }
             other => To::Other(format!("{other:?}")),

@@ -59,6 +59,12 @@ impl Referee {
         self.observer.sending(at, request, is_forged)
     }
 
+    /// See [`Observer::recall_stop`].
+    pub fn recall_stop(&mut self, now_ms: Millis, epoch: &quorate_protocol::Epoch) {
+        let at = self.tick(now_ms);
+        self.observer.recall_stop(at, epoch);
+    }
+
     /// Judges the answer to a send.
     pub fn answered(
         &mut self,

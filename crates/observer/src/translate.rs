@@ -201,16 +201,18 @@ pub fn certificate(certificate: &Certificate) -> Answer {
 
 const TOO_NEW: &str = "the checker cannot judge a cluster of a newer release";
 
-pub fn event(event: &Event) -> record::Event {
+/// Reports are judged by their replies and reads alone.
+pub fn event(event: &Event) -> Option<record::Event> {
     let change = match event.change {
         Change::EpochActivated => record::Change::Activated,
+        Change::Reported { .. } => return None,
         Change::Unrecognized => panic!("{TOO_NEW}"),
         Change::Item { subject, id, outcome: told } => {
             record::Change::Item(item(subject, &id), outcome(told))
         }
     };
     let epoch_hash = digest(&event.epoch_hash);
-    record::Event { cursor: cursor(event.cursor), epoch: event.epoch, epoch_hash, change }
+    Some(record::Event { cursor: cursor(event.cursor), epoch: event.epoch, epoch_hash, change })
 }
 
 pub fn refusal(refusal: &Refusal, limits: &Limits) -> Answer {

@@ -326,7 +326,7 @@ pub struct Event {
     pub cursor: Cursor,
     /// The committee's name.
     pub committee: Name,
-    /// The epoch that became live, that the decision captured, or that the proposal names.
+    /// The epoch that became live, that the decision captured, that the proposal names, or that took the report.
     pub epoch: EpochNumber,
     /// That epoch's hash.
     pub epoch_hash: Hash,
@@ -345,6 +345,8 @@ pub enum Change {
     EpochActivated,
     /// A decision or proposal opened (its outcome is `Open`) or ended.
     Item { subject: Subject, id: Id, outcome: Outcome },
+    /// A signed report has been taken. A watch that loses its cursor must read the reports that stand.
+    Reported { stolen: PublicKey, reporter: PublicKey },
     /// Made by a client, for an event or an alarm that only a newer release knows.
     #[schemars(skip)]
     Unrecognized,

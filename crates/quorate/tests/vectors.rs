@@ -3,6 +3,9 @@
 //! Every verdict is stated here and then put to the real verifier, so a vector cannot drift along
 //! with a bug. `QUORATE_UPDATE_VECTORS=1` rewrites the files.
 
+#[path = "vectors/reports.rs"]
+mod reports;
+
 use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 use curve25519_dalek::{Scalar, scalar::clamp_integer};
 use quorate_crypto::{Algorithm, BulkVerifier, Hash, PublicKey, SecretKey, Signature};

@@ -65,6 +65,8 @@ pub(crate) struct Load {
     watched: Vec<Topic>,
     references: References,
     suspects: thefts::Suspects,
+    /// The epochs that reports were seen to make.
+    stops: Vec<Arc<Epoch>>,
 }
 
 /// A committee as its members last read it.
@@ -96,6 +98,7 @@ impl Load {
             watched: Vec::new(),
             references: References::new(world),
             suspects: BTreeMap::new(),
+            stops: Vec::new(),
         };
         for number in 0..world.scenario.committees {
             let name = format!("c{number}").parse().expect("a valid name");
@@ -198,7 +201,7 @@ impl Load {
     /// The whole fleet was wiped. Its members found it again, and resend much of what they signed.
     pub fn start_anew(&mut self, world: &mut World) {
         let foundings = self.committees.values().map(|committee| &committee.founding);
-        self.client.start_anew(world, foundings.chain(&self.signed));
+        self.client.start_anew(world, &self.stops, foundings.chain(&self.signed));
         for committee in self.committees.values_mut() {
             committee.known = None;
             self.client.send(world, 0, committee.founding.clone());
@@ -503,6 +506,7 @@ impl Load {
             (Request::Committee { committee }, Reply::Committee(view)) => {
                 if self.epochs.insert(view.epoch.hash(), view.epoch.clone()).is_none() {
                     self.client.summary.add("runs", "stops", 1);
+                    self.stops.push(view.epoch.clone());
                 }
                 let known = Some((view.epoch, view.generation));
                 self.committees.entry(committee).and_modify(|it| it.known = known);

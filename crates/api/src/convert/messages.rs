@@ -280,6 +280,7 @@ oneofs! {
     }
     Change in change {;
         EpochActivated {}
+        Reported { stolen, reporter }
         Item { subject, id, outcome },
         not Unrecognized
     }

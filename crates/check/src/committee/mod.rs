@@ -93,6 +93,7 @@ impl Committee {
                 self.proposals.entry(item).or_insert_with(new).item.send();
                 self.note_backer(item, terms.author);
             }
+            Fact::Stopped(ref epoch) => self.reports.stops.push(Arc::new(epoch.clone())),
             Fact::Reporting(report) => self.note_report(report),
             Fact::Voting { item, vote } => {
                 if let Some(decision) = self.decisions.get_mut(&item) {

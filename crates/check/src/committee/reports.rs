@@ -172,7 +172,12 @@ impl Committee {
                 require!(may_be_void, Justification, "no pardon has voided it");
                 Ok(())
             }
-            (Ask::Report(_), Answer::Refused(Refusal::WrongEpoch { .. } | Refusal::OnHold)) => {
+            (Ask::Report(own), Answer::Refused(Refusal::WrongEpoch { .. })) => {
+                let is_early = self.may_be_live(sent, |it| it.number < own.since);
+                require!(is_early, Justification, "the epoch that it names has come");
+                Ok(())
+            }
+            (Ask::Report(_), Answer::Refused(Refusal::OnHold)) => {
                 require!(
                     moment.upset_since(Upset::FleetLoss, 0),
                     Justification,

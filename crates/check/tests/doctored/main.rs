@@ -8,6 +8,7 @@ mod locks;
 mod misfits;
 mod references;
 mod refusals;
+mod reports;
 mod roles;
 mod rotation;
 mod story;

@@ -14,6 +14,7 @@ mod overload;
 mod quotas;
 mod refusals;
 mod removal;
+mod reports;
 mod roster;
 mod streams;
 mod threads;

@@ -6,7 +6,7 @@ use quorate_server::ServerLimits;
 use std::iter::repeat_n;
 use tonic::Code;
 
-async fn holding_at_most(in_flight: u32) -> TestNode {
+pub async fn holding_at_most(in_flight: u32) -> TestNode {
     let node =
         TestNode::limited(ServerLimits { in_flight, waiting: 2, ..Default::default() }).await;
     node.mock.hold();
@@ -14,7 +14,7 @@ async fn holding_at_most(in_flight: u32) -> TestNode {
 }
 
 /// Sends `count` copies on a stream of their own, and returns how many were not shed.
-async fn admitted(node: &TestNode, request: Request, count: usize) -> usize {
+pub async fn admitted(node: &TestNode, request: Request, count: usize) -> usize {
     admitted_on(node, node.exchange().await.unwrap(), request, count).await
 }
 

@@ -217,7 +217,7 @@ impl ShardState {
                 let events = page.events.iter().chain(&page.alarms);
                 self.last_gate(events.filter_map(|event| match &event.change {
                     Change::Item { id, .. } => Some(id),
-                    Change::EpochActivated | Change::Unrecognized => None,
+                    Change::EpochActivated | Change::Reported { .. } | Change::Unrecognized => None,
                 }))
             }
             _ => 0,

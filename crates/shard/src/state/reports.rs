@@ -18,7 +18,7 @@ use super::{ShardState, Slot};
 use docket::Docket;
 use quorate_crypto::{PublicKey, Signature};
 use quorate_protocol::ledger::{Filing, Record};
-use quorate_protocol::reply::Outcome;
+use quorate_protocol::reply::{Change, Outcome};
 use quorate_protocol::{
     Epoch, Link, MAX_PARDONED, Name, Proposal, Refusal, Reply, Report, Reported, Reports, Suspect,
 };
@@ -130,7 +130,14 @@ impl ShardState {
 
     pub(super) fn apply_report(&mut self, report: &Report) {
         if let Ok((slot, true)) = self.check_report(report) {
-            self.file(slot, report.reporter, report.stolen.into(), Some(report.signature));
+            let Report { stolen, reporter, signature, .. } = *report;
+            self.announce(
+                self.live_in(slot).clone(),
+                None,
+                Change::Reported { stolen, reporter },
+                None,
+            );
+            self.file(slot, reporter, stolen.into(), Some(signature));
             self.stop_if_due(slot);
         }
     }

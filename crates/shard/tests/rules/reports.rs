@@ -138,6 +138,20 @@ fn reports_that_come_together_add_up_and_those_of_different_keys_do_not() {
 }
 
 #[test]
+fn a_report_is_one_event_also_after_a_restart() {
+    let mut shard = Shard::new("abc", 2);
+    let (topic, after) = (Topic::Inbox { key: public('b'), shard: 0 }, Some(shard.state.cursor()));
+    report(&mut shard, "aa", 'c');
+    shard.restart();
+    let Ok(Reply::Events(page)) = shard.run(Request::Events { topic, after, wait_ms: 0 }) else {
+        panic!("the cursor has expired")
+    };
+    let reported = reply::Change::Reported { stolen: public('c'), reporter: public('a') };
+    assert_eq!(Vec::from_iter(page.events.iter().map(|it| it.change)), [reported]);
+    assert!(shard.state.reported().eq([shard.name]));
+}
+
+#[test]
 fn a_committee_can_choose_its_stop_threshold() {
     let mut shard = Shard::new("abcde", 3);
     let choosing = |it| Config { stop_threshold: Some(it), ..config("abcde", 3) };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
-use quorate_protocol::ledger::{Head, Record};
+use quorate_protocol::ledger::{Filing, Head, Record};
 use quorate_protocol::{Link, Name, NodeId};
 use rand::Rng;
 
@@ -18,6 +18,11 @@ fn grow(world: &mut World, records: usize) {
             KEYS => world.append(0, Record::Generation(world.shards[0].head().length as u16)),
             member => world.rotate_to(0, committee, member),
         };
+        if world.rng.random_bool(0.3) {
+            let (reporter, stolen) = (fixtures::key(0), fixtures::key(world.rng.random()).into());
+            let filing = Filing { committee, since: 1, stolen, reporter, signature: None };
+            world.append(0, Record::Report(filing.into()));
+        }
         world.run(5);
     }
 }
@@ -30,6 +35,7 @@ fn check(world: &World, node: NodeId) {
         Record::Link(link) => Some((link.epoch().committee(), link.epoch().number())),
         _ => None,
     }));
+    let mut reports = Vec::new();
     for record in world.shards[0].records() {
         head = head.after(record);
         match record {
@@ -37,6 +43,7 @@ fn check(world: &World, node: NodeId) {
                 chains.entry(link.epoch().committee()).or_default().push(link.clone())
             }
             Record::Generation(next) => generation = *next,
+            Record::Report(filing) => reports.push(**filing),
             _ => {}
         }
         if head.length % 17 != 1 && head != world.shards[0].head() {
@@ -47,6 +54,8 @@ fn check(world: &World, node: NodeId) {
         assert!(view.committees().eq(chains.keys().copied()));
         for (name, chain) in &chains {
             assert_eq!(view.epoch(name).unwrap().as_ref(), chain.last().map(|link| link.epoch()));
+            let own = reports.iter().rev().filter(|it| it.committee == *name);
+            assert!(view.reports(chain[0].epoch()).unwrap().iter().eq(own));
             assert_eq!(view.epoch_number(name).unwrap(), Some(chain.len() as u64));
             assert_eq!(view.links(name, 0, u64::MAX).unwrap(), *chain);
             for number in 0..chain.len() + 2 {

@@ -95,6 +95,9 @@ impl News {
         }
         let text = match (change, alarm) {
             (Change::EpochActivated, _) => format!("{committee}: epoch {epoch} is live"),
+            (Change::Reported { stolen, reporter }, _) => {
+                format!("ALARM: {committee}: {stolen} is REPORTED AS STOLEN, by {reporter}")
+            }
             (Change::Unrecognized, _) => format!(
                 "{committee}: SOMETHING HAS HAPPENED that needs a newer release of quorate (epoch {epoch})"
             ),
@@ -111,7 +114,11 @@ impl News {
                 format!("{committee}: {kind} {} {what} (epoch {epoch}){caveat}", short(id))
             }
         };
-        Self::new(json, text, alarm.is_some() || change == Change::Unrecognized)
+        Self::new(
+            json,
+            text,
+            alarm.is_some() || matches!(change, Change::Unrecognized | Change::Reported { .. }),
+        )
     }
 }
 

@@ -55,6 +55,9 @@ impl ShardState {
             }
             EventRecord::Governance(ref event) => {
                 let (epoch, other) = (place(&event.epoch), event.other.as_ref().map(&mut place));
+                if let Change::Reported { stolen, reporter } = event.change {
+                    return Event::Report { epoch, stolen, reporter };
+                }
                 let Change::Item { id, outcome, .. } = event.change else {
                     return Event::Activation { epoch, parent: other };
                 };
@@ -97,6 +100,9 @@ impl ShardState {
                         return Err(UNKNOWN_EPOCH);
                     }
                     EventRecord::Decision { slot, epoch, id, outcome }
+                }
+                Event::Report { epoch, stolen, reporter } => {
+                    governance(epoch, None, Change::Reported { stolen, reporter }, None)?
                 }
                 Event::Activation { epoch, parent } => {
                     governance(epoch, parent, Change::EpochActivated, None)?

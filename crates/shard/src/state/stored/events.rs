@@ -44,6 +44,12 @@ pub(in crate::state) enum Event {
         outcome: Outcome,
         alarm: Option<RaisedAlarm>,
     },
+    /// Since version 6.
+    Report {
+        epoch: u32,
+        stolen: quorate_crypto::PublicKey,
+        reporter: quorate_crypto::PublicKey,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
