@@ -4,7 +4,8 @@
 //! if it is slow. It then runs on, and holds up only its own committee. Three rules keep a crowd of
 //! such committees from making the others queue:
 //!
-//! - Every second place goes to whoever came last, so it need not wait until the crowd has been tried.
+//! - A committee that has just come for its first payment gets the next place. Of the others, every
+//!   second goes to whoever came last, so that it need not wait until the crowd has been tried.
 //! - One place is kept for those that have just come: any whose last payment was prompt, and the
 //!   newest that has yet to be tried.
 //! - Committees in trouble have a line of their own. While others wait, it gets one place at most,
@@ -28,6 +29,8 @@ pub struct Places {
     /// The tickets in `sound` that may have a claim to the kept place.
     untried: BTreeSet<u64>,
     prompt: BTreeSet<u64>,
+    /// The first ticket and time of each that has yet to be tried. One whose payment was cut is no newcomer.
+    first_came: HashMap<Name, (u64, Millis)>,
     /// For each committee that has been paid.
     was_prompt: HashMap<Name, bool>,
     taken: HashMap<Name, Kind>,
@@ -53,19 +56,24 @@ impl Places {
     pub fn join(&mut self, committee: Name, has_obstacle: bool, now: Millis) {
         let is_prompt = if has_obstacle { Some(&false) } else { self.was_prompt.get(&committee) };
         self.last_ticket += 1;
-        self.untried.extend(is_prompt.is_none().then_some(self.last_ticket));
-        self.prompt.extend((is_prompt == Some(&true)).then_some(self.last_ticket));
+        let (ticket, came) = match is_prompt {
+            None => *self.first_came.entry(committee).or_insert((self.last_ticket, now)),
+            Some(_) => (self.last_ticket, now),
+        };
+        self.untried.extend(is_prompt.is_none().then_some(ticket));
+        self.prompt.extend((is_prompt == Some(&true)).then_some(ticket));
         let line = if is_prompt == Some(&false) { &mut self.troubled } else { &mut self.sound };
-        line.insert(self.last_ticket, (committee, now));
+        line.insert(ticket, (committee, came));
     }
 
     pub fn remember(&mut self, committee: Name, was_prompt: bool) {
+        self.first_came.remove(&committee);
         self.was_prompt.insert(committee, was_prompt);
     }
 
     /// Gives a free place to a committee that waits.
     pub fn grant(&mut self, now: Millis) -> Option<Name> {
-        let (kind, ticket) = self.choose_kept(now).or_else(|| self.choose_ordinary())?;
+        let (kind, ticket) = self.choose_kept(now).or_else(|| self.choose_ordinary(now))?;
         let (committee, _) =
             self.sound.remove(&ticket).or_else(|| self.troubled.remove(&ticket))?;
         self.untried.remove(&ticket);
@@ -85,12 +93,19 @@ impl Places {
             self.prompt.pop_first();
         }
         let is_free = self.has_kept && self.is_full() && self.counts[Kind::Kept as usize] == 0;
-        let claims =
-            self.untried.last().filter(|it| is_new(it)).into_iter().chain(self.prompt.first());
-        claims.min().filter(|_| is_free).map(|ticket| (Kind::Kept, *ticket))
+        let claims = self.newcomer(now).into_iter().chain(self.prompt.first().copied());
+        claims.min().filter(|_| is_free).map(|ticket| (Kind::Kept, ticket))
     }
 
-    fn choose_ordinary(&mut self) -> Option<(Kind, u64)> {
+    /// The newest that has yet to be tried, if it has just come.
+    fn newcomer(&self, now: Millis) -> Option<u64> {
+        self.untried.last().copied().filter(|it| now < self.sound[it].1 + NEW_FOR)
+    }
+
+    fn choose_ordinary(&mut self, now: Millis) -> Option<(Kind, u64)> {
+        if let Some(ticket) = self.newcomer(now).filter(|_| !self.is_full()) {
+            return Some((Kind::Sound, ticket));
+        }
         let may_trouble = self.counts[Kind::Troubled as usize] == 0 || self.sound.is_empty();
         let choices = [
             self.sound.keys().next_back().map(|it| (Kind::Sound, *it)),
