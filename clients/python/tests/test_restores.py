@@ -177,7 +177,7 @@ def test_a_watch_outlasts_a_limit_that_refuses_every_other_read(proxy, committee
     assert told(next(proxy.client.watch(position))) == (decision.id, "open")
 
 
-@pytest.mark.parametrize("release", ["this", "0.7.0", "0.6.0"])
+@pytest.mark.parametrize("release", ["this", "0.7.0", "0.6.0", "0.2.0"])
 def test_a_feed_from_now_withholds_what_a_restore_brings_from_before_it_began(
     fleet, config, alice, bob, carol, release
 ):
@@ -204,9 +204,11 @@ def test_a_feed_from_now_withholds_what_a_restore_brings_from_before_it_began(
             bookmark = sealed(bookmark.partition("_")[0] + start)
         with pytest.raises((Invalid, Refused), match="damaged"):
             next_page(client, "1" + bookmark)
+        if release == "0.2.0":
+            bookmark = bookmark.rpartition(".")[0]
     with restore(fleet) as client:
         new = [pay(client.committee("vault"), payload) for payload in (b"first", b"second")]
-        pages = [next_page(client, bookmark, allow_gaps=True, from_now=release == "0.6.0")]
+        pages = [next_page(client, bookmark, allow_gaps=True, from_now=release < "0.7.0")]
         while not pages[-1].caught_up:
             pages.append(next_page(client, pages[-1].bookmark, allow_gaps=True))
         assert [each.id for page in pages for each in page.certificates] == new

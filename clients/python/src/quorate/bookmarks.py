@@ -34,6 +34,8 @@ def tag_at(bookmark: str) -> str:
 def with_start(bookmark: str) -> str:
     """One of 0.6.0 or earlier has not kept where `from_now` began, so its own place stands in."""
     body = bookmark.rpartition("-")[0]
-    if re.search(r"\.[0-9a-f]+(-[0-9a-f]+){2}$", body) and sealed(body) == bookmark:
-        return sealed(f"{body}-s0-{_numbers(bookmark)[0]:x}")
-    return bookmark
+    if re.fullmatch(r"\d+(\.\d+){3}", bookmark.rpartition("~")[2]):
+        body = f"{bookmark}."
+    elif not re.search(r"\.[0-9a-f]+(-[0-9a-f]+){2}$", body) or sealed(body) != bookmark:
+        return bookmark
+    return sealed(f"{body}-s0-{_numbers(bookmark)[0]:x}")

@@ -65,6 +65,14 @@ fn no_seed_breaks_a_promise() {
     }
 }
 
+/// In the first, a skip cuts other first payments. In the second, committees that were prompt have turned slow.
+#[test]
+fn a_first_payment_does_not_wait_in_the_seeds_that_once_made_it() {
+    for seed in [44_660, 66_707] {
+        plot::play(seed, false);
+    }
+}
+
 #[test]
 fn no_release_excuses_a_key_that_is_revoked_after_a_restore() {
     if let Some(marks) = play_all(true) {

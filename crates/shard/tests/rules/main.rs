@@ -6,6 +6,7 @@ mod effects;
 mod enactments;
 mod feed;
 mod horizons;
+mod lineage;
 mod model;
 mod proofs;
 mod public_bugs;

@@ -1,0 +1,192 @@
+//! Bookmarks that are taken on one branch of a shard's history, and used on another.
+//!
+//! The harness is deterministic, so two shards that have had the same requests are copies of one disk.
+
+use crate::shard::{LIFE_MS, Shard, config, key};
+use quorate_consensus::Election;
+use quorate_protocol::ledger::{Ballot, EntryId};
+use quorate_protocol::reply::GapCause::{Loss, Restart, Retention};
+use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Located, Outcomes};
+use quorate_protocol::*;
+use quorate_shard::state::{Adoption, Clocks, Command, Draft, FORMAT};
+
+fn approve(shard: &mut Shard) -> Id {
+    let mut open = shard.opening('a').body;
+    open.terms.generation = shard.state.cursor().generation;
+    let item = shard.submit_open(&open.sign(key('a'))).unwrap();
+    shard.approve(&item, "a");
+    item.id
+}
+
+/// Most replicas restart, and elect the leader of `term`.
+fn recover(shard: &mut Shard, term: u64) {
+    shard.wait(0);
+    shard.state.apply_election(EntryId { term, index: 0 }, Election::Unanimous);
+    let ledger = shard.state.ledger();
+    let adoption = Adoption {
+        ballot: Ballot::default(),
+        placement: ledger.placement().clone(),
+        found: ledger.head().length,
+        had_intact_quorum: false,
+        had_wiped_replica: false,
+        salvage: None,
+    };
+    let mut draft = Draft::new(Clocks::at(shard.now), vec![Command::Adopt(adoption.into())]);
+    draft.salt_with(|| Salt::of(&term.to_be_bytes()));
+    shard.log(draft);
+}
+
+fn page(shard: &mut Shard, after: Bookmark) -> Outcomes {
+    let query = FeedQuery { after: Some(after), ..FeedQuery::default() };
+    let Ok(Reply::Outcomes(page)) = shard.run(Request::Outcomes(query.into())) else { panic!() };
+    *page
+}
+
+fn locate(shard: &mut Shard, bookmark: Bookmark) -> Located {
+    let request =
+        Request::Locate { topic: Topic::Committee(shard.name), bookmark: bookmark.into() };
+    let Ok(Reply::Located(located)) = shard.run(request) else { panic!() };
+    *located
+}
+
+fn ids(endings: &[Ending]) -> Vec<Id> {
+    endings.iter().map(|it| it.id).collect()
+}
+
+fn copies<const COUNT: usize>() -> [Shard; COUNT] {
+    std::array::from_fn(|_| {
+        let mut shard = Shard::new("a", 1);
+        approve(&mut shard);
+        shard
+    })
+}
+
+#[test]
+fn a_reader_is_given_a_deposed_leaders_tail_that_a_rollback_brings_back() {
+    let [mut live, mut deposed] = copies().map(|mut shard| {
+        shard.restart();
+        let mut draft = shard.draft([].into_iter());
+        draft.settle(shard.now);
+        shard.log(draft);
+        shard
+    });
+    let unseen = approve(&mut deposed);
+    let opened_ms = deposed.now;
+    live.state.apply_election(EntryId { term: 2, index: 0 }, Election::Ordinary);
+    live.wait(5000);
+    approve(&mut live);
+    deposed.now += 9000;
+    recover(&mut deposed, 3);
+    let next = page(&mut deposed, live.state.bookmark());
+    assert_eq!((next.gap, ids(&next.endings)), (Some(Loss), vec![unseen]));
+    let since = locate(&mut deposed, live.state.bookmark());
+    assert!(since.from_ms <= opened_ms && since.is_new(&unseen, opened_ms), "{since:?}");
+}
+
+#[test]
+fn a_generation_with_the_same_number_and_date_does_not_pass_for_a_lost_one() {
+    let [mut lost, mut again] = copies();
+    recover(&mut lost, 2);
+    recover(&mut again, 3);
+    approve(&mut lost);
+    again.wait(1);
+    let due = approve(&mut again);
+    let next = page(&mut again, lost.state.bookmark());
+    assert_eq!(next.bookmark.generation, lost.state.bookmark().generation);
+    assert_eq!((next.gap, ids(&next.endings)), (Some(Loss), vec![due]));
+}
+
+#[test]
+fn a_reader_that_is_behind_in_an_earlier_generation_goes_on_from_its_own_place() {
+    let [mut lost, mut old] = copies();
+    recover(&mut lost, 2);
+    recover(&mut old, 3);
+    let next = page(&mut old, Bookmark { number: 0, ..lost.state.bookmark() });
+    assert_eq!((next.gap, next.endings.len()), (Some(Loss), 1));
+}
+
+#[test]
+fn a_branch_that_is_older_than_a_readers_start_is_withheld() {
+    let [mut abandoned, mut live] = copies();
+    recover(&mut abandoned, 2);
+    let by_hand = approve(&mut abandoned);
+    recover(&mut live, 3);
+    recover(&mut abandoned, 4);
+    let due = approve(&mut abandoned);
+    let next = page(&mut abandoned, live.state.bookmark().starting_here());
+    assert_eq!([ids(&next.endings), ids(&next.withheld)], [[due], [by_hand]]);
+}
+
+#[test]
+fn a_crash_loop_before_a_rollback_makes_no_reader_start_over() {
+    let [mut looping, mut old] = copies();
+    (2..40).for_each(|term| recover(&mut looping, term));
+    recover(&mut old, 40);
+    let next = page(&mut old, looping.state.bookmark());
+    assert_eq!((next.gap, next.endings), (Some(Loss), vec![]));
+}
+
+#[test]
+fn a_rollback_to_long_before_the_upgrade_makes_no_reader_start_over() {
+    let [mut upgraded, mut old] = [1, 0].map(|restarts| {
+        let mut shard = Shard::of_format(5, Limits::default(), config("a", 1));
+        for term in 0..=restarts {
+            shard.wait(7);
+            recover(&mut shard, 2 + term);
+            approve(&mut shard);
+        }
+        shard.format = FORMAT;
+        shard
+    });
+    recover(&mut upgraded, 4);
+    recover(&mut old, 5);
+    let due = approve(&mut old);
+    let next = page(&mut old, upgraded.state.bookmark());
+    assert_eq!((next.gap, ids(&next.endings)), (Some(Loss), vec![due]));
+}
+
+#[test]
+fn a_reader_outlives_the_row_of_its_start() {
+    let [mut shard] = copies();
+    let first = shard.state.bookmark().starting_here();
+    let (mut bookmark, open) = (first, shard.open('a').unwrap());
+    for term in 2..1100 {
+        recover(&mut shard, term);
+        let next = page(&mut shard, bookmark);
+        assert_eq!(next.gap, Some(Restart));
+        bookmark = next.bookmark;
+    }
+    shard.approve(&open, "a");
+    assert_eq!(ids(&page(&mut shard, bookmark).endings), [open.id]);
+    let late = page(&mut shard, first);
+    assert_eq!((late.gap, late.endings.len(), late.withheld.len()), (Some(Loss), 0, 2));
+}
+
+#[test]
+fn a_new_start_does_not_lift_the_fence_of_an_earlier_one() {
+    let [(mut lost, twice), (mut old, _)] = copies().map(|mut shard| {
+        let item = shard.open('a').unwrap();
+        (shard, item)
+    });
+    lost.approve(&twice, "a");
+    recover(&mut old, 2);
+    let rescoped = page(&mut old, lost.state.bookmark().starting_here()).bookmark.starting_here();
+    old.approve(&twice, "a");
+    let next = page(&mut old, rescoped);
+    assert_eq!((next.gap, next.other_gap, ids(&next.withheld)), (Some(Loss), None, vec![twice.id]));
+}
+
+#[test]
+fn only_a_bookmark_from_before_what_the_retention_took_is_told_of_that() {
+    let [mut shard] = copies();
+    let before = shard.state.bookmark();
+    shard.wait(1);
+    approve(&mut shard);
+    shard.restart();
+    let [after, ..] = [(); 4].map(|()| {
+        shard.command(Command::Age { lived_ms: LIFE_MS, retention_ms: LIFE_MS });
+        shard.wait(LIFE_MS);
+        shard.state.bookmark()
+    });
+    assert_eq!([before, after].map(|it| locate(&mut shard, it).gap), [Some(Retention), None]);
+}
