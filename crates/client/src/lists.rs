@@ -48,6 +48,10 @@ pub struct Inbox {
 pub(crate) struct Omissions(Arc<Mutex<BTreeSet<LeftOut>>>);
 
 impl Omissions {
+    pub fn peek(&self) -> BTreeSet<LeftOut> {
+        self.0.lock().expect("no holder of this lock panics").clone()
+    }
+
     pub fn note(&self, element: LeftOut) {
         let mut all = self.0.lock().expect("no holder of this lock panics");
         if all.len() < MAX_PAGE as usize {

@@ -12,6 +12,7 @@ use super::memory::Memory;
 use crate::Client;
 use crate::client::ask;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use quorate_api::LeftOut;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{
     Change, Committees, DecisionView, Event, Events, Gap, GapCause, Items, Outcome, ProposalView,
@@ -51,10 +52,26 @@ impl From<Events> for Finding {
     }
 }
 
+impl Finding {
+    /// Adds an event for each item that was left out and is not among the `told`. It may be a takeover.
+    pub fn tell_left_out(&mut self, told: &mut BTreeSet<LeftOut>) {
+        let Some(Survey { epochs, left_out, .. }) = &self.survey else { return };
+        for item in left_out {
+            if let Some(live) = epochs.iter().find(|it| Some(it.committee()) == item.committee)
+                && told.insert(item.clone())
+            {
+                self.page.events.push(about_epoch(self.page.cursor, live, Change::Unrecognized));
+            }
+        }
+    }
+}
+
 /// How things stand, apart from the page's events.
 pub(super) struct Survey {
     pub epochs: Vec<Arc<Epoch>>,
     pub open: Vec<Sighting>,
+    /// What any list of this client has left out, since only a newer release can read it.
+    pub left_out: BTreeSet<LeftOut>,
 }
 
 /// An item as a list shows it.
@@ -189,7 +206,11 @@ impl Reader {
         if page.events.len() >= MAX_PAGE as usize {
             return Ok(page.into());
         }
-        let survey = Survey { open: self.open(&live).await?, epochs: live };
+        let survey = Survey {
+            open: self.open(&live).await?,
+            epochs: live,
+            left_out: self.client.left_out.peek(),
+        };
         Ok(Finding { survey: Some(survey), ..page.into() })
     }
 
@@ -263,7 +284,11 @@ impl Reader {
             standing: Some(Vec::new()),
             rewound,
             missing: period.into_iter().chain(missing).collect(),
-            survey: Some(Survey { epochs: live, open: Vec::new() }),
+            survey: Some(Survey {
+                epochs: live,
+                open: Vec::new(),
+                left_out: self.client.left_out.peek(),
+            }),
             recovered_at: Some(end),
         })
     }

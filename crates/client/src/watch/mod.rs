@@ -17,10 +17,11 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, AbortHandle, Abortable, BoxStream, FuturesUnordered, SelectAll};
 use memory::Memory;
+use quorate_api::LeftOut;
 use quorate_protocol::reply::{Event, Gap, GapCause};
 use quorate_protocol::{Cursor, Failure, Id, Millis, Name, Refusal, Subject, Topic};
 use serde::{Deserialize, Serialize};
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// How far our clock may run ahead of a shard that has yet to tell us its time.
@@ -109,6 +110,7 @@ pub struct Watch {
     held: Option<(usize, Box<Finding>)>,
     /// For each topic that is catching up, what ends its lookout. At the start they all are.
     behind: Vec<Option<AbortHandle>>,
+    told_left_out: BTreeSet<LeftOut>,
 }
 
 /// Gives its topic's place, and the alarms that stand there.
@@ -124,8 +126,9 @@ impl Client {
     /// Starts or resumes a watch. It first gives the alarms of open proposals that `position` has not told.
     pub fn watch(&self, position: Position) -> Watch {
         let (client, behind) = (self.outlasting_limits(), vec![None; position.0.len()]);
-        let (listing, polls, lookouts, held) = Default::default();
-        let mut watch = Watch { client, position, listing, polls, lookouts, held, behind };
+        let (listing, polls, lookouts, held, told_left_out) = Default::default();
+        let mut watch =
+            Watch { client, position, listing, polls, lookouts, held, behind, told_left_out };
         for place in 0..watch.behind.len() {
             watch.fall_behind(place);
             watch.poll(place);
@@ -168,13 +171,14 @@ impl Watch {
 
     /// Waits until the position changes, which it may do with no event.
     pub async fn advance(&mut self) -> Result<Progress, Failure> {
-        let (place, finding) = match self.held.take() {
+        let (place, mut finding) = match self.held.take() {
             Some(held) => held,
             None => match self.find().await? {
                 Step::Found(place, finding) => (place, finding),
                 Step::Early(events) => return Ok(Progress { events, ..Progress::default() }),
             },
         };
+        finding.tell_left_out(&mut self.told_left_out);
         let Lane(_, start, memory) = &mut self.position.0[place];
         let cursor = finding.page.cursor;
         if let Some(lookout) = self.behind[place].take_if(|_| finding.standing.is_some()) {

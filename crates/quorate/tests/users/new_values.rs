@@ -207,3 +207,12 @@ fn a_watch_a_signer_and_an_executor_go_on_past_what_they_do_not_know() {
     desk.ok("quorate executor --committee treasury --state state.json --once -c newer.toml -- sh -c 'cat >> given'");
     assert!(desk.read("given").lines().map(|line| line.contains(&paid)).eq([true]));
 }
+
+#[test]
+fn a_new_watch_tells_of_an_open_proposal_that_it_cannot_read() {
+    let desk = treasury(ONE_NODE);
+    let _newer = serve_newer(&desk);
+    desk.json("quorate rotation propose treasury --drill");
+    let (_, said) = desk.run("quorate watch treasury --count 0 --json -c newer.toml");
+    assert_eq!(said.matches(r#""change":"unrecognized""#).count(), 1, "{said}");
+}
