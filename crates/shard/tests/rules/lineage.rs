@@ -99,7 +99,9 @@ fn a_generation_with_the_same_number_and_date_does_not_pass_for_a_lost_one() {
 #[test]
 fn a_reader_that_is_behind_in_an_earlier_generation_goes_on_from_its_own_place() {
     let [mut lost, mut old] = copies();
-    recover(&mut lost, 2);
+    // This begins a generation within the same term.
+    lost.now -= 60_000;
+    lost.command(Command::SetTimeBack);
     recover(&mut old, 3);
     let next = page(&mut old, Bookmark { number: 0, ..lost.state.bookmark() });
     assert_eq!((next.gap, next.endings.len()), (Some(Loss), 1));
