@@ -66,13 +66,20 @@ No limit at all would start a process for each of 4,000 committees after any out
 | Those two in turns, with a memory of who was prompt | 43 of 30,000 |
 | Every second ordinary place to the newest; the kept one to the newest prompt | 3 of 30,000 |
 | The kept one to the oldest claim, which lasts 2 s | 2 of 40,000 |
-| **The same, for 2.5 s** | 2 of 40,000, and none of the first 10,000 |
+| The same, for 2.5 s | 2 of 40,000, and none of the first 10,000. Later 11 of 200,000 |
+| A committee whose first payment was cut keeps its ticket | 2 of those 11 |
+| A newcomer gets the next place of any kind | None of those 11 |
+| **Both** | None of 200,000 |
 
-The last two, 15656 and 23201, show a limit that stays. A committee's first payment since the executor started waits for other untried ones that arrive with it, since nothing tells them apart.
+Seeds 15656 and 23201 seemed to show a limit that stays. A committee's first payment since the executor started waits for other untried ones that arrive with it, since nothing tells them apart.
 In the middle of a crowd of 500, that is up to a minute, once.
 The fix of [P58](bugs/p58-an-executor-pays-its-queue-at-a-gap.md) moved the schedules. Now 1980, 26317 and 37910 fail, each at such a first payment.
 That fix is not at fault: in those three, its wait last comes over 15 s before the payment joins the line. Of the seeds 40,000 to 200,000, 11 fail with it switched off.
 With it, 8 fail, all at a first payment: 44660, 57989, 66707, 89840, 123863, 126475, 169120 and 177421.
+
+That explanation was wrong, as a trace of each join and grant showed. In nine of the eleven, a skip killed a long-lived program. The first payments that it cut joined the line again as the newest, and buried the committee that had just come.
+In 66707 and 169120, committees that had once been prompt took the kept place and turned slow, while the ordinary places went to the crowd by turns. The last rows of the table are the fixes.
+The limit itself is real, but only for committees that do arrive together.
 
 ## Incidents without a mark
 

@@ -1,4 +1,4 @@
-# C20: A watch that last saw fast clocks missed a restore, and what followed it (partly open)
+# C20: A watch that last saw fast clocks missed a restore, and what followed it
 
 **Found by** a tester, a model that did not write the code, on real processes.
 
@@ -17,3 +17,5 @@ A third tester resumed the watch while the fleet was on hold. That gap has no en
 
 **Left.** If the watch stays off until the false date has passed, and most of the shard then restarts, that gap is late enough and hides the other. `so_it_does_if_the_restored_fleet_has_restarted_since_the_false_date` is expected to fail.
 By what a state holds, that is just like a watch that began after the restore. It would have to keep every loss that it has seen. But gaps have no names, their dates change as proving is closed or as they merge, and no earlier state has them. Each mismatch would stop a watch with a false loss.
+
+**Closed** in 0.8.0 by [the lineage](../lineage.md). A watch no longer judges gaps by their dates. The test that was expected to fail passes.

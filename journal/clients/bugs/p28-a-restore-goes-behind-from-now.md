@@ -1,4 +1,4 @@
-# P28: After a restore, an executor paid what `--from-now` had passed over (partly open)
+# P28: After a restore, an executor paid what `--from-now` had passed over
 
 **Found by** a model tester of 0.5.0, which did not write the code.
 
@@ -39,3 +39,5 @@ That has a cost if the loss went back behind the floor: a new approval with such
 A cure needs the shard to tell the latest time that it ever had, and a state that keeps several floors. Neither was tried.
 
 **A wrong guess.** A restore ends every open decision, so it seemed safe to go on passing over what a restore brings back. But the shard may have been on old disks before that backup.
+
+**Closed** in 0.8.0 by [the lineage](../lineage.md). Floors are gone. The test that was expected to fail passes.

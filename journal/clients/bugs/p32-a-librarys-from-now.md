@@ -1,4 +1,4 @@
-# P32: After a restore, a library's feed gives outcomes from before `from_now` (partly open)
+# P32: After a restore, a library's feed gives outcomes from before `from_now`
 
 **Found by** the tester of [P28](p28-a-restore-goes-behind-from-now.md).
 
@@ -18,3 +18,5 @@ An earlier bookmark still works. If it is passed with `from_now`, its own time s
 
 **Left.** A reader of the bare feed, over HTTP, gRPC or server-sent events, gets no start, since earlier Rust clients would refuse a node's bookmark that had one. It is told of the loss, and has each `opened_ms`.
 `executor::restores::the_bare_feed_from_now_gives_nothing_older_after_a_restore` is expected to fail. The libraries also share P28's remainder under fast clocks.
+
+**Closed** in 0.8.0 by [the lineage](../lineage.md). The node now keeps the start, for every reader. The test that was expected to fail passes.

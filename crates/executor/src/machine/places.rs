@@ -133,3 +133,15 @@ impl Places {
         self.taken.is_empty()
     }
 }
+
+#[test]
+fn a_committee_whose_first_payment_was_cut_does_not_pass_one_that_came_later() {
+    let ([cut, later], mut places) =
+        (["cut", "later"].map(|it| it.parse().unwrap()), Places::new(1));
+    places.join(cut, false, 0);
+    assert_eq!(places.grant(0), Some(cut));
+    places.join(later, false, 10);
+    places.free(cut);
+    places.join(cut, false, 11);
+    assert_eq!(places.grant(11), Some(later));
+}
