@@ -209,6 +209,10 @@ class Cluster:
         for node in nodes:
             await asyncio.to_thread(shutil.rmtree, self._data(node))
 
+    async def accept_empty(self, nodes: Nodes) -> None:
+        for node in nodes:
+            await self.quorate("node", "--config", self._nodes()[node]["config"], "--accept-empty")
+
     async def snapshot(self, nodes: Nodes) -> None:
         """Copies each disk while its node stands still, as a volume snapshot would."""
         for node in nodes:

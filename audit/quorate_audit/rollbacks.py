@@ -174,6 +174,7 @@ async def wipe_fleet(stage: Stage) -> None:
     with stage.upsetting(Upset("restore", list(stage.placement), now(), 0, forked=forked)):
         await stage.cluster.kill(stage.nodes)
         await stage.cluster.wipe(stage.nodes)
+        await stage.cluster.accept_empty(stage.nodes)
         await stage.cluster.start(stage.nodes)
         await stage.expect("the foundings", asyncio.gather(*(each.found() for each in committees)))
         await bait.end_otherwise()

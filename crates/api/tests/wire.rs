@@ -194,6 +194,7 @@ impl Samples {
             order(Order::WriteOff { nodes: nodes() }),
             order(Order::CloseProving {}),
             order(Order::Rebuild { shard, lineage, replicas: nodes() }),
+            order(Order::Resume { shard, lineage, replicas: nodes(), log: 1 }),
             Request::Committee { committee },
             Request::Chain { committee, from: self.any(), limit, times: self.any() },
             Request::Item { committee, subject, id, wait_ms },
@@ -278,6 +279,7 @@ impl Samples {
             nodes: self.some(Self::node),
             written_off: self.some(Self::any),
             shards: self.some(|it| ShardView {
+                log: 1,
                 lineage: it.any(),
                 lost: it.any(),
                 replicas: it.some(Self::any),

@@ -108,7 +108,8 @@ mod tests {
         (peak.seed, peak.operators, peak.duration_s) = (seed, 100, 20.0);
         let layout = Layout::new(peak, "c".into()).unwrap();
         let workload = &layout.workload;
-        let shard = |number: u32| ShardView { lineage: 0, lost: false, replicas: vec![number % 5] };
+        let shard =
+            |number: u32| ShardView { lineage: 0, log: 0, lost: false, replicas: vec![number % 5] };
         let mut hands = deal(&layout, &Vec::from_iter((0..20).map(shard)), (0, 1), lanes, false);
         let sizes = Vec::from_iter((0..workload.committees).map(|it| workload.size_of(it)));
         let mut homes = vec![0; sizes.len()];

@@ -19,7 +19,7 @@ pub(crate) fn network(host: &Host, shards: &Shards, losses: &Losses) -> NetworkV
         let place = |node| succession.iter().position(|it| *it == node).unwrap_or(usize::MAX);
         replicas.sort_by_key(|node| (Some(*node) != known_leader, place(*node)));
         let lost = losses.includes(shard, placement.lineage);
-        ShardView { lineage: placement.lineage, lost, replicas }
+        ShardView { lineage: placement.lineage, log: placement.log(), lost, replicas }
     };
     NetworkView {
         network: host.network,

@@ -409,6 +409,9 @@ pub struct NetworkView {
 pub struct ShardView {
     /// Counts rebuilds.
     pub lineage: u32,
+    /// The lineage in which its log began.
+    #[serde(default)]
+    pub log: u32,
     /// The answering node's last status proved that it needs a rebuild.
     pub lost: bool,
     /// The likeliest leader first.

@@ -206,6 +206,7 @@ fn messages() {
         Order::ChangeRoster { from_version: 4, put: vec![node()], remove: vec![3, 9] },
         Order::WriteOff { nodes: vec![1, 2] },
         Order::Rebuild { shard: 17, lineage: 1, replicas: vec![0, 4, 5] },
+        Order::Resume { shard: 17, lineage: 2, replicas: vec![0, 6, 7], log: 1 },
     ]
     .map(|order| {
         let (epoch_hash, deadline_ms) = (trust().fleet_genesis, TERMS.deadline_ms);

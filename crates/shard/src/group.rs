@@ -6,12 +6,12 @@ use quorate_protocol::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// A consensus group. A rebuild gives a shard a new one.
+/// A consensus group. A shard gets a new one if it is rebuilt with no replica left.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Group {
     /// The shard that it serves.
     pub shard: ShardId,
-    /// How many times that shard had been rebuilt.
+    /// How many times that shard had been rebuilt when the group began.
     pub lineage: u32,
 }
 
@@ -26,11 +26,17 @@ impl Group {
         Self { shard: id as ShardId, lineage: (id >> 32) as u32 }
     }
 
-    pub(crate) fn placement(self, membership: &Membership) -> Placement {
+    /// Whether a later order, or a rival one, has given its shard another log.
+    pub fn is_superseded_by(self, placement: &Placement) -> bool {
+        self.lineage <= placement.lineage && self.lineage != placement.log()
+    }
+
+    /// One of its memberships, in the fleet's terms.
+    pub fn placement(self, membership: &Membership) -> Placement {
         let list = |nodes: &BTreeSet<NodeId>| nodes.iter().copied().collect();
         let Membership { version, voters, outgoing, .. } = membership;
         Placement {
-            lineage: self.lineage,
+            lineage: self.lineage.saturating_add(Placement::resumptions(*version)),
             version: *version,
             voters: list(voters),
             outgoing: list(outgoing),
@@ -40,13 +46,13 @@ impl Group {
     /// The membership that a placement stands for, if it is one of this group.
     pub(crate) fn membership(self, placement: &Placement) -> Option<Membership> {
         let set = |nodes: &[NodeId]| nodes.iter().copied().collect();
-        let Placement { lineage, version, voters, outgoing } = placement;
+        let Placement { version, voters, outgoing, .. } = placement;
         let membership = Membership {
             version: *version,
             voters: set(voters),
             outgoing: set(outgoing),
             learners: set(&[]),
         };
-        (*lineage == self.lineage && membership.is_valid()).then_some(membership)
+        (placement.log() == self.lineage && membership.is_valid()).then_some(membership)
     }
 }

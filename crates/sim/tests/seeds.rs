@@ -19,7 +19,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("modes", "paced spaced_syncs stand_ins"),
     ("proofs", "taken"),
     ("unknowns", "Unsettled"),
-    ("orders", "ChangeRoster SetRetention WriteOff Rebuild"),
+    ("orders", "ChangeRoster SetRetention WriteOff Rebuild Resume"),
     ("orders_amid_faults", "WriteOff Rebuild"),
     ("feed_gaps", "Loss Restart Retention"),
     ("upsets", "Restart Loss FleetLoss Clocks SplitClocks"),

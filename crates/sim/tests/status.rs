@@ -93,8 +93,8 @@ fn lose_a_shard_in_mid_move(fate: Laggard) {
     };
     assert_eq!(lost_by_status_and_map(&mut script), (true, true));
 
-    let replicas = script.others(&old)[..3].to_vec();
-    script.order(asked, Order::Rebuild { shard: 0, lineage: 1, replicas }).unwrap();
+    let rebuild = script.rebuild(asked, &script.others(&old));
+    script.order(asked, rebuild).unwrap();
     script.world.sleep(3000);
     assert_eq!(lost_by_status_and_map(&mut script), (false, false));
 }

@@ -182,7 +182,7 @@ structs! {
         max_life_ms, open_per_member, proposals_per_member, decisions_per_shard, foundings_per_min,
         rotations_per_min
     }
-    ShardView { lineage, lost, replicas }
+    ShardView { lineage, log, lost, replicas }
     NetworkView {
         network, limits, retention_ms, replicas, roster_version, next_node, nodes, written_off,
         shards
@@ -265,6 +265,7 @@ oneofs! {
         SetRetention { from_version, retention_ms }
         SetLimits { from_version, limits }
         CloseProving {}
+        Resume { shard, lineage, replicas, log }
     }
     Reply in reply {
         Voted, Opened, Committee, Decision, Proposal, Chain, Certificate, Items, Events, Committees,

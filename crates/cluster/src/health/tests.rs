@@ -36,7 +36,7 @@ fn sound_fleet() -> FleetView {
         next_node: 6,
         nodes: ALL.map(node).into(),
         written_off: Vec::new(),
-        shards: vec![ShardView { lineage: 0, lost: false, replicas: vec![0, 1, 2] }],
+        shards: vec![ShardView { lineage: 0, log: 0, lost: false, replicas: vec![0, 1, 2] }],
     };
     FleetView {
         network,
@@ -167,7 +167,12 @@ fn a_node_that_some_shard_does_not_hear_is_no_witness_to_count_on() {
     // Nodes 0 and 1 are cut off from 3 and 4. Node 2 reaches all, and holds no replica.
     let health = health_after(|it| {
         it.network.shards[0].replicas = vec![0, 1, 3];
-        it.network.shards.push(ShardView { lineage: 0, lost: false, replicas: vec![0, 3, 4] });
+        it.network.shards.push(ShardView {
+            lineage: 0,
+            log: 0,
+            lost: false,
+            replicas: vec![0, 3, 4],
+        });
         it.reports[3].replicas = std::mem::take(&mut it.reports[2].replicas);
         it.reports[0].replicas[0].waiting_for = vec![3];
         for (node, like) in [(3, 0), (4, 1), (0, 1)] {

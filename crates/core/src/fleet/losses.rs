@@ -11,7 +11,7 @@ use crate::frame::Message;
 use crate::host::Host;
 use crate::map::latest_placement;
 use crate::rewind::GREET_EVERY_MS;
-use crate::shard::{Shard, Shards};
+use crate::shard::{Group, Shard, Shards};
 use itertools::Itertools;
 use quorate_consensus::Position;
 use quorate_protocol::{NodeId, ShardId};
@@ -34,7 +34,9 @@ pub(super) struct Log {
 impl Log {
     pub fn of(host: &Host, shard: &Shard) -> Self {
         let last = shard.raft().position(shard.raft().last_index());
-        Self { lineage: shard.group().lineage, last, is_stuck: shard.is_stuck(&host.context()) }
+        let (group, voters) = (shard.group(), shard.raft().membership());
+        let lineage = voters.map_or(group.lineage, |it| group.placement(it).lineage);
+        Self { lineage, last, is_stuck: shard.is_stuck(&host.context()) }
     }
 }
 
@@ -118,7 +120,8 @@ pub(crate) fn tell_if_stuck(host: &mut Host, shards: &Shards) {
         return;
     }
     for shard in shards.values() {
-        let (group, Log { last, is_stuck, .. }) = (shard.group(), Log::of(host, shard));
+        let Log { lineage, last, is_stuck } = Log::of(host, shard);
+        let group = Group { lineage, ..shard.group() };
         let others = roster.nodes().iter().map(|node| &node.id);
         let nodes = roster.planned(group.shard).iter().chain(others);
         let standing = nodes.filter(|node| is_stuck && !host.witness.written_off().contains(node));

@@ -18,7 +18,7 @@ impl Core {
         if hosted != Some(group) {
             if group.shard >= self.host.settings.charter.shards
                 || hosted.is_some_and(|hosted| hosted.lineage > group.lineage)
-                || self.host.witness.placement(group.shard).lineage > group.lineage
+                || group.is_superseded_by(&self.host.witness.placement(group.shard))
                 || self.host.disk.store.groups().any(|id| id == group.id())
             {
                 return Ok(None);
@@ -50,7 +50,7 @@ impl Core {
         shard: ShardId,
         placement: &Placement,
     ) -> Result<(), Stop> {
-        if self.shards.get(&shard).is_some_and(|local| local.group().lineage < placement.lineage) {
+        if self.shards.get(&shard).is_some_and(|local| local.group().lineage < placement.log()) {
             self.close(shard)?;
         }
         if let Some(local) = self.shards.get(&shard)
@@ -60,7 +60,13 @@ impl Core {
             self.close(shard)?;
         }
         if placement.nodes().any(|node| node == self.host.id()) {
-            self.host_group(Group { shard, lineage: placement.lineage })?;
+            let group = Group { shard, lineage: placement.log() };
+            // A rival order, which has lost since, may have closed it.
+            if self.host_group(group)?.is_none()
+                && self.host.disk.store.groups().any(|id| id == group.id())
+            {
+                self.repairs.reopen(group);
+            }
         }
         self.shards.entry(shard).and_modify(|local| local.handle_placement(placement));
         self.map_changed = true;

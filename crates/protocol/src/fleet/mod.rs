@@ -6,6 +6,7 @@ mod history;
 mod news;
 mod order;
 mod plan;
+mod rebuild;
 mod roster;
 mod spread;
 

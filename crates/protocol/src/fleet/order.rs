@@ -3,6 +3,7 @@
 use super::roster::{check_limits, check_retention};
 use super::{FleetError, MAX_NODES, Node};
 use crate::canonical::Canonical;
+use crate::ledger::Placement;
 use crate::{Endorsement, Epoch, Limits, Millis, NodeId, Refusal, ShardId};
 use quorate_crypto::Hash;
 use schemars::JsonSchema;
@@ -18,7 +19,7 @@ pub enum Order {
     ChangeRoster { from_version: u64, put: Vec<Node>, remove: Vec<NodeId> },
     /// Declares these nodes and their disks gone for good.
     WriteOff { nodes: Vec<NodeId> },
-    /// Restarts a shard that lost most of its replicas, from what the witnesses hold.
+    /// Restarts a shard that has lost every replica, from what the witnesses hold.
     Rebuild { shard: ShardId, lineage: u32, replicas: Vec<NodeId> },
     /// Makes the next version of the roster, with the same nodes and this retention. With none,
     /// ended items are kept for ever.
@@ -27,6 +28,9 @@ pub enum Order {
     SetLimits { from_version: u64, limits: Limits },
     /// A restored fleet takes no more proofs of epochs that its backup lacked.
     CloseProving {},
+    /// Rebuilds a shard that has lost most of its replicas, and keeps what the rest hold. They must be
+    /// among `replicas`. `log` is the lineage in which their log began.
+    Resume { shard: ShardId, lineage: u32, replicas: Vec<NodeId>, log: u32 },
 }
 
 impl Order {
@@ -41,14 +45,32 @@ impl Order {
             Self::ChangeRoster { from_version, .. }
             | Self::SetRetention { from_version, .. }
             | Self::SetLimits { from_version, .. } => Some(from_version),
-            Self::WriteOff { .. } | Self::Rebuild { .. } | Self::CloseProving {} => None,
+            Self::WriteOff { .. }
+            | Self::Rebuild { .. }
+            | Self::Resume { .. }
+            | Self::CloseProving {} => None,
+        }
+    }
+
+    /// The shard that it rebuilds, and where that starts again.
+    pub fn rebuilds(&self) -> Option<(ShardId, Placement)> {
+        match *self {
+            Self::Rebuild { shard, lineage, ref replicas } => {
+                Some((shard, Placement::first(lineage, replicas)))
+            }
+            Self::Resume { shard, lineage, ref replicas, log } => {
+                Some((shard, Placement::resuming(log, lineage, replicas)))
+            }
+            _ => None,
         }
     }
 
     pub(crate) fn check(&self) -> Result<(), FleetError> {
         let named = match self {
             Self::ChangeRoster { put, remove, .. } => put.len() + remove.len(),
-            Self::WriteOff { nodes } | Self::Rebuild { replicas: nodes, .. } => nodes.len(),
+            Self::WriteOff { nodes }
+            | Self::Rebuild { replicas: nodes, .. }
+            | Self::Resume { replicas: nodes, .. } => nodes.len(),
             Self::SetRetention { retention_ms, .. } => return check_retention(*retention_ms),
             Self::SetLimits { limits, .. } => return check_limits(limits),
             Self::CloseProving {} => return Ok(()),
@@ -79,6 +101,9 @@ impl Order {
                 limits.write(to.number(5u8).number(*from_version))
             }
             Self::CloseProving {} => to.number(6u8),
+            Self::Resume { shard, lineage, replicas, log } => {
+                to.number(7u8).number(*shard).number(*lineage).list(replicas, id).number(*log)
+            }
         }
     }
 }

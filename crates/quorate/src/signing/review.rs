@@ -122,7 +122,8 @@ pub fn order(order: &Order) -> String {
             format!("{}, from roster version {from_version}", list(parts))
         }
         Order::WriteOff { nodes } => format!("write off {}", numbered("node", nodes)),
-        Order::Rebuild { shard, lineage, replicas } => {
+        Order::Rebuild { shard, lineage, replicas }
+        | Order::Resume { shard, lineage, replicas, .. } => {
             format!("rebuild shard {shard} on {} (lineage {lineage})", numbered("node", replicas))
         }
         Order::CloseProving {} => "close proving".into(),
@@ -152,7 +153,8 @@ fn consequences(order: &Order) -> String {
         Order::WriteOff { .. } => {
             "This is final, and each node counts as a lost disk. Sign only if they can never run again.".into()
         }
-        Order::Rebuild { .. } => "Committees keep every epoch. A rebuilt shard's decisions are lost.".into(),
+        Order::Rebuild { .. } => "Committees keep every epoch. No replica of this shard is left, so its decisions are lost.".into(),
+        Order::Resume { .. } => "Committees keep every epoch, and the decisions that the surviving replicas hold.".into(),
         Order::SetRetention { retention_ms: Some(_), .. } => {
             "Every node deletes what is older, with its signatures, for good.".into()
         }

@@ -105,7 +105,12 @@ impl Cluster {
             next_node: size,
             nodes: file.nodes.iter().cloned().map(listed).collect(),
             written_off: Vec::new(),
-            shards: vec![ShardView { lineage: 0, lost: false, replicas: (0..size).collect() }],
+            shards: vec![ShardView {
+                lineage: 0,
+                log: 0,
+                lost: false,
+                replicas: (0..size).collect(),
+            }],
         };
         let cluster = Self { nodes, paths, file, map };
         (0..size).for_each(|id| cluster.script(id, move |_| Some(counted(id))));

@@ -135,9 +135,7 @@ fn a_rebuild_outlives_a_power_cut() {
         let (dead, living) = (old[..2].to_vec(), script.others(&old[..2]));
         script.rotate(old[0]);
         script.cut_power(&dead);
-        let replicas = living[..3].to_vec();
-        let orders =
-            [Order::WriteOff { nodes: dead }, Order::Rebuild { shard: 0, lineage: 1, replicas }];
+        let orders = [Order::WriteOff { nodes: dead }, script.rebuild(living[3], &living)];
         orders.iter().for_each(|it| drop(script.order(living[3], it.clone()).unwrap()));
         script.world.sleep(after_ms);
         script.restart(&living);

@@ -193,7 +193,8 @@ fn a_shard_of_five_is_rebuilt_on_the_four_nodes_that_are_left_and_grows_again() 
     let left = script.others(&dead);
     script.cut_power(&dead);
     script.order(left[0], Order::WriteOff { nodes: dead.clone() }).unwrap();
-    let rebuild = |on: &[NodeId]| Order::Rebuild { shard: 0, lineage: 1, replicas: on.to_vec() };
+    let fleet = script.fleet(left[0]);
+    let rebuild = |on: &[NodeId]| fleet.rebuild(0, on.to_vec());
     script.await_that("it was lost", |it| it.fleet(left[0]).network.shards[0].lost);
     script.order(left[0], rebuild(&left[1..])).unwrap_err();
     script.order(left[0], rebuild(&left)).unwrap();

@@ -73,7 +73,7 @@ pub enum Command {
         #[command(flatten)]
         how: How,
     },
-    /// Restart shards that lost most of their replicas: epochs are kept, decisions are lost
+    /// Restart shards that lost most of their replicas, with every epoch and whatever the other replicas hold
     Rebuild {
         /// Numbers or ranges, such as 3 5-9
         #[arg(required_unless_present = "lost", value_delimiter = ',', value_parser = numbers)]
@@ -294,7 +294,7 @@ fn write_off_warning(network: &NetworkView, nodes: &[NodeId]) -> String {
     let mut text = String::new();
     if !lost.is_empty() {
         text += &format!(
-            "WARNING: this costs {} the majority. Only a rebuild helps then, and it loses the decisions.\n",
+            "WARNING: this costs {} the majority. Only a rebuild helps then, and it loses the decisions that no other replica holds.\n",
             numbered("shard", &lost)
         );
     }
@@ -342,8 +342,12 @@ impl Session {
 
 #[test]
 fn a_write_off_warns_of_a_moving_shard_though_half_of_all_its_replicas_are_left() {
-    let shard =
-        quorate_protocol::reply::ShardView { lineage: 0, lost: false, replicas: vec![0, 1, 2, 3] };
+    let shard = quorate_protocol::reply::ShardView {
+        lineage: 0,
+        log: 0,
+        lost: false,
+        replicas: vec![0, 1, 2, 3],
+    };
     let network = NetworkView {
         network: quorate_crypto::Hash::ZERO,
         limits: Default::default(),

@@ -3,7 +3,7 @@
 use crate::describe::numbered;
 use crate::exit::{Stop, failure, usage};
 use anyhow::Result;
-use quorate_protocol::fleet::{Node, Order};
+use quorate_protocol::fleet::{Chooser, Order};
 use quorate_protocol::reply::FleetView;
 use quorate_protocol::{NodeId, Refusal, ShardId, Unknown};
 use std::collections::{BTreeMap, BTreeSet};
@@ -65,30 +65,23 @@ pub fn plan(fleet: &FleetView, shards: &[ShardId]) -> Result<Vec<Order>> {
         .collect();
     let left = network.nodes.iter().filter(|node| !gone.contains(&node.id)).count();
     let order = |shard: ShardId| {
-        let old = &network.shards[shard as usize];
-        let mut chosen: Vec<&Node> = Vec::new();
-        while chosen.len() < left.min(network.replicas as usize) {
-            let crowding = |node: &&Node| {
-                let machines =
-                    chosen.iter().filter(|other| other.machine() == node.machine()).count();
-                (
-                    machines,
-                    chosen.iter().filter(|other| other.zone == node.zone).count(),
-                    load[&node.id],
-                )
-            };
-            let free = |node: &&Node| load.contains_key(&node.id) && !chosen.contains(node);
-            let best = network.nodes.iter().filter(free).min_by_key(crowding).ok_or_else(|| {
-                failure(Refusal::order(format!(
-                    "only {} nodes are up with room on their disks",
-                    load.len()
-                )))
-            })?;
-            load.entry(best.id).and_modify(|replicas| *replicas += 1);
-            chosen.push(best);
+        let (wanted, mut replicas) = (left.min(network.replicas as usize), fleet.survivors(shard));
+        replicas.truncate(wanted);
+        // A survivor that was removed is in no zone that the map knows.
+        let listed = Vec::from_iter(network.nodes.iter().filter(|it| replicas.contains(&it.id)));
+        let mut chooser = Chooser::new(wanted - replicas.len() + listed.len(), []);
+        chooser.keep(listed.iter().copied());
+        chooser
+            .fill(network.nodes.iter().filter(|it| load.contains_key(&it.id)), |it| load[&it.id]);
+        if !chooser.is_full() {
+            let why = format!("only {} nodes are up with room on their disks", load.len());
+            return Err(failure(Refusal::order(why)));
         }
-        let replicas = chosen.iter().map(|node| node.id).collect();
-        Ok(Order::Rebuild { shard, lineage: old.lineage + 1, replicas })
+        for newcomer in chooser.ids().split_off(listed.len()) {
+            load.entry(newcomer).and_modify(|replicas| *replicas += 1);
+            replicas.push(newcomer);
+        }
+        Ok(fleet.rebuild(shard, replicas))
     };
     all.filter(|shard| if shards.is_empty() { lost(shard) } else { shards.contains(shard) })
         .map(order)
@@ -102,8 +95,12 @@ mod tests {
 
     #[test]
     fn a_shard_in_doubt_beside_a_lost_one_is_neither_denied_nor_passed_over() {
-        let shard =
-            |lost, replicas: [NodeId; 3]| ShardView { lineage: 0, lost, replicas: replicas.into() };
+        let shard = |lost, replicas: [NodeId; 3]| ShardView {
+            lineage: 0,
+            log: 0,
+            lost,
+            replicas: replicas.into(),
+        };
         let network = NetworkView {
             network: quorate_crypto::Hash::ZERO,
             limits: Default::default(),

@@ -1,0 +1,144 @@
+//! A rebuild keeps what the surviving replicas hold.
+
+use crate::items::Item;
+use crate::references::{ARCHIVED_MS, archiving};
+use crate::script::Script;
+use quorate_protocol::fleet::Order;
+use quorate_protocol::reply::{GapCause, Outcome};
+use quorate_protocol::stream::FeedQuery;
+use quorate_protocol::{NodeId, Refusal, Reply, Request};
+use quorate_sim::Scenario;
+
+/// It holds no replica at first, and is never lost.
+const ASKED: NodeId = 14;
+
+fn fifteen() -> Scenario {
+    Scenario::calm(15, 5, 1)
+}
+
+impl Script {
+    fn destroy(&mut self, dead: &[NodeId]) {
+        self.cut_power(dead);
+        self.order(ASKED, Order::WriteOff { nodes: dead.into() }).unwrap();
+        self.world.sleep(3000);
+    }
+
+    fn rebuild_anywhere(&mut self) {
+        let living = Vec::from_iter(self.world.ids().filter(|id| self.world.is_up(*id)));
+        let order = self.rebuild(ASKED, &living);
+        self.order(ASKED, order).unwrap();
+    }
+
+    fn assert_certifies(&mut self, items: &[Item]) {
+        items.iter().for_each(|it| assert_eq!(self.certify(ASKED, it), Ok(Outcome::Approved)));
+    }
+}
+
+/// The second loss takes the first one's survivors.
+#[test]
+fn certificates_outlive_two_rebuilds_whether_or_not_they_were_archived() {
+    let (mut script, mut approved) = (Script::new(fifteen()), Vec::new());
+    let mut survivors = Vec::new();
+    for _ in 0..2 {
+        approved.push(script.approved(ASKED));
+        script.world.sleep(3 * script.world.scenario.tuning.checkpoint_ms);
+        approved.push(script.approved(ASKED));
+        script.world.sleep(300);
+        let mut dead = script.replicas(ASKED);
+        dead.sort_by_key(|node| !survivors.contains(node));
+        survivors = dead.split_off(3);
+        script.destroy(&dead);
+        script.rebuild_anywhere();
+        script.assert_certifies(&approved);
+        script.rotate(ASKED);
+    }
+}
+
+/// The lost majority has approved one more decision, and perhaps a rotation.
+#[test]
+fn survivors_that_lagged_keep_their_history_and_the_shard_admits_its_loss() {
+    for misses_a_rotation in [false, true] {
+        let mut script = archiving(fifteen());
+        let early = script.approved(ASKED);
+        script.world.sleep(ARCHIVED_MS);
+        let page = |script: &mut Script, after| {
+            let request = Request::Outcomes(FeedQuery { after, ..FeedQuery::default() }.into());
+            let Ok(Reply::Outcomes(page)) = script.insist(ASKED, request) else { panic!() };
+            page
+        };
+        let bookmark = page(&mut script, None).bookmark;
+        let replicas = script.replicas(ASKED);
+        script.world.isolate(&replicas[3..]);
+        let late = script.ended(ASKED, "invoice", quorate_protocol::Choice::Approve);
+        misses_a_rotation.then(|| script.rotate(ASKED));
+        script.cut_power(&replicas[..3]);
+        script.world.cuts.clear();
+        script.destroy(&replicas[..3]);
+        script.rebuild_anywhere();
+
+        script.assert_certifies(&[early]);
+        assert_eq!(script.read(ASKED).0, script.epoch.number());
+        assert_eq!(script.outcome(ASKED, &late), Err(Refusal::Interrupted));
+        assert_eq!(page(&mut script, Some(bookmark)).gap, Some(GapCause::Loss));
+        let again = script.refer(ASKED, "invoice", "pay");
+        assert!(matches!(script.given(ASKED, &again), Err(Refusal::OnHold { .. })));
+    }
+}
+
+#[test]
+fn no_rebuild_passes_over_a_survivor() {
+    let mut script = Script::new(fifteen());
+    let replicas = script.replicas(ASKED);
+    let elsewhere = script.others(&replicas)[..5].to_vec();
+    script.destroy(&replicas[..4]);
+    let orders = [
+        script.fleet(ASKED).rebuild(0, elsewhere.clone()),
+        Order::Rebuild { shard: 0, lineage: 1, replicas: elsewhere },
+    ];
+    for order in orders.clone() {
+        let refusal = script.order(ASKED, order).unwrap_err();
+        assert!(refusal.to_string().contains("still hold the log"), "{refusal}");
+    }
+    script.cut_power(&replicas[4..]);
+    let failure = script.world.call(ASKED, script.sign_order(orders[1].clone())).unwrap_err();
+    assert!(failure.to_string().contains("may hold the history"), "{failure}");
+}
+
+/// One order stays with a node that is cut off, until the other has got some way. If the survivors
+/// are wiped between the two, the orders also name different logs.
+#[test]
+fn two_orders_for_one_lineage_leave_a_shard_that_serves_what_survived() {
+    for seed in 0..80 {
+        let mut script = Script::seeded(fifteen(), seed);
+        let (approved, replicas) = (script.approved(ASKED), script.replicas(ASKED));
+        script.world.sleep(300);
+        script.destroy(&replicas[..3]);
+        let (others, are_wiped) = (script.others(&replicas), seed % 4 >= 2);
+        let (hidden, mut pools) = (others[8], [&others[..], &others[2..]]);
+        pools.rotate_left(seed as usize % 2);
+        script.world.machine(hidden).slow_link_ms = 5;
+        let first = script.rebuild(ASKED, pools[0]);
+        script.world.submit(hidden, 0, script.sign_order(first));
+        let lineage = |it: &mut Script| {
+            let Ok(Reply::Network(map)) = it.insist(hidden, Request::Network) else { panic!() };
+            map.shards[0].lineage
+        };
+        while lineage(&mut script) == 0 {
+            assert!(script.world.now() < 60_000, "the first order was never taken");
+            script.world.sleep(1);
+        }
+        script.world.drop_frames();
+        script.world.isolate(&[hidden]);
+        replicas[3..].iter().filter(|_| are_wiped).for_each(|node| script.replace_disk(*node));
+        script.world.sleep(3000);
+        let second = script.rebuild(ASKED, pools[1]);
+        script.order(ASKED, second).unwrap();
+        script.world.sleep(seed / 4 * 60);
+        script.world.cuts.clear();
+        script.world.sleep(10_000);
+        script.rotate(ASKED);
+        if !are_wiped {
+            script.assert_certifies(&[approved]);
+        }
+    }
+}
