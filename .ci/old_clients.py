@@ -179,6 +179,30 @@ def no_revoked_approval_is_paid(client: quorate.Client, name: str, freeze: str) 
     assert paid(f"{name}-paid") == payable
 
 
+def going_back_is_a_restore() -> None:
+    """The steps of "Going back" in docs/operations.md, on a fleet that the old release founded."""
+    os.environ.update(QUORATE_CLUSTER=f"{DESK}/upgraded/cluster.toml")
+    run(OLD, "cluster up --dir upgraded --nodes 1 --replicas 1 --shards 1 --threads 1")
+    ask(OLD, f"committee found vault alice.pub bob.pub carol.pub --threshold 2 {KEYS}")
+    early = open_decision(OLD, "vault", "early -k alice.key -k bob.key")
+    run(OLD, "fleet backup --out backup")
+    run(OLD, "cluster down --dir upgraded")
+    run(NEW, "cluster up --dir upgraded")
+    ask(NEW, "rotation propose vault --remove carol --approve -k alice.key -k bob.key")
+    run(OLD, "committee history vault --times --out vault.json")
+    run(NEW, "cluster down --dir upgraded")
+    assert "data directory" in attempt(OLD, "node --config upgraded/nodes/0/node.toml").stderr
+
+    os.environ.update(QUORATE_CLUSTER=f"{DESK}/restored/cluster.toml")
+    run(OLD, "cluster restore --from backup --dir restored --chain vault.json")
+    run(OLD, "cluster up --dir restored")
+    assert "epoch 2 (live)" in run(OLD, "committee show vault")
+    run(OLD, f"decision certificate vault {early}")
+    assert "close-proving" in attempt(OLD, "decision open vault late -k alice.key --yes").stderr
+    ask(OLD, "fleet close-proving --key upgraded/fleet/operator.key")
+    open_decision(OLD, "vault", "late -k alice.key")
+
+
 def main() -> None:
     assert version("quorate") == RELEASE, "this is not the old package"
     os.chdir(DESK)
@@ -199,6 +223,8 @@ def main() -> None:
     assert paid("wages") == [wages]
     ask(OLD, "rotation propose other --add bob.pub --approve -k alice.key -k bob.key")
     assert client.committee("other").epoch.number == 2
+    if RELEASE == "0.7.0":
+        going_back_is_a_restore()
     print(f"the clients of {RELEASE} work, and pay nothing that is held")
 
 

@@ -24,7 +24,7 @@ const BLANK: &str = "blank";
 const NEW: &str = "new";
 /// Recorded before anything else is written, so that an older release refuses the directory. It
 /// would take newer records for damage, and set them aside.
-const FORMAT: u32 = 6;
+pub(crate) const FORMAT: u32 = 6;
 const FIRST_FORMAT_WITH_TWINS: u32 = 4;
 
 /// Whether no node has claimed the directory.

@@ -5,9 +5,9 @@
 //! beside the node's configuration, and outranks whatever older roster the core shows.
 
 use crate::config::read_checked;
-use crate::data_dir::Contents;
+use crate::data_dir::{self, Contents};
 use crate::private;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quorate_core::FleetEpoch;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::Node;
@@ -88,6 +88,9 @@ pub struct KnownPeers {
     /// It has lost its data, and has not caught up since.
     #[serde(default)]
     pub is_blank: bool,
+    /// The newest format that its data directory has had.
+    #[serde(default)]
+    data_format: u32,
     /// The number of its highest start.
     #[serde(default)]
     pub last_start: u64,
@@ -112,6 +115,7 @@ impl KnownPeers {
             has_started: false,
             has_lost_data: false,
             is_blank: false,
+            data_format: 0,
             last_start: 0,
             has_a_rival: false,
             fleet_epoch: None,
@@ -144,7 +148,15 @@ impl KnownPeers {
     /// Only this file and the directory together show a first start. The file may be a fresh copy of the
     /// founding's, and the directory's mark may lie under a disk that is not mounted.
     pub fn note_start(&mut self, path: &Path, found: Contents) -> Result<()> {
+        // A later release's directory is refused by itself, so this is a copy from before the upgrade.
+        ensure!(
+            self.data_format <= data_dir::FORMAT,
+            "{} says that a later release has run this node. Going back on older data would undo \
+             what the fleet has acknowledged since, so run that release, or restore a backup",
+            path.display()
+        );
         let before = self.clone();
+        self.data_format = data_dir::FORMAT;
         self.is_blank = match found {
             Contents::New => self.has_started || self.is_blank,
             Contents::Lost => true,
@@ -307,4 +319,16 @@ fn a_node_waits_for_later_ones_only_until_it_knows_their_roster() {
     known.learn(Admitted { roster_version: 1, next_node: 4, peers: shown.clone() });
     known.hear_of(&shown);
     assert!(known.has_heard_of(&shown) && known.later.is_empty());
+}
+
+#[test]
+fn no_node_starts_on_data_from_before_a_later_release_ran_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("node.peers.json");
+    KnownPeers::none(Hash::ZERO, 0).note_start(&path, Contents::Ledgers).unwrap();
+    let mut known = KnownPeers::load(&path, Hash::ZERO, 0);
+    assert_eq!(known.data_format, data_dir::FORMAT);
+    known.data_format += 1;
+    let refusal = known.note_start(&path, Contents::Ledgers).unwrap_err();
+    assert!(refusal.to_string().contains("restore a backup"), "{refusal}");
 }
