@@ -25,7 +25,7 @@ use quorate_protocol::reply::{GapCause, Outcome, ProposalView};
 use quorate_protocol::{
     Answer, Choice, Millis, Name, Refusal, Reply, Request, Subject, Vote, admit,
 };
-use quorate_store::RealDisk;
+use quorate_store::{Options, RealDisk, Store};
 use serde_json::{Value, from_value};
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
@@ -72,7 +72,7 @@ impl Node {
         Self::on(desk, self.disk, self.started_ms)
     }
 
-    fn on(desk: &Desk, disk: Arc<RealDisk>, started_ms: Millis) -> Self {
+    fn open(desk: &Desk, disk: Arc<RealDisk>, started_ms: Millis) -> Self {
         let stand_ins = Some(desk.path("stand-ins.json")).filter(|it| it.exists());
         let settings = Settings {
             stand_ins: stand_ins.map(|it| Arc::new(read_checked(&it).unwrap())).unwrap_or_default(),
@@ -86,7 +86,11 @@ impl Node {
         let now = Now { monotonic_ms: 0, wall_ms: started_ms, micros: 0 };
         let core =
             Core::open(settings, disk.clone(), Arc::new(BulkVerifier::default()), now).unwrap();
-        let mut node = Self { core, disk, started_ms, elapsed_ms: 0 };
+        Self { core, disk, started_ms, elapsed_ms: 0 }
+    }
+
+    fn on(desk: &Desk, disk: Arc<RealDisk>, started_ms: Millis) -> Self {
+        let mut node = Self::open(desk, disk, started_ms);
         while node.elapsed_ms < 5000 {
             node.step();
         }
@@ -213,6 +217,32 @@ fn the_open_decision_is_still_judged_by_the_epoch_that_it_captured() {
 
     let read = node.restart(&desk).ask(Request::Certificate { committee, id });
     assert!(matches!(read, Reply::Certificate(it) if it.outcome == Outcome::Approved));
+}
+
+/// Old stores shared their file numbers, so a peer's checkpoint could have the right name and size.
+#[test]
+fn an_inherited_checkpoint_of_another_shard_or_index_is_damage() {
+    for (is_of_another_shard, shift) in [(true, 0), (false, 1)] {
+        let desk = copy_of_fixture();
+        let disk = Arc::new(RealDisk::open(desk.path("data")).unwrap());
+        let (mut store, found) = Store::open(disk.clone(), "log", Options::default()).unwrap();
+        let mut checkpoints =
+            found.groups.iter().filter_map(|it| Some((*it.0, it.1.checkpoint.clone()?)));
+        let (own, checkpoint) =
+            checkpoints.find(|it| it.0 as u32 == name("treasury").shard(2)).unwrap();
+        let other = *found.groups.keys().rfind(|id| **id as u32 != own as u32).unwrap();
+        let group = if is_of_another_shard { other } else { own };
+        store.install_base(group, checkpoint.index + shift, checkpoint.bytes);
+        store.flush().unwrap();
+        drop(store);
+
+        let mut node = Node::open(&desk, disk, STARTED_MS);
+        while node.elapsed_ms < 5000 {
+            node.step();
+        }
+        let metrics = node.core.metrics();
+        assert!(!metrics.ready && metrics.health.damaged > 0, "{metrics:?}");
+    }
 }
 
 #[test]

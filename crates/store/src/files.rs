@@ -122,11 +122,14 @@ pub struct Dir {
     suspects: Arc<Mutex<BTreeSet<FileName>>>,
     /// The catalog's, for every thread that opens files.
     marks: Arc<Mutex<Marks>>,
+    /// Files that have turned out to be another store's, whatever their marks.
+    disowned: Arc<Mutex<BTreeSet<FileName>>>,
 }
 
 impl Dir {
     pub fn new(disk: Arc<dyn Disk>, path: Arc<str>) -> Self {
-        Self { disk, path, reserve_bytes: 0, suspects: Arc::default(), marks: Arc::default() }
+        let (suspects, marks, disowned) = Default::default();
+        Self { disk, path, reserve_bytes: 0, suspects, marks, disowned }
     }
 
     pub fn with_reserve(self, reserve_bytes: u64) -> Self {
@@ -158,6 +161,11 @@ impl Dir {
 
     pub fn mark_of(&self, name: FileName) -> Option<u64> {
         locked(&self.marks).get(&name).copied()
+    }
+
+    /// These do not open, so nothing in them is salvaged.
+    pub fn disowned(&self) -> MutexGuard<'_, BTreeSet<FileName>> {
+        locked(&self.disowned)
     }
 
     pub fn path_of(&self, name: FileName) -> String {
@@ -248,11 +256,13 @@ impl OpenFile {
     }
 
     fn if_own(self) -> Result<Self, Error> {
-        match self.dir.mark_of(self.name) {
-            Some(own) if marks::read(&self)?.is_some_and(|found| found != own) => {
-                Err(self.damaged("it belongs to another store"))
-            }
-            _ => Ok(self),
+        let has_another_mark = match self.dir.mark_of(self.name) {
+            Some(own) => marks::read(&self)?.is_some_and(|found| found != own),
+            None => false,
+        };
+        match has_another_mark || self.dir.disowned().contains(&self.name) {
+            true => Err(self.damaged("it belongs to another store")),
+            false => Ok(self),
         }
     }
 

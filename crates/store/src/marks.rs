@@ -46,7 +46,7 @@ pub fn learn(dir: &Dir, catalog: &mut Catalog) -> Result<(), Error> {
     Ok(())
 }
 
-/// A segment needs no such check, since each entry's checksum covers its group and its index.
+/// A segment is judged by its inspection, which compares its end with the head of the next.
 fn is_another(file: &OpenFile, group: &Group) -> Result<bool, Error> {
     let mut checkpoints = group.base.iter().chain(&group.checkpoints);
     if let Some(own) = checkpoints.find(|it| file.name == FileName::Checkpoint(it.number)) {

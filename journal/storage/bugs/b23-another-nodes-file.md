@@ -1,4 +1,4 @@
-# B23: another node's file passed for the node's own (partly open)
+# B23: another node's file passed for the node's own
 
 **Found by** a tester, a model that did not write the code.
 
@@ -56,7 +56,7 @@ If they disagree, it stores a mark that the file does not have, and the file is 
 
 **Cost.** The first start reads the header of each archived run, and the last frame of each checkpoint. An archive that was cut exactly after a run is not salvaged.
 
-**Left.** `a_file_of_another_store_is_damage_even_if_it_came_before_the_upgrade` is still expected to fail, for the first two of these:
+**What that left,** until [the last section](#old-files-do-prove-their-owner):
 
 | File | Why it passes |
 |---|---|
@@ -79,3 +79,23 @@ The next tester found them on real processes. None gave a wrong answer.
 | Restored nodes still shared their numbers | The restore leapt once and then copied that store, twins and all. Our test had made its own idea of a restored store | Each copy leaps, as the restore's last step | `no_two_restored_nodes_go_on_with_one_segment` |
 
 The head after a leap cannot be derived from the segment before, which lacks the marks. It is mended from its twin, or the segment is rewritten from its seal.
+
+## Old files do prove their owner
+
+We had concluded that old files hold no such proof, and planned to compare them with a majority of the replicas by hash. That was wrong. Each segment begins with the whole catalog at which the one before it ended,
+with every group's last index and hard state. So the open segment vouches for its predecessors, and the scrubber already computed that catalog to check the seal.
+
+| Option | Verdict |
+|---|---|
+| Compare hashes with the peers | A new protocol, which reads all history on five nodes, and cannot work with one replica |
+| At the upgrade, compare each seal's directory with the next head | Cheap, but under a light load all replicas end their segments at the same indexes. It would miss the one case that answers wrongly: an entry that the peer later cut. It also needs a new format to run once more |
+| **The scrubber compares a segment's end with the next head** | Chosen. One more frame is read for each segment, and it covers the nodes that 0.4.0 restored, which take no marks |
+
+A break in the chain has two sides. The earlier segment is blamed only if the later fits its own successor, or else a peer's file would hide a good neighbour.
+A blamed file is *disowned*: it does not open, so its replacement salvages nothing. If a segment has no head after it, as after a rewrite, it is replaced once a read finds that it lacks an entry.
+
+A checkpoint is opaque to the store, so the core reads each inherited one at the start. It is a peer's if it has another index, or a committee that hashes to another shard. One of the same shard and index has the same bytes.
+
+**Tests.** The expected failure now passes, with two more in `damage.rs` and one in `formats.rs`.
+
+**What nothing can tell.** A peer's segment whose successor has been rewritten, and that has every entry that is asked of it, differs only if the peer cut one of them later. No own byte is left to compare it with.

@@ -141,6 +141,11 @@ impl ShardState {
         &self.committee(slot).live().epoch
     }
 
+    pub(crate) fn names(&self) -> impl Iterator<Item = Name> {
+        let founded = self.saved.committees.iter().filter_map(|it| it.epochs.last());
+        founded.map(|live| live.epoch.committee())
+    }
+
     pub(super) fn slot_of(&self, name: Name) -> Result<Slot, Refusal> {
         self.slots.get(&name).copied().ok_or(Refusal::NoSuchCommittee)
     }

@@ -118,6 +118,10 @@ impl Walk {
                             return Err(file.damaged("a batch is corrupt"));
                         }
                         check_seal(file, *offset, catalog, tally)?;
+                        if is_of_another_log(file, catalog)? {
+                            file.dir.disowned().insert(file.name);
+                            return Err(file.damaged("the next segment does not go on from it"));
+                        }
                         records.push(&read_seal(file, *offset)?);
                         return Ok(Some(std::mem::take(spoilt)));
                     };
@@ -235,6 +239,24 @@ fn check_seal(
     file.file.sync()?;
     tally.corrected += 1;
     Ok(())
+}
+
+/// Whether a segment that ends with the catalog `end` is a peer's, although its checksums hold.
+///
+/// Each segment begins with the catalog at which the one before it ended, so the open segment vouches
+/// for its predecessors. Where that chain breaks, the earlier one is blamed only if the later one fits
+/// its own successor.
+fn is_of_another_log(file: &OpenFile, end: &Catalog) -> Result<bool, Error> {
+    let dir = file.dir.unsuspecting();
+    let later = |by| dir.open(FileName::Segment(file.name.number() + by));
+    let head = |by| unless_damaged(later(by).and_then(|it| read_head(&it)));
+    if head(1)?.is_none_or(|next| next.catalog.groups == end.groups) {
+        return Ok(false);
+    }
+    let next = unless_damaged(later(1).and_then(Sealed::open))?;
+    let (Some(next), Some(SegmentHead { catalog, .. })) = (next, head(2)?) else { return Ok(true) };
+    let end_of = |id| catalog.groups.get(&id).map(|group| group.last_index + 1);
+    Ok(next.ranges().all(|(id, indexes)| end_of(id) == Some(indexes.end)))
 }
 
 /// The numbers are consecutive, but for the leap of a store that has inherited its files.

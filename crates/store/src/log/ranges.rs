@@ -36,6 +36,19 @@ impl Log {
             && !self.entries(group).locations(segment, index, 1).is_ok_and(is_elsewhere)
     }
 
+    /// The groups of which a sound segment lacks entries that it must hold.
+    pub fn lacking_in(&self, segment: u64) -> Result<Vec<GroupId>, Error> {
+        let mut groups = Vec::new();
+        for (id, needed) in self.ranges_in(segment)? {
+            let covers = |it: Range<u64>| it.start <= needed.start && needed.end <= it.end;
+            if !self.sealed.indexes(segment, id)?.is_some_and(|it| needed.is_empty() || covers(it))
+            {
+                groups.push(id);
+            }
+        }
+        Ok(groups)
+    }
+
     /// The entries of each group that a sealed segment must hold: those between its neighbours'.
     ///
     /// If a neighbour is unreadable too, its entries are included, and either may end up with them.
@@ -54,7 +67,13 @@ impl Log {
             };
             let kept = self.kept_in(segment, id);
             let Range { start, end } = match self.sealed.indexes(segment, id)? {
-                Some(own) => own,
+                // A peer's segment may hold less than lies between this store's own.
+                Some(own) => {
+                    let next = nearest(&mut (segment + 1..(last + 1).min(sealed_before)).take(1))?;
+                    let end = next.map_or(own.end, |it| it.start.max(own.end));
+                    let start = if segment == first { 0 } else { own.start };
+                    start..if segment == last { u64::MAX } else { end }
+                }
                 None => {
                     let before = nearest(&mut (first..segment).rev())?;
                     let after = nearest(&mut (segment + 1..(last + 1).min(sealed_before)))?;

@@ -260,6 +260,7 @@ impl Rewrite {
         dir.remove(FileName::Twin(self.segment))?;
         dir.sync()?;
         dir.disk.rename(&dir.path_of(draft), &dir.path_of(name))?;
+        dir.disowned().remove(&name);
         dir.sync()?;
         write_twin_without_batches(dir, self.segment, self.size, seal)
     }

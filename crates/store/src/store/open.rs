@@ -129,6 +129,33 @@ impl Store {
         Ok((store, recovered))
     }
 
+    /// Has the caller look at each checkpoint that the store has inherited, since only it can read them.
+    /// One that is not the state of its group at its index was a peer's, and is damage from here on.
+    pub fn vet_inherited(
+        &mut self,
+        recovered: &mut Recovered,
+        is_own: impl Fn(GroupId, &Checkpoint) -> bool,
+    ) -> Result<(), Error> {
+        for (&id, group) in &self.log.catalog.groups {
+            for &file in group.base.iter().chain(&group.checkpoints) {
+                let name = FileName::Checkpoint(file.number);
+                if self.dir.mark_of(name).is_none()
+                    || unless_damaged(read_checkpoint(&self.dir, file))?
+                        .is_none_or(|it| is_own(id, &it))
+                {
+                    continue;
+                }
+                self.dir.disowned().insert(name);
+                self.dir.suspects().insert(name);
+                if group.newest_checkpoint() == Some(file) && recovered.groups.remove(&id).is_some()
+                {
+                    recovered.awaiting_repair.push(id);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// What [`Store::open`] would find of a group that has not been checkpointed since.
     pub fn recover(&self, group: GroupId) -> Result<RecoveredGroup, Error> {
         recover_group(&self.dir, self.group(group).unwrap_or(&Group::default()))

@@ -278,13 +278,17 @@ impl Store {
                     Some(inspection);
                 return Ok(());
             }
+            Ok(Some(Finding::Nothing)) if !is_scrub && self.lacks_entries(name)? => Finding::Wreck,
             Ok(Some(finding)) => finding,
             // A correction did not fit. The next read or pass finds the damage again.
             Err(Error::Full) => Finding::Nothing,
             Err(error) => return Err(error),
         };
         if is_scrub {
-            repairs.scrubber.finish_file();
+            self.repairs.scrubber.finish_file();
+        }
+        if self.dir.disowned().contains(&name) {
+            self.log.close_sealed_segments();
         }
         if self.inspection(name).is_some()
             && let Some(repair) = self.plan_repair(name, finding)?
@@ -294,6 +298,15 @@ impl Store {
             self.prune_repairs();
         }
         Ok(())
+    }
+
+    /// Whether a read has failed in a sound segment because that is a peer's, with other entries.
+    fn lacks_entries(&self, name: FileName) -> Result<bool, Error> {
+        let (FileName::Segment(number), Some((tail, ..))) = (name, self.log.tail()) else {
+            return Ok(false);
+        };
+        let is_read = |group| !self.repairs.abandoned.contains(group);
+        Ok(name != tail && self.log.lacking_in(number)?.iter().any(is_read))
     }
 
     fn plan_repair(&mut self, name: FileName, finding: Finding) -> Result<Option<Repair>, Error> {

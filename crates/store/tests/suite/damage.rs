@@ -202,7 +202,12 @@ fn foreign_files_that_pass_at(opening: u64, [disk, other]: [SimDisk; 2]) -> Vec<
         disk.create(path).unwrap().write_at(0, &contents(&other, foreign)).unwrap();
         // A twin that is too long may stand for batches that the tail has lost.
         let opened = Store::open(Arc::new(disk.clone()), DIR, Options { opening, ..tiny() });
-        let Some((mut store, _)) = unless_damaged(opened).unwrap() else { return false };
+        let Some((mut store, mut found)) = unless_damaged(opened).unwrap() else { return false };
+        if opening != 0 {
+            store
+                .vet_inherited(&mut found, |group, it| it.bytes.starts_with(&entry(group)))
+                .unwrap();
+        }
         let newest = store.checkpoint_up_to(1, 14).ok().flatten();
         let is_believed = matches!(store.get(1, &stamped(1)), Ok(None))
             || newest.is_some_and(|it| it.bytes.starts_with(&entry(2)));
@@ -262,10 +267,59 @@ fn a_file_of_another_store_is_damage_even_if_an_earlier_release_wrote_both() {
 }
 
 #[test]
-#[should_panic(expected = "open bug B23: ")]
 fn a_file_of_another_store_is_damage_even_if_it_came_before_the_upgrade() {
     let passed = foreign_files_that_pass_at(1 << 24, two_stores([0, 0]));
-    assert!(passed.is_empty(), "open bug B23: {passed:?} passed for the store's own");
+    assert_eq!(passed, [""; 0]);
+}
+
+/// Two replicas that shared their numbers, as those that 0.4.0 restored do. The second one led, and
+/// its segment ended with an entry that it later had to replace.
+#[test]
+fn a_peers_segment_with_the_same_indexes_and_an_entry_that_was_cut_is_replaced() {
+    let [disk, other] = [false, true].map(|has_led| {
+        let disk = SimDisk::new(1);
+        let options = Options { opening: 1 << 30, segment_entries: 4, ..Options::default() };
+        let mut store = Store::open(Arc::new(disk.clone()), DIR, options).unwrap().0;
+        for index in 1..=14 {
+            let is_doomed = has_led && index == 8;
+            store.set_state(1, &[u8::from(index >= 8 && !is_doomed)]);
+            store.append(1, index, if is_doomed { b"doomed" } else { b"stable" });
+            store.flush().unwrap();
+            if is_doomed {
+                store.truncate(1, index);
+                store.append(1, index, b"stable");
+            }
+        }
+        disk
+    });
+    let path = &files_ending(&disk, ".log")[1];
+    disk.create(path).unwrap().write_at(0, &contents(&other, path)).unwrap();
+    let (mut store, peer) = (open(&disk), open(&other));
+    assert_eq!(store.entry(1, 8).unwrap(), &b"doomed"[..]);
+    mend(&mut store, &peer).unwrap();
+    for store in [store, open(&disk)] {
+        assert!((1..=14).all(|index| store.entry(1, index).unwrap() == b"stable"[..]));
+    }
+}
+
+/// Its successor was rewritten, and has no head to compare it with.
+#[test]
+fn a_peers_segment_that_nothing_vouches_against_is_replaced_once_a_read_fails() {
+    let [disk, other] = [4, 3].map(|segment_entries| {
+        let disk = SimDisk::new(1);
+        let options = Options { opening: 1 << 30, segment_entries, ..Options::default() };
+        fill(&mut Store::open(Arc::new(disk.clone()), DIR, options).unwrap().0, 1, 18);
+        disk
+    });
+    let (paths, peer) = (files_ending(&disk, ".log"), open(&other));
+    remove_twins(&disk);
+    remove_durably(&disk, &paths[2]);
+    mend(&mut open(&disk), &peer).unwrap();
+    disk.create(&paths[1]).unwrap().write_at(0, &contents(&other, &paths[1])).unwrap();
+    let mut store = open(&disk);
+    assert!(view(&store, 1).is_err());
+    mend(&mut store, &peer).unwrap();
+    assert!(view(&store, 1).unwrap() == view(&peer, 1).unwrap());
 }
 
 #[test]
