@@ -255,9 +255,12 @@ fn left_with_an_older_roster() -> (Network, [NodeId; 3]) {
 
 #[test]
 fn a_rebuild_does_not_say_that_no_shard_is_lost_while_its_witnesses_cannot_tell() {
-    let (network, [a, b, _]) = left_with_an_older_roster();
+    let (network, [a, b, c]) = left_with_an_older_roster();
     let signed = "--key fleet/operator.key --yes";
+    // A write-off must be heard by most of the older roster.
+    network.cluster.start(c).unwrap();
     network.quorate(&format!("fleet write-off {a},{b} {signed}"));
+    network.kill([c]);
     let rebuild = format!("'{BINARY}' fleet rebuild --lost {signed} --cluster cluster.toml");
     let script = format!("QUORATE_HOME=home {rebuild} 2>&1; echo exit $?");
     let said = run("sh", &["-c", &script], network.dir.path());
