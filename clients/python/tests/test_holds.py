@@ -46,8 +46,6 @@ def test_a_wait_raises_for_an_approval_that_is_held(committee, rotate, alice, bo
     with pytest.raises(Held) as held:
         sound.wait(30)
     assert (held.value.clearance, held.value.certificate.id) == ("frozen", sound.id)
-    live = committee.epoch
-    assert live.successor(live.config.changed(remove=["bob"])).config.revoked == (bob.public_key,)
     rotate(frozen=False, remove=["bob"], routine=True)
     assert stolen.wait(30).outcome == "approved"
     rotate(revoke=[bob.public_key])

@@ -1,10 +1,10 @@
-"""A key that leaves with or during a freeze is revoked, however the change was put together."""
+"""A key that leaves with or during a freeze is never revoked or spared by a guess."""
 
 from datetime import timedelta
 
 import pytest
 
-from quorate import Config, Epoch, Guardian, Member, PrivateKey, RecoveryQuorum
+from quorate import Config, Epoch, Guardian, Invalid, Member, PrivateKey, RecoveryQuorum
 
 NOTARY, HEIR = (Guardian(name, PrivateKey.generate().public_key) for name in ("notary", "heir"))
 
@@ -14,8 +14,13 @@ def first(config, frozen):
     return Epoch.first("11" * 32, "c", config.changed(frozen=frozen).safeguarded(recovery=recovery))
 
 
+def assert_asks(live, config, key=""):
+    with pytest.raises(Invalid, match=f"{key} leaves in a freeze"):
+        live.successor(config)
+
+
 @pytest.mark.parametrize("frozen", [False, True])
-def test_every_way_to_drop_a_key_revokes_it(config, carol, frozen):
+def test_every_way_to_drop_a_key_must_say_whether_it_was_stolen(config, carol, frozen):
     live = first(config, frozen)
     whole = Config.of(config.members[:2], threshold=2, frozen=True)
     for dropped, revoked in [
@@ -24,15 +29,16 @@ def test_every_way_to_drop_a_key_revokes_it(config, carol, frozen):
         (whole, {carol.public_key, NOTARY.key, HEIR.key}),
         (live.config.changed(frozen=True).safeguarded(), {NOTARY.key, HEIR.key}),
     ]:
-        assert set(live.successor(dropped).config.revoked) == revoked
+        assert_asks(live, dropped)
+        assert set(live.successor(dropped.changed(revoke=revoked)).config.revoked) == revoked
         assert live.successor(dropped, routine=True).config.revoked == ()
 
 
-def test_a_key_that_leaves_with_the_thaw_is_revoked_and_one_outside_a_freeze_is_not(config, carol):
-    for frozen, revoked in [(True, (carol.public_key,)), (False, ())]:
-        live = first(config, frozen)
-        thaw = live.config.changed(frozen=False).changed(remove=["carol"])
-        assert live.successor(thaw).config.revoked == revoked
+def test_so_must_a_thaw_and_a_change_outside_a_freeze_need_not(config):
+    frozen, calm = first(config, True), first(config, False)
+    dropped = frozen.config.changed(frozen=False).changed(remove=["carol"])
+    assert_asks(frozen, dropped)
+    assert calm.successor(dropped).config.revoked == ()
 
 
 def test_routine_excuses_only_the_keys_that_left_in_that_call(config, bob, carol):
@@ -40,12 +46,11 @@ def test_routine_excuses_only_the_keys_that_left_in_that_call(config, bob, carol
     routine = live.config.changed(remove=["carol"], routine=True)
     later = routine.safeguarded(rotation_delay=timedelta(1), recovery=routine.recovery)
     later = later.changed(remove=["bob"], threshold=1)
-    assert live.successor(later).config.revoked == (bob.public_key,)
+    assert_asks(live, later, bob.public_key)
 
     back = live.successor(routine.changed(add=[Member.voter("carol", carol.public_key)]))
     assert back.config.revoked == ()
-    again = back.successor(back.config.changed(remove=["carol"]))
-    assert again.config.revoked == (carol.public_key,)
+    assert_asks(back, back.config.changed(remove=["carol"]), carol.public_key)
 
 
 def test_revoking_a_guardian_takes_its_seat(config):

@@ -35,6 +35,7 @@ def load(name):
 MESSAGES, SIGNATURES = load("messages"), load("signatures")
 CHAINS, CERTIFICATES, ROSTERS = load("chains"), load("certificates"), load("rosters")
 SAFEGUARDS, REVOCATIONS = load("safeguards"), load("revocations")
+REPORTS = load("reports")
 
 
 def each(cases):
@@ -69,7 +70,9 @@ def assert_signs(vector, message):
 
 
 def test_epoch_hashes():
-    for vector in MESSAGES["epochs"] + SAFEGUARDS["epochs"] + REVOCATIONS["epochs"]:
+    for vector in (
+        MESSAGES["epochs"] + SAFEGUARDS["epochs"] + REVOCATIONS["epochs"] + REPORTS["epochs"]
+    ):
         assert parse(vector["epoch"], Epoch).hash == vector["hash"]
 
 
@@ -115,14 +118,17 @@ def test_signature(case):
 
 
 @each(
-    load("invalid-epochs")["cases"] + SAFEGUARDS["invalid_epochs"] + REVOCATIONS["invalid_epochs"]
+    load("invalid-epochs")["cases"]
+    + SAFEGUARDS["invalid_epochs"]
+    + REVOCATIONS["invalid_epochs"]
+    + REPORTS["invalid_epochs"]
 )
 def test_invalid_epoch(case):
     with pytest.raises(Invalid):
         parse(case["epoch"], Epoch)
 
 
-@each(CHAINS["cases"] + SAFEGUARDS["cases"] + REVOCATIONS["cases"])
+@each(CHAINS["cases"] + SAFEGUARDS["cases"] + REVOCATIONS["cases"] + REPORTS["cases"])
 def test_chain(case):
     trust, chain = parse(CHAINS["trust"], Trust), parse(case["chain"], Chain)
     trusted = case["trusted"] and parse(case["trusted"], Epoch)

@@ -27,6 +27,7 @@
 
 mod approvals;
 mod bulk;
+mod changes;
 mod client;
 mod clock;
 mod cluster_file;
@@ -38,12 +39,14 @@ mod limits;
 mod lists;
 mod options;
 mod reports;
+pub mod retirement;
 mod roster;
 mod tray;
 mod watch;
 
 pub use approvals::{Approvals, Owing, Turn};
 pub use bulk::{BulkReceiver, BulkSender, Submission};
+pub use changes::{ChangeError, Changes};
 pub use client::{Client, SUBMIT_WINDOW_MS, terms};
 pub use cluster_file::{ClusterFile, ConfigError, NodeEntry, tls_trusting};
 pub use feed::{Bookmarks, Feed, FeedOptions};

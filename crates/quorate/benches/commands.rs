@@ -178,12 +178,14 @@ fn main() -> Result<()> {
     assert_eq!(replaced.matches("is executed").count(), COMMITTEES + 1);
     let signed = time(&desk, 1, "quorate signer --once -- echo approve");
     assert!(signed.matches(" approve").count() >= COMMITTEES);
-    let revoke = |who| format!("quorate key revoke grace.pub --freeze --yes -k {who}.key");
+    // It exits with 10 until the reports are enough.
+    let revoke =
+        |who| format!("quorate key revoke grace.pub --freeze --yes -k {who}.key || test $? = 10");
     let revoked = ["alice", "carol", "dana", "erin"].map(|who| {
         desk.ok("rm -rf home/pins");
         time(&desk, 1, &revoke(who))
     });
-    assert_eq!(revoked[QUORUM - 1].matches("is executed").count(), COMMITTEES + 1);
+    assert_eq!(revoked[QUORUM - 1].matches("is FROZEN, in").count(), COMMITTEES + 1);
     time(&desk, 1, "quorate key signed grace.pub");
     Ok(())
 }

@@ -6,8 +6,8 @@ use crate::visible;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{Cast, Gap, GapCause, LockView, Outcome, ProposalView, Tally};
 use quorate_protocol::{
-    Choice, Clearance, Config, Epoch, Id, JointTally, Member, Millis, Name, Payload, Succession,
-    Weight,
+    Choice, Clearance, Config, Epoch, Id, JointTally, Member, Millis, Name, Payload, ReportedKey,
+    Succession, Suspect, Terms, Weight,
 };
 use std::fmt::Display;
 use std::time::{Duration, SystemTime};
@@ -159,6 +159,27 @@ pub fn past_holder(key: &PublicKey, then: &Epoch, live: &Epoch) -> String {
     }
 }
 
+/// A reported or pardoned key, by its holder's name if `config` seats it.
+pub fn suspect(suspect: &Suspect, config: &Config) -> String {
+    let seat = config.holders().find(|(_, key)| suspect.is(key));
+    seat.map_or("a key with no seat".into(), |(name, _)| format!("{name}'s key"))
+}
+
+pub fn report(reported: &ReportedKey, live: &Epoch) -> String {
+    let mut by = Vec::from_iter(&reported.by);
+    by.extend(reported.implied_by.iter().filter(|it| !reported.by.contains(it)));
+    let mut by = Vec::from_iter(by.into_iter().map(|key| holder(key, [live])));
+    by.sort();
+    let whose = suspect(&reported.key, live.config());
+    format!("{whose} is reported as stolen by {}: {}", list(by), reported.key)
+}
+
+/// One of the [`fields`], if a proposal to replace `parent` accuses a key in its nonce.
+pub fn accusation(terms: &Terms, parent: &Epoch) -> Option<(&'static str, String)> {
+    let whose = suspect(&Suspect::Fingerprint(terms.accused()?), parent.config());
+    Some(("accuses", format!("{whose}, so a thaw must revoke or pardon that")))
+}
+
 fn role(member: &Member) -> String {
     match (member.weight, member.may_open) {
         (0, _) => "opens only".into(),
@@ -193,7 +214,9 @@ pub fn epoch(epoch: &Epoch) -> String {
     ];
     let revoked =
         (!config.revoked.is_empty()).then(|| ("revoked", count(config.revoked.len(), "key")));
-    indent(&table(members)) + &fields(rules.into_iter().chain(safeguards(config)).chain(revoked))
+    let stop = config.stop_threshold.map(|it| ("stops", format!("at reports of weight {it}")));
+    let rules = rules.into_iter().chain(stop).chain(safeguards(config)).chain(revoked);
+    indent(&table(members)) + &fields(rules)
 }
 
 fn safeguards(config: &Config) -> Vec<(&'static str, String)> {
@@ -297,12 +320,21 @@ pub fn changes(old: &Config, new: &Config) -> Vec<[String; 3]> {
         let whose = holder.map_or("a key with no seat".into(), |was| format!("{}'s key", was.0));
         row("!", &format!("revoke {whose}"), format!("{key}; what rests on it is held for good"));
     }
+    if let (None, Some(reported)) = (&old.reported, &new.reported) {
+        let what = format!("{} is reported", suspect(&reported.key.into(), old));
+        row("!", &what, reported.key.to_string());
+    }
+    for key in new.pardon.iter().filter(|_| new.pardon != old.pardon).flat_map(|it| &it.keys) {
+        let what = format!("PARDON {}", suspect(key, old));
+        row("!", &what, format!("{key}; it was not stolen, so what it signed may be paid"));
+    }
     let settings = |config: &Config| {
         let (safeguards, recovery) = (config.safeguards.as_ref(), config.recovery());
         let or_none = |value: Option<String>| value.unwrap_or("none".into());
         [
             ("threshold", config.threshold.to_string()),
             ("rotation threshold", config.rotation_threshold.to_string()),
+            ("stop threshold", config.stop_threshold.map_or("default".into(), |it| it.to_string())),
             ("longest life", life(config.max_life_ms)),
             ("frozen", config.frozen.to_string()),
             (
@@ -378,11 +410,6 @@ pub fn joint_tally(tally: &JointTally) -> String {
     format!(
         "old epoch {old_weight} of {old_needed}, new epoch {new_weight} of {new_needed}{missing}"
     )
-}
-
-/// Whether `key` has approved or rejected it.
-pub fn has_voted(view: &ProposalView, key: &PublicKey) -> bool {
-    view.votes.iter().any(|cast| cast.key == *key && cast.choice != Choice::Veto)
 }
 
 pub fn vetoes(lock: LockView) -> String {

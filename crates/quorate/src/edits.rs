@@ -4,10 +4,9 @@ use crate::exit::usage;
 use crate::files::{self, Version};
 use crate::signing::MINUTE_MS;
 use anyhow::{Context, Result};
+use quorate_client::Changes;
 use quorate_crypto::PublicKey;
-use quorate_protocol::{
-    Config, Guardian, Member, Millis, Name, NameError, RecoveryQuorum, Safeguards, Weight,
-};
+use quorate_protocol::{Config, Guardian, Member, Millis, Name, NameError, Suspect, Weight};
 use serde::Deserialize;
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
@@ -15,8 +14,6 @@ use std::time::Duration;
 
 /// Far above any network's limit, and far below where sums of times could overflow.
 const LONGEST_DURATION: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
-
-const USUAL_RECOVERY_DELAY_MS: Millis = 30 * 24 * 60 * 60 * 1000;
 
 /// Names have one case, so `Alice` is `alice`.
 pub fn name(text: &str) -> Result<Name, NameError> {
@@ -34,7 +31,7 @@ pub fn millis(text: &str) -> Result<Millis, String> {
 }
 
 /// A duration, or `none`.
-fn delay(text: &str) -> Result<Millis, String> {
+pub fn delay(text: &str) -> Result<Millis, String> {
     if ["none", "0", "0s"].contains(&&*text.trim().to_ascii_lowercase()) {
         Ok(0)
     } else {
@@ -59,6 +56,20 @@ fn named_weight(text: &str) -> Result<(Name, u16)> {
     Ok((name(owner)?, weight.trim().parse().context("a weight is from 0 to 65535")?))
 }
 
+/// A key in any form, or the fingerprint by which a refusal named one.
+pub fn suspect(text: &str) -> Result<Suspect> {
+    text.trim().parse().or_else(|_| Ok(quorate_keys::read_public_key(text)?.into()))
+}
+
+/// A weight, or `default`.
+#[derive(Clone, Copy)]
+struct StopThreshold(Option<Weight>);
+
+fn stop_threshold(text: &str) -> Result<StopThreshold> {
+    let weight = (!text.trim().eq_ignore_ascii_case("default")).then(|| text.trim().parse());
+    Ok(StopThreshold(weight.transpose().context("expected a weight, or `default`")?))
+}
+
 /// The settings that founding and rotating share.
 #[derive(clap::Args, Default)]
 pub struct Settings {
@@ -80,6 +91,9 @@ pub struct Settings {
     /// The weight that approves a rotation [default: the least allowed, unless set higher before]
     #[arg(long, value_name = "N")]
     rotation_threshold: Option<Weight>,
+    /// The weight of reports of a stolen key that freezes it, or `default`: the weight that could block every decision
+    #[arg(long, value_name = "N", value_parser = stop_threshold)]
+    stop_threshold: Option<StopThreshold>,
     /// The longest life of a decision or proposal, such as 48h; at least 1min
     #[arg(long, value_name = "DURATION", value_parser = millis)]
     max_life: Option<Millis>,
@@ -107,40 +121,15 @@ struct SafeguardEdits {
 }
 
 impl SafeguardEdits {
-    /// The safeguards of `config`, which was `before` until its members changed and now has
-    /// `guardians`. A veto or recovery threshold that was the default follows the default.
-    fn apply(
-        &self,
-        before: &Config,
-        config: &Config,
-        mut guardians: Vec<Guardian>,
-    ) -> Result<Option<Safeguards>> {
-        let majority = |guardians: &[Guardian]| guardians.len() as Weight / 2 + 1;
-        let (old, old_recovery) = (before.safeguards.as_ref(), before.recovery());
-        let rotation_delay_ms =
-            self.rotation_delay.or(old.map(|it| it.rotation_delay_ms)).unwrap_or(0);
-        guardians.extend(self.guardian.iter().map(|&(name, key)| Guardian { name, key }));
-        let chosen = old_recovery.filter(|it| it.threshold != majority(&it.guardians));
-        let threshold = self.recovery_threshold.or(chosen.map(|it| it.threshold));
-        let delay_ms = self.recovery_delay.or(old_recovery.map(|it| it.delay_ms));
-        let recovery = (!guardians.is_empty()).then(|| RecoveryQuorum {
-            threshold: threshold.unwrap_or(majority(&guardians)),
-            delay_ms: delay_ms.unwrap_or(USUAL_RECOVERY_DELAY_MS.max(rotation_delay_ms)),
-            guardians,
-        });
-        if recovery.is_none()
-            && (self.recovery_threshold.is_some() || self.recovery_delay.is_some())
-        {
-            return Err(usage("a recovery threshold or delay needs a guardian"));
+    fn changes(&self) -> Changes {
+        Changes {
+            guardians: self.guardian.iter().map(|&(name, key)| Guardian { name, key }).collect(),
+            rotation_delay_ms: self.rotation_delay,
+            veto_threshold: self.veto_threshold,
+            recovery_threshold: self.recovery_threshold,
+            recovery_delay_ms: self.recovery_delay,
+            ..Changes::default()
         }
-        if rotation_delay_ms == 0 && recovery.is_none() && self.veto_threshold.is_none() {
-            return Ok(None);
-        }
-        let chosen =
-            old.map(|it| it.veto_threshold).filter(|it| *it != before.default_veto_threshold());
-        let veto_threshold =
-            self.veto_threshold.or(chosen).unwrap_or(config.default_veto_threshold());
-        Ok(Some(Safeguards { rotation_delay_ms, veto_threshold, recovery }))
     }
 }
 
@@ -158,7 +147,7 @@ pub struct Edits {
     /// Mark a public key as stolen, for good: it loses any seat, and the approvals that rest on it are held
     #[arg(long, value_name = "KEY", value_parser = quorate_keys::read_public_key)]
     pub revoke: Vec<PublicKey>,
-    /// The keys that leave were not stolen. Otherwise one that leaves with or during a freeze is revoked
+    /// The keys that leave unrevoked were not stolen. It must be said if any leaves with or during a freeze
     #[arg(long)]
     pub routine: bool,
     /// Let a member open decisions again
@@ -179,76 +168,52 @@ impl Edits {
     pub fn apply(&self, to: &Config) -> Result<Config> {
         let settings = &self.settings;
         let read = |path| read_config(path, to.frozen);
-        let mut config = settings.file.as_deref().map_or_else(|| Ok(to.clone()), read)?;
+        let mut base = settings.file.as_deref().map_or_else(|| Ok(to.clone()), read)?;
         // A file is kept for years, so it cannot speak for whoever proposes it today.
-        if to.frozen && !(config.frozen || self.freeze || self.unfreeze) {
+        if to.frozen && !(base.frozen || self.freeze || self.unfreeze) {
             return Err(usage(
                 "the committee is frozen, and the file says `frozen = false`; pass --unfreeze to thaw it, or --freeze to keep it frozen",
             ));
         }
-        let keeps_least = config.rotation_threshold == config.least_rotation_threshold();
-        let (before, mut guardians) = (config.clone(), config.guardians().to_vec());
-        for name in &self.remove {
-            if guardians.extract_if(.., |it| it.name == *name).count() == 0 {
-                member(&mut config, *name)?;
-                config.members.retain(|member| member.name != *name);
-            }
-        }
-        let voter = |&(name, key): &(Name, PublicKey)| Member::voter(name, key);
-        config.members.extend(self.add.iter().map(voter));
-        config.members.extend(settings.opener.iter().map(|it| Member { weight: 0, ..voter(it) }));
-        for (name, key) in &self.rekey {
-            match guardians.iter_mut().find(|it| it.name == *name) {
-                Some(guardian) => guardian.key = *key,
-                None => member(&mut config, *name)?.key = *key,
-            }
-        }
-        config.revoked.extend(&to.revoked);
-        for key in &self.revoke {
-            config.members.retain(|member| member.key != *key);
-            guardians.retain(|guardian| guardian.key != *key);
-            config.revoke(*key);
-        }
-        for (name, weight) in &settings.weight {
-            member(&mut config, *name)?.weight = *weight;
-        }
-        for (names, may_open) in [(&self.allow_open, true), (&settings.deny_open, false)] {
-            for name in names {
-                member(&mut config, *name)?.may_open = may_open;
-            }
-        }
-        config.threshold = settings.threshold.unwrap_or(config.threshold);
-        config.max_life_ms = settings.max_life.unwrap_or(config.max_life_ms);
+        base.revoked.extend(&to.revoked);
+        let config = self.changes().apply(&base).map_err(usage)?;
         // A committee that already has a shorter one must still be able to freeze.
         if config.max_life_ms < MINUTE_MS && config.max_life_ms != to.max_life_ms {
             return Err(usage(
                 "the longest life must be at least a minute, since it also bounds the proposal that would raise it",
             ));
         }
-        config.frozen = (config.frozen || self.freeze) && !self.unfreeze;
-        if let Some(threshold) = settings.rotation_threshold {
-            config.rotation_threshold = threshold;
-        } else if keeps_least {
-            config.rotation_threshold = config.least_rotation_threshold();
-        }
-        config.safeguards = settings.safeguards.apply(&before, &config, guardians)?;
-        // A freeze says that something is wrong, and the thaw must not free what a thief signed.
+        // Only people know. To revoke an honest key ends its reports, and to spare a stolen one pays its thief.
         if (to.frozen || config.frozen) && !self.routine {
-            let staying = HashSet::<_>::from_iter(config.holders().map(|(_, key)| *key));
-            to.holders()
-                .filter(|(_, key)| !staying.contains(key))
-                .for_each(|(_, key)| config.revoke(*key));
+            let staying = HashSet::<_>::from_iter(config.holders().map(|(_, key)| key));
+            let is_explained = |key| staying.contains(key) || self.revoke.contains(key);
+            if let Some((name, key)) = to.holders().find(|(_, key)| !is_explained(*key)) {
+                return Err(usage(format!(
+                    "{name}'s key leaves in a freeze, so say whether it was stolen: pass --revoke {key}, or --routine"
+                )));
+            }
         }
         Ok(config)
     }
-}
 
-fn member(config: &mut Config, name: Name) -> Result<&mut Member> {
-    match config.members.iter().position(|member| member.name == name) {
-        Some(seat) => Ok(&mut config.members[seat]),
-        None => {
-            let members = crate::describe::list(config.members.iter().map(|member| member.name));
-            Err(usage(format!("{name} is not a member; the members are {members}")))
+    fn changes(&self) -> Changes {
+        let settings = &self.settings;
+        let voter = |&(name, key): &(Name, PublicKey)| Member::voter(name, key);
+        let openers = settings.opener.iter().map(|it| Member { weight: 0, ..voter(it) });
+        let allowed = self.allow_open.iter().map(|name| (*name, true));
+        Changes {
+            add: self.add.iter().map(voter).chain(openers).collect(),
+            remove: self.remove.clone(),
+            rekey: self.rekey.clone(),
+            revoke: self.revoke.clone(),
+            weights: settings.weight.clone(),
+            may_open: allowed.chain(settings.deny_open.iter().map(|it| (*it, false))).collect(),
+            threshold: settings.threshold,
+            rotation_threshold: settings.rotation_threshold,
+            stop_threshold: settings.stop_threshold.map(|it| it.0),
+            max_life_ms: settings.max_life,
+            frozen: (self.freeze || self.unfreeze).then_some(self.freeze),
+            ..settings.safeguards.changes()
         }
     }
 }
@@ -260,6 +225,7 @@ struct CommitteeFile {
     _version: Version,
     threshold: Weight,
     rotation_threshold: Option<Weight>,
+    stop_threshold: Option<Weight>,
     max_life: Option<String>,
     frozen: Option<bool>,
     rotation_delay: Option<String>,
@@ -320,8 +286,8 @@ fn read_config(path: &Path, is_frozen: bool) -> Result<Config> {
             rotation_threshold: file.rotation_threshold.unwrap_or(defaults.rotation_threshold),
             max_life_ms: span("max_life", &file.max_life, millis)?.unwrap_or(defaults.max_life_ms),
             frozen: file.frozen.unwrap_or(is_frozen),
-            safeguards: safeguards.apply(&defaults, &defaults, Vec::new())?,
-            ..defaults
+            stop_threshold: file.stop_threshold,
+            ..safeguards.changes().apply(&defaults).map_err(usage)?
         })
     };
     build().with_context(|| path.display().to_string())

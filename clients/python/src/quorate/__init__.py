@@ -28,10 +28,12 @@ from .items import Decision, Rotation
 from .keys import PrivateKey, Signer, load_public_key
 from .lists import History, Listing
 from .messages import (
+    Approved,
     Endorsement,
     Genesis,
     Open,
     Proposal,
+    Report,
     Request,
     SignedOpen,
     SignedProposal,
@@ -42,11 +44,23 @@ from .position import Position
 from .proofs import Certificate, Chain
 from .roster import RosterHistory
 from .verify import Trust, VerifiedChain, verify_certificate, verify_chain
-from .views import Alarm, DecisionView, Event, Gap, LiveEpoch, Opened, ProposalView, Reply, Tally
+from .views import (
+    Alarm,
+    DecisionView,
+    Event,
+    Gap,
+    LiveEpoch,
+    Opened,
+    ProposalView,
+    Reply,
+    Reports,
+    Tally,
+)
 from .watch import Pending, Watch
 
 __all__ = [
     "Alarm",
+    "Approved",
     "Audit",
     "Certificate",
     "Chain",
@@ -88,6 +102,8 @@ __all__ = [
     "ReferenceTaken",
     "Refused",
     "Reply",
+    "Report",
+    "Reports",
     "Request",
     "RosterHistory",
     "Rotation",

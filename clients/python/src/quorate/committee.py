@@ -6,7 +6,7 @@ The chain only grows, so no answer can move a `Committee` to a fork or back to a
 from __future__ import annotations
 
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import timedelta
@@ -23,13 +23,24 @@ from .errors import CursorExpired, Failure, Invalid, Unknown
 from .items import Decision, Rotation
 from .keys import Signer, check_enrollable, check_signature, signature_by
 from .lists import PAGE, History, chain_page
-from .messages import Open, Proposal, SignedOpen, SignedProposal, Terms, check_reference, unsent
+from .messages import (
+    Approved,
+    Endorsement,
+    Open,
+    Proposal,
+    Report,
+    SignedOpen,
+    SignedProposal,
+    Terms,
+    check_reference,
+    unsent,
+)
 from .position import Position
 from .proofs import Certificate, Chain
 from .streams import Stream
 from .transport import attempts
 from .verify import VerifiedChain, verify_certificate, verify_chain, verify_page
-from .views import DecisionView, LiveEpoch, Opened, ProposalView
+from .views import DecisionView, LiveEpoch, Opened, ProposalView, Reports
 from .watch import Pending, Watch
 
 if TYPE_CHECKING:
@@ -172,13 +183,50 @@ class Committee:
         It takes an epoch rather than a `Config`, so that a change which was worked out before a
         rival rotation is refused as `Stale` and cannot undo that rotation.
         """
+        signed = self.sign_proposal(next, proposer, life=life)
+        rotation = self._rotation(signed.body)
+        self.client.submit(signed)
+        return rotation
+
+    def sign_proposal(
+        self, next: Epoch, proposer: Signer, *, life: timedelta | None = None
+    ) -> SignedProposal:
+        """Signs without sending, so that approvals can be gathered for an `Approved`."""
         next.config.check_new()
         self.check_added_keys(next)
         terms = self._terms(self._read_live().generation, life, PROPOSAL_LIFE)
-        body = Proposal(next, proposer.public_key, terms)
-        rotation = self._rotation(body)
-        self.client.submit(unsent(SignedProposal(body, signature_by(proposer, body.message))))
+        body = self._rotation(Proposal(next, proposer.public_key, terms)).request
+        return unsent(SignedProposal(body, signature_by(proposer, body.message)))
+
+    def enact(self, next: Epoch, signers: Sequence[Signer]) -> Rotation:
+        """Sends a proposal by the first of `signers` with the approvals of them all, in one step.
+
+        Nobody can withdraw, reject or crowd it out. It executes, or begins its wait.
+        """
+        if not signers:
+            raise Invalid("an enactment needs signers")
+        signed = self.sign_proposal(next, signers[0])
+        rotation = self._rotation(signed.body)
+        votes = [rotation.sign_vote("approve", signer) for signer in signers]
+        approvals = tuple(Endorsement(vote.voter, vote.signature) for vote in votes)
+        self.client.submit(unsent(Approved(signed, approvals)))
         return rotation
+
+    def report(self, stolen: str, reporter: Signer) -> Reports:
+        """Reports that a key is stolen. If there are now enough, the reply's epoch is frozen."""
+        request = Report.signed(self.refresh(), stolen, reporter)
+        reports = cast(Reports, self.client.submit(request))
+        try:
+            self.check_activated(reports.epoch.number, reports.epoch.hash)
+        except Failure as failure:
+            raise Unknown.about(request, failure) from None
+        return reports
+
+    def reports(self) -> Reports:
+        """What a thaw must settle. Its epoch is verified, and the rest is the server's word."""
+        reports = self.client.transport.get(f"{self._path}/reports", Reports)
+        self.check_activated(reports.epoch.number, reports.epoch.hash)
+        return reports
 
     def check_added_keys(self, next: Epoch) -> None:
         """Raises `Invalid` if it seats a key that a full list of revoked keys stands for.

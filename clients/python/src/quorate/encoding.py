@@ -19,10 +19,13 @@ T = TypeVar("T")
 
 _NAME = re.compile(r"[a-z0-9][a-z0-9._@-]{0,62}")
 _KEY = re.compile(r"ed25519:[0-9a-f]{64}|p256:0[23][0-9a-f]{64}")
+_SUSPECT = re.compile(_KEY.pattern + "|fingerprint:[0-9a-f]{16}")
 _ID = re.compile(r"[0-9a-f]{80}")
 
 Name = Annotated[str, Meta(pattern=rf"\A{_NAME.pattern}\Z")]
 PublicKey = Annotated[str, Meta(pattern=rf"\A(?:{_KEY.pattern})\Z")]
+Suspect = Annotated[str, Meta(pattern=rf"\A(?:{_SUSPECT.pattern})\Z")]
+"""A public key, or the fingerprint by which the nonce of a proposal accused one."""
 Id = Annotated[str, Meta(pattern=rf"\A{_ID.pattern}\Z")]
 Address = Annotated[str, Meta(pattern=r"\A(\[[0-9a-fA-F:.]+\]|[\w.-]+):[0-9]{1,5}\Z")]
 Hash = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
@@ -54,6 +57,10 @@ def check_name(name: str) -> str:
 
 def check_key(key: str) -> str:
     return _check(_KEY, key, "a public key (ed25519:HEX or p256:HEX)")
+
+
+def check_suspect(key: str) -> str:
+    return _check(_SUSPECT, key, "a public key or a fingerprint")
 
 
 def check_id(id: str) -> str:
@@ -95,6 +102,11 @@ def fixed(digits: str, size: int = 32) -> bytes:
 def key_bytes(key: str) -> bytes:
     algorithm, _, digits = key.partition(":")
     return b"\1" + fixed(digits) if algorithm == "ed25519" else b"\2" + fixed(digits, 33)
+
+
+def suspect_bytes(key: str) -> bytes:
+    kind, _, digits = key.partition(":")
+    return b"\0" + fixed(digits, 8) if kind == "fingerprint" else key_bytes(key)
 
 
 def digest(*parts: bytes) -> bytes:

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable
 from datetime import timedelta
 from functools import cached_property
-from typing import Literal
+from typing import Any, Literal
 
 from msgspec import Struct
 from msgspec.structs import asdict, force_setattr, replace
@@ -15,11 +15,13 @@ from .encoding import (
     Hash,
     check_key,
     check_name,
+    check_suspect,
     digest,
     fixed,
     key_bytes,
     listed,
     sized,
+    suspect_bytes,
     tag,
     u64,
 )
@@ -27,6 +29,7 @@ from .errors import Invalid
 
 MAX_MEMBERS = 1_000
 MAX_REVOKED = 1_000
+MAX_PARDONED = 1_000
 MAX_WEIGHT = 65_535
 MAX_EXACT_NUMBER = 2**53 - 1
 MAX_DELAY_MS = 365 * 86_400_000
@@ -130,6 +133,38 @@ class Safeguards(Signable, frozen=True):
         return u64(self.rotation_delay_ms) + u64(self.veto_threshold) + recovery
 
 
+class Reported(Signable, frozen=True):
+    """The reports that froze a committee. Each later epoch keeps this, until one settles them."""
+
+    key: str
+    by: tuple[str, ...]
+
+    def __post_init__(self) -> None:
+        check_key(self.key)
+        force_setattr(self, "by", tuple(sorted(set(map(check_key, self.by)))))
+        if not 1 <= len(self.by) <= MAX_MEMBERS:
+            raise Invalid(f"a reported key has 1 to {MAX_MEMBERS} reporters")
+
+    def encode(self) -> bytes:
+        return key_bytes(self.key) + listed([key_bytes(key) for key in self.by])
+
+
+class Pardon(Signable, frozen=True):
+    """The word of `epoch` that some reported keys are not stolen."""
+
+    epoch: int
+    keys: tuple[str, ...]
+
+    def __post_init__(self) -> None:
+        keys = sorted(set(map(check_suspect, self.keys)), key=suspect_bytes)
+        force_setattr(self, "keys", tuple(keys))
+        if not 1 <= len(keys) <= MAX_PARDONED:
+            raise Invalid(f"a pardon has 1 to {MAX_PARDONED} keys")
+
+    def encode(self) -> bytes:
+        return u64(self.epoch) + listed([suspect_bytes(key) for key in self.keys])
+
+
 class Config(Signable, frozen=True, dict=True, omit_defaults=True):
     """Who signs, and how many must."""
 
@@ -141,6 +176,11 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
     safeguards: Safeguards | None = None
     revoked: tuple[str, ...] = ()
     """Every key that the committee has ever revoked, in order."""
+    stop_threshold: int | None = None
+    """The weight of one key's reports that freezes it, if it has chosen one."""
+    reported: Reported | None = None
+    pardon: Pardon | None = None
+    """The last that it gave. `Epoch.successor` sets this and `reported`."""
 
     def __post_init__(self) -> None:
         force_setattr(self, "revoked", tuple(sorted(set(map(check_key, self.revoked)))))
@@ -159,6 +199,11 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
         least = _least_rotation_threshold(self.members, self.threshold)
         if not least <= self.rotation_threshold <= total:
             raise Invalid(f"the rotation threshold is not from {least} to {total}")
+        stop = self.stop_threshold
+        if stop is not None and not 1 <= stop <= self.rotation_threshold:
+            raise Invalid("the stop threshold is not from 1 to the rotation threshold")
+        if self.reported and not self.frozen:
+            raise Invalid(f"{self.reported.key} is reported, so a thaw must revoke or pardon it")
         if self.max_life_ms <= 0:
             raise Invalid("the longest life is not above zero")
         if self.safeguards and not 1 <= self.safeguards.veto_threshold <= total:
@@ -171,6 +216,7 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
         *,
         threshold: int,
         rotation_threshold: int | None = None,
+        stop_threshold: int | None = None,
         max_life: timedelta = timedelta(days=7),
         frozen: bool | None = None,
     ) -> Config:
@@ -181,7 +227,8 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
         members = tuple(members)
         if rotation_threshold is None:
             rotation_threshold = _least_rotation_threshold(members, threshold)
-        config = cls(members, threshold, rotation_threshold, max_life // MILLISECOND, bool(frozen))
+        rules = (threshold, rotation_threshold, max_life // MILLISECOND, bool(frozen))
+        config = cls(members, *rules, stop_threshold=stop_threshold)
         return config._meaning(frozenset(), keeps_freeze=frozen is None)
 
     def changed(
@@ -192,6 +239,7 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
         revoke: Iterable[str] = (),
         threshold: int | None = None,
         rotation_threshold: int | None = None,
+        stop_threshold: int | None = None,
         max_life: timedelta | None = None,
         frozen: bool | None = None,
         routine: bool = False,
@@ -199,7 +247,7 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
         """Removes by name, then adds. A threshold that was the default follows the default.
 
         `revoke` marks keys as stolen, for good, and takes their seats. `routine` says that the
-        members who leave in this call were not robbed, so `Epoch.successor` does not mark them.
+        members who leave in this call were not robbed, which `Epoch.successor` asks in a freeze.
         """
         stolen = set(revoke) - set(self.revoked)
         removed = {*remove, *(self.by_key[key].name for key in self.by_key.keys() & stolen)}
@@ -212,6 +260,8 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
             rotation_threshold = self.rotation_threshold
             if rotation_threshold == _least_rotation_threshold(self.members, self.threshold):
                 rotation_threshold = _least_rotation_threshold(members, threshold)
+        if stop_threshold is None and self.stop_threshold:
+            stop_threshold = min(self.stop_threshold, rotation_threshold)
         safeguards = self.safeguards.without(stolen) if self.safeguards else None
         if safeguards and safeguards.veto_threshold == _default_veto_threshold(self.members):
             safeguards = replace(safeguards, veto_threshold=_default_veto_threshold(members))
@@ -223,6 +273,7 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
             self.frozen if frozen is None else frozen,
             safeguards,
             (*self.revoked, *sorted(stolen))[:MAX_REVOKED],
+            stop_threshold,
         )
         excused = self._excused | self.keys if routine else self._excused
         return config._meaning(excused, self._keeps_freeze and frozen is None)
@@ -240,9 +291,11 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
         if veto_threshold is None:
             veto_threshold = _default_veto_threshold(self.members)
         safeguards = Safeguards(rotation_delay // MILLISECOND, veto_threshold, recovery)
-        rules = (self.threshold, self.rotation_threshold, self.max_life_ms, self.frozen)
-        config = Config(self.members, *rules, safeguards, self.revoked)
-        return config._meaning(self._excused, self._keeps_freeze)
+        return self._with(safeguards=safeguards)._meaning(self._excused, self._keeps_freeze)
+
+    def _with(self, **fields: Any) -> Config:
+        """Unlike `replace`, it checks the result."""
+        return Config(**{**asdict(self), **fields})
 
     @property
     def _excused(self) -> frozenset[str]:
@@ -287,12 +340,23 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
         """A repeated key counts once, and a stranger's counts nothing."""
         return sum(self.by_key[key].weight for key in self.by_key.keys() & keys)
 
+    @property
+    def default_stop_threshold(self) -> int:
+        """The weight that could block every decision anyway, and at most the rotation threshold."""
+        return min(self.total_weight - self.threshold + 1, self.rotation_threshold)
+
     def encode(self) -> bytes:
-        flags = self.frozen + (2 if self.safeguards else 0) + (4 if self.revoked else 0)
+        optional = (
+            self.safeguards.encode() if self.safeguards else b"",
+            listed([key_bytes(key) for key in self.revoked]) if self.revoked else b"",
+            u64(self.stop_threshold) if self.stop_threshold else b"",
+            self.reported.encode() if self.reported else b"",
+            self.pardon.encode() if self.pardon else b"",
+        )
+        flags = self.frozen + sum(2 << bit for bit, part in enumerate(optional) if part)
         numbers = (self.threshold, self.rotation_threshold, self.max_life_ms, flags)
         plain = listed([member.encode() for member in self.members]) + b"".join(map(u64, numbers))
-        revoked = listed([key_bytes(key) for key in self.revoked]) if self.revoked else b""
-        return plain + (self.safeguards.encode() if self.safeguards else b"") + revoked
+        return plain + b"".join(optional)
 
     def check_new(self) -> None:
         """Raises `Invalid` unless a new epoch may hold this. An old one that does stays valid."""
@@ -320,26 +384,59 @@ class Epoch(Signable, frozen=True, dict=True):
             raise Invalid("epochs are numbered from 1")
         if not (self.number == 1) == (self.genesis == ZERO_HASH) == (self.parent == ZERO_HASH):
             raise Invalid("genesis and parent are zeroes in epoch 1, and only there")
+        pardon = self.config.pardon
+        if pardon and not 2 <= pardon.epoch <= self.number:
+            raise Invalid("a pardon names an epoch from 2 to its own")
+        if self.config.reported and self.number == 1:
+            raise Invalid("epoch 1 has no reported key")
 
     @classmethod
     def first(cls, network: str, committee: str, config: Config) -> Epoch:
         return cls(network, committee, ZERO_HASH, 1, ZERO_HASH, config)
 
-    def successor(self, config: Config, *, routine: bool = False) -> Epoch:
-        """What is revoked stays so, whether or not `config` lists it.
+    def successor(
+        self, config: Config, *, pardon: Iterable[str] = (), routine: bool = False
+    ) -> Epoch:
+        """What is revoked, reported or pardoned is carried on, whether or not `config` lists it.
 
-        A member's or guardian's key that leaves with or during a freeze is revoked too, unless
-        that is `routine`: a freeze says that something is wrong.
+        `pardon` names reported keys that were not stolen. A key that leaves with or during a freeze
+        must be revoked, unless that is `routine`: only people know whether it was stolen.
         """
-        number = self.number + 1
-        revoked = {*config.revoked, *self.config.revoked}
-        if (self.config.frozen or config.frozen) and not routine:
-            leaving = self.config.keys - config.keys - config._excused - revoked
-            revoked.update(sorted(leaving)[: max(MAX_REVOKED - len(revoked), 0)])
-        frozen = config.frozen or (self.config.frozen and config._keeps_freeze)
-        if len(revoked) > len(config.revoked) or frozen != config.frozen:
-            config = Config(**{**asdict(config), "revoked": tuple(revoked), "frozen": frozen})
-        return Epoch(self.network, self.committee, self.genesis_hash, number, self.hash, config)
+        old, pardoned = self.config, tuple(pardon)
+        frozen = config.frozen or (old.frozen and config._keeps_freeze)
+        given = Pardon(self.number + 1, pardoned) if pardoned else old.pardon
+        revoked = (*config.revoked, *old.revoked)
+        new = config._with(revoked=revoked, frozen=frozen, pardon=given, reported=None)
+        if (old.frozen or frozen) and not routine:
+            for key in sorted(old.keys - new.keys - config._excused):
+                if not new.has_revoked(key):
+                    raise Invalid(f"{key} leaves in a freeze: revoke it, or pass `routine=True`")
+        if (it := old.reported) and not (
+            it.key in pardoned or new.has_revoked(it.key) or all(map(new.has_revoked, it.by))
+        ):
+            if pardoned:
+                raise Invalid(f"{it.key} is reported, so a pardon must name it or revoke it")
+            new = new._with(reported=it)
+        return self._child(new)
+
+    def stopped(self, reported: Reported) -> Epoch:
+        """The epoch that these reports would make of this one."""
+        return self._child(self.config._with(frozen=True, reported=reported))
+
+    def _child(self, config: Config) -> Epoch:
+        place = (self.network, self.committee, self.genesis_hash, self.number + 1, self.hash)
+        return Epoch(*place, config)
+
+    @property
+    def pardoned(self) -> tuple[str, ...]:
+        """The keys that this very epoch pardons."""
+        pardon = self.config.pardon
+        return pardon.keys if pardon and pardon.epoch == self.number else ()
+
+    @property
+    def reports_since(self) -> int:
+        """What a report must name: the epoch of the last pardon, or else the first."""
+        return self.config.pardon.epoch if self.config.pardon else 1
 
     @cached_property
     def hash(self) -> str:

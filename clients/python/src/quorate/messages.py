@@ -24,6 +24,7 @@ from .encoding import (
     Nonce,
     PublicKey,
     Signature,
+    check_key,
     digest,
     fixed,
     key_bytes,
@@ -53,6 +54,7 @@ ProposalOutcome = Literal[
     "stale",
     "interrupted",
     "vetoed",
+    "barred",
     "unrecognized",
 ]
 """An item that is `unrecognized` has ended in a way that only a newer release knows."""
@@ -185,6 +187,35 @@ class Endorsement(Signable, frozen=True):
         return cls(signer.public_key, signature_by(signer, message))
 
 
+class Report(Signable, frozen=True, weakref=True):
+    """A member's or a guardian's word that a key is stolen. Nobody can withdraw or reject it."""
+
+    committee: Name
+    genesis: Hash
+    since: int
+    stolen: PublicKey
+    reporter: PublicKey
+    signature: Signature
+
+    @classmethod
+    def signed(cls, epoch: Epoch, stolen: str, reporter: Signer) -> Report:
+        """`epoch` is any since the committee's last pardon."""
+        by = Endorsement.by(reporter, report_message(epoch, check_key(stolen)))
+        place = (epoch.committee, epoch.genesis_hash, epoch.reports_since)
+        return unsent(cls(*place, stolen, by.key, by.signature))
+
+
+def report_message(epoch: Epoch, stolen: str) -> bytes:
+    return tag("report") + fixed(epoch.genesis_hash) + u64(epoch.reports_since) + key_bytes(stolen)
+
+
+class Approved(Signable, frozen=True, weakref=True):
+    """A proposal with all its approvals, which is applied in one step or refused."""
+
+    proposal: SignedProposal
+    approvals: tuple[Endorsement, ...]
+
+
 class Genesis(Signable, frozen=True, weakref=True, omit_defaults=True):
     epoch: Epoch
     founders: tuple[Endorsement, ...]
@@ -211,27 +242,37 @@ class PassedProposal(Signable, frozen=True, omit_defaults=True):
     activated_ms: int | None = None
 
 
+class Stop(Signable, frozen=True, omit_defaults=True):
+    """A freeze, and the reports that made it."""
+
+    epoch: Epoch
+    reports: tuple[Endorsement, ...]
+    activated_ms: int | None = None
+
+
 class Link(Signable, frozen=True, omit_defaults=True):
     """An epoch with the signatures that made it. Exactly one field is set."""
 
     genesis: Genesis | None = None
     rotation: PassedProposal | None = None
+    stop: Stop | None = None
 
     def __post_init__(self) -> None:
-        if (self.genesis is None) == (self.rotation is None):
-            raise Invalid("a link is either a genesis or a rotation")
+        if (self.genesis, self.rotation, self.stop).count(None) != 2:
+            raise Invalid("a link is either a genesis, a rotation or a stop")
 
     @property
     def epoch(self) -> Epoch:
         if self.rotation:
             return self.rotation.proposal.body.next
-        assert self.genesis
-        return self.genesis.epoch
+        made = self.genesis or self.stop
+        assert made
+        return made.epoch
 
     @property
     def activated_ms(self) -> int | None:
         """Only in a chain that was read with its times, and not if version 0.1.0 activated it."""
-        made = self.rotation or self.genesis
+        made = self.rotation or self.genesis or self.stop
         return made.activated_ms if made else None
 
     def encode_times(self) -> bytes:
@@ -252,7 +293,7 @@ def epoch_receipt_message(epoch_hash: str) -> bytes:
     return tag("epoch-receipt") + fixed(epoch_hash)
 
 
-Request = Genesis | SignedOpen | SignedProposal | Vote
+Request = Genesis | SignedOpen | SignedProposal | Vote | Report | Approved
 _R = TypeVar("_R", bound=Request)
 
 _unsent: WeakValueDictionary[int, Request] = WeakValueDictionary()

@@ -119,7 +119,7 @@ class Memory(Struct, forbid_unknown_fields=True):
 
     def admit(self, event: Event, time_ms: int) -> bool:
         """Remembers an event, and says whether it is new. It happened no later than `time_ms`."""
-        if event.change == "unrecognized":
+        if event.change == "unrecognized" or event.reported:
             return True
         if not (change := event.item):
             return self.add_epoch(event.committee, event.epoch, event.epoch_hash)

@@ -108,7 +108,7 @@ class Stream:
         while True:
             page = self.events(cursor)
             for event in page.events:
-                if event.change == "unrecognized":
+                if event.change == "unrecognized" or event.reported:
                     continue
                 if not (change := event.item):
                     if event.epoch <= epochs.get(event.committee, event.epoch):

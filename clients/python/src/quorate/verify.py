@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from .encoding import Hash, PublicKey
-from .epochs import Config, Epoch
+from .epochs import Config, Epoch, Reported
 from .errors import Invalid
 from .keys import check_enrollable, check_signature
 from .messages import (
@@ -20,7 +20,9 @@ from .messages import (
     Endorsement,
     Link,
     PassedProposal,
+    Stop,
     epoch_receipt_message,
+    report_message,
     time_receipt_message,
     vote_message,
 )
@@ -160,7 +162,7 @@ def _check_link(link: Link, parent: Epoch | None, trust: Trust) -> None:
         )
     elif link.rotation and parent:
         proposal, old, new = link.rotation.proposal.body, parent.config, epoch.config
-        follows = epoch == parent.successor(new, routine=True)
+        follows = epoch == parent.successor(new, pardon=epoch.pardoned, routine=True)
         _require(follows, "it does not follow the epoch before")
         guardians = {guardian.key for guardian in old.guardians}
         recovery = old.recovery if proposal.proposer in guardians else None
@@ -176,8 +178,23 @@ def _check_link(link: Link, parent: Epoch | None, trust: Trust) -> None:
         _require(added <= signers, "an added key has not consented")
         delay_ms = recovery.delay_ms if recovery else _rotation_delay_ms(old, new)
         _check_wait(link.rotation, parent, delay_ms)
+    elif link.stop and parent:
+        _check_stop(link.stop, parent)
     else:
-        raise Invalid("a chain is one genesis or trusted epoch, then rotations")
+        raise Invalid("a chain is one genesis or trusted epoch, then rotations and stops")
+
+
+def _check_stop(stop: Stop, parent: Epoch) -> None:
+    old, reported = parent.config, stop.epoch.config.reported
+    if not reported or old.frozen or old.has_revoked(reported.key):
+        raise Invalid("no reports could have made it")
+    signers = _signers(stop.reports, report_message(parent, reported.key))
+    are_voters = len(signers) == len(stop.reports) and all(old.weight_of([it]) for it in signers)
+    _require(are_voters, "a report is repeated, or is not a voter's")
+    expected = parent.stopped(Reported(reported.key, tuple(signers)))
+    _require(stop.epoch == expected, "it is not the epoch before, frozen by these reports")
+    needed = old.stop_threshold or old.default_stop_threshold
+    _require(old.weight_of(signers) >= needed, "its reports are too few")
 
 
 def _rotation_delay_ms(old: Config, new: Config) -> int:

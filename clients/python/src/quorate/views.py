@@ -8,8 +8,9 @@ from typing import Literal, get_args
 from msgspec import Struct
 
 from .dating import Dating
-from .encoding import Address, Hash, Id, Name, PublicKey
+from .encoding import Address, Hash, Id, Name, PublicKey, Suspect
 from .epochs import Clearance, Epoch
+from .errors import Invalid
 from .messages import Choice, DecisionOutcome, ProposalOutcome, SignedProposal, Subject
 
 
@@ -121,6 +122,22 @@ class ProposalView(Struct, frozen=True):
 ItemView = DecisionView | ProposalView
 
 
+class ReportedKey(Struct, frozen=True):
+    key: Suspect
+    weight: int
+    by: tuple[PublicKey, ...]
+    implied_by: tuple[PublicKey, ...]
+    """Those who only made or approved a proposal that would revoke the key. They have no weight."""
+
+
+class Reports(Struct, frozen=True):
+    """A thaw must revoke or pardon each of `keys`, or revoke all who reported it."""
+
+    epoch: Epoch
+    stop_threshold: int
+    keys: tuple[ReportedKey, ...]
+
+
 class Cursor(Struct, frozen=True):
     generation: int
     sequence: int
@@ -132,8 +149,20 @@ class ItemChange(Struct, frozen=True):
     outcome: DecisionOutcome | ProposalOutcome
 
 
-class Changed(Struct, frozen=True):
-    item: ItemChange
+class NewReport(Struct, frozen=True):
+    stolen: PublicKey
+    reporter: PublicKey
+
+
+class Changed(Struct, frozen=True, omit_defaults=True):
+    """Exactly one field is set."""
+
+    item: ItemChange | None = None
+    reported: NewReport | None = None
+
+    def __post_init__(self) -> None:
+        if (self.item is None) == (self.reported is None):
+            raise Invalid("a change is either an item's or a report")
 
 
 class Event(Struct, frozen=True):
@@ -149,6 +178,11 @@ class Event(Struct, frozen=True):
     def item(self) -> ItemChange | None:
         """The decision or proposal that opened or ended; `None` for any other `change`."""
         return self.change.item if isinstance(self.change, Changed) else None
+
+    @property
+    def reported(self) -> NewReport | None:
+        """The report of a stolen key that was taken; `None` for any other `change`."""
+        return self.change.reported if isinstance(self.change, Changed) else None
 
 
 class EventPage(Struct, frozen=True):
@@ -227,4 +261,4 @@ class Network(Struct, frozen=True):
     nodes: tuple[ListedNode, ...]
 
 
-Reply = LiveEpoch | Opened | ProposalView | Tally
+Reply = LiveEpoch | Opened | ProposalView | Reports | Tally

@@ -16,8 +16,10 @@ from .encoding import from_json, to_json
 from .errors import Failure, Invalid, Refused, Unknown
 from .guard import objections
 from .messages import (
+    Approved,
     Genesis,
     Link,
+    Report,
     Request,
     SignedOpen,
     SignedProposal,
@@ -27,7 +29,7 @@ from .messages import (
 )
 from .novel import read
 from .transport import ErrorBody, Transport, attempts, most_telling
-from .views import LiveEpoch, Opened, ProposalView, Reply, Tally
+from .views import LiveEpoch, Opened, ProposalView, Reply, Reports, Tally
 
 # Well under the service's limits, so that a batch is answered within the transport's patience.
 BATCH_REQUESTS = 512
@@ -54,7 +56,7 @@ _FINAL = {
 }
 
 _in_doubt: set[tuple[str, ...]] = set()
-"""To sign again gives the same vote or founding, though maybe with another signature."""
+"""To sign again gives the same vote, report or founding, though maybe with another signature."""
 
 
 def can_clear(code: str, request: Request) -> bool:
@@ -62,7 +64,10 @@ def can_clear(code: str, request: Request) -> bool:
     if code == "past_retention":
         # A proposal that is yet to come looks like one that has been dropped.
         is_vote_on_proposal = isinstance(request, Vote) and request.subject == "proposal"
-        return is_vote_on_proposal or isinstance(request, SignedProposal)
+        return is_vote_on_proposal or isinstance(request, SignedProposal | Approved)
+    if isinstance(request, Report) and code in ("not_a_voter", "wrong_epoch"):
+        # A report names no one epoch, so its key may yet get a seat.
+        return True
     return code not in _FINAL
 
 
@@ -86,6 +91,10 @@ class _Write:
             return cls(request, "/decisions", b"open", to_json(request), Opened)
         if isinstance(request, SignedProposal):
             return cls(request, "/proposals", b"propose", to_json(request), ProposalView)
+        if isinstance(request, Report):
+            return cls(request, "/reports", b"report", to_json(request), Reports)
+        if isinstance(request, Approved):
+            return cls(request, "/rotations", b"enact", to_json(request), ProposalView)
         reply = Tally if request.subject == "decision" else ProposalView
         return cls(request, "/votes", b"vote", to_json(request), reply)
 
@@ -95,6 +104,8 @@ class _Write:
         it = self.request
         if isinstance(it, Genesis):
             return {(it.epoch.hash, *sorted(each.key for each in it.founders))}
+        if isinstance(it, Report):
+            return {(it.genesis, str(it.since), it.stolen, it.reporter)}
         return {(it.id, it.voter, it.choice)} if isinstance(it, Vote) else set()
 
     def begin(self) -> None:

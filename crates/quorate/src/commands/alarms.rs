@@ -6,7 +6,7 @@ use crate::session::{IN_FLIGHT, Session};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use quorate_protocol::reply::ProposalView;
-use quorate_protocol::{Epoch, Name, Proposals};
+use quorate_protocol::{Epoch, Name, Proposals, Reports};
 use serde_json::json;
 use std::time::Duration;
 
@@ -52,6 +52,24 @@ pub async fn of_epoch(
             (Some(views), text)
         }
         Err(why) => (None, format!("WARNING: it is not known whether a proposal waits: {why}\n")),
+    })
+}
+
+/// The reports that stand in a live epoch, with their text. There are none to give if the shard did not answer.
+pub async fn reports_of(session: &Session, live: &Epoch) -> Result<(Option<Reports>, String)> {
+    let client = session.client()?.with_deadline(PATIENCE_BESIDE_AN_EPOCH);
+    Ok(match client.reports(live.committee()).await {
+        Ok(reports) => {
+            let lines =
+                reports.keys.iter().map(|it| format!("ALARM: {}\n", describe::report(it, live)));
+            let stop = format!(
+                "Reports of weight {} that a key is stolen freeze it.\n",
+                reports.stop_threshold
+            );
+            let text = stop + &String::from_iter(lines);
+            (Some(reports), text)
+        }
+        Err(why) => (None, format!("WARNING: it is not known whether a key is reported: {why}\n")),
     })
 }
 

@@ -15,7 +15,6 @@ pub mod profile;
 mod prove;
 pub mod rotation;
 pub mod signer;
-pub mod thaw;
 pub mod verify;
 pub mod watch;
 

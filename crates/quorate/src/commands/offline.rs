@@ -1,14 +1,13 @@
 //! `quorate sign` and `quorate submit`: the two halves of signing by file.
 
-use super::thaw::{Thaw, warn_if_revocation};
 use crate::describe::{count, holder, list};
-use crate::exit::{failure, usage};
+use crate::exit::{self, Stop, failure, usage};
 use crate::pins::Pin;
 use crate::session::Session;
 use crate::signing::{Act, Bundle, Done, Signable, review};
 use crate::{files, terminal, verified};
 use anyhow::{Result, ensure};
-use quorate_protocol::{Failure, Unknown};
+use quorate_protocol::{Choice, Failure, Succession, Unknown};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -27,8 +26,6 @@ pub struct Submit {
     /// Copies of one file that were signed apart are merged
     #[arg(required = true)]
     files: Vec<PathBuf>,
-    #[command(flatten)]
-    thaw: Thaw,
 }
 
 pub async fn sign(session: &Session, args: Sign) -> Result<()> {
@@ -133,25 +130,53 @@ pub async fn submit(session: &Session, args: Submit) -> Result<()> {
             }
         }
     }
-    args.thaw.check_all(session, &mut items).await?;
     let unsigned = items.iter().filter(|item| item.signatures.is_empty()).count();
     if (1..items.len()).contains(&unsigned) {
         terminal::note(format!("leaving out {} that nobody has signed", count(unsigned, "item")));
         items.retain(|item| !item.signatures.is_empty());
     }
-    match items.as_slice() {
-        [item] => qualify(session.submit_one(item).await, item)?.print(session),
-        _ => {
-            // A vote must find its proposal there, and may make another stale.
-            let is_proposal = |it: &Signable| matches!(it.act, Act::Propose { .. });
-            let (proposals, rest): (Vec<_>, Vec<_>) = items.into_iter().partition(is_proposal);
-            let mut results = session.submit(&proposals).await;
-            results.extend(session.submit(&rest).await);
-            let items = proposals.iter().chain(&rest);
-            session.print_results(
-                results.into_iter().zip(items).map(|(it, item)| qualify(it, item)).collect(),
-            )
+    send_whole(&mut items);
+    items.sort_by_key(turn);
+    let mut results = Vec::new();
+    for together in items.chunk_by(|a, b| turn(a) == turn(b)) {
+        let sent = session.submit(together).await;
+        results.extend(sent.into_iter().zip(together).map(|(it, item)| qualify(it, item)));
+    }
+    let unstopped = results.iter().flatten().filter(|it| it.has_stopped() == Some(false));
+    let unstopped = Vec::from_iter(unstopped.map(|it| it.item.epoch.committee()));
+    match results.len() {
+        1 => results.remove(0)?.print(session)?,
+        _ => session.print_results(results)?,
+    }
+    let summary = format!("the key is NOT YET STOPPED in {}", list(&unstopped));
+    ensure!(unstopped.is_empty(), Stop::Partly { code: exit::PARTLY_DONE, summary });
+    Ok(())
+}
+
+/// Makes one request of each proposal and the approvals that pass it.
+fn send_whole(items: &mut Vec<Signable>) {
+    let id = |item: &Signable| item.item().map(|(_, id)| id);
+    let is_proposal = |item: &Signable| matches!(item.act, Act::Propose { .. });
+    let proposed = BTreeSet::from_iter(items.iter().filter(|it| is_proposal(it)).filter_map(id));
+    for item in items.iter_mut() {
+        item.whole |= id(item).is_some_and(|it| proposed.contains(&it))
+            && item.passes_with(&item.signed_by());
+    }
+    let whole = BTreeSet::from_iter(items.iter().filter(|it| it.whole).filter_map(id));
+    items.retain(|it| !is_proposal(it) || id(it).is_none_or(|id| !whole.contains(&id)));
+}
+
+/// A freeze would make a removal stale, so one that executes at once goes before the reports. Those go
+/// before a thaw, which they may bar. A vote must find its proposal there.
+fn turn(item: &Signable) -> u8 {
+    match &item.act {
+        Act::VoteOnProposal { proposal, .. } if item.whole => {
+            let waits = Succession::of(&item.epoch, &proposal.body).delay_ms().is_some();
+            if waits || proposal.body.next.must_settle(&item.epoch) { 4 } else { 0 }
         }
+        Act::Report { .. } => 1,
+        Act::Propose { .. } => 2,
+        _ => 3,
     }
 }
 
@@ -179,7 +204,17 @@ fn qualify(result: Result<Done>, item: &Signable) -> Result<Done> {
         _ => error,
     });
     result.map_err(|error| match error.downcast_ref() {
-        Some(Failure::Refused(_)) => warn_if_revocation(item, error),
+        Some(Failure::Refused(_)) if would_revoke(item) => error.context(
+            "a refused revocation bars no thaw, so run `quorate key revoke` if that key is NOT YET REVOKED",
+        ),
         _ => error,
     })
+}
+
+fn would_revoke(item: &Signable) -> bool {
+    let is_for = matches!(
+        item.act,
+        Act::Propose { .. } | Act::VoteOnProposal { choice: Choice::Approve, .. }
+    );
+    is_for && item.next().is_some_and(|next| next.config().revoked != item.epoch.config().revoked)
 }

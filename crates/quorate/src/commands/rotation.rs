@@ -1,8 +1,6 @@
 //! `quorate rotation`.
 
-use super::thaw::Thaw;
 use super::{Ballot, List, Target, Wait, missing_from_list, none_missing, print_done, succeeded};
-use crate::accusation;
 use crate::describe::{self, fields, holder, moment, past_holder, short};
 use crate::edits::{self, Edits};
 use crate::exit::{failure, unverified, usage};
@@ -12,9 +10,12 @@ use crate::signing::{Act, MINUTE_MS, Offline, Signable};
 use crate::terminal;
 use crate::verified::IdPrefix;
 use anyhow::Result;
+use quorate_client::retirement::has_voted;
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Gap, Outcome, ProposalView};
-use quorate_protocol::{Choice, Epoch, Member, Millis, Name, Refusal, Subject, Succession};
+use quorate_protocol::{
+    Choice, Epoch, Member, Millis, Name, Refusal, Subject, Succession, Suspect,
+};
 use serde_json::json;
 use std::sync::Arc;
 
@@ -27,9 +28,9 @@ pub enum Command {
     /// Verify and show a proposal, what it changes and who it waits for
     Show(Target),
     /// Vote for a proposal; it runs by itself with the deciding vote
-    Approve(Approval),
+    Approve(Ballot),
     /// Agree to join, which proves that you hold the key that a proposal adds
-    Consent(Approval),
+    Consent(Ballot),
     /// Vote against a proposal, or decline to join
     Reject(Ballot),
     /// End a proposal that you made, unless it is approved and waits
@@ -55,6 +56,9 @@ pub struct Propose {
     committee: Name,
     #[command(flatten)]
     edits: Edits,
+    /// Say that a reported key was not stolen, so that what it signed may be paid; may be repeated
+    #[arg(long, value_name = "KEY", value_parser = edits::suspect)]
+    pardon: Vec<Suspect>,
     /// Propose although nothing changes, to practise a rotation
     #[arg(long)]
     drill: bool,
@@ -65,17 +69,7 @@ pub struct Propose {
     #[arg(long)]
     approve: bool,
     #[command(flatten)]
-    thaw: Thaw,
-    #[command(flatten)]
     offline: Offline,
-}
-
-#[derive(clap::Args)]
-pub struct Approval {
-    #[command(flatten)]
-    ballot: Ballot,
-    #[command(flatten)]
-    thaw: Thaw,
 }
 
 #[derive(clap::Args)]
@@ -112,14 +106,8 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
                 .collect();
             session.print(&json, || show(&view, &parent))
         }
-        Command::Approve(approval) | Command::Consent(approval) => {
-            let (mut item, warnings) =
-                prepare_vote(session, &approval.ballot, Choice::Approve).await?;
-            approval.thaw.check(session, &mut item).await?;
-            print_done(
-                session,
-                session.carry_out_one(item, &warnings, &approval.ballot.offline).await?,
-            )
+        Command::Approve(ballot) | Command::Consent(ballot) => {
+            vote(session, ballot, Choice::Approve).await
         }
         Command::Reject(ballot) => vote(session, ballot, Choice::Reject).await,
         Command::Withdraw(ballot) => vote(session, ballot, Choice::Withdraw).await,
@@ -172,20 +160,15 @@ async fn fetch(session: &Session, target: &Target) -> Result<(ProposalView, Arc<
 async fn propose(session: &Session, args: &Propose) -> Result<()> {
     let view = session.live(args.committee).await?;
     let config = args.edits.apply(view.epoch.config())?;
-    if describe::changes(view.epoch.config(), &config).is_empty() && !args.drill {
+    let next = Arc::new(session.successor(&view.epoch, config, &args.pardon).await?);
+    if describe::changes(view.epoch.config(), next.config()).is_empty() && !args.drill {
         return Err(usage("this changes nothing; pass --drill if that is what you want"));
     }
-    let next = Arc::new(args.thaw.successor(session, &view.epoch, config).await?);
-    let warnings = lingering_votes(session, &view.epoch, &next).await?;
-    let fresh_terms = || args.offline.terms(session, &view, args.life, USUAL_LIFE_MS);
+    let warnings = lingering_votes(session, &view.epoch, &next).await?
+        + &session.thaw_warnings(&view.epoch, &next).await?;
+    let terms = args.offline.terms(session, &view, args.life, USUAL_LIFE_MS).await?;
     let by_file = args.approve && args.offline.out.is_some();
-    let mut item =
-        Signable::new(view.epoch.clone(), Act::Propose { terms: fresh_terms().await?, next });
-    args.thaw.check(session, &mut item).await?;
-    // The check of a thaw may have outlasted them.
-    if let Act::Propose { terms, .. } = &mut item.act {
-        *terms = fresh_terms().await?;
-    }
+    let mut item = Signable::new(view.epoch.clone(), Act::Propose { terms, next });
     if by_file {
         item.ask_any_proposer_to_approve();
     }
@@ -228,7 +211,11 @@ async fn prepare_vote(
         }
         _ => {}
     }
-    let warnings = lingering_votes(session, &parent, &view.proposal.body.next).await?;
+    let next = &view.proposal.body.next;
+    let mut warnings = lingering_votes(session, &parent, next).await?;
+    if choice == Choice::Approve {
+        warnings += &session.thaw_warnings(&parent, next).await?;
+    }
     Ok((Signable::vote_on(parent, &view, choice), warnings))
 }
 
@@ -277,7 +264,7 @@ fn awaited<'a>(
         view.outcome == Outcome::Open
             && !view.is_waiting()
             && succession.has_a_say(key)
-            && !describe::has_voted(view, key)
+            && !has_voted(view, key)
     })
 }
 
@@ -294,7 +281,7 @@ fn show(view: &ProposalView, parent: &Epoch) -> String {
         ("proposer", format!("{}, {}", name(&body.proposer), body.proposer)),
         ("votes", describe::votes(&view.votes, name)),
     ];
-    facts.extend(accusation::fact(&body.terms, parent));
+    facts.extend(describe::accusation(&body.terms, parent));
     if view.outcome == Outcome::Open && !view.is_waiting() {
         let label = |(own, key): (Name, &PublicKey)| match parent.holds(key) {
             true => name(key),

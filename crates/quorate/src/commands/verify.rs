@@ -387,7 +387,11 @@ impl Findings {
         let mut seats = Vec::from_iter(seats);
         seats.sort_by_key(|((name, _), epochs)| (*name, epochs[0]));
         let row = |((name, key), epochs): ((Name, PublicKey), Vec<u32>)| {
-            let retired = if self.last().member(&key).is_none() { " (retired key)" } else { "" };
+            let retired = match self.last().member(&key) {
+                Some(_) => "",
+                None if self.last().has_revoked(&key) => " (REVOKED key)",
+                None => " (retired key)",
+            };
             let signed = self.last_signed_ms.get(&key).map(|at| describe::time(*at));
             let signed = signed.unwrap_or("none here".into());
             [format!("{name}{retired}"), describe::ranges(&epochs), signed, key.to_string()]
@@ -395,11 +399,27 @@ impl Findings {
         seats.into_iter().map(row).collect()
     }
 
+    /// Each epoch that reported, revoked or pardoned a key.
+    fn thefts(&self) -> Vec<String> {
+        let of_link = |pair: &[Arc<Link>]| {
+            let (old, new) = (pair[0].epoch(), pair[1].epoch());
+            let marks = describe::changes(old.config(), new.config()).into_iter();
+            let marks =
+                Vec::from_iter(marks.filter(|[mark, ..]| mark == "!").map(|[_, what, _]| what));
+            (!marks.is_empty())
+                .then(|| format!("in epoch {}: {}", new.number(), describe::list(marks)))
+        };
+        self.chain.links.windows(2).filter_map(of_link).collect()
+    }
+
     fn describe(&self, with_signers: bool) -> String {
         let basis =
             if self.pinned { "as pinned" } else { "NOT PINNED: compare it, or pass --genesis" };
         let mut facts = vec![("genesis", format!("{} ({basis})", self.genesis))];
         let mut signers = String::new();
+        if with_signers {
+            facts.extend(self.thefts().into_iter().map(|it| ("theft", it)));
+        }
         if with_signers && !self.decisions.is_empty() {
             facts.push((
                 "decisions",

@@ -8,7 +8,7 @@ use crate::session::Session;
 use crate::terminal::indent;
 use anyhow::Result;
 use quorate_protocol::reply::{Opened, Outcome};
-use quorate_protocol::{Clearance, Id, Reply, Subject};
+use quorate_protocol::{Clearance, Id, Reply, Reports, Subject, Weight};
 use serde_json::{Value, json};
 
 /// A signed item that took effect, wholly or in part, and the last reply to it.
@@ -38,6 +38,10 @@ impl Done {
             Reply::Proposal(view) => json!({
                 "epoch": view.proposal.body.next.number(), "outcome": view.outcome, "tally": view.tally,
                 "lock": view.lock,
+            }),
+            Reply::Reports(reports) => json!({
+                "epoch": reports.epoch.number(), "stopped": self.has_stopped(),
+                "weight": self.weight_in(reports), "stop_threshold": reports.stop_threshold,
             }),
             Reply::Ordered { roster_version } => json!({"roster_version": roster_version}),
             _ => json!({"epoch": 1, "genesis": self.item.epoch.genesis()}),
@@ -73,6 +77,17 @@ impl Done {
             (Reply::Proposal(view), _) => {
                 format!("{committee} proposal {id} is {}", describe::standing(view))
             }
+            (Reply::Reports(it), _) if it.epoch.config().frozen => {
+                format!("{committee} is FROZEN, in epoch {}", it.epoch.number())
+            }
+            (Reply::Reports(_), _) if self.has_stopped() == Some(true) => {
+                format!("{committee} has revoked the key")
+            }
+            (Reply::Reports(it), _) => format!(
+                "{committee} has {} of the {} reports that freeze it",
+                self.weight_in(it),
+                it.stop_threshold
+            ),
             (_, Act::Order { order, .. }) => format!("accepted: {}", super::review::order(order)),
             _ => format!("founded {committee} with genesis {}", self.item.epoch.genesis()),
         };
@@ -117,6 +132,19 @@ impl Done {
             _ => "only part of this took effect",
         };
         Err(Stop::Partly { code: self.code(), summary: summary.into() }.into())
+    }
+
+    /// For a report: whether the committee is frozen, or has revoked the key.
+    pub fn has_stopped(&self) -> Option<bool> {
+        let (Reply::Reports(it), Act::Report { stolen }) = (&self.reply, &self.item.act) else {
+            return None;
+        };
+        Some(it.epoch.config().frozen || it.epoch.has_revoked(stolen))
+    }
+
+    fn weight_in(&self, reports: &Reports) -> Weight {
+        let Act::Report { stolen } = &self.item.act else { return 0 };
+        reports.keys.iter().find(|it| it.key.key() == Some(stolen)).map_or(0, |it| it.weight)
     }
 
     pub fn is_waiting(&self) -> bool {

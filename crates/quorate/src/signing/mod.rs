@@ -104,7 +104,7 @@ impl Bundle {
         let mut file = files::draft_at_home(path)?;
         let bundle = Self { version: Version, items: vec![item.clone()] };
         file.append(quorate_protocol::checked::seal(&bundle).as_bytes())?;
-        if item.approve { file.publish_unsynced() } else { file.publish() }
+        if item.approve || item.whole { file.publish_unsynced() } else { file.publish() }
     }
 }
 
@@ -113,10 +113,22 @@ impl Session {
     /// file, says so, and returns nothing.
     pub async fn carry_out(
         &self,
-        mut items: Vec<Signable>,
+        items: Vec<Signable>,
         warnings: &str,
         offline: &Offline,
     ) -> Result<Option<Vec<Result<Done>>>> {
+        match self.review_and_sign(items, warnings, offline).await? {
+            Some(items) => Ok(Some(self.submit(&items).await)),
+            None => Ok(None),
+        }
+    }
+
+    async fn review_and_sign(
+        &self,
+        mut items: Vec<Signable>,
+        warnings: &str,
+        offline: &Offline,
+    ) -> Result<Option<Vec<Signable>>> {
         items.iter().try_for_each(Signable::check)?;
         for item in &items {
             self.refuse_returners(item).await?;
@@ -139,7 +151,7 @@ impl Session {
             self.shorten_window(item).await?;
             self.sign_confirmed(item)?;
         }
-        Ok(Some(self.submit(&items).await))
+        Ok(Some(items))
     }
 
     /// [`Session::carry_out`] for one item, whose failure is the command's.
@@ -244,14 +256,26 @@ impl Session {
             return Err(foreseen(Refusal::NotAVoter { epoch: item.epoch.number() }, &item));
         }
         let warnings = format!("{warnings}You also APPROVE it.\n");
-        match self.carry_out_one(item, &warnings, offline).await? {
-            Some(started) => Ok(Some(self.approve_own(started).await)),
+        match self.review_and_sign(vec![item], &warnings, offline).await? {
+            Some(signed) => self.submit_and_approve(&signed[0]).await.map(Some),
             None => Ok(None),
         }
     }
 
+    /// Sends a signed open or proposal, and our votes for it. A proposal that those pass goes whole,
+    /// so that nobody can withdraw, reject or crowd it out.
+    pub async fn submit_and_approve(&self, item: &Signable) -> Result<Done> {
+        let keys = self.signing_keys()?;
+        if let Some(vote) = item.approval(item.epoch.clone()).filter(|it| it.passes_with(&keys)) {
+            let mut whole = Signable { whole: true, ..vote };
+            self.sign_confirmed(&mut whole)?;
+            return self.submit_one(&whole).await;
+        }
+        Ok(self.approve_own(self.submit_one(item).await?).await)
+    }
+
     /// Votes for what we have just opened or proposed, which stands even if the vote fails.
-    pub async fn approve_own(&self, started: Done) -> Done {
+    async fn approve_own(&self, started: Done) -> Done {
         let approve = async {
             let own = &started.item;
             // A rotation may have come between our read and the open.

@@ -2,7 +2,6 @@
 //! from what has happened since a decision or proposal opened.
 
 use super::{Act, Signable};
-use crate::accusation;
 use crate::describe::{self, fields, holder, list, moment, numbered, past_holder, verb};
 use crate::terminal::{escape, indent, table};
 use quorate_protocol::fleet::{Node, Order};
@@ -27,6 +26,14 @@ fn title_and_details(item: &Signable) -> (String, String) {
     let mut facts = vec![("genesis", epoch.genesis().to_string())];
     facts.extend(item.item().map(|(_, id)| ("id", id.to_string())));
     let (title, body) = match &item.act {
+        Act::Report { stolen } => {
+            // All are alike but for their titles, so thousands take a line each.
+            let whose = describe::suspect(&(*stolen).into(), epoch.config());
+            let title =
+                format!("REPORT {whose} as stolen in {committee}, of genesis {}", epoch.genesis());
+            facts = vec![("key", stolen.to_string())];
+            (title, "Enough reports freeze a committee, and none can be taken back.\n".into())
+        }
         Act::Found => {
             facts.push(("network", epoch.network().to_string()));
             (format!("FOUND {committee}"), format!("Epoch 1 would be:\n{}", describe::epoch(epoch)))
@@ -38,7 +45,7 @@ fn title_and_details(item: &Signable) -> (String, String) {
         }
         Act::Propose { terms, next } => {
             facts.push(("new hash", next.hash().to_string()));
-            facts.extend(accusation::fact(terms, epoch));
+            facts.extend(describe::accusation(terms, epoch));
             facts.extend(times(terms));
             let also = if item.approve { " and APPROVE" } else { "" };
             let title = format!("PROPOSE{also} epoch {} of {committee}", next.number());
@@ -71,7 +78,7 @@ fn title_and_details(item: &Signable) -> (String, String) {
                 ("new hash", next.hash().to_string()),
                 ("proposer", format!("{}, {proposer}", holder(proposer, item.epochs()))),
             ]);
-            facts.extend(accusation::fact(&proposal.body.terms, epoch));
+            facts.extend(describe::accusation(&proposal.body.terms, epoch));
             let succession = Succession::of(epoch, &proposal.body);
             let deadline = moment(proposal.body.terms.deadline_ms);
             facts.push(match (succession.delay_ms(), item.approved_ms) {

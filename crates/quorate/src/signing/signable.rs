@@ -4,7 +4,6 @@
 //! was shown, so a signature over a false epoch or payload is of no use for the true one.
 
 use super::foreseen;
-use crate::commands::thaw;
 use crate::describe;
 use crate::exit::{unverified, usage};
 use crate::hindsight::Hindsight;
@@ -14,8 +13,8 @@ use quorate_keys::Signer;
 use quorate_protocol::fleet::{Order, SignedOrder};
 use quorate_protocol::reply::ProposalView;
 use quorate_protocol::{
-    Choice, Endorsement, Epoch, Id, Link, Millis, Name, Open, Payload, Proposal, Reference,
-    Refusal, Request, Signed, Subject, Succession, Terms, Vote,
+    Approved, Choice, Endorsement, Epoch, Id, Link, Millis, Name, Open, Payload, Proposal,
+    Reference, Refusal, Report, Request, Signed, Subject, Succession, Terms, Vote,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -39,9 +38,9 @@ pub struct Signable {
     /// For a vote on a proposal that waits: since when, on the server's word.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub approved_ms: Option<Millis>,
-    /// For a thaw that has been checked. What came since is checked as an approval is sent.
-    #[serde(skip)]
-    pub thaw_checked: Option<thaw::Checked>,
+    /// For approvals that pass a proposal: they are sent with it, in one request.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub whole: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -68,6 +67,10 @@ pub enum Act {
         choice: Choice,
         proposal: Signed<Proposal>,
     },
+    /// The signers say that this key is stolen.
+    Report {
+        stolen: PublicKey,
+    },
     Order {
         order: Order,
         deadline_ms: Millis,
@@ -85,7 +88,7 @@ impl Signable {
             hindsight: None,
             approve: false,
             approved_ms: None,
-            thaw_checked: None,
+            whole: false,
         }
     }
 
@@ -132,6 +135,7 @@ impl Signable {
             Act::VoteOnProposal { proposal: Signed { body, signature }, .. } => {
                 body.next.follows(epoch) && body.proposer.verify(&body.message(), signature)
             }
+            Act::Report { .. } => true,
             Act::Order { .. } => epoch.committee() == Name::fleet(),
         };
         if !sound {
@@ -152,6 +156,7 @@ impl Signable {
         let (member, epoch) = (self.epoch.member(key), self.epoch.number());
         let (allowed, refusal) = match &self.act {
             Act::Found => (self.epoch.holds(key), Refusal::invalid("this key is not a founder's")),
+            Act::Report { .. } => (self.epoch.holds(key), Refusal::NotAVoter { epoch }),
             Act::Open { .. } => {
                 (member.is_some_and(|it| it.may_open), Refusal::NotAnOpener { epoch })
             }
@@ -272,7 +277,7 @@ impl Signable {
             }
             Act::VoteOnDecision { open, .. } => (Subject::Decision, open.body.id()),
             Act::VoteOnProposal { proposal, .. } => (Subject::Proposal, proposal.body.id()),
-            Act::Found | Act::Order { .. } => return None,
+            Act::Found | Act::Report { .. } | Act::Order { .. } => return None,
         })
     }
 
@@ -283,6 +288,7 @@ impl Signable {
         };
         match &self.act {
             Act::Found => self.epoch.founding_message(),
+            Act::Report { stolen } => Report::message_for(&self.epoch, stolen),
             Act::Open { terms, payload, reference } => {
                 self.open(key, terms, payload, reference).message()
             }
@@ -333,6 +339,13 @@ impl Signable {
             Act::VoteOnDecision { choice, open } => {
                 votes(Subject::Decision, open.body.id(), *choice)
             }
+            Act::Report { stolen } => {
+                each(&|by| Request::Report(Report::new(&self.epoch, *stolen, *by).into()))
+            }
+            Act::VoteOnProposal { choice: Choice::Approve, proposal } if self.whole => {
+                let (proposal, approvals) = (proposal.clone(), self.signatures.clone());
+                vec![Request::Enact(Approved { proposal, approvals }.into())]
+            }
             Act::VoteOnProposal { choice, proposal } => {
                 votes(Subject::Proposal, proposal.body.id(), *choice)
             }
@@ -350,7 +363,13 @@ impl Signable {
             Request::Propose(proposal) => Act::VoteOnProposal { choice, proposal: *proposal },
             _ => return None,
         };
-        Some(Self { thaw_checked: self.thaw_checked.clone(), ..Self::new(judge, act) })
+        Some(Self::new(judge, act))
+    }
+
+    /// Whether this approves a proposal, and needs no signature but those of `keys` to pass it.
+    pub fn passes_with(&self, keys: &[PublicKey]) -> bool {
+        matches!(&self.act, Act::VoteOnProposal { choice: Choice::Approve, proposal }
+            if Succession::of(&self.epoch, &proposal.body).tally(keys).passes())
     }
 
     fn open(

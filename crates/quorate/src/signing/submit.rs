@@ -28,22 +28,27 @@ impl Session {
     }
 
     /// Fails only if no part of `item` is known to have taken effect.
-    pub async fn submit_one(&self, item: &Signable) -> Result<Done> {
+    pub async fn deliver(&self, item: &Signable) -> Result<Done> {
         let committee = item.epoch.committee();
         item.check_complete(&item.signed_by()).context(committee)?;
         self.in_cluster_file(&item.epoch)?;
         if let Act::Order { order: Order::WriteOff { nodes }, .. } = &item.act {
             self.refuse_if_answering(&self.client()?.fleet().await?, nodes).await?;
         }
-        if matches!(item.act, Act::VoteOnProposal { .. }) {
-            self.check_thaw_again(item).await?;
-        }
         let (reply, votes) = match item.requests().as_slice() {
-            [vote @ Request::Vote(_)] => self.send(vote).await.map(|it| (it, Votes::default())),
+            [one @ (Request::Vote(_) | Request::Report(_))] => {
+                self.send(one).await.map(|it| (it, Votes::default()))
+            }
             [request] => self.send_and_keep(item, request).await.map(|it| (it, Votes::default())),
             votes => self.send_each(item, votes).await,
         }
         .context(committee)?;
+        Ok(Done { item: item.clone(), reply, votes, setback: None })
+    }
+
+    /// [Delivers](Self::deliver) it, and then brings this machine up to date with what it did.
+    pub async fn submit_one(&self, item: &Signable) -> Result<Done> {
+        let mut done = self.deliver(item).await?;
         let afterwards = match &item.act {
             // To pass a genesis on is not to choose it: anyone can add theirs to a file.
             Act::Found => self.pins.pin_verified(&item.epoch),
@@ -51,10 +56,12 @@ impl Session {
             Act::Order { order: Order::SetLimits { from_version, .. }, .. } => {
                 self.await_limits(from_version + 1).await
             }
-            _ if done::outcome(&reply) == Some(Outcome::Executed) => self.pin_executed(item).await,
+            _ if done.outcome() == Some(Outcome::Executed) || done.has_stopped() == Some(true) => {
+                self.pin_executed(item).await
+            }
             _ => Ok(()),
         };
-        let mut done = Done { item: item.clone(), reply, votes, setback: afterwards.err() };
+        done.setback = afterwards.err();
         if let Err(why) = self.first_opened(&done).await {
             done.setback = Some(why.context("the decision that has the reference is not verified"));
         } else if matches!(&done.reply, Reply::Opened(it) if it.tally.outcome == Outcome::Interrupted)

@@ -594,7 +594,6 @@ fn queued_alarms_do_not_each_wait_for_a_proposal_that_cannot_be_read() {
 }
 
 #[test]
-#[should_panic(expected = "open bug W6")]
 fn alarms_of_ended_proposals_keep_no_live_one_of_their_committee_waiting() {
     let desk = vault("--nodes 1 --shards 1");
     paged(&desk, "vault", 0);
@@ -605,5 +604,5 @@ fn alarms_of_ended_proposals_keep_no_live_one_of_their_committee_waiting() {
     approve(&desk, "vault", &propose_takeover(&desk, "vault"));
     let alarms = paged(&desk, "vault", 20);
     let place = alarms.iter().position(|it| it["alarm"]["cause"] == "waiting").unwrap();
-    assert!(place < 2, "open bug W6: it is paged after {place} that have ended");
+    assert!(place < 2, "it is paged after {place} that have ended");
 }

@@ -15,7 +15,7 @@ fn a_committees_file_does_not_thaw_it() {
     let wait = format!("quorate decision wait treasury {id}");
 
     desk.write("kept.toml", file);
-    desk.json(&propose);
+    desk.json(&format!("{propose} --revoke carol.pub"));
     desk.exits(11, &wait, "frozen");
 
     desk.write("kept.toml", format!("frozen = false\n{file}"));

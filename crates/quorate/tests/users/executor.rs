@@ -164,14 +164,14 @@ fn a_freeze_holds_every_approval_and_those_of_the_revoked_key_wait_for_an_operat
     desk.json("quorate key revoke carol.pub --freeze -k alice.key -k bob.key");
     desk.json(&format!("quorate decision approve treasury {late} -p bob"));
     desk.approve("other", "elsewhere", "alice");
-    assert_eq!(desk.execute(HELD, "", "frozen in epoch 2"), ["elsewhere"]);
+    assert_eq!(desk.execute(HELD, "", "frozen in epoch 3"), ["elsewhere"]);
     desk.order(&format!("release treasury {voted}"));
-    assert_eq!(desk.execute(HELD, "", "frozen in epoch 2"), NOTHING);
+    assert_eq!(desk.execute(HELD, "", "frozen in epoch 3"), NOTHING);
 
     desk.rotate("--unfreeze");
     desk.approve("treasury", "new", "alice bob");
     assert_eq!(
-        desk.execute(HELD, "", "opened by a key that epoch 2 revoked"),
+        desk.execute(HELD, "", "opened by a key that epoch 3 revoked"),
         ["honest", "voted", "new"]
     );
     assert_eq!(desk.waiting(), [[&*opened, "held"], [&*late, "held"]]);

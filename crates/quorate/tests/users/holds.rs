@@ -53,14 +53,14 @@ fn waiting_exits_11_for_an_approval_that_is_held() {
 }
 
 #[test]
-fn a_key_that_leaves_with_or_during_a_freeze_is_revoked() {
-    for rotations in
-        [["--freeze --remove carol", "--unfreeze"], ["--freeze", "--unfreeze --remove carol"]]
-    {
+fn a_key_that_leaves_with_or_during_a_freeze_is_neither_revoked_nor_spared_by_a_guess() {
+    for (before, edits) in [("--drill", "--freeze"), ("--freeze", ""), ("--freeze", "--unfreeze")] {
         let desk = treasury(ONE_NODE);
-        let stolen = approved(&desk, "treasury", "stolen", "-k alice.key -k carol.key");
-        rotations.iter().for_each(|edits| rotate(&desk, edits));
-        desk.exits(11, &format!("quorate decision wait treasury {stolen}"), "revoked key");
+        rotate(&desk, before);
+        let remove = format!("quorate rotation propose treasury {edits} --remove carol -y");
+        desk.exits(2, &remove, "say whether it was stolen");
+        assert!(!desk.ok(&format!("{remove} --routine")).contains("revoke"));
+        desk.exits(0, &format!("{remove} --revoke carol.pub"), "revoke carol's key");
     }
 }
 
@@ -130,14 +130,13 @@ fn a_thaw_is_refused_while_a_revocation_is_open() {
     desk.ok(&format!("{approve} --out vote.json && quorate sign vote.json --yes"));
     let id = desk.id("quorate rotation propose treasury --revoke carol.pub");
 
-    let advice = format!("quorate rotation wait treasury {}", &id[..12]);
-    desk.exits(2, THAW, &advice);
+    desk.exits(3, THAW, "carol's key is reported as stolen by alice");
     for command in [&format!("{approve} --yes"), "quorate submit vote.json"] {
-        desk.exits(3, &format!("{command} --thaw-anyway"), "barred");
+        desk.exits(3, command, "barred");
     }
     desk.ok(&format!("quorate rotation withdraw treasury {id} --yes"));
     desk.exits(3, THAW, "reported as stolen");
-    desk.ok(&format!("{THAW} --thaw-anyway"));
+    desk.exits(0, &format!("{THAW} --pardon carol.pub"), "PARDON carol's key");
 }
 
 #[test]
@@ -145,7 +144,7 @@ fn a_thaw_is_refused_after_a_restart_has_cancelled_a_revocation() {
     let desk = locked();
     rotate(&desk, "--revoke carol.pub");
     desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
-    desk.exits(2, THAW, "would revoke carol. It is interrupted");
+    desk.exits(3, THAW, "carol's key is reported");
     desk.ok(&format!("{THAW} --revoke carol.pub"));
 }
 
@@ -156,102 +155,75 @@ fn a_thaw_is_refused_after_a_rival_has_made_a_revocation_stale_unless_it_was_the
     desk.json("quorate rotation propose treasury --revoke alice.pub -k carol.key");
     desk.json("quorate rotation propose treasury --revoke carol.pub");
     rotate(&desk, "--drill");
-    desk.exits(2, THAW, "would revoke carol. It is stale");
+    desk.exits(3, THAW, "carol's key is reported");
     rotate(&desk, "--revoke carol.pub");
-    desk.exits(2, THAW, "would revoke alice. It is stale");
-    rotate(&desk, "--unfreeze --ignore-proposer carol.pub");
+    rotate(&desk, "--unfreeze");
 }
 
 #[test]
-fn a_thaw_is_refused_if_a_revocations_freeze_was_approved_from_the_inbox() {
-    let desk = treasury(ONE_NODE);
-    rotate(&desk, "--rotation-delay 1h");
-    desk.json("quorate key revoke carol.pub --freeze");
-    let open = desk.json("quorate rotation list treasury")["proposals"].take();
-    let [only] = &open.as_array().unwrap()[..] else { panic!("more than the freeze is open") };
-    let freeze = &only["id"];
-    let approve = format!("quorate rotation approve treasury {freeze} -p bob --yes");
-    assert!(desk.exits(0, &approve, "executed").contains("carol's key, so a thaw is refused"));
-    desk.exits(2, THAW, "accuses carol. It is executed");
-    desk.ok(&format!("{THAW} --revoke carol.pub"));
-}
-
-#[test]
-fn what_bars_a_thaw_does_not_take_the_freezes_place_on_a_low_disk() {
+fn a_key_is_stopped_on_a_low_disk() {
     let desk = treasury(ONE_NODE);
     rotate(&desk, "--rotation-delay 1h");
     desk.ok("quorate cluster down --dir net");
     desk.ok("sed -i '1i disk_reserve_mib = 4000000000' net/nodes/0/node.toml");
     desk.ok("quorate cluster up --dir net");
     desk.json("quorate rotation propose treasury --drill");
-    // The member has one place left. A second proposal would be refused until the timeout.
     desk.ok(&format!(
         "timeout 120 quorate key revoke carol.pub --freeze {HONEST} --yes --timeout 1h"
     ));
     desk.exits(0, "quorate committee show treasury", "FROZEN");
-    desk.exits(2, THAW, "would revoke carol");
+    desk.exits(3, THAW, "carol's key is reported");
 }
 
 #[test]
 fn a_thaw_is_refused_however_a_revocations_freeze_came_about() {
-    let revoke = "quorate key revoke carol.pub";
-    let stories: [&dyn Fn(&Desk); 3] = [
+    let stories: [&dyn Fn(&Desk); 2] = [
         // A removal with a freeze, which the stolen key approves just before it is withdrawn.
         &|desk| {
             let id = desk.id("quorate rotation propose treasury --revoke carol.pub --freeze");
             desk.json(&format!("quorate rotation approve treasury {id} -k carol.key"));
             desk.json(&format!("quorate rotation withdraw treasury {id}"));
         },
-        // A first try without a freeze is given up.
+        // Another rotation comes between a report and the freeze.
         &|desk| {
-            desk.json(revoke);
-            let open = desk.json("quorate rotation list treasury")["proposals"].take();
-            desk.json(&format!("{revoke} --freeze"));
-            desk.json(&format!("quorate rotation withdraw treasury {}", open[0]["id"]));
-        },
-        // Another rotation makes the freeze stale, once the minute for submitting it has passed.
-        &|desk| {
-            desk.json(&format!("{revoke} --freeze"));
-            desk.ok("sleep 62");
+            desk.exits(10, "quorate key revoke carol.pub -y", "NOT YET STOPPED in treasury");
             let id =
                 desk.id(&format!("quorate rotation propose treasury --drill --approve {HONEST}"));
             desk.exits(0, &format!("quorate rotation wait treasury {id}"), "executed");
         },
     ];
-    let bars = ["would revoke carol", "accuses carol", "accuses carol"];
-    for (story, bar) in stories.into_iter().zip(bars) {
+    for story in stories {
         let desk = treasury(ONE_NODE);
         rotate(&desk, "--rotation-delay 1s");
         story(&desk);
         rotate(&desk, "--freeze");
-        desk.exits(2, THAW, bar);
+        desk.exits(3, THAW, "carol's key is reported");
     }
 }
 
 #[test]
 fn a_thaw_is_refused_if_a_revocation_could_not_drop_its_key() {
-    for (code, before) in [(10, "--threshold 3"), (2, "--threshold 3 --freeze")] {
+    for before in ["--threshold 3", "--threshold 3 --freeze"] {
         let desk = treasury(ONE_NODE);
         rotate(&desk, &format!("{before} -k carol.key"));
         let revoke = format!("quorate key revoke carol.pub --freeze {HONEST} -k carol.key --yes");
-        desk.exits(code, &revoke, "the key stays");
-        desk.exits(2, THAW, "accuses carol");
+        desk.exits(0, &revoke, "CANNOT drop this key");
+        desk.exits(3, THAW, "carol's key is reported");
     }
 }
 
 #[test]
 fn a_thaw_is_refused_if_the_stolen_key_is_the_only_voter() {
-    for (code, before) in [(10, "--drill"), (2, "--freeze --routine")] {
+    for before in ["--drill", "--freeze --routine"] {
         let desk = treasury(ONE_NODE);
         rotate(&desk, &format!("--remove bob --remove carol --threshold 1 {before}"));
-        desk.exits(code, "quorate key revoke alice.pub --freeze --yes", "the key stays");
-        desk.exits(2, THAW, "accuses alice");
+        desk.exits(0, "quorate key revoke alice.pub --freeze --yes", "CANNOT drop this key");
+        desk.exits(3, THAW, "alice's key is reported");
         desk.json("quorate key replace alice.pub dana.pub --revoke -k alice.key -k dana.key");
         desk.json("quorate rotation propose treasury --unfreeze --approve -p dana");
     }
 }
 
-/// As after a first run that could propose no more than the freeze, or after a member's own.
 #[test]
 fn a_revocation_bars_the_thaw_of_a_bare_freeze_that_was_proposed_before() {
     let all = format!("{HONEST} -k carol.key");
@@ -267,7 +239,7 @@ fn a_revocation_bars_the_thaw_of_a_bare_freeze_that_was_proposed_before() {
         desk.run(&format!("quorate key revoke carol.pub --freeze {revokers} --yes"));
         desk.run(&format!("quorate rotation approve treasury {freeze} {all} --yes"));
         desk.exits(0, "quorate committee show treasury", "FROZEN");
-        desk.exits(2, THAW, "NOT YET REVOKED");
+        desk.exits(3, THAW, "carol's key is reported");
     }
 }
 
@@ -275,8 +247,7 @@ fn a_revocation_bars_the_thaw_of_a_bare_freeze_that_was_proposed_before() {
 #[test]
 fn a_thaw_is_refused_if_the_freeze_came_days_and_a_rotation_after_the_revocation() {
     let desk = treasury(ONE_NODE);
-    desk.json("quorate key revoke carol.pub --freeze");
-    // The first rotation is a day later, so that the history is not read from the genesis by chance.
+    desk.exits(10, "quorate key revoke carol.pub --freeze -y", "1 of the 2 reports");
     let library = quorate_bench::LIBFAKETIME;
     let library = format!("LD_PRELOAD='{library}' FAKETIME_DONT_FAKE_MONOTONIC=1");
     let days = ["1", "9"].map(|it| format!("{library} FAKETIME=+{it}d"));
@@ -287,19 +258,18 @@ fn a_thaw_is_refused_if_the_freeze_came_days_and_a_rotation_after_the_revocation
             "{clock} quorate rotation propose treasury {change} --approve {HONEST}"
         ));
     }
-    desk.exits(2, &format!("{} {THAW}", days[1]), "would revoke carol");
+    desk.exits(3, &format!("{} {THAW}", days[1]), "carol's key is reported");
 }
 
 #[test]
-fn a_thaw_is_refused_if_a_restore_may_have_lost_a_revocation() {
+fn a_thaw_is_warned_that_a_restore_may_have_lost_a_revocation() {
     let desk = locked();
     desk.json("quorate fleet backup --out backup");
     desk.json(&format!("quorate key revoke carol.pub {HONEST}"));
     let _stopper = crate::restores::lose_and_restore(&desk);
     crate::backup::close_proving(&desk, "restored");
     let thaw = format!("{THAW} {}", crate::backup::RESTORED);
-    desk.exits(2, &thaw, "a revocation may be missing");
-    desk.ok(&format!("{thaw} --thaw-anyway"));
+    desk.exits(0, &thaw, "REPORTS MAY BE LOST");
 }
 
 #[test]
@@ -309,7 +279,7 @@ fn a_thaw_is_refused_although_the_list_of_revoked_keys_is_full() {
     let strangers: String = (0..MAX_REVOKED).map(|it| format!("--revoke {} ", key(it))).collect();
     rotate(&desk, &format!("{strangers} --freeze"));
     desk.json("quorate key revoke carol.pub");
-    desk.exits(2, THAW, "would revoke carol. It is open");
+    desk.exits(3, THAW, "carol's key is reported");
     desk.json("quorate key revoke carol.pub -p bob");
     desk.ok(THAW);
 }

@@ -346,11 +346,11 @@ fn an_executor_pays_nothing_that_it_held_for_a_freeze_which_a_restore_has_lost()
     let executor = |options: &str| {
         format!("quorate executor --state state.json --once --allow-gaps {options} -- touch paid")
     };
-    desk.exits(11, &executor(""), "frozen in epoch 2");
+    desk.exits(11, &executor(""), "frozen in epoch 3");
     let _stopper = lose_and_restore(&desk);
     desk.exits(7, &executor(RESTORED), "rewind");
     desk.json(&format!("{UNPINNED} committee prove treasury.json"));
-    desk.exits(11, &executor(RESTORED), "frozen in epoch 2");
+    desk.exits(11, &executor(RESTORED), "frozen in epoch 3");
     assert!(!desk.path("paid").exists());
 }
 

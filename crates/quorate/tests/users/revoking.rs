@@ -1,6 +1,7 @@
-//! Retiring a key covers the seats that it is about to get.
+//! Retiring a key covers the seats that it has, had, and is about to get.
 
 mod floods;
+mod stops;
 pub mod thaws;
 
 use crate::desk::{Desk, ONE_NODE, treasury};
@@ -70,9 +71,9 @@ fn a_file_stops_admissions_too() {
 fn a_waiting_rotation_that_would_make_the_removal_stale_is_named() {
     let desk = desk();
     let rival = desk.id(&format!("quorate rotation propose vault --threshold 3 --approve {ALL}"));
-    desk.exits(10, "quorate key revoke carol.pub -k alice.key -k bob.key -y", "would KEEP the key");
+    desk.exits(10, "quorate key revoke carol.pub -y", "would KEEP the key");
     assert_eq!(outcome(&desk, "vault", &rival), "open");
-    desk.ok("quorate key revoke carol.pub --freeze -k alice.key -k bob.key -y");
+    desk.ok("quorate key revoke carol.pub -p bob -y");
     assert_eq!(outcome(&desk, "vault", &rival), "stale");
 }
 
@@ -93,19 +94,20 @@ fn the_keys_own_takeover_is_named_until_it_is_stopped_though_it_drops_the_key() 
     );
     let named = format!("proposal {} is THE KEY'S OWN", &takeover[..12]);
     desk.exits(10, "quorate key revoke notary.pub -p alice -y", &named);
-    let shown =
-        desk.exits(0, "quorate key revoke notary.pub -p bob -y", "NOT YET REVOKED in vault");
-    assert_eq!(outcome(&desk, "vault", &takeover), "vetoed", "{shown}");
+    desk.exits(0, "quorate key revoke notary.pub -p bob -y", "vault is FROZEN");
+    assert_eq!(outcome(&desk, "vault", &takeover), "stale");
 }
 
 #[test]
 fn a_members_own_proposal_is_opposed_and_its_own_revocation_is_not() {
     let desk = desk();
-    let own = desk.id("quorate rotation propose vault --remove carol --add dana.pub -p carol");
+    desk.json(&format!("quorate rotation propose vault --freeze --approve {ALL}"));
+    let propose = "quorate rotation propose vault --remove carol --routine --add dana.pub -p carol";
+    let own = desk.id(propose);
     let shown = desk.run("quorate key revoke carol.pub -p carol --out revoke.json").1;
     assert!(shown.contains(&format!("proposal {}  veto", &own[..12])), "{shown}");
-    desk.exits(0, "quorate key revoke carol.pub -p carol -y", "is withdrawn");
-    let own = desk.id("quorate rotation propose vault --remove carol --add dana.pub -p carol");
+    desk.exits(10, "quorate key revoke carol.pub -p carol -y", "is withdrawn");
+    let own = desk.id(propose);
     let shown = desk.ok("quorate key revoke carol.pub -k alice.key -k bob.key -y");
     assert_eq!(outcome(&desk, "vault", &own), "vetoed");
     assert!(
@@ -145,8 +147,14 @@ fn nobody_is_told_that_it_is_done_while_a_former_seat_is_unmarked() {
     let desk = treasury(ONE_NODE);
     desk.json("quorate committee found other bob.pub dana.pub --opener carol.pub --threshold 2 -k bob.key -k dana.key -k carol.key");
     desk.json("quorate rotation propose other --remove carol --approve -k bob.key -k dana.key");
-    desk.json("quorate key revoke carol.pub -k alice.key -k bob.key");
-    desk.exits(0, "quorate key revoke carol.pub -p alice", "NOT YET REVOKED in other");
+    desk.json(
+        "quorate rotation propose treasury --revoke carol.pub --approve -k alice.key -k bob.key",
+    );
+    desk.exits(
+        10,
+        "quorate key revoke carol.pub -p alice",
+        "NOT YET STOPPED in other. You have no seat",
+    );
 
     desk.ok("quorate key revoke carol.pub --out revoke.json");
     desk.ok("quorate sign revoke.json -k bob.key -k dana.key -y && quorate submit revoke.json");
@@ -159,7 +167,7 @@ fn a_stolen_key_that_cannot_be_dropped_is_replaced_and_marked_at_once() {
     let desk = Desk::with_cluster(ONE_NODE, &["alice", "carol", "dana"]);
     let both = "-k alice.key -k carol.key";
     desk.json(&format!("quorate committee found pair alice.pub carol.pub --threshold 2 {both}"));
-    desk.exits(2, &format!("quorate key revoke carol.pub {both} -y"), "key replace --revoke");
+    desk.exits(10, &format!("quorate key revoke carol.pub {both} -y"), "key replace --revoke");
     desk.json(&format!("quorate key replace carol.pub dana.pub --revoke {both} -k dana.key"));
     assert!(revoked(&desk, "pair", "carol"));
 }
@@ -228,16 +236,16 @@ fn a_thaw_is_refused_after_a_file_that_could_only_freeze() {
     desk.ok("quorate key revoke carol.pub --freeze --out revoke.json");
     desk.ok("quorate sign revoke.json -p alice -y && quorate sign revoke.json -p bob -y");
     desk.ok("quorate submit revoke.json");
-    desk.exits(2, THAW, "accuses carol. It is executed");
+    desk.exits(3, THAW, "carol's key is reported");
 }
 
 #[test]
 fn a_thaw_is_refused_after_the_key_has_vetoed_its_own_revocation() {
     let desk = Desk::with_cluster(ONE_NODE, &["alice", "bob", "carol"]);
     desk.json(&format!("quorate committee found vault alice.pub bob.pub carol.pub --threshold 2 --rotation-delay 1h --veto-threshold 1 {ALL}"));
-    desk.json("quorate key revoke carol.pub --freeze -k alice.key -k bob.key");
+    desk.json("quorate key revoke carol.pub -k alice.key -k bob.key");
     desk.json("quorate rotation veto vault --all -p carol");
-    desk.exits(2, THAW, "would revoke carol. It is vetoed");
+    desk.exits(3, THAW, "carol's key is reported");
 }
 
 #[test]
@@ -281,9 +289,8 @@ fn a_thaw_is_refused_beside_a_revocation_that_is_submitted_with_it() {
     desk.ok("quorate key revoke carol.pub --out revoke.json");
     desk.ok("quorate rotation propose vault --unfreeze --approve --out thaw.json");
     desk.ok("for it in revoke thaw; do quorate sign $it.json -k alice.key -k bob.key -y; done");
-    let said = desk.run("quorate submit thaw.json revoke.json").1;
-    assert_eq!(approvals_of_the_thaw(&desk), 0, "{said}");
-    assert!(said.contains("would revoke carol"), "{said}");
+    desk.exits(10, "quorate submit thaw.json revoke.json", "reported as stolen");
+    assert_eq!(approvals_of_the_thaw(&desk), 0);
 }
 
 #[test]
@@ -302,41 +309,10 @@ fn a_thaw_is_refused_for_a_revocation_that_began_at_its_prompt() {
              }} | {thaw} -k alice.key -k bob.key >> asked 2>&1"
         ));
         let asked = desk.read("asked");
-        let (refused, why) =
-            if is_own { (3, "reported as stolen") } else { (2, "would revoke carol") };
-        assert_eq!((code, approvals_of_the_thaw(&desk)), (refused, 0), "{said}{asked}");
+        let why = if is_own { "reported as stolen" } else { "barred" };
+        assert_eq!((code, approvals_of_the_thaw(&desk)), (3, 0), "{said}{asked}");
         assert!(asked.contains("y/N") && asked.contains(why), "{asked}");
     }
-}
-
-#[test]
-fn a_revocation_approves_no_freeze_that_accuses_another_key() {
-    let desk = desk();
-    desk.run("quorate key revoke alice.pub --freeze -p carol -y");
-    desk.run("quorate key revoke carol.pub --freeze -k alice.key -k bob.key -y");
-    let said = desk.exits(2, THAW, "accuses carol. It is executed");
-    assert!(!said.contains("accuses alice. It is executed"), "{said}");
-}
-
-#[test]
-fn a_thaw_is_refused_although_a_restore_before_the_freeze_lost_the_revocation() {
-    let desk = desk();
-    desk.json("quorate fleet backup --out backup");
-    let both = "-k alice.key -k bob.key";
-    desk.json(&format!("quorate rotation propose vault --revoke carol.pub --approve {both}"));
-    let _stopper = crate::restores::lose_and_restore(&desk);
-    crate::backup::close_proving(&desk, "restored");
-    let restored = crate::backup::RESTORED;
-    // A gap that ends as the freeze begins does bar the thaw.
-    desk.ok("sleep 2");
-    desk.json(&format!("quorate rotation propose vault --freeze --approve {both} {restored}"));
-    desk.exits(2, &format!("{THAW} {restored}"), "NOT YET REVOKED");
-    desk.exits(2, &format!("{THAW} {restored} --past-retention"), "NOT YET REVOKED");
-
-    // Only a committee's first thaw after the loss needs the flag.
-    let rotate = format!("quorate rotation propose treasury --approve {both} {restored} -y");
-    desk.ok(&format!("{rotate} --freeze && {rotate} --unfreeze --thaw-anyway"));
-    desk.ok(&format!("{rotate} --freeze && {rotate} --unfreeze"));
 }
 
 #[test]
@@ -353,9 +329,7 @@ fn a_guardian_signs_a_recovery_from_a_file_that_also_approves() {
     let voters = Vec::from_iter(view.votes.iter().map(|it| it.voter.to_string()));
     assert!(view.lock.is_some() && voters == ["dana"], "{view:?}");
 
-    // A guardian would turn this freeze into a recovery, which waits.
-    desk.ok("quorate key revoke bob.pub --freeze --out revoke.json");
-    desk.exits(3, "quorate sign revoke.json -k dana.key -y", "has no vote");
+    // A guardian would turn each of these into a recovery, which waits.
     for (file, change) in [("freeze", "--freeze"), ("drop", "--revoke bob.pub")] {
         desk.ok(&format!("quorate rotation propose vault {change} --approve --out {file}"));
         desk.exits(3, &format!("quorate sign {file} -k dana.key -y"), "has no vote");
@@ -369,46 +343,6 @@ fn a_thaw_is_refused_beside_a_revocation_that_the_freeze_has_made_stale() {
     desk.json(&format!("quorate rotation propose vault --freeze --approve {ALL}"));
     desk.ok("quorate rotation propose vault --unfreeze --approve --out thaw.json");
     desk.ok("for it in revoke thaw; do quorate sign $it.json -k alice.key -k bob.key -y; done");
-    let said = desk.run("quorate submit revoke.json thaw.json").1;
-    assert_eq!(approvals_of_the_thaw(&desk), 0, "{said}");
-    assert!(said.contains("would revoke carol"), "{said}");
-}
-
-#[test]
-#[should_panic(expected = "open bug H27")]
-fn where_every_key_is_needed_a_copy_of_one_cannot_end_the_freeze() {
-    let desk = treasury(ONE_NODE);
-    desk.json(
-        "quorate committee found pair alice.pub dana.pub --threshold 2 -k alice.key -k dana.key",
-    );
-    desk.exits(10, "quorate key revoke dana.pub --freeze -y", "CANNOT drop this key");
-    let id = desk.json("quorate rotation list pair")["proposals"][0]["id"].take();
-    let id = id.as_str().unwrap();
-    // The thief votes with his copy, and then Dana with her key.
-    desk.run(&format!("quorate rotation reject pair {id} -k dana.key -y"));
-    desk.run(&format!("quorate rotation approve pair {id} -k dana.key -y"));
-    let is_frozen = desk.json("quorate committee show pair")["frozen"] == true;
-    assert!(is_frozen, "open bug H27: the stolen key's rejection ended its own freeze");
-}
-
-#[test]
-fn a_revocation_does_not_withdraw_its_own_accusation() {
-    let desk = treasury(ONE_NODE);
-    desk.json("quorate committee found pair bob.pub dana.pub --threshold 2 --guardian alice.pub --rotation-delay 1h -k alice.key -k bob.key -k dana.key");
-    desk.run("quorate key revoke dana.pub -k dana.key -k alice.key -y");
-    let history = desk.ok("quorate rotation list pair --all --json");
-    assert!(history.contains("\"outcome\""), "{history}");
-    assert!(!history.contains("withdrawn"), "it withdrew what it had proposed");
-}
-
-#[test]
-fn an_accusation_of_itself_that_the_key_is_getting_passed_under_a_lock_is_opposed() {
-    let desk = treasury(ONE_NODE);
-    desk.json("quorate committee found pair bob.pub dana.pub --threshold 2 --rotation-delay 1h -k bob.key -k dana.key");
-    desk.run("quorate key revoke dana.pub -p dana -y");
-    let id = desk.json("quorate rotation list pair")["proposals"][0]["id"].take();
-    let id = id.as_str().unwrap();
-    desk.json(&format!("quorate rotation approve pair {id} -p dana"));
-    desk.run("quorate key revoke dana.pub -p bob -y");
-    assert_eq!(outcome(&desk, "pair", id), "rejected");
+    desk.exits(10, "quorate submit revoke.json thaw.json", "reported as stolen");
+    assert_eq!(approvals_of_the_thaw(&desk), 0);
 }

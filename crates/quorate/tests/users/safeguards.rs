@@ -25,7 +25,7 @@ fn under_a_lock_revoking_freezes_at_once_and_removes_after_the_delay() {
     found(&desk, "slow", "--rotation-delay 48h");
     found(&desk, "quick", "--rotation-delay 200ms");
     let revoke = |who| desk.json(&format!("quorate key revoke carol.pub --freeze -p {who}"));
-    revoke("alice");
+    desk.exits(10, "quorate key revoke carol.pub --freeze -y", "NOT YET STOPPED in quick, slow");
     revoke("bob");
     assert_eq!(
         (&live(&desk, "slow")["epoch"], &live(&desk, "slow")["frozen"]),

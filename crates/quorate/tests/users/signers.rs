@@ -136,7 +136,7 @@ fn the_signer_waits_out_a_freeze() {
     };
     rotate("--freeze");
     desk.exits(9, &format!("echo n | quorate decision approve treasury {id}"), "FROZEN");
-    desk.exits(9, "echo n | quorate key replace carol.pub dana.pub", "FROZEN");
+    desk.exits(9, "echo n | quorate key replace carol.pub dana.pub --routine", "FROZEN");
     let mut signer = Running::start(&desk, "quorate signer -p bob --json -- echo approve");
     assert_eq!(signer.next()["action"], "abstain");
     rotate("--unfreeze");
@@ -176,7 +176,7 @@ fn a_long_lived_signer_learns_of_a_freeze_while_the_node_of_its_inbox_is_paused(
     let mut signer = Running::start(&desk, &signer);
     desk.ok(&format!("timeout 60 sh -c '{}'", wait_for("asked")));
     desk.cluster().pause(2).unwrap();
-    desk.json("quorate rotation propose treasury --remove carol --freeze --approve -k alice.key -k bob.key --via 0");
+    desk.json("quorate rotation propose treasury --revoke carol.pub --freeze --approve -k alice.key -k bob.key --via 0");
     desk.write("go", "");
     assert_eq!(signer.next()["action"], "abstain");
     desk.cluster().resume(2).unwrap();

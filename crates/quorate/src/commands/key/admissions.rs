@@ -1,38 +1,23 @@
-//! Open proposals by which a retired key could keep or gain power.
-//!
-//! Removing a key from the committees that hold it is not enough while another is about to add it:
-//! the thief gives the key's consent, or has already, and the proposal runs by itself. Nor is it while
-//! a proposal of the thief's own is ahead of the removal, even one that drops the key for another of his.
+//! Finding the open proposals that are a [`Threat`], and voting against them.
 
 use super::each;
 use super::plan::Planner;
 use crate::describe::{self, short};
 use crate::signing::{Done, Signable};
 use anyhow::{Context, Result};
+use quorate_client::retirement::{Retirement, Threat};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Outcome, ProposalView};
-use quorate_protocol::{Choice, Epoch, Id, Name, Proposals, ShardId, Succession};
+use quorate_protocol::{Choice, Epoch, Id, Name, Proposals, ShardId};
 use serde_json::{Value, json};
 use std::{collections::HashSet, sync::Arc};
 
 pub struct Admission {
     parent: Arc<Epoch>,
     view: ProposalView,
-    harm: Harm,
+    threat: Threat,
     /// What to sign against it, each with those of our keys that can.
     votes: Vec<(Choice, Vec<PublicKey>)>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Harm {
-    /// It gives the key a seat, or a better one.
-    Admits,
-    /// The stolen key proposed it.
-    IsTheKeys,
-    /// It waits, and will make our change stale. It may be wanted, so its veto is left to people.
-    Outruns,
-    /// It ends a freeze before the revocation, and the stolen key's vote is all that it lacks.
-    Thaws,
 }
 
 #[derive(Default)]
@@ -46,7 +31,7 @@ pub struct Admissions {
 impl Planner<'_> {
     /// `seatless` are the committees where the key is to be marked though it has left. Their proposals do not name it.
     pub async fn admissions(&self, seatless: &[Name]) -> Result<Admissions> {
-        let listed = self.session.client()?.proposals(Some(self.old), false).await?;
+        let listed = self.session.client()?.proposals(Some(self.goal.old), false).await?;
         self.admissions_among(listed, seatless).await
     }
 
@@ -63,43 +48,11 @@ impl Planner<'_> {
         }
         let mut seen = HashSet::new();
         listed.proposals.retain(|view| seen.insert(view.id));
-        let is_the_keys =
-            |view: &ProposalView| self.goal.revoke && view.proposal.body.proposer == self.old;
-        let retires = |view: &ProposalView| self.is_done(&view.proposal.body.next);
-        let removals = Vec::from_iter(listed.proposals.iter().filter(|it| retires(it)));
-        let outruns_removal = |view: &ProposalView| {
-            let parent = view.proposal.body.next.parent();
-            let rivals = removals.iter().filter(|it| it.proposal.body.next.parent() == parent);
-            let removed_ms = rivals.filter_map(|it| it.executes_ms()).min();
-            view.executes_ms().is_some_and(|at| removed_ms.is_none_or(|removed| at <= removed))
-        };
-        let examine = async |view: &ProposalView| -> Result<_> {
-            let (committee, id) = (committee_of(view), view.id);
-            let read = self.session.proposal(committee, id).await;
-            let (view, parent) =
-                read.with_context(|| format!("{committee} proposal {}", short(id)))?;
-            let next = &view.proposal.body.next;
-            let harm = if view.outcome != Outcome::Open || self.would_propose(&parent, &view) {
-                return Ok(None);
-            } else if gains(&self.old, &parent, next) {
-                Harm::Admits
-            } else if is_the_keys(&view) {
-                Harm::IsTheKeys
-            } else if outruns_removal(&view) {
-                Harm::Outruns
-            } else if self.goal.revoke && is_thaw_for(&self.old, &view, &parent) {
-                Harm::Thaws
-            } else {
-                return Ok(None);
-            };
-            let may_vote = self.goal.revoke && harm != Harm::Outruns;
-            let votes = if may_vote { self.votes_against(&view, &parent) } else { Vec::new() };
-            Ok(Some(Admission { parent, view, harm, votes }))
-        };
-        let suspects =
-            Vec::from_iter(listed.proposals.iter().filter(|it| !retires(it) || is_the_keys(it)));
+        let removals = self.removals_among(&listed.proposals);
+        let suspects = listed.proposals.iter().filter(|it| self.goal.may_threaten(it));
+        let examine = |view| self.examine(view, &removals);
         let mut all = Admissions { found: Vec::new(), unexamined, unreachable: listed.unreachable };
-        for examined in each("checking proposals", suspects, examine).await {
+        for examined in each("checking proposals", Vec::from_iter(suspects), examine).await {
             match examined {
                 Ok(admission) => all.found.extend(admission),
                 Err(why) => all.unexamined.push(why),
@@ -108,23 +61,36 @@ impl Planner<'_> {
         Ok(all)
     }
 
-    fn votes_against(&self, view: &ProposalView, parent: &Epoch) -> Vec<(Choice, Vec<PublicKey>)> {
-        let can = |choice, keys: &[PublicKey]| {
-            let able = keys.iter().copied().filter(|key| can_cast(choice, key, view, parent));
-            Some((choice, Vec::from_iter(able))).filter(|(_, able)| !able.is_empty())
-        };
-        match &self.keys {
-            // A withdrawal ends it at once.
-            Some(keys) => match can(Choice::Withdraw, keys) {
-                Some(withdrawal) => vec![withdrawal],
-                None => [Choice::Veto, Choice::Reject]
-                    .into_iter()
-                    .filter_map(|it| can(it, keys))
-                    .collect(),
-            },
-            // Every item of a file must be signed, so it gets the one vote that can succeed.
-            None => Vec::from_iter(remedy(&self.old, view, parent).map(|it| (it, Vec::new()))),
+    /// Those of one committee that can be read. The search of all committees tells of the others.
+    pub async fn admissions_in(&self, committee: Name) -> Result<Vec<Admission>> {
+        let open = self.session.client()?.proposals_of(committee, false).await?;
+        let (removals, mut found) = (self.removals_among(&open), Vec::new());
+        for view in open.iter().filter(|it| self.goal.may_threaten(it)) {
+            found.extend(self.examine(view, &removals).await.unwrap_or_default());
         }
+        Ok(found)
+    }
+
+    fn removals_among<'a>(&self, open: &'a [ProposalView]) -> Vec<&'a ProposalView> {
+        open.iter().filter(|it| self.goal.is_done(&it.proposal.body.next)).collect()
+    }
+
+    async fn examine(
+        &self,
+        listed: &ProposalView,
+        removals: &[&ProposalView],
+    ) -> Result<Option<Admission>> {
+        let (committee, id) = (committee_of(listed), listed.id);
+        let read = self.session.proposal(committee, id).await;
+        let (view, parent) = read.with_context(|| format!("{committee} proposal {}", short(id)))?;
+        let Some(threat) = self.goal.threat(&view, &parent, removals) else { return Ok(None) };
+        let votes = match &self.keys {
+            _ if !self.goal.revoke || threat == Threat::Outruns => Vec::new(),
+            Some(keys) => Retirement::votes_against(&view, &parent, keys),
+            // Every item of a file must be signed, so it gets the one vote that can succeed.
+            None => Vec::from_iter(self.goal.remedy(&view, &parent).map(|it| (it, Vec::new()))),
+        };
+        Ok(Some(Admission { parent, view, threat, votes }))
     }
 
     /// Each result is that of one kind of vote.
@@ -151,55 +117,6 @@ impl Planner<'_> {
 
 fn committee_of(view: &ProposalView) -> Name {
     view.proposal.body.next.committee()
-}
-
-fn gains(key: &PublicKey, old: &Epoch, new: &Epoch) -> bool {
-    let powers = |epoch: &Epoch| {
-        let may_open = epoch.member(key).is_some_and(|it| it.may_open);
-        let is_guardian = epoch.guardian(key).is_some();
-        [epoch.holds(key).into(), epoch.weight_of(key), may_open.into(), is_guardian.into()]
-    };
-    powers(new).into_iter().zip(powers(old)).any(|(new, old)| new > old)
-}
-
-fn can_cast(choice: Choice, key: &PublicKey, view: &ProposalView, parent: &Epoch) -> bool {
-    let body = &view.proposal.body;
-    match choice {
-        Choice::Veto => {
-            let has_vetoed = view.votes.iter().any(|it| it.key == *key && it.choice == choice);
-            view.lock.is_some() && parent.weight_of(key) > 0 && !has_vetoed
-        }
-        _ if view.is_waiting() => false,
-        Choice::Withdraw => body.proposer == *key,
-        _ => Succession::of(parent, body).has_a_say(key) && !describe::has_voted(view, key),
-    }
-}
-
-fn is_thaw_for(old: &PublicKey, view: &ProposalView, parent: &Epoch) -> bool {
-    let thaws = parent.config().frozen && !view.proposal.body.next.config().frozen;
-    thaws && !view.is_waiting() && passes_with(old, view, parent)
-}
-
-/// Whether the thief needs no further vote but his own.
-fn passes_with(old: &PublicKey, view: &ProposalView, parent: &Epoch) -> bool {
-    let succession = Succession::of(parent, &view.proposal.body);
-    let approvers = view.votes.iter().filter(|it| it.choice == Choice::Approve).map(|it| &it.key);
-    // The keys that a thief would add are his too.
-    let body = &view.proposal.body;
-    let added = body.next.keys().filter(|key| body.proposer == *old && !parent.holds(key));
-    succession.tally(approvers.chain([old]).chain(added)).passes()
-}
-
-/// The vote by which keys other than `old` can still end it.
-fn remedy(old: &PublicKey, view: &ProposalView, parent: &Epoch) -> Option<Choice> {
-    let others_weight = parent.config().total_weight() - parent.weight_of(old);
-    if view.lock.is_some_and(|lock| others_weight >= lock.veto_needed) {
-        Some(Choice::Veto)
-    } else if !passes_with(old, view, parent) {
-        Some(Choice::Reject)
-    } else {
-        (!view.is_waiting() && view.proposal.body.proposer != *old).then_some(Choice::Withdraw)
-    }
 }
 
 impl Admission {
@@ -239,22 +156,22 @@ impl Admission {
     }
 
     /// What it would do, and what can still stop it.
-    pub fn warning(&self, old: &PublicKey) -> String {
-        let next = &self.view.proposal.body.next;
-        let harm = match self.harm {
-            Harm::Admits => "would ADMIT the key".into(),
-            Harm::IsTheKeys => {
+    pub fn warning(&self, goal: &Retirement) -> String {
+        let (next, old) = (&self.view.proposal.body.next, &goal.old);
+        let harm = match self.threat {
+            Threat::Admits => "would ADMIT the key".into(),
+            Threat::IsTheKeys => {
                 let change = describe::change_summary(self.parent.config(), next.config());
                 format!("is THE KEY'S OWN, and can execute ({change})")
             }
-            Harm::Thaws => "would THAW the committee on the key's own vote".into(),
-            Harm::Outruns if next.holds(old) => {
+            Threat::Thaws => "would THAW the committee on the key's own vote".into(),
+            Threat::Outruns if next.holds(old) => {
                 "would KEEP the key, and make its removal stale".into()
             }
-            Harm::Outruns if !self.parent.holds(old) => "would make the revocation stale".into(),
-            Harm::Outruns => "would drop the key UNMARKED, and make its revocation stale".into(),
+            Threat::Outruns if !self.parent.holds(old) => "would make the revocation stale".into(),
+            Threat::Outruns => "would drop the key UNMARKED, and make its revocation stale".into(),
         };
-        let remedy = match remedy(old, &self.view, &self.parent) {
+        let remedy = match goal.remedy(&self.view, &self.parent) {
             Some(Choice::Withdraw) => {
                 "its proposer withdraws it, or the committee rotates first".into()
             }
@@ -269,10 +186,10 @@ impl Admission {
         )
     }
 
-    pub fn json(&self, old: &PublicKey) -> Value {
+    pub fn json(&self, goal: &Retirement) -> Value {
         json!({
             "committee": self.committee(), "id": self.id(), "lock": self.view.lock,
-            "remedy": remedy(old, &self.view, &self.parent),
+            "remedy": goal.remedy(&self.view, &self.parent),
         })
     }
 }

@@ -1,26 +1,35 @@
-//! What a revocation sends first: the rotations of our own committees.
+//! What a revocation sends first: the reports, removals and vetoes of our own committees.
 //!
 //! A thief can found committees and open decisions by the thousand, and a stranger can invite the key
 //! as often. None of that is read until these are sent, or he would choose how long a freeze waits.
+//! The question is asked of the list of committees alone, and from then on none waits for another.
 
-use super::admissions::{Admission, Admissions};
+use super::admissions::Admission;
 use super::each;
+use super::lanes::Lanes;
 use super::plan::{Plan, Planner};
-use super::retire::{Report, carry_out, review};
+use super::retire::review;
+use super::steps::{self, Steps};
 use crate::describe::count;
+use crate::session::IN_FLIGHT;
 use crate::signing::Done;
 use crate::terminal;
 use anyhow::Result;
-use quorate_protocol::{Failure, Name, Proposals};
+use futures_util::StreamExt;
+use futures_util::stream::{self, FuturesUnordered};
+use quorate_protocol::{Epoch, Name, Proposals};
 use std::collections::{BTreeMap, BTreeSet};
+use std::{pin::pin, sync::Arc, time::Duration};
+use tokio::time::{sleep, timeout};
+
+/// How long a step waits for the one before, whose stragglers then follow when they can.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct First {
-    /// Those of our own committees in which the key had a seat as the command began.
-    pub held: Vec<Name>,
-    /// Those that it had left unmarked.
+    /// Those of our own committees that the key had left unmarked.
     pub former: Vec<Name>,
-    pub reports: BTreeMap<Name, Report>,
+    pub steps: BTreeMap<Name, Steps>,
     pub opposed: Vec<Admission>,
     pub opposition: Vec<Vec<Result<Done>>>,
     /// The user's answer stands for all later votes against the key, and for no other rotation.
@@ -31,53 +40,98 @@ pub struct First {
 impl First {
     /// What cannot be read here is left to the search of all committees, which reports it.
     pub async fn send(planner: &Planner<'_>, also_in: &[Name]) -> Result<Self> {
-        let mut first = Self::default();
+        let (mut first, goal) = (Self::default(), planner.goal);
         let own = planner.own_committees().await;
         let own = own.map_err(|why| first.unexamined.push(why)).unwrap_or_default();
-        let former = planner.former_seats_among(&own).await;
-        first.former = former.map_err(|why| first.unexamined.push(why)).unwrap_or_default();
-        let held = own.iter().filter(|it| it.holds(&planner.old)).map(|it| it.committee());
-        first.held = Vec::from_iter(BTreeSet::from_iter(held));
-        let named = own.iter().map(|it| it.committee()).filter(|name| also_in.contains(name));
-        let names = first.held.iter().chain(&first.former).copied().chain(named);
+        let (mut urgent, others): (Vec<_>, Vec<_>) = own
+            .into_iter()
+            .filter(|it| !goal.is_done(it))
+            .partition(|it| it.holds(&goal.old) || also_in.contains(&it.committee()));
 
-        let names = BTreeSet::from_iter(names);
-        let plans = each("checking committees", &names, |name| planner.rotation(*name)).await;
-        let (mut answering, mut silent) = (Vec::new(), Vec::new());
-        for (name, plan) in names.iter().zip(&plans).filter(|it| first.held.contains(it.0)) {
-            match plan.as_ref().map_err(anyhow::Error::downcast_ref) {
-                Err(Some(Failure::Unknown(_))) => silent.push(*name),
-                _ => answering.push(*name),
-            }
-        }
-        let plans = Vec::from_iter(plans.into_iter().flatten());
-        first.confirm(planner, review(planner, &Vec::from_iter(&plans), &[]))?;
-        let reports = each("signing", plans, |plan| carry_out(planner, plan)).await;
-        first.reports = reports.into_iter().map(|it| (it.plan.live.committee(), it)).collect();
+        let search = stream::iter(&others).map(|it| planner.former_seat(it));
+        let mut search = pin!(search.buffer_unordered(IN_FLIGHT).fuse());
+        let patience = if urgent.is_empty() { Duration::MAX } else { PATIENCE };
+        urgent
+            .extend(first.note_former(search.as_mut().take_until(sleep(patience)).collect().await));
+        first.stop(planner, urgent).await?;
+        first.note_former(search.collect().await);
 
-        // A veto has a deadline, so it does not wait for the search either.
-        for held in [answering, silent] {
-            first.oppose(planner, planner.admissions_among(<_>::default(), &held).await?).await?;
-        }
-        // Only now, since these may be many, or on a shard that is away.
-        let others = own.iter().filter(|it| !it.holds(&planner.old) && !planner.is_done(it));
-        let offers = offers_of_a_seat(planner, others.map(|it| it.committee()).collect()).await?;
-        first.oppose(planner, planner.admissions_among(offers, &[]).await?).await?;
+        // Only now, since these may be many.
+        let offers = offers_of_a_seat(planner, others.iter().map(|it| it.committee()).collect());
+        let found = planner.admissions_among(offers.await?, &[]).await?.found;
+        let found = Vec::from_iter(found.into_iter().filter(Admission::has_votes));
+        first.confirm(planner, review(planner, &[], &found))?;
+        first.opposition.extend(each("opposing", &found, |it| planner.oppose(it)).await);
+        first.opposed.extend(found);
         Ok(first)
     }
 
-    async fn oppose(&mut self, planner: &Planner<'_>, admissions: Admissions) -> Result<()> {
-        let found = Vec::from_iter(admissions.found.into_iter().filter(Admission::has_votes));
-        self.confirm(planner, review(planner, &[], &found))?;
-        self.opposition.extend(each("opposing", &found, |it| planner.oppose(it)).await);
-        self.opposed.extend(found);
+    fn note_former(&mut self, searched: Vec<Result<Option<Arc<Epoch>>>>) -> Vec<Arc<Epoch>> {
+        let found = searched.into_iter().map(|it| it.map_err(|why| self.unexamined.push(why)));
+        let found = Vec::from_iter(found.flatten().flatten());
+        self.former.extend(found.iter().map(|it| it.committee()));
+        found
+    }
+
+    async fn stop(&mut self, planner: &Planner<'_>, listed: Vec<Arc<Epoch>>) -> Result<()> {
+        if listed.is_empty() {
+            return Ok(());
+        }
+        let plans = Vec::from_iter(listed.into_iter().map(|it| planner.outline(it)));
+        self.confirm(planner, review(planner, &Vec::from_iter(&plans), &[]))?;
+        let lanes = &Lanes::new(planner.session).await?;
+        let progress = terminal::progress("signing", Some(2 * plans.len()));
+
+        let report = async |plan: Plan| {
+            let mut steps = Steps::new(plan);
+            let live = &steps.plan.live;
+            if let Some(item) = steps.plan.report.take_if(|_| planner.goal.reports_first(live)) {
+                steps.report =
+                    Some(lanes.run(live.committee(), steps::report(planner, item)).await);
+            }
+            progress.inc(1);
+            steps
+        };
+        let mut reporting = FuturesUnordered::from_iter(plans.into_iter().map(report));
+        let mut reported = Vec::new();
+        while let Ok(Some(steps)) = timeout(PATIENCE, reporting.next()).await {
+            reported.push(steps);
+        }
+
+        let remove_and_oppose = async |mut steps: Steps| {
+            let (name, mut opposed) = (steps.plan.live.committee(), Vec::new());
+            let work = async {
+                steps.resume(planner).await;
+                let found = match steps.is_done(planner) {
+                    true => Vec::new(),
+                    false => planner.admissions_in(name).await?,
+                };
+                for admission in found.into_iter().filter(Admission::has_votes) {
+                    let results = planner.oppose(&admission).await;
+                    opposed.push((admission, results));
+                }
+                Ok(())
+            };
+            let result = lanes.run(name, work).await;
+            progress.inc(1);
+            (name, steps, opposed, result)
+        };
+        let all = stream::iter(reported).chain(reporting).map(remove_and_oppose);
+        let mut all = pin!(all.buffer_unordered(usize::MAX));
+        while let Some((name, mut steps, opposed, result)) = all.next().await {
+            result.unwrap_or_else(|why| steps.fail(why));
+            self.steps.insert(name, steps);
+            for (admission, results) in opposed {
+                self.opposed.push(admission);
+                self.opposition.push(results);
+            }
+        }
         Ok(())
     }
 
     fn confirm(&mut self, planner: &Planner<'_>, committees: usize) -> Result<()> {
         if committees > 0 && !self.is_confirmed {
-            let opened =
-                if planner.goal.reject_opened { ", and rejects what it opened" } else { "" };
+            let opened = if planner.reject_opened { ", and rejects what it opened" } else { "" };
             terminal::note(format!(
                 "Without asking again, this then votes against proposals that would give the key power{opened}."
             ));
@@ -97,29 +151,32 @@ impl First {
 
     /// What is left to do in a committee.
     pub async fn rest_of(&self, planner: &Planner<'_>, name: Name) -> Result<Plan> {
-        let Some(report) = self.reports.get(&name) else { return planner.plan(name).await };
-        let mut plan = Plan::idle(report.plan.live.clone());
-        planner.add_decisions(&mut plan).await.map(|()| plan)
+        let Some(steps) = self.steps.get(&name) else { return planner.plan(name).await };
+        let mut plan = Plan::idle(steps.plan.live.clone());
+        if !steps.is_unknown() {
+            planner.add_decisions(&mut plan).await?;
+        }
+        Ok(plan)
     }
 
-    /// The one report of a committee.
-    pub fn joined(&mut self, name: Name, rest: Result<Report>) -> Result<Report> {
-        let Some(mut report) = self.reports.remove(&name) else { return rest };
+    /// All the steps of a committee.
+    pub fn joined(&mut self, name: Name, rest: Result<Steps>) -> Result<Steps> {
+        let Some(mut steps) = self.steps.remove(&name) else { return rest };
         match rest {
             Ok(rest) => {
-                report.plan.lingering = rest.plan.lingering;
-                report.rejections = rest.rejections;
+                steps.plan.lingering = rest.plan.lingering;
+                steps.rejections = rest.rejections;
             }
             Err(why) => self.unexamined.push(why.context(format!("the decisions of {name}"))),
         }
-        Ok(report)
+        Ok(steps)
     }
 }
 
 /// The open proposals of `committees` that would seat the key, by whichever way is quicker. The thief
 /// can make the key's own list long, and under a rate a read of each committee takes long too.
 async fn offers_of_a_seat(planner: &Planner<'_>, committees: BTreeSet<Name>) -> Result<Proposals> {
-    let client = planner.session.client()?;
+    let (client, old) = (planner.session.client()?, planner.goal.old);
     let by_committee = async {
         let mut open = Vec::new();
         // One at a time, which leaves most of a rate to the other way.
@@ -131,11 +188,11 @@ async fn offers_of_a_seat(planner: &Planner<'_>, committees: BTreeSet<Name>) -> 
     let mut proposals = tokio::select! {
         biased;
         open = by_committee => open,
-        Ok(by_key) = client.proposals(Some(planner.old), false) => by_key.proposals,
+        Ok(by_key) = client.proposals(Some(old), false) => by_key.proposals,
     };
     proposals.retain(|it| {
         let next = &it.proposal.body.next;
-        next.holds(&planner.old) && committees.contains(&next.committee())
+        next.holds(&old) && committees.contains(&next.committee())
     });
     Ok(Proposals { proposals, ..Proposals::default() })
 }

@@ -2,10 +2,14 @@
 
 mod admissions;
 mod first;
+mod lanes;
+mod left;
 mod plan;
 mod retire;
 mod scope;
+mod seats;
 mod signed;
+mod steps;
 
 use crate::exit::usage;
 use crate::session::{self, IN_FLIGHT, Session};
@@ -38,12 +42,12 @@ pub enum Command {
     /// Every member runs this same command, and so does the holder of the new key, to consent. It
     /// approves only proposals whose one change is this swap, and proposes where there is none.
     Replace(retire::Replace),
-    /// Propose, or approve, removing a stolen key from every committee and marking it as revoked
+    /// Stop a stolen key in every committee, and remove it and mark it as revoked
     ///
-    /// Once that executes, no approval that rests on the key is acted on, and it never gets a seat
-    /// again. Every member runs this same command, with the same options. It also marks the key in
-    /// those of your committees that it has left, votes against the key's own proposals and those that
-    /// would admit it, and exits with 10 while any of them is left.
+    /// Every member runs this, together or in turn. Where the key cannot be removed at once it is
+    /// reported, and enough reports freeze the committee. It also marks the key where it once sat, and
+    /// votes against its proposals and those that would admit it. It exits with 0 only once every
+    /// committee is frozen or has revoked the key, and no such proposal is left.
     Revoke(retire::Revoke),
     /// List every founding, proposal, decision and change of the roster that a key has signed
     Signed(signed::Args),

@@ -5,22 +5,30 @@
 
 use super::admissions::{Admission, Admissions};
 use super::first::First;
-use super::plan::{Goal, Plan, Planner};
+use super::left::{Left, none_left};
+use super::plan::{Plan, Planner};
+use super::steps::{Steps, failed, result_json, result_text};
 use super::{each, scope};
 use crate::commands::{all_reached, nothing};
-use crate::describe::{self, count};
+use crate::describe::count;
 use crate::exit::{self, Stop, usage};
 use crate::session::Session;
-use crate::signing::{Act, Done, Offline, Signable};
-use crate::{edits, terminal};
-use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, future, stream};
+use crate::signing::{Bundle, Offline};
+use crate::{edits, files, terminal};
+use anyhow::{Result, ensure};
+use quorate_client::retirement::Retirement;
 use quorate_crypto::PublicKey;
-use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Millis, Name, Reply};
+use quorate_protocol::{Millis, Name};
 use serde_json::{Value, json};
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashSet};
+use std::io::{self, IsTerminal};
 use std::mem;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+/// For the others on a call to read their own questions.
+const USUAL_WAIT_MS: Millis = 60_000;
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Replace {
@@ -33,6 +41,9 @@ pub struct Replace {
     /// The old key is stolen: also do all that `key revoke` does
     #[arg(long)]
     revoke: bool,
+    /// The old key was not stolen. A frozen committee needs this or --revoke
+    #[arg(long, conflicts_with = "revoke")]
+    routine: bool,
     #[command(flatten)]
     common: Common,
 }
@@ -42,7 +53,7 @@ pub struct Revoke {
     /// The public key to remove
     #[arg(value_parser = quorate_keys::read_public_key)]
     old: PublicKey,
-    /// Also freeze each committee; one with a time lock freezes first, since that does not wait
+    /// Freeze every committee first, even one that could drop the key at once
     #[arg(long)]
     freeze: bool,
     /// Also reject the open decisions that the key opened
@@ -60,6 +71,9 @@ struct Common {
     /// How long new proposals stay open [default: 3d]
     #[arg(long, value_name = "DURATION", value_parser = edits::millis)]
     life: Option<Millis>,
+    /// How long to wait for the others' reports, so as to sign the removal too [default: 1min if asked at a terminal, or else none]
+    #[arg(long, value_name = "DURATION", value_parser = edits::delay)]
+    wait: Option<Millis>,
     /// With a scoped credential: exit 0 though a revoked key may sit in committees that it cannot see
     #[arg(long)]
     within_scope: bool,
@@ -68,46 +82,50 @@ struct Common {
 }
 
 pub async fn replace(session: &Session, args: Replace) -> Result<()> {
-    let Replace { old, new, revoke, common } = args;
+    let Replace { old, new, revoke, routine, common } = args;
     if old == new {
         return Err(usage("the two keys are the same"));
     }
-    run(session, old, Goal { heir: Some(new), revoke, ..Goal::default() }, &[], &common).await
+    let goal = Retirement { old, heir: Some(new), revoke, freeze: false };
+    run(Planner { is_routine: routine, ..common.planner(session, goal)? }, &[], &common).await
 }
 
 pub async fn revoke(session: &Session, args: Revoke) -> Result<()> {
     let Revoke { old, freeze, reject_opened, also_in, common } = args;
-    let goal = Goal { heir: None, revoke: true, freeze, reject_opened };
-    run(session, old, goal, &also_in, &common).await
+    let goal = Retirement { old, heir: None, revoke: true, freeze };
+    run(Planner { reject_opened, ..common.planner(session, goal)? }, &also_in, &common).await
 }
 
-/// What became of one committee's plan.
-pub struct Report {
-    pub plan: Plan,
-    /// Nothing if there was no proposal to sign.
-    rotation: Option<Result<Done>>,
-    pub rejections: Vec<Result<Done>>,
+impl Common {
+    fn planner<'a>(&'a self, session: &'a Session, goal: Retirement) -> Result<Planner<'a>> {
+        let Self { life, offline, .. } = self;
+        let keys = offline.out.is_none().then(|| session.signing_keys()).transpose()?;
+        let (reject_opened, is_routine) = (false, false);
+        Ok(Planner { session, goal, reject_opened, is_routine, keys, life: *life, offline })
+    }
+
+    fn wait(&self, session: &Session) -> Duration {
+        let is_attended = !session.options.yes && io::stdin().is_terminal();
+        Duration::from_millis(self.wait.unwrap_or(if is_attended { USUAL_WAIT_MS } else { 0 }))
+    }
 }
 
-async fn run(
-    session: &Session,
-    old: PublicKey,
-    goal: Goal,
-    also_in: &[Name],
-    common: &Common,
-) -> Result<()> {
-    let Common { life, within_scope, offline } = common;
-    let keys = offline.out.is_none().then(|| session.signing_keys()).transpose()?;
-    let planner = Planner { session, old, goal, keys, life: *life, offline };
+async fn run(planner: Planner<'_>, also_in: &[Name], common: &Common) -> Result<()> {
+    let (Planner { session, goal, offline, .. }, old) = (&planner, planner.goal.old);
     let client = session.client()?;
-    let mut first = First::send(&planner, also_in).await?;
+    let (mut first, mut filed) = (First::default(), BTreeSet::new());
+    match &offline.out {
+        Some(path) if goal.freeze => filed = file_reports(&planner, also_in, path).await?,
+        None if goal.revoke => first = First::send(&planner, also_in).await?,
+        _ => {}
+    }
     // In this order, a proposal that executes meanwhile is found as one or the other.
     let mut admissions = first.outlast(planner.admissions(&[]).await)?;
     let holders = client.committees(Some(old)).await.map(|it| (it.epochs, it.unreachable));
     let (holders, unlisted) = first.outlast(holders.map_err(Into::into))?;
     // No failure of these may keep the key from being retired where it sits.
     let mut unexamined = mem::take(&mut first.unexamined);
-    let is_idle = holders.is_empty() && first.held.is_empty() && first.former.is_empty();
+    let is_idle = holders.is_empty() && first.steps.is_empty() && first.former.is_empty();
     let mut former = mem::take(&mut first.former);
     if goal.revoke && is_idle && unexamined.is_empty() {
         let found = planner.former_seats_anywhere().await;
@@ -121,7 +139,7 @@ async fn run(
     if offline.out.is_some() && !seatless.is_empty() {
         admissions = planner.admissions(&seatless).await?;
     }
-    let all_seen = || match is_scoped && goal.revoke && !within_scope {
+    let all_seen = || match is_scoped && goal.revoke && !common.within_scope {
         true => {
             let summary =
                 "run this with a credential that sees all committees, or pass --within-scope";
@@ -135,24 +153,40 @@ async fn run(
     let (mut opposed, unopposed): (Vec<_>, Vec<_>) =
         admissions.found.into_iter().partition(Admission::has_votes);
     let names = holders.iter().map(|epoch| epoch.committee());
-    let names = names.chain(first.reports.keys().copied());
+    let names = names.chain(first.steps.keys().copied());
     let names = Vec::from_iter(BTreeSet::from_iter(names.chain(seatless.iter().copied())));
-    let plans = each("checking committees", &names, |name| first.rest_of(&planner, *name)).await;
+    let mut plans =
+        each("checking committees", &names, |name| first.rest_of(&planner, *name)).await;
+    for plan in plans.iter_mut().flatten().filter(|it| filed.contains(&it.live.committee())) {
+        (plan.report, plan.warnings) = (None, String::new());
+    }
     let signing = review(&planner, &plans.iter().flatten().collect::<Vec<_>>(), &opposed);
     if let Some(path) = &offline.out {
-        let items =
-            plans.iter().flatten().flat_map(|plan| plan.votes.iter().chain(&plan.rejections));
-        let items = opposed.iter().flat_map(Admission::signables).chain(items.cloned());
-        match items.collect::<Vec<_>>().as_slice() {
-            [] => session.print(&json!({"items": 0}), || "there is nothing to sign".into())?,
-            items => session.write_unsigned(path, items)?,
+        let items = plans.iter().flatten().flat_map(Plan::items).cloned();
+        let items = Vec::from_iter(opposed.iter().flat_map(Admission::signables).chain(items));
+        match (filed.is_empty(), items.is_empty()) {
+            (true, true) => {
+                session.print(&json!({"items": 0}), || "there is nothing to sign".into())?
+            }
+            (true, false) => session.write_unsigned(path, &items)?,
+            (false, true) => {}
+            (false, false) => {
+                let rest = path.with_extension("rest.json").display().to_string();
+                Bundle::write(
+                    &files::new_path(&rest).map_err(|why| usage(format!("{rest}: {why}")))?,
+                    &items,
+                )?;
+                terminal::note(format!(
+                    "wrote the other votes to {rest}; sign and submit that too"
+                ));
+            }
         }
         for (name, why) in
             names.iter().zip(&plans).filter_map(|(name, it)| Some((name, it.as_ref().err()?)))
         {
             terminal::note(format!("{name} {}: {why:#}", exit::label(why)));
         }
-        unopposed.iter().for_each(|it| terminal::note(it.warning(&old).trim_end()));
+        unopposed.iter().for_each(|it| terminal::note(it.warning(goal).trim_end()));
         is_scoped.then(|| terminal::note(scope::UNSEEN));
         all_reached(&Vec::from_iter(unreachable))?;
         all_examined(admissions.unexamined.iter().chain(&unexamined))?;
@@ -164,20 +198,19 @@ async fn run(
     let mut is_declined = false;
     if signing > 0 && !first.is_confirmed {
         session.confirm(&question)?;
-    } else if plans.iter().flatten().any(|plan| !plan.votes.is_empty())
-        && session.confirm(&question).is_err()
-    {
+    } else if plans.iter().flatten().any(Plan::rotates) && session.confirm(&question).is_err() {
         is_declined = true;
         opposed.clear();
     }
     let opposition = each("opposing", &opposed, |it| planner.oppose(it)).await;
-    let reports = each("signing", plans, async |plan| match is_declined {
-        true => Ok(Report::declined(plan?)),
-        false => Ok(carry_out(&planner, plan?).await),
+    let results = each("signing", plans, async |plan| match is_declined {
+        true => Ok(Steps::declined(plan?)),
+        false => Ok(Steps::carry_out(&planner, plan?).await),
     })
     .await;
-    let reports =
-        Vec::from_iter(names.iter().zip(reports).map(|(name, it)| first.joined(*name, it)));
+    let mut results =
+        Vec::from_iter(names.iter().zip(results).map(|(name, it)| first.joined(*name, it)));
+    await_freezes(&planner, &mut results, common.wait(session)).await;
     unexamined.append(&mut first.unexamined);
     let opposition =
         first.opposed.iter().zip(&first.opposition).chain(opposed.iter().zip(&opposition));
@@ -192,23 +225,24 @@ async fn run(
     unreachable.extend(&left.admissions.unreachable);
     let unreachable = Vec::from_iter(unreachable);
 
-    let rows = || names.iter().zip(&reports);
-    let json = rows().map(|(name, report): (_, &Result<Report>)| match report {
-        Ok(report) => report.json(*name),
+    let rows = || names.iter().zip(&results);
+    let json = rows().map(|(name, steps): (_, &Result<Steps>)| match steps {
+        Ok(steps) => steps.json(*name),
         Err(why) => json!({"committee": name, "failure": exit::to_json(why)}),
     });
     let json = json!({
         "results": json.collect::<Vec<_>>(),
         "opposed": Value::from_iter(opposition.iter().map(|(name, vote)| result_json(*name, vote))),
-        "admissions": Value::from_iter(left.admissions.found.iter().map(|it| it.json(&old))),
+        "admissions": Value::from_iter(left.admissions.found.iter().map(|it| it.json(goal))),
         "admitted": left.admitted,
         "unfinished": left.unfinished.keys().collect::<Vec<_>>(),
+        "unstopped": left.unstopped(&planner),
         "unreachable": unreachable,
         "scoped": is_scoped,
     });
     session.print(&json, || {
-        let lines = rows().map(|(name, report)| match report {
-            Ok(report) => report.text(*name),
+        let lines = rows().map(|(name, steps)| match steps {
+            Ok(steps) => steps.text(*name),
             Err(why) => failed(*name, why),
         });
         let held = match names.len() {
@@ -223,55 +257,57 @@ async fn run(
     is_scoped.then(|| terminal::note(scope::UNSEEN));
     all_examined(left.admissions.unexamined.iter().chain(&unexamined))?;
     all_reached(&unreachable)?;
-    let concluded = exit::conclude(reports.iter().filter_map(|report| match report {
-        Ok(report) => report.code(),
+    let concluded = exit::conclude(results.iter().filter_map(|steps| match steps {
+        Ok(steps) => steps.code(),
         Err(why) => Some(exit::code(why)),
     }));
     if exit::code_of(&concluded) != exit::UNKNOWN {
-        none_left(left.admissions.found.len() + left.admitted.len())?;
+        left.conclude(&planner)?;
     }
     concluded.and_then(|()| all_seen())
 }
 
-/// The ways in that the key still has, looked for anew once everything is signed.
-#[derive(Default)]
-struct Left {
-    admissions: Admissions,
-    /// Committees that have admitted it since they were listed.
-    admitted: Vec<Name>,
-    /// Where it is not yet retired, and whether each is frozen.
-    unfinished: BTreeMap<Name, bool>,
+/// Writes a file of the reports alone, and returns their committees. It reads only the list of the
+/// key's seats, so that nothing else a thief does can delay it.
+async fn file_reports(
+    planner: &Planner<'_>,
+    also_in: &[Name],
+    path: &Path,
+) -> Result<BTreeSet<Name>> {
+    let client = planner.session.client()?;
+    let mut listed = client.committees(Some(planner.goal.old)).await?.epochs;
+    let named = each("checking committees", also_in, |name| client.committee(*name)).await;
+    listed.extend(named.into_iter().flatten().map(|it| it.epoch));
+    let mut filed = BTreeSet::new();
+    let plans = listed.into_iter().map(|it| planner.outline(it));
+    let plans = plans.filter(|it| it.report.is_some() && filed.insert(it.live.committee()));
+    let plans = Vec::from_iter(plans);
+    if review(planner, &Vec::from_iter(&plans), &[]) > 0 {
+        let reports = Vec::from_iter(plans.into_iter().filter_map(|it| it.report));
+        planner.session.write_unsigned(path, &reports)?;
+    }
+    Ok(filed)
 }
 
-impl Left {
-    async fn find(planner: &Planner<'_>, planned: &[Name], seatless: &[Name]) -> Result<Self> {
-        let (client, mut admissions) =
-            (planner.session.client()?, planner.admissions(seatless).await?);
-        let holders = client.committees(Some(planner.old)).await?;
-        admissions.unreachable.extend(holders.unreachable);
-        // One that cannot be read has a failed plan to show for it.
-        let others = each("checking again", seatless, |name| client.committee(*name)).await;
-        let live =
-            holders.epochs.into_iter().chain(others.into_iter().flatten().map(|it| it.epoch));
-        let live = live.filter(|epoch| !planner.is_done(epoch));
-        let unfinished = BTreeMap::from_iter(live.map(|it| (it.committee(), it.config().frozen)));
-        let admitted = unfinished.keys().filter(|name| planned.binary_search(name).is_err());
-        Ok(Self { admissions, admitted: admitted.copied().collect(), unfinished })
-    }
-
-    fn warnings(&self, planner: &Planner<'_>) -> String {
-        let admitted =
-            |name| format!("WARNING: {name} has just ADMITTED the key. Run this again.\n");
-        let paying =
-            self.unfinished.iter().filter(|(_, is_frozen)| !**is_frozen).map(|(name, _)| name);
-        let paying = (planner.goal.revoke && paying.clone().next().is_some()).then(|| {
-            format!(
-                "WARNING: the key is NOT YET REVOKED in {}. What it signs there is paid, until that or a freeze executes.\n",
-                describe::list(paying)
-            )
-        });
-        let open = self.admissions.found.iter().map(|it| it.warning(&planner.old));
-        open.chain(self.admitted.iter().map(admitted)).chain(paying).collect()
+/// A removal names the frozen epoch, so it can be signed only once the last report has come.
+async fn await_freezes(planner: &Planner<'_>, all: &mut [Result<Steps>], wait: Duration) {
+    let began = Instant::now();
+    loop {
+        let all = all.iter_mut().flatten();
+        let mut waiting = Vec::from_iter(all.filter(|it| it.awaits_freeze(planner)));
+        if waiting.is_empty() || began.elapsed() >= wait {
+            return;
+        }
+        let what =
+            format!("waiting for the others' reports in {}", count(waiting.len(), "committee"));
+        let progress = terminal::progress(what, None);
+        tokio::time::sleep(LOOK_EVERY).await;
+        let own = planner.own_committees().await.unwrap_or_default();
+        let stopped = own.iter().filter(|it| planner.goal.is_stopped(it));
+        let stopped = HashSet::<_>::from_iter(stopped.map(|it| it.committee()));
+        waiting.retain(|it| stopped.contains(&it.plan.live.committee()));
+        drop(progress);
+        each("signing", waiting, |it| it.resume(planner)).await;
     }
 }
 
@@ -283,12 +319,6 @@ fn all_examined<'a>(failures: impl Iterator<Item = &'a anyhow::Error>) -> Result
     Ok(())
 }
 
-fn none_left(ways_in: usize) -> Result<()> {
-    let summary = format!("the key still has {} to a seat or to power", count(ways_in, "way"));
-    ensure!(ways_in == 0, Stop::Partly { code: exit::PARTLY_DONE, summary });
-    Ok(())
-}
-
 /// Shows what would be signed, and returns in how many committees.
 pub fn review(planner: &Planner<'_>, plans: &[&Plan], opposed: &[Admission]) -> usize {
     let row = |plan: &&Plan| {
@@ -297,13 +327,12 @@ pub fn review(planner: &Planner<'_>, plans: &[&Plan], opposed: &[Admission]) -> 
             live.committee().to_string(),
             format!("genesis {:.12}", live.genesis()),
             format!("epoch {} -> {}", live.number(), live.number() + 1),
-            live.name_of(&planner.old)
+            live.name_of(&planner.goal.old)
                 .map_or("no seat now".into(), |name| format!("{name}'s seat")),
-            plan.summary(),
+            plan.summary(planner),
         ]
     };
-    let is_idle = |plan: &Plan| plan.votes.is_empty() && plan.rejections.is_empty();
-    let rows = plans.iter().filter(|plan| !is_idle(plan)).map(row);
+    let rows = plans.iter().filter(|plan| plan.items().next().is_some()).map(row);
     let rows: Vec<_> = rows.chain(opposed.iter().map(Admission::row)).collect();
     let warnings: String = plans.iter().map(|plan| &*plan.warnings).collect();
     let signing = BTreeSet::from_iter(rows.iter().map(|[committee, ..]| committee)).len();
@@ -311,7 +340,7 @@ pub fn review(planner: &Planner<'_>, plans: &[&Plan], opposed: &[Admission]) -> 
         warnings.lines().for_each(terminal::note);
         return 0;
     }
-    let (old, Goal { heir, revoke, .. }) = (planner.old, planner.goal);
+    let Retirement { old, heir, revoke, .. } = planner.goal;
     let title = match heir {
         Some(new) if revoke => format!("REVOKE {old}\n   FOR {new}\nin:"),
         Some(new) => format!("REPLACE {old}\n   WITH {new}\nin:"),
@@ -319,135 +348,4 @@ pub fn review(planner: &Planner<'_>, plans: &[&Plan], opposed: &[Admission]) -> 
     };
     terminal::note(format!("{title}\n{}{warnings}", terminal::indent(&terminal::table(rows))));
     signing
-}
-
-pub async fn carry_out(planner: &Planner<'_>, plan: Plan) -> Report {
-    // Together, since under a rate a thief's thousand decisions would hold up the freeze for minutes.
-    let reject = |item: &Signable| sign_and_submit(planner, item.clone());
-    let rejections = stream::iter(&plan.rejections).then(reject).collect();
-    let (rejections, rotation) = future::join(rejections, rotate(planner, &plan)).await;
-    Report { plan, rotation, rejections }
-}
-
-async fn rotate(planner: &Planner<'_>, plan: &Plan) -> Option<Result<Done>> {
-    let mut rotation = vote(planner, &plan.votes).await;
-    let accuses = |done: &Done| matches!(&done.reply, Reply::Proposal(it) if planner.accuses(it));
-    let has_sequel =
-        |done: &Done| plan.removal_follows || plan.obstacle.is_some() && !accuses(done);
-    let Some(Ok(freeze)) =
-        rotation.take_if(|it| is_executed(it) && it.as_ref().is_ok_and(has_sequel))
-    else {
-        return rotation;
-    };
-    // It names the frozen epoch, so nobody could propose it before.
-    let sequel = match planner.rotation(plan.live.committee()).await {
-        Ok(next) => vote(planner, &next.votes).await,
-        Err(why) => Some(Err(why)),
-    };
-    Some(Ok(match sequel {
-        Some(Ok(sequel)) => sequel,
-        failed => Done { setback: failed.and_then(Result::err), ..freeze },
-    }))
-}
-
-fn is_executed(result: &Result<Done>) -> bool {
-    result.as_ref().is_ok_and(|done| done.outcome() == Some(Outcome::Executed))
-}
-
-/// The result of the proposal that passed, or else of the last that took a signature of ours.
-async fn vote(planner: &Planner<'_>, items: &[Signable]) -> Option<Result<Done>> {
-    let mut result: Option<Result<Done>> = None;
-    for item in items {
-        let latest = sign_and_submit(planner, item.clone()).await;
-        result = Some(match (result, latest) {
-            (_, done) if is_executed(&done) => return Some(done),
-            (_, Ok(done)) if done.is_waiting() => return Some(Ok(done)),
-            (Some(Ok(done)), Err(why)) => Ok(Done { setback: Some(why), ..done }),
-            (Some(Err(earlier)), Err(_)) if exit::code(&earlier) == exit::UNKNOWN => Err(earlier),
-            (_, latest) => latest,
-        });
-    }
-    result
-}
-
-async fn sign_and_submit(planner: &Planner<'_>, mut item: Signable) -> Result<Done> {
-    let session = planner.session;
-    if !matches!(item.act, Act::Propose { .. }) {
-        session.sign_confirmed(&mut item)?;
-        return session.submit_one(&item).await;
-    }
-    let voters = session.signers()?.iter().filter(|it| item.epoch.weight_of(&it.public_key()) > 0);
-    if let Some(proposer) = voters.min_by_key(|signer| signer.public_key() == planner.old) {
-        session.shorten_window(&mut item).await?;
-        item.sign(proposer.as_ref())?;
-    }
-    let proposed = session.submit_one(&item).await?;
-    Ok(if item.approve { session.approve_own(proposed).await } else { proposed })
-}
-
-fn failed(committee: Name, why: &anyhow::Error) -> String {
-    format!("{committee} {}: {why:#}\n", exit::label(why))
-}
-
-fn result_json(committee: Name, result: &Result<Done>) -> Value {
-    match result {
-        Ok(done) => done.json(),
-        Err(why) => json!({"committee": committee, "failure": exit::to_json(why)}),
-    }
-}
-
-fn result_text(committee: Name, result: &Result<Done>) -> String {
-    result.as_ref().map_or_else(|why| failed(committee, why), Done::text)
-}
-
-impl Report {
-    fn declined(plan: Plan) -> Self {
-        let rotation = (!plan.votes.is_empty()).then(|| Err(Stop::Declined.into()));
-        let left = count(plan.rejections.len(), "decision");
-        let left = format!("you have NOT REJECTED {left} that the key opened");
-        let rejections = plan.rejections.first().map(|_| Err(Stop::Declined).context(left));
-        Self { plan, rotation, rejections: Vec::from_iter(rejections) }
-    }
-
-    fn results(&self) -> impl Iterator<Item = &Result<Done>> {
-        self.rotation.iter().chain(&self.rejections)
-    }
-
-    /// Nothing if there was nothing to do.
-    fn code(&self) -> Option<u8> {
-        let code = |it: &Result<Done>| it.as_ref().map_or_else(exit::code, Done::code);
-        // A bare accusation changes nothing, so it is no part of a success.
-        let only_accuses = self.plan.only_accuses();
-        let rotation = self.rotation.iter().map(code).filter(|it| *it != 0 || !only_accuses);
-        let codes = rotation.chain(self.rejections.iter().map(code));
-        let codes: Vec<_> = codes.chain(self.plan.obstacle.as_ref().map(exit::code)).collect();
-        (!codes.is_empty()).then(|| exit::overall(codes))
-    }
-
-    fn json(&self, committee: Name) -> Value {
-        let result = |result| result_json(committee, result);
-        let skipped = || json!({"committee": committee, "skipped": self.plan.skipped});
-        let mut json = self.rotation.as_ref().map_or_else(skipped, result);
-        json["frozen"] = self.plan.live.config().frozen.into();
-        json["lingering"] = json!(self.plan.lingering);
-        if !self.rejections.is_empty() {
-            json["rejections"] = self.rejections.iter().map(result).collect();
-        }
-        if let Some(why) = &self.plan.obstacle {
-            json["cannot"] = format!("{why:#}").into();
-        }
-        json
-    }
-
-    fn text(&self, committee: Name) -> String {
-        let mut text: String = self.results().map(|it| result_text(committee, it)).collect();
-        match &self.plan.obstacle {
-            Some(why) => text += &failed(committee, why),
-            None if self.rotation.is_none() => {
-                text += &format!("{committee} is skipped: {}\n", self.plan.skipped);
-            }
-            None => {}
-        }
-        text
-    }
 }

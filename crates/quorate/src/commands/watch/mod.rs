@@ -164,6 +164,7 @@ async fn follow(session: &Session, args: Args) -> Result<()> {
             Ok(progress) => {
                 let urgent = pager.page_during(teller.tell(&progress)).await?;
                 owe(&mut pager, urgent);
+                progress.events.iter().for_each(|event| pager.hear(event));
                 printed += progress.events.len();
                 is_gapless &= progress.missing.is_empty();
             }

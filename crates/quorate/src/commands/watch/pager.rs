@@ -2,12 +2,15 @@
 //!
 //! The program runs for one alarm at a time, and each is owed until the program has taken it. A member
 //! or a stranger can raise any number, so they do not go in order: the committees take turns, and
-//! those in which the key has a seat come first.
+//! those in which the key has a seat come first. A committee's open proposals are few, so the alarms
+//! of those that have come to nothing wait in a line of their own.
 
 use super::news::{INVITED, UNLISTED, Unread};
 use crate::{daemon, terminal};
 use anyhow::{Context, Result};
-use serde_json::Value;
+use quorate_protocol::Subject;
+use quorate_protocol::reply::{Change, Event, Outcome};
+use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::{ffi::OsString, process::Stdio, time::Duration};
@@ -28,12 +31,17 @@ const SLOW_READ: Duration = Duration::from_secs(1);
 /// For so long after it, queued alarms go without their proposals.
 const PAUSE_IN_READS: Duration = Duration::from_secs(60);
 
+/// The field that marks an alarm whose proposal has since come to nothing.
+const MOOT: &str = "moot";
+
 pub struct Pager {
     program: Vec<OsString>,
     /// None is empty.
     lanes: BTreeMap<LaneId, Lane>,
     /// At most one.
     running: JoinSet<Result<Tried>>,
+    /// The place of the alarm that was last handed to it.
+    offered: Option<Place>,
     reads_resume: Instant,
     /// Numbers the alarms and the turns.
     count: u64,
@@ -49,6 +57,7 @@ struct LaneId {
     committee: String,
     is_invitation: bool,
     is_retry: bool,
+    is_moot: bool,
 }
 
 struct Lane {
@@ -80,6 +89,7 @@ impl Pager {
             program,
             lanes: BTreeMap::new(),
             running: JoinSet::new(),
+            offered: None,
             reads_resume: Instant::now(),
             count: 0,
             ahead_of_a_retry: 0,
@@ -135,8 +145,36 @@ impl Pager {
         let is_invitation = body[INVITED] == true || body[UNLISTED] == true;
         let due = Instant::now() + if is_retry { daemon::FIRST_PAUSE } else { Duration::ZERO };
         self.count += 1;
-        let owed = Owed { body, unread, pause: Duration::ZERO };
-        self.put(LaneId { committee, is_invitation, is_retry }, (due, self.count), owed);
+        let id = LaneId { committee, is_invitation, is_retry, is_moot: body[MOOT] == true };
+        self.put(id, (due, self.count), Owed { body, unread, pause: Duration::ZERO });
+    }
+
+    /// If `event` is the end of a proposal that has come to nothing, its alarms make way. One that
+    /// was interrupted is not among those, since it may have to be made again.
+    pub fn hear(&mut self, event: &Event) {
+        let Change::Item { subject: Subject::Proposal, id, outcome } = event.change else { return };
+        if matches!(outcome, Outcome::Open | Outcome::Executed | Outcome::Interrupted) {
+            return;
+        }
+        let (id, offered) = (json!(id), self.offered.filter(|_| !self.running.is_empty()));
+        for (is_invitation, is_retry) in
+            [(false, false), (false, true), (true, false), (true, true)]
+        {
+            let committee = event.committee.to_string();
+            let from = LaneId { committee, is_invitation, is_retry, is_moot: false };
+            let Some(lane) = self.lanes.get_mut(&from) else { continue };
+            let is_moot = |place: &Place, it: &mut Owed| {
+                it.body["change"]["item"]["id"] == id && Some(*place) != offered
+            };
+            let moot = Vec::from_iter(lane.owed.extract_if(.., is_moot));
+            if lane.owed.is_empty() {
+                self.lanes.remove(&from);
+            }
+            for (place, mut owed) in moot {
+                owed.body[MOOT] = true.into();
+                self.put(LaneId { is_moot: true, ..from.clone() }, place, owed);
+            }
+        }
     }
 
     fn put(&mut self, id: LaneId, place: Place, owed: Owed) {
@@ -154,12 +192,15 @@ impl Pager {
             let (program, id) = (self.program.clone(), id.clone());
             let mut body = next.body.clone();
             let unread = next.unread.clone().filter(|_| Instant::now() >= self.reads_resume);
+            self.offered = Some(place);
             self.running.spawn(async move {
                 let (began, mut has_read_stalled) = (Instant::now(), false);
                 if let Some(unread) = unread {
                     body = unread.read().await.json;
                     has_read_stalled = body["proposal"].is_null() && began.elapsed() >= SLOW_READ;
                 }
+                // It is for the state file. The program reads the proposal's outcome.
+                body.as_object_mut().and_then(|it| it.remove(MOOT));
                 Ok(Tried { id, place, is_taken: offer(&program, &body).await?, has_read_stalled })
             });
         }
@@ -261,7 +302,6 @@ fn relay() -> io::Result<io::PipeWriter> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use serde_json::json;
 
     fn make_all_due(pager: &mut Pager) {
         let now = Instant::now();

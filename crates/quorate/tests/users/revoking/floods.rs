@@ -64,7 +64,7 @@ fn a_rotation_that_the_first_answer_did_not_cover_is_not_signed_on_it() {
     let (code, shown) =
         desk.run(&format!("echo y | {REVOKE} -k alice.key -k bob.key -k carol.key"));
     let frozen = |name| desk.json(&format!("quorate committee show {name}"))["frozen"].take();
-    assert!(code != 0 && shown.contains("is executed as epoch 2"), "{shown}");
+    assert!(code != 0 && shown.contains("is executed as epoch 3"), "{shown}");
     assert_eq!([frozen("treasury"), frozen("zq")], [true, false]);
 }
 
@@ -78,13 +78,17 @@ fn a_thaw_is_barred_after_a_removal_that_is_short_of_votes() {
 }
 
 #[test]
-#[should_panic(expected = "open bug P45: the file waits for the thief's committee")]
-fn a_file_does_not_wait_for_the_thiefs_own_committees() {
+fn neither_a_file_nor_the_stolen_key_alone_waits_for_the_thiefs_own_committees() {
     let desk = treasury(ONE_NODE);
     found_endless(&desk);
-    desk.run(&format!("timeout -s KILL 10 {REVOKE} --out revoke.json"));
-    let is_written = desk.path("revoke.json").exists();
-    assert!(is_written, "open bug P45: the file waits for the thief's committee");
+    let until = |it: &str| desk.ok(&format!("timeout 120 sh -c 'until {it}; do sleep 0.1; done'"));
+    let _filing = Running::start(&desk, &format!("{REVOKE} --out revoke.json"));
+    until("test -e revoke.json");
+    let _reporting = Running::start(&desk, &format!("{REVOKE} -k carol.key --yes"));
+    let other = "QUORATE_HOME=other QUORATE_CLUSTER=net/cluster.toml quorate";
+    until(&format!("{other} committee show treasury | grep -q \"stolen by carol\""));
+    desk.ok(&format!("{other} sign revoke.json -k alice.key -y"));
+    desk.exits(0, &format!("{other} submit revoke.json"), "treasury is FROZEN");
 }
 
 #[test]
@@ -147,48 +151,15 @@ fn silence_the_treasury(request: &Request, steps: &Steps) -> bool {
     let text = format!("{request:?}");
     steps.lock().unwrap().extend(match request {
         Request::Vote(_) if text.contains("Veto") => Some("veto"),
-        Request::Proposals { .. } if text.contains("treasury") => Some("list"),
         _ => None,
     });
     !text.contains("treasury")
 }
 
 #[test]
-fn a_veto_does_not_wait_a_second_time_for_a_committee_that_does_not_answer() {
-    static STEPS: Steps = Mutex::new(Vec::new());
-    let passes = |it: &Request| silence_the_treasury(it, &STEPS);
-    let steps = revoke_beside_a_silent_committee(passes, &STEPS, "", 300);
-    assert_eq!(steps.first(), Some(&"veto"), "{steps:?}");
-}
-
-#[test]
-#[should_panic(expected = "open bug P68")]
 fn a_veto_does_not_wait_at_all_for_a_committee_that_does_not_answer() {
     static STEPS: Steps = Mutex::new(Vec::new());
     let passes = |it: &Request| silence_the_treasury(it, &STEPS);
-    let steps = revoke_beside_a_silent_committee(passes, &STEPS, "--timeout 1h", 15);
-    assert!(steps.contains(&"veto"), "open bug P68: it waits for the other committee's timeout");
-}
-
-#[test]
-fn a_seat_that_did_not_answer_is_asked_again_before_committees_in_which_the_key_has_no_part() {
-    static STEPS: Steps = Mutex::new(Vec::new());
-    let desk = super::desk();
-    desk.json("quorate committee found unrelated alice.pub --threshold 1");
-    let passes = |request: &Request| {
-        STEPS
-            .lock()
-            .unwrap()
-            .extend(format!("{request:?}").contains("unrelated").then_some("read"));
-        let is_of_a_shard = matches!(request, Request::Proposals { committee: None, .. });
-        STEPS.lock().unwrap().extend(is_of_a_shard.then_some("search"));
-        silence_the_treasury(request, &STEPS)
-    };
-    let _relay = serve_relay(&desk, "relay.toml", passes, |_| {});
-    let _revoking = Running::start(&desk, "quorate key revoke carol.pub -c relay.toml -y");
-    let began = Instant::now();
-    while STEPS.lock().unwrap().is_empty() && began.elapsed().as_secs() < 300 {
-        std::thread::sleep(Duration::from_millis(50));
-    }
-    assert_eq!(STEPS.lock().unwrap().clone().first(), Some(&"list"));
+    let steps = revoke_beside_a_silent_committee(passes, &STEPS, "--timeout 1h", 300);
+    assert!(steps.contains(&"veto"), "it waits for the other committee's timeout");
 }

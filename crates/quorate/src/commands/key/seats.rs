@@ -1,0 +1,61 @@
+//! Where the old key sits or once sat, and where our own keys do.
+
+use super::each;
+use super::plan::Planner;
+use crate::commands::all_reached;
+use anyhow::{Context, Result, ensure};
+use quorate_protocol::{Epoch, MAX_PAGE, Name};
+use std::{collections::BTreeMap, sync::Arc};
+
+impl Planner<'_> {
+    /// Where our keys sit, on the server's word. A seat takes its key's consent, so neither a thief nor
+    /// a stranger can add to these. The stolen key's are left out, unless we have no other.
+    pub async fn own_committees(&self) -> Result<Vec<Arc<Epoch>>> {
+        let mut keys =
+            Vec::from_iter(self.keys.iter().flatten().filter(|it| **it != self.goal.old));
+        keys.extend(keys.is_empty().then_some(&self.goal.old));
+        let mut own = BTreeMap::new();
+        for key in keys {
+            let listed = self.session.client()?.committees(Some(*key)).await?.epochs;
+            own.extend(listed.into_iter().map(|it| (it.committee(), it)));
+        }
+        Ok(own.into_values().collect())
+    }
+
+    /// A whole network's chains are slow to read, so this is for when nothing more urgent is left.
+    pub async fn former_seats_anywhere(&self) -> Result<Vec<Name>> {
+        let all = self.session.client()?.committees(None).await?;
+        all_reached(&all.unreachable)?;
+        let found = each("reading chains", &all.epochs, |live| self.former_seat(live)).await;
+        found.into_iter().filter_map(Result::transpose).map(|it| Ok(it?.committee())).collect()
+    }
+
+    /// `live`, if the old key once had a seat there and is not yet revoked. What it signed may be still unpaid.
+    pub async fn former_seat(&self, live: &Arc<Epoch>) -> Result<Option<Arc<Epoch>>> {
+        let (name, old, mut from) = (live.committee(), &self.goal.old, 1);
+        while from < live.number() && !live.holds(old) && !self.goal.is_done(live) {
+            let page = self.session.client()?.chain_page(name, from, MAX_PAGE).await;
+            let links = page.context(name)?.links;
+            ensure!(!links.is_empty(), "the chain of {name} lacks epoch {from}");
+            if links.iter().any(|link| link.epoch().holds(old)) {
+                return Ok(Some(live.clone()));
+            }
+            from += links.len() as u64;
+        }
+        Ok(None)
+    }
+
+    /// Where the key is out already, and what it opened may still lack our rejections.
+    pub async fn left_to_reject(&self) -> Result<Vec<Name>> {
+        let seats =
+            self.keys.as_ref().map_or(vec![None], |keys| keys.iter().copied().map(Some).collect());
+        let mut names = Vec::new();
+        for key in seats.into_iter().filter(|_| self.reject_opened) {
+            let listed = self.session.client()?.committees(key).await?;
+            all_reached(&listed.unreachable)?;
+            let done = listed.epochs.iter().filter(|it| self.goal.is_done(it));
+            names.extend(done.map(|it| it.committee()));
+        }
+        Ok(names)
+    }
+}

@@ -1,0 +1,238 @@
+//! Carrying out one committee's [`Plan`], while other members do the same.
+
+use super::plan::{Plan, Planner};
+use crate::describe::count;
+use crate::exit::{self, Stop};
+use crate::signing::{Act, Done, Signable};
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, future, stream};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Failure, Name, Refusal, Reply};
+use serde_json::{Value, json};
+use std::mem;
+
+/// Enough for a proposal and a look at its rivals, both before a freeze and after it.
+const MOST_PLANS: usize = 5;
+
+/// What became of one committee's plan.
+pub struct Steps {
+    /// The latest.
+    pub plan: Plan,
+    pub report: Option<Result<Done>>,
+    /// Nothing if there was no proposal to sign.
+    rotation: Option<Result<Done>>,
+    pub rejections: Vec<Result<Done>>,
+}
+
+impl Steps {
+    pub fn new(plan: Plan) -> Self {
+        Self { plan, report: None, rotation: None, rejections: Vec::new() }
+    }
+
+    pub fn declined(plan: Plan) -> Self {
+        let rotation = plan.rotates().then(|| Err(Stop::Declined.into()));
+        let left = count(plan.rejections.len(), "decision");
+        let left = format!("you have NOT REJECTED {left} that the key opened");
+        let rejections = plan.rejections.first().map(|_| Err(Stop::Declined).context(left));
+        Self { rotation, rejections: Vec::from_iter(rejections), ..Self::new(plan) }
+    }
+
+    pub async fn carry_out(planner: &Planner<'_>, mut plan: Plan) -> Self {
+        let to_reject = mem::take(&mut plan.rejections);
+        let mut steps = Self::new(plan);
+        // Together, since under a rate a thief's thousand decisions would hold up the freeze for minutes.
+        let rejections = stream::iter(to_reject).then(|it| sign_and_submit(planner, it)).collect();
+        steps.rejections = future::join(rejections, steps.advance(planner)).await.0;
+        steps
+    }
+
+    /// Reads the committee afresh, and signs what is left.
+    pub async fn resume(&mut self, planner: &Planner<'_>) {
+        self.plan_again(planner).await;
+        self.advance(planner).await;
+    }
+
+    async fn advance(&mut self, planner: &Planner<'_>) {
+        let mut proposed_in = None;
+        for _ in 0..MOST_PLANS {
+            let (mut votes, number) = (mem::take(&mut self.plan.votes), self.plan.live.number());
+            // A thief whose key is needed can reject each of ours.
+            votes.retain(|it| !is_proposal(it) || proposed_in != Some(number));
+            let has_proposed = votes.last().is_some_and(is_proposal);
+            proposed_in = if has_proposed { Some(number) } else { proposed_in };
+            let result = vote(planner, votes).await;
+            let is_outdated = result.as_ref().is_some_and(|it| match it {
+                Ok(done) if done.outcome() == Some(Outcome::Open) && done.setback.is_none() => {
+                    has_proposed && !done.is_waiting()
+                }
+                Ok(done) => done.setback.as_ref().is_some_and(has_ended),
+                Err(why) => has_ended(why),
+            });
+            self.rotation = result.or(self.rotation.take());
+            if self.has_executed() || !(is_outdated || self.send_report(planner).await) {
+                return;
+            }
+            self.plan_again(planner).await;
+        }
+        self.send_report(planner).await;
+    }
+
+    /// Returns whether the committee has moved on since the plan was made.
+    async fn send_report(&mut self, planner: &Planner<'_>) -> bool {
+        let is_sent = matches!(self.report, Some(Ok(_)));
+        let Some(item) = self.plan.report.take().filter(|_| !is_sent) else { return false };
+        let report = self.report.insert(report(planner, item).await);
+        matches!(report, Ok(Done { reply: Reply::Reports(it), .. }) if it.epoch != self.plan.live)
+    }
+
+    /// If that fails, the old plan still has its report to send.
+    async fn plan_again(&mut self, planner: &Planner<'_>) {
+        match planner.rotation(self.plan.live.committee()).await {
+            Ok(plan) => {
+                // Whatever we signed for an earlier epoch no longer matters.
+                self.rotation.take_if(|_| plan.live != self.plan.live);
+                self.plan = Plan { lingering: mem::take(&mut self.plan.lingering), ..plan };
+            }
+            Err(why) => self.fail(why),
+        }
+    }
+
+    pub fn fail(&mut self, why: anyhow::Error) {
+        match (&mut self.rotation, &self.report) {
+            (Some(Ok(done)), _) => done.setback = Some(why),
+            (Some(Err(_)), _) | (None, Some(Err(_))) => {}
+            (rotation @ None, _) => *rotation = Some(Err(why)),
+        }
+    }
+
+    /// Whether the key is retired here, as far as is known.
+    pub fn is_done(&self, planner: &Planner<'_>) -> bool {
+        self.has_executed() || planner.goal.is_done(&self.plan.live)
+    }
+
+    /// Whether the removal waits only for other members' reports.
+    pub fn awaits_freeze(&self, planner: &Planner<'_>) -> bool {
+        matches!(self.report, Some(Ok(_))) && planner.goal.awaits_freeze(&self.plan.live)
+    }
+
+    pub fn is_unknown(&self) -> bool {
+        self.code() == Some(exit::UNKNOWN)
+    }
+
+    fn has_executed(&self) -> bool {
+        self.rotation.as_ref().is_some_and(is_executed)
+    }
+
+    fn results(&self) -> impl Iterator<Item = &Result<Done>> {
+        self.report.iter().chain(&self.rotation).chain(&self.rejections)
+    }
+
+    /// Nothing if there was nothing to do.
+    pub fn code(&self) -> Option<u8> {
+        let codes = self.results().map(|it| it.as_ref().map_or_else(exit::code, Done::code));
+        let codes: Vec<_> = codes.chain(self.plan.obstacle.as_ref().map(exit::code)).collect();
+        (!codes.is_empty()).then(|| exit::overall(codes))
+    }
+
+    pub fn json(&self, committee: Name) -> Value {
+        let result = |result| result_json(committee, result);
+        let skipped = || json!({"committee": committee, "skipped": self.plan.skipped});
+        let mut json = self.rotation.as_ref().map_or_else(skipped, result);
+        json["frozen"] = self.plan.live.config().frozen.into();
+        json["lingering"] = json!(self.plan.lingering);
+        if let Some(report) = &self.report {
+            json["report"] = result(report);
+        }
+        if !self.rejections.is_empty() {
+            json["rejections"] = self.rejections.iter().map(result).collect();
+        }
+        if let Some(why) = &self.plan.obstacle {
+            json["cannot"] = format!("{why:#}").into();
+        }
+        json
+    }
+
+    pub fn text(&self, committee: Name) -> String {
+        let mut text: String = self.results().map(|it| result_text(committee, it)).collect();
+        match &self.plan.obstacle {
+            Some(why) => text += &failed(committee, why),
+            None if self.rotation.is_none() && self.report.is_none() => {
+                text += &format!("{committee} is skipped: {}\n", self.plan.skipped);
+            }
+            None => {}
+        }
+        text
+    }
+}
+
+/// It reads no pin and no chain. A report says the same of any epoch, and is of no use under another genesis.
+pub async fn report(planner: &Planner<'_>, mut item: Signable) -> Result<Done> {
+    planner.session.pins.check(&item.epoch, None)?;
+    planner.session.sign_confirmed(&mut item)?;
+    planner.session.deliver(&item).await
+}
+
+fn is_proposal(item: &Signable) -> bool {
+    matches!(item.act, Act::Propose { .. })
+}
+
+fn is_executed(result: &Result<Done>) -> bool {
+    result.as_ref().is_ok_and(|done| done.outcome() == Some(Outcome::Executed))
+}
+
+/// Whether somebody else's vote or report came first.
+fn has_ended(why: &anyhow::Error) -> bool {
+    let why = match why.downcast_ref() {
+        Some(Stop::NoVoteCounted(votes)) => votes.gravest(),
+        _ => why,
+    };
+    matches!(
+        why.downcast_ref(),
+        Some(Failure::Refused(Refusal::Stale { .. } | Refusal::ProposalEnded { .. }))
+    )
+}
+
+/// The result of the proposal that passed, or else of the last that took a signature of ours.
+async fn vote(planner: &Planner<'_>, items: Vec<Signable>) -> Option<Result<Done>> {
+    let mut result: Option<Result<Done>> = None;
+    for item in items {
+        let latest = sign_and_submit(planner, item).await;
+        result = Some(match (result, latest) {
+            (_, done) if is_executed(&done) => return Some(done),
+            (_, Ok(done)) if done.is_waiting() => return Some(Ok(done)),
+            (Some(Ok(done)), Err(why)) => Ok(Done { setback: Some(why), ..done }),
+            (Some(Err(earlier)), Err(_)) if exit::code(&earlier) == exit::UNKNOWN => Err(earlier),
+            (_, latest) => latest,
+        });
+    }
+    result
+}
+
+async fn sign_and_submit(planner: &Planner<'_>, mut item: Signable) -> Result<Done> {
+    let session = planner.session;
+    if !is_proposal(&item) {
+        session.sign_confirmed(&mut item)?;
+        return session.submit_one(&item).await;
+    }
+    let voters = session.signers()?.iter().filter(|it| item.epoch.weight_of(&it.public_key()) > 0);
+    if let Some(proposer) = voters.min_by_key(|signer| signer.public_key() == planner.goal.old) {
+        session.shorten_window(&mut item).await?;
+        item.sign(proposer.as_ref())?;
+    }
+    session.submit_and_approve(&item).await
+}
+
+pub fn failed(committee: Name, why: &anyhow::Error) -> String {
+    format!("{committee} {}: {why:#}\n", exit::label(why))
+}
+
+pub fn result_json(committee: Name, result: &Result<Done>) -> Value {
+    match result {
+        Ok(done) => done.json(),
+        Err(why) => json!({"committee": committee, "failure": exit::to_json(why)}),
+    }
+}
+
+pub fn result_text(committee: Name, result: &Result<Done>) -> String {
+    result.as_ref().map_or_else(|why| failed(committee, why), Done::text)
+}
