@@ -1,12 +1,20 @@
 //! Many seeds at once.
 
-use crate::{Summary, simulate};
-use std::ops::Range;
+use crate::{Scenario, Summary, Theme, simulate};
+use rand::{SeedableRng, rngs::SmallRng};
 use std::sync::Mutex;
 use std::thread;
 
+/// The theme of the plot that a seed ends in.
+pub fn theme_of(seed: u64) -> Option<Theme> {
+    Scenario::draw(&mut SmallRng::seed_from_u64(seed)).theme
+}
+
 /// Returns what the seeds that passed got through, and the seeds that failed. Each failure is printed.
-pub fn simulate_all(seeds: Range<u64>, threads: usize) -> (Summary, Vec<u64>) {
+pub fn simulate_all(
+    seeds: impl Iterator<Item = u64> + Send,
+    threads: usize,
+) -> (Summary, Vec<u64>) {
     const UNPOISONED: &str = "no thread panics with the lock";
     let (seeds, results) = (Mutex::new(seeds), Mutex::new((Summary::default(), Vec::new())));
     let next_seed = || seeds.lock().expect(UNPOISONED).next();

@@ -45,7 +45,7 @@ pub(crate) struct Load {
     pub is_calm: bool,
     /// One for each shard, or none.
     pub executors: Vec<Executor>,
-    signed_at: SignedAt,
+    pub signed_at: SignedAt,
     /// The same.
     inboxes: Vec<Inbox>,
     /// Every epoch that was founded or proposed, or that reports were seen to make.
@@ -219,9 +219,13 @@ impl Load {
         }
     }
 
+    pub fn any_committee(&self, world: &mut World) -> Name {
+        *self.committees.keys().choose(&mut world.rng).expect("a committee")
+    }
+
     /// Starts one random piece of work.
     pub fn arrive(&mut self, world: &mut World) {
-        let committee = *self.committees.keys().choose(&mut world.rng).expect("a committee");
+        let committee = self.any_committee(world);
         if self.report(world, committee) {
             return;
         }
@@ -239,7 +243,7 @@ impl Load {
 
     /// Starts a decision or reads an epoch, neither of which needs the fleet or waits for news.
     pub fn arrive_calmly(&mut self, world: &mut World) {
-        let committee = *self.committees.keys().choose(&mut world.rng).expect("a committee");
+        let committee = self.any_committee(world);
         match world.rng.random() {
             true => _ = self.open(world, committee),
             false => self.client.send(world, 0, Request::Committee { committee }),

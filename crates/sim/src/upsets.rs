@@ -33,7 +33,7 @@ impl Upsets {
         }
         let mut begun = Vec::new();
         for (shard, upset) in causes {
-            if self.windows.iter().all(|window| (window.shard, window.upset) != (shard, upset)) {
+            if !self.holds(shard, upset) {
                 tracing::debug!(now = world.now(), shard, ?upset, "upset");
                 referee.upset(world.time_of_day(), shard, upset);
                 self.windows.push(Window {
@@ -51,6 +51,10 @@ impl Upsets {
 
     pub fn has_befallen(&self, shard: ShardId, upset: Upset) -> bool {
         self.ever.contains(&(shard, upset))
+    }
+
+    pub fn holds(&self, shard: ShardId, upset: Upset) -> bool {
+        self.windows.iter().any(|it| (it.shard, it.upset) == (shard, upset))
     }
 
     /// Whether the shard's clocks are right again, and nobody knows yet if its time is.

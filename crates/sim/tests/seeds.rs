@@ -22,6 +22,9 @@ const EXPECTED: &[(&str, &str)] = &[
     ("orders", "ChangeRoster SetRetention WriteOff Rebuild Resume"),
     ("orders_amid_faults", "WriteOff Rebuild"),
     ("feed_gaps", "Loss Restart Retention"),
+    ("dates", "early Loss Restart Retention"),
+    ("readers", "losses withheld"),
+    ("runs", "wrong_clocks_at_losses"),
     ("upsets", "Restart Loss FleetLoss Clocks SplitClocks"),
 ];
 

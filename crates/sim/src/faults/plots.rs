@@ -7,7 +7,7 @@ use super::themes::Cast;
 use super::{Damage, Fate, Fault, Faults, Theme};
 use crate::backup::Backup;
 use crate::load::Load;
-use crate::{Lane, Losses, World};
+use crate::{Lane, Losses, World, pick};
 use quorate_consensus::Membership;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::reply::Outcome;
@@ -62,6 +62,8 @@ pub(super) enum Act {
     SmashArchives(Vec<NodeId>),
     Lag(Vec<NodeId>, Lane, u64),
     LosePieces(f64),
+    /// Most clocks go wrong, for a spell that is likely to outlast the next few acts.
+    MisleadClocks,
     Lose(Vec<NodeId>),
     LoseShard(Vec<NodeId>),
     GoBack,
@@ -89,6 +91,16 @@ pub(super) enum Act {
     Mend,
 }
 use Act::*;
+
+impl Act {
+    /// Whether the dates around it could be taken for the bounds of a loss.
+    fn copies_or_loses(&self) -> bool {
+        matches!(
+            self,
+            TakeBackup | Strike(Fault::Backup, _) | RestoreFleet | GoBack | Lose(_) | LoseShard(_)
+        )
+    }
+}
 
 pub(crate) struct Plot {
     committee: Name,
@@ -187,8 +199,18 @@ impl Plot {
             Begin(theme) => {
                 faults.is_founded = load.is_founded();
                 faults.spares_disks = *theme == Theme::Restore;
-                self.acts.extend(Cast::draw(world, faults, self.shard).play(*theme, world));
+                let misleads = faults.kinds.contains(&Fault::WrongTimeSource);
+                for act in Cast::draw(world, faults, self.shard).play(*theme, world) {
+                    if misleads && act.copies_or_loses() && world.rng.random_bool(0.4) {
+                        self.acts.extend([MisleadClocks, Wait(pick(&mut world.rng, &[0, 2000]))]);
+                    }
+                    self.acts.push_back(act);
+                }
                 self.acts.push_back(Mend);
+            }
+            MisleadClocks => {
+                faults.summary.add("runs", "wrong_clocks_at_losses", 1);
+                faults.mislead_clocks(world, 12_000)
             }
             Rotate => self.proposal = None,
             Decide => self.decisions.clear(),

@@ -9,10 +9,10 @@ use quorate_protocol::{NodeId, ShardId};
 use quorate_witness::STORE_DIR as WITNESS_DIR;
 use rand::Rng;
 use rand::seq::SliceRandom;
-use strum::VariantArray;
+use strum::{EnumString, VariantArray};
 
 /// Which kinds of fault come in which order.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, VariantArray)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, VariantArray, EnumString)]
 pub enum Theme {
     /// A record reaches a bare majority. Then the power fails, most of those lose their disks, and
     /// the rest of them are heard last.
@@ -35,6 +35,13 @@ pub enum Theme {
     LastCopy,
     /// The fleet goes back, or a shard loses every disk, and goes on. Then a disk from any time returns.
     Timelines,
+}
+
+impl Theme {
+    /// Whether a shard is likely to lose what it has acknowledged.
+    pub(super) fn loses_history(self) -> bool {
+        matches!(self, Self::Blackout | Self::Exile | Self::Restore | Self::Timelines)
+    }
 }
 
 /// The standing nodes in a random order: those of a shard, and the rest.
