@@ -1,9 +1,24 @@
 //! No stand-in gives a zone most of a shard.
 
 use super::Run;
+use crate::Scenario;
 use crate::faults::Theme;
 use quorate_protocol::NodeId;
 use quorate_protocol::fleet::half_or_more;
+use quorate_protocol::reply::FleetView;
+use std::collections::BTreeMap;
+
+/// A shard cannot leave a removed node while too few others live, or if one zone would get most of it.
+pub(super) fn has_room(scenario: &Scenario, fleet: &FleetView) -> bool {
+    let replicas = scenario.replicas;
+    let most = if scenario.has_one_zone { replicas } else { replicas / 2 };
+    let mut places = BTreeMap::new();
+    for node in fleet.network.nodes.iter().filter(|it| !fleet.down.contains(&it.id)) {
+        let taken = places.entry(&node.zone).or_insert(0);
+        *taken = most.min(*taken + 1);
+    }
+    places.values().sum::<u32>() >= replicas
+}
 
 impl Run {
     pub(super) fn judge_stand_ins(&mut self) {

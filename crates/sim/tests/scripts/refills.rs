@@ -151,6 +151,18 @@ fn history_that_no_replica_has_reads_interrupted_and_holds_nobody_back() {
     assert_ne!(script.outcome(1, &last), Err(Refusal::NoSuchItem));
 }
 
+/// That gap would also end later with each checkpoint, and bar every export for good.
+#[test]
+fn a_lost_history_is_not_taken_for_a_trim() {
+    let (mut script, _) = with_history(3, 3, 600);
+    script.leave_the_history_on_a_dead_node();
+    script.replace_disk(0);
+    (0..3).for_each(|node| _ = script.await_standing(node, None));
+    let gaps = script.gaps(1);
+    assert!(gaps.iter().any(|gap| gap.cause == GapCause::Loss), "{gaps:?}");
+    assert!(gaps.iter().all(|gap| gap.cause != GapCause::Retention), "{gaps:?}");
+}
+
 #[test]
 fn a_lost_history_casts_no_doubt_on_a_later_generation() {
     let (mut script, _) = with_history(3, 3, 600);
