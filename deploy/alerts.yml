@@ -146,7 +146,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} answers {{ $labels.class }} requests with busy."
+          summary: "{{ $labels.instance }} does not admit some {{ $labels.class }} requests."
 
       - alert: QuorateCoreSaturated
         expr: rate(quorate_core_busy_seconds_total[5m]) > 0.8

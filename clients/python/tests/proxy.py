@@ -7,6 +7,7 @@ from unittest.mock import patch
 
 JSON = {"Content-Type": "application/json"}
 BUSY = {"error": "unknown", "code": "busy", "message": "busy", "details": {}}
+NOT_ADMITTED = BUSY | {"code": "not_admitted", "details": {"try_another_node": False}}
 LOCKED_OUT = {"error": "refused", "code": "unauthenticated", "message": "\x1b[2J", "details": {}}
 
 

@@ -1,9 +1,12 @@
 """Lost answers and lies."""
 
+import time
+
 import pytest
-from proxy import BUSY, LOCKED_OUT, honest, hurried, script
+from proxy import BUSY, LOCKED_OUT, NOT_ADMITTED, honest, hurried, script
 
 from quorate import Decision, Interrupted, Invalid, PastRetention, Refused, Unknown
+from quorate.transport import PATIENCE_S
 
 
 def test_one_connection_serves_many_requests(proxy, proxied):
@@ -122,3 +125,30 @@ def test_a_history_names_its_gaps_and_fails_if_asked_for_more(cause, error, prox
     assert [view.id for view in proxied.history(since_ms=1000)] == [decision.id]
     with pytest.raises(error, match="complete only from 1000 ms"):
         proxied.history(since_ms=999)
+
+
+def test_a_try_that_was_not_admitted_puts_no_refusal_in_doubt(proxy, proxied, alice):
+    frozen = {"error": "refused", "code": "frozen", "message": "frozen", "details": {"epoch": 1}}
+    script(proxy, "/decisions", NOT_ADMITTED, frozen)
+    with pytest.raises(Refused):
+        proxied.open(b"alone", alice)
+    script(proxy, "/batch", [NOT_ADMITTED], [frozen])
+    [answer] = proxied.open_many([b"in a batch"], alice)
+    assert isinstance(answer, Refused)
+
+
+def test_a_caller_hears_not_admitted_only_if_no_try_was(proxy, proxied, alice):
+    for first, heard in [(NOT_ADMITTED, "not_admitted"), (None, "busy")]:
+        script(proxy, "/batch", first and [first], [NOT_ADMITTED])
+        with hurried(proxy):
+            [answer] = proxied.open_many([heard.encode()], alice)
+        assert answer.code == heard
+
+
+def test_a_node_whose_every_answer_is_slow_is_waited_for(proxy, proxied):
+    def slowly(answer):
+        time.sleep(PATIENCE_S + 0.5)
+        return answer
+
+    script(proxy, proxied.name, slowly)
+    assert proxied.refresh().number == 1

@@ -65,6 +65,7 @@ fn classify(failure: &Failure) -> (&'static str, Class) {
         },
         Failure::Unknown(unknown) => match unknown {
             Busy => ("busy", UNKNOWN),
+            NotAdmitted { .. } => ("not_admitted", UNKNOWN),
             DiskFull { .. } => ("disk_full", UNKNOWN),
             NoLeader { .. } => ("no_leader", UNKNOWN),
             WaitingForReplicas { .. } => ("waiting_for_replicas", UNKNOWN),

@@ -447,6 +447,7 @@ impl Samples {
         ];
         let unknowns = [
             Busy,
+            NotAdmitted { try_another_node: self.any() },
             DiskFull { node },
             NoLeader { shard },
             WaitingForReplicas { shard, nodes: self.some(Self::any) },

@@ -27,9 +27,16 @@ pub(crate) struct Stopwatch {
     sealed: VecDeque<(Index, u64)>,
     last_index: Index,
     gated_since: Option<u64>,
+    /// What the last two commits took. On a slow disk, one in two waits for the sync before it.
+    commits_ms: [u64; 2],
 }
 
 impl Stopwatch {
+    /// How long a commit takes, or 0 if this replica has made none since it came to lead.
+    pub fn commit_ms(&self) -> u64 {
+        self.commits_ms[0].max(self.commits_ms[1])
+    }
+
     pub fn before_step(&mut self, now: u64, replica: &Replica) {
         self.last_index = replica.raft().last_index();
         if replica.wants_to_seal() {
@@ -55,6 +62,7 @@ impl Stopwatch {
         }
         while let Some((_, since)) = self.sealed.pop_front_if(|it| it.0 <= raft.stable_index()) {
             record("commit", Some(since));
+            self.commits_ms = [now.saturating_sub(since) / 1000, self.commits_ms[0]];
         }
         record("gate", self.gated_since.take_if(|_| replica.held() == 0));
         if replica.held() > 0 {

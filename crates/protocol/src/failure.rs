@@ -186,6 +186,10 @@ impl Failure {
             Self::Refused(Refusal::Stale { .. }) if matches!(request, Request::Report(_)) => {
                 Refusal::Interrupted.into()
             }
+            Self::Unknown(Unknown::NotAdmitted { try_another_node: false }) => Unknown::Busy.into(),
+            Self::Unknown(why @ Unknown::NotAdmitted { .. }) => {
+                Unknown::Disconnected { reason: why.to_string() }.into()
+            }
             settled => settled,
         }
     }
@@ -214,9 +218,20 @@ pub enum Unknown {
         "an earlier try has no answer and may yet take effect; the latest was refused: {reason}"
     )]
     Unsettled { reason: String },
+    /// This copy had no effect and never will, so it puts no later refusal in doubt.
+    #[error("the node is overloaded and did not take the request; retry")]
+    NotAdmitted { try_another_node: bool },
 }
 
 impl Unknown {
+    /// What a node answers to a request that it has no room for.
+    pub const SHED: Self = Self::NotAdmitted { try_another_node: false };
+
+    /// Whether the node wants fewer requests for a while, and another node would do no better.
+    pub fn asks_to_back_off(&self) -> bool {
+        *self == Self::Busy || *self == Self::SHED
+    }
+
     /// What a node answers to everything while a ledger of its own does not load.
     pub fn mending(node: NodeId) -> Self {
         Self::Disconnected { reason: format!("node {node} is repairing its disk") }

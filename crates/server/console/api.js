@@ -52,7 +52,7 @@ export async function get(path, parameters, signal) {
   }
   if (response.ok) return /** @type {T} */ (body);
   const { message, code } = /** @type {{message: string, code: string}} */ (body);
-  throw new Failure(code === "busy" ? BUSY : message, code);
+  throw new Failure(["busy", "not_admitted"].includes(code) ? BUSY : message, code);
 }
 
 /**

@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 
 /// What a client's first bytes are. No method of HTTP/1 starts so.
 pub(crate) const PREFACE: &[u8] = b"PRI";
-/// A client that reaches this queues its calls in silence, quick ones behind long waits. So it is told `busy` first.
+/// A client that reaches this queues its calls in silence, quick ones behind long waits. So it is told `not_admitted` first.
 pub(crate) const MOST_STREAMS: u32 = 2 * CALLS_PER_CONNECTION;
 /// A client answers a ping, so a quiet stream such as a health watch is not taken for idle.
 const PING_INTERVAL: Duration = Duration::from_secs(20);

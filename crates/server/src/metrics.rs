@@ -103,7 +103,7 @@ fn own_metrics(intake: &Intake, gauges: &Gauges) -> impl Iterator<Item = Metric>
     ];
     let shed = Class::ALL.map(|class| {
         let shed = count(&counters.shed[class as usize]);
-        Metric::new("quorate_api_shed_total", "Requests answered with busy.", shed)
+        Metric::new("quorate_api_shed_total", "Requests that were not admitted.", shed)
             .labelled("class", class.name())
     });
     plain.into_iter().map(|(name, help, value)| Metric::new(name, help, value)).chain(shed)

@@ -40,7 +40,7 @@ from .views import Network
 T = TypeVar("T")
 
 PATIENCE_S = 3.0
-"""A working node answers within about 2 s, plus any wait that was asked for."""
+"""A node answers within about 2 s, plus any wait that was asked for, unless its disks are slow."""
 FIRST_PAUSE_S = 0.02
 LONGEST_PAUSE_S = 1.0
 LONG_POLL_S = 10.0
@@ -74,6 +74,8 @@ TURNED_AWAY = {
     "wrong_network",
 }
 MAY_PASS = {*TURNED_AWAY, "limit_reached"}
+NOT_ADMITTED = "not_admitted"
+"""The one unknown whose copy has had no effect, and never will."""
 
 
 class Unreached(Unknown):
@@ -118,6 +120,7 @@ class Transport:
         self._headers = {**cluster.headers(), "Content-Type": "application/json"}
         self._nodes = Nodes(cluster, via)
         self._follow_at = 0.0
+        self._last_took_s = 0.0
         self._closed = False
 
     def close(self) -> None:
@@ -205,13 +208,17 @@ class Transport:
     ) -> T:
         unknown: Unknown | None = None
         turned_away: dict[Node, Refused] = {}
+        # A slow shard answers slowly, so an attempt that ran out of time gives the next one more.
+        patience = max(PATIENCE_S, 2 * self._last_took_s)
         for left in attempts(deadline):
-            node = self._nodes.current
+            node, began = self._nodes.current, time.monotonic()
             try:
-                answer = self._attempt(node, path, body, kind, wait + min(left, PATIENCE_S))
+                answer = self._attempt(node, path, body, kind, wait + min(left, patience))
             except Unknown as failure:
                 if not isinstance(failure, Unreached):
-                    on_doubt()
+                    patience = max(patience, 2 * (time.monotonic() - began - wait))
+                    if failure.code != NOT_ADMITTED:
+                        on_doubt()
                 unknown = most_telling(unknown, failure)
                 if failure.code == "disconnected":
                     # It may have left the roster, so the next node to answer is asked for that.
@@ -223,6 +230,8 @@ class Transport:
                     raise
                 turned_away[node] = failure
             else:
+                if not wait:
+                    self._last_took_s = time.monotonic() - began
                 self._follow_nodes(node)
                 return answer
             self._nodes.leave(node)

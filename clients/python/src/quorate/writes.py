@@ -28,7 +28,7 @@ from .messages import (
     unsent,
 )
 from .novel import read
-from .transport import ErrorBody, Transport, attempts, most_telling
+from .transport import NOT_ADMITTED, ErrorBody, Transport, attempts, most_telling
 from .views import LiveEpoch, Opened, ProposalView, Reply, Reports, Tally
 
 # Well under the service's limits, so that a batch is answered within the transport's patience.
@@ -119,10 +119,14 @@ class _Write:
             reason = "an earlier try has no answer and may yet take effect; the latest was refused"
             answer = Unknown("unsettled", f"{reason}: {answer.message}", {"reason": answer.message})
         if isinstance(answer, Unknown):
-            self.in_doubt, self.unknown = True, most_telling(self.unknown, answer)
+            self.in_doubt |= answer.code != NOT_ADMITTED
+            self.unknown = most_telling(self.unknown, answer)
             return
         assert isinstance(answer, Refused) or not isinstance(answer, Failure)
         self.settled = answer
+        self.forget()
+
+    def forget(self) -> None:
         _in_doubt.difference_update(self.identity)
         if not self.in_doubt:
             unsent(self.request)
@@ -131,6 +135,8 @@ class _Write:
         if self.settled is not None:
             return self.settled
         assert self.unknown
+        if self.in_doubt and self.unknown.code == NOT_ADMITTED:
+            return Unknown.about(self.request, Unknown("busy", "busy, retry"))
         return Unknown.about(self.request, self.unknown)
 
 
@@ -187,6 +193,9 @@ def _settle(transport: Transport, writes: list[_Write], send: _Send) -> list[Rep
         if not (unsettled := [write for write in unsettled if write.settled is None]):
             break
         transport.move_on()
+    for write in unsettled:
+        if not write.in_doubt:
+            write.forget()
     return [write.result() for write in writes]
 
 

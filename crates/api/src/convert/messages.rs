@@ -326,6 +326,7 @@ oneofs! {
         TimedOut {}
         Disconnected { reason }
         Unsettled { reason }
+        NotAdmitted { try_another_node }
     }
 }
 

@@ -315,17 +315,20 @@ impl Lane<'_> {
             *self.measures.failures.entry(code).or_default() += 1;
         }
         match (task, failure) {
-            (Task::Submit(slot), Failure::Unknown(Unknown::Busy))
-                if self.plan.shed && self.items[slot].subject() == Subject::Decision =>
+            (Task::Submit(slot), Failure::Unknown(why))
+                if why.asks_to_back_off()
+                    && self.plan.shed
+                    && self.items[slot].subject() == Subject::Decision =>
             {
                 let Flight { due, .. } = self.flights.remove(tag);
                 self.handle_news(task, slot, due, News::Nothing);
                 self.let_go(slot);
                 None
             }
-            (Task::Found(_), Failure::Refused(Refusal::LimitReached { .. }))
-            | (_, Failure::Unknown(_)) => {
-                self.flights[tag].is_in_doubt = true;
+            (Task::Found(_), failure @ Failure::Refused(Refusal::LimitReached { .. }))
+            | (_, failure @ Failure::Unknown(_)) => {
+                self.flights[tag].is_in_doubt |=
+                    !matches!(failure, Failure::Unknown(Unknown::NotAdmitted { .. }));
                 self.flights[tag].via = self.flights[tag].via.and_then(|_| self.any_node());
                 let again = self.now + self.rng.random_range(RETRY_PAUSE);
                 self.set_timer(again, Timer::Retry(tag));

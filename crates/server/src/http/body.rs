@@ -29,7 +29,7 @@ pub(super) async fn read(
         Unread::TooLarge => Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", why),
         Unread::TooSlow => Problem::new(StatusCode::REQUEST_TIMEOUT, "too_slow", why),
         Unread::OverQuota(refusal) => Problem::of(refusal),
-        Unread::NoRoom => Problem::of(Unknown::Busy),
+        Unread::NoRoom => Problem::of(Unknown::SHED),
         // `invalid` would pass judgement on the request, and so on any earlier copy of it.
         Unread::Broken(why) => Problem::of(Unknown::Disconnected { reason: why.to_string() }),
     })

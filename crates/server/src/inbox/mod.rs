@@ -91,7 +91,7 @@ impl Inboxes {
         let followed = if shards.is_empty() { count as usize } else { shards.len() };
         let held = (for_query, Connection::current().hold(SHARD_BYTES * followed));
         let places = 1 + keys.len() / KEYS_PER_PLACE;
-        let evicted = self.places.take_for(&grant.account, places).ok_or(Unknown::Busy)?;
+        let evicted = self.places.take_for(&grant.account, places).ok_or(Unknown::SHED)?;
         let batches = self.tenant(grant).open(keys, (shards, count), form);
         Ok(batches.take_until(async move { (evicted.await, held).0 }))
     }

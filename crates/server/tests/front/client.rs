@@ -106,6 +106,35 @@ async fn unknowns_are_retried_and_final_refusals_are_not() {
 }
 
 #[tokio::test]
+async fn a_try_that_was_not_admitted_puts_no_refusal_in_doubt() {
+    let cluster = Cluster::of(1).await;
+    let (tries, frozen) = (AtomicU32::new(0), Refusal::Frozen { epoch: 1 });
+    let refusal = frozen.clone();
+    cluster.answer(move |_| {
+        Some(Err(match tries.fetch_add(1, SeqCst) {
+            nth @ 0..2 => Unknown::NotAdmitted { try_another_node: nth == 1 }.into(),
+            _ => refusal.clone().into(),
+        }))
+    });
+    assert_eq!(cluster.client().await.open(open(0)).await, Err(frozen.into()));
+    assert_eq!(cluster.seen(), [3]);
+}
+
+#[tokio::test]
+async fn a_caller_hears_not_admitted_only_if_no_try_was() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.client_with(Options { retry_busy_opens: false, ..patient() }).await;
+    for (said, heard) in [
+        (Unknown::SHED, Unknown::SHED),
+        (Unknown::Busy, Unknown::Busy),
+        (Unknown::SHED, Unknown::Busy),
+    ] {
+        cluster.answer(move |_| Some(Err(said.clone().into())));
+        assert_eq!(client.open(open(0)).await, Err(heard.into()));
+    }
+}
+
+#[tokio::test]
 async fn the_deadline_ends_a_request_with_its_most_telling_obstacle() {
     let cluster = Cluster::of(1).await;
     let waiting = Unknown::WaitingForReplicas { shard: 0, nodes: vec![3] };
@@ -180,7 +209,7 @@ async fn a_full_client_and_an_oversized_request_answer_at_once() {
     let (sender, mut answers) = client.bulk();
     sender.submit(votes(4));
     let shed = answers.recv().await.remove(0);
-    assert_eq!((shed.tag, shed.answer, shed.attempts), (3, Err(Unknown::Busy.into()), 0));
+    assert_eq!((shed.tag, shed.answer, shed.attempts), (3, Err(Unknown::SHED.into()), 0));
 }
 
 /// Serves `links` in pages of two.

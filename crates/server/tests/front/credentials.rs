@@ -259,7 +259,7 @@ async fn a_flood_of_rotations_is_held_back_and_another_signer_overtakes_it() {
     let at_once = greedy.codes(FLOOD as usize - 256).await;
     let done = at_once.values().filter(|code| **code == "done").count();
     assert!((1000..1200).contains(&done), "the largest rotation passes, and little more: {done}");
-    assert!(at_once.values().all(|code| ["done", "busy"].contains(code)));
+    assert!(at_once.values().all(|code| ["done", "not_admitted"].contains(code)));
     ticking.abort();
     tokio::time::resume();
     assert!(greedy.codes(257).await.values().all(|code| *code == "done"));

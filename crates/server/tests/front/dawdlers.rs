@@ -56,7 +56,7 @@ async fn an_unfinished_body_gives_way_to_a_later_one() {
     let stalled = begin_post(&node, "/v1/votes", 1000, &" ".repeat(999)).await;
     while gauge(&node, "quorate_api_body_bytes").await < 999 {}
     assert_eq!(node.post("/v1/votes", json!(vote())).await.status, 200);
-    assert_eq!(reply(stalled).await["code"], "busy");
+    assert_eq!(reply(stalled).await["code"], "not_admitted");
 
     let oversized: pb::Request = Request::Open(open(1000).into()).to_wire();
     let refused = QuorateClient::new(node.channel().await).call(oversized).await.unwrap_err();

@@ -30,6 +30,7 @@ pub struct Mock {
     seen: watch::Sender<Vec<Request>>,
     /// Of each request that it has seen.
     pub scopes: Mutex<Vec<Prefixes>>,
+    pub steps: Mutex<Option<u64>>,
 }
 
 pub fn counted(served_by: NodeId) -> Response {
@@ -82,6 +83,10 @@ impl Backend for Mock {
             }
             self.responder.respond(response.map(|it| (ticket, it)).into_iter().collect());
         }
+    }
+
+    fn steps(&self) -> Option<u64> {
+        *self.steps.lock().unwrap()
     }
 
     fn is_ready(&self) -> bool {
@@ -159,6 +164,7 @@ impl TestNode {
             held: Mutex::default(),
             seen: watch::Sender::default(),
             scopes: Mutex::default(),
+            steps: Mutex::default(),
         });
         let (verifier, pressure, waits) = Default::default();
         let options =

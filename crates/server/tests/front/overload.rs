@@ -28,7 +28,7 @@ pub async fn admitted_on(
     // What is shed is answered in order, so the malformed one's answer comes last.
     stream.send(0, repeat_n(encoded(&request), count).chain([Default::default()]));
     let codes = stream.codes(1).await;
-    let busy = codes.values().filter(|code| **code == "busy").count();
+    let busy = codes.values().filter(|code| **code == "not_admitted").count();
     assert_eq!(codes.len(), busy + 1, "{codes:?}");
     node.mock.until_seen(before + count - busy).await;
     count - busy
@@ -100,7 +100,10 @@ async fn streams_and_body_bytes_have_a_ceiling() {
     let _first = node.exchange().await.unwrap();
     assert_eq!(node.exchange().await.err().unwrap().code(), Code::Unavailable);
     assert_eq!(node.post("/v1/batch", "[]").await.status, 200);
-    assert_eq!(node.post("/v1/batch", "[          ]").await.failure(), (503, "busy".into()));
+    assert_eq!(
+        node.post("/v1/batch", "[          ]").await.failure(),
+        (503, "not_admitted".into())
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -111,4 +114,27 @@ async fn a_silent_connection_loses_its_place() {
     assert_eq!(silent.read(&mut [0]).await.unwrap(), 0);
     tokio::time::resume();
     assert_eq!(node.get("/healthz").await.status, 200);
+}
+
+#[tokio::test]
+async fn a_backend_that_stands_still_loses_even_the_clients_that_only_wait() {
+    let node = TestNode::with(Setup { fronts: 1, ..Setup::default() }).await.unwrap();
+    node.mock.hold();
+    let mut waiting = node.exchange().await.unwrap();
+    waiting.send(0, [encoded(&wait())]);
+    node.mock.until_seen(1).await;
+    *node.mock.steps.lock().unwrap() = Some(7);
+    assert_eq!(waiting.responses.message().await.unwrap_err().code(), Code::Unavailable);
+
+    let mut stream = node.exchange().await.unwrap();
+    stream.send(0, [encoded(&wait())]);
+    assert_eq!(stream.codes(1).await, [(0, "not_admitted")].into());
+    *node.mock.steps.lock().unwrap() = None;
+    node.mock.always(counted(0).answer);
+    while {
+        stream.send(0, [encoded(&read())]);
+        stream.codes(1).await != [(0, "done")].into()
+    } {
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
 }

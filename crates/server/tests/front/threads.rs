@@ -135,7 +135,7 @@ async fn opens_are_shed_for_the_votes_that_wait_on_another_front() {
     streams[1].send(0, open());
     let answer = tokio::time::timeout(Duration::from_secs(9), streams[1].codes(1)).await;
     drop(resume);
-    assert_eq!(answer, Ok([(0, "busy")].into()));
+    assert_eq!(answer, Ok([(0, "not_admitted")].into()));
     assert!(streams[0].codes(300).await.values().all(|code| *code == "done"));
     streams[1].send(1, open());
     assert_eq!(streams[1].codes(1).await, [(1, "done")].into());

@@ -1,0 +1,84 @@
+//! Slow is not dead. All times are simulated.
+
+use crate::script::Script;
+use quorate_core::Load;
+use quorate_protocol::*;
+use quorate_sim::Scenario;
+
+impl Script {
+    fn leads(&self, node: NodeId) -> usize {
+        self.world.metrics(node).unwrap().leading
+    }
+
+    /// Reads through `node` at 500 a second, for so long.
+    fn keep_reading(&mut self, node: NodeId, span_ms: u64) {
+        for nth in 0..span_ms / 2 {
+            self.world.submit_after(2 * nth, node, nth, self.reading());
+        }
+        let until = self.world.now() + span_ms + 50;
+        while self.world.now() < until {
+            self.world.advance(until);
+        }
+    }
+}
+
+#[test]
+fn a_shard_whose_needed_disks_are_slow_answers_every_try_and_rotates() {
+    // A write takes two syncs, so the last of these stands for syncs of a second.
+    for (nodes, slow, slow_ms) in
+        [(3, 1..2, 800), (3, 1..2, 2000), (5, 0..5, 2000), (7, 0..7, 2000)]
+    {
+        let mut script = Script::new(Scenario::calm(nodes, nodes.min(5), 1));
+        let shard = script.replicas(0);
+        let opens = Vec::from_iter((0..200).map(|_| script.decision(shard[0]).0));
+        let mut all = [shard.clone(), script.others(&shard)].concat();
+        if nodes == 3 {
+            script.cut_power(&all.split_off(2));
+        }
+        all[slow].iter().for_each(|id| script.world.machine(*id).slow_disk_ms = slow_ms);
+        let entry = *all.last().unwrap();
+        for (nth, open) in (0..).zip(opens) {
+            script.world.submit_after(200 * nth, entry, nth, open);
+        }
+        let mut answers = Vec::new();
+        while answers.len() < 200 {
+            answers.extend(script.world.advance(u64::MAX));
+        }
+        // The first ten seconds are for finding out how slow it is.
+        let failed = Vec::from_iter(answers.iter().filter(|(nth, it)| *nth >= 50 && it.is_err()));
+        assert!(failed.is_empty(), "{nodes} nodes, {slow_ms} ms: {failed:?}");
+        script.rotate(entry);
+    }
+}
+
+#[test]
+fn a_starved_node_leads_nothing_and_forwards_little_until_it_is_fed() {
+    let mut script = Script::new(Scenario::calm(5, 5, 10));
+    let node = script.replicas(0)[0];
+    script.keep_reading(node, 1000);
+    assert_eq!(script.leads(node), 2);
+    script.world.set_load(node, Load { running: 20, waiting: 80 });
+    script.keep_reading(node, 300);
+    assert_eq!(script.leads(node), 0);
+
+    (0..1000).for_each(|nth| script.world.submit(node, nth, script.reading()));
+    let mut answers = Vec::new();
+    while answers.len() < 1000 {
+        answers.extend(script.world.advance(u64::MAX).into_iter().map(|it| it.1));
+    }
+    answers.retain(|it| *it != Err(Unknown::NotAdmitted { try_another_node: true }.into()));
+    assert!((256..600).contains(&answers.len()) && answers.iter().all(Result::is_ok));
+
+    script.world.set_load(node, Load::default());
+    script.world.sleep(10_000);
+    assert_eq!(script.leads(node), 2);
+}
+
+#[test]
+fn a_fleet_that_is_starved_all_over_moves_no_leader() {
+    let mut script = Script::new(Scenario::calm(5, 5, 10));
+    let node = script.replicas(0)[0];
+    script.world.ids().for_each(|id| script.world.set_load(id, Load { running: 20, waiting: 80 }));
+    script.keep_reading(node, 3000);
+    assert_eq!(script.leads(node), 2);
+}
