@@ -214,7 +214,7 @@ impl Samples {
             },
             Request::Network,
             Request::Fleet,
-            Request::Roster,
+            Request::Roster { paged: self.any(), links: self.any(), orders: self.any() },
             order(Order::SetRetention { from_version: self.any(), retention_ms: self.maybe(9000) }),
         ]
     }

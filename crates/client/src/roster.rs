@@ -11,6 +11,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Nodes that are asked for their history when the first one's falls short.
 const SECOND_OPINIONS: usize = 4;
+/// About a gigabyte of history.
+const MOST_SEATS: usize = 10_000_000;
 
 /// What a client and its clones know of the roster.
 pub(crate) struct Knowledge {
@@ -118,6 +120,19 @@ impl Client {
     }
 
     async fn fetch_history(&self) -> Result<RosterHistory, Failure> {
-        ask!(self, Request::Roster, Reply::Roster(history) => *history)
+        let (mut fleet, mut orders, mut seats) = (Vec::new(), Vec::new(), 0);
+        loop {
+            let (links, known) = (fleet.len() as u32, orders.len() as u32);
+            let request = Request::Roster { paged: true, links, orders: known };
+            let page = ask!(self, request, Reply::Roster(history) => *history)?;
+            let is_last = !page.receipts.is_empty() || page.fleet.len() + page.orders.len() == 0;
+            seats += page.size();
+            fleet.extend(page.fleet);
+            orders.extend(page.orders);
+            // A node that pages for ever must not use up the memory. No receipt vouches for what it gave.
+            if is_last || seats > MOST_SEATS {
+                return Ok(RosterHistory { fleet, orders, ..page });
+            }
+        }
     }
 }

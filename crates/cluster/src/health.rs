@@ -68,6 +68,8 @@ pub struct Health {
     pub prepared: u32,
     /// These harm nobody else, so they leave the fleet healthy.
     pub near_limits: Vec<quorate_protocol::reply::NearLimit>,
+    /// What slows each node down. The fleet could still lose any one, so it stays healthy.
+    pub held_back: BTreeMap<NodeId, Vec<String>>,
     /// Where an operator must choose between timelines.
     pub forks: Vec<Fork>,
     /// By shard number.
@@ -251,6 +253,9 @@ impl Health {
             later: awaited.range(network.next_node..).copied().collect(),
             prepared: reports.iter().map(|it| it.prepared).max().unwrap_or(0),
             near_limits: all_reports.iter().flat_map(|it| it.near_limits.clone()).collect(),
+            held_back: (reports.iter().filter(|it| !it.held_back.is_empty()))
+                .map(|it| (it.node, it.held_back.clone()))
+                .collect(),
             forks,
             shards,
             roster: nodes.roster,

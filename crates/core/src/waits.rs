@@ -29,12 +29,19 @@ pub(crate) struct Stopwatch {
     gated_since: Option<u64>,
     /// What the last two commits took. On a slow disk, one in two waits for the sync before it.
     commits_ms: [u64; 2],
+    committed_at: u64,
 }
 
 impl Stopwatch {
     /// How long a commit takes, or 0 if this replica has made none since it came to lead.
     pub fn commit_ms(&self) -> u64 {
         self.commits_ms[0].max(self.commits_ms[1])
+    }
+
+    /// The same, unless the shard has been idle since, so that it may no longer hold.
+    pub fn recent_commit_ms(&self, now: u64) -> Option<u64> {
+        const RECENT_US: u64 = 30_000_000;
+        (now < self.committed_at + RECENT_US).then(|| self.commit_ms())
     }
 
     pub fn before_step(&mut self, now: u64, replica: &Replica) {
@@ -63,6 +70,7 @@ impl Stopwatch {
         while let Some((_, since)) = self.sealed.pop_front_if(|it| it.0 <= raft.stable_index()) {
             record("commit", Some(since));
             self.commits_ms = [now.saturating_sub(since) / 1000, self.commits_ms[0]];
+            self.committed_at = now;
         }
         record("gate", self.gated_since.take_if(|_| replica.held() == 0));
         if replica.held() > 0 {

@@ -495,6 +495,9 @@ pub struct NodeReport {
     /// Its side of each shard in which disks from two timelines have met.
     #[serde(default)]
     pub branches: Vec<Branch>,
+    /// What slows it down just now, each in a few words.
+    #[serde(default)]
+    pub held_back: Vec<String>,
 }
 
 /// A committee, or a member of it, that has lately used four fifths or more of a limit.

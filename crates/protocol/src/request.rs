@@ -49,8 +49,9 @@ pub enum Request {
     Network,
     /// `Fleet`.
     Fleet,
-    /// `Roster`: the signed orders that made the roster, as far as this node knows them.
-    Roster,
+    /// `Roster`: the signed orders that made the roster, as far as this node knows them. If `paged`, it is
+    /// the [page](crate::fleet::RosterHistory::page) for a reader who has so many `links` and `orders`.
+    Roster { paged: bool, links: u32, orders: u32 },
     /// `Outcomes`: the next page of a shard's feed, as soon as it holds any or `wait_ms` have passed.
     Outcomes(Box<FeedQuery>),
     /// `Notices`. Only a node asks this.
@@ -123,6 +124,9 @@ pub enum Route {
 }
 
 impl Request {
+    /// Asks for the whole history of the roster in one reply.
+    pub const ROSTER: Self = Self::Roster { paged: false, links: 0, orders: 0 };
+
     /// The committee that this request is about, if it is about one.
     pub fn committee(&self) -> Option<Name> {
         match self {
@@ -151,7 +155,7 @@ impl Request {
             | Self::Committees { .. }
             | Self::Network
             | Self::Fleet
-            | Self::Roster => None,
+            | Self::Roster { .. } => None,
         }
     }
 

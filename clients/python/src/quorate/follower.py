@@ -8,13 +8,15 @@ from itertools import islice
 from msgspec import UNSET, UnsetType
 
 from .errors import Invalid
-from .messages import Endorsement
-from .roster import RosterHistory, keys_put_by
+from .messages import Endorsement, Link
+from .roster import RosterHistory, SignedOrder, keys_put_by
 from .transport import Transport, attempts
 from .verify import Trust
 
 OPINIONS = 5
 """Histories that are read for a trusted key. None shows a restored fleet's stand-ins."""
+MOST_PAGES = 2000
+"""About a gigabyte of history."""
 
 
 class RosterFollower:
@@ -47,7 +49,7 @@ class RosterFollower:
                 if key in self._histories:
                     return
                 try:
-                    self._take(self._transport.get("/roster", RosterHistory))
+                    self._take(self._read())
                 except Invalid as invalid:
                     problem = invalid
                 if key not in self._histories:
@@ -56,6 +58,18 @@ class RosterFollower:
                 raise problem
             if is_trusted:
                 self._histories.setdefault(key, UNSET)
+
+    def _read(self) -> RosterHistory:
+        """Only the last page has receipts."""
+        fleet: tuple[Link, ...] = ()
+        orders: tuple[SignedOrder, ...] = ()
+        for _ in range(MOST_PAGES):
+            get = self._transport.get
+            page = get("/roster", RosterHistory, links=len(fleet), orders=len(orders))
+            fleet, orders = fleet + page.fleet, orders + page.orders
+            if page.receipts or not (page.fleet or page.orders):
+                return RosterHistory(page.charter, fleet, orders, page.receipts)
+        raise Invalid("the roster's history has no end")
 
     def _take(self, history: RosterHistory) -> None:
         self.trust = self.trust.extended(history)

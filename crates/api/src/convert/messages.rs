@@ -193,7 +193,7 @@ structs! {
     }
     NodeReport {
         node, version, disk_low, witness_sure, lacks, damaged, replicas, near_limits, access,
-        not_in_roster, stopping, prepared, bad_certificate, blank, branches
+        not_in_roster, stopping, prepared, bad_certificate, blank, branches, held_back
     }
     Branch { shard, timeline, witnessed, rival, epochs }
     BranchEpoch { committee, number, hash }
@@ -246,7 +246,7 @@ oneofs! {
         Committees { key, after, limit }
         Network {}
         Fleet {}
-        Roster {},
+        Roster { paged, links, orders },
         not Notices, not Progress
     }
     Topic in topic {

@@ -63,6 +63,32 @@ impl RosterHistory {
         self.orders.len() as u64
     }
 
+    /// What follows the first so many `links` and `orders`, up to about half a megabyte of it.
+    /// Only the last page has receipts, and it always has one.
+    pub fn page(&self, links: usize, orders: usize) -> Self {
+        const PAGE_SEATS: usize = 4096;
+        let mut seats = 0;
+        let mut fits = |size: usize| {
+            let has_room = seats < PAGE_SEATS;
+            seats += size;
+            has_room
+        };
+        let (links, orders) = (self.fleet.iter().skip(links), self.orders.iter().skip(orders));
+        let left = links.len() + orders.len();
+        let fleet = Vec::from_iter(links.take_while(|it| fits(it.size())).cloned());
+        let orders = Vec::from_iter(orders.take_while(|it| fits(it.size())).cloned());
+        let is_last = fleet.len() + orders.len() == left;
+        let receipts = if is_last { self.receipts.clone() } else { Vec::new() };
+        Self { charter: self.charter.clone(), fleet, orders, receipts }
+    }
+
+    /// How many nodes, members and signatures it holds.
+    pub fn size(&self) -> usize {
+        let (links, orders) = (self.fleet.iter(), self.orders.iter());
+        let seats: usize = links.map(|it| it.size()).chain(orders.map(|it| it.size())).sum();
+        self.charter.nodes.len() + seats + self.receipts.len()
+    }
+
     /// The hash of each version, from 0.
     pub fn hashes(&self) -> Vec<Hash> {
         let mut hashes = vec![self.charter.network()];

@@ -129,6 +129,12 @@ pub struct SignedOrder {
 crate::stored::in_json_or_stored_layout!(SignedOrder);
 
 impl SignedOrder {
+    /// How many signatures and new nodes it holds.
+    pub(crate) fn size(&self) -> usize {
+        let nodes = if let Order::ChangeRoster { put, .. } = &self.order { put.len() } else { 0 };
+        1 + nodes + self.approvals.len()
+    }
+
     /// An order for a fleet that was never restored, with no approval yet.
     pub fn unsigned(order: Order, epoch_hash: Hash, deadline_ms: Millis) -> Self {
         Self { order, epoch_hash, deadline_ms, approvals: Vec::new(), restore: None }

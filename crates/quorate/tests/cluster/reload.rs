@@ -157,13 +157,12 @@ fn a_certificate_that_is_not_valid_now_does_not_replace_a_working_one() {
 #[test]
 fn a_log_that_nobody_reads_costs_lines_and_no_answers() {
     let network = Network::up(1, 1);
-    let mut committees = network.found_committees();
     network.kill([0]);
     let config = network.data_dir(0).with_file_name("node.toml");
     let mut command = Command::new(BINARY);
     let node = command.args(["node", "--config"]).arg(config).stderr(Stdio::piped()).spawn();
     let node = Daemon(node.unwrap());
-    network.work(&mut committees);
+    let mut committees = network.found_committees();
     let signals = format!("for _ in $(seq 200); do kill -HUP {}; sleep 0.001; done", node.0.id());
     until("the pipe and the queue are full", || {
         run("sh", &["-c", &signals], network.dir.path());

@@ -116,7 +116,6 @@ fn a_proposal_with_its_approvals_freezes_a_committee_whose_hostile_seats_have_ov
 }
 
 #[test]
-#[should_panic(expected = "open bug H19: ")]
 fn the_history_of_the_roster_can_be_read_however_long_it_is() {
     let network = Network::up(1, 1);
     let signers = Vec::from_iter((0..MAX_MEMBERS).map(key));
@@ -145,25 +144,15 @@ fn the_history_of_the_roster_can_be_read_however_long_it_is() {
             client.order(signed).await.unwrap();
         }
     });
-    let is_read = || {
-        let node = tonic::transport::Endpoint::new(network.cluster.node(0).unwrap().http).unwrap();
-        let answer = network.runtime.block_on(async {
-            let client = pb::quorate_client::QuorateClient::new(node.connect().await.unwrap());
-            let request = Wire::<pb::Request>::to_wire(&Request::Roster);
-            client.max_decoding_message_size(usize::MAX).call(request).await
-        });
-        answer.is_ok_and(|it| is_reply(it.get_ref()))
-    };
-    assert!(is_read());
+    let read = || network.with_client(async |client| client.roster().await.unwrap().0);
+    let whole = read();
+    assert_eq!((whole.fleet.len(), whole.orders.len()), (1, 100));
     network.restart_with("memory_mib = 128");
-    let is_read = is_read();
-    drop(network);
-    assert!(is_read, "open bug H19: a history that outgrows `buffer_bytes` cannot be read");
+    assert_eq!(read().orders, whole.orders);
 }
 
 /// A frame that is dropped takes with it whatever else was for that peer, such as a bystander's answer.
 #[test]
-#[should_panic(expected = "open bug H26: ")]
 fn large_answers_that_go_through_another_node_cost_no_frame() {
     const READS: usize = 1000;
     let network = Network::up(3, 3);
@@ -204,5 +193,5 @@ fn large_answers_that_go_through_another_node_cost_no_frame() {
         dropped() > before
     });
     drop(network);
-    assert!(!has_dropped, "open bug H26: one client's answers fill the link between two nodes");
+    assert!(!has_dropped, "one client's answers fill the link between two nodes");
 }

@@ -35,7 +35,7 @@ fn its_node_keeps_its_orders_and_decisions_and_is_not_held_again() {
 
 fn check_node(desk: Desk) {
     let mut node = Node::start_at(&desk, time(&desk, "stopped") + DAY_MS / 2);
-    let Reply::Roster(history) = node.ask(Request::Roster) else { panic!() };
+    let Reply::Roster(history) = node.ask(Request::ROSTER) else { panic!() };
     ClusterFile::load(desk.path("cluster.toml")).unwrap().trust().extended(&history).unwrap();
     assert_eq!(history.version(), 2, "an order of the lost fleet's, and one of its own");
 

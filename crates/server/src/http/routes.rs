@@ -207,7 +207,11 @@ fn fleet(table: Table) -> Table {
         .post::<_, Ordered>(order, Request::Order)
         .get::<_, NetworkView>(network, |Nothing {}| Request::Network)
         .get::<_, FleetView>(fleet, |Nothing {}| Request::Fleet)
-        .get::<_, RosterHistory>(roster, |Nothing {}| Request::Roster)
+        .get::<_, RosterHistory>(roster, |RosterPage { links, orders }| Request::Roster {
+            paged: links.or(orders).is_some(),
+            links: links.unwrap_or(0),
+            orders: orders.unwrap_or(0),
+        })
 }
 
 fn watch(topic: Topic, generation: Generation, sequence: Option<u64>, wait: WaitMs) -> Request {
@@ -266,6 +270,12 @@ macro_rules! parameters {
 parameters! {
     Nothing {}
     Named { committee: Name }
+    RosterPage {
+        /// With this or `orders`, the reply is a page: what follows so many links of `fleet`.
+        links: Option<u32>,
+        /// And what follows so many orders. Only the last page has `receipts`.
+        orders: Option<u32>,
+    }
     Decision { committee: Name, id: Id }
     Referenced { committee: Name, reference: Reference }
     Item { committee: Name, id: Id, #[serde(default)] wait_ms: WaitMs }

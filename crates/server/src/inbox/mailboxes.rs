@@ -2,7 +2,7 @@
 
 use super::letter::{Draft, Form};
 use super::mailbox::{Mailbox, WINDOW_BYTES};
-use super::turn::{Ticket, Turn};
+use super::turn::{Claimant, Ticket, Turn};
 use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_crypto::PublicKey;
@@ -81,6 +81,7 @@ pub(super) struct Mailboxes {
     /// Counts notices, so that a stream which follows several of one's keys gets it once.
     last_post: u64,
     turn: Turn,
+    claimant: Claimant,
     /// The stream that has the node's turn, so that its debts do not count.
     spared: Option<(StreamId, Ticket)>,
     books: Books,
@@ -364,7 +365,7 @@ impl Mailboxes {
     fn ask_for_turn(&mut self) {
         let needy = self.by_id.iter().filter(|(_, it)| self.needs_turn(it));
         if let Some((moved_at, id)) = needy.map(|(id, it)| (it.last_moved(), *id)).max()
-            && let Some(ticket) = self.turn.take(moved_at)
+            && let Some(ticket) = self.turn.take(&self.claimant, moved_at)
         {
             self.spared = Some((id, ticket));
         }

@@ -89,7 +89,7 @@ async fn each_scope_opens_its_own_requests_and_no_others() {
         (&writes, "writer"),
         (&[found("treasury")], "founder"),
         (&[Request::Fleet], "operator"),
-        (&[Request::Network, Request::Roster], "reader writer founder neighbour operator"),
+        (&[Request::Network, Request::ROSTER], "reader writer founder neighbour operator"),
     ];
     for name in ["reader", "writer", "founder", "neighbour", "operator", "scraper"] {
         for (requests, allowed) in groups {

@@ -72,7 +72,7 @@ async fn network(histories: [RosterHistory; 2]) -> (Vec<TestNode>, Client) {
         let map = map.clone();
         node.mock.script(move |request| {
             let reply = match request {
-                Request::Roster => Reply::Roster(history.clone().into()),
+                Request::Roster { .. } => Reply::Roster(history.clone().into()),
                 Request::Chain { .. } => {
                     Reply::Chain(fleet_chain([FOUNDER, STRANGER][served_by as usize]).into())
                 }

@@ -135,9 +135,10 @@ impl ShardState {
             Request::Progress { .. } => {
                 Ok(self.done(request, Ok(Some(Reply::Progress(self.progress())))))
             }
-            Request::Committees { .. } | Request::Network | Request::Fleet | Request::Roster => {
-                Err(Refusal::invalid("no shard answers this request"))
-            }
+            Request::Committees { .. }
+            | Request::Network
+            | Request::Fleet
+            | Request::Roster { .. } => Err(Refusal::invalid("no shard answers this request")),
         };
         match answering {
             Ok(Answering::NotYet) => match request.committee().zip(self.search_before(request)) {

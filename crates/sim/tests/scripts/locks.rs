@@ -231,8 +231,18 @@ fn waiting_on_two_nodes(delay_ms: Millis) -> (Script, [NodeId; 2], Item) {
     (script, [replicas[0], replicas[1]], takeover)
 }
 
+/// For so long, no read is answered within the time that a request is usually given.
+fn assert_reads_are_late(script: &mut Script, node: NodeId, item: &Item, span_ms: u64) {
+    let until = script.world.now() + span_ms;
+    while script.world.now() < until {
+        let (began, read) = (script.world.now(), script.world.call(node, item.reading()));
+        let is_late = script.world.now() >= began + 2000;
+        assert!(is_late && !matches!(read, Err(Failure::Refused(_))), "{read:?}");
+    }
+}
+
 #[test]
-fn a_lock_stands_still_while_slow_syncs_let_no_read_through() {
+fn a_lock_stands_still_while_slow_syncs_let_no_read_through_in_time() {
     let (mut script, [leader, follower], takeover) = waiting_on_two_nodes(2000);
     let opens = Vec::from_iter((0..250).map(|_| script.sign_open(leader, MINUTE_MS).request));
     script.world.machine(follower).slow_disk_ms = 1200;
@@ -240,10 +250,7 @@ fn a_lock_stands_still_while_slow_syncs_let_no_read_through() {
         script.world.submit_after(200 * nth, leader, nth, open);
     }
     script.world.sleep(2000);
-    for _ in 0..22 {
-        let read = script.world.call(leader, takeover.reading());
-        assert!(matches!(read, Err(Failure::Unknown(_))), "{read:?}");
-    }
+    assert_reads_are_late(&mut script, leader, &takeover, 45_000);
     script.world.machine(follower).slow_disk_ms = 0;
     assert_eq!(script.send(leader, takeover.vote(Choice::Veto)), Ok(Outcome::Vetoed));
 }
@@ -304,10 +311,7 @@ fn a_lock_stands_still_while_its_followers_are_too_far_for_an_answer() {
         slow_down(&mut script, by_ms);
         script.world.sleep(500);
     }
-    for _ in 0..100 {
-        let read = script.world.call(replicas[0], takeover.reading());
-        assert!(matches!(read, Err(Failure::Unknown(_))), "{read:?}");
-    }
+    assert_reads_are_late(&mut script, replicas[0], &takeover, 210_000);
     slow_down(&mut script, 0);
     assert_eq!(script.send(replicas[0], takeover.vote(Choice::Veto)), Ok(Outcome::Vetoed));
 }

@@ -48,6 +48,9 @@ fn a_shard_whose_needed_disks_are_slow_answers_every_try_and_rotates() {
         let failed = Vec::from_iter(answers.iter().filter(|(nth, it)| *nth >= 50 && it.is_err()));
         assert!(failed.is_empty(), "{nodes} nodes, {slow_ms} ms: {failed:?}");
         script.rotate(entry);
+        let reports = script.fleet(entry).reports;
+        let mut causes = reports.iter().flat_map(|it| &it.held_back);
+        assert!(causes.any(|it| it.starts_with("commits take")), "{nodes} nodes, {slow_ms} ms");
     }
 }
 
@@ -60,6 +63,7 @@ fn a_starved_node_leads_nothing_and_forwards_little_until_it_is_fed() {
     script.world.set_load(node, Load { running: 20, waiting: 80 });
     script.keep_reading(node, 300);
     assert_eq!(script.leads(node), 0);
+    assert!(script.fleet(node).reports[node as usize].held_back[0].contains("CPU"));
 
     (0..1000).for_each(|nth| script.world.submit(node, nth, script.reading()));
     let mut answers = Vec::new();

@@ -75,6 +75,9 @@ fn describe(health: &Health) -> String {
         let label = if near.used < near.limit { "near a limit" } else { "at a limit" };
         (label, format!("{} has {} of {} `{}`", near.whose, near.used, near.limit, near.name))
     }));
+    for (node, causes) in &health.held_back {
+        facts.push(("held back", format!("node {node}: {}", causes.join("; "))));
+    }
     for (node, left) in &health.entries_to_copy {
         facts.push(("copying history", format!("node {node}, about {left} log entries to go")));
     }

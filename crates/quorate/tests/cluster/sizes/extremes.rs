@@ -131,7 +131,7 @@ async fn valid_requests(client: &Client) -> Vec<Request> {
         Request::Outcomes(feed.into()),
         Request::Network,
         Request::Fleet,
-        Request::Roster,
+        Request::ROSTER,
     ]
 }
 
