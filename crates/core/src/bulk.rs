@@ -38,9 +38,12 @@ struct Link {
     last_served: u32,
 }
 
+/// An answer, after its bytes.
+type Held = (usize, Message);
+
 #[derive(Default)]
 struct Line {
-    answers: VecDeque<(usize, Message)>,
+    answers: VecDeque<Held>,
     bytes: usize,
 }
 
@@ -124,11 +127,7 @@ impl Link {
         }
     }
 
-    fn take(
-        &mut self,
-        size: u32,
-        pop: fn(&mut VecDeque<(usize, Message)>) -> Option<(usize, Message)>,
-    ) -> (usize, Message) {
+    fn take(&mut self, size: u32, pop: fn(&mut VecDeque<Held>) -> Option<Held>) -> Held {
         let line = self.lines.get_mut(&size).expect("the line of a held answer");
         let (bytes, message) = pop(&mut line.answers).expect("no line is empty");
         line.bytes -= bytes;

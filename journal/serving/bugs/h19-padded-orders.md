@@ -1,4 +1,4 @@
-# H19: padded orders were kept for ever, until the roster's history could not be read (partly open)
+# H19: padded orders were kept for ever, until the roster's history could not be read
 
 **Found by** a tester of the work towards 0.4.0, a model that did not write the code, on real processes.
 
@@ -11,6 +11,8 @@ To refuse such an order instead would break a program that signs with every key 
 
 **Test.** `signatures_that_a_submitter_adds_to_an_order_are_not_kept` failed before the fix. The tester's script passes unchanged.
 
-**Left.** Orders that were kept padded stay so, and the history is still one reply. A fleet whose history has outgrown `buffer_bytes` needs more memory.
-With `memory_mib = 128` that takes some 80 orders of 1,000 signatures, or tens of thousands of a small fleet committee. Only that committee can add to it.
-`sizes::the_history_of_the_roster_can_be_read_however_long_it_is` is expected to fail. The cure is a request for a page of it, in the API and in every client, and was not tried.
+**The rest of it.** Orders that were kept padded stay so, and a large fleet committee's are large anyway: with `memory_mib = 128`, some 80 orders of 1,000 signatures outgrew `buffer_bytes`.
+So the history now comes in pages of about 4,096 signatures. A reader says how many links and orders it has, so no node keeps any state, and each page may come from another node.
+Only the last page has receipts. That needs no new field in a type that is also saved beside proofs, and an older node's whole reply reads as a last page.
+
+`sizes::the_history_of_the_roster_can_be_read_however_long_it_is` now reads it as the clients do. A program that asks for the whole still meets the limit, and so would the receipts of some 80,000 orders.

@@ -6,7 +6,7 @@ mod extremes;
 use crate::harness::Network;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use quorate_api::{Wire, encode_request, pb};
+use quorate_api::{encode_request, pb};
 use quorate_crypto::SecretKey;
 use quorate_protocol::*;
 

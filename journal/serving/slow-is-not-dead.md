@@ -1,0 +1,51 @@
+# Slow is not dead
+
+> Patience follows the time of a commit, a starved node leads nothing, and no log can stop the loop.
+
+## Slow disks silenced a shard (Y22)
+
+One node of three was stopped, and another's syncs took 400 ms. The shard kept its leader and committed, but every try of every request was answered `timed_out`, a freeze too.
+A write is two syncs. A request waits for the write that is under way and for its own, and with a voter down an entry takes two rounds. That passed the fixed 2 s, and each retry needed a new commit.
+
+| Option | Verdict |
+|---|---|
+| A longer fixed patience | Every real outage would be reported that much later, and some disk is always slower |
+| Follow the sync times that peers report | A hung disk that no shard needs would make every request patient |
+| Put each node's commit time in its frames | In a large fleet the node that forwards never hears the leader's frames |
+| Count the commit that is under way | A hung disk would hold requests for the longest time allowed, and nobody would be told |
+| **The leader gives each request four times its last commits, and tells the node that forwarded it** | Chosen. It costs one small message for each forwarded request, and only while commits take over 500 ms. That node then resends nothing |
+
+The first tries after a disk slows down still time out, since no slow commit has been measured yet. The Python client gave each attempt 3 s, so it now doubles that after an attempt that ran out, and remembers how long the last answer took.
+
+On real processes, a freeze with `--timeout 60s` failed seven times of seven with syncs of 500 ms. It now passes with 500 and with 1,000, in one run each. `slow::a_shard_whose_needed_disks_are_slow_answers_every_try_and_rotates` is the test.
+Two tests of time locks had asserted the fault itself, that no read is answered. They now assert that none is answered within 2 s, for at least as long.
+
+## A blocked log stopped the loop (Y23)
+
+Nobody read one node's standard error, and its next line blocked the loop. Its fronts went on answering probes, so an executor that had only long polls there never left it, and paid nothing.
+
+There are two fixes, since a log is not the only way for a loop to stop. A thread of its own writes the log (`tracing-appender`), and drops lines once 1,024 wait. And a front that sees no step of the loop in five looks, half a second apart, ends all sessions
+and turns new requests away. We first meant to stop answering probes. That would have helped the Rust client alone, and not a long poll over HTTP or an inbox stream.
+
+## A starved node could not see it
+
+Stopped for 20 ms in every 25, a node reported 20% running and 10% waiting, because the scheduler's account leaves out stopped and stolen time. It went on leading, gathered 160,000 requests, and cost 4 to 8 s.
+Now whatever the loop has neither run nor meant to sleep counts as waiting. A node that needs 80% of its time, and waits 30 points more than its median peer, is slow, as one with a slow disk is. It hands over all its shards at once.
+
+These are the worst second's p99 at the peak, in ms, from a prototype on a crowded 32-core machine. Each row adds to the one above.
+
+| Change | Runs |
+|---|---|
+| None | 4,178; 4,489; 8,258 |
+| Measure lost time | 4,981 |
+| Hand over all shards at once | 1,327 |
+| Forward only 256 requests, and send further clients elsewhere | 1,016; 1,393 |
+| Clients leave a node that says that it is starved (not taken) | 889; 1,376; 3,195 |
+
+A first meter, built on Tokio's busy time, missed the starvation. Only one node at a time may call itself starved, or a shard that is too hot for any machine would drive out node after node.
+
+## A code for what was never admitted
+
+A front that shed a request said `busy`, and so did a leader that had queued it. So a client had to [doubt](../clients/refusals.md) both. If the retry of a shed open was then refused as `not_an_opener`, the client went on until the open's submit-by time,
+which kept the p99 of opens at 10 s in a storm. `not_admitted` says that this copy had no effect. It stays an *unknown* with status 503, so older programs retry it as they did.
+A client passes it on to its caller only if it is true of every copy, and otherwise says `busy`.
