@@ -1,7 +1,8 @@
 """An earlier release's clients against today's nodes. `.ci/old-clients` runs this with that package.
 
 They must go on listing, watching, signing and paying. At a committee that has revoked a key they may
-stop, and must pay nothing that is held.
+stop, and must pay nothing that is held. They cannot verify a request that signs a generation's id, as
+all of today's do. There they must say so, pay nothing out of turn, and hide no alarm.
 """
 
 import itertools
@@ -18,12 +19,14 @@ from typing import IO, Any
 import quorate
 
 RELEASE, OLD, NEW, DESK = sys.argv[1:]
+# The last release whose requests sign no generation's id.
+PLAIN = str(Path(OLD).with_name("quorate-0.7.0"))
 KEYS = "-k alice.key -k bob.key -k carol.key"
 
 
 def options(binary: str) -> dict[str, Any]:
     """Each release has pins of its own, so the old one learns of no epoch from the new."""
-    home = f"{DESK}/{'old' if binary == OLD else 'new'}-home"
+    home = f"{DESK}/{Path(binary).name}-home"
     return {"env": os.environ | {"QUORATE_HOME": home}, "text": True}
 
 
@@ -86,10 +89,10 @@ def all_goes_on(client: quorate.Client) -> None:
     next(inbox)
     run(OLD, "watch treasury --state watch.json --count 0")
     with running("signer -k bob.key --json -- echo approve") as votes:
-        first = open_decision(NEW, "treasury", "first --reference order-1 -k alice.key")
+        first = open_decision(PLAIN, "treasury", "first --reference order-1 -k alice.key")
         assert json.loads(await_line(votes, '"action"'))["id"] == first
     drill = "rotation propose treasury --drill --approve -k alice.key -k bob.key"
-    proposal = ask(NEW, drill)["id"]
+    proposal = ask(PLAIN, drill)["id"]
     assert ask(OLD, f"rotation show treasury {proposal}")["lock"]["approved_ms"]
     ask(OLD, f"rotation veto treasury {proposal} -k bob.key -k carol.key")
 
@@ -119,7 +122,7 @@ def all_goes_on(client: quorate.Client) -> None:
         assert approvals_so_far(feed) == [first, last]
 
     # A freeze alone takes nothing from them.
-    ask(NEW, "rotation propose treasury --freeze --approve -k alice.key -k bob.key")
+    ask(PLAIN, "rotation propose treasury --freeze --approve -k alice.key -k bob.key")
     run(OLD, "audit export treasury --out audit.jsonl")
     assert treasury.certificate(last).outcome == "approved" and treasury.refresh().config.frozen
 
@@ -142,7 +145,7 @@ def nothing_held_is_paid(client: quorate.Client, name: str, freeze: str) -> None
         next(following)
         await_line(said, "caught up")
         revoke = f"rotation propose {name} --revoke carol.pub {freeze} --approve"
-        assert ask(NEW, f"{revoke} -k alice.key -k bob.key")["outcome"] == "executed"
+        assert ask(PLAIN, f"{revoke} -k alice.key -k bob.key")["outcome"] == "executed"
         assert ask(NEW, f"decision approve {name} {late} -k alice.key")["outcome"] == "approved"
         # Its pages may lag. With a proof, it would go on to the live epoch, which it cannot read.
         stop = next(line for line in said if "GAP" in line or "newer release" in line)
@@ -179,6 +182,36 @@ def no_revoked_approval_is_paid(client: quorate.Client, name: str, freeze: str) 
     assert paid(f"{name}-paid") == payable
 
 
+def new_requests_stop_them_aloud(client: quorate.Client) -> None:
+    members = "alice.pub bob.pub carol.pub --threshold 2 --rotation-delay 1h"
+    ask(OLD, f"committee found mixed {members} {KEYS}")
+    committee, executor = client.committee("mixed"), "executor --committee mixed --state mixed.json"
+    run(OLD, "watch mixed --state mixed-watch.json --count 0")
+    with running("signer -k bob.key --committee mixed -- echo approve") as said:
+        new = open_decision(NEW, "mixed", "new -k alice.key")
+        assert "newer release" in await_line(said, new[:12])
+    assert ask(NEW, f"decision approve mixed {new} -k carol.key")["outcome"] == "approved"
+    later = open_decision(OLD, "mixed", "later -k alice.key -k carol.key")
+    drill = ask(NEW, "rotation propose mixed --drill --approve -k alice.key -k bob.key")["id"]
+
+    pay = f"{executor} --once --allow-gaps -- tee -a mixed-paid"
+    for line in (f"decision wait mixed {new}", pay, "watch mixed --count 1", "inbox -k carol.key"):
+        done = attempt(OLD, line)
+        assert done.returncode and "newer release" in done.stderr, done
+    with running("watch mixed --state mixed-watch.json --json") as said:
+        assert drill in await_line(said, '"waiting"')
+    with suppress(quorate.Unrecognized):
+        raise AssertionError(committee.decision(new).wait(30))
+    with client.feed(committee="mixed") as feed, suppress(quorate.CursorExpired):
+        page = next(page for page in feed if page.certificates or page.gap)
+        assert page.gap, page
+
+    # Today's executor goes on from the same state, and has skipped nothing.
+    assert paid("mixed-paid") == []
+    run(NEW, f"{executor} --genesis {committee.genesis} --once -- tee -a mixed-paid")
+    assert paid("mixed-paid") == [new, later]
+
+
 def going_back_is_a_restore() -> None:
     """The steps of "Going back" in docs/operations.md, on a fleet that the old release founded."""
     os.environ.update(QUORATE_CLUSTER=f"{DESK}/upgraded/cluster.toml")
@@ -188,7 +221,7 @@ def going_back_is_a_restore() -> None:
     run(OLD, "fleet backup --out backup")
     run(OLD, "cluster down --dir upgraded")
     run(NEW, "cluster up --dir upgraded")
-    ask(NEW, "rotation propose vault --remove carol --approve -k alice.key -k bob.key")
+    ask(PLAIN, "rotation propose vault --remove carol --approve -k alice.key -k bob.key")
     run(OLD, "committee history vault --times --out vault.json")
     run(NEW, "cluster down --dir upgraded")
     assert "data directory" in attempt(OLD, "node --config upgraded/nodes/0/node.toml").stderr
@@ -215,6 +248,7 @@ def main() -> None:
     check = nothing_held_is_paid if RELEASE == "0.3.0" else no_revoked_approval_is_paid
     check(client, "robbed", "")
     check(client, "frozen", "--freeze")
+    new_requests_stop_them_aloud(client)
 
     # They still serve the other committees.
     ask(OLD, "committee found other alice.pub --threshold 1 -k alice.key")

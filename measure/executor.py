@@ -107,12 +107,10 @@ def troubles(binary: str, mode: str, rounds: int) -> None:
     members = [Member.voter("owner", owner.public_key), Member.voter("thief", thief.public_key)]
 
     def approve(committee: Committee, key: PrivateKey, payload: bytes, count: int) -> None:
-        generation, life = committee._read_live().generation, timedelta(minutes=5)
+        live, life = committee._read_live(), timedelta(minutes=5)
         for first in range(0, count, 500):
             size = min(500, count - first)
-            opens = [
-                committee._sign_open(payload, None, key, generation, life) for _ in range(size)
-            ]
+            opens = [committee._sign_open(payload, None, key, live, life) for _ in range(size)]
             decisions = (Decision(committee, each.body, committee.epoch.hash) for each in opens)
             replies = client.batch(opens)
             replies += client.batch(each.sign_vote("approve", key) for each in decisions)

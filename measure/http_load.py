@@ -50,12 +50,12 @@ def scripts(file: str, kind: str, part: range, count: int, decisions: int) -> li
         reads = [line.format(committee.name).encode() for committee, _ in committees]
         return [itertools.cycle(reads[at % len(reads) :] + reads) for at in range(count)]
 
-    generations = [committee._read_live().generation for committee, _ in committees]
-    turns = itertools.cycle(zip(committees, generations, strict=True))
+    reads = [committee._read_live() for committee, _ in committees]
+    turns = itertools.cycle(zip(committees, reads, strict=True))
 
     def decide() -> list[bytes]:
-        (committee, keys), generation = next(turns)
-        request = committee._sign_open(bytes(32), None, keys[0], generation, timedelta(minutes=5))
+        (committee, keys), live = next(turns)
+        request = committee._sign_open(bytes(32), None, keys[0], live, timedelta(minutes=5))
         decision = Decision(committee, request.body, committee.epoch.hash)
         return [to_json(request), *(to_json(decision.sign_vote("approve", it)) for it in keys[:3])]
 

@@ -51,7 +51,7 @@ class Committee:
         if guarded:
             self.live = configs.guarded(self.live, self._keys, rng, [])
         self._genesis = self.live
-        self._generation = 0
+        self._generation: Json = {"generation": 0}
         self._epochs = {wire.epoch_hash(self.live): self.live}
         self._removed: list[str] = []
         self._suspects: set[str] = set()
@@ -177,7 +177,7 @@ class Committee:
     async def _read_live(self) -> None:
         call = await self._client.settle(Request("epoch", self.name))
         if call.done:
-            self._generation = call.reply["generation"]
+            self._generation = wire.generation_in(call.reply)
             self._adopt(self._epochs.get(call.reply["hash"], self.live))
 
     def _adopt(self, epoch: Json) -> None:

@@ -45,7 +45,7 @@ class Waiting:
         live = await stage.client.settle(Request("epoch", name))
         proposed = configs.successor(parent, keys, stage.rng, frozen=False)
         old_side = wire.guardians(parent) if recovery else list(wire.weights(parent))
-        signed = keys.propose(proposed, old_side[0], live.reply["generation"], LONG_LIFE_MS)
+        signed = keys.propose(proposed, old_side[0], wire.generation_in(live.reply), LONG_LIFE_MS)
         self.item = wire.proposal_id(signed["body"])
         await stage.client.settle(Request("propose", name, self.item, signed))
         await self.veto(early_vetoes)

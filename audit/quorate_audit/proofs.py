@@ -168,6 +168,13 @@ def times_are_valid(chain: Json, trust: Trust) -> bool:
     return covered == len(links)
 
 
+def births_are_whole(chain: Json) -> bool:
+    """Whether they give each id that its proposals sign."""
+    rotations = (link["rotation"] for link in chain["links"] if "rotation" in link)
+    signed = {each["proposal"]["body"]["terms"].get("generation_id") for each in rotations}
+    return signed <= {None, *map(wire.generation_id, chain.get("births", []))}
+
+
 def chain_receipt_is_valid(chain: Json, trust: Trust) -> bool:
     last = wire.epoch_hash(wire.epoch_of_link(chain["links"][-1]))
     return _is_receipt(chain["receipt"], wire.message("epoch-receipt", last), trust)

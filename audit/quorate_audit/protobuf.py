@@ -103,7 +103,7 @@ def _response(response: Message) -> Json:
     if verdict != "reply":
         answer = {"error": verdict, "code": case, "details": answer}
     elif case == "committee":
-        answer = wire.read_of_epoch(answer["epoch"]) | {"generation": answer["generation"]}
+        answer = wire.read_of_epoch(answer["epoch"]) | wire.generation_in(answer)
     elif case == "held_certificate":
         answer = answer["certificate"] | {"clearance": answer["clearance"]}
     elif case == "events":
@@ -154,5 +154,6 @@ def _out(field: Field, value: Message) -> Json:
     if field.message_type:
         return _json(value)
     if field.enum_type:
-        return field.enum_type.values_by_number[value].name.rsplit("_", 1)[1].lower()
+        words_of_type = sum(map(str.isupper, field.enum_type.name))
+        return field.enum_type.values_by_number[value].name.split("_", words_of_type)[-1].lower()
     return value

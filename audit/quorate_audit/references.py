@@ -74,7 +74,7 @@ class Payer:
             parent = self._epochs[live.reply["hash"]]
             proposed = configs.frozen(parent) if frozen else configs.thawed(parent)
             self._epochs[wire.epoch_hash(proposed)] = proposed
-            voters, generation = wire.voters(parent), live.reply["generation"]
+            voters, generation = wire.voters(parent), wire.generation_in(live.reply)
             signed = self._keys.propose(proposed, voters[0], generation, LONG_LIFE_MS)
             item = wire.proposal_id(signed["body"])
             await self._client.settle(Request("propose", self.name, item, signed))
@@ -90,7 +90,7 @@ class Payer:
         signed = self._keys.open(
             self._epoch,
             rng.choice(wire.voters(self._epoch)),
-            live.reply["generation"],
+            wire.generation_in(live.reply),
             SHORT_LIFE_MS if brief else LONG_LIFE_MS,
             content={"reference": reference, "payload": rng.choice(["01", "01", "01", "02"])},
         )

@@ -64,7 +64,7 @@ class Keyring:
         self,
         epoch: Json,
         opener: str,
-        generation: int,
+        generation: Json,
         life_ms: int = LONG_LIFE_MS,
         window_ms: int = 0,
         content: Json = None,
@@ -80,7 +80,7 @@ class Keyring:
         return {"body": body, "signature": self._sign(opener, message)}
 
     def propose(
-        self, proposed: Json, proposer: str, generation: int, life_ms: int, window_ms: int = 0
+        self, proposed: Json, proposer: str, generation: Json, life_ms: int, window_ms: int = 0
     ) -> Json:
         terms = self._terms(generation, life_ms, window_ms)
         body = {"next": proposed, "proposer": proposer, "terms": terms}
@@ -106,12 +106,14 @@ class Keyring:
         r, s = decode_dss_signature(secret.sign(message, _ECDSA))
         return f"{r:064x}{s:064x}"
 
-    def _terms(self, generation: int, life_ms: int, window_ms: int) -> Json:
+    def _terms(self, generation: Json, life_ms: int, window_ms: int) -> Json:
         now_ms = time.time_ns() // 1_000_000
         window_ms = min(life_ms, window_ms or self._rng.choice([SHORT_WINDOW_MS, LONG_LIFE_MS]))
         nonce = self._rng.randbytes(16).hex()
-        return {
-            "generation": generation,
+        # One in four is signed as before generations had ids.
+        if nonce < "4":
+            generation = {"generation": generation["generation"]}
+        return generation | {
             "nonce": nonce,
             "submit_by_ms": now_ms + window_ms,
             "deadline_ms": now_ms + life_ms,

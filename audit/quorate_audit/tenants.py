@@ -29,7 +29,7 @@ class _Tenant:
         self._credential = credential
         self._keys = Keyring(stage.rng)
         self._epoch = configs.of_equals(stage.cluster.access.network, self.name, self._keys)
-        self._generation = 0
+        self._generation: Json = {"generation": 0}
         self.members = list(wire.weights(self._epoch))
 
     async def found(self) -> None:
@@ -37,7 +37,7 @@ class _Tenant:
         await self.read_generation()
 
     async def read_generation(self) -> None:
-        self._generation = (await self._stage.client.settle(self.read())).reply["generation"]
+        self._generation = wire.generation_in((await self._stage.client.settle(self.read())).reply)
 
     def genesis(self) -> Request:
         return self._request("found", "", self._keys.found(self._epoch))

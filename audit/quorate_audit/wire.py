@@ -18,6 +18,16 @@ _OUTCOMES = {
     "expired": 4,
     "interrupted": 7,
 }
+_CAUSES = (
+    "origin",
+    "founding",
+    "restart",
+    "time_set_back",
+    "salvage",
+    "rebuild",
+    "wipe",
+    "restore",
+)
 _CONFIG_NUMBERS = ("threshold", "rotation_threshold", "max_life_ms", "frozen")
 _CONFIG_FLAGS = {"safeguards": 2, "revoked": 4, "stop_threshold": 8, "reported": 16, "pardon": 32}
 _CONFIG_FIELDS = ("members", *_CONFIG_NUMBERS, *_CONFIG_FLAGS)
@@ -66,12 +76,25 @@ def _safeguards(safeguards: Json) -> bytes:
 
 def _terms(terms: Json) -> bytes:
     times = _u64(terms["submit_by_ms"]) + _u64(terms["deadline_ms"])
-    return _u64(terms["generation"]) + bytes.fromhex(terms["nonce"]) + times
+    named = bytes.fromhex(terms.get("generation_id") or "")
+    generation = _u64(terms["generation"] + (65536 if named else 0)) + named
+    return generation + bytes.fromhex(terms["nonce"]) + times
 
 
 def _id(body: bytes, terms: Json) -> str:
     stamp = terms["submit_by_ms"] * 65536 + terms["generation"]
     return (sha256(body).digest() + _u64(stamp)).hex()
+
+
+def generation_in(read: Json) -> Json:
+    """What terms take from a read of the committee."""
+    return {name: read[name] for name in ("generation", "generation_id") if name in read}
+
+
+def generation_id(birth: Json) -> str:
+    parent, salt = bytes.fromhex(birth["parent"]), bytes.fromhex(birth["salt"])
+    cause = _u64(_CAUSES.index(birth["cause"]) + 1)
+    return sha256(_tag("generation") + parent + cause + salt).hexdigest()[:32]
 
 
 def generation_of(item_id: str) -> int:

@@ -69,6 +69,7 @@ impl Story {
         let (committee, key) = (first.committee(), author.public_key());
         let terms = |n| Terms {
             generation: 0,
+            generation_id: None,
             nonce: Nonce([n; 16]),
             submit_by_ms: NOW + 1000,
             deadline_ms: NOW + 9000,

@@ -120,12 +120,16 @@ def _generation_reads(history: History) -> defaultdict[str, list[Call]]:
     return reads
 
 
+def _generation(read: Call) -> tuple[object, ...]:
+    return tuple(wire.generation_in(read.reply).values())
+
+
 def _check_generations(
     history: History, findings: Findings, committee: str, reads: list[Call]
 ) -> None:
-    first_shown: dict[int, Call] = {}
+    first_shown: dict[tuple[object, ...], Call] = {}
     for read in reads:
-        first_shown.setdefault(read.reply["generation"], read)
+        first_shown.setdefault(_generation(read), read)
     upsets = history.upsets(committee, "restart", "clocks")
     for read in first_shown.values():
         caused = any(upset.start < read.received and read.sent < upset.end for upset in upsets)
@@ -133,5 +137,5 @@ def _check_generations(
     for restart in history.upsets(committee, "restart"):
         for read in reads:
             if read.sent > restart.end:
-                first = first_shown[read.reply["generation"]]
+                first = first_shown[_generation(read)]
                 findings.expect(Rule.GENERATION, first.received > restart.start, read, first)

@@ -20,7 +20,7 @@ def check(history: History, findings: Findings) -> None:
                 parent = history.epoch(call.committee, wire.epoch_of_link(link)["number"] - 1)
                 findings.expect(Rule.CHAIN_PROOF, proofs.link_is_valid(link, parent, trust), call)
             valid = call.reply["links"] and proofs.chain_receipt_is_valid(call.reply, trust)
-            findings.expect(Rule.CHAIN_PROOF, valid, call)
+            findings.expect(Rule.CHAIN_PROOF, valid and proofs.births_are_whole(call.reply), call)
         if call.done and call.kind == "certificate":
             captured = history.epoch(call.committee, call.reply["epoch"]["number"])
             valid = (

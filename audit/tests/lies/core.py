@@ -365,6 +365,11 @@ def generation_changes_for_nothing(history: History) -> None:
     done(history, "epoch")[-1].reply["generation"] += 1
 
 
+@breaks(Rule.GENERATION)
+def generations_id_changes_for_nothing(history: History) -> None:
+    done(history, "epoch")[-1].reply["generation_id"] = "ab" * 16
+
+
 @breaks(Rule.REFUSAL_FINAL)
 def late_copy_overtakes_a_final_refusal(history: History) -> None:
     refuse(ended(history, "approved").submissions[0], 409, "too_late")

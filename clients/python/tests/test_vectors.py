@@ -36,6 +36,7 @@ MESSAGES, SIGNATURES = load("messages"), load("signatures")
 CHAINS, CERTIFICATES, ROSTERS = load("chains"), load("certificates"), load("rosters")
 SAFEGUARDS, REVOCATIONS = load("safeguards"), load("revocations")
 REPORTS = load("reports")
+GENERATIONS = load("generations")
 
 
 def each(cases):
@@ -128,7 +129,13 @@ def test_invalid_epoch(case):
         parse(case["epoch"], Epoch)
 
 
-@each(CHAINS["cases"] + SAFEGUARDS["cases"] + REVOCATIONS["cases"] + REPORTS["cases"])
+@each(
+    CHAINS["cases"]
+    + SAFEGUARDS["cases"]
+    + REVOCATIONS["cases"]
+    + REPORTS["cases"]
+    + GENERATIONS["chains"]
+)
 def test_chain(case):
     trust, chain = parse(CHAINS["trust"], Trust), parse(case["chain"], Chain)
     trusted = case["trusted"] and parse(case["trusted"], Epoch)
@@ -136,7 +143,7 @@ def test_chain(case):
         quorate.verify_chain(chain, trust, trusted=trusted)
 
 
-@each(CERTIFICATES["cases"])
+@each(CERTIFICATES["cases"] + GENERATIONS["certificates"])
 def test_certificate(case):
     trust = parse(CERTIFICATES["trust"], Trust)
     chain = quorate.VerifiedChain.trusting(parse(CERTIFICATES["captured"], Epoch))

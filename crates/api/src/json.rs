@@ -25,6 +25,9 @@ pub struct LiveEpoch {
     pub network: Hash,
     /// What new opens and proposals must name.
     pub generation: Generation,
+    /// What they should name too. Nodes before 0.8.0 give none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub generation_id: Option<GenerationId>,
     pub members: Vec<Member>,
     pub threshold: Weight,
     pub rotation_threshold: Weight,
@@ -43,7 +46,7 @@ pub struct LiveEpoch {
 }
 
 impl From<&CommitteeView> for LiveEpoch {
-    fn from(CommitteeView { epoch, generation }: &CommitteeView) -> Self {
+    fn from(CommitteeView { epoch, generation, generation_id }: &CommitteeView) -> Self {
         let Config {
             members,
             threshold,
@@ -64,6 +67,7 @@ impl From<&CommitteeView> for LiveEpoch {
             parent: epoch.parent(),
             network: epoch.network(),
             generation: *generation,
+            generation_id: *generation_id,
             members,
             threshold,
             rotation_threshold,

@@ -102,6 +102,7 @@ impl Samples {
     fn terms(&self) -> Terms {
         Terms {
             generation: self.any(),
+            generation_id: self.maybe(GenerationId([7; 16])),
             nonce: Nonce(self.any()),
             submit_by_ms: self.any(),
             deadline_ms: self.any(),
@@ -348,7 +349,11 @@ impl Samples {
         vec![
             Reply::Voted(self.tally()),
             Reply::Opened(Opened { epoch_hash: self.hash(), tally: self.tally(), id: None }),
-            Reply::Committee(CommitteeView { epoch: self.epoch(), generation: self.any() }),
+            Reply::Committee(CommitteeView {
+                epoch: self.epoch(),
+                generation: self.any(),
+                generation_id: self.maybe(GenerationId([7; 16])),
+            }),
             Reply::Decision(self.decision_view().into()),
             Reply::Proposal(self.proposal_view().into()),
             Reply::Chain(
@@ -360,6 +365,11 @@ impl Samples {
                         first: it.any(),
                         last: it.any(),
                         receipt,
+                    }),
+                    births: self.some(|_| Birth {
+                        parent: GenerationId([1; 16]),
+                        cause: GenerationCause::TimeSetBack,
+                        salt: Salt([2; 16]),
                     }),
                 }
                 .into(),

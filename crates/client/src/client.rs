@@ -27,6 +27,7 @@ pub fn terms(committee: &CommitteeView, life_ms: Millis) -> Terms {
     let now_ms = now_ms();
     Terms {
         generation: committee.generation,
+        generation_id: committee.generation_id,
         nonce: Nonce(rand::random()),
         submit_by_ms: now_ms + life_ms.min(SUBMIT_WINDOW_MS),
         deadline_ms: now_ms.saturating_add(life_ms),

@@ -95,7 +95,7 @@ impl Client {
             tokio::spawn(async move { ask!(client, request, Reply::Chain(page) => *page) })
         };
         let verifier = self.verifier.clone().unwrap_or_default();
-        let (mut links, mut time_receipts) = (Vec::new(), Vec::new());
+        let (mut links, mut time_receipts, mut births) = (Vec::new(), Vec::new(), Vec::new());
         let mut from = trusted.map_or(1, |epoch| epoch.number().saturating_add(1));
         let (mut parent, mut fetching) = (None::<Arc<Epoch>>, fetch(from));
         loop {
@@ -111,9 +111,13 @@ impl Client {
             parent = Some(page.verify_page(&trust, parent.as_deref().or(trusted), &verifier)?);
             links.extend(page.links);
             time_receipts.extend(page.time_receipts);
+            births.extend(page.births);
             match next {
                 Some(next) => fetching = next,
-                None => return Ok(Chain { links, time_receipts, ..page }),
+                None => {
+                    let whole = Chain { links, time_receipts, births: Vec::new(), ..page };
+                    return Ok(whole.with_births(&births));
+                }
             }
         }
     }

@@ -219,7 +219,13 @@ impl Clients {
                 committee: epoch.committee(),
                 genesis: epoch.genesis(),
                 opener: keys[first].public_key(),
-                terms: Terms { generation: 0, nonce, submit_by_ms: deadline_ms, deadline_ms },
+                terms: Terms {
+                    generation: 0,
+                    generation_id: None,
+                    nonce,
+                    submit_by_ms: deadline_ms,
+                    deadline_ms,
+                },
                 payload: Payload(vec![0; rng.random_range(32..200)].into()),
                 reference: None,
             };

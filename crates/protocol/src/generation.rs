@@ -8,6 +8,8 @@ use crate::canonical::Canonical;
 use quorate_crypto::{Hash, fixed_bytes, hex_schema};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::iter::successors;
 
 fixed_bytes! {
     /// Names one generation of one shard, among all that it has had or lost.
@@ -46,21 +48,57 @@ pub enum GenerationCause {
     Restore = 8,
 }
 
-/// What leads from a generation's id to its child's.
+/// What a generation's id is the hash of. This is its stored layout too.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Birth {
-    /// Why the child began.
+    /// The generation that it followed.
+    pub parent: GenerationId,
+    /// Why it began.
     pub cause: GenerationCause,
     /// What its first leader drew at random.
     pub salt: Salt,
 }
 
-impl GenerationId {
-    /// The id of the generation that follows this one by `birth`.
-    pub fn child(&self, Birth { cause, salt }: Birth) -> Self {
-        let bytes = Canonical::new("quorate/1/generation").raw(&self.0).number(cause as u8);
-        Self(first_half(bytes.raw(&salt.0).hash()))
+impl Birth {
+    /// The most that a chain carries. A shard has one for each restart of most of its replicas.
+    pub const MAX_IN_CHAIN: usize = 1024;
+
+    /// The id of the generation that it began.
+    pub fn id(&self) -> GenerationId {
+        let bytes = Canonical::new("quorate/1/generation").raw(&self.parent.0);
+        GenerationId(first_half(bytes.number(self.cause as u8).raw(&self.salt.0).hash()))
+    }
+}
+
+/// Births, by the ids that they give.
+#[derive(Default)]
+pub struct Ancestry(BTreeMap<GenerationId, Birth>);
+
+impl Ancestry {
+    /// They may come in any order, and repeat.
+    pub fn of<'a>(births: impl IntoIterator<Item = &'a Birth>) -> Self {
+        Self(births.into_iter().map(|birth| (birth.id(), *birth)).collect())
+    }
+
+    /// Those that lead to any of `ids`, each once and after its parent. If they are too many for a
+    /// chain, those nearest to the first of `ids` stay.
+    pub fn leading_to(mut self, ids: impl IntoIterator<Item = GenerationId>) -> Vec<Birth> {
+        let mut found = Vec::new();
+        for id in ids {
+            let start = found.len();
+            let line = successors(self.0.remove(&id), |it| self.0.remove(&it.parent));
+            found.extend(line.take(Birth::MAX_IN_CHAIN - start));
+            found[start..].reverse();
+        }
+        found
+    }
+
+    /// Those that lead from `ancestor` to `id`, if they show that it descends from that.
+    pub fn between(&self, ancestor: GenerationId, id: GenerationId) -> Option<Vec<Birth>> {
+        let back = Vec::from_iter(successors(self.0.get(&id), |it| self.0.get(&it.parent)));
+        let first = back.iter().position(|it| it.parent == ancestor)?;
+        Some(back[..=first].iter().rev().map(|it| **it).collect())
     }
 }
 

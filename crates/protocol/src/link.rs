@@ -197,6 +197,12 @@ impl Link {
         self.epoch().size() + self.signers().len() + self.wait().map_or(0, |it| it.vetoes.len())
     }
 
+    /// The id of the generation that its proposal was signed for, if that names one.
+    pub fn generation_id(&self) -> Option<crate::GenerationId> {
+        let Self::Rotation { proposal, .. } = self else { return None };
+        proposal.body.terms.generation_id
+    }
+
     /// Present if it waited out a time lock or a recovery delay.
     pub fn wait(&self) -> Option<&Wait> {
         match self {

@@ -7,8 +7,8 @@
 use crate::canonical::Canonical;
 use crate::reply::Outcome;
 use crate::{
-    Choice, Endorsement, Epoch, EpochError, EpochNumber, Failure, Link, LinkError, MAX_PAGE_SEATS,
-    Millis, Open, Refusal, Signed, Subject, Vote,
+    Ancestry, Birth, Choice, Endorsement, Epoch, EpochError, EpochNumber, Failure, Link, LinkError,
+    MAX_PAGE_SEATS, Millis, Open, Refusal, Signed, Subject, Vote,
 };
 use quorate_crypto::{BulkVerifier, Claim, Hash, PublicKey};
 use schemars::JsonSchema;
@@ -117,8 +117,8 @@ impl TimeReceipt {
     }
 }
 
-/// Consecutive links of one committee. Pages join by appending `links` and `time_receipts`, and
-/// keeping the last `receipt`.
+/// Consecutive links of one committee. Pages join by appending `links`, `time_receipts` and
+/// `births`, and keeping the last `receipt`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 #[schemars(rename = "Chain")]
@@ -132,6 +132,9 @@ pub struct Chain {
     /// They cover every link that has a time, in order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub time_receipts: Vec<TimeReceipt>,
+    /// They lead to the generations that its proposals were signed for. Only a restored fleet reads them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub births: Vec<Birth>,
 }
 
 crate::stored::in_json_or_stored_layout!(Chain);
@@ -179,7 +182,13 @@ impl Chain {
         } else {
             links = links.into_iter().map(|link| link.dated(None)).collect();
         }
-        Ok(Self { links, receipt, live, time_receipts })
+        Ok(Self { links, receipt, live, time_receipts, births: Vec::new() })
+    }
+
+    /// The same chain with those of `births` that its links need.
+    pub fn with_births(self, births: &[Birth]) -> Self {
+        let named = self.links.iter().rev().filter_map(|link| link.generation_id());
+        Self { births: Ancestry::of(births).leading_to(named), ..self }
     }
 
     /// The links are consecutive.

@@ -160,6 +160,8 @@ pub struct CommitteeView {
     pub epoch: Arc<Epoch>,
     /// What new opens and proposals must name.
     pub generation: Generation,
+    /// What they should name too. Nodes before 0.8.0 give none.
+    pub generation_id: Option<crate::GenerationId>,
 }
 
 /// A vote that was counted.

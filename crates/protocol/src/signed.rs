@@ -1,7 +1,7 @@
 //! What members sign: opens, proposals and votes.
 
 use crate::canonical::Canonical;
-use crate::{Endorsement, Epoch, Generation, Millis, Name, Payload, Reference};
+use crate::{Endorsement, Epoch, Generation, GenerationId, Millis, Name, Payload, Reference};
 use quorate_crypto::{Hash, PublicKey, SecretKey, Signature, fixed_bytes, hex_schema};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -57,10 +57,15 @@ impl Id {
 
 /// What makes a request usable once and for a limited time.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, remote = "Self")]
+#[schemars(rename = "Terms")]
 pub struct Terms {
     /// The shard's generation, as a read of the committee shows it.
     pub generation: Generation,
+    /// That generation's id, from the same read. A request without it can run again in a generation that
+    /// draws the number of a lost one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub generation_id: Option<GenerationId>,
     /// Random. The same request under another nonce is a second item.
     pub nonce: Nonce,
     /// The last moment at which the service may accept the request.
@@ -68,13 +73,18 @@ pub struct Terms {
     /// When it expires, if it is still undecided.
     pub deadline_ms: Millis,
 }
+crate::stored::in_json_or_stored_layout!(Terms);
 
 impl Terms {
+    /// Added to the generation's number if its id follows.
+    pub(crate) const HAS_GENERATION_ID: u64 = 1 << 16;
+
     fn write(&self, to: Canonical) -> Canonical {
-        to.number(self.generation)
-            .raw(&self.nonce.0)
-            .number(self.submit_by_ms)
-            .number(self.deadline_ms)
+        let to = match &self.generation_id {
+            None => to.number(self.generation),
+            Some(id) => to.number(Self::HAS_GENERATION_ID + u64::from(self.generation)).raw(&id.0),
+        };
+        to.raw(&self.nonce.0).number(self.submit_by_ms).number(self.deadline_ms)
     }
 }
 

@@ -25,6 +25,7 @@ use std::{env, fs, path::Path, sync::Arc};
 const OPENED_MS: u64 = 1_800_000_000_000;
 const TERMS: Terms = Terms {
     generation: 2,
+    generation_id: None,
     nonce: Nonce(*b"sixteen bytes..."),
     submit_by_ms: OPENED_MS + 60_000,
     deadline_ms: OPENED_MS + 3_600_000,
@@ -140,6 +141,7 @@ fn chain(links: &[&Link], node: &str) -> Chain {
         links: links.iter().map(|&link| Arc::new(link.clone())).collect(),
         receipt: Endorsement::new(&key(node), &Chain::receipt_message(last)),
         live: last.number(),
+        births: Vec::new(),
     }
 }
 
@@ -922,6 +924,59 @@ fn revocations() {
         json!({
             "epochs": epochs, "invalid_epochs": invalid, "trust": trust(),
             "cases": cases, "clearances": clearances, "first_records": records,
+        }),
+    );
+}
+
+#[test]
+fn generations() {
+    use quorate_protocol::{Birth, GenerationCause::*, GenerationId, Salt};
+    let [first, second, _] = &epochs();
+    let mut last = GenerationId::ZERO;
+    let births =
+        [Origin, Founding, Restart, TimeSetBack, Salvage, Rebuild, Wipe, Restore].map(|cause| {
+            let birth = Birth { parent: last, cause, salt: Salt(*b"a pinch of salt.") };
+            last = birth.id();
+            birth
+        });
+    let terms = Terms { generation_id: Some(last), ..TERMS };
+    let open = Open { terms, ..open("bot").body }.sign(&key("bot"));
+    let proposal = Proposal { terms, ..proposal(second, "alice").body }.sign(&key("alice"));
+    let vote =
+        Vote::message_for(Subject::Proposal, &first.hash(), &proposal.body.id(), Choice::Approve);
+    let link_showing = |id| {
+        let mut proposal = proposal.clone();
+        proposal.body.terms.generation_id = id;
+        Link::rotation(proposal, endorse(&["alice", "carol", "dana"], &vote))
+    };
+    let shown = [("as signed", Some(last)), ("another id", Some(births[0].id())), ("no id", None)];
+    let chains = shown.map(|(what, id)| {
+        let founding = genesis(first, &["alice", "bob", "carol", "bot"]);
+        let chain = chain(&[&founding, &link_showing(id)], "node").with_births(&births);
+        let valid = chain.verify(&trust(), None).is_ok();
+        assert_eq!(valid, id == Some(last), "{what}");
+        json!({"what": what, "chain": chain, "trusted": null, "valid": valid})
+    });
+    let certificates = shown.map(|(what, id)| {
+        let votes: [&[&str]; 3] = [&["alice", "carol"], &[], &[]];
+        let mut certificate = certificate(first, open.clone(), Outcome::Approved, votes);
+        certificate.open.body.terms.generation_id = id;
+        let valid = certificate.verify(&trust(), first, &BulkVerifier::default()).is_ok();
+        assert_eq!(valid, id == Some(last), "{what}");
+        json!({"what": what, "certificate": certificate, "valid": valid})
+    });
+    let link = Record::Link(link_showing(Some(last)).into());
+    let records = [link, Record::Birth(births[1]), Record::ProvedBirth(births[7])]
+        .map(|record| json!({"record": record, "digest": Head::EMPTY.after(&record).digest}));
+    let bytes = [open.body.canonical_bytes(), proposal.body.canonical_bytes()].map(hex::encode);
+    check(
+        "generations.json",
+        json!({
+            "births": births.map(|birth| json!({"birth": birth, "id": birth.id()})),
+            "open": {"signed": open, "bytes": bytes[0], "id": open.body.id()},
+            "proposal": {"signed": proposal, "bytes": bytes[1], "id": proposal.body.id()},
+            "trust": trust(), "captured": first, "chains": chains, "certificates": certificates,
+            "first_records": records,
         }),
     );
 }

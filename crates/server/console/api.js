@@ -104,7 +104,7 @@ export class Committee {
   #unchanging = new Map();
   /** @type {Cursor | null} */
   #cursor = null;
-  /** @type {number | null} */
+  /** @type {string | null} */
   #generation = null;
 
   /**
@@ -130,8 +130,9 @@ export class Committee {
     /** @type {LiveEpoch} */
     const live = await this.get("");
     // A shard that has gone back may give an epoch's number out again.
-    if (live.generation !== (this.#generation ?? live.generation)) this.#unchanging.clear();
-    this.#generation = live.generation;
+    const generation = `${live.generation} ${live.generation_id}`;
+    if (generation !== (this.#generation ?? generation)) this.#unchanging.clear();
+    this.#generation = generation;
     return live;
   }
 

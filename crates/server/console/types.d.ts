@@ -63,6 +63,7 @@ interface LiveEpoch extends Config {
   hash: string;
   genesis: string;
   generation: number;
+  generation_id?: string;
 }
 
 interface CommitteeList {

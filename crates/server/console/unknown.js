@@ -7,8 +7,8 @@ import { visible } from "./payload.js";
 
 const CONFIG = "members threshold rotation_threshold max_life_ms frozen safeguards revoked";
 /** An epoch's place in its chain. A live epoch has these beside its rules. */
-const PLACE = "network committee genesis number epoch parent hash generation config";
-const TERMS = "generation nonce submit_by_ms deadline_ms";
+const PLACE = "network committee genesis number epoch parent hash generation generation_id config";
+const TERMS = "generation generation_id nonce submit_by_ms deadline_ms";
 
 /**
  * @param {string} path

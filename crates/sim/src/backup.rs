@@ -79,7 +79,7 @@ impl Backup {
                     let name = chain.links[0].epoch().committee();
                     let held = shard.epoch(name).map_or(0, |epoch| epoch.number() as usize);
                     let proves = |link: &Arc<_>| {
-                        shard.prove(&mut store, Arc::clone(link)).expect(SOUND).is_ok()
+                        shard.prove(&mut store, link, &chain.births).expect(SOUND).is_ok()
                     };
                     if name.shard(world.scenario.shards) == cut.shard
                         && chain.links.iter().skip(held).all(proves)

@@ -87,7 +87,13 @@ impl FleetCommittee {
             (Request::Committee { .. }, Ok(Reply::Committee(view))) => {
                 let (at, proposer) = (world.time_of_day() + LIFE_MS, live.members()[0].key);
                 let (generation, nonce) = (view.generation, Nonce(world.rng.random()));
-                let terms = Terms { generation, nonce, submit_by_ms: at, deadline_ms: at };
+                let terms = Terms {
+                    generation,
+                    generation_id: view.generation_id,
+                    nonce,
+                    submit_by_ms: at,
+                    deadline_ms: at,
+                };
                 let proposal = Proposal { next, proposer, terms }.sign(secret(&proposer));
                 client.send(world, 0, Request::Propose(Box::new(proposal)));
             }

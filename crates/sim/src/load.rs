@@ -12,10 +12,10 @@ use crate::proofs::Proofs;
 use crate::{Losses, World, configs, pick};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::proof::Chain;
-use quorate_protocol::reply::{Items, Outcome, ProposalView};
+use quorate_protocol::reply::{CommitteeView, Items, Outcome, ProposalView};
 use quorate_protocol::stream::Outcomes;
 use quorate_protocol::{
-    Answer, Choice, Config, Cursor, Epoch, Failure, Generation, Id, Link, MAX_PAYLOAD_BYTES,
+    Answer, Choice, Config, Cursor, Epoch, Failure, Id, Link, MAX_PAYLOAD_BYTES,
     MAX_SUBMIT_WINDOW_MS, Member, Millis, Name, Nonce, Open, Payload, Proposal, Refusal, Reply,
     Request, Route, Subject, Terms, Topic, Vote,
 };
@@ -72,7 +72,7 @@ pub(crate) struct Load {
 /// A committee as its members last read it.
 pub(crate) struct Committee {
     founding: Request,
-    known: Option<(Arc<Epoch>, Generation)>,
+    known: Option<CommitteeView>,
 }
 
 impl Load {
@@ -132,7 +132,7 @@ impl Load {
     }
 
     pub fn forge(&mut self, world: &mut World, committee: Name) {
-        if let Some((live, _)) = &self.committees[&committee].known {
+        if let Some(CommitteeView { epoch: live, .. }) = &self.committees[&committee].known {
             let is_new = !self.old_epochs.contains(&live.hash());
             self.proofs.forge(world, &mut self.client, live, is_new);
         }
@@ -313,7 +313,8 @@ impl Load {
         now: Millis,
         may_last: bool,
     ) -> Option<(Arc<Epoch>, Terms)> {
-        let (newest, generation) = self.committees[&committee].known.clone()?;
+        let CommitteeView { epoch: newest, generation, generation_id } =
+            self.committees[&committee].known.clone()?;
         let lags = !self.is_calm && newest.number() > 1 && world.rng.random_bool(0.15);
         let epoch = if lags { self.epochs[&newest.parent()].clone() } else { newest };
         let life_ms = match self.is_calm {
@@ -325,7 +326,10 @@ impl Load {
         };
         let submit_by_ms = now + if world.rng.random() { life_ms } else { life_ms / 4 };
         let nonce = Nonce(world.rng.random());
-        Some((epoch, Terms { generation, nonce, submit_by_ms, deadline_ms: now + life_ms }))
+        Some((
+            epoch,
+            Terms { generation, generation_id, nonce, submit_by_ms, deadline_ms: now + life_ms },
+        ))
     }
 
     /// A member who has the right, or now and then anyone.
@@ -512,7 +516,7 @@ impl Load {
                     self.client.summary.add("runs", "stops", 1);
                     self.stops.push(view.epoch.clone());
                 }
-                let known = Some((view.epoch, view.generation));
+                let known = Some(view);
                 self.committees.entry(committee).and_modify(|it| it.known = known);
             }
             (_, Reply::Outcomes(page)) => self.collect(world, *page),

@@ -186,7 +186,13 @@ fn takeover(world: &mut World, parent: &Epoch, is_approved: bool, voucher: &Secr
             .expect("a valid epoch"),
     );
     let nonce = Nonce(world.rng.random());
-    let terms = Terms { generation: 12_345, nonce, submit_by_ms: now, deadline_ms: now };
+    let terms = Terms {
+        generation: 12_345,
+        generation_id: None,
+        nonce,
+        submit_by_ms: now,
+        deadline_ms: now,
+    };
     let proposer = parent.members().iter().find(|it| it.weight > 0).expect("a voter").key;
     let proposal = Proposal { next: next.clone(), proposer, terms };
     let signers = BTreeSet::from_iter(

@@ -53,7 +53,13 @@ impl Story {
         self.nonces += 1;
         let (generation, now) = (self.script.read(node).1, self.script.world.time_of_day());
         let nonce = Nonce(self.nonces.to_be_bytes());
-        Terms { generation, nonce, submit_by_ms: now + 600_000, deadline_ms: now + 600_000 }
+        Terms {
+            generation,
+            generation_id: None,
+            nonce,
+            submit_by_ms: now + 600_000,
+            deadline_ms: now + 600_000,
+        }
     }
 
     /// Returns the last of the votes, unsent.

@@ -10,4 +10,4 @@
 
 **Test.** `restores::a_rotation_that_followed_the_correction_of_fast_clocks_can_be_proved` failed before.
 
-**Left.** With no sign, the proof is still refused. In the twin the clocks were right, and the proposal had lapsed before the backup, so it must not be revived. `a_rotation_that_followed_a_backup_that_every_clock_misdated_can_be_proved` is expected to fail. If the machine that took the backup was fast too, the lost time seems shorter than it was, and a rotation with a time lock may have to be proposed again.
+**Left.** With no sign, the proof is still refused. In the twin the clocks were right, and the proposal had lapsed before the backup, so it must not be revived. Since 0.8.0 that holds only for a proposal that signs no [generation's id](../../consensus/generation-ids.md), or a backup of a generation that an older release began. `a_rotation_without_a_generation_id_can_be_proved_after_a_misdated_backup` is expected to fail. If the machine that took the backup was fast too, the lost time seems shorter than it was, and a rotation with a time lock may have to be proposed again.

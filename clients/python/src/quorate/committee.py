@@ -94,11 +94,12 @@ class Committee:
         pages = list(self._pages(1, self.refresh().number, times))
         links = tuple(link for page in pages for link in page.links)
         dated = tuple(each for page in pages for each in page.time_receipts)
+        births = tuple(dict.fromkeys(each for page in pages for each in page.births))
         roster = self.client.roster
         # Each page may have come from another node.
         histories = [roster.history_for(page.receipt) for page in pages]
         history = max(histories, key=lambda each: len(each.orders) if each else -1)
-        chain = Chain(links, pages[-1].receipt, len(links), time_receipts=dated)
+        chain = Chain(links, pages[-1].receipt, len(links), time_receipts=dated, births=births)
         verified = verify_chain(chain, roster.trust_for(chain.receipt), genesis=self.genesis)
         self.check_activated(verified.head.number, verified.head.hash)
         return replace(chain, roster=history)
@@ -116,7 +117,7 @@ class Committee:
         `reference` is your own id for it. If a decision that is open, approved or interrupted has
         that, you are given that decision, or `ReferenceTaken` if it has another payload.
         """
-        request = self._sign_open(payload, reference, opener, self._read_live().generation, life)
+        request = self._sign_open(payload, reference, opener, self._read_live(), life)
         return self._opened(request, cast(Opened, self.client.submit(request)))
 
     def open_many(
@@ -128,14 +129,14 @@ class Committee:
         references: Iterable[str] | None = None,
     ) -> list[Decision | Failure]:
         """Opens decisions in batches, and gives each one's result in its place."""
-        generation = self._read_live().generation
+        live = self._read_live()
         pairs: Iterable[tuple[bytes, str | None]] = (
             zip(payloads, repeat(None))
             if references is None
             else zip(payloads, references, strict=True)
         )
         # All are signed first, so that a bad payload cannot strand decisions already sent.
-        requests = [self._sign_open(*pair, opener, generation, life) for pair in pairs]
+        requests = [self._sign_open(*pair, opener, live, life) for pair in pairs]
         results: list[Decision | Failure] = []
         for request, answer in zip(requests, self.client.batch(requests), strict=True):
             try:
@@ -194,7 +195,7 @@ class Committee:
         """Signs without sending, so that approvals can be gathered for an `Approved`."""
         next.config.check_new()
         self.check_added_keys(next)
-        terms = self._terms(self._read_live().generation, life, PROPOSAL_LIFE)
+        terms = self._terms(self._read_live(), life, PROPOSAL_LIFE)
         body = self._rotation(Proposal(next, proposer.public_key, terms)).request
         return unsent(SignedProposal(body, signature_by(proposer, body.message)))
 
@@ -292,19 +293,19 @@ class Committee:
         payload: bytes,
         reference: str | None,
         opener: Signer,
-        generation: int,
+        live: LiveEpoch,
         life: timedelta | None,
     ) -> SignedOpen:
-        terms = self._terms(generation, life, DECISION_LIFE)
+        terms = self._terms(live, life, DECISION_LIFE)
         body = Open(self.name, self.genesis, opener.public_key, terms, payload.hex(), reference)
         return unsent(SignedOpen(body, signature_by(opener, body.message)))
 
-    def _terms(self, generation: int, life: timedelta | None, usual: timedelta) -> Terms:
+    def _terms(self, live: LiveEpoch, life: timedelta | None, usual: timedelta) -> Terms:
         if life is None:
             longest = min(self.epoch.config.max_life_ms, self.client.network.limits.max_life_ms)
             # A tenth is left over, in case this clock is ahead of the service's.
             life = min(usual // MILLISECOND, longest * 9 // 10) * MILLISECOND
-        return Terms.fresh(generation, life, self.client.submit_within)
+        return Terms.fresh(live.generation, life, self.client.submit_within, live.generation_id)
 
     def _opened(self, request: SignedOpen, reply: Opened) -> Decision:
         try:

@@ -30,6 +30,7 @@ Id = Annotated[str, Meta(pattern=rf"\A{_ID.pattern}\Z")]
 Address = Annotated[str, Meta(pattern=r"\A(\[[0-9a-fA-F:.]+\]|[\w.-]+):[0-9]{1,5}\Z")]
 Hash = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 Nonce = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
+GenerationId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 Signature = Annotated[str, Meta(pattern=r"\A[0-9a-f]{128}\Z")]
 Hex = Annotated[str, Meta(pattern=r"\A[0-9a-f]*\Z")]
 

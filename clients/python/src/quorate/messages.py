@@ -17,6 +17,7 @@ from weakref import WeakValueDictionary
 from msgspec import field
 
 from .encoding import (
+    GenerationId,
     Hash,
     Hex,
     Id,
@@ -63,13 +64,15 @@ _SUBJECTS = {"decision": b"\1", "proposal": b"\2"}
 _CHOICES = {"approve": b"\1", "reject": b"\2", "withdraw": b"\3", "veto": b"\4"}
 
 
-class Terms(Signable, frozen=True):
+class Terms(Signable, frozen=True, omit_defaults=True):
     """What makes a request usable once and for a limited time."""
 
     generation: int
     nonce: Nonce
     submit_by_ms: int
     deadline_ms: int
+    generation_id: GenerationId | None = None
+    """Without it, the request can run again if its shard draws a lost generation's number."""
 
     def __post_init__(self) -> None:
         if not 0 <= self.generation < 1 << 16:
@@ -78,14 +81,24 @@ class Terms(Signable, frozen=True):
             raise Invalid("the terms need 0 <= submit_by_ms <= deadline_ms < 2^48")
 
     @classmethod
-    def fresh(cls, generation: int, life: timedelta, submit_within: timedelta) -> Terms:
+    def fresh(
+        cls,
+        generation: int,
+        life: timedelta,
+        submit_within: timedelta,
+        generation_id: str | None = None,
+    ) -> Terms:
         now = time.time_ns() // 1_000_000
         submit_by = now + min(submit_within, life) // MILLISECOND
-        return cls(generation, secrets.token_hex(16), submit_by, now + life // MILLISECOND)
+        deadline = now + life // MILLISECOND
+        return cls(generation, secrets.token_hex(16), submit_by, deadline, generation_id)
 
     def encode(self) -> bytes:
         times = u64(self.submit_by_ms) + u64(self.deadline_ms)
-        return u64(self.generation) + fixed(self.nonce, 16) + times
+        generation = u64(self.generation)
+        if self.generation_id is not None:
+            generation = u64(65536 + self.generation) + fixed(self.generation_id, 16)
+        return generation + fixed(self.nonce, 16) + times
 
     def id_of(self, *body: bytes) -> str:
         return (digest(*body) + u64(self.submit_by_ms << 16 | self.generation)).hex()

@@ -6,7 +6,7 @@ from typing import Literal
 
 from msgspec import UNSET, UnsetType, field
 
-from .encoding import fixed, tag, u64
+from .encoding import GenerationId, Nonce, fixed, tag, u64
 from .epochs import Clearance, Epoch, Signable
 from .errors import Unrecognized
 from .messages import DecisionOutcome, Endorsement, Link, SignedOpen
@@ -30,6 +30,14 @@ class TimeReceipt(Signable, frozen=True):
     receipt: Endorsement
 
 
+class Birth(Signable, frozen=True):
+    """What a generation's id is the hash of."""
+
+    parent: GenerationId
+    cause: str
+    salt: Nonce
+
+
 class Chain(Signable, frozen=True, omit_defaults=True):
     links: tuple[Link, ...]
     receipt: Endorsement
@@ -38,6 +46,8 @@ class Chain(Signable, frozen=True, omit_defaults=True):
     roster: RosterHistory | UnsetType = UNSET
     """Shows that the receipt is a node's, if that node is not a founder."""
     time_receipts: tuple[TimeReceipt, ...] = ()
+    births: tuple[Birth, ...] = ()
+    """They show a restored fleet which of these links followed its backup."""
 
 
 class Certificate(Signable, frozen=True):

@@ -8,7 +8,7 @@ from typing import Literal, get_args
 from msgspec import Struct
 
 from .dating import Dating
-from .encoding import Address, Hash, Id, Name, PublicKey, Suspect
+from .encoding import Address, GenerationId, Hash, Id, Name, PublicKey, Suspect
 from .epochs import Clearance, Epoch
 from .errors import Invalid
 from .messages import Choice, DecisionOutcome, ProposalOutcome, SignedProposal, Subject
@@ -20,6 +20,7 @@ class LiveEpoch(Struct, frozen=True):
     hash: Hash
     genesis: Hash
     generation: int
+    generation_id: GenerationId | None = None
 
 
 class Tally(Struct, frozen=True):

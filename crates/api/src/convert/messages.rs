@@ -125,6 +125,7 @@ enumerations! {
     Outcome { Open, Approved, Rejected, Withdrawn, Expired, Executed, Stale, Interrupted, Vetoed, Barred },
         else Unrecognized { Unrecognized }
     AlarmCause { Recovery, Waiting, Veto, Interrupted }
+    GenerationCause { Origin, Founding, Restart, TimeSetBack, Salvage, Rebuild, Wipe, Restore }
     GapCause { Retention, Loss, Restart }, else Loss {}
     Clearance { Clear, Frozen, Revoked }, else Frozen {}
 }
@@ -132,7 +133,7 @@ enumerations! {
 structs! {
     Cursor { generation, sequence }
     Vote { committee, subject, id, epoch_hash, choice, voter, signature }
-    Terms { generation, nonce, submit_by_ms, deadline_ms }
+    Terms { generation, generation_id, nonce, submit_by_ms, deadline_ms }
     Open { committee, genesis, opener, terms, payload, reference }
     SignedOpen { body, signature }
     Proposal { next, proposer, terms }
@@ -161,12 +162,13 @@ structs! {
     Tally { epoch, outcome, approvals, rejections, threshold, clearance }
     JointTally { old_weight, old_needed, new_weight, new_needed, consents_missing }
     Opened { epoch_hash, tally, id }
-    CommitteeView { epoch, generation }
+    CommitteeView { epoch, generation, generation_id }
     Cast { voter, key, choice }
     DecisionView { committee, id, epoch_hash, tally, opener, opened_ms, deadline_ms, votes, reference }
     ProposalView { id, proposal, outcome, tally, votes, lock }
     LockView { recovery, delay_ms, approved_ms, veto_weight, veto_needed }
-    Chain { links, receipt, live, time_receipts }
+    Chain { links, receipt, live, time_receipts, births }
+    Birth { parent, cause, salt }
     TimeReceipt { first, last, receipt }
     Certificate { open, epoch, opened_ms, outcome, approvals, rejections, withdrawal, receipt }
     Items { decisions, proposals, next, cursor, gaps, dating }

@@ -4,7 +4,7 @@ use super::{Malformed, Wire};
 use bytes::Bytes;
 use quorate_crypto::{Hash, PublicKey, Signature};
 use quorate_protocol::stream::Bookmark;
-use quorate_protocol::{Id, Name, Nonce, Payload, Reference, Suspect};
+use quorate_protocol::{GenerationId, Id, Name, Nonce, Payload, Reference, Salt, Suspect};
 use std::{collections::BTreeSet, sync::Arc};
 
 macro_rules! unchanged {
@@ -35,7 +35,7 @@ macro_rules! fixed_length {
         }
     )*};
 }
-fixed_length!(Hash, Signature, Id, Nonce);
+fixed_length!(Hash, Signature, Id, Nonce, GenerationId, Salt);
 
 impl Wire<u32> for u16 {
     fn to_wire(&self) -> u32 {

@@ -82,7 +82,7 @@ impl Fields<'_> {
 
     fn open(&mut self, field: u32, Signed { body, signature }: &Signed<Open>) {
         let Open { committee, genesis, opener, terms, payload, reference } = body;
-        let Terms { generation, nonce, submit_by_ms, deadline_ms } = *terms;
+        let Terms { generation, generation_id, nonce, submit_by_ms, deadline_ms } = *terms;
         self.message(field, |to| {
             to.message(1, |to| {
                 to.bytes(1, committee.as_str().as_bytes());
@@ -93,6 +93,7 @@ impl Fields<'_> {
                     to.bytes(2, &nonce.0);
                     to.number(3, submit_by_ms);
                     to.number(4, deadline_ms);
+                    generation_id.iter().for_each(|id| to.bytes(5, &id.0));
                 });
                 to.bytes(5, &payload.0);
                 reference.iter().for_each(|it| to.bytes(6, it.as_str().as_bytes()));

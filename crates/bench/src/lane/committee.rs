@@ -161,9 +161,9 @@ impl Lane<'_> {
         }
         let shard = view.epoch.committee().shard(self.plan.network.shards);
         // Generations have no order, so only the later read can be believed.
-        let (known, since) = self.generations[shard as usize];
+        let (known, _, since) = self.generations[shard as usize];
         if sent > since {
-            self.generations[shard as usize] = (view.generation, sent);
+            self.generations[shard as usize] = (view.generation, view.generation_id, sent);
             self.measures
                 .count(Count::Generations, u64::from(since > 0 && known != view.generation));
         }

@@ -119,8 +119,11 @@ impl Lane<'_> {
         if let Some(followers) = &self.plan.followers {
             followers.address(&mut nonce, self.number, self.items.vacant_key());
         }
+        let (generation, generation_id, _) =
+            self.generations[self.committees[&committee].shard as usize];
         Terms {
-            generation: self.generation(committee),
+            generation,
+            generation_id,
             nonce,
             submit_by_ms: deadline_ms.min(unix_us / MILLISECOND + SUBMIT_WINDOW_MS),
             deadline_ms,

@@ -34,7 +34,7 @@ use foldhash::HashMap;
 use item::{Item, Slot};
 use quorate_check::Findings;
 use quorate_observer::{Network, Observer};
-use quorate_protocol::{Generation, Millis, NodeId, ShardId};
+use quorate_protocol::{Generation, GenerationId, Millis, NodeId, ShardId};
 use rand::rngs::SmallRng;
 use slab::Slab;
 use std::collections::VecDeque;
@@ -125,8 +125,8 @@ pub struct Lane<'a> {
     /// The roster, as last read.
     nodes: Vec<NodeId>,
     roster_due: Micros,
-    /// Each shard's generation, and when the read that showed it was sent.
-    generations: Vec<(Generation, Micros)>,
+    /// Each shard's generation, its id, and when the read that showed it was sent.
+    generations: Vec<(Generation, Option<GenerationId>, Micros)>,
     /// Whether it is the home of each committee.
     owned: Vec<bool>,
     turns: Vec<Option<Turn>>,
@@ -171,7 +171,7 @@ impl<'a> Lane<'a> {
             timers: Wheel::new(),
             nodes: Vec::new(),
             roster_due: 0,
-            generations: vec![(0, 0); plan.network.shards as usize],
+            generations: vec![(0, None, 0); plan.network.shards as usize],
             owned,
             turns: (0..workload.committees).map(|it| hand.turns.get(&it).copied()).collect(),
             committees: HashMap::default(),

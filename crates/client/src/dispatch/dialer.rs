@@ -181,6 +181,7 @@ fn connector(mut config: ClientConfig) -> TlsConnector {
 
 async fn connect(address: &str, tls: Option<TlsConnector>) -> Result<Channel, BoxError> {
     let endpoint = Endpoint::from_shared(format!("http://{address}"))?
+        .user_agent(concat!("quorate/", env!("CARGO_PKG_VERSION")))?
         .http2_keep_alive_interval(KEEP_ALIVE)
         .keep_alive_while_idle(true);
     let Some(tls) = tls else { return Ok(endpoint.connect().await?) };

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 /// The links that the backup lacks, by committee.
-type Later = BTreeMap<Name, Vec<Arc<Link>>>;
+type Later = BTreeMap<Name, (Vec<Arc<Link>>, Vec<quorate_protocol::Birth>)>;
 
 /// Writes a local cluster into `out`, or with a `fleet` file a directory for each machine. Returns
 /// what to tell the operator. On an error, nothing is left of it.
@@ -82,9 +82,11 @@ pub fn restore(
             let shard = &mut shards[cut.shard as usize];
             shard.declare_restored(&mut store, &roster, manifest.taken_ms..now_ms)?;
             let count = manifest.roster.charter.shards;
-            for (name, links) in later.iter().filter(|(name, _)| name.shard(count) == cut.shard) {
+            for (name, (links, births)) in
+                later.iter().filter(|(name, _)| name.shard(count) == cut.shard)
+            {
                 for link in links {
-                    let proved = shard.prove(&mut store, link.clone())?;
+                    let proved = shard.prove(&mut store, link, births)?;
                     proved.with_context(|| format!("the chain of {name} is refused"))?;
                 }
             }
@@ -209,7 +211,7 @@ fn later_links(trust: &Trust, shards: &[BackedUp], paths: &[PathBuf]) -> Result<
             let name = chain.links[0].epoch().committee();
             let stored = shards[name.shard(shards.len() as u32) as usize].epoch(name);
             let (held, links) = (stored.as_ref().map_or(0, |it| it.number()), later.entry(name));
-            let links = links.or_default();
+            let (links, births) = links.or_default();
             let known = stored.iter().chain(links.iter().map(|link| link.epoch()));
             for epoch in known {
                 let (number, file) = (epoch.number(), path.display());
@@ -219,9 +221,10 @@ fn later_links(trust: &Trust, shards: &[BackedUp], paths: &[PathBuf]) -> Result<
             }
             let have = held as usize + links.len();
             links.extend(chain.links.into_iter().skip(have));
+            births.extend(chain.births);
         }
     }
-    later.retain(|_, links| !links.is_empty());
+    later.retain(|_, (links, _)| !links.is_empty());
     Ok(later)
 }
 
@@ -341,7 +344,7 @@ fn report(manifest: &Manifest, later: &Later, has_closed_proving: bool) -> Strin
         humantime::format_rfc3339_seconds(taken),
         manifest.network.nodes.len()
     );
-    for link in later.values().filter_map(|links| links.last()) {
+    for link in later.values().filter_map(|(links, _)| links.last()) {
         let epoch = link.epoch();
         text += &format!("  {} is brought up to epoch {}\n", epoch.committee(), epoch.number());
     }

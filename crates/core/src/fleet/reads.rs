@@ -58,7 +58,8 @@ pub(super) fn answer(
         }));
     };
     let Request::Chain { from, limit, times, .. } = **request else {
-        return Ok(Ok(Reply::Committee(CommitteeView { epoch, generation: view.generation() })));
+        let (generation, generation_id) = (view.generation(), view.generation_id());
+        return Ok(Ok(Reply::Committee(CommitteeView { epoch, generation, generation_id })));
     };
     let first = from.max(1);
     let links = view.links(&committee, first, first.saturating_add(u64::from(limit) - 1))?;
@@ -66,7 +67,7 @@ pub(super) fn answer(
         |number: u64| links.get((number - first) as usize).cloned().ok_or(Unknown::Busy.into());
     let chain =
         Chain::page(first, limit, times, epoch.number(), link, |message| host.receipt(message));
-    Ok(chain.map(|chain| Reply::Chain(Box::new(chain))))
+    Ok(chain.map(|chain| Reply::Chain(Box::new(chain.with_births(&view.births())))))
 }
 
 /// What it cost to make, in members read.

@@ -229,11 +229,12 @@ impl BackedUp {
     pub fn prove(
         &mut self,
         store: &mut Store,
-        link: Arc<Link>,
+        link: &Arc<Link>,
+        births: &[quorate_protocol::Birth],
     ) -> Result<Result<(), Refusal>, Stop> {
-        match self.replay.reached().0.check_proof(&link) {
-            Ok(()) => self.command(store, Command::Prove(link)).map(Ok),
-            refused => Ok(refused),
+        match self.replay.reached().0.check_proof(link, births) {
+            Ok(command) => self.command(store, command).map(Ok),
+            Err(refusal) => Ok(Err(refusal)),
         }
     }
 

@@ -71,6 +71,7 @@ static PROOF: LazyLock<Proof> = LazyLock::new(|| {
         opener: key.public_key(),
         terms: Terms {
             generation: 0,
+            generation_id: None,
             nonce: quorate_protocol::Nonce(Default::default()),
             submit_by_ms: 0,
             deadline_ms: 0,

@@ -9,6 +9,7 @@
 //! A field names its version: `#[serde(with = "V1")]`.
 
 mod grown;
+mod terms;
 mod v1;
 mod v2;
 

@@ -21,6 +21,8 @@ struct Chain {
     receipt: proof::Receipt,
     live: u64,
     time_receipts: Vec<proof::TimeReceipt>,
+    /// A chain only travels between nodes, and no disk has one without this.
+    births: Vec<crate::Birth>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -254,8 +254,9 @@ impl Committee {
         if !(self.may_sign_anew && matches!(answer, Err(Failure::Refused(Refusal::Interrupted)))) {
             return Some(answer.unwrap());
         }
-        let generation = client.committee(self.name()).await.unwrap().generation;
-        assert_ne!(std::mem::replace(&mut self.live.generation, generation), generation);
+        let read = client.committee(self.name()).await.unwrap();
+        assert_ne!(self.live.generation, read.generation);
+        (self.live.generation, self.live.generation_id) = (read.generation, read.generation_id);
         None
     }
 

@@ -311,7 +311,7 @@ impl Fleet {
 
     /// An open by the first member of the live epoch.
     fn opening(&mut self, committee: Name) -> (Open, Arc<Epoch>) {
-        let CommitteeView { epoch, generation, .. } = self.live(committee);
+        let CommitteeView { epoch, generation, generation_id } = self.live(committee);
         let now_ms = self.now().wall_ms;
         let open = Open {
             committee,
@@ -319,6 +319,7 @@ impl Fleet {
             opener: epoch.members()[0].key,
             terms: Terms {
                 generation,
+                generation_id,
                 nonce: Nonce::ZERO,
                 submit_by_ms: now_ms + 2000,
                 deadline_ms: now_ms + 60_000,

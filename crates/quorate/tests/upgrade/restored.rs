@@ -59,6 +59,7 @@ fn check_node(desk: Desk) {
     let (alice, now_ms) = (key(&desk, "alice.key"), node.now().wall_ms);
     let terms = Terms {
         generation: live.generation,
+        generation_id: live.generation_id,
         nonce: Nonce::ZERO,
         submit_by_ms: now_ms + 60_000,
         deadline_ms: now_ms + 60_000,

@@ -212,8 +212,13 @@ fn the_key_of_a_lost_node_gets_no_takeover_past_a_lock_or_a_veto() {
         let receipt = Endorsement::new(&lost, &TimeReceipt::message(&links));
         let time_receipts = vec![TimeReceipt { first: 2, last: 2, receipt }];
         let receipt = Endorsement::new(&lost, &Chain::receipt_message(links[0].epoch()));
-        let proved =
-            runtime.block_on(client.prove(Chain { links, receipt, live: 2, time_receipts }));
+        let proved = runtime.block_on(client.prove(Chain {
+            links,
+            receipt,
+            live: 2,
+            time_receipts,
+            births: Vec::new(),
+        }));
         assert!(
             proved.as_ref().is_err_and(|it| it.to_string().contains(why)),
             "{name}: {proved:?}"

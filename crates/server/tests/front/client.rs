@@ -224,8 +224,14 @@ fn serve_chain(cluster: &Cluster, links: Vec<Arc<Link>>, receipt_seed: u8) {
         let receipt =
             Endorsement::new(&key(receipt_seed), &Chain::receipt_message(page.last()?.epoch()));
         Some(Ok(Reply::Chain(
-            Chain { links: page, receipt, live: links.len() as u64, time_receipts: Vec::new() }
-                .into(),
+            Chain {
+                links: page,
+                receipt,
+                live: links.len() as u64,
+                time_receipts: Vec::new(),
+                births: Vec::new(),
+            }
+            .into(),
         )))
     });
 }

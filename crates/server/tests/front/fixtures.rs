@@ -13,7 +13,13 @@ pub const TALLY: Tally = Tally {
     threshold: 2,
     clearance: None,
 };
-const TERMS: Terms = Terms { generation: 0, nonce: Nonce::ZERO, submit_by_ms: 1, deadline_ms: 2 };
+const TERMS: Terms = Terms {
+    generation: 0,
+    generation_id: None,
+    nonce: Nonce::ZERO,
+    submit_by_ms: 1,
+    deadline_ms: 2,
+};
 
 pub fn key(seed: u8) -> SecretKey {
     SecretKey::from_seed([seed; 32])

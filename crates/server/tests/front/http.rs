@@ -8,8 +8,11 @@ use serde_json::{Value, json};
 #[tokio::test]
 async fn the_live_epoch_is_flat_and_only_a_missing_committee_is_404() {
     let node = TestNode::start().await;
-    node.mock
-        .always(Ok(Reply::Committee(CommitteeView { epoch: genesis().into(), generation: 3 })));
+    node.mock.always(Ok(Reply::Committee(CommitteeView {
+        epoch: genesis().into(),
+        generation: 3,
+        generation_id: None,
+    })));
     let page = node.get("/v1/committees/treasury").await;
     assert!(page.head.contains("cache-control: no-store"), "{page:?}");
     let (live, hash) = (page.json(), json!(genesis().hash()));

@@ -107,7 +107,8 @@ async fn a_proof_is_held_back_by_its_signatures_and_not_by_its_members() {
     let padded = Link::rotation(proposal(&genesis()), rotation(&genesis()).signers().repeat(4000));
     let receipt = proof::Receipt::new(&key(1), b"");
     let links = vec![padded.into()];
-    let chain = proof::Chain { links, receipt, live: 2, time_receipts: Vec::new() };
+    let chain =
+        proof::Chain { links, receipt, live: 2, time_receipts: Vec::new(), births: Vec::new() };
     let proof = encoded(&Request::Prove(chain.into()));
     let ticking = stop_time();
     greedy.send(0, repeat_n(proof, 3));

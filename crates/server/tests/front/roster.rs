@@ -45,7 +45,13 @@ fn history(joining: &[u8], by: u8) -> RosterHistory {
 fn fleet_chain(receipt_by: u8) -> Chain {
     let link = Link::found(charter().fleet_genesis(), [&key(1)]);
     let receipt = Endorsement::new(&key(receipt_by), &Chain::receipt_message(link.epoch()));
-    Chain { links: vec![link.into()], receipt, live: 1, time_receipts: Vec::new() }
+    Chain {
+        links: vec![link.into()],
+        receipt,
+        live: 1,
+        time_receipts: Vec::new(),
+        births: Vec::new(),
+    }
 }
 
 /// The founder and the heir with these histories, and a client of the founding file that prefers the heir.

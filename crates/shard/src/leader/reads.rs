@@ -63,6 +63,11 @@ impl Read {
         self.lookup.committees()
     }
 
+    /// Whether it needs the ledger's births.
+    pub fn is_of_chain(&self) -> bool {
+        matches!(*self.pending.request, quorate_protocol::Request::Chain { .. })
+    }
+
     /// For a host whose replica has gone: the request starts again.
     pub fn into_pending(self) -> Pending {
         self.pending

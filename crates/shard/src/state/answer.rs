@@ -95,7 +95,9 @@ impl ShardState {
             }),
             Request::Chain { committee, from, limit, times } => {
                 let at_the_gate = self.links_at_the_gate(committee);
-                let search = Search::Chain { from, limit, times, at_the_gate };
+                let births = self.saved.ledger.records_after(0).filter_map(|it| it.birth());
+                let births_at_the_gate = births.collect();
+                let search = Search::Chain { from, limit, times, at_the_gate, births_at_the_gate };
                 self.lookup(committee, search, self.reveals(Some(committee)))
             }
             Request::Pending { ref topic, after, limit } => {
@@ -264,7 +266,12 @@ impl ShardState {
     }
 
     pub(super) fn committee_reply(&self, epoch: &Arc<Epoch>) -> Reply {
-        Reply::Committee(CommitteeView { epoch: epoch.clone(), generation: self.saved.generation })
+        let generation_id = self.saved.has_v6_entry.then(|| self.generation_id());
+        Reply::Committee(CommitteeView {
+            epoch: epoch.clone(),
+            generation: self.saved.generation,
+            generation_id,
+        })
     }
 
     /// Only an answer about one decision need not wait for the live epoch, unless that is a freeze, a

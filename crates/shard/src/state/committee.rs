@@ -170,6 +170,7 @@ impl ShardState {
         now: Clocks,
     ) -> Result<(), Refusal> {
         let Saved { time_ms, generation, .. } = self.saved;
+        self.check_generation_id(terms)?;
         if terms.generation != generation {
             return Err(self.other_generation());
         }

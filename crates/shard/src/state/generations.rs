@@ -5,7 +5,8 @@ use super::ids::Spent;
 use super::recovery::Times;
 use quorate_protocol::ledger::Record;
 use quorate_protocol::{
-    Birth, Generation, GenerationCause, GenerationId, MAX_SUBMIT_WINDOW_MS, Millis, Salt,
+    Birth, Generation, GenerationCause, GenerationId, MAX_SUBMIT_WINDOW_MS, Millis, Refusal, Salt,
+    Terms,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -18,13 +19,25 @@ const RESTORES_APART_MS: Millis = 250;
 /// Version 6 stores it as it is.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(super) struct Generations {
-    present: GenerationId,
+    /// Absent until the log's first entry of version 6.
+    present: Option<(GenerationId, GenerationCause)>,
 }
 
 impl ShardState {
     /// The id of the present generation.
     pub fn generation_id(&self) -> GenerationId {
-        self.saved.v6.generations.present
+        self.saved.v6.generations.present.map_or(GenerationId::ZERO, |(id, _)| id)
+    }
+
+    /// Whether an older release began the present generation, or nothing has yet.
+    pub(super) fn is_at_origin(&self) -> bool {
+        self.saved.v6.generations.present.is_none_or(|(_, cause)| cause == GenerationCause::Origin)
+    }
+
+    /// A request for another id may have run in a lost generation, even if that had this one's number.
+    pub(super) fn check_generation_id(&self, terms: &Terms) -> Result<(), Refusal> {
+        let is_present = terms.generation_id.is_none_or(|id| id == self.generation_id());
+        is_present.then_some(()).ok_or(Refusal::Interrupted)
     }
 
     /// Gives an id to the generation that has none. It is not drawn, so that a backup or a disk from
@@ -35,26 +48,37 @@ impl ShardState {
             [self.shard.into(), generation, recovery.position, recovery.continuity.began_ms];
         let bytes =
             [&self.fleet_genesis.hash().0, numbers.map(u64::to_be_bytes).as_flattened()].concat();
-        self.enter_generation(Birth { cause: GenerationCause::Origin, salt: Salt::of(&bytes) });
+        let (parent, cause) = (GenerationId::ZERO, GenerationCause::Origin);
+        self.enter_generation(Birth { parent, cause, salt: Salt::of(&bytes) });
+    }
+
+    /// Gives the generation that begins its id, and has the witnesses keep it.
+    pub(super) fn name_generation(&mut self, birth: Birth) {
+        if self.saved.has_v6_entry {
+            self.enter_generation(birth);
+            self.saved.v6.backups.note(&birth);
+            self.saved.ledger.append(Record::Birth(birth));
+        }
     }
 
     /// Every generation's id begins here.
-    pub(super) fn enter_generation(&mut self, birth: Birth) {
-        let id = self.generation_id().child(birth);
-        self.saved.v6.generations.present = id;
+    fn enter_generation(&mut self, birth: Birth) {
+        let id = birth.id();
+        self.saved.v6.generations.present = Some((id, birth.cause));
         self.note_beginning(id, birth.cause);
     }
 
     /// Counting would not do. Copy a stopped fleet at generation 4, start it, and it serves under 5.
     /// Put the copy back, and it would serve under 5 again, with no trace of the first 5's decisions.
     /// So the number comes from the clock, which the copy does not hold.
-    pub(super) fn begin_generation(&mut self, cause: GenerationCause, times: Times) {
-        let Times { before_ms, clocks, salt } = times;
+    pub(super) fn begin_generation(
+        &mut self,
+        birth: Birth,
+        Times { before_ms, clocks, .. }: Times,
+    ) {
         self.note_end_of_generation(clocks.likely_ms);
-        if self.saved.has_v6_entry {
-            self.enter_generation(Birth { cause, salt });
-        }
-        if !matches!(cause, GenerationCause::Restart | GenerationCause::TimeSetBack) {
+        self.name_generation(birth);
+        if !matches!(birth.cause, GenerationCause::Restart | GenerationCause::TimeSetBack) {
             self.note_end_of_loss();
         }
         let first = self.first_choice_of_generation(clocks.likely_ms);

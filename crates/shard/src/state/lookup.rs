@@ -18,8 +18,8 @@ use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::stored::Unreadable;
 use quorate_protocol::{
-    Answer, Epoch, EpochNumber, Failure, Id, Link, Millis, Name, Refusal, Reply, Request, Subject,
-    Unknown,
+    Answer, Birth, Epoch, EpochNumber, Failure, Id, Link, Millis, Name, Refusal, Reply, Request,
+    Subject, Unknown,
 };
 use std::sync::Arc;
 
@@ -76,6 +76,10 @@ pub trait ArchiveReader {
         first: EpochNumber,
         last: EpochNumber,
     ) -> Result<Vec<Arc<Link>>, Failure>;
+    /// For a chain, the births that have passed the gate, in order.
+    fn births(&self) -> &[Birth] {
+        &[]
+    }
     /// The data of a log entry.
     fn entry(&self, index: LogIndex) -> Result<Bytes, Failure>;
     /// Whether the log still has its first entry.
@@ -164,6 +168,7 @@ pub(super) enum Search {
         limit: u32,
         times: bool,
         at_the_gate: Vec<Arc<Link>>,
+        births_at_the_gate: Vec<Birth>,
     },
     /// The end of a proof, and what to answer if the committee has had that very epoch.
     Proved {
@@ -218,12 +223,13 @@ impl Lookup {
             Search::Archived { id, otherwise, .. } => {
                 self.answer_proposal(request, id, otherwise, &mut links)
             }
-            Search::Chain { from, limit, times, at_the_gate } => {
+            Search::Chain { from, limit, times, at_the_gate, births_at_the_gate } => {
                 let link = |number| links.link_or_gated(number, at_the_gate);
                 let chain = Chain::page(*from, *limit, *times, self.live.number(), link, |it| {
                     archive.receipt(it)
                 });
-                chain.map(|chain| Reply::Chain(Box::new(chain)))
+                let births = [archive.births(), births_at_the_gate].concat();
+                chain.map(|chain| Reply::Chain(Box::new(chain.with_births(&births))))
             }
             Search::Proved { last, reply } => links.epoch(last.number()).and_then(|own| {
                 if own == *last { Ok(Reply::clone(reply)) } else { Err(rival(own.number()).into()) }

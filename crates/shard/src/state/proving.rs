@@ -5,14 +5,16 @@
 //! gone. So a link counts only if it *could* have run between the backup and the restore, by all
 //! that this shard knows for itself.
 
-use super::ShardState;
 use super::committee::KeptEpoch;
+use super::descent::Kinship;
 use super::lookup::Search;
+use super::{Command, ShardState};
+use quorate_protocol::ledger::Record;
 use quorate_protocol::proof::Chain;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
-    Epoch, EpochNumber, Failure, Generation, Id, Link, MAX_EXACT_NUMBER, Millis, Name, Proposal,
-    Refusal, Reply, Succession,
+    Ancestry, Birth, Epoch, EpochNumber, Failure, Generation, Id, Link, MAX_EXACT_NUMBER, Millis,
+    Name, Proposal, Refusal, Reply, Succession,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,21 +44,22 @@ impl LostPeriod {
             || self.proved.get(&live.epoch.committee()) == Some(&live.number)
     }
 
-    /// `is_known` says whether this log has had the proposal's generation. One that it has not
-    /// had began no earlier than `set_back_to_ms`.
+    /// All that can be said of a proposal by its id. `is_known` says whether this log has had a
+    /// generation of that number. One that it has not had began no earlier than `set_back_to_ms`.
+    fn is_dated_within(&self, id: &Id, is_known: bool, set_back_to_ms: Millis) -> bool {
+        let earliest_ms = if is_known { self.time_ms } else { set_back_to_ms };
+        id.submit_by_ms() > earliest_ms
+            && (id.generation() == self.generation || !is_known)
+            && !self.ended.contains(id)
+    }
+
     fn check(
         &self,
         parent: &Epoch,
         proposal: &Proposal,
-        is_known: bool,
-        set_back_to_ms: Millis,
+        could_be_submitted: bool,
     ) -> Result<(), &'static str> {
-        let id = proposal.id();
-        let earliest_ms = if is_known { self.time_ms } else { set_back_to_ms };
-        let could_be_submitted = id.submit_by_ms() > earliest_ms
-            && (id.generation() == self.generation || !is_known)
-            && !self.ended.contains(&id);
-        let longest_wait_ms = match self.open.get(&id) {
+        let longest_wait_ms = match self.open.get(&proposal.id()) {
             Some(longest_ms) => *longest_ms,
             None if could_be_submitted => self.length_ms,
             None => return Err("its proposal was not open between the backup and the restore"),
@@ -67,6 +70,16 @@ impl LostPeriod {
             }
             _ => Ok(()),
         }
+    }
+}
+
+/// The lost period in which a link can have run, and the births that show it, if any were needed.
+type Placed = (usize, Vec<Birth>);
+
+fn command_for(link: &Arc<Link>, descent: Vec<Birth>) -> Command {
+    match descent.is_empty() {
+        true => Command::Prove(link.clone()),
+        false => Command::ProveByDescent(link.clone(), descent),
     }
 }
 
@@ -91,7 +104,14 @@ impl ShardState {
 
     /// Call this before the restore ends what is open.
     pub(super) fn open_proving(&mut self, lost: Range<Millis>) {
+        let (id, is_origin) = (self.generation_id(), self.is_at_origin());
         let saved = &mut self.saved;
+        if saved.lost_periods.is_empty() {
+            saved.v6.backups = Default::default();
+        }
+        if saved.has_v6_entry {
+            saved.v6.backups.insert(saved.generation, id, is_origin);
+        }
         let mut period = LostPeriod {
             length_ms: lost.end.saturating_sub(lost.start),
             time_ms: saved.time_ms,
@@ -120,13 +140,11 @@ impl ShardState {
         }
     }
 
-    /// The first link of `chain` that this shard lacks. Admission has checked that they are consecutive.
+    /// What proves the first link of `chain` that this shard lacks. Admission has checked that they
+    /// are consecutive.
     ///
     /// The later ones are judged too, so that a chain that is refused has had no effect.
-    pub(super) fn next_proved<'c>(
-        &self,
-        chain: &'c Chain,
-    ) -> Result<Option<&'c Arc<Link>>, Refusal> {
+    pub(super) fn next_proved(&self, chain: &Chain) -> Result<Option<Command>, Refusal> {
         let live = self.live_epoch(chain.links[0].epoch().committee());
         let number = live.map_or(0, |live| live.number());
         let (held, lacking) =
@@ -135,11 +153,12 @@ impl ShardState {
             return Err(rival(number));
         }
         let Some(next) = lacking.first() else { return Ok(None) };
-        let mut period = self.period_of_next(next)?;
+        let shown = Ancestry::of(&chain.births);
+        let (mut period, descent) = self.period_of_next(next, &shown)?;
         for [parent, link] in lacking.array_windows() {
-            period = self.period_of(link, Some(parent.epoch()), period..)?;
+            (period, _) = self.period_of(link, &shown, Some(parent.epoch()), period..)?;
         }
-        Ok(Some(next))
+        Ok(Some(command_for(next, descent)))
     }
 
     /// For a chain that ends before the live epoch, whose like may be only on the disk.
@@ -157,13 +176,14 @@ impl ShardState {
         Ok(Some(self.committee_reply(live.ok_or(Refusal::NoSuchCommittee)?)))
     }
 
-    /// Whether a proof of `link` would make it live. The caller has checked its receipt.
-    pub fn check_proof(&self, link: &Link) -> Result<(), Refusal> {
-        self.period_of_next(link).map(drop)
+    /// The command that would make `link` live. The caller has checked its receipt.
+    pub fn check_proof(&self, link: &Arc<Link>, births: &[Birth]) -> Result<Command, Refusal> {
+        self.period_of_next(link, &Ancestry::of(births))
+            .map(|(_, descent)| command_for(link, descent))
     }
 
     /// The earliest lost period in which `link` can have followed the live epoch.
-    fn period_of_next(&self, link: &Link) -> Result<usize, Refusal> {
+    fn period_of_next(&self, link: &Link, shown: &Ancestry) -> Result<Placed, Refusal> {
         if !self.takes_proofs() {
             return Err(Refusal::invalid("this fleet takes no more proofs"));
         }
@@ -173,7 +193,7 @@ impl ShardState {
         let earliest = self.saved.lost_periods.iter().position(fits);
         let earliest =
             earliest.ok_or_else(|| refusal(link, "its parent was activated after the restore"))?;
-        let period = self.period_of(link, live.map(|live| &*live.epoch), earliest..)?;
+        let period = self.period_of(link, shown, live.map(|live| &*live.epoch), earliest..)?;
         link.epoch().check_new().map_err(|why| refusal(link, why))?;
         self.check_signed(link).map(|()| period)
     }
@@ -182,27 +202,39 @@ impl ShardState {
     fn period_of(
         &self,
         link: &Link,
+        shown: &Ancestry,
         parent: Option<&Epoch>,
         among: std::ops::RangeFrom<usize>,
-    ) -> Result<usize, Refusal> {
+    ) -> Result<Placed, Refusal> {
         link.check_as_made(parent).map_err(|why| refusal(link, why))?;
         let life_ms = link.epoch().config().max_life_ms;
         if life_ms.max(link.activated_ms().unwrap_or(0)) > MAX_EXACT_NUMBER {
             return Err(refusal(link, "it holds a time that no clock shows"));
         }
         let (Link::Rotation { proposal, .. }, Some(parent)) = (link, parent) else {
-            return Ok(among.start);
+            return Ok((among.start, Vec::new()));
         };
         let (saved, generation) = (&self.saved, proposal.body.terms.generation);
         let is_known = generation == saved.generation || saved.recovery.used.contains(&generation);
-        let mut why = "";
+        let (id, mut why) = (proposal.body.id(), "");
         // Release 0.6.0 allowed for no time that was set back, and a replay must find the period that it did.
         let periods = saved.lost_periods.iter().enumerate().skip(among.start);
         let as_logged = periods.clone().map(|(at, it)| (at, it, it.time_ms));
         let if_set_back = periods.map(|(at, it)| (at, it, self.earliest_after_backup(it.time_ms)));
         for (at, period, set_back_to_ms) in as_logged.chain(if_set_back) {
-            match period.check(parent, &proposal.body, is_known, set_back_to_ms) {
-                Ok(()) => return Ok(at),
+            let (could_be_submitted, descent) =
+                match saved.v6.backups.kinship(period.generation, link, shown) {
+                    Kinship::Same => {
+                        (period.is_dated_within(&id, true, period.time_ms), Vec::new())
+                    }
+                    Kinship::Descendant(descent) => (true, descent),
+                    Kinship::Stranger => (false, Vec::new()),
+                    Kinship::Unknown => {
+                        (period.is_dated_within(&id, is_known, set_back_to_ms), Vec::new())
+                    }
+                };
+            match period.check(parent, &proposal.body, could_be_submitted) {
+                Ok(()) => return Ok((at, descent)),
                 // A restore may log an empty period after its own.
                 Err(_) if period.length_ms == 0 && !why.is_empty() => {}
                 Err(flaw) => why = flaw,
@@ -222,12 +254,17 @@ impl ShardState {
     }
 
     /// Whatever is open under the old epoch may rest on a key that had been removed by then.
-    pub(super) fn apply_proved(&mut self, link: Arc<Link>) {
-        let period = match self.saved.has_v3_entry {
-            true => self.period_of_next(&link),
-            false => self.check_signed(&link).map(|()| 0),
+    pub(super) fn apply_proved(&mut self, link: Arc<Link>, births: &[Birth]) {
+        let placed = match self.saved.has_v3_entry {
+            true => self.period_of_next(&link, &Ancestry::of(births)),
+            false => self.check_signed(&link).map(|()| Placed::default()),
         };
-        let Ok(period) = period else { return };
+        let Ok((period, descent)) = placed else { return };
+        for birth in descent {
+            if self.saved.v6.backups.note_proved(&birth) {
+                self.saved.ledger.append(Record::ProvedBirth(birth));
+            }
+        }
         let (name, number) = (link.epoch().committee(), link.epoch().number());
         for period in &mut self.saved.lost_periods[period..] {
             period.proved.insert(name, number);

@@ -5,6 +5,7 @@ mod bounds;
 mod effects;
 mod enactments;
 mod feed;
+mod generations;
 mod horizons;
 mod lineage;
 mod model;

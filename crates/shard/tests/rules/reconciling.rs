@@ -31,6 +31,7 @@ fn salvage(shard: &mut Shard) {
         witnessed,
         rest: Salvaged { tail: Vec::new(), epochs },
         generation: 0,
+        generation_id: None,
         generations: Vec::new(),
         placement: placement.clone(),
         roster_version: 0,

@@ -160,10 +160,10 @@ fn a_generation_that_is_drawn_again_denies_nothing_that_was_too_late_by_then() {
     assert_eq!(gap_after(&mut again, bookmark), Some(GapCause::Loss));
 }
 
-/// The same disks are started twice, 32,768 ms apart, and the request is still in time.
+/// The same disks are started twice, 32,768 ms apart. The request is still in time, and signs no id.
 #[test]
 #[should_panic(expected = "open bug B20: ")]
-fn a_generation_that_is_drawn_again_runs_no_request_twice() {
+fn a_generation_that_is_drawn_again_runs_no_request_without_its_id_twice() {
     let [mut lost, mut again] = [0, 1 << 15].map(|later_ms| {
         let mut shard = Shard::new("abc", 2);
         shard.now += later_ms;

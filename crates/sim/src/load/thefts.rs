@@ -25,7 +25,8 @@ impl Load {
     /// Some members report one key, or one reads the reports. Returns false if none did anything.
     pub(super) fn report(&mut self, world: &mut World, committee: Name) -> bool {
         let known = self.committees[&committee].known.clone();
-        let Some((epoch, _)) = known.filter(|_| has_thefts(world) && world.rng.random_bool(0.15))
+        let Some(super::CommitteeView { epoch, .. }) =
+            known.filter(|_| has_thefts(world) && world.rng.random_bool(0.15))
         else {
             return false;
         };

@@ -45,7 +45,13 @@ impl Script {
     fn terms_for(&mut self, node: NodeId, life_ms: u64) -> Terms {
         let (generation, now) = (self.read(node).1, self.world.time_of_day());
         let (submit_by_ms, deadline_ms) = (now + life_ms.min(60_000), now + life_ms);
-        Terms { generation, nonce: Nonce(self.world.rng.random()), submit_by_ms, deadline_ms }
+        Terms {
+            generation,
+            generation_id: None,
+            nonce: Nonce(self.world.rng.random()),
+            submit_by_ms,
+            deadline_ms,
+        }
     }
 
     pub fn sign_open(&mut self, node: NodeId, life_ms: u64) -> Item {

@@ -45,7 +45,13 @@ pub fn drill(script: &mut Script, live: &Epoch, choice: Choice) -> (Request, Req
     let proposal = Proposal {
         next: Arc::new(live.successor(live.config().clone()).unwrap()),
         proposer: key.public_key(),
-        terms: Terms { generation: 0, nonce, submit_by_ms: deadline_ms, deadline_ms },
+        terms: Terms {
+            generation: 0,
+            generation_id: None,
+            nonce,
+            submit_by_ms: deadline_ms,
+            deadline_ms,
+        },
     };
     let vote = Vote::sign(Subject::Proposal, live, proposal.id(), choice, key);
     (Request::Propose(proposal.sign(key).into()), Request::Vote(vote))

@@ -106,22 +106,23 @@ fn a_chain_that_the_whole_fleet_has_lost_the_end_of_is_read_and_goes_on() {
     assert!(matches!(script.insist(0, chain), Ok(Reply::Chain(it)) if it.links.len() == 2));
 }
 
-/// The same, but the ledgers are from before its founding. It must be gone, or have a chain.
+/// The same, but the ledgers are from before its founding. It is gone, and can be founded again.
 #[test]
-#[should_panic(expected = "open bug L5: ")]
 fn a_committee_whose_founding_the_whole_fleet_has_lost_is_not_left_without_a_chain() {
     let mut script = Script::new(Scenario::calm(3, 3, 2));
     let ledgers = [0, 1, 2].map(|id| ledger_files(&mut script, id));
     script.turn_to(1 - Name::fleet().shard(2));
+    let name = script.name;
     script.decide(0);
     script.world.sleep(5000);
     restart_with(&mut script, ledgers);
     script.world.sleep(10_000);
 
-    let is_there = script.insist(0, script.reading()).is_ok();
-    let chain = Request::Chain { committee: script.name, from: 1, limit: 10, times: false };
-    let chain = script.world.call(0, chain);
-    assert_eq!(is_there, chain.is_ok(), "open bug L5: {chain:?}");
+    assert_eq!(script.insist(0, script.reading()), Err(Refusal::NoSuchCommittee));
+    script.turn_to(1 - Name::fleet().shard(2));
+    script.rotate(0);
+    let chain = Request::Chain { committee: name, from: 1, limit: 10, times: false };
+    assert!(matches!(script.insist(0, chain), Ok(Reply::Chain(it)) if it.links.len() == 2));
 }
 
 fn restart_with(script: &mut Script, ledgers: [Vec<(String, Vec<u8>)>; 3]) {

@@ -251,7 +251,13 @@ fn after_a_power_cut_only_the_present_fleet_committee_can_write_off_a_node() {
     let retired = Arc::new(script.world.charter.fleet_genesis());
     let next = Arc::new(retired.successor(Config::new(vec![operator(2).1], 1)).unwrap());
     let at = script.world.time_of_day() + 60_000;
-    let terms = Terms { generation: 0, nonce: Nonce([0; 16]), submit_by_ms: at, deadline_ms: at };
+    let terms = Terms {
+        generation: 0,
+        generation_id: None,
+        nonce: Nonce([0; 16]),
+        submit_by_ms: at,
+        deadline_ms: at,
+    };
     let proposal = Proposal { next: next.clone(), proposer: operator(0).0.public_key(), terms };
     let id = proposal.id();
     script.insist(0, Request::Propose(Box::new(proposal.sign(operator(0).0)))).unwrap();

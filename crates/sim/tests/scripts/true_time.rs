@@ -117,6 +117,7 @@ impl Play {
         let deadline_ms = page.dating.unwrap().now_ms + 10_000;
         let terms = Terms {
             generation: page.cursor.generation,
+            generation_id: None,
             nonce: Nonce(self.rng.random()),
             submit_by_ms: deadline_ms,
             deadline_ms,

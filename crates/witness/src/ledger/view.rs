@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use quorate_crypto::PublicKey;
 use quorate_protocol::ledger::{Head, Placement, Record};
-use quorate_protocol::{Epoch, EpochNumber, Generation, Link, Name, ShardId};
+use quorate_protocol::{Birth, Epoch, EpochNumber, Generation, GenerationId, Link, Name, ShardId};
 use quorate_store::{Snapshot, Store};
 
 use super::directory::{Directory, Place};
@@ -122,6 +122,19 @@ impl<'a> View<'a> {
     /// The shard's latest, as far as the view reaches.
     pub fn generation(&self) -> Generation {
         self.generations().next_back().unwrap_or(0)
+    }
+
+    /// The id of that generation, unless an older release began it.
+    pub fn generation_id(&self) -> Option<GenerationId> {
+        self.directory.landmarks(0, self.head.length).rev().find_map(|record| match record {
+            Record::Birth(birth) => Some(birth.id()),
+            _ => None,
+        })
+    }
+
+    /// Every birth that it records, in order.
+    pub fn births(&self) -> Vec<Birth> {
+        self.landmarks().filter_map(Record::birth).collect()
     }
 
     /// Every generation after the first, in order.

@@ -183,7 +183,8 @@ struct Door {
 
 impl Door {
     fn grpc(&self) -> QuorateClient<tonic::transport::Channel> {
-        let channel = tonic::transport::Endpoint::new(self.url.clone()).unwrap().connect_lazy();
+        let channel = tonic::transport::Endpoint::new(self.url.clone()).unwrap();
+        let channel = channel.user_agent("extremes").unwrap().connect_lazy();
         QuorateClient::new(channel).max_decoding_message_size(usize::MAX)
     }
 

@@ -76,4 +76,5 @@ enum Command {
         ballot: Ballot,
         piece: Vec<state::Witnessed>,
     },
+    ProveByDescent(#[serde(with = "V2")] Arc<Link>, Vec<quorate_protocol::Birth>),
 }

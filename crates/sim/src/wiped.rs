@@ -1,0 +1,39 @@
+//! Requests that were signed for a fleet which has since lost every disk.
+//!
+//! The next fleet begins at generation 0 again, and the checker begins anew with it. Only the id of
+//! the generation tells the two apart, and the checker knows no ids.
+
+use quorate_protocol::{Answer, Failure, GenerationId, Refusal, Request, Unknown};
+use std::collections::BTreeMap;
+
+/// The ids of those generations, each with the time of its loss.
+#[derive(Default)]
+pub(crate) struct Wiped(BTreeMap<GenerationId, u64>);
+
+fn signed_for(request: &Request) -> Option<GenerationId> {
+    match request {
+        Request::Open(open) => open.body.terms.generation_id,
+        Request::Propose(proposal) => proposal.body.terms.generation_id,
+        Request::Enact(approved) => approved.proposal.body.terms.generation_id,
+        _ => None,
+    }
+}
+
+impl Wiped {
+    pub fn note(&mut self, signed: &Request, now: u64) {
+        signed_for(signed).into_iter().for_each(|id| _ = self.0.entry(id).or_insert(now));
+    }
+
+    /// Returns what the checker is to see.
+    ///
+    /// # Panics
+    /// If such a request has run again.
+    pub fn judge<'a>(&self, request: &Request, sent_at: u64, answer: &'a Answer) -> &'a Answer {
+        static UNSEEN: Answer = Err(Failure::Unknown(Unknown::TimedOut));
+        let Some(lost_at) = signed_for(request).and_then(|id| self.0.get(&id)) else {
+            return answer;
+        };
+        assert!(answer.is_err() || sent_at <= *lost_at, "a wiped fleet's request got {answer:?}");
+        if *answer == Err(Refusal::Interrupted.into()) { &UNSEEN } else { answer }
+    }
+}

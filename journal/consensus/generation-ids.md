@@ -1,0 +1,59 @@
+# Requests sign a wide id of their generation
+
+## The problem
+
+A generation was a number of 16 bits, drawn from the clock. A fleet that starts on old disks draws a lost number one time in 32,767, and a tester made it happen
+at will on real processes. A payment that had been approved then opened again ([B20](bugs/b20-generation-repeats.md)). The number also says nothing of descent. So a restored fleet
+judged by dates whether a rotation had followed its backup, and wrong clocks made it refuse true ones ([C19](../storage/bugs/c19-a-fast-backup-refuses-a-proof.md)).
+
+## Options
+
+The first three were rejected by reasoning, and not built.
+
+| Option | Why not |
+|---|---|
+| Widen the number | An item's id ends in `submit_by_ms * 65536 + generation`. No released client could sign or verify anything |
+| Hide five bytes of a wide id in the nonce, behind a marker | Released verifiers would go on working, which is its real merit. But it leaves six random bytes, collides with accusations, and gives a meaning to bytes that users were told are theirs. Five bytes also prove no descent, since a forger can grind a birth to match them |
+| Refuse requests for a minute after each restart | It costs every power cut a minute, and covers no longer window |
+| **A real, optional field of 16 bytes** | Chosen. Its price is below |
+
+## The design
+
+A generation's id is the hash of its *birth*: its parent's id, its cause, and a salt that its first leader draws. Terms may carry it, and every shipped client fills it.
+In the signed bytes, 65536 is added to the number if the id follows. No earlier form has such a number, so the two cannot be confused, and earlier terms keep their bytes on
+disk too. A shard refuses another id as `interrupted`. It does so before it says `wrong_parent`, because a lost proposal may have lost its parent as well.
+
+**It costs an entry 17 bytes, however many opens it has.** All opens in an entry that sign an id sign the present one. The entry holds it once, and a certificate
+finds out by the item's id whether its open had it. Storing it with each open would have cost 17 bytes for each. A test checks this size with 50 opens.
+
+**Proving goes by descent.** The ledger keeps each birth, and a chain carries those that lead to its proposals. They need no signature, since the members signed the hash.
+
+| The proposal's generation | The restored shard |
+|---|---|
+| Is the backup's | Judges by dates, which are sound within one generation |
+| Descends from the backup's, by another child than the restore | Takes it, whatever the dates say |
+| Is any other | Refuses it, whatever the dates say |
+| Has no id, or the backup's was begun by an older release and no line leads there | Judges by dates, as before |
+
+Three cases needed care. A generation from before the upgrade gets an id that is computed and not drawn, so that a backup of it comes to the same one.
+A salvage takes its parent from the witnesses, since its log may be empty. And proved births enter the restored ledger, so that its chains serve a second restore.
+
+## The price
+
+Releases before 0.8.0 drop the field, and so compute another item id. They go on working where nobody uses a new client. Elsewhere they mostly fail aloud by themselves, but not
+always: their Rust client leaves such a proposal out of a list, and its watch would then miss a takeover. So a node tells that client to upgrade in place of any answer that it would misread.
+It knows that client by its gRPC user agent. `.ci/old-clients` checks with 0.7.0 and 0.3.0 that they stop with a message, pay nothing out of turn, and hide no alarm.
+
+## What is left
+
+- A request that signs no id keeps the old risks of B20 and C19.
+- A read by item id signs nothing, and shows only the number. In a generation that repeats the number, it says `no_such_item` for a lost item whose `submit_by_ms` is later than that
+  generation's beginning. Sending the request again gets the true answer, `interrupted`. To mend the read, the item's id would have to show the generation's id, and so change its length or give up a part of its hash.
+
+## Evidence
+
+The simulator's clients sign ids. Two of the first 300 seeds then failed, and the checker was at fault. A fleet that loses every disk begins at generation 0 again, and used to run its old requests
+a second time. Now it refuses them, for which the checker, knowing only numbers, saw no cause. The simulator now demands that none of them runs.
+
+`crates/shard/tests/rules/generations.rs` starts one disk twice so that it draws the same number, and has a test for each row above. Each rule has a planted bug.
+The fixture `v5-open`, which 0.7.0 wrote, has open decisions and waiting proposals. They read the same after the upgrade, and end beside a decision that signs an id.
