@@ -270,7 +270,6 @@ fn a_proof_that_the_closing_cuts_short_is_not_said_to_have_had_no_effect() {
 }
 
 #[test]
-#[should_panic(expected = "open bug C23: ")]
 fn a_fleet_that_closed_proving_is_not_on_hold_after_a_shard_gets_new_disks() {
     for seed in 1..=100 {
         let mut script = Script::seeded(Scenario::calm(7, 3, 2), seed);
@@ -294,7 +293,7 @@ fn a_fleet_that_closed_proving_is_not_on_hold_after_a_shard_gets_new_disks() {
         script.start(&replicas);
         let open = script.sign_open(replicas[0], 60_000);
         let answer = script.send(replicas[0], open.request);
-        assert!(!matches!(answer, Err(Refusal::OnHold { .. })), "open bug C23: seed {seed}");
+        assert!(!matches!(answer, Err(Refusal::OnHold { .. })), "seed {seed}");
         assert_eq!(answer, Ok(Outcome::Open));
     }
 }
