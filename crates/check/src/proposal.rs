@@ -275,6 +275,7 @@ impl Proposal {
                 }
                 chain.show_live(live, moment.sent, moment.at)
             }
+            (Ask::Submit(_), Refusal::OnHold) => self.item.refuse(false, moment.sent),
             (Ask::Submit(_), Refusal::WrongParent { .. }) if chain.is_void() => Ok(()),
             (Ask::Submit(_), Refusal::WrongParent { live }) => {
                 let is_parent = |epoch: &Arc<Epoch>| epoch.hash == self.next.parent;

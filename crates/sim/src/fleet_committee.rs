@@ -23,9 +23,10 @@ pub(crate) struct FleetCommittee {
     next: Option<Arc<Epoch>>,
 }
 
-fn signed_by(epoch: &Epoch, order: Order) -> Request {
+fn signed_by(world: &World, epoch: &Epoch, order: Order) -> Request {
     let (epoch_hash, deadline_ms) = (epoch.hash(), MAX_EXACT_NUMBER);
     let mut signed = SignedOrder::unsigned(order, epoch_hash, deadline_ms);
+    signed.restore = world.stand_ins.restore;
     signed.approvals.push(Endorsement::new(secret(&epoch.members()[0].key), &signed.message()));
     Request::Order(Arc::new(signed))
 }
@@ -47,7 +48,8 @@ impl FleetCommittee {
     pub fn send(&self, world: &mut World, client: &mut Client, within_ms: u64, order: &Order) {
         tracing::debug!(now = world.now(), ?order, "order");
         for epoch in [self.live()].into_iter().chain(&self.next) {
-            client.send(world, within_ms, signed_by(epoch, order.clone()));
+            let signed = signed_by(world, epoch, order.clone());
+            client.send(world, within_ms, signed);
         }
     }
 
@@ -66,7 +68,8 @@ impl FleetCommittee {
         let Some(retired) = self.epochs.iter().rev().nth(1) else { return };
         let asked = world.rng.random_range(world.ids());
         client.summary.add("runs", "retired_orders", 1);
-        client.probe(world, asked, signed_by(retired, Order::WriteOff { nodes: vec![victim] }));
+        let signed = signed_by(world, retired, Order::WriteOff { nodes: vec![victim] });
+        client.probe(world, asked, signed);
     }
 
     /// Reads, proposes and votes in turn, until a read shows the next epoch.

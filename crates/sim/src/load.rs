@@ -1,5 +1,6 @@
 //! The members of the committees: what they ask for, and what they do with the answers.
 
+mod holds;
 mod references;
 mod thefts;
 
@@ -67,6 +68,8 @@ pub(crate) struct Load {
     suspects: thefts::Suspects,
     /// The epochs that reports were seen to make.
     stops: Vec<Arc<Epoch>>,
+    /// While a restored fleet is on hold, the items that were signed before.
+    before_hold: Option<BTreeSet<Id>>,
 }
 
 /// A committee as its members last read it.
@@ -99,6 +102,7 @@ impl Load {
             references: References::new(world),
             suspects: BTreeMap::new(),
             stops: Vec::new(),
+            before_hold: None,
         };
         for number in 0..world.scenario.committees {
             let name = format!("c{number}").parse().expect("a valid name");
@@ -405,6 +409,7 @@ impl Load {
     }
 
     fn react(&mut self, world: &mut World, request: Request, answer: Answer) {
+        self.judge_hold(&request, &answer);
         self.proofs.handle_answer(world, &mut self.client, &request, &answer);
         if let Route::Shard(shard) = request.route(world.scenario.shards)
             && let Some(inbox) = self.inboxes.get_mut(shard as usize)

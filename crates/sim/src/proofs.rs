@@ -38,6 +38,8 @@ pub(crate) struct Proofs {
     saved: BTreeMap<Name, Arc<Chain>>,
     /// Committees that nobody has tried to found or rotate since, so that their proofs must be taken.
     untouched: BTreeSet<Name>,
+    /// No such try can succeed.
+    pub is_on_hold: bool,
     /// What had been reported when the last backup began, and the last that was restored.
     backed_up: BTreeMap<Id, Outcome>,
     restored: BTreeMap<Id, Outcome>,
@@ -66,9 +68,14 @@ impl Proofs {
             Request::Found(_) | Request::Propose(_) | Request::Enact(_) | Request::Report(_),
             Some(name),
         ) = (request, request.committee())
+            && !self.is_on_hold
         {
             self.untouched.remove(&name);
         }
+    }
+
+    pub fn note_closing(&mut self) {
+        (self.is_on_hold, self.untouched) = (false, BTreeSet::new());
     }
 
     pub fn prove(&self, world: &mut World, client: &mut Client, committee: Name) {

@@ -14,6 +14,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("outcomes", "Barred"),
     ("refusals", "Reported"),
     ("runs", "cutoffs stops"),
+    ("runs", "held_requests"),
     ("given_up", "contradicted forked"),
     ("clearances", "Clear Frozen Revoked"),
     ("modes", "paced spaced_syncs stand_ins"),

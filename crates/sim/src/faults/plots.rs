@@ -88,6 +88,7 @@ pub(super) enum Act {
     RestoreFleet,
     Prove,
     Forge,
+    CloseProving,
     Mend,
 }
 use Act::*;
@@ -233,6 +234,7 @@ impl Plot {
                 .committees
                 .keys()
                 .for_each(|it| load.proofs.prove(world, &mut load.client, *it)),
+            CloseProving => load.close_proving(world),
             Forge => (0..3).for_each(|_| load.forge(world, self.committee)),
             Wait(_) | AwaitRecovery | AwaitForgeries | TakeBackup | AwaitReplacement(_) => {}
             ChangeRoster(..) | AwaitWaking | AwaitRoster | CutOffAsTheMoveEnds { .. } => {}
@@ -349,6 +351,10 @@ impl Plot {
             chain.links.iter().for_each(|link| client.chains.show(link.epoch(), world.now()));
         }
         client.trust_every_machine(world);
+        // Only a fleet without a hold, as old releases restored it, can rotate and still take proofs.
+        if world.rng.random_bool(0.75) {
+            load.put_on_hold(world);
+        }
     }
 
     /// Ticks are too far apart to meet that instant, so this runs the world by itself while the shard is joint.

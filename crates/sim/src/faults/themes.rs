@@ -288,6 +288,9 @@ fn restore(world: &mut World) -> Vec<Act> {
     if rng.random_bool(0.4) {
         shown.shuffle(rng);
     }
-    acts.extend(shown.into_iter().flat_map(|act| [act, Wait(500)]));
+    for act in shown {
+        acts.extend(matches!(act, Rotate).then_some(CloseProving));
+        acts.extend([act, Wait(500)]);
+    }
     acts
 }

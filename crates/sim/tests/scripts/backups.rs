@@ -279,7 +279,7 @@ fn a_fleet_that_closed_proving_is_not_on_hold_after_a_shard_gets_new_disks() {
         script.start(&script.others(&[]));
         script.order(0, Order::CloseProving {}).unwrap();
         script.world.sleep(10_000);
-        // Only a restore with an id puts a fleet on hold, and the simulator's draws none.
+        // Only a restore with an id puts a fleet on hold, and those of the scripts draw none.
         Arc::make_mut(&mut script.world.stand_ins).restore = Some(quorate_crypto::Hash::of(b"id"));
         script.restart(&script.others(&[]));
         script.world.sleep(10_000);
