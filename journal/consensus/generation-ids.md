@@ -56,4 +56,4 @@ The simulator's clients sign ids. Two of the first 300 seeds then failed, and th
 a second time. Now it refuses them, for which the checker, knowing only numbers, saw no cause. The simulator now demands that none of them runs.
 
 `crates/shard/tests/rules/generations.rs` starts one disk twice so that it draws the same number, and has a test for each row above. Each rule has a planted bug.
-The fixture `v5-open`, which 0.7.0 wrote, has open decisions and waiting proposals. They read the same after the upgrade, and end beside a decision that signs an id.
+The fixture `v5-open`, which 0.7.0 wrote, has open decisions and waiting proposals. They keep their requests and votes through the upgrade. Those that wait end as `interrupted`, as after any restart of a whole shard, and the others pass beside a decision that signs an id.

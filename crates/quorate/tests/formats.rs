@@ -11,6 +11,8 @@ mod desk;
 #[path = "upgrade/floor.rs"]
 mod floor;
 mod ledger;
+#[path = "upgrade/open.rs"]
+mod open;
 #[path = "upgrade/restored.rs"]
 mod restored;
 mod upgrade;
