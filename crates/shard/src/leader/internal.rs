@@ -182,6 +182,6 @@ impl InternalCommands {
 }
 
 /// Its ledger holds the roster.
-pub(super) fn fleet_shard(cx: &Context<'_>) -> ShardId {
+fn fleet_shard(cx: &Context<'_>) -> ShardId {
     Name::fleet().shard(cx.settings.charter.shards)
 }

@@ -6,7 +6,7 @@ use quorate_protocol::ledger::Ballot;
 use quorate_protocol::proof::Chain;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
-use quorate_shard::state::{Adoption, Clocks, Command, Draft, FORMAT, Salvage, Salvaged};
+use quorate_shard::state::{Adoption, Clocks, Command, Draft, FORMAT, Room, Salvage, Salvaged};
 use std::sync::Arc;
 
 const HOUR_MS: Millis = 3_600_000;
@@ -256,4 +256,17 @@ fn a_backup_by_an_older_release_takes_a_proof_from_after_a_restart_and_the_upgra
     backup.format = FORMAT;
     restore(&mut backup);
     assert_eq!(prove(&mut backup, &lost.chain()), Ok(2));
+}
+
+#[test]
+fn a_closing_lifts_no_later_hold() {
+    let mut shard = Shard::new("abc", 2);
+    for _restores in 0..2 {
+        restore(&mut shard);
+        shard.state.set_room(Room { is_on_hold: true, ..Room::default() });
+        let open = opening(&mut shard);
+        assert!(matches!(shard.submit_open(&open), Err(Refusal::OnHold { .. })));
+        shard.command(Command::CloseProving);
+        assert!(shard.submit_open(&open).is_ok());
+    }
 }
