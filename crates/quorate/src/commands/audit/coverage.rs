@@ -54,7 +54,8 @@ impl Period {
             from_ms => (None, from_ms.max(asked.start)),
         };
         let missed = Some(hold.into_iter().chain(located.gap).collect());
-        Ok(Self { since_ms, dates: located.from_ms..asked.end, missed })
+        // If its generation is lost, the shard goes by an ancestor's end, at which older decisions were open.
+        Ok(Self { since_ms, dates: located.from_ms.min(asked.start)..asked.end, missed })
     }
 
     fn has(&self, gap: &Gap) -> bool {

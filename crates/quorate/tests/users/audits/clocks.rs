@@ -124,3 +124,22 @@ fn an_export_after_another_is_refused_if_disks_went_back_past_that_one() {
     desk.ok("head -n -1 first > cut");
     desk.exits(2, "quorate audit export treasury --after cut --out x", "not a whole audit export");
 }
+
+#[test]
+fn an_export_after_another_has_what_was_open_in_it_though_its_generation_is_lost() {
+    let desk = treasury("--nodes 1 --shards 1");
+    let while_down = |act| {
+        desk.ok(&format!("quorate cluster down --dir net && {act} && quorate cluster up --dir net"))
+    };
+    let open = desk.id("quorate decision open treasury slow --approve");
+    for _ in 0..2 {
+        desk.ok("sleep 0.01");
+        approve(&desk, "");
+        while_down("rm -rf old && cp -R net/nodes/0/data old");
+    }
+    desk.json("quorate audit export treasury --out first");
+    while_down("rm -r net/nodes/0/data && mv old net/nodes/0/data");
+    desk.json(&format!("quorate decision approve treasury {open} -p bob"));
+    desk.json("quorate audit export treasury --after first --allow-gaps --out second");
+    assert!(desk.read("second").contains(&hex::encode("slow")), "it is in no export as approved");
+}
