@@ -131,6 +131,25 @@ def test_what_cannot_be_recovered_is_reported_once(proxy, proxied, committee, al
     assert told(watch.poll(30)) == (later.id, "open")
 
 
+def test_a_refusal_ends_no_watch_if_the_shard_went_back_while_it_was_catching_up(
+    proxy, proxied, committee, restart, alice
+):
+    watch = proxied.watch()
+    missed = committee.open(b"missed", alice)
+    restart()
+
+    def go_back(path, answer):
+        if "/history" in path:
+            proxy.alter = lambda path, answer: answer
+            return EXPIRED | {"code": "invalid"}
+        return answer | {"bookmark": "of_a-lost-generation"} if "bookmark" in answer else answer
+
+    proxy.alter = go_back
+    with pytest.raises(Unknown, match="restarted again"):
+        watch.poll(30)
+    assert told(watch.poll(30)) == (missed.id, "open")
+
+
 def test_a_restart_interrupts_and_nothing_is_signed_anew(
     proxy, proxied, client, committee, restart, cli, alice, bob
 ):

@@ -9,7 +9,15 @@ from dataclasses import dataclass
 from msgspec import to_builtins
 
 from .bookmarks import tag_at
-from .errors import CursorExpired, Interrupted, NotFound, PastRetention, Unknown, Unrecognized
+from .errors import (
+    CursorExpired,
+    Interrupted,
+    NotFound,
+    PastRetention,
+    Refused,
+    Unknown,
+    Unrecognized,
+)
 from .lists import Links, item_pages
 from .messages import DecisionOutcome, Link, ProposalOutcome
 from .novel import warn_of
@@ -56,9 +64,23 @@ class Recovery:
         self._reopened: list[str] = []
 
     def run(self) -> Recovered:
-        stream, memory = self._stream, self._memory
         # The new cursor comes first, so that whatever the lists are too early for follows it.
-        start = stream.events()
+        start = self._stream.events()
+        try:
+            return self._find_all(start)
+        except Refused:
+            # A rollback takes away epochs that were live when the reading began.
+            self._end_of(start)
+            raise
+
+    def _end_of(self, start: EventPage) -> EventPage:
+        end = self._stream.events()
+        if tag_at(end.bookmark) != tag_at(start.bookmark):
+            raise Unknown("incomplete", "the shard restarted again while its history was read")
+        return end
+
+    def _find_all(self, start: EventPage) -> Recovered:
+        stream, memory = self._stream, self._memory
         self._cursor = start.cursor
         live, concerned = stream.live_epochs()
         self._since = stream.locate(self._bookmark)
@@ -85,9 +107,7 @@ class Recovery:
             except Unrecognized as why:
                 warn_of(f"what the watch missed of {name}", why)
         events = [*self._openings, *self._activations, *self._endings]
-        end = stream.events()
-        if tag_at(end.bookmark) != tag_at(start.bookmark):
-            raise Unknown("incomplete", "the shard restarted again while its history was read")
+        end = self._end_of(start)
         missed = self._missed(end.time_ms)
         return Recovered(
             events, start, end.time_ms, live, rewound, self._reopened, self._lost, missed

@@ -17,7 +17,7 @@ use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{
     Change, Committees, DecisionView, Event, Events, Gap, GapCause, Items, Outcome, ProposalView,
 };
-use quorate_protocol::stream::{Bookmark, Located};
+use quorate_protocol::stream::{Bookmark, Located, Tag};
 use quorate_protocol::{
     Alarm, AlarmCause, Cursor, Epoch, EpochNumber, Failure, Id, MAX_PAGE, MAX_WAIT_MS, Millis,
     Name, Refusal, Reply, Request, Subject, Topic, Unknown,
@@ -243,6 +243,22 @@ impl Reader {
     /// What has happened since `old`, as a page of events.
     pub async fn recover(&self, old: Option<Cursor>) -> Result<Finding, Failure> {
         let start = self.events(None, 0).await?;
+        let generation = start.bookmark.trail.tag;
+        let found = self.recover_until(old, start).await;
+        if let Err(Failure::Refused(_)) = found {
+            // A rollback takes away epochs that were live when the reading began.
+            self.end_of(generation).await?;
+        }
+        found
+    }
+
+    /// The shard's present place, if it is still in that generation.
+    async fn end_of(&self, generation: Tag) -> Result<Events, Failure> {
+        let end = self.events(None, 0).await?;
+        if end.bookmark.trail.tag == generation { Ok(end) } else { Err(Unknown::Busy.into()) }
+    }
+
+    async fn recover_until(&self, old: Option<Cursor>, start: Events) -> Result<Finding, Failure> {
         let (cursor, live) = (start.cursor, self.live_epochs(Instant::now()).await?);
         let recovery = Recovery { cursor, since: self.locate(old, &live).await? };
         let mut open = BTreeMap::<_, Vec<_>>::new();
@@ -272,10 +288,7 @@ impl Reader {
 
         // The retention may have moved on while we read.
         let Located { gap, from_ms, .. } = self.locate(old, &live).await?;
-        let end = self.events(None, 0).await?;
-        if end.bookmark.trail.tag != start.bookmark.trail.tag {
-            return Err(Unknown::Busy.into());
-        }
+        let end = self.end_of(start.bookmark.trail.tag).await?;
         let cause = gap.filter(|it| *it != GapCause::Restart);
         let period =
             cause.map(|cause| Missing::Period(Gap { from_ms, until_ms: end.time_ms, cause }));

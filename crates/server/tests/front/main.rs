@@ -18,4 +18,5 @@ mod reports;
 mod roster;
 mod streams;
 mod threads;
+mod watches;
 mod withdrawals;

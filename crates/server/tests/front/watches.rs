@@ -1,0 +1,38 @@
+//! A watch, against a shard that changes while the watch reads it.
+
+use crate::cluster::*;
+use crate::fixtures::*;
+use quorate_client::*;
+use quorate_protocol::reply::*;
+use quorate_protocol::stream::{Bookmark, Tag};
+use quorate_protocol::*;
+use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
+
+/// Its cursor has expired, and a read of its recovery is refused.
+async fn failure_of_watch(is_rolled_back: bool) -> Failure {
+    let (cluster, generation) = (Cluster::of(1).await, AtomicU8::new(1));
+    let cursor = Cursor { generation: 0, sequence: 0 };
+    cluster.answer(move |request| match *request {
+        Request::Committee { .. } if generation.load(SeqCst) == 1 => {
+            Some(Err(Refusal::CursorExpired.into()))
+        }
+        Request::Events { after: Some(_), .. } => Some(Err(Refusal::CursorExpired.into())),
+        Request::Events { .. } => {
+            let seen = generation.fetch_add(1, SeqCst);
+            let mut bookmark = Bookmark::default();
+            bookmark.trail.tag = Tag::of(&[if is_rolled_back { seen } else { 1 }; 6]);
+            let (events, alarms, time_ms, scope) = Default::default();
+            let page = Events { events, alarms, cursor, time_ms, scope, bookmark };
+            Some(Ok(Reply::Events(page.into())))
+        }
+        _ => Some(Err(Refusal::NoSuchCommittee.into())),
+    });
+    let position = Position::committee(treasury(), Some(cursor));
+    cluster.client().await.watch(position).next().await.unwrap_err()
+}
+
+#[tokio::test]
+async fn a_refusal_ends_no_watch_if_the_shard_went_back_while_it_was_catching_up() {
+    assert_eq!(failure_of_watch(true).await, Unknown::Busy.into());
+    assert_eq!(failure_of_watch(false).await, Refusal::NoSuchCommittee.into());
+}
