@@ -57,6 +57,7 @@ fn an_export_shows_offline_who_could_sign_at_a_time() {
     let desk = treasury(ONE_NODE);
     desk.json("quorate rotation propose treasury --remove carol --approve -k alice.key -k bob.key");
     desk.json("quorate audit export treasury --out audit.jsonl");
+    let exported_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
     desk.ok("quorate cluster down --dir net");
     let rotated_ms = desk.json("quorate verify audit.jsonl")["committees"][0]["activated_ms"][1]
         .as_i64()
@@ -70,11 +71,9 @@ fn an_export_shows_offline_who_could_sign_at_a_time() {
     let (live, earlier) = answer.split_once("Could also sign:").unwrap();
     assert!(!live.contains("carol") && earlier.contains("carol  on any open decision of epoch 1"));
     assert!(desk.ok(&at(rotated_ms + 7 * DAY_MS)).contains("carol"));
-    assert!(
-        !desk
-            .exits(0, &at(rotated_ms + 7 * DAY_MS + 600_000), "epoch 2 was live")
-            .contains("carol")
-    );
+    // However little uptime the shard counted, it knows to within 3 s that the rotation preceded the export.
+    let closed_ms = exported_ms + 3000 + 7 * DAY_MS;
+    assert!(!desk.exits(0, &at(closed_ms + 1), "epoch 2 was live").contains("carol"));
     desk.exits(4, &at(1), "founded later");
 
     let moved =

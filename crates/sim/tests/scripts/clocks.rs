@@ -171,7 +171,8 @@ fn one_fast_clock_of_two_holds_no_lock_shut() {
 }
 
 /// Opens a decision, whose date must not be ahead. An export from its true time on must list it, now and later.
-fn assert_listed_by_true_time(script: &mut Script, node: NodeId) {
+/// Returns by how much its date is early.
+fn assert_listed_by_true_time(script: &mut Script, node: NodeId) -> Millis {
     let item = script.sign_open(node, 60_000);
     let sent_ms = script.world.time_of_day();
     script.send(node, item.request.clone()).unwrap();
@@ -184,6 +185,7 @@ fn assert_listed_by_true_time(script: &mut Script, node: NodeId) {
         assert!(earliest_ms <= view.opened_ms, "it is dated {} ms early", sent_ms - view.opened_ms);
         script.world.sleep(5000);
     }
+    sent_ms.saturating_sub(view.opened_ms)
 }
 
 #[test]
@@ -235,7 +237,7 @@ fn a_fast_clock_beside_a_slow_one_and_two_stopped_nodes_postdates_nothing() {
         let machine = script.world.machine(shard[0]);
         (machine.clock_error_ms, machine.monotonic_error_ms) = (YEAR_MS, round * 3_600_000);
         script.world.sleep(3000);
-        assert_listed_by_true_time(&mut script, shard[0]);
+        assert!(assert_listed_by_true_time(&mut script, shard[0]) < 2000);
     }
 }
 
@@ -250,7 +252,7 @@ fn a_link_that_is_slow_by_turns_does_not_let_a_fast_clock_pull_the_time_ahead() 
         script.world.machine(shard[1]).slow_link_ms = slow_link_ms;
         script.world.sleep(15_000);
     }
-    assert_listed_by_true_time(&mut script, shard[0]);
+    assert!(assert_listed_by_true_time(&mut script, shard[0]) < 2000);
 }
 
 #[test]
@@ -305,7 +307,7 @@ fn a_false_time_in_the_log_waits_for_the_true_one_beside_a_minority_of_fast_cloc
             script.restart(&shard[..1]);
         }
         script.world.sleep(130_000);
-        assert_listed_by_true_time(&mut script, shard[0]);
+        assert!(assert_listed_by_true_time(&mut script, shard[0]) < 2000);
     }
 }
 
