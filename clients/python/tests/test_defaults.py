@@ -52,7 +52,7 @@ def test_no_error_repeats_a_private_key(alice, tmp_path):
     pem = (tmp_path / "key").read_text()
     body = pem.splitlines()[1]
     seed = base64.b64decode(body)[-32:].hex()
-    uses = (PrivateKey.load, load_public_key, lambda it: Member.voter("alice", it))
+    uses = (PrivateKey.load, load_public_key, Cluster.load, lambda it: Member.voter("alice", it))
     for secret in (pem, body, base64.b64encode(pem.encode()).decode(), seed):
         for use in (*uses, lambda it: Member.voter(it, alice.public_key)):
             with pytest.raises(Invalid) as caught:

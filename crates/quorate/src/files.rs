@@ -50,6 +50,11 @@ pub fn write_checked(path: &Path, value: &impl Serialize) -> Result<()> {
     write(path, checked::seal(value))
 }
 
+/// A path that somebody typed, as an error may quote it.
+pub fn shown(path: &Path) -> String {
+    quorate_keys::shown(&path.to_string_lossy())
+}
+
 /// For a file too large to hold in memory.
 pub fn open_text(path: &Path) -> Result<BufReader<fs::File>> {
     const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();

@@ -44,7 +44,7 @@ class Cluster(Struct, forbid_unknown_fields=True):
     def load(cls, path: str | os.PathLike[str]) -> Cluster:
         """Does not open the files that it names, which an offline verifier may lack."""
         try:
-            cluster = msgspec.convert(tomli.loads(Path(path).read_text("utf-8-sig")), cls)
+            cluster = msgspec.convert(tomli.loads(secret_file(path).read_text("utf-8-sig")), cls)
         except (tomli.TOMLDecodeError, msgspec.ValidationError, UnicodeError) as error:
             raise Invalid(f"{path}: {error}") from None
         if cluster.token and cluster.token_file:

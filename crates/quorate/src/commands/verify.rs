@@ -126,7 +126,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         unproven: 0,
     };
     for path in &args.files {
-        verifier.read(path).with_context(|| path.display().to_string())?;
+        verifier.read(path).with_context(|| files::shown(path))?;
     }
     let Verifier { mut committees, seen, latest, unproven, not_approved, holds, .. } = verifier;
     if committees.is_empty() {

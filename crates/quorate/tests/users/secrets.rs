@@ -78,6 +78,8 @@ fn no_error_repeats_a_secret() {
         r#"quorate committee found other "alice=$S" --threshold 1 --out other.json"#,
         r#"quorate rotation propose treasury "--add=dana=$S" --out add.json"#,
         r#"quorate key show "$S""#,
+        r#"quorate verify "$S""#,
+        r#"quorate audit export treasury --after "$S" --out export"#,
         r#"quorate committee list --cluster "$S""#,
         r#"echo "$S" > f; quorate committee found other --file f --out other.json"#,
         r#"printf "threshold = 1\n[[members]]\nname = 'a'\nkey = %s" "'''$S'''" > f

@@ -225,7 +225,7 @@ impl Contents {
 
 pub async fn run(session: &Session, command: Command) -> Result<()> {
     let Command::Export { committee, out, since, after, until, allow_gaps } = command;
-    let read = |path: PathBuf| Coverage::read(&path, committee).context(path.display().to_string());
+    let read = |path: PathBuf| Coverage::read(&path, committee).context(files::shown(&path));
     let previous = after.map(read).transpose()?;
     let since = previous.as_ref().map(|it| it.complete_until_ms).or(since);
     let asked = since.unwrap_or(0)..until.unwrap_or(Millis::MAX);
