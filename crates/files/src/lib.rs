@@ -25,6 +25,8 @@ pub enum For {
     Writer,
     /// The same, but root gives it to the owner of its folder, such as a service whose home that is.
     Household,
+    /// As for the writer, but only the program ever places it. So a link there is replaced, and not followed.
+    Program,
 }
 
 /// Returns once the file would survive a power cut.
@@ -51,9 +53,10 @@ impl Draft {
     /// In a folder that exists. A symbolic link stays, and its target is replaced.
     pub fn beside(path: &Path, whom: For) -> Result<Self> {
         let create = || {
-            let old = fs::metadata(path).ok();
+            let follows = whom != For::Program || !path.is_symlink();
+            let old = fs::metadata(path).ok().filter(|_| follows);
             ensure!(old.as_ref().is_none_or(|old| old.is_file()), "it is not a plain file");
-            let path = fs::canonicalize(path).or_else(|_| absolute(path))?;
+            let path = if old.is_some() { fs::canonicalize(path) } else { absolute(path) }?;
             let folder = path.parent().context("it names no file")?;
             let mode = if whom == For::Everyone && old.is_none() { 0o644 } else { 0o600 };
             let file = tempfile::Builder::new()

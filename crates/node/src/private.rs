@@ -12,7 +12,7 @@ const GROUP_AND_OTHERS: u32 = 0o077;
 /// Replaces a file with one that only its owner can read, unless that is another user who shares it.
 pub fn write(path: &Path, text: &str) -> Result<()> {
     restrict(path)?;
-    quorate_files::replace(path, text, quorate_files::For::Writer)
+    quorate_files::replace(path, text, quorate_files::For::Program)
 }
 
 /// Takes every permission on `path` from all but its owner, if it exists and is ours. What belongs
