@@ -268,8 +268,9 @@ fn a_full_pool_of_memory_is_no_broken_promise() {
         let usual = std::fs::read_to_string(&config).unwrap();
         std::fs::write(config, format!("memory_mib = 128\n{usual}")).unwrap();
         succeed(dir, "cluster up --dir net");
+        // The pool holds nine tenths of these. They live a minute, so that none expires while a slow node fills it.
         let workload = "duration_s = 4\ncommittees = 1\nsize = [[3, 3, 1]]\noperators = 20\n\
-                        phases = [[1, 5000]]\nabsent_share = 1.0\nttl_ms = 5000\n";
+                        phases = [[1, 5000]]\nabsent_share = 1.0\nttl_ms = 60000\n";
         std::fs::write(dir.join("full.toml"), workload).unwrap();
         let report = clean(dir, "full.toml --cluster net/cluster.toml");
         assert!(report["failures"].to_string().contains("limit_reached"), "{report}");
