@@ -2,7 +2,7 @@
 
 use crate::Halt;
 use crate::machine::{Answer, Census, Effect, Machine, Proven, Rules, Stay, Trouble, Word};
-use crate::program::{Guard, Program};
+use crate::program::Program;
 use crate::prover::{FETCHES_AT_ONCE, Prover, Unpinned};
 use crate::record::{Approval, Changes, Followed, Order, Origin, Record};
 use crate::store::{Location, Stays, Store};
@@ -11,6 +11,7 @@ use futures_util::future::{LocalBoxFuture, join_all};
 use futures_util::{FutureExt, StreamExt, stream, stream::FuturesUnordered};
 use quorate_client::{Client, Feed, FeedOptions};
 use quorate_crypto::BulkVerifier;
+use quorate_programs::Guard;
 use quorate_protocol::proof::{Certificate, ProofError};
 use quorate_protocol::reply::{CommitteeView, GapCause, Outcome};
 use quorate_protocol::stream::{FeedQuery, Outcomes, Selection};
@@ -97,7 +98,8 @@ enum Event {
 }
 
 impl Executor {
-    /// `guard` starts a process that calls [`crate::program::stand_guard`].
+    /// `guard` starts a process that calls [`quorate_programs::stand_guard`]. That shares the state's
+    /// lock, so no other executor starts while one of this one's programs could still pay.
     pub fn open(state: &Location, options: Options, guard: Command) -> Result<Self> {
         let (lock, is_new) = (state.lock()?, !state.exists());
         let Options { follows, from_now, .. } = options;
@@ -114,7 +116,7 @@ impl Executor {
         })?;
         let other = "the state was made for another network, --committee, --prefix or --part; give each its own --state";
         let origin = origin.filter(|it| it.follows == follows).ok_or(Halt::Usage(other.into()))?;
-        let (store, guard) = (Arc::new(store.into()), Guard::start(guard, lock)?);
+        let (store, guard) = (Arc::new(store.into()), Guard::start(guard, Some(lock))?);
         Ok(Self { options, origin, is_new, doubted, machine, store, stays: state.stays(), guard })
     }
 

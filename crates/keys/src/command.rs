@@ -8,13 +8,9 @@ use crate::error::{Problem, Result, about};
 use crate::outside::{PATIENCE, timed_out, verified};
 use crate::{Signer, pem, public, text};
 use quorate_crypto::{PublicKey, Signature};
-use std::io::Write;
-use std::process::{Child, Command, Stdio};
-use std::sync::mpsc;
-use std::thread;
-use std::time::{Duration, Instant};
-
-const EXIT_POLL: Duration = Duration::from_millis(1);
+use quorate_programs::{Ended, Tree};
+use std::{process::Stdio, thread};
+use tokio::{process::Command, runtime, time::timeout};
 
 pub(crate) struct SignerCommand {
     program: Program,
@@ -72,33 +68,23 @@ impl Program {
         parse: impl FnOnce(&[u8]) -> Result<T, Problem>,
     ) -> Result<T> {
         about(format_args!("signer command `{} {verb}`", self.name), || {
-            let mut command = Command::new(&self.name);
-            command.args(&self.arguments).arg(verb).stdin(Stdio::piped()).stdout(Stdio::piped());
-            let mut child = command.spawn()?;
-            let output = converse(&mut child, input.to_vec());
-            // Both do nothing to a child that has been waited for.
-            child.kill()?;
-            child.wait()?;
-            parse(&output?)
+            let run = || {
+                let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+                runtime.block_on(self.run(verb, input))
+            };
+            // The caller's own thread may be inside a runtime already.
+            parse(&thread::scope(|scope| scope.spawn(run).join().expect("it does not panic"))?)
         })
     }
-}
 
-/// Each pipe has a thread that nobody joins, because the child's own children may hold it open.
-fn converse(child: &mut Child, input: Vec<u8>) -> Result<Vec<u8>, Problem> {
-    let deadline = Instant::now() + PATIENCE;
-    let (mut stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
-    let (sender, receiver) = mpsc::channel();
-    // A program that stops reading is judged by its exit status and its output.
-    thread::spawn(move || stdin.write_all(&input));
-    thread::spawn(move || sender.send(text::read_key_bytes(stdout)).is_ok());
-    let output = receiver.recv_timeout(PATIENCE).map_err(|_| timed_out())??;
-    loop {
-        match child.try_wait()? {
-            Some(status) if status.success() => return Ok(output.to_vec()),
-            Some(status) => return Err(Problem::CommandFailed(status)),
-            None if Instant::now() > deadline => return Err(timed_out()),
-            None => thread::sleep(EXIT_POLL),
+    async fn run(&self, verb: &str, input: &[u8]) -> Result<Vec<u8>, Problem> {
+        let mut command = Command::new(&self.name);
+        command.args(&self.arguments).arg(verb).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let (mut tree, limit) = (Tree::start_at_terminal(command)?, text::MAX_KEY_BYTES);
+        match timeout(PATIENCE, tree.run(input, limit)).await.map_err(|_| timed_out())?? {
+            Ended::Well(output) => Ok(output),
+            Ended::Badly(status) => Err(Problem::CommandFailed(status)),
+            Ended::Overlong => Err(Problem::TooLarge { limit }),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! What the commands that run for ever share.
 
+pub mod guard;
 pub mod monitor;
 
 use anyhow::Result;

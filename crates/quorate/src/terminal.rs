@@ -15,12 +15,19 @@ use unicode_width::UnicodeWidthStr;
 
 pub use crate::visible::escape;
 
-/// Standard output and standard error, once they may no longer block.
-static OUTLETS: OnceLock<[Outlet; 2]> = OnceLock::new();
+/// Each is set once that stream may no longer block.
+static STDOUT: OnceLock<Outlet> = OnceLock::new();
+static STDERR: OnceLock<Outlet> = OnceLock::new();
 
 /// For a command whose work matters more than its log. What nobody reads may be lost from then on.
 pub fn never_block() {
-    OUTLETS.get_or_init(|| [Outlet::new(io::stdout()), Outlet::new(io::stderr())]);
+    STDOUT.get_or_init(|| Outlet::new(io::stdout()));
+    never_block_on_notes();
+}
+
+/// The same for standard error alone, where standard output is a record that must be whole.
+pub fn never_block_on_notes() {
+    STDERR.get_or_init(|| Outlet::new(io::stderr()));
 }
 
 fn line(text: &str) -> String {
@@ -52,7 +59,7 @@ fn ascii(json: String) -> String {
 
 /// For bytes that hold nothing from outside.
 pub fn print_trusted(bytes: &[u8]) -> Result<()> {
-    if let Some([stdout, _]) = OUTLETS.get() {
+    if let Some(stdout) = STDOUT.get() {
         return Ok(stdout.write(bytes)?);
     }
     let mut stdout = io::stdout().lock();
@@ -66,8 +73,8 @@ pub fn note(text: impl AsRef<str>) {
 /// For what the user's own program has written.
 pub fn note_trusted(bytes: &[u8]) {
     // There is nowhere left to report a failure of standard error.
-    _ = match OUTLETS.get() {
-        Some([_, stderr]) => stderr.write(bytes),
+    _ = match STDERR.get() {
+        Some(stderr) => stderr.write(bytes),
         None => io::stderr().write_all(bytes),
     };
 }

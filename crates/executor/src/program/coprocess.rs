@@ -3,9 +3,9 @@
 //! An answer starts with its decision's id. So they may come in any order, and a stray line cannot
 //! shift an approval to the next decision.
 
-use super::group::{Group, Guard};
 use crate::machine::PATIENCE;
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use quorate_programs::{Guard, Tree};
 use quorate_protocol::Id;
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -31,7 +31,7 @@ const FAREWELL: Duration = Duration::from_secs(1);
 
 pub struct Coprocess {
     command: Box<dyn Fn() -> Command + Send + Sync>,
-    guard: Option<Guard>,
+    guard: Guard,
     running: Mutex<Option<Running>>,
 }
 
@@ -67,12 +67,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Coprocess {
-    pub fn new(command: impl Fn() -> Command + Send + Sync + 'static) -> Self {
-        Self { command: Box::new(command), guard: None, running: Mutex::default() }
-    }
-
-    pub(super) fn guarded(self, guard: Guard) -> Self {
-        Self { guard: Some(guard), ..self }
+    pub fn new(command: impl Fn() -> Command + Send + Sync + 'static, guard: Guard) -> Self {
+        Self { command: Box::new(command), guard, running: Mutex::default() }
     }
 
     /// Starts the program, unless any of it is still running.
@@ -83,11 +79,11 @@ impl Coprocess {
         }
         let mut command = (self.command)();
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
-        let group = Group::start(command, self.guard.clone())?;
+        let tree = Tree::start(command, Some(self.guard.clone()))?;
         let (input, unwritten) = mpsc::unbounded_channel();
         let (waiting, kill, mut task) =
             (Waiting::default(), Arc::new(Notify::new()), JoinSet::new());
-        task.spawn(converse(group, unwritten, waiting.clone(), kill.clone()));
+        task.spawn(converse(tree, unwritten, waiting.clone(), kill.clone()));
         *running = Some(Running { input, sent: 0, waiting, kill, task });
         Ok(())
     }
@@ -150,13 +146,12 @@ impl Coprocess {
 }
 
 async fn converse(
-    mut group: Group,
+    mut tree: Tree,
     mut unwritten: mpsc::UnboundedReceiver<Input>,
     waiting: Waiting,
     kill: Arc<Notify>,
 ) {
-    let pipes = group.leader.stdin.take().zip(group.leader.stdout.take());
-    let (input, output) = pipes.expect("both are piped");
+    let (input, output) = tree.take_pipes();
     let mut probe = None;
     let write = async {
         match write_all(input, &mut unwritten, &mut probe).await {
@@ -169,8 +164,9 @@ async fn converse(
         Err(why) = read_all(output, &waiting) => (format!("{why:#}"), true),
         () = kill.notified() => ("the program was ended".into(), false),
         why = write => (why.to_string(), true),
+        _ = tree.fall_silent() => ("the program has stopped".into(), true),
     };
-    group.end().await;
+    tree.end().await;
     let mut waiting = lock(&waiting);
     unwritten.close();
     // To blame every line would set back every committee for one bad payment.

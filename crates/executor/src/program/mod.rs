@@ -1,18 +1,14 @@
 //! The program that acts on approvals, started for each or once for all.
 
 mod coprocess;
-mod group;
 
 pub use coprocess::{Bystander, Coprocess};
-pub use group::stand_guard;
-
-pub(crate) use group::Guard;
 
 use crate::machine::Answer;
 use anyhow::{Result, anyhow, ensure};
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
-use group::Group;
+use quorate_programs::{Ended, Guard, Tree};
 use quorate_protocol::Id;
 use rustix::fs::{MemfdFlags, memfd_create};
 use std::os::unix::fs::FileExt;
@@ -30,8 +26,7 @@ pub(crate) struct Program {
 impl Program {
     pub fn start(words: Vec<OsString>, is_long_lived: bool, guard: Guard) -> Result<Self> {
         let own = words.clone();
-        let coprocess =
-            is_long_lived.then(|| Coprocess::new(move || command(&own)).guarded(guard.clone()));
+        let coprocess = is_long_lived.then(|| Coprocess::new(move || command(&own), guard.clone()));
         coprocess.iter().try_for_each(Coprocess::start)?;
         Ok(Self { words, guard, coprocess, running: RefCell::default() })
     }
@@ -57,24 +52,24 @@ impl Program {
     fn run(&self, id: Id, line: String) -> impl Future<Output = Result<()>> {
         let (keep, is_dropped) = oneshot::channel();
         self.running.borrow_mut().insert(id, keep);
-        let group = whole_input(&line).and_then(|input| {
+        let tree = whole_input(&line).and_then(|input| {
             let mut command = command(&self.words);
             command.stdin(input);
-            Group::start(command, Some(self.guard.clone()))
+            Ok(Tree::start(command, Some(self.guard.clone()))?)
         });
         let run = async move {
-            let mut group = group?;
-            let status = tokio::select! {
-                status = group.leader.wait() => status.map_err(anyhow::Error::from),
+            let mut tree = tree?;
+            let ended = tokio::select! {
+                ended = tree.run(&[], 0) => ended.map_err(anyhow::Error::from),
                 _ = is_dropped => Err(Bystander("the program was ended".into()).into()),
             };
-            if status.as_ref().is_ok_and(|it| it.success()) {
-                group.let_go();
+            if matches!(ended, Ok(Ended::Well(_))) {
                 return Ok(());
             }
             // Otherwise a child could still be paying when the payment is tried again.
-            group.end().await;
-            Err(anyhow!("the program failed ({})", status?))
+            tree.end().await;
+            let Ended::Badly(status) = ended? else { unreachable!("its output is not read") };
+            Err(anyhow!("the program failed ({status})"))
         };
         run.inspect(move |_| drop(self.running.borrow_mut().remove(&id)))
     }

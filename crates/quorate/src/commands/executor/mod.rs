@@ -20,7 +20,6 @@ use quorate_protocol::proof::{Certificate, ProofError};
 use quorate_protocol::reply::CommitteeView;
 use quorate_protocol::{Epoch, EpochNumber, Millis, Name, Reply, Request};
 use std::{ffi::OsString, net::SocketAddr, path::PathBuf, sync::Arc};
-use tokio::process::Command;
 
 /// Tables for 40,000 keys, each taken when its key first signs. Any other key costs four times as much.
 const VERIFIER_BYTES: usize = 256 << 20;
@@ -127,19 +126,19 @@ async fn execute(session: &Session, args: Args) -> Result<()> {
         program: args.program,
         is_long_lived: args.long_lived,
     };
-    // Under a name of its own, so that a `killall quorate` leaves it to do its work.
-    let mut guard = Command::new("/proc/self/exe");
-    guard.arg0("guard").arg("guard");
     let path = args.state.expect("it is required without a subcommand");
     let (state, is_meant) = (Location::of(&path)?, once && (from_now || args.from_start));
     if !state.exists() && !is_meant {
         known_states::check_first(&session.home, &path, follows)?;
     }
-    let executor = Executor::open(&state, options, guard)?;
+    let executor = Executor::open(&state, options, daemon::guard::command())?;
     known_states::note(&session.home, &path, follows)?;
     if let Some(address) = args.listen {
         let address = daemon::monitor::serve(host.monitor.clone(), address).await?;
         terminal::note(format!("health and metrics are at http://{address}"));
+    }
+    if !once {
+        terminal::never_block_on_notes();
     }
     let stopped = daemon::until_stopped(std::future::pending());
     let Some(left) = executor.run(&host, stopped).await? else {
@@ -167,15 +166,6 @@ fn check_choices(session: &Session, follows: Followed) -> Result<()> {
          `quorate committee show NAME --genesis HASH`, or else `quorate committee forget NAME`, for: {names}"
     );
     ensure!(doubted.is_empty(), usage(ask));
-    Ok(())
-}
-
-/// A supervisor may signal every process of the service, and this one must be the last to go.
-pub async fn guard() -> Result<()> {
-    let mut guard = tokio::task::spawn_blocking(quorate_executor::program::stand_guard);
-    while !guard.is_finished() {
-        daemon::until_stopped(async { Ok((&mut guard).await?) }).await?;
-    }
     Ok(())
 }
 

@@ -31,6 +31,7 @@ use monitor::Monitor;
 use policy::Policy;
 use quorate_crypto::BulkVerifier;
 use quorate_keys::Signer;
+use quorate_programs::Guard;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::stream::{Invitation, Notice};
 use quorate_protocol::{Choice, Epoch, EpochNumber, Failure, Id, Name, Refusal, ShardId, Topic};
@@ -120,13 +121,17 @@ struct Daemon<'a> {
 }
 
 pub async fn run(session: &Session, args: Args) -> Result<()> {
+    daemon::guard::over(async |guard| vote(session, args, guard).await).await
+}
+
+async fn vote(session: &Session, args: Args, guard: Guard) -> Result<()> {
     let [signer] = session.signers()? else { return Err(usage("a signer takes one --key")) };
     let jobs = Semaphore::new(args.jobs.into());
     let active = Semaphore::new(IN_FLIGHT.max(args.jobs.into()));
     let daemon = Daemon {
         session,
         signer: signer.clone(),
-        policy: Policy::start(args.policy.clone())?.into(),
+        policy: Policy::start(args.policy.clone(), guard)?.into(),
         args,
         active,
         jobs,
@@ -142,6 +147,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     if daemon.args.once {
         return daemon.run_once().await;
     }
+    terminal::never_block_on_notes();
     if let Some(address) = daemon.args.listen {
         terminal::note(format!(
             "health and metrics are at http://{}",

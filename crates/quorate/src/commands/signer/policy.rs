@@ -6,10 +6,10 @@
 use crate::edits;
 use anyhow::{Context, Result, bail, ensure};
 use quorate_executor::program::Coprocess;
+use quorate_programs::{Ended, Guard, Tree};
 use quorate_protocol::{Choice, Id};
 use serde_json::Value;
 use std::{env, ffi::OsString, process::Stdio, time::Duration};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Command;
 
 const MAX_ANSWER_BYTES: u64 = 256;
@@ -53,15 +53,17 @@ impl Args {
 
 pub struct Policy {
     args: Args,
+    guard: Guard,
     coprocess: Option<Coprocess>,
 }
 
 impl Policy {
-    pub fn start(args: Args) -> Result<Self> {
+    pub fn start(args: Args, guard: Guard) -> Result<Self> {
         let own = args.clone();
-        let coprocess = args.long_lived.then(|| Coprocess::new(move || own.command()));
+        let coprocess =
+            args.long_lived.then(|| Coprocess::new(move || own.command(), guard.clone()));
         coprocess.iter().try_for_each(Coprocess::start)?;
-        Ok(Self { args, coprocess })
+        Ok(Self { args, guard, coprocess })
     }
 
     /// No choice means that it abstains.
@@ -82,23 +84,13 @@ impl Policy {
     }
 
     async fn run(&self, decision: &Value) -> Result<String> {
-        let mut child = self
-            .args
-            .command()
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .kill_on_drop(true)
-            .spawn()
-            .with_context(|| format!("cannot run the policy {}", self.args.program[0].display()))?;
-        let (mut input, output) =
-            child.stdin.take().zip(child.stdout.take()).expect("both are piped");
-        let (mut output, mut answer) = (output.take(MAX_ANSWER_BYTES + 1), String::new());
-        // A program may answer without reading, so only its status and its answer are judged.
-        let feed = async move { input.write_all(format!("{decision}\n").as_bytes()).await };
-        let (_, read) = tokio::join!(feed, output.read_to_string(&mut answer));
-        ensure!(read? as u64 <= MAX_ANSWER_BYTES, "the policy printed more than one word");
-        let status = child.wait().await?;
-        ensure!(status.success(), "the policy failed ({status})");
-        Ok(answer)
+        let mut command = self.args.command();
+        command.stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut tree = Tree::start(command, Some(self.guard.clone()))?;
+        match tree.run(format!("{decision}\n").as_bytes(), MAX_ANSWER_BYTES).await? {
+            Ended::Well(answer) => Ok(String::from_utf8_lossy(&answer).into()),
+            Ended::Badly(status) => bail!("the policy failed ({status})"),
+            Ended::Overlong => bail!("the policy printed more than one word"),
+        }
     }
 }

@@ -15,6 +15,7 @@ use pager::Pager;
 use pinner::{Contradiction, Pinner};
 use quorate_client::{Position, Progress};
 use quorate_crypto::Hash;
+use quorate_programs::Guard;
 use quorate_protocol::reply::{Change, Event};
 use quorate_protocol::{Failure, Name, Refusal};
 use seats::Seats;
@@ -69,15 +70,17 @@ struct State {
 pub async fn run(session: &Session, args: Args) -> Result<()> {
     // Without a program it serves a terminal or a pipe, and should end with that.
     match args.program.is_empty() {
-        true => follow(session, args).await,
+        true => follow(session, args, None).await,
         false => {
             terminal::never_block();
-            daemon::until_stopped(follow(session, args)).await
+            let work =
+                async |guard| daemon::until_stopped(follow(session, args, Some(guard))).await;
+            daemon::guard::over(work).await
         }
     }
 }
 
-async fn follow(session: &Session, args: Args) -> Result<()> {
+async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<()> {
     let (client, network) = (session.client()?, session.cluster()?.network);
     let about = match args.committee {
         Some(committee) => committee.to_string(),
@@ -99,7 +102,7 @@ async fn follow(session: &Session, args: Args) -> Result<()> {
             session.print(&json, || text)?;
         }
     }
-    let (mut pager, pinner) = (Pager::new(args.program, owed), Pinner::new(session));
+    let (mut pager, pinner) = (Pager::new(args.program, owed).guarded(guard), Pinner::new(session));
     let key = args.committee.is_none().then(|| session.public_key()).transpose()?;
     let seats = key.map(|key| Seats::new(client, key));
     let mut teller = Teller { session, seats, pinner, has_program: pager.has_program() };

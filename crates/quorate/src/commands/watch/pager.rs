@@ -7,16 +7,17 @@
 
 use super::news::{INVITED, UNLISTED, Unread};
 use crate::{daemon, terminal};
-use anyhow::{Context, Result};
+use anyhow::Result;
+use quorate_programs::{Ended, Guard, Tree};
 use quorate_protocol::Subject;
 use quorate_protocol::reply::{Change, Event, Outcome};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::{ffi::OsString, process::Stdio, time::Duration};
+use tokio::process::Command;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
-use tokio::{io::AsyncWriteExt, process::Command};
 
 /// A program that hangs would silence every later alarm.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -36,6 +37,7 @@ const MOOT: &str = "moot";
 
 pub struct Pager {
     program: Vec<OsString>,
+    guard: Option<Guard>,
     /// None is empty.
     lanes: BTreeMap<LaneId, Lane>,
     /// At most one.
@@ -87,6 +89,7 @@ impl Pager {
     pub fn new(program: Vec<OsString>, owed: Vec<Value>) -> Self {
         let mut pager = Self {
             program,
+            guard: None,
             lanes: BTreeMap::new(),
             running: JoinSet::new(),
             offered: None,
@@ -97,6 +100,10 @@ impl Pager {
         };
         owed.into_iter().for_each(|body| pager.admit(body, None, true));
         pager
+    }
+
+    pub fn guarded(self, guard: Option<Guard>) -> Self {
+        Self { guard, ..self }
     }
 
     pub fn has_program(&self) -> bool {
@@ -189,7 +196,7 @@ impl Pager {
             if place.0 > Instant::now() {
                 sleep_until(place.0).await;
             }
-            let (program, id) = (self.program.clone(), id.clone());
+            let (program, guard, id) = (self.program.clone(), self.guard.clone(), id.clone());
             let mut body = next.body.clone();
             let unread = next.unread.clone().filter(|_| Instant::now() >= self.reads_resume);
             self.offered = Some(place);
@@ -201,7 +208,8 @@ impl Pager {
                 }
                 // It is for the state file. The program reads the proposal's outcome.
                 body.as_object_mut().and_then(|it| it.remove(MOOT));
-                Ok(Tried { id, place, is_taken: offer(&program, &body).await?, has_read_stalled })
+                let is_taken = offer(&program, guard, &body).await?;
+                Ok(Tried { id, place, is_taken, has_read_stalled })
             });
         }
         let tried = self.running.join_next().await.expect("one is running")??;
@@ -259,27 +267,17 @@ impl Pager {
 }
 
 /// Returns whether the program took it.
-async fn offer(program: &[OsString], body: &Value) -> Result<bool> {
+async fn offer(program: &[OsString], guard: Option<Guard>, body: &Value) -> Result<bool> {
     let Some((name, arguments)) = program.split_first() else { return Ok(true) };
     let (output, line) = (relay()?, format!("{body}\n"));
-    let mut child = Command::new(name)
-        .args(arguments)
-        .stdin(Stdio::piped())
-        .stdout(output.try_clone()?)
-        .stderr(output)
-        .kill_on_drop(true)
-        .spawn()
-        .with_context(|| format!("cannot run {}", name.display()))?;
-    let mut input = child.stdin.take().expect("it is piped");
-    let run = async move {
-        // A program that does not read it is judged by its exit code.
-        let _ = input.write_all(line.as_bytes()).await;
-        drop(input);
-        child.wait().await
-    };
-    let why = match tokio::time::timeout(PATIENCE, run).await {
-        Ok(Ok(status)) if status.success() => return Ok(true),
-        Ok(status) => status?.to_string(),
+    let mut command = Command::new(name);
+    command.args(arguments).stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output);
+    let mut tree = Tree::start(command, guard)?;
+    let why = match tokio::time::timeout(PATIENCE, tree.run(line.as_bytes(), 0)).await {
+        Ok(ended) => match ended? {
+            Ended::Badly(status) => status.to_string(),
+            _ => return Ok(true),
+        },
         Err(_) => "it did not end in time".into(),
     };
     terminal::note(format!("{} did not take an alarm ({why}); trying again", name.display()));

@@ -1,0 +1,16 @@
+//! Runs users' programs: payers, policies, pagers and signer commands.
+//!
+//! A program is a [`Tree`] of processes. It has ended when its first process has, whoever still holds
+//! its pipes, and to end it is to end all of them. A [`Guard`] does that if the caller is killed.
+//! In a container, [`init`] collects the processes that have lost their parents.
+//!
+//! A process that detaches itself as a daemon does has left the tree, and is not followed.
+//! `journal/clients/one-runner-of-programs.md` has the reasons for this design.
+
+mod guard;
+pub mod init;
+mod processes;
+mod tree;
+
+pub use guard::{Guard, stand_guard};
+pub use tree::{Ended, Tree};

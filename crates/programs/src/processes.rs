@@ -1,0 +1,66 @@
+//! Finds the processes of a program in `/proc`, and kills them.
+
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use std::{collections::HashSet, fs, io, thread, time::Duration};
+
+const FIRST_LOOK: Duration = Duration::from_millis(2);
+const LAST_LOOK: Duration = Duration::from_millis(250);
+
+/// Kills a process and its descendants, parents first.
+pub fn end_family(first: Pid) {
+    let (processes, mut family) = (running_processes(), vec![first.as_raw_pid()]);
+    while let Some(id) = family.pop() {
+        family.extend(processes.iter().filter(|it| it.parent == id).map(|it| it.id));
+        // It may have ended by itself.
+        Pid::from_raw(id).into_iter().for_each(|id| _ = kill_process(id, Signal::KILL));
+    }
+}
+
+/// Kills these sessions, and those that their members' children have founded. Returns once none of
+/// them runs. A member that may not be killed, such as one under `sudo`, is waited for.
+pub fn end_sessions(mut sessions: HashSet<i32>) {
+    let mut pause = FIRST_LOOK;
+    while !sessions.is_empty() {
+        let (processes, mut members) = (running_processes(), HashSet::new());
+        while let Some(next) = processes.iter().find(|it| {
+            let is_founder = it.id == it.session && members.contains(&it.parent);
+            !members.contains(&it.id) && (is_founder || sessions.contains(&it.session))
+        }) {
+            members.insert(next.id);
+            sessions.insert(next.session);
+        }
+        let members = processes.iter().filter(|it| members.contains(&it.id));
+        // The leaders' groups go first, so that no script takes its child's death for an answer.
+        let groups = sessions.iter().copied().chain(members.map(|it| it.group));
+        for group in groups.filter_map(Pid::from_raw) {
+            // It may have ended by itself.
+            let _ = kill_process_group(group, Signal::KILL);
+        }
+        sessions.retain(|session| processes.iter().any(|it| it.session == *session));
+        thread::sleep(pause);
+        pause = LAST_LOOK.min(2 * pause);
+    }
+}
+
+struct Process {
+    id: i32,
+    parent: i32,
+    group: i32,
+    session: i32,
+}
+
+/// Without the dead, which stay in their sessions until some parent reaps them.
+fn running_processes() -> Vec<Process> {
+    let read = |entry: io::Result<fs::DirEntry>| {
+        let entry = entry.ok()?;
+        let id = entry.file_name().to_str()?.parse().ok()?;
+        let stat = fs::read(entry.path().join("stat")).ok()?;
+        // The name before the state may hold anything, brackets too.
+        let after_name = stat.rsplit(|byte| *byte == b')').next()?;
+        let mut fields = str::from_utf8(after_name).ok()?.split_whitespace();
+        fields.next().filter(|state| !matches!(*state, "Z" | "X"))?;
+        let mut number = || fields.next()?.parse().ok();
+        Some(Process { id, parent: number()?, group: number()?, session: number()? })
+    };
+    fs::read_dir("/proc").into_iter().flatten().filter_map(read).collect()
+}
