@@ -7,6 +7,7 @@ import threading
 
 import urllib3
 
+from . import dialing
 from .cluster import Cluster
 from .errors import Invalid
 from .views import Network
@@ -70,6 +71,4 @@ class Nodes:
         scheme, options = (
             ("https", {"ssl_context": self._tls}) if self._uses_tls(address) else ("http", {})
         )
-        return urllib3.connection_from_url(
-            f"{scheme}://{address}", maxsize=IDLE_CONNECTIONS_PER_NODE, **options
-        )
+        return dialing.pool(f"{scheme}://{address}", maxsize=IDLE_CONNECTIONS_PER_NODE, **options)

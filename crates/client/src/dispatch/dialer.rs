@@ -12,7 +12,7 @@ use quorate_protocol::NodeId;
 use rustls::{ClientConfig, pki_types::ServerName};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{convert::Infallible, error::Error, sync::Arc, time::Duration};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio_rustls::{TlsConnector, client::TlsStream};
@@ -184,7 +184,8 @@ async fn connect(address: &str, tls: Option<TlsConnector>) -> Result<Channel, Bo
         .user_agent(concat!("quorate/", env!("CARGO_PKG_VERSION")))?
         .http2_keep_alive_interval(KEEP_ALIVE)
         .keep_alive_while_idle(true);
-    let Some(tls) = tls else { return Ok(endpoint.connect().await?) };
+    let plain = service_fn(async |uri| dial(&uri).await.map(TokioIo::new));
+    let Some(tls) = tls else { return Ok(endpoint.connect_with_connector(plain).await?) };
     let secure = service_fn(move |uri| shake_hands(tls.clone(), uri));
     Ok(endpoint.connect_with_connector(secure).await?)
 }
@@ -193,10 +194,18 @@ async fn shake_hands(
     tls: TlsConnector,
     uri: Uri,
 ) -> Result<TokioIo<TlsStream<TcpStream>>, BoxError> {
-    let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
-    let socket = TcpStream::connect((host, uri.port_u16().unwrap_or_default())).await?;
-    socket.set_nodelay(true)?;
-    Ok(TokioIo::new(tls.connect(ServerName::try_from(host)?.to_owned(), socket).await?))
+    let name = ServerName::try_from(host(&uri))?.to_owned();
+    Ok(TokioIo::new(tls.connect(name, dial(&uri).await?).await?))
+}
+
+async fn dial(uri: &Uri) -> std::io::Result<TcpStream> {
+    let addresses = lookup_host((host(uri), uri.port_u16().unwrap_or_default())).await?;
+    let socket = quorate_dial::race(addresses).await?;
+    socket.set_nodelay(true).map(|()| socket)
+}
+
+fn host(uri: &Uri) -> &str {
+    uri.host().unwrap_or_default().trim_matches(['[', ']'])
 }
 
 fn root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a (dyn Error + 'static) {
