@@ -1,5 +1,6 @@
 //! What the lanes have in common.
 
+use super::ahead::Ahead;
 use super::ledger::Ledger;
 use super::places::Places;
 use super::{Census, Effect, Probes, Rules, Stay};
@@ -35,6 +36,7 @@ pub struct Context {
     pub effects: VecDeque<Effect>,
     pub ledger: Ledger,
     pub places: Places,
+    pub ahead: Ahead,
     pub intake: Intake,
     pub census: Census,
     /// The lanes that wait for the next save.
@@ -63,6 +65,7 @@ impl Context {
             effects: VecDeque::new(),
             ledger: Ledger::default(),
             places: Places::new(rules.places),
+            ahead: Ahead::default(),
             intake: if rules.probes == Probes::Never { Intake::Ready } else { Intake::Unknown },
             census: Census::default(),
             marking: Vec::new(),
@@ -78,6 +81,11 @@ impl Context {
             is_closing: false,
             is_stopping: false,
         }
+    }
+
+    /// Whether a payment waits for the program to read.
+    pub fn wants_program(&self) -> bool {
+        self.places.is_wanted() || !self.ahead.cleared.is_empty()
     }
 
     pub fn next_due(&self) -> Option<Millis> {

@@ -67,7 +67,11 @@ enum Step {
     Proving(Vec<u64>),
     Marking,
     InLine,
-    Asking,
+    Asking {
+        since: Millis,
+    },
+    /// The answer has come, and may wait a moment for a program that takes one line at a time.
+    Cleared(Word),
     Paying {
         since: Millis,
         owed: usize,
@@ -398,7 +402,7 @@ impl Lane {
         if cx.silent.contains(&self.shard(cx)) {
             return self.look(cx);
         }
-        self.enter(Step::Asking, Some(PATIENCE), cx);
+        self.enter(Step::Asking { since: cx.now }, Some(PATIENCE), cx);
         cx.effects.push_back(Effect::Ask(self.committee));
     }
 
@@ -413,6 +417,19 @@ impl Lane {
             Err(trouble) => return self.fail(trouble, cx),
         };
         cx.silent.remove(&self.shard(cx));
+        if let Step::Asking { since } = self.step {
+            cx.ahead.read = cx.now - since;
+        }
+        self.act_on(word, cx);
+    }
+
+    /// The program wants a line, and this lane was cleared first. An order or a loss may have come since.
+    pub fn use_word(&mut self, cx: &mut Context) {
+        let Step::Cleared(word) = self.step else { unreachable!("only such a lane is listed") };
+        self.act_on(word, cx);
+    }
+
+    fn act_on(&mut self, word: Word, cx: &mut Context) {
         if word.is_frozen {
             return self.meet(Obstacle::Frozen(word.number), cx);
         }
@@ -431,11 +448,15 @@ impl Lane {
             self.unmark(cx);
             return self.enter(Step::Paused, Some(FIRST_PAUSE), cx);
         }
-        let has_turn = matches!(self.step, Step::Asking) && cx.intake == Intake::Ready;
-        if has_turn && self.queue.front().is_some_and(Entry::is_ready) {
-            self.start(cx);
-        } else {
-            self.go_on(cx);
+        match self.step {
+            _ if !self.queue.front().is_some_and(Entry::is_ready) => self.go_on(cx),
+            Step::Asking { since } if cx.rules.probes == Probes::BeforeEachLine => {
+                let life = cx.ahead.shelf_life().min((since + PATIENCE).saturating_sub(cx.now));
+                self.enter(Step::Cleared(word), Some(life), cx);
+                cx.ahead.cleared.push_back(self.committee);
+            }
+            Step::Asking { .. } | Step::Cleared(_) if cx.intake == Intake::Ready => self.start(cx),
+            _ => self.go_on(cx),
         }
     }
 
@@ -505,13 +526,14 @@ impl Lane {
         self.due = None;
         match self.step {
             // By the time that the answer comes, a freeze may have been reported long since.
-            Step::Asking => {
+            Step::Asking { .. } => {
                 self.enter(Step::Looking, None, cx);
                 let shard = self.shard(cx);
                 if cx.silent.insert(shard) {
                     cx.note(format!("shard {shard} is slow to answer, so its payments wait"));
                 }
             }
+            Step::Cleared(_) => self.go_on(cx),
             Step::Paying { .. } => {
                 cx.places.free(self.committee);
                 if self.obstacle().is_none() {
@@ -581,8 +603,11 @@ impl Lane {
     }
 
     fn enter(&mut self, step: Step, time_out: Option<Millis>, cx: &mut Context) {
-        if !matches!(step, Step::Asking | Step::Paying { .. }) {
+        if !matches!(step, Step::Asking { .. } | Step::Cleared(_) | Step::Paying { .. }) {
             cx.places.free(self.committee);
+        }
+        if matches!(self.step, Step::Cleared(_)) {
+            cx.ahead.cleared.retain(|it| *it != self.committee);
         }
         cx.parked += usize::from(matches!(step, Step::Parked));
         cx.parked -= usize::from(matches!(mem::replace(&mut self.step, step), Step::Parked));

@@ -9,11 +9,13 @@
 //! 3. Wait for one of the [`places`], where a payment can start at once. A long-lived program must
 //!    have shown that it is reading.
 //! 4. **Ask** for the live epoch. This comes last, so that nothing waits between the answer and the
-//!    start. If the committee has rotated since step 1, it begins again.
+//!    start but the few lines that were asked for [`ahead`] of it. If the committee has rotated since
+//!    step 1, it begins again.
 //! 5. **Start** it, and forget it once the program has said that it is done.
 //!
 //! So a crash can repeat a payment, and never skips one.
 
+mod ahead;
 mod context;
 mod lane;
 mod ledger;
@@ -316,6 +318,9 @@ impl Machine {
 
     /// The answer to a probe. Also call it with false if an [`Effect::Start`] finds that the program has ended.
     pub fn handle_reading(&mut self, is_reading: bool) {
+        if let Intake::Probed { since, .. } = self.cx.intake {
+            self.cx.ahead.line = self.cx.now - since;
+        }
         self.cx.intake = if is_reading { Intake::Ready } else { Intake::Unknown };
     }
 
@@ -374,7 +379,7 @@ impl Machine {
     pub fn census(&self) -> Census {
         let paying = self.lanes.values().filter_map(Lane::paying_since);
         let probed = match self.cx.intake {
-            Intake::Probed { since, .. } if self.cx.places.is_wanted() => Some(since),
+            Intake::Probed { since, .. } if self.cx.wants_program() => Some(since),
             _ => None,
         };
         Census {
@@ -387,11 +392,17 @@ impl Machine {
 
     /// Shares out what the lanes have in common: the places, the disk and the window.
     fn arrange(&mut self) {
-        while !self.cx.is_stopping
-            && self.cx.intake == Intake::Ready
-            && let Some(committee) = self.cx.places.grant(self.cx.now)
-        {
-            self.in_lane(committee, Lane::take_turn);
+        if self.cx.rules.probes == Probes::BeforeEachLine {
+            self.cx.places.resize(self.cx.ahead.places());
+        }
+        while !self.cx.is_stopping && self.cx.intake == Intake::Ready {
+            if let Some(committee) = self.cx.places.grant(self.cx.now) {
+                self.in_lane(committee, Lane::take_turn);
+            } else if let Some(&committee) = self.cx.ahead.cleared.front() {
+                self.in_lane(committee, Lane::use_word);
+            } else {
+                break;
+            }
         }
         self.probe();
         if self.saving.is_none() && (!self.cx.marking.is_empty() || self.cx.now >= self.next_save) {
@@ -414,7 +425,7 @@ impl Machine {
             Intake::Ready if cx.rules.probes == Probes::BeforeEachLine && cx.places.is_unused() => {
                 cx.intake = Intake::Unknown;
             }
-            Intake::Unknown if cx.places.is_wanted() && !cx.is_stopping => {
+            Intake::Unknown if cx.wants_program() && !cx.is_stopping => {
                 cx.intake = Intake::Probed { since: cx.now, is_noted: false };
                 cx.effects.push_back(Effect::Probe);
             }

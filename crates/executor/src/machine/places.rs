@@ -53,6 +53,11 @@ impl Places {
         Self { ordinary: (places - 1).max(1), has_kept: places > 1, ..Self::default() }
     }
 
+    /// Places that are taken stay so.
+    pub fn resize(&mut self, ordinary: usize) {
+        self.ordinary = ordinary;
+    }
+
     pub fn join(&mut self, committee: Name, has_obstacle: bool, now: Millis) {
         let is_prompt = if has_obstacle { Some(&false) } else { self.was_prompt.get(&committee) };
         self.last_ticket += 1;

@@ -118,6 +118,30 @@ fn a_committee_pays_no_more_beside_20_000_holds_and_500_hung_committees() {
     }
 }
 
+/// In the world's time. A sound payment takes up to 4 ms there, and a fickle one up to 1.5 s.
+#[test]
+fn a_distant_long_lived_program_has_many_lines_in_a_round_trip_and_a_slow_one_wastes_few_reads() {
+    const LAG: u64 = 100;
+    let pay = |kind, temper| {
+        let mut world = World::new(0, 2, kind, Rules::long_lived());
+        let committees = Vec::from_iter((0..40).map(|_| world.service.found(temper)));
+        committees.iter().cycle().take(400).for_each(|it| world.approve(*it, 0));
+        world.lag = LAG;
+        world.start();
+        while committees.iter().any(|it| world.unpaid(*it) > 0) {
+            world.run_for(10);
+        }
+        (world.now / LAG, world.reads)
+    };
+    for kind in [Kind::Sequential, Kind::Threaded] {
+        let (round_trips, reads) = pay(kind, Temper::Sound);
+        assert!(round_trips < 80 && reads < 600, "{kind:?}: {round_trips} trips, {reads} reads");
+    }
+    // A third of its tries fail, and each of those costs a look and another read.
+    let (_, reads) = pay(Kind::Sequential, Temper::Fickle);
+    assert!(reads < 2000, "{reads} reads");
+}
+
 #[test]
 fn a_leave_to_pass_gaps_does_not_cover_one_that_opens_during_the_run() {
     for lose in [Service::drop_oldest, Service::lose_newest] {

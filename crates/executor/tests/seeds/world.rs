@@ -72,6 +72,9 @@ pub struct World {
     pub life: Option<Life>,
     /// An answer may now and then take seconds.
     pub is_stormy: bool,
+    /// What each live epoch takes on top, as from a distant fleet.
+    pub lag: Millis,
+    pub reads: usize,
     pub page_span: usize,
     pub account: Account,
     pub marks: BTreeSet<&'static str>,
@@ -91,6 +94,8 @@ impl World {
             records_written: 0,
             life: None,
             is_stormy: false,
+            lag: 0,
+            reads: 0,
             page_span: 256,
             account: Account::default(),
             marks: BTreeSet::new(),
@@ -237,6 +242,7 @@ impl World {
             }
             Effect::Ask(committee) => {
                 self.account.asked_at.insert(committee, self.now);
+                self.reads += 1;
                 self.soon(Event::ServeWord(committee));
             }
             Effect::Reread(committee, after) => {
@@ -334,6 +340,11 @@ impl World {
             Event::Saved(orders) => {
                 self.life().is_saving = false;
                 self.life().machine.handle_saved(orders);
+            }
+            Event::ServeWord(committee)
+                if self.lag > 0 && !self.is_away(self.service.shard_of(committee)) =>
+            {
+                self.after(self.lag, Event::Word(committee, self.service.word(committee)));
             }
             Event::ServeWord(committee) => {
                 self.serve(committee, self.service.word(committee), Event::Word)
