@@ -25,9 +25,7 @@ impl Pins {
 
     /// Those of the `wanted` committees that only an earlier release calls chosen.
     pub fn doubted(&self, network: Hash, wanted: impl Fn(&Name) -> bool) -> BTreeSet<Name> {
-        let files = fs::read_dir(self.folder.join(network.to_string())).into_iter().flatten();
-        let names = files.filter_map(|it| it.ok()?.path().file_stem()?.to_str()?.parse().ok());
-        let mut names = BTreeSet::from_iter(names.filter(wanted));
+        let mut names = BTreeSet::from_iter(self.noted(network).filter(wanted));
         names.retain(|name| {
             let [choice, _] = self.note_paths(network, *name);
             // A pin that cannot be read is reported where it is needed.
@@ -35,6 +33,17 @@ impl Pins {
             pin.is_some_and(|it| !it.is_first_sight && !holds(&choice, it.genesis))
         });
         names
+    }
+
+    /// Whether any of the `wanted` committees is chosen. One whose pin cannot be read may be.
+    pub fn has_choice(&self, network: Hash, wanted: impl Fn(&Name) -> bool) -> bool {
+        self.noted(network).filter(wanted).any(|it| self.is_chosen(network, it).unwrap_or(true))
+    }
+
+    /// A name comes once for each of its files.
+    fn noted(&self, network: Hash) -> impl Iterator<Item = Name> {
+        let files = fs::read_dir(self.folder.join(network.to_string())).into_iter().flatten();
+        files.filter_map(|it| it.ok()?.path().file_stem()?.to_str()?.parse().ok())
     }
 
     pub(super) fn note_choice(&self, epoch: &Epoch) -> Result<()> {

@@ -126,6 +126,27 @@ fn numbers(count: usize) -> Vec<String> {
 }
 
 #[test]
+fn an_executor_that_has_no_genesis_at_all_neither_succeeds_nor_is_healthy() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "ours", "alice bob");
+    let genesis = desk.json("quorate committee show treasury")["genesis"].take();
+    // A pin that was only seen is no choice.
+    desk.json("quorate committee forget treasury");
+    desk.json("quorate committee show treasury");
+    assert_eq!(desk.execute(2, "", "the genesis of no committee"), NOTHING);
+
+    desk.write("notes", "");
+    let command = format!("{EXECUTOR} --listen 127.0.0.1:0 -- sh pay 2> notes");
+    let _executor = Running::start(&desk, &command);
+    until("it follows", || desk.read("notes").contains("caught up"));
+    let notes = desk.read("notes");
+    let address = notes.split_whitespace().find(|it| it.starts_with("http://")).unwrap();
+    until("it is unwell", || read(address, "/healthz").contains("the genesis of no committee"));
+    desk.json(&format!("quorate committee show treasury --genesis {genesis}"));
+    until("it pays", || desk.paid() == ["ours"] && read(address, "/healthz").contains(" 200 "));
+}
+
+#[test]
 fn a_stranger_is_not_paid_until_its_genesis_is_given_and_then_misses_nothing() {
     let desk = treasury(ONE_NODE);
     desk.flood(["treasury-2".into()], &numbers(3));
@@ -140,7 +161,7 @@ fn a_stranger_is_not_paid_until_its_genesis_is_given_and_then_misses_nothing() {
 
     let ours = desk.json("quorate committee show treasury")["genesis"].take();
     desk.ok("rm -rf state.json home/executors home/pins");
-    assert_eq!(desk.execute(0, "--prefix treasury-", "not pinned"), NOTHING);
+    assert_eq!(desk.execute(2, "--prefix treasury-", "not pinned"), NOTHING);
     assert_eq!(desk.execute(0, "--prefix treasury- --trust-prefix", ""), numbers(3));
     desk.ok("rm -rf state.json home/executors");
     // To name a committee is not to say whose it is.
@@ -276,7 +297,7 @@ fn a_running_executor_goes_round_a_program_that_hangs_and_reports_what_it_holds(
 fn many_committees_are_each_paid_once_and_leave_nothing_in_the_state() {
     let desk = treasury(ONE_NODE);
     desk.flood((0..500).map(|it| format!("c{it}")), &numbers(2));
-    assert_eq!(desk.execute(0, "--prefix c --long-lived", "left alone: 500 committees"), NOTHING);
+    assert_eq!(desk.execute(2, "--prefix c --long-lived", "left alone: 500 committees"), NOTHING);
     desk.execute(0, "--prefix c --long-lived --trust-prefix", "");
     let mut paid = std::collections::BTreeMap::<_, Vec<_>>::new();
     for (line, payload) in desk.given().iter().zip(desk.paid()) {

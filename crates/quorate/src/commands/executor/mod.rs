@@ -11,15 +11,16 @@ use crate::session::Session;
 use crate::verified::{proof_error, timeline::bounds};
 use crate::{daemon, edits, terminal};
 use anyhow::{Error, Result, bail, ensure};
-use monitor::Monitor;
+use monitor::{Monitor, NO_GENESIS};
 use quorate_client::Client;
 use quorate_crypto::BulkVerifier;
+use quorate_executor::machine::{Census, Rules};
 use quorate_executor::record::{Followed, Obstacle};
-use quorate_executor::{Executor, Halt, Host, Options, Progress, machine::Rules, store::Location};
+use quorate_executor::{Executor, Halt, Host, Options, Progress, store::Location};
 use quorate_protocol::proof::{Certificate, ProofError};
 use quorate_protocol::reply::CommitteeView;
 use quorate_protocol::{Epoch, EpochNumber, Millis, Name, Reply, Request};
-use std::{ffi::OsString, net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{cell::Cell, ffi::OsString, net::SocketAddr, path::PathBuf, sync::Arc};
 
 /// Tables for 40,000 keys, each taken when its key first signs. Any other key costs four times as much.
 const VERIFIER_BYTES: usize = 256 << 20;
@@ -102,7 +103,10 @@ pub async fn run(session: &Session, mut args: Args) -> Result<()> {
 
 async fn execute(session: &Session, args: Args) -> Result<()> {
     let Args { committee, prefix, trust_prefix, part, from_now, once, allow_gaps, .. } = args;
-    let host = Chains { session, client: session.client()?, trust_prefix, monitor: Arc::default() };
+    let follows = Followed { network: session.cluster()?.network, committee, prefix, part };
+    let (client, monitor) = (session.client()?, Arc::default());
+    let host =
+        Chains { session, client, follows, trust_prefix, has_choice: trust_prefix.into(), monitor };
     if let Some(committee) = committee {
         let ask = format!(
             "nobody has given the genesis of {committee} here; get it from a member, and pass it once with --genesis"
@@ -114,7 +118,6 @@ async fn execute(session: &Session, args: Args) -> Result<()> {
         (true, false) => Rules::long_lived(),
         (true, true) => Rules::batches(),
     };
-    let follows = Followed { network: session.cluster()?.network, committee, prefix, part };
     if committee.is_none() && !trust_prefix {
         check_choices(session, follows)?;
     }
@@ -150,6 +153,7 @@ async fn execute(session: &Session, args: Args) -> Result<()> {
         let committees = count(left.unpinned, "committee");
         terminal::note(format!("left alone: {committees} {}", Obstacle::Unpinned));
     }
+    ensure!(!host.lacks_every_genesis(&left), usage(NO_GENESIS));
     let summary = "a shard has restarted, and approvals still wait; run it again".into();
     ensure!(left.failing == 0, Stop::Partly { code: exit::UNKNOWN, summary });
     let summary = "approvals are held; `quorate executor status` lists them".into();
@@ -172,8 +176,23 @@ fn check_choices(session: &Session, follows: Followed) -> Result<()> {
 struct Chains<'a> {
     session: &'a Session,
     client: &'a Client,
+    follows: Followed,
     trust_prefix: bool,
+    /// It has been seen to have a committee to act for.
+    has_choice: Cell<bool>,
     monitor: Arc<Monitor>,
+}
+
+impl Chains<'_> {
+    /// Anyone may be able to found a committee, so one that is left alone is no trouble by itself.
+    fn lacks_every_genesis(&self, census: &Census) -> bool {
+        let Self { session, follows, has_choice, .. } = self;
+        let covers = |it: &Name| follows.selection().covers(it);
+        census.unpinned > 0 && {
+            has_choice.set(has_choice.get() || session.pins.has_choice(follows.network, covers));
+            !has_choice.get()
+        }
+    }
 }
 
 impl Host for Chains<'_> {
@@ -229,6 +248,9 @@ impl Host for Chains<'_> {
     }
 
     fn report(&self, progress: Progress) {
+        if let Progress::Counted(census) = &progress {
+            self.monitor.set_lacks_every_genesis(self.lacks_every_genesis(census));
+        }
         self.monitor.record(progress);
     }
 }

@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 /// A quiet shard answers every 20 s.
 const STALE: Duration = Duration::from_secs(30);
 const SLOW_PROGRAM: Millis = 60_000;
+pub const NO_GENESIS: &str = "approvals wait, and it has the genesis of no committee, so it pays nothing; \
+    get each from a member, and run `quorate committee show NAME --genesis HASH`";
 
 #[derive(Default)]
 pub struct Monitor(Mutex<Readings>);
@@ -18,12 +20,17 @@ pub struct Monitor(Mutex<Readings>);
 struct Readings {
     census: Census,
     is_caught_up: bool,
+    lacks_every_genesis: bool,
     heard: HashMap<ShardId, Instant>,
 }
 
 impl Monitor {
     fn readings(&self) -> MutexGuard<'_, Readings> {
         self.0.lock().expect("no holder of this lock panics")
+    }
+
+    pub fn set_lacks_every_genesis(&self, is_so: bool) {
+        self.readings().lacks_every_genesis = is_so;
     }
 
     pub fn record(&self, progress: Progress) {
@@ -45,6 +52,7 @@ impl Monitored for Monitor {
         let troubles = [
             (it.heard.values().any(|at| at.elapsed() > STALE), "it is not reading a shard's feed"),
             (!it.is_caught_up, "it has yet to catch up"),
+            (it.lacks_every_genesis, NO_GENESIS),
             (it.census.failing > 0, "a committee's next payment is failing"),
             (
                 it.census.longest_wait > SLOW_PROGRAM,

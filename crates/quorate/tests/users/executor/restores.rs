@@ -404,7 +404,7 @@ fn a_leave_to_pass_gaps_does_not_cover_a_backlog_that_passes_the_retention_durin
     let open =
         |it| desk.id(&format!("quorate decision open vault {it} --life 10s --approve -k dana.key"));
     let [_, second] = ["first", "second"].map(open);
-    assert_eq!(desk.execute(0, "--prefix vault", "left alone"), NOTHING);
+    assert_eq!(desk.execute(2, "--prefix vault", "left alone"), NOTHING);
     desk.ok(&choose);
     desk.write("slow", "touch started; until [ -e dropped ]; do sleep 0.05; done");
     let run =
