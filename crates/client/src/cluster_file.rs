@@ -139,6 +139,12 @@ impl ClusterFile {
         self.restore.or(self.orders_for)
     }
 
+    /// The address that several entries share, and so is no node's own.
+    pub fn balancer(&self) -> Option<&str> {
+        let mut seen = BTreeSet::new();
+        self.nodes.iter().map(|node| &*node.address).find(|address| !seen.insert(*address))
+    }
+
     /// Trusts these nodes too. Each replaces any entry with its number, whose key is then retired.
     pub fn add_nodes(&mut self, nodes: &[Node]) {
         let entry = |node: &Node| NodeEntry {
@@ -151,6 +157,19 @@ impl ClusterFile {
         self.nodes.sort_by_key(|node| node.id);
         self.nodes.dedup_by_key(|node| node.id);
         self.retire(before);
+    }
+
+    /// Gives back the addresses that somebody put into the `old` file in place of the nodes' own.
+    /// If every entry had the same one, new nodes get it too.
+    pub fn keep_gateways(&mut self, old: &Self, is_gateway: impl Fn(&NodeEntry) -> bool) {
+        let is_common = |it: &&NodeEntry| old.nodes.iter().all(|other| other.address == it.address);
+        let common = old.nodes.first().filter(is_common);
+        for node in &mut self.nodes {
+            let before = old.nodes.iter().find(|it| it.id == node.id).or(common);
+            if let Some(before) = before.filter(|it| it.address != node.address && is_gateway(it)) {
+                node.address.clone_from(&before.address);
+            }
+        }
     }
 
     /// Trusts these keys too, as retired ones unless a node has them now.
@@ -207,12 +226,16 @@ impl ClusterFile {
         self.uses_tls(address).then(|| self.read_authorities().map(tls_trusting)).transpose()
     }
 
+    /// Where `ca_file` is.
+    pub fn ca_path(&self) -> Option<PathBuf> {
+        self.ca_file.as_ref().map(|path| self.directory.join(path))
+    }
+
     /// Those of `ca_file`, or else the system's.
     pub fn read_authorities(&self) -> Result<RootCertStore, ConfigError> {
         let mut roots = RootCertStore::empty();
-        let source = match &self.ca_file {
+        let source = match self.ca_path() {
             Some(path) => {
-                let path = self.directory.join(path);
                 let pem = quorate_keys::read_text(&path)?;
                 roots.add_parsable_certificates(
                     CertificateDer::pem_slice_iter(pem.as_bytes()).flatten(),

@@ -1,20 +1,29 @@
 //! What is asked of one particular node: its files, how far its shards have come, and whom it lets in.
+//!
+//! A load balancer gives each connection to any node. So a request names its node, and is made again on
+//! a new connection until that node has it.
 
-use anyhow::{Result, ensure};
-use quorate_api::NETWORK_HEADER;
+use anyhow::{Result, bail, ensure};
+use quorate_api::{NETWORK_HEADER, NODE_HEADER};
 use quorate_client::ClusterFile;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_node::backup::{Asked, Listing, Wanted};
-use quorate_protocol::{ShardId, fleet::Node, reply::Progress};
+use quorate_protocol::{NodeId, ShardId, fleet::Node, reply::Progress};
 use quorate_server::AccessList;
 use reqwest::StatusCode;
 use reqwest::blocking::{Client, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read};
 use std::time::{Duration, Instant};
 
 /// How long a node may send nothing.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// For each address that a node may have. The addresses of one name share it.
+const CONNECT_TIME: Duration = Duration::from_secs(10);
+/// An address that has led to the same wrong node so often in a row will lead to no other.
+const MOST_REPEATS: usize = 32;
 /// The wait after a request that was over the credential's rate.
 const QUOTA_PAUSE: Duration = Duration::from_millis(250);
 
@@ -23,6 +32,8 @@ pub struct Source {
     file: ClusterFile,
     token: Option<String>,
     network: Hash,
+    /// The address at which each node has answered.
+    met: RefCell<BTreeMap<NodeId, String>>,
 }
 
 impl Source {
@@ -32,10 +43,11 @@ impl Source {
         let tls = file.read_tls()?.unwrap_or_else(|| quorate_client::tls_trusting(system()));
         let http = Client::builder().use_preconfigured_tls(tls).no_proxy().timeout(PATIENCE);
         Ok(Self {
-            http: http.build()?,
+            http: http.connect_timeout(CONNECT_TIME).build()?,
             file: file.clone(),
             token: file.read_token()?,
             network: file.fleet_id(),
+            met: RefCell::default(),
         })
     }
 
@@ -51,7 +63,9 @@ impl Source {
 
     /// How far the shard has come, by a read that the node takes to its leader.
     pub fn progress(&self, node: &Node, shard: ShardId) -> Result<Progress> {
-        self.get(node, &format!("backup/{shard}"))
+        let ask =
+            |address: &str| self.send(self.http.get(self.url(address, &format!("backup/{shard}"))));
+        json(self.at_any_address(node, ask)?)
     }
 
     /// Has the node inspect one of its files.
@@ -65,28 +79,81 @@ impl Source {
         if response.status() == StatusCode::BAD_REQUEST {
             return Ok(Vec::new());
         }
-        Ok(serde_json::from_reader(accepted(response)?)?)
+        json(response)
     }
 
     pub fn access(&self, node: &Node) -> Result<AccessList> {
-        self.get(node, "access")
+        json(self.reach(node, "access", |url| self.http.get(url))?)
     }
 
-    fn get<T: DeserializeOwned>(&self, node: &Node, path: &str) -> Result<T> {
-        let request = self.http.get(self.url(node, path));
-        Ok(serde_json::from_reader(accepted(self.send(request)?)?)?)
+    /// Whether it has answered, if only in another's place.
+    pub fn has_met(&self, node: NodeId) -> bool {
+        self.met.borrow().contains_key(&node)
     }
 
     fn ask(&self, node: &Node, asked: &Asked) -> Result<Response> {
-        let request = self.http.post(self.url(node, "backup"));
-        self.send(
-            request.header("content-type", "application/json").body(serde_json::to_vec(asked)?),
-        )
+        self.reach(node, "backup", |url| {
+            let body = serde_json::to_vec(asked).expect("its keys are text");
+            self.http.post(url).header("content-type", "application/json").body(body)
+        })
     }
 
-    fn url(&self, node: &Node, path: &str) -> String {
-        let scheme = if self.file.uses_tls(&node.client_address) { "https" } else { "http" };
-        format!("{scheme}://{}/{path}", node.client_address)
+    /// The answer of that very node.
+    fn reach(
+        &self,
+        node: &Node,
+        path: &str,
+        request: impl Fn(String) -> RequestBuilder,
+    ) -> Result<Response> {
+        self.at_any_address(node, |address| {
+            let (deadline, mut last, mut repeats) = (Instant::now() + PATIENCE, None, 0);
+            while repeats < MOST_REPEATS && Instant::now() < deadline {
+                let request = request(self.url(address, path)).header(NODE_HEADER, node.id);
+                let response = self.send(request.header("connection", "close"))?;
+                if response.status().is_success() {
+                    self.met.borrow_mut().insert(node.id, address.into());
+                }
+                if response.status() != StatusCode::MISDIRECTED_REQUEST {
+                    return Ok(response);
+                }
+                let other = response.headers().get(NODE_HEADER);
+                let other = other.and_then(|it| it.to_str().ok()?.parse::<NodeId>().ok());
+                self.met.borrow_mut().extend(other.map(|it| (it, address.into())));
+                repeats =
+                    if std::mem::replace(&mut last, other) == other { repeats + 1 } else { 0 };
+            }
+            bail!(
+                "{address} leads only to other nodes; a load balancer must take its nodes in turn"
+            )
+        })
+    }
+
+    /// The first success, or else what the first address gave.
+    fn at_any_address(
+        &self,
+        node: &Node,
+        ask: impl Fn(&str) -> Result<Response>,
+    ) -> Result<Response> {
+        let met = self.met.borrow().get(&node.id).cloned();
+        let filed = self.file.nodes.iter().find(|it| it.id == node.id).map(|it| &*it.address);
+        let addresses = [met.as_deref(), filed, Some(&*node.client_address), self.file.balancer()];
+        let mut first = None;
+        for (nth, address) in addresses.iter().enumerate() {
+            let Some(address) = address.filter(|_| !addresses[..nth].contains(address)) else {
+                continue;
+            };
+            let result = ask(address);
+            if result.as_ref().is_ok_and(|it| it.status().is_success()) {
+                return result;
+            }
+            first.get_or_insert(result);
+        }
+        first.expect("the roster gives an address")
+    }
+
+    fn url(&self, address: &str, path: &str) -> String {
+        let scheme = if self.file.uses_tls(address) { "https" } else { "http" };
+        format!("{scheme}://{address}/{path}")
     }
 
     fn send(&self, request: RequestBuilder) -> Result<Response> {
@@ -96,6 +163,10 @@ impl Source {
         let is_over = |it: &Response| it.status() == StatusCode::TOO_MANY_REQUESTS;
         Ok(within_rate(send, |it| it.as_ref().is_ok_and(is_over))?)
     }
+}
+
+fn json<T: DeserializeOwned>(response: Response) -> Result<T> {
+    Ok(serde_json::from_reader(accepted(response)?)?)
 }
 
 fn accepted(response: Response) -> Result<Response> {

@@ -223,7 +223,10 @@ impl Access {
         };
         let is_own =
             |origin: &str| origin.split_once("://").is_some_and(|(_, at)| Some(at) == host);
-        if !text(ORIGIN.as_str()).is_none_or(is_own) {
+        // A browser names its origin even when it fetches a page's own modules, and a proxy may have
+        // changed `Host`. The console's files are the same on every node, and its reads name no origin.
+        let is_console = uri.path().starts_with("/console/");
+        if !is_console && !text(ORIGIN.as_str()).is_none_or(is_own) {
             return Err(Denial::Origin);
         }
         if text(NETWORK_HEADER).is_some_and(|named| named.parse() != Ok(self.network)) {

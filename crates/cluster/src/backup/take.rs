@@ -290,7 +290,9 @@ impl Taker<'_> {
             });
             let best =
                 offers.filter(|(_, shards)| !shards.is_empty()).max_by_key(|(node, shards)| {
-                    (!self.failed.contains(node), known.contains(node), shards.len())
+                    // A balancer may keep this client to one node.
+                    let is_sure = !self.failed.is_empty() && self.source.has_met(*node);
+                    (!self.failed.contains(node), is_sure, known.contains(node), shards.len())
                 });
             let Some((node, shards)) = best else { bail!("no ready node holds shard {first}") };
             left.retain(|shard| !shards.contains(shard));

@@ -1,16 +1,34 @@
 //! `POST /backup`, `GET /backup/{shard}` and `GET /access`, from which `quorate` makes backups and new nodes.
 
 use super::body::{parse, read};
-use super::{App, Caller, Problem, json};
+use super::{App, Caller, Problem, Shared, json};
 use crate::AccessList;
 use axum::body::Body;
 use axum::extract::{Extension, Path, Request, State};
-use axum::{http::StatusCode, response::Response};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
 use futures_util::stream::poll_fn;
+use quorate_api::NODE_HEADER;
 use quorate_protocol::{Refusal, Reply, ShardId};
 
-pub(super) async fn access(State(app): App, Extension(grant): Caller) -> Result<Response, Problem> {
+/// A load balancer may have brought what is meant for another node. The client then calls again.
+fn misdirected(app: &Shared, headers: &HeaderMap) -> Option<Response> {
+    let own = app.intake.backend.node()?.to_string();
+    headers.get(NODE_HEADER).filter(|meant| **meant != own)?;
+    let problem =
+        Problem::new(StatusCode::MISDIRECTED_REQUEST, "other_node", format!("this is node {own}"));
+    Some(([(NODE_HEADER, own)], problem).into_response())
+}
+
+pub(super) async fn access(
+    State(app): App,
+    Extension(grant): Caller,
+    headers: HeaderMap,
+) -> Result<Response, Problem> {
     grant.permit_everything("read who has access").map_err(Problem::of)?;
+    if let Some(refusal) = misdirected(&app, &headers) {
+        return Ok(refusal);
+    }
     let credentials = app.gauges.credentials.access().hashed_credentials();
     Ok(json(StatusCode::OK, &AccessList { credentials, caller: grant.account.name }))
 }
@@ -34,10 +52,15 @@ pub(super) async fn backup(
     State(app): App,
     Extension(grant): Caller,
     call: Request,
-) -> Result<Body, Problem> {
+) -> Result<Response, Problem> {
     grant.permit_everything("back the node up").map_err(Problem::of)?;
+    let refusal = misdirected(&app, call.headers());
+    // It is read in any case, or the refusal could be lost with the connection.
     let (request, _share) = read(call, &app.gauges.body_bytes, &grant).await?;
+    if let Some(refusal) = refusal {
+        return Ok(refusal);
+    }
     let start = move |request: &[u8]| app.intake.backend.backup(request).map_err(Refusal::invalid);
     let mut pieces = parse(request, &grant, start).await?.map_err(Problem::of)?;
-    Ok(Body::from_stream(poll_fn(move |context| pieces.poll_recv(context))))
+    Ok(Body::from_stream(poll_fn(move |context| pieces.poll_recv(context))).into_response())
 }

@@ -109,6 +109,15 @@ async fn a_web_page_cannot_borrow_loopback() {
 }
 
 #[tokio::test]
+async fn the_console_loads_behind_a_proxy_that_changes_the_host() {
+    let node = TestNode::start().await;
+    let headers = ["Host: 127.0.0.1:7401", "Origin: http://quorate.example:8080"];
+    assert_eq!(node.http("GET /console/main.js", &headers, "").await.status, 200);
+    assert_eq!(node.http("GET /v1/fleet", &headers, "").await.status, 403);
+    assert_eq!(node.http("GET /console/../v1/fleet", &headers, "").await.status, 404);
+}
+
+#[tokio::test]
 async fn a_node_of_another_network_gives_no_answer() {
     let node = TestNode::start().await;
     let mut file = cluster_file([node.address]);

@@ -53,6 +53,12 @@ pub async fn run(session: &Session, prune: bool) -> Result<()> {
     // A number that the roster has never had is that of a node which is prepared to join.
     let is_prepared = |id| history.entries().all(|it| it.id < id);
     new.nodes.retain(|it| is_prepared(it.id) || serving.iter().any(|node| node.id == it.id));
+    // Nothing tells a gateway from the address of a node that this history has never heard of.
+    let known = || history.entries().chain(&map.nodes);
+    new.keep_gateways(old, |entry| {
+        known().any(|it| it.key == entry.key)
+            && known().all(|it| it.client_address != entry.address)
+    });
     new.retire(trust.nodes.iter().copied());
     if prune {
         new.distrusted_keys.append(&mut new.retired_keys);
@@ -103,8 +109,10 @@ impl Session {
         }
         let path = self.cluster_path()?;
         let _lock = files::lock(path)?;
-        let mut file = ClusterFile::load(path)?;
+        let old = ClusterFile::load(path)?;
+        let (mut file, balancer) = (old.clone(), old.balancer());
         file.add_nodes(nodes);
+        file.keep_gateways(&old, |entry| balancer == Some(&entry.address));
         match files::write(path, file.to_toml()) {
             Ok(()) => {}
             // Clients follow the order all the same.
