@@ -13,6 +13,7 @@ use rustls::RootCertStore;
 use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::pki_types::{CertificateDer, UnixTime, pem::PemObject};
 use std::path::Path;
+use x509_parser::{parse_x509_certificate, time::ASN1Time};
 
 pub struct Authority(Issuer<'static, KeyPair>);
 
@@ -67,6 +68,43 @@ impl Authority {
     }
 }
 
+/// What is wrong with the certificates in a file of authorities. Our own client passes over a damaged
+/// one, and takes one that is out of date. OpenSSL refuses the whole file, or what that one has signed.
+pub fn authority_faults(path: &Path) -> Vec<String> {
+    match read_text(path) {
+        Ok(pem) => Vec::from_iter(faults(&pem).map(|it| format!("{}: {it}", path.display()))),
+        Err(why) => vec![why.to_string()],
+    }
+}
+
+fn faults(pem: &str) -> impl Iterator<Item = String> {
+    // Each part is read alone, so that one which is cut short cannot hide in the next.
+    let (mut parts, mut has_ended) = (Vec::<(usize, String)>::new(), true);
+    for (line, number) in pem.lines().zip(1..) {
+        if std::mem::replace(&mut has_ended, line.contains("-----END"))
+            || line.contains("-----BEGIN")
+        {
+            parts.push((number, String::new()));
+        }
+        parts.last_mut().expect("the first line begins one").1.extend([line, "\n"]);
+    }
+    parts.into_iter().filter(|(_, text)| text.contains("CERTIFICATE-----")).filter_map(
+        |(line, text)| {
+            let der = CertificateDer::from_pem_slice(text.as_bytes()).ok();
+            let der = der.filter(|it| RootCertStore::empty().add(it.clone()).is_ok());
+            let dates =
+                der.and_then(|it| Some(parse_x509_certificate(&it).ok()?.1.validity().clone()));
+            let fault = match dates {
+                None => "cannot be read",
+                Some(dates) if dates.is_valid() => return None,
+                Some(dates) if dates.not_after < ASN1Time::now() => "has expired",
+                Some(_) => "is not valid yet",
+            };
+            Some(format!("the certificate at line {line} {fault}"))
+        },
+    )
+}
+
 /// The library's default is P-384, which costs each handshake twice as much.
 fn new_key() -> Result<KeyPair> {
     Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
@@ -80,4 +118,20 @@ fn description(network: Hash) -> CertificateParams {
     own.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     own.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     own
+}
+
+#[test]
+fn every_damaged_part_of_a_file_of_authorities_is_named() {
+    let key = new_key().unwrap();
+    let sound = description(Hash::ZERO).self_signed(&key).unwrap().pem();
+    let bundle = format!("# Ours\n{sound}\nAnd a key:\n{}{sound}", key.serialize_pem());
+    assert_eq!(faults(&bundle.replace('\n', "\r\n")).next(), None);
+
+    let lines = Vec::from_iter(sound.split_inclusive('\n'));
+    let without = |nth| [&lines[..nth], &lines[nth + 1..]].concat().concat();
+    let damaged = (0..lines.len()).map(without).chain([sound.replace("MII", "M!I")]);
+    for part in damaged.chain([sound.replace("CERTIFICATE", "TRUSTED CERTIFICATE")]) {
+        let expected = format!("the certificate at line {} cannot be read", lines.len() + 1);
+        assert_eq!(Vec::from_iter(faults(&format!("{sound}{part}{sound}"))), [expected], "{part}");
+    }
 }

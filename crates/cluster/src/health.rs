@@ -52,6 +52,8 @@ pub struct Health {
     pub not_in_roster: Vec<NodeId>,
     /// Nodes that clients refuse, since their TLS certificate has expired or is not valid yet.
     pub bad_certificate: Vec<NodeId>,
+    /// What is wrong with the `ca_file` of whoever asks.
+    pub bad_authorities: Vec<String>,
     /// Removed nodes that still count in the roster which witnesses some shard.
     pub still_witnessing: Vec<NodeId>,
     /// The silent nodes of each such roster that has no majority. Its shards' rotations wait for them.
@@ -245,6 +247,7 @@ impl Health {
             disk_low: reporting(|it| it.disk_low),
             not_in_roster: reporting(|it| it.not_in_roster),
             bad_certificate: reporting(|it| it.bad_certificate),
+            bad_authorities: Vec::new(),
             still_witnessing: removed.difference(&nodes.gone).copied().collect(),
             missing_witnesses: missing_witnesses.difference(&nodes.gone).copied().collect(),
             stopping: reporting(|it| it.stopping),
@@ -279,6 +282,14 @@ impl Health {
             && !health.bare_majority
             && health.shards.iter().all(ShardHealth::is_sound);
         health
+    }
+
+    /// No node can know of these.
+    #[must_use]
+    pub fn with_bad_authorities(mut self, faults: Vec<String>) -> Self {
+        self.healthy &= faults.is_empty();
+        self.bad_authorities = faults;
+        self
     }
 
     /// The other nodes for which some shard waits. One order can write them all off.

@@ -34,6 +34,7 @@ mod process;
 mod retention;
 mod source;
 
+pub use authority::authority_faults;
 pub use backup::{BackupSummary, read_chains, take_backup, verify_backup};
 pub use command::{Args, run};
 pub use founding::LocalOptions;

@@ -39,6 +39,31 @@ fn a_fleet_is_not_healthy_while_a_node_has_a_certificate_of_another_authority_or
 }
 
 #[test]
+fn a_fleet_is_not_healthy_while_an_authority_has_expired_or_cannot_be_read() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("fleet.toml"), fleet_file("replicas = 3\nshards = 1", 3)).unwrap();
+    run(BINARY, &["cluster", "found", "fleet.toml", "--out", "net"], dir.path());
+    let machine = dir.path().join("net/machines/127.0.0.1");
+    let network = Network::of(LocalCluster::open(BINARY.as_ref(), &machine).unwrap(), dir);
+    network.heal();
+    let status = |pem: &str, wait| {
+        fs::write(machine.join("ca.pem"), pem).unwrap();
+        let line =
+            format!("'{BINARY}' fleet status --healthy --wait {wait} --cluster cluster.toml");
+        run("sh", &["-c", &format!("QUORATE_HOME=home {line}; echo exit $?")], &machine)
+    };
+    let sound = fs::read_to_string(machine.join("ca.pem")).unwrap();
+    let mut old = rcgen::CertificateParams::default();
+    old.not_after = rcgen::date_time_ymd(2020, 1, 1);
+    let old = old.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap().pem();
+    assert!(status(&sound, "120s").ends_with("exit 0\n"));
+    for (part, fault) in [(&*old, "has expired"), (&sound[..100], "cannot be read")] {
+        let said = status(&format!("{sound}{part}"), "1s");
+        assert!(said.contains(fault) && said.ends_with("exit 6\n"), "{said}");
+    }
+}
+
+#[test]
 fn can_stop_knows_of_a_node_that_died_during_its_handshakes() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("fleet.toml"), fleet_file("replicas = 3\nshards = 1", 3)).unwrap();

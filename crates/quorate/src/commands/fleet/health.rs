@@ -5,7 +5,7 @@ use crate::exit::Stop;
 use crate::session::Session;
 use crate::{edits, terminal};
 use anyhow::Result;
-use quorate_cluster::{Health, Retention, ShardHealth, ShardState};
+use quorate_cluster::{Health, Retention, ShardHealth, ShardState, authority_faults};
 use quorate_protocol::Unknown;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -28,7 +28,9 @@ pub async fn run(session: &Session, Args { wait, healthy }: Args) -> Result<()> 
     let shortfall = if healthy { "the fleet is not healthy" } else { "not every shard serves" };
     let progress = terminal::progress("asking every node", None);
     let mut health = loop {
+        let faults = session.cluster()?.ca_path().map_or(Vec::new(), |it| authority_faults(&it));
         let health = client.fleet_with_handshakes().await.map(|fleet| Health::of(&fleet));
+        let health = health.map(|it| it.with_bad_authorities(faults));
         if health.as_ref().is_ok_and(will_do) || wait.is_none_or(|wait| started.elapsed() >= wait) {
             break health?;
         }
@@ -71,6 +73,7 @@ fn describe(health: &Health) -> String {
         facts.push(("replicas", "1, so a lost disk loses its decisions".into()));
     }
     facts.extend(ailing.map(|(label, nodes)| (label, numbered("node", nodes))));
+    facts.extend(health.bad_authorities.iter().map(|it| ("authority", it.clone())));
     facts.extend(health.near_limits.iter().map(|near| {
         let label = if near.used < near.limit { "near a limit" } else { "at a limit" };
         (label, format!("{} has {} of {} `{}`", near.whose, near.used, near.limit, near.name))
