@@ -35,7 +35,7 @@ mod retention;
 mod source;
 
 pub use authority::authority_faults;
-pub use backup::{BackupSummary, read_chains, take_backup, verify_backup};
+pub use backup::{BackupSummary, check_fleet_is_off, read_chains, take_backup, verify_backup};
 pub use command::{Args, run};
 pub use founding::LocalOptions;
 pub use health::{Fork, Health, Obstacle, ShardHealth, ShardState, Timeline};

@@ -10,6 +10,7 @@ mod contents;
 mod earlier;
 mod folder;
 mod manifest;
+mod old_fleet;
 mod restore;
 mod take;
 
@@ -26,6 +27,7 @@ use std::path::Path;
 use std::sync::Mutex;
 
 pub use chains::read_chains;
+pub use old_fleet::check_fleet_is_off;
 pub(crate) use restore::restore;
 pub use take::take_backup;
 

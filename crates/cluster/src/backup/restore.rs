@@ -47,6 +47,10 @@ pub fn restore(
     ensure!(is_vacant, "{} is not empty", out.display());
     let (_lock, folder) = (lock_for_reading(from)?, Folder::new(from));
     let mut manifest = Manifest::load(from)?;
+    if close_proving {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(super::check_fleet_is_off(manifest.network.nodes.clone()))?;
+    }
     let Contents { mut shards, ledgers } = Contents::read(&folder, &manifest)?;
     let stored = shards.iter().find_map(BackedUp::roster).context("no shard holds the roster")?;
     // Only a roster that is made from its orders plans as the nodes' own do.

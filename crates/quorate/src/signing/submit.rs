@@ -35,6 +35,9 @@ impl Session {
         if let Act::Order { order: Order::WriteOff { nodes }, .. } = &item.act {
             self.refuse_if_answering(&self.client()?.fleet().await?, nodes).await?;
         }
+        if let Act::Order { order: Order::CloseProving {}, .. } = &item.act {
+            self.refuse_if_old_fleet_answers().await?;
+        }
         let (reply, votes) = match item.requests().as_slice() {
             [one @ (Request::Vote(_) | Request::Report(_))] => {
                 self.send(one).await.map(|it| (it, Votes::default()))

@@ -282,6 +282,7 @@ fn a_restore_behind_tls_takes_no_rival_chain_and_can_be_restored_in_turn() {
         Runtime::new().unwrap().block_on(async { connect(&desk, "restored").prove(chain).await });
     assert!(refusal.unwrap_err().to_string().contains("not signed by a trusted node"));
 
+    desk.ok("quorate cluster down --dir net");
     close_proving(&desk, "restored");
     desk.json(&format!(
         "{UNPINNED} rotation propose treasury --remove bob --approve -k alice.key -k carol.key"

@@ -212,10 +212,11 @@ fn an_entry_that_is_damaged_on_every_node_stops_no_backup_and_is_kept_by_an_earl
     let partial = Stopper(&desk, "partial");
     desk.exits(0, "quorate cluster restore --from other --dir partial", "lacks entry");
     desk.ok("quorate cluster up --dir partial");
+    assert_eq!(desk.json(BACK_UP)["missing"], Value::Array(Vec::new()));
+    desk.ok("quorate cluster down --dir net");
     close_proving(&desk, "partial");
     approve(&desk, "--cluster partial/cluster.toml");
     drop(partial);
-    assert_eq!(desk.json(BACK_UP)["missing"], Value::Array(Vec::new()));
     desk.ok(&format!("{RESTORE} && quorate cluster up --dir restored"));
     desk.exits(0, &format!("quorate decision show treasury {id} {RESTORED}"), "the-last-copy");
 }
