@@ -23,4 +23,17 @@ The store would also have to drop entries from the middle of a log. Rarer marks 
 | Let a later mark overwrite the last | A witnessed prefix would change, and a witness reads that as a contradiction and stops |
 | Store a run of marks as one entry, and compute their digests | The entry for position N is the store's entry N, in reads, repairs, truncation and backups. It needs a new data format, and a new disk would still fetch and hash every mark |
 
+**A design that keeps every prefix provable,** by reading, and not built. Within a term there is one log, and the term's first mark names that term. So a later mark need not name its entry. It could be a *tick*, whose digest is the one before it plus 1, as an integer.
+Any head inside a run of ticks then follows from the run's start in one step. An old disk could still be proved or refuted, and a new disk would fetch only a count. It needs all of these:
+
+| Part | Change |
+|---|---|
+| Protocol and shard | A new record, written from a new version of the state on, since replicas must agree on every digest |
+| `witness/ledger/` | A position is no longer the store's index. Reads, back pointers, truncation, checkpoints, vouchers and backups need a map between them, and the last run lives in the saved state |
+| Offers and salvage | Runs in place of records |
+| Store | Each tick is still accepted durably, which writes the state. The witness's segments must be rewritten without superseded states, and compaction serves only trimmed groups |
+
+Without the last part the test below would pass, since it measures a new disk, while a running node's `witness/` went on growing. So the test should also measure a node that keeps its disk.
+The design rests on no two leaders sharing a term after one ledger prefix, even across rollbacks. `rollback_model` should show that first.
+
 **Test.** `a_witness_keeps_nothing_of_decisions_that_are_past_the_retention` is expected to fail.
