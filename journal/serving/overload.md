@@ -7,7 +7,7 @@ which still kept the backlog at its limit.
 
 ## In the node
 
-The options were compared on a fluid model, which is now a test in `server/src/pace.rs`: a node offered three times what it carries.
+The options were compared on a fluid model, which is now a test in `flow/src/opens.rs`: a node offered three times what it carries.
 
 | Rule | Capacity used | Worst backlog |
 |---|---|---|
@@ -66,7 +66,7 @@ votes, so the floor was too high, and the model's worst backlog went from 71 ms 
 On one core it is the wait for a signature check, and all of the above was tuned there. Real machines hid it twice.
 
 With eight cores, signatures never queue. The loops fill, the followers' too, and votes took 1.2 s at 1.4 times the capacity. With two cores, the node read its sockets too slowly for any queue of
-its own to grow, and refused nothing for three seconds while clients waited. Both show in one place: commits take longer than the quickest recent one (`server/src/commits.rs`). That
+its own to grow, and refused nothing for three seconds while clients waited. Both show in one place: commits take longer than the quickest recent one (`flow/src/delay.rs`). That
 leaves out distance and disks. It counts only while the node is short of CPU by its own work, or every crowded machine would refuse opens.
 
 ## In the client

@@ -7,6 +7,7 @@ use crate::room::Room;
 use crate::{Credentials, Metric};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 /// What the listener's resources have left, and what it has turned away.
 pub(crate) struct Gauges {
@@ -86,6 +87,16 @@ fn own_metrics(intake: &Intake, gauges: &Gauges) -> impl Iterator<Item = Metric>
             "quorate_api_verify_delay_seconds",
             "How long the oldest unverified request has waited.",
             intake.delay().as_secs_f64(),
+        ),
+        (
+            "quorate_queue_delay_seconds",
+            "The longest that a request would wait in any queue. Load control goes by this.",
+            intake.pressure.delay(Instant::now(), intake.delay()).longest().as_secs_f64(),
+        ),
+        (
+            "quorate_paced_opens_per_second",
+            "The opens that it allows while it paces them, or else 0.",
+            intake.paced_opens_per_s().into(),
         ),
         ("quorate_api_connections", "Open client connections.", gauges.connections.used() as f64),
         ("quorate_api_body_bytes", "Bytes of bodies in hand.", gauges.body_bytes.used() as f64),

@@ -9,7 +9,6 @@
 //!
 //! A node is also slow while it is *starved*: it needs more CPU than it gets, and its peers do not.
 
-use quorate_shard::{Load, Peers};
 use std::collections::VecDeque;
 
 /// A second, or longer for a disk that is seldom used.
@@ -27,8 +26,24 @@ const STARVED_MS: u64 = 100;
 /// With fewer requests a second than this, even a starved node builds no backlog.
 const LEAST_STARVED_RATE: u32 = 150;
 
+/// How a node stands beside its peers.
+#[derive(Debug, Clone, Copy)]
+pub struct Comparison {
+    /// To the nearer half of them.
+    pub round_trip_ms: u64,
+    /// The longest that a sync and a round trip may take, to go by theirs.
+    pub sound_delay_ms: Option<u64>,
+    /// It is denied CPU that it needs, and they are not.
+    pub is_denied_cpu: bool,
+    /// One of them says that it is slow.
+    pub is_any_slow: bool,
+    /// The requests a second of the shards that it leads.
+    pub led_rate: u32,
+}
+
+/// Judges whether a node is slow. All times are milliseconds of its monotonic clock.
 #[derive(Default)]
-pub(crate) struct Fitness {
+pub struct Fitness {
     syncs: Window,
     round_trips: Window,
     syncing_since: Option<u64>,
@@ -65,24 +80,29 @@ impl Window {
 }
 
 impl Fitness {
+    /// Notes that a write of the log has begun.
     pub fn begin_sync(&mut self, now: u64) {
         self.syncing_since = Some(now);
     }
 
+    /// Notes that it has ended.
     pub fn finish_sync(&mut self, now: u64) {
         if let Some(since) = self.syncing_since.take() {
             (self.last_sync_ms, self.has_synced) = (now.saturating_sub(since), true);
         }
     }
 
+    /// Notes that so many searches of the index have begun.
     pub fn begin_searches(&mut self, now: u64, count: usize) {
         self.searches.extend(std::iter::repeat_n(now, count));
     }
 
+    /// Notes that the oldest has ended.
     pub fn finish_search(&mut self) {
         self.searches.pop_front();
     }
 
+    /// Whether others should lead.
     pub fn is_slow(&self, now: u64) -> bool {
         now < self.slow_until
     }
@@ -92,11 +112,11 @@ impl Fitness {
         self.is_starved
     }
 
-    /// Call this ten times a second. `led_rate` is the requests a second of the shards that it leads.
-    pub fn tick(&mut self, now: u64, peers: &Peers, load: Load, led_rate: u32) {
+    /// Call this ten times a second.
+    pub fn tick(&mut self, now: u64, peers: Comparison) {
         // One node at a time, or a shard that is too hot for any machine would drive out node after node.
-        let is_hungry = peers.usual_waiting(now).is_some_and(|usual| load.is_starved(usual))
-            && (self.is_slow(now) || led_rate >= LEAST_STARVED_RATE && !peers.is_any_slow(now));
+        let is_hungry = peers.is_denied_cpu
+            && (self.is_slow(now) || peers.led_rate >= LEAST_STARVED_RATE && !peers.is_any_slow);
         self.hungry_since = is_hungry.then(|| self.hungry_since.unwrap_or(now));
         let starves = self.hungry_since.is_some_and(|since| now >= since + STARVED_MS);
         self.is_starved = starves || self.is_starved && self.is_slow(now);
@@ -106,12 +126,11 @@ impl Fitness {
         if let Some(sample) = sync_ms.max(search_ms.filter(|it| *it >= LONG_SEARCH_MS)) {
             self.syncs.push(sample);
         }
-        self.round_trips.push(peers.usual_round_trip(now).unwrap_or(0));
+        self.round_trips.push(peers.round_trip_ms);
         let worst = self.syncs.worst().zip(self.round_trips.worst());
         self.delay_ms = worst.map(|(sync, trip)| (sync + trip).try_into().unwrap_or(u32::MAX));
         let best = self.syncs.best() + self.round_trips.best();
-        let usual = peers.usual_delay(now);
-        let excess_ms = usual.map_or(0, |it| best.saturating_sub(Peers::sound_delay_ms(it)));
+        let excess_ms = peers.sound_delay_ms.map_or(0, |sound| best.saturating_sub(sound));
         self.excess_ms = if excess_ms > 0 { self.excess_ms + excess_ms } else { 0 };
         if !starves && (excess_ms == 0 || self.excess_ms < TOLERATED_MS && !self.is_slow(now)) {
             return;
@@ -119,8 +138,8 @@ impl Fitness {
         if !self.is_slow(now) {
             tracing::warn!(
                 ms = best,
-                usual,
-                ?load,
+                sound_ms = peers.sound_delay_ms,
+                starves,
                 "the disk, link or CPU is slow; others will lead"
             );
             let is_relapse = now < self.slow_until + LONGEST_REST_MS;
