@@ -19,6 +19,8 @@ So all committees together got one payment for each round trip. 30 ms from the n
 An answer waits for at most one more read's time and 10 ms, and never past a second from its request. Reads begin only while the program is reading. When an answer's turn comes, the lane checks its orders and its shard's generation again.
 A program that is slower than the network has one read at a time, as before.
 
+With answers kept for ever, 300 random seeds still passed. So one test pauses the program while reads are on their way, and freezes every committee meanwhile.
+
 ## Numbers
 
 A backlog of 449 payments in 20 committees, with 30 ms added to every reply. These are single runs of a debug build on a busy machine, so only their ratio means much.

@@ -142,6 +142,24 @@ fn a_distant_long_lived_program_has_many_lines_in_a_round_trip_and_a_slow_one_wa
     assert!(reads < 2000, "{reads} reads");
 }
 
+/// Chance seldom draws this: the program pauses just when many reads are on their way.
+#[test]
+fn a_read_that_was_made_ahead_does_not_wait_through_a_pause_of_the_program() {
+    let mut world = World::new(0, 2, Kind::Threaded, Rules::long_lived());
+    let committees = Vec::from_iter((0..40).map(|_| world.service.found(Temper::Sound)));
+    committees.iter().cycle().take(400).for_each(|it| world.approve(*it, 0));
+    world.lag = 100;
+    world.start();
+    while world.account.started.len() < 100 {
+        world.run_for(1);
+    }
+    assert!(world.account.asked_at.len() > 1, "no read is ahead");
+    world.life.as_mut().unwrap().reads_from = world.now + 500;
+    committees.iter().for_each(|it| world.service.set_frozen(*it, true, world.now));
+    world.run_for(5000);
+    assert_eq!(world.account.started.len(), 100);
+}
+
 #[test]
 fn a_leave_to_pass_gaps_does_not_cover_one_that_opens_during_the_run() {
     for lose in [Service::drop_oldest, Service::lose_newest] {
