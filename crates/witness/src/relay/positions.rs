@@ -19,6 +19,11 @@ impl Positions {
         self.words.iter().map(|word| word.count_ones()).sum()
     }
 
+    pub fn contains(&self, position: u32) -> bool {
+        let at = (position as usize / 64).checked_sub(self.first_word.into());
+        at.and_then(|at| self.words.get(at)).is_some_and(|word| word >> (position % 64) & 1 == 1)
+    }
+
     pub fn are_below(&self, end: u32) -> bool {
         let mut words = (u64::from(self.first_word)..).zip(&self.words);
         words.all(|(at, word)| {
@@ -85,6 +90,7 @@ mod tests {
             assert_eq!(bitmap.merge(&pair), plain.insert(a) | plain.insert(b));
             assert_eq!(bitmap.len() as usize, plain.len());
             let probe = rng.random_range(0..800);
+            assert_eq!(bitmap.contains(probe), plain.contains(&probe));
             let rest = plain.len() - usize::from(plain.contains(&probe));
             assert_eq!(bitmap.len_without(&Positions::of(probe)) as usize, rest);
         }
