@@ -32,7 +32,7 @@ pub(crate) fn branches(host: &Host) -> Vec<Branch> {
                 epochs: epochs.collect(),
             })
         };
-    let shards = 0..host.settings.charter.shards;
+    let shards = host.witness.unsure().iter().copied();
     shards.filter_map(|it| describe(it, host.witness.fork(it)?).ok()).take(MOST_BRANCHES).collect()
 }
 
