@@ -23,7 +23,7 @@ impl Host for Recorder {
         Ok(Bytes::copy_from_slice(bytes))
     }
 
-    async fn deliver(&self, from: NodeId, frames: Vec<Bytes>, _: usize) {
+    fn deliver(&self, from: NodeId, frames: Vec<Bytes>, _: Incoming) {
         frames.into_iter().for_each(|frame| drop(self.0.send(Event::Frame(from, frame))));
     }
 
@@ -301,6 +301,21 @@ async fn frames_for_a_peer_that_stops_reading_are_dropped() {
     silence.send_replace(());
     a.transport.send(vec![(1, Bytes::from(vec![0; 1 << 20])); 20]);
     until(|| a.transport.counters.frames_dropped.load(Relaxed) == 4).await;
+}
+
+#[tokio::test]
+async fn many_peers_that_never_answer_share_one_budget_and_leave_room_for_one_that_does() {
+    let (a, mut b) = acquainted(settings(0), settings(1)).await;
+    let mut silent = Vec::new();
+    for id in 2..10 {
+        silent.push(End::start(settings(id)).await);
+    }
+    a.know(&Vec::from_iter(silent.iter().chain([&a, &b])));
+    let flood = (2..10).flat_map(|id| vec![(id, Bytes::from(vec![0; 1 << 20])); 16]);
+    a.transport.send(flood.collect());
+    a.say(1, "still here");
+    assert_eq!(b.next().await, Event::Frame(0, "still here".into()));
+    assert!(a.transport.counters.frames_dropped.load(Relaxed) >= 8 * 16 - 64);
 }
 
 #[tokio::test]
