@@ -182,11 +182,10 @@ fn fill(
     nodes: &BTreeMap<NodeId, &Node>,
 ) {
     while group.len() < size {
+        let taken = Vec::from_iter(group.iter().map(|id| [nodes[id].machine(), nodes[id].zone()]));
         let crowding = |candidate: &Node| {
-            let sharing = |same: fn(&Node, &Node) -> bool| {
-                group.iter().filter(|id| same(nodes[id], candidate)).count()
-            };
-            (sharing(|a, b| a.machine() == b.machine()), sharing(|a, b| a.zone == b.zone))
+            let own = [candidate.machine(), candidate.zone()];
+            [0, 1].map(|at| taken.iter().filter(|it| it[at] == own[at]).count())
         };
         let best = (0..free.len().min(LOOKAHEAD)).min_by_key(|at| crowding(free[*at]));
         group.push(best.and_then(|at| free.remove(at)).expect("there are enough nodes").id);
