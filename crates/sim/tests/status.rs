@@ -55,8 +55,8 @@ enum Laggard {
 
 /// The joint step reaches one witness. Then most old voters die, and the newcomers lose their disks.
 /// By the fleet's record the new voters stand.
-fn lose_a_shard_in_mid_move(fate: Laggard) {
-    let mut script = Script::new(Scenario::calm(11, 3, 1));
+fn lose_a_shard_in_mid_move(fate: Laggard, seed: u64) {
+    let mut script = Script::seeded(Scenario::calm(11, 3, 1), seed);
     let old = script.replicas(0);
     let (leader, laggard) = (old[0], old[2]);
     let asked = *script.others(&old).last().unwrap();
@@ -101,17 +101,18 @@ fn lose_a_shard_in_mid_move(fate: Laggard) {
 
 #[test]
 fn a_loss_that_only_a_survey_can_find_shows_in_the_map_until_the_rebuild() {
-    lose_a_shard_in_mid_move(Laggard::Stays);
+    lose_a_shard_in_mid_move(Laggard::Stays, 1);
 }
 
 #[test]
 fn a_survivor_that_has_left_the_roster_does_not_hide_a_loss() {
-    lose_a_shard_in_mid_move(Laggard::IsRemoved);
+    lose_a_shard_in_mid_move(Laggard::IsRemoved, 1);
 }
 
 #[test]
 fn a_move_of_which_no_survivor_has_a_log_is_a_loss() {
-    lose_a_shard_in_mid_move(Laggard::Dies);
+    // In a few of these, no late frame makes a newcomer start an empty replica.
+    (1..=20).for_each(|seed| lose_a_shard_in_mid_move(Laggard::Dies, seed));
 }
 
 #[test]

@@ -55,7 +55,8 @@ impl Losses {
         let stuck = logs(statuses).filter(|(_, log)| log.is_stuck).map(|((shard, _), _)| shard);
         let (stuck, gone) = (BTreeSet::from_iter(stuck), host.witness.written_off());
         let is_suspect = |shard: &ShardId| {
-            stuck.contains(shard) || latest_placement(host, *shard).is_lost(|it| gone.contains(it))
+            let known = [host.witness.placement(*shard), latest_placement(host, *shard)];
+            stuck.contains(shard) || known.iter().any(|it| it.is_lost(|it| gone.contains(it)))
         };
         (0..host.settings.charter.shards).filter(is_suspect).collect()
     }
@@ -86,10 +87,12 @@ impl Losses {
                     || roster.node(node).is_none()
                         && are_most(&|it| gone.contains(it) || is_stuck(*it))
             };
+            // A survivor that nobody has addressed has no replica. An empty one would go by what is witnessed.
+            let none_would_do = host.witness.placement(shard).is_lost(|it| gone.contains(it));
             placement.is_lost(|node| gone.contains(node))
                 || survivors().all(has_spoken)
                     && !led.contains(&shard)
-                    && survivors().filter_map(log).max().is_some_and(|best| best.is_stuck)
+                    && survivors().filter_map(log).max().map_or(none_would_do, |it| it.is_stuck)
         };
         let proven = suspects.iter().filter_map(|(shard, it)| Some((*shard, it.as_ref()?)));
         Self {
