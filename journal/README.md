@@ -9,34 +9,36 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Alarms, and revoking a seat that is yet to come](rules/alarms.md): A wait that begins is an alarm, in a list of its own.
 - [A true signature behind a forged one](rules/forged-votes.md): A true signature behind a forged one.
 - [References](rules/references.md): A caller's own id is kept unique by sorted tables that are derived from the archive.
+- [Reports: the service stops a stolen key](rules/reports.md): Members sign reports that add up to a freeze, the shard refuses a thaw that leaves one unsettled, and a proposal may bring all its approvals.
 - [Revoked keys, and the clearance of an approval](rules/revocation.md): Every epoch lists all revoked keys, and old clients cannot pay past one.
 - [Rotation rules: joint approval, and a snapshot at open](rules/rotation-rules.md): A rotation needs the old members and the new, and a decision keeps the epoch in which it opened.
 - [An alarm that stands, and a revocation that says what is left](rules/standing-alarms.md): Alarms outlast cursors and redirects, and `key revoke` says what it left undone.
 - [A thaw waits for a revocation](rules/thaws.md): Why a thaw waits for a revocation, and why the command line checks that.
 - [Time, and when history is dropped](rules/time-and-retention.md): A quorum's time ends things, and the leader decides what history has aged out.
 - [Time locks, vetoes and recovery](rules/time-locks.md): Locks, vetoes and recovery, on a clock that runs only while the shard answers.
+- [Dates are labels, and the uptime tells the true time](rules/uptime.md): Gaps, `--since` and `--at` go by a count of time that has surely passed, so no clock of the past can make them omit anything.
 
 ### Bugs
 
-- [A33: Slow clocks end a loss too early (open)](rules/bugs/a33-slow-clocks-end-a-loss-early.md)
+- [A33: Slow clocks end a loss too early](rules/bugs/a33-slow-clocks-end-a-loss-early.md)
 - [B8: A forged vote cost the true one](rules/bugs/b8-vote-behind-a-forgery.md)
 - [B15: a lock ran out where no veto could arrive](rules/bugs/b15-lock-runs-while-cut-off.md)
 - [B19: a peer's last clock reading counted for ever](rules/bugs/b19-stale-clock-readings.md)
 - [B21: a fresh request was refused as `past_retention`](rules/bugs/b21-fresh-request-past-retention.md)
 - [C6: Under a lowered `max_life_ms`, the default life was refused](rules/bugs/c6-lowered-max-life.md)
-- [C10: fast clocks left the retention's horizon in the future (partly open)](rules/bugs/c10-a-horizon-in-the-future.md)
-- [C11: one slow clock beside stopped nodes backdates epochs and decisions (partly open)](rules/bugs/c11-a-slow-clock-backdates.md)
-- [C13: A loss that fast clocks have dated refuses later exports (partly open)](rules/bugs/c13-a-loss-dated-by-fast-clocks.md)
-- [C15: a loss that went back into a spell of fast clocks left lost approvals in no gap (partly open)](rules/bugs/c15-a-loss-into-a-fast-spell.md)
+- [C10: fast clocks left the retention's horizon in the future](rules/bugs/c10-a-horizon-in-the-future.md)
+- [C11: one slow clock beside stopped nodes backdates epochs and decisions](rules/bugs/c11-a-slow-clock-backdates.md)
+- [C13: A loss that fast clocks have dated refuses later exports](rules/bugs/c13-a-loss-dated-by-fast-clocks.md)
+- [C15: a loss that went back into a spell of fast clocks left lost approvals in no gap](rules/bugs/c15-a-loss-into-a-fast-spell.md)
 - [C16: an approval that fast clocks dated was dropped, and no export owned up to it](rules/bugs/c16-a-lowered-horizon-hides-an-approval.md)
 - [C17: a feed that passes over the retention also passes over a loss](rules/bugs/c17-the-retention-hides-a-loss.md)
-- [C21: one fast clock beside stopped nodes carried a false time on (partly open)](rules/bugs/c21-one-fast-clock-carries-a-false-time-on.md)
-- [C24: A slow link passed for a slow clock, and put a shard's time ahead (partly open)](rules/bugs/c24-a-slow-link-passes-for-a-slow-clock.md)
+- [C21: one fast clock beside stopped nodes carried a false time on](rules/bugs/c21-one-fast-clock-carries-a-false-time-on.md)
+- [C24: A slow link passed for a slow clock, and put a shard's time ahead](rules/bugs/c24-a-slow-link-passes-for-a-slow-clock.md)
 - [H9: Guardians were not counted, so parked proposals passed the memory budget](rules/bugs/h9-uncounted-guardians.md)
-- [H11: A member could keep out its own removal, by waits or by old proposals (partly open)](rules/bugs/h11-removal-kept-out.md)
+- [H11: A member could keep out its own removal, by waits or by old proposals](rules/bugs/h11-removal-kept-out.md)
 - [H14: reserved proposals passed the memory budget (partly open)](rules/bugs/h14-reserved-proposals-pass-the-budget.md)
 - [H16: a stolen key's proposals kept out its revocation](rules/bugs/h16-proposals-keep-out-a-revocation.md)
-- [H21: a withdrawn proposal kept its place (partly open)](rules/bugs/h21-a-withdrawn-proposal-keeps-its-place.md)
+- [H21: a withdrawn proposal kept its place](rules/bugs/h21-a-withdrawn-proposal-keeps-its-place.md)
 - [H22: one tenant's backed proposals used up every tenant's reserve](rules/bugs/h22-backed-proposals-use-up-the-reserve.md)
 - [H23: a second credential stopped the old committees from revoking keys](rules/bugs/h23-committees-with-no-founder-cannot-revoke.md)
 - [H24: refused approvals counted as in flight, and kept out a revocation](rules/bugs/h24-refused-approvals-count-as-in-flight.md)
@@ -46,6 +48,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [R3: After a lost history, a reference is approved twice, with no hold](rules/bugs/r3-lost-history-frees-references.md)
 - [R11: A fleet that 0.3.0 restored still approved a lost reference again, in three ways](rules/bugs/r11-an-old-restore-frees-references.md)
 - [S8: Under a full list, a revoked key could be seated again](rules/bugs/s8-a-full-list-lets-a-key-return.md)
+- [Y3: a time lock ran out while every veto failed](rules/bugs/y3-a-lock-ran-while-nothing-was-answered.md)
+- [Y13: A reference with an unseen character was paid twice](rules/bugs/y13-a-reference-with-an-unseen-character.md)
 
 ## Consensus and rollbacks
 
@@ -55,6 +59,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A machine that is restored with its memory](consensus/restored-memory.md): Numbered frames expose a machine that was put back with its memory.
 - [One outcome for each id, though disks roll back](consensus/rollbacks.md): How an id keeps one outcome though disks roll back.
 - [Dropping the tail of a cut-off leader](consensus/tails.md): A second round of syncs lets a winner drop a cut-off leader's tail.
+- [Timelines and lives](consensus/timelines.md): Only a running, confirmed process says which of two ledgers is live, and the ledger says which of two logs is; terms and ballots rank neither (L6, C14, Y1).
 - [Why each caveat stays](consensus/twins.md): A caveat stays only if a promise demands the same answer in a twin schedule.
 
 ### Bugs
@@ -66,16 +71,19 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [B16: an earlier start spoke after a later one, and the chain forked](consensus/bugs/b16-earlier-start.md)
 - [B20: a generation repeated after the documented minute off (partly open)](consensus/bugs/b20-generation-repeats.md)
 - [B22: founders that began again served old epochs](consensus/bugs/b22-founders-begin-again.md)
-- [C14: one old disk outranks a shard that began again by slow clocks (partly open)](consensus/bugs/c14-an-old-disk-outranks-its-shard.md)
+- [C14: one old disk outranks a shard that began again by slow clocks](consensus/bugs/c14-an-old-disk-outranks-its-shard.md)
 - [K5: a shard was called lost beside its intact old replicas](consensus/bugs/k5-new-voters-die-mid-move.md)
 - [L1: The mark of an opened store hid a loss of data](consensus/bugs/l1-the-mark-hides-a-loss.md)
 - [L5: A committee can outlive its founding, and then has no chain (open)](consensus/bugs/l5-a-committee-without-a-chain.md)
-- [L6: One disk from an abandoned time can stop the good nodes (open)](consensus/bugs/l6-an-abandoned-disk-stops-the-good-nodes.md)
+- [L6: One disk from an abandoned time can stop the good nodes](consensus/bugs/l6-an-abandoned-disk-stops-the-good-nodes.md)
 - [N9: a shard was handed to a replica that could not win](consensus/bugs/n9-handover-to-a-loser.md)
+- [Y1: Two timelines used the same terms, and replicas diverged](consensus/bugs/y1-terms-repeat.md)
 
 ## The fleet
 
+- [A large fleet that boots on few cores](fleet/boot.md): A starved fleet slows down, since it no longer answers slowness with more work (Y20).
 - [Going round a cut, and not moving the leader](fleet/cut-links.md): Cuts are gone round, and no leader moves.
+- [A fleet with empty disks waits](fleet/empty-fleet.md): Any node that has lost its data is blank, and a first start needs a mark that lies on the data disk, so unmounted disks never pass for a new fleet (Y7).
 - [Noticing a dead or slow node](fleet/failure-detection.md): A node is judged by all its frames, and only while they are dense.
 - [A replica stays until its successor has the history](fleet/last-copy.md): A dead replica stays until its successor has the history.
 - [One proof that nobody has more](fleet/one-proof.md): One poll proves that nobody has more, for sweeps, reads, orders and rebuilds.
@@ -131,7 +139,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [K9: A power cut at the end of a removal left shards waiting for nodes that their peers refused](fleet/bugs/k9-a-removed-node-is-shut-out-too-soon.md)
 - [L2: A move could end unseen, and its shard was then lost with no warning](fleet/bugs/l2-lost-while-shown-mid-move.md)
 - [L3: voters that were written off while they ran overrode the fence](fleet/bugs/l3-an-untrue-write-off-overrides-the-fence.md)
-- [L4: A write-off of a minority stopped shards for good (partly open)](fleet/bugs/l4-a-write-off-strands-shards.md)
+- [L4: A write-off of a minority stopped shards for good](fleet/bugs/l4-a-write-off-strands-shards.md)
 - [O2: a write-off took nodes that were running](fleet/bugs/o2-write-off-of-running-nodes.md)
 - [O4: growth put most of a shard on one machine](fleet/bugs/o4-majority-on-one-machine.md)
 - [O9: the key of a node that had left signed receipts](fleet/bugs/o9-departed-keys-sign-receipts.md)
@@ -143,6 +151,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Q3: A founder that restarted while it waited branded the network as having lost data](fleet/bugs/q3-restart-before-founding.md)
 - [Q4: Deleting `data/blank` did nothing on a node that had not met its peers](fleet/bugs/q4-blank-comes-back.md)
 - [R12: A reinstalled node of a restored fleet dialled the lost fleet](fleet/bugs/r12-a-reinstalled-node-dials-the-lost-fleet.md)
+- [Y4: stand-ins gave a zone most of a shard](fleet/bugs/y4-stand-ins-crowd-a-zone.md)
 
 ## Storage and backups
 
@@ -177,7 +186,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [B13: good entries behind a lost seal](storage/bugs/b13-entries-behind-a-lost-seal.md)
 - [B14: a shard that was cut off went on deleting](storage/bugs/b14-cut-off-shard-deletes.md)
 - [B23: another node's file passed for the node's own (partly open)](storage/bugs/b23-another-nodes-file.md)
-- [C12: a trim outlives the entry that allowed it, and a history omits items with no gap (partly open)](storage/bugs/c12-a-trim-outlives-its-entry.md)
+- [C12: a trim outlives the entry that allowed it, and a history omits items with no gap](storage/bugs/c12-a-trim-outlives-its-entry.md)
 - [C19: after a backup under fast clocks, a true rotation could not be proved (partly open)](storage/bugs/c19-a-fast-backup-refuses-a-proof.md)
 - [C22: a restore was taken for a salvage, and named a loss from 1970](storage/bugs/c22-a-restore-was-taken-for-a-salvage.md)
 - [C23: a restored fleet says `on_hold` again for a moment, after a shard gets new disks (open)](storage/bugs/c23-on-hold-again-after-new-disks.md)
@@ -278,6 +287,9 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [J24: One lost entry stopped its voters' inbox streams for a whole shard](serving/bugs/j24-a-lost-entry-stops-inboxes.md)
 - [S9: five proposals of one member made each other start again for ever](serving/bugs/s9-vettings-evict-each-other.md)
 - [U4: Two new reads failed under narrow credentials](serving/bugs/u4-new-reads-under-narrow-credentials.md)
+- [W7: an inbox stream omits an alarm](serving/bugs/w7-an-inbox-omits-an-alarm.md)
+- [Y14: A comment in the token file was a token](serving/bugs/y14-a-comment-was-a-token.md)
+- [Y17: A credential for `treasury` also read `treasury2`](serving/bugs/y17-a-scope-covered-its-neighbours.md)
 
 ## Clients and the command line
 
@@ -287,10 +299,12 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [An executor that is safe by default](clients/executor.md): Each committee has its own queue, which can wait while the others go on.
 - [One executor, as a machine](clients/executor-machine.md): One machine with no I/O starts each payment after a fresh read.
 - [A signer's fresh epoch](clients/fresh-epochs.md): A signer makes one read for many approvals.
+- [Readers resume by lineage, and not by dates](clients/lineage.md): A bookmark names its generation by id, with its ancestors' ends and its reader's start, and one function on the node locates it.
 - [Clients that outlive new values](clients/new-values.md): A client is lenient about what it is told, and strict about what it signs.
 - [References and durations, as people type them](clients/pasted-text.md): References and durations as people paste them.
 - [Long chains in the Python client](clients/python-long-chains.md): How the Python client verifies a chain of 10,000 epochs.
 - [When a client may say "refused"](clients/refusals.md): A refusal that can clear is held back while a copy of the request is unanswered.
+- [One way to replace a file](clients/replacing-files.md): Every program replaces a file through one crate, which syncs its name, keeps its owner, and lets a rewriter lock it.
 - [Whose receipts count](clients/trust.md): Which nodes' receipts count, as the roster changes.
 - [A watch that outlives its cursor](clients/watch-recovery.md): A watch outlives its cursor by remembering the open ids and a time.
 - [What a signer sees, and what a script is told](clients/what-a-signer-sees.md): True statements that misled a signer or a script, and what replaced them.
@@ -307,7 +321,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [C7: a dead script left its `timeout` child paying](clients/bugs/c7-timeout-child-outlives-its-script.md)
 - [C8: one oversized alarm silenced a pager](clients/bugs/c8-one-alarm-blocks-the-pager.md)
 - [C9: A thaw passed an unfinished revocation](clients/bugs/c9-thaw-over-an-unfinished-revocation.md)
-- [C20: A watch that last saw fast clocks missed a restore, and what followed it (partly open)](clients/bugs/c20-a-watch-dated-by-fast-clocks.md)
+- [C20: A watch that last saw fast clocks missed a restore, and what followed it](clients/bugs/c20-a-watch-dated-by-fast-clocks.md)
 - [A client never went back to a node that it had found down](clients/bugs/client-forgets-a-node-that-was-down.md)
 - [G9: any user could take the executor's lock](clients/bugs/g9-executor-lock-is-open-to-all.md)
 - [G9: Python refused a token file of two lines](clients/bugs/g9-python-token-file.md)
@@ -344,13 +358,13 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [P23: A thaw missed a revocation once the shard's time had been set back](clients/bugs/p23-a-thaw-and-a-time-set-back.md)
 - [P24: `key revoke` without `--freeze` left no trace where it could not drop the key](clients/bugs/p24-an-undroppable-key-is-not-accused.md)
 - [P25: `cluster restore --after` trusted keys that its file distrusted](clients/bugs/p25-a-second-restore-forgets-distrust.md)
-- [P26: A genesis that 0.4.0's `submit` pinned is still one to pay for (open)](clients/bugs/p26-pins-that-submit-chose.md)
+- [P26: A genesis that 0.4.0's `submit` pinned was still one to pay for](clients/bugs/p26-pins-that-submit-chose.md)
 - [P27: A thaw's refusal called an executed revocation unfinished](clients/bugs/p27-an-executed-revocation-is-called-unfinished.md)
-- [P28: After a restore, an executor paid what `--from-now` had passed over (partly open)](clients/bugs/p28-a-restore-goes-behind-from-now.md)
+- [P28: After a restore, an executor paid what `--from-now` had passed over](clients/bugs/p28-a-restore-goes-behind-from-now.md)
 - [P29: `executor skip` skipped another decision with the same first digits](clients/bugs/p29-a-skip-takes-a-twin.md)
 - [P30: After a restore, the executor paid an approval that it listed as held](clients/bugs/p30-a-held-approval-comes-again.md)
 - [P31: A running executor ignored its machine's newer pin](clients/bugs/p31-an-executor-ignores-a-newer-pin.md)
-- [P32: After a restore, a library's feed gives outcomes from before `from_now` (partly open)](clients/bugs/p32-a-librarys-from-now.md)
+- [P32: After a restore, a library's feed gives outcomes from before `from_now`](clients/bugs/p32-a-librarys-from-now.md)
 - [P40: Python dropped a key during a freeze without revoking it](clients/bugs/p40-a-key-leaves-a-freeze-unmarked.md)
 - [P41: A thief kept `key revoke` from ever getting through](clients/bugs/p41-a-thief-delays-a-revocation.md)
 - [P42: An approved decision was in neither of two adjoining exports](clients/bugs/p42-an-export-lacks-an-epoch.md)
@@ -373,7 +387,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [P59: After a restore, a library gave what a lost freeze held, and only then the gap](clients/bugs/p59-a-library-pays-before-the-gap.md)
 - [P60: `--allow-gaps` passed approvals that went missing during the run](clients/bugs/p60-a-leave-covers-later-gaps.md)
 - [P61: `committee prove` exited 3 after a part of its chain was taken](clients/bugs/p61-a-proof-cut-short.md)
-- [P62: `verify` passed a fork that ends before the pin (partly open)](clients/bugs/p62-a-fork-that-ends-before-the-pin.md)
+- [P62: `verify` passed a fork that ends before the pin](clients/bugs/p62-a-fork-that-ends-before-the-pin.md)
 - [P63: `wait --at-most` said "it is still open" of an approved decision](clients/bugs/p63-a-wait-guesses-still-open.md)
 - [P64: the veto of `key revoke` waited for unrelated committees](clients/bugs/p64-a-veto-waits-for-unrelated-committees.md)
 - [P65: a second stolen key could dismiss a revocation, and a thaw then paid the thief](clients/bugs/p65-a-stolen-key-dismisses-a-revocation.md)
@@ -430,6 +444,12 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [W5: each queued alarm of a shard that was away held the pager for 5 s](clients/bugs/w5-a-shard-that-is-away-holds-the-pager.md)
 - [W6: alarms of ended proposals keep a live one of the same committee waiting (open)](clients/bugs/w6-ended-proposals-delay-an-alarm.md)
 - [X2: A check took the feed's first page for all of it](clients/bugs/x2-one-page-for-the-whole.md)
+- [Y10: A chain's first page passed for the whole chain](clients/bugs/y10-a-first-page-passed-for-the-chain.md)
+- [Y11: A committee's file thawed it](clients/bugs/y11-a-file-thawed-its-committee.md)
+- [Y12: A skipped approval was paid, since its state had gone missing](clients/bugs/y12-a-skipped-approval-was-paid.md)
+- [Y15: Errors repeated private keys](clients/bugs/y15-errors-repeated-private-keys.md)
+- [Y16: A token went out in clear text](clients/bugs/y16-a-token-went-out-in-clear-text.md)
+- [Y19: The console denied proposals, and showed a held approval as plain](clients/bugs/y19-the-console-denied-proposals.md)
 
 ## Speed
 
@@ -457,6 +477,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Checking references, holds and alarms from outside](testing/checking-references-from-outside.md): The outside check's rules for references, holds and alarms.
 - [Checking R and F from outside](testing/checking-r-and-f-from-outside.md): Allowances come from what the check did, never from what the service says.
 - [Checking S and standing alarms from outside](testing/checking-s-from-outside.md): How a clearance is bounded from outside, and a late watch that had never begun.
+- [CI that builds once, and runs its stages side by side](testing/ci-side-by-side.md): From 42 to 47 minutes to under twelve, with no test dropped.
 - [Holding later versions to what 0.1.0 stored](testing/fixtures.md): Data that each release wrote is kept, and must open whole.
 - [What fuzzing found](testing/fuzzing.md): What the fuzzers found.
 - [One committee from many lanes, and a client that notices silence](testing/generator.md): Many lanes of the load share one committee by reading its chain.

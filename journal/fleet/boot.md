@@ -1,0 +1,57 @@
+# A large fleet that boots on few cores
+
+> A starved fleet slows down, since it no longer answers slowness with more work (Y20).
+
+## The problem
+
+Release 0.7.0 never served with 3,000 nodes on one 32-core machine. In three runs of three its nodes went silent, and in two they filled 111 to 128 GB. Release 0.3.0 had taken 30 GB.
+Counters in a starved fleet of 1,000 showed three faults that fed each other. The first two came with the fix for B16, by which a start makes itself known to half of the fleet.
+
+| Fault | What one node of 1,000 paid |
+|---|---|
+| Every start sent a `Meet` wave of its own to everyone | 1,003 delegations |
+| Every frame repeated all the starts that its peer had not echoed, so the slowest peers got the largest frames | 283,000 entries, or 3.1 of its 4.3 MB |
+| A slow neighbour was taken for dead. Its waves were handed out again over new connections, and no relay could tell a repeat | 10,509 delegations where 1,003 were needed, and 93 connections |
+
+A wrong guess was that roll calls which ask again were to blame. They cost exactly one more round.
+
+## The changes
+
+The gains in this table were counted on prototypes, each switched on alone.
+
+| Change | Commit | Gain for one node |
+|---|---|---|
+| `Meet`s that wait at a relay go on as one, if that has asked nobody yet | "Let relays merge repeated waves, and meetings that wait together" | 1,003 delegations became 82, among 1,000 simulated nodes |
+| The origin names a wave, and a relay that is handed it again asks only those who have not answered | The same | Not counted alone |
+| Over eight starts go once, in a chain of instalments. A frame that follows a gap waits | "Send the news of many starts once" | 14,974 entries became 3,803, among 200 simulated nodes at 100 ms a hop |
+| A node's own wait for a core stretches its timeouts, up to 32 times | "Slow down when starved, and suspect nobody for it" | 10,509 delegations became 1,017, and 93 connections 23, among 1,000 real nodes |
+| Readiness and the status scan the ledgers only when one has changed | "Look at every ledger only when one has changed" | Nothing measurable among 300 nodes |
+
+**Making B16 cheaper was not enough.** With the first and third rows alone, 3,000 nodes still reached 65 GB in a minute. With the stretch alone they levelled off at 51 GB.
+
+**The stretch alone was slower than nothing:** 59 s against 33, for 600 nodes on eight cores. The kernel runs a loop after every packet, with cold caches, and each turn sends tiny frames that wake others.
+So on a machine with ten nodes or more to a core, a loop that has had to wait also rests between its turns (`node/src/rest.rs`).
+
+A node cannot tell a slow peer from a dead one, so the factor comes only from its own waits. One that gets its turns fails over as quickly as ever. A disk counts only until the witness has caught up.
+After that a slow disk is more likely the node's own fault, and the others must not wait for it.
+
+B16's rules stand. Half of the fleet must answer, and no frame is used before all the news that its sender had. Four planted bugs guard the new ways in which that could break.
+
+## One budget
+
+A node allowed 16 MiB for each link and 64 MiB of input, which with 90 links bounds nothing. All of them now share 64 MiB. A plain shared pool would let four peers that have stopped reading take all of it.
+So a queue may grow only while it is shorter than what is left, as in a switch's shared buffer. Waves are not in it, since the witness cannot see the transport. They keep their bound of 16,384.
+
+## The checks
+
+| Count for one node | Without the cure | With it | Limit |
+|---|---|---|---|
+| Messages among 512 witnesses, and among 64 | 1,114; 206 | 191; 122 | 3 times |
+| kB among 200 nodes at 100 ms a hop, and at 1 ms | 175; 96 | 73; 71 | 1.5 times |
+| kB among 200 nodes that wait up to 1.5 s for each turn, and that do not | 241; 71 | 100; 71 | 2 times |
+| Frames, likewise | 2,169; 140 | 636; 140 | 8 times |
+
+The simulator's seeds also starve one node or all, amid their other faults.
+
+The changed timing broke `a_move_of_which_no_survivor_has_a_log_is_a_loss`, which had passed by luck. The loss showed only if a frame from before the power cut made a wiped newcomer start an empty replica.
+That failed in 3 seeds of 20, and the shard could then never be rebuilt. A survivor with no replica now counts as one with an empty log, and the test runs all 20.
