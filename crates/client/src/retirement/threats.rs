@@ -84,6 +84,17 @@ impl Retirement {
         }
     }
 
+    /// Whether it is only the stolen key's own, in a frozen committee, and cannot pass unless others
+    /// approve it. A thief can always make one more of those, so they are no reason to fail.
+    pub fn is_noise(&self, view: &ProposalView, parent: &Epoch) -> bool {
+        let is_alone =
+            view.votes.iter().all(|it| it.key == self.old || it.choice != Choice::Approve);
+        self.is_the_keys(view)
+            && parent.config().frozen
+            && is_alone
+            && !self.passes_with_old(view, parent)
+    }
+
     fn is_the_keys(&self, view: &ProposalView) -> bool {
         self.revoke && view.proposal.body.proposer == self.old
     }

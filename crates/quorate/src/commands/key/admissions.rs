@@ -128,6 +128,10 @@ impl Admission {
         self.view.id
     }
 
+    pub fn is_noise(&self, goal: &Retirement) -> bool {
+        goal.is_noise(&self.view, &self.parent)
+    }
+
     pub fn has_votes(&self) -> bool {
         !self.votes.is_empty()
     }

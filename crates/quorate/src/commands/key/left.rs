@@ -76,7 +76,8 @@ impl Left {
 
     /// Fails while the key can be paid, or has a way in.
     pub fn conclude(&self, planner: &Planner<'_>) -> Result<()> {
-        none_left(self.admissions.found.len() + self.admitted.len())?;
+        let open = self.admissions.found.iter().filter(|it| !it.is_noise(&planner.goal));
+        none_left(open.count() + self.admitted.len())?;
         let paying = self.unstopped(planner).len();
         let summary = format!("the key is not yet stopped in {}", count(paying, "committee"));
         ensure!(paying == 0, Stop::Partly { code: exit::PARTLY_DONE, summary });

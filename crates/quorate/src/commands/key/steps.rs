@@ -68,6 +68,9 @@ impl Steps {
                 Ok(done) => done.setback.as_ref().is_some_and(has_ended),
                 Err(why) => has_ended(why),
             });
+            // A rival that was withdrawn takes nothing from a vote that has counted.
+            let has_counted = matches!(self.rotation, Some(Ok(_)));
+            let result = result.filter(|it| !(has_counted && it.as_ref().is_err_and(has_ended)));
             self.rotation = result.or(self.rotation.take());
             if self.has_executed() || !(is_outdated || self.send_report(planner).await) {
                 return;

@@ -75,6 +75,16 @@ fn in_turn_it_fails_until_every_freeze_holds() {
 }
 
 #[test]
+fn a_thiefs_proposal_in_a_frozen_committee_is_a_failure_only_once_it_could_pass() {
+    let desk = treasury(ONE_NODE);
+    desk.json(&format!("quorate rotation propose treasury --freeze --approve {ALL}"));
+    let id = desk.id("quorate rotation propose treasury --add dana.pub --approve -p carol");
+    desk.exits(0, "quorate key revoke carol.pub --freeze -y", "THE KEY'S OWN");
+    desk.json(&format!("quorate rotation approve treasury {id} -p bob"));
+    desk.exits(10, "quorate key revoke carol.pub --freeze -y", "1 way to a seat or to power");
+}
+
+#[test]
 fn with_a_shard_away_the_rest_freeze_and_the_remainder_is_named() {
     fn is_away(name: Name) -> bool {
         name.shard(2) == 0
