@@ -81,6 +81,7 @@ export async function openProposals({ committee, key, alarming, pages = PROPOSAL
 /** @param {Link} link */
 export function epochOf(link) {
   if ("genesis" in link) return link.genesis.epoch;
+  if ("stop" in link) return link.stop.epoch;
   if ("rotation" in link) return link.rotation.proposal.body.next;
   throw new Error("an epoch was made in a way that is unknown to this console");
 }

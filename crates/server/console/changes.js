@@ -2,7 +2,7 @@
 
 import { badge, div, muted } from "./dom.js";
 import { duration } from "./format.js";
-import { seatOf, seats, weightOf, wholeKey } from "./members.js";
+import { seatOf, seats, weightOf, wholeKey, whoseKey } from "./members.js";
 import { unknownBadge, unknownRules } from "./unknown.js";
 
 /** @type {(tone: Tone, what: string, ...keys: Content[]) => HTMLElement} */
@@ -83,20 +83,30 @@ export function newlyRevoked(before, after) {
 
 /** @type {(before: Config, after: Config) => Content} */
 function revocations(before, after) {
-  const marks = newlyRevoked(before, after).map((key) => {
-    const holder = seatOf(before, key);
-    return change(
-      "bad",
-      `REVOKES ${holder ? `${holder.name}'s key` : "a key with no seat"}`,
-      wholeKey(key),
-    );
-  });
+  const marks = newlyRevoked(before, after).map((key) =>
+    change("bad", `REVOKES ${whoseKey(before, key)}`, wholeKey(key)),
+  );
   return (
     marks.length > 0 && [
       marks,
       div("remark muted", "Approvals that rest on a revoked key are held for good."),
     ]
   );
+}
+
+/**
+ * Later epochs keep a report and a pardon, so each is shown where it first stands.
+ * @type {(before: Config, after: Config) => Content}
+ */
+function reportsAndPardons(before, { reported, pardon }) {
+  const pardoned = pardon && pardon.epoch !== before.pardon?.epoch ? pardon.keys : [];
+  return [
+    reported &&
+      !before.reported &&
+      change("bad", `${whoseKey(before, reported.key)} is REPORTED`, wholeKey(reported.key)),
+    pardoned.map((key) => change("bad", `PARDONS ${whoseKey(before, key)}`, wholeKey(key))),
+    pardoned.length > 0 && div("remark muted", "What a pardoned key signed may be paid."),
+  ];
 }
 
 /**
@@ -121,8 +131,10 @@ export function changes(before, after, others = null) {
     members,
     [...leaving.values()].map(({ name, key }) => change("bad", `− ${name}`, wholeKey(key))),
     revocations(before, after),
+    reportsAndPardons(before, after),
     compare("to sign", before.threshold, after.threshold),
     compare("to rotate", before.rotation_threshold, after.rotation_threshold),
+    compare("to freeze", before.stop_threshold ?? "default", after.stop_threshold ?? "default"),
     lifeChange(before.max_life_ms, after.max_life_ms),
     before.frozen !== after.frozen && change("warn", after.frozen ? "frozen" : "unfrozen"),
     safeguardChanges(before.safeguards, after.safeguards),

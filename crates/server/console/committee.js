@@ -25,6 +25,7 @@ import { PAGE, SHOWN, firstRows, itemRows, olderPager, proposalList, showMore } 
 import { findField } from "./lookup.js";
 import { memberTable, revokedCard, seats } from "./members.js";
 import { Endings, latestItems, newestFirst } from "./past.js";
+import { reportsCard } from "./reports.js";
 
 /** @typedef {import("./api.js").Committee} Committee */
 
@@ -90,8 +91,11 @@ export function committeePage(committees, name, { query }) {
   const endings = new Endings(committee, Math.min(numberIn(query, "ended") ?? SHOWN, FETCHED));
   async function read() {
     const live = await committee.live();
-    const [rules, proposals, decisions, ended, chain] = await Promise.all([
+    const [rules, reports, proposals, decisions, ended, chain] = await Promise.all([
       ruleTiles(committee, live),
+      reportsCard(committee, live).catch((/** @type {unknown} */ error) =>
+        card("Reported as stolen", null, notKnown(reason(error))),
+      ),
       proposalList(committees, query, {
         heading: "Pending proposals",
         among: { committee: name },
@@ -124,7 +128,13 @@ export function committeePage(committees, name, { query }) {
       div(
         "columns",
         div("column members", keyCards(live)),
-        div("column items", proposals, keyed("decisions", decisions), keyed("ended", endedCard)),
+        div(
+          "column items",
+          reports && keyed("reports", reports),
+          proposals,
+          keyed("decisions", decisions),
+          keyed("ended", endedCard),
+        ),
         div("column chain", card("Epoch chain", epochField(live), chain)),
       ),
     ];

@@ -71,6 +71,8 @@ export async function ruleTiles(committee, config) {
       `${config.rotation_threshold} of ${total}`,
       `Survives ${count(spareKeys(config), "lost key")}`,
     ),
+    config.stop_threshold !== undefined &&
+      tile("To freeze", `${config.stop_threshold} of ${total}`, "Reports of a stolen key"),
     safeguardTiles(config.safeguards, total),
     unknown.length > 0 && div("tile", muted("Other rules"), unknownFields(unknown)),
   ];
@@ -112,8 +114,16 @@ function makingOf(made, parent) {
       signers.length === 0 ? "Set when the network was founded" : at && `Founded ${time(at)}`;
     return { story: story ? muted(story) : false, signers };
   }
-  const { proposal, approvals, wait, activated_ms } = made.rotation;
   const before = epochOf(parent).config;
+  if ("stop" in made) {
+    const { reports, activated_ms } = made.stop;
+    const when = activated_ms ? `; activated ${time(activated_ms)}` : "";
+    return {
+      story: [changes(before, config), muted(`Frozen by reports of a stolen key${when}`)],
+      signers: seats(before).filter(({ key }) => reports.some((it) => it.key === key)),
+    };
+  }
+  const { proposal, approvals, wait, activated_ms } = made.rotation;
   const everyone = parties(before, config);
   const author = partyWith(everyone, proposal.body.proposer);
   const keys = new Set(approvals.map(({ key }) => key));

@@ -11,6 +11,7 @@ const TONES = {
   executed: "good",
   rejected: "bad",
   vetoed: "bad",
+  barred: "bad",
   stale: "warn",
   interrupted: "warn",
   withdrawn: "plain",

@@ -25,6 +25,12 @@ export const weightOf = (seat) => (seat?.isGuardian ? "guardian" : (seat?.weight
 /** @type {(config: Config, key: string) => Member | undefined} */
 export const seatOf = (config, key) => seats(config).find((member) => member.key === key);
 
+/** @type {(config: Config, key: string) => string} */
+export function whoseKey(config, key) {
+  const holder = seatOf(config, key);
+  return holder ? `${holder.name}'s key` : "a key with no seat";
+}
+
 /** @type {(config: Config, name: string) => boolean} */
 const hasName = (config, name) => seats(config).some((member) => member.name === name);
 

@@ -9,7 +9,8 @@ type Outcome =
   | "executed"
   | "stale"
   | "interrupted"
-  | "vetoed";
+  | "vetoed"
+  | "barred";
 
 type Choice = "approve" | "reject" | "withdraw" | "veto";
 
@@ -48,6 +49,14 @@ interface Config {
   frozen: boolean;
   safeguards?: Safeguards;
   revoked?: string[];
+  stop_threshold?: number;
+  reported?: { key: string; by: string[] };
+  pardon?: { epoch: number; keys: string[] };
+}
+
+interface Reports {
+  stop_threshold: number;
+  keys: { key: string; weight: number; by: string[]; implied_by: string[] }[];
 }
 
 interface Epoch {
@@ -77,6 +86,7 @@ interface SignedProposal {
 }
 
 type Link =
+  | { stop: { epoch: Epoch; reports: { key: string }[]; activated_ms?: number } }
   | { genesis: { epoch: Epoch; founders: { key: string }[]; activated_ms?: number } }
   | {
       rotation: {

@@ -5,7 +5,8 @@ import { visible } from "./payload.js";
 
 /** @typedef {[path: string, json: string]} Field */
 
-const CONFIG = "members threshold rotation_threshold max_life_ms frozen safeguards revoked";
+const CONFIG =
+  "members threshold rotation_threshold max_life_ms frozen safeguards revoked stop_threshold reported pardon";
 /** An epoch's place in its chain. A live epoch has these beside its rules. */
 const PLACE = "network committee genesis number epoch parent hash generation generation_id config";
 const TERMS = "generation generation_id nonce submit_by_ms deadline_ms";
@@ -28,6 +29,8 @@ export function unknownRules(config) {
   return [
     ...beyond("", config, `${CONFIG} ${PLACE}`),
     ...members.flatMap((it) => beyond(`${it.name}: `, it, "name key weight may_open")),
+    ...beyond("reported.", config.reported, "key by"),
+    ...beyond("pardon.", config.pardon, "epoch keys"),
     ...beyond("safeguards.", safeguards, "rotation_delay_ms veto_threshold recovery"),
     ...beyond("recovery.", recovery, "guardians threshold delay_ms"),
     ...(recovery?.guardians ?? []).flatMap((it) => beyond(`${it.name}: `, it, "name key")),

@@ -480,3 +480,26 @@ void test("a private key that is pasted into the field goes nowhere", async () =
     }
   }
 });
+
+void test("reports, their freeze, a barred thaw and a pardon are shown", async () => {
+  await run("quorate", "key", "generate", "zoe.key");
+  const members = ["alice.pub", "bob.pub", "zoe.pub", "--threshold", "2", "--stop-threshold", "1"];
+  await as("alice bob zoe", "committee", "found", "burgled", ...members);
+  await as("alice", "key", "revoke", "zoe.pub", "--freeze");
+  await visit("committees/burgled");
+  await fitsAPhone("reported");
+  assert.match(await textOf(card("Reported as stolen")), /zoe's key: 1 of 1 .*Reported by alice/);
+  assert.match(await textOf(card("Epoch chain")), /zoe's key is REPORTED.*Frozen by reports/);
+  assert.match(await textOf(main), /To freeze 1 of 3/i);
+
+  const thaw = ["--unfreeze", "--pardon", "zoe.pub"];
+  const id = await propose("alice", "burgled", ...thaw);
+  await propose("zoe", "burgled", "--revoke", "bob.pub");
+  await visit(`committees/burgled/proposals/${id}`);
+  assert.match(await textOf(main), /barred.*PARDONS zoe's key/);
+  assert.doesNotMatch(await textOf(main), /unknown to this console/);
+
+  await propose("alice bob", "burgled", ...thaw, "--pardon", "bob.pub");
+  await visit("committees/burgled");
+  assert.doesNotMatch(await textOf(main), /Reported as stolen|unknown to this console/);
+});

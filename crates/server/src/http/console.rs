@@ -48,6 +48,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("payload.js", SCRIPT),
     asset!("place.js", SCRIPT),
     asset!("proposal.js", SCRIPT),
+    asset!("reports.js", SCRIPT),
     asset!("unknown.js", SCRIPT),
 ];
 
