@@ -264,8 +264,9 @@ fn limit(name: &str, limits: &Limits) -> Option<(Limit, u32)> {
         "decisions_per_shard" => (Limit::DecisionsPerShard, limits.decisions_per_shard),
         "foundings_per_min" => (Limit::FoundingsPerMin, limits.foundings_per_min),
         "rotations_per_min" => (Limit::RotationsPerMin, limits.rotations_per_min),
-        "decision_bytes" | "proposal_bytes" | "committee_bytes" | "report_bytes"
-        | "waiting_bytes" => (Limit::OfNode, 0),
+        "decision_bytes" | "proposal_bytes" | "committee_bytes" | "report_bytes" => {
+            (Limit::OfNode, 0)
+        }
         "requests_per_s" | "foundings_per_day" | "memory_mib" | "connections" => (Limit::OfNode, 0),
         _ => return None,
     })

@@ -2,7 +2,7 @@
 //!
 //! Nothing can come between its submission and its last approval, so nobody can withdraw or reject it.
 //! It needs no room among the open proposals, since the next checkpoint archives one that has executed.
-//! One that has to wait stays in memory, so those have a small pool of their own.
+//! One that has to wait stays in memory, so only a few of those are let in without room.
 
 use super::{Clocks, ShardState, Slot};
 use quorate_protocol::reply::Outcome;
@@ -35,7 +35,7 @@ impl ShardState {
         tally.passes().then_some(slot).ok_or(Refusal::AlreadyVoted { choice: Choice::Reject })
     }
 
-    /// Whether it can be enacted however many proposals are still gathering votes.
+    /// Whether it can be enacted however many proposals the shard holds.
     pub(super) fn needs_no_room(&self, slot: Slot, proposal: &Proposal) -> bool {
         let succession = Succession::of(self.live_in(slot), proposal);
         let rivals = self.committee(slot).rivals.iter().map(|serial| &self.saved.proposals[serial]);
