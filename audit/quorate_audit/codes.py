@@ -17,6 +17,7 @@ _UNKNOWNS = (
 )
 
 CODES = {
+    "invalid": Code(400, "INVALID_ARGUMENT"),
     "bad_signature": Code(400, "INVALID_ARGUMENT"),
     "too_far_ahead": Code(400, "INVALID_ARGUMENT", can_clear=True),
     "unauthenticated": Code(401, "UNAUTHENTICATED", can_clear=True),
@@ -35,6 +36,7 @@ CODES = {
     "wrong_epoch": _CONFLICT,
     "too_late": _CONFLICT,
     "wrong_parent": _CONFLICT_FOR_NOW,
+    "reported": _CONFLICT,
     "frozen": _CONFLICT_FOR_NOW,
     "on_hold": _CONFLICT_FOR_NOW,
     "wrong_generation": _CONFLICT_FOR_NOW,

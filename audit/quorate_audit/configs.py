@@ -95,6 +95,17 @@ def thawed(parent: Json) -> Json:
     return _child(parent, parent["config"] | {"frozen": False})
 
 
+def settled(parent: Json, revoked: list[str], pardoned: list[str]) -> Json:
+    """The thaw of a freeze by reports, in a committee of `of_equals`."""
+    config = {field: value for field, value in parent["config"].items() if field != "reported"}
+    config["members"] = [each for each in config["members"] if each["key"] not in revoked]
+    if revoked:
+        config["revoked"] = sorted(revoked)
+    if pardoned:
+        config["pardon"] = {"epoch": parent["number"] + 1, "keys": sorted(pardoned)}
+    return _child(parent, config | {"frozen": False})
+
+
 def without(parent: Json, key: str) -> Json:
     members = [member for member in parent["config"]["members"] if member["key"] != key]
     return _child(parent, parent["config"] | {"members": members})

@@ -9,6 +9,7 @@ from . import (
     late_watches,
     locks,
     programs,
+    reports,
     rollbacks,
     strays,
     tenants,
@@ -115,9 +116,13 @@ PLANS: dict[Shape, list[faults.Fault]] = {
     Shape("thefts", nodes=5): [
         thefts.revoke_amid_cuts,
         thefts.revoke_amid_crashes,
+        reports.report_amid_crashes,
         late_watches.watch_too_late,
     ],
-    Shape("wide-thefts", nodes=15): [thefts.revoke_beside_lost_shards],
+    Shape("wide-thefts", nodes=15): [
+        thefts.revoke_beside_lost_shards,
+        reports.report_beside_lost_shards,
+    ],
     Shape("tls", nodes=7, replicas=3, heal_after_s=3, tls=True): [
         faults.replace_token,
         faults.outstay_healing,

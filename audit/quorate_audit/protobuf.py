@@ -18,7 +18,18 @@ from .wire import Json
 Message = Any
 Field = Any
 
-_KEY_FIELDS = ("key", "voter", "opener", "proposer", "revoked")
+_KEY_FIELDS = (
+    "key",
+    "voter",
+    "opener",
+    "proposer",
+    "revoked",
+    "stolen",
+    "reporter",
+    "by",
+    "implied_by",
+    "keys",
+)
 _MESSAGES = ("Request", "RequestBatch", "Response", "ResponseBatch", "InboxQuery", "NoticeBatch")
 _ALGORITHMS = {32: "ed25519:", 33: "p256:"}
 
@@ -77,6 +88,8 @@ def _request(call: Call) -> Json:
     match call.kind:
         case "epoch":
             return {"committee": named}
+        case "reports":
+            return {"reports": named}
         case "epochs":
             return {"committees": given}
         case "chain" | "history":

@@ -11,7 +11,7 @@ from typing import Literal, get_args
 from .wire import Json
 
 VERSION = 3
-WRITES = ("found", "open", "propose", "vote")
+WRITES = ("found", "open", "propose", "vote", "report", "enact")
 HELD = 11
 """The exit code of an executor that holds approvals."""
 NAME_PREFIX = "audit-"
@@ -20,6 +20,8 @@ LOCKED_PREFIX = "locked-"
 """Of committees that exist for one long wait, which only L judges."""
 REFERENCED_PREFIX = "referenced-"
 """Of committees whose opens carry references, which only U judges."""
+REPORTED_PREFIX = "reported-"
+"""Of committees that reports freeze, which only the rules of reports judge."""
 TENANT_PREFIX = "tenant-"
 """Of the committees that named credentials found, which only I and the rules of access judge."""
 _WALL_AT_ZERO = time.time() - time.monotonic()

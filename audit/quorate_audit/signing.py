@@ -99,6 +99,16 @@ class Keyring:
             "signature": self._sign(voter, wire.vote_message(subject, judge_hash, item_id, choice)),
         }
 
+    def report(self, live: Json, stolen: str, reporter: str) -> Json:
+        return {
+            "committee": live["committee"],
+            "genesis": wire.genesis_hash(live),
+            "since": wire.reports_since(live),
+            "stolen": stolen,
+            "reporter": reporter,
+            "signature": self._sign(reporter, wire.report_message(live, stolen)),
+        }
+
     def _sign(self, key: str, message: bytes) -> str:
         secret = self._secrets[key]
         if isinstance(secret, Ed25519PrivateKey):

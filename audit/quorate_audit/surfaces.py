@@ -22,7 +22,14 @@ ANSWER_TIMEOUT_S = 15.0
 GATHER_S = 0.004
 WRONG_NETWORK = 421
 
-_WRITES = {"found": "committees", "open": "decisions", "propose": "proposals", "vote": "votes"}
+_WRITES = {
+    "found": "committees",
+    "open": "decisions",
+    "propose": "proposals",
+    "vote": "votes",
+    "report": "reports",
+    "enact": "rotations",
+}
 _READS = {
     "epochs": "committees",
     "epoch": "committees/{committee}",
@@ -32,6 +39,7 @@ _READS = {
     "proposal": "committees/{committee}/proposals/{item}",
     "reference": "committees/{committee}/references/{reference}",
     "alarms": "committees/{committee}/proposals",
+    "reports": "committees/{committee}/reports",
     "pending": "committees/{committee}/pending",
     "history": "committees/{committee}/history",
     "events": "committees/{committee}/events",

@@ -224,9 +224,12 @@ def vote_message(subject: str, judge_hash: str, item_id: str, choice: str) -> by
     return _tag("vote") + bytes([_SUBJECTS[subject]]) + named + bytes([_CHOICES[choice]])
 
 
+def reports_since(live: Json) -> int:
+    return int((live["config"].get("pardon") or {"epoch": 1})["epoch"])
+
+
 def report_message(live: Json, stolen: str) -> bytes:
-    since = (live["config"].get("pardon") or {"epoch": 1})["epoch"]
-    return message("report", genesis_hash(live)) + _u64(since) + _key(stolen)
+    return message("report", genesis_hash(live)) + _u64(reports_since(live)) + _key(stolen)
 
 
 def decision_receipt_message(judge_hash: str, item_id: str, opened_ms: int, outcome: str) -> bytes:

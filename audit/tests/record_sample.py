@@ -15,6 +15,7 @@ from quorate_audit import (
     late_watches,
     locks,
     programs,
+    reports,
     tenants,
     thefts,
     trial,
@@ -34,6 +35,7 @@ SAMPLES = [
     ),
     (Shape("safeguards", nodes=5), 2, [faults.kill_minority, faults.shifting_cuts] * 2),
     (Shape("thefts", nodes=5), 3, [thefts.revoke_amid_crashes, late_watches.watch_too_late]),
+    (Shape("reports", nodes=5), 1, [reports.report_amid_crashes]),
     (Shape("backups", nodes=5), 3, [programs.kill_the_executor, backups.restore_a_backup]),
     (
         Shape("operations", nodes=6, references=True),
@@ -50,7 +52,7 @@ SAMPLES = [
     ),
 ]
 BULKY = dict.fromkeys(
-    ["backups", "tenants", "thefts"], r"pending|inbox|\w*events|epochs|notices|alarms"
+    ["backups", "reports", "tenants", "thefts"], r"pending|inbox|\w*events|epochs|notices|alarms"
 )
 """By sample, the reads of the load that its lies do not need."""
 BULKY["operations"] = r"inbox\w*|epochs|certificate"

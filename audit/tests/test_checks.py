@@ -11,6 +11,7 @@ from lies import (  # noqa: F401
     core,
     operations,
     references,
+    reports,
     safeguards,
     streams,
     tenants,

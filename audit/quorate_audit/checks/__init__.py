@@ -2,7 +2,15 @@
 
 from dataclasses import replace
 
-from ..record import LOCKED_PREFIX, NAME_PREFIX, REFERENCED_PREFIX, WRITES, Call, Record
+from ..record import (
+    LOCKED_PREFIX,
+    NAME_PREFIX,
+    REFERENCED_PREFIX,
+    REPORTED_PREFIX,
+    WRITES,
+    Call,
+    Record,
+)
 from . import (
     access,
     alarms,
@@ -22,6 +30,7 @@ from . import (
     references,
     refusals,
     replies,
+    reports,
     streams,
     watches,
 )
@@ -32,6 +41,7 @@ from .rules import Findings, Rule
 def check(record: Record, findings: Findings) -> None:
     locks.check(record, findings)
     references.check(record, findings)
+    reports.check(record, findings)
     operations.check(record, findings)
     access.check(record, findings)
     crowding.check(record, findings)
@@ -55,7 +65,7 @@ def _is_of_the_load(call: Call) -> bool:
     if call.credential:
         let_in = call.refusal not in ("forbidden", "limit_reached")
         return let_in and call.kind in WRITES and call.committee.startswith(NAME_PREFIX)
-    return not call.committee.startswith((LOCKED_PREFIX, REFERENCED_PREFIX))
+    return not call.committee.startswith((LOCKED_PREFIX, REFERENCED_PREFIX, REPORTED_PREFIX))
 
 
 def _until_forks(record: Record) -> Record:
