@@ -2,6 +2,8 @@
 
 > Why a thaw waits for a revocation, and why the command line checks that.
 
+Since 0.8.0 [the service](reports.md) checks this, and the design below is deleted.
+
 ## The problem
 
 Two testers, both models, played the guide's bad days from the manual alone. Each paid a thief by a thaw under a time lock.

@@ -1,4 +1,4 @@
-# P45: A thief can delay the file of `key revoke --out` (open)
+# P45: A thief can delay the file of `key revoke --out`
 
 **Found by** the fixer of [P41](p41-a-thief-delays-a-revocation.md), of which it is the rest.
 
@@ -14,3 +14,8 @@ Writing the one file early and again at the end is no cure: people would sign th
 
 **A second form,** found by another tester: the veto of a proposal that would seat the key in one of our committees came after 7 to 9 s behind a flood of 20 s, and after 0.1 s without. The first step examined only the committees in which the key already sat.
 That is fixed: it now lists the proposals of all our own committees, at one more read for each. `the_veto_of_a_seat_for_the_key_does_not_wait_for_the_thiefs_own_committees` failed before, on real processes.
+
+## Closed in 0.8.0
+
+With `--freeze`, the [reports](../stopping-a-key.md#nothing-waits-for-anything-else) go to a file of their own, or out at once, before any committee is read.
+`neither_a_file_nor_the_stolen_key_alone_waits_for_the_thiefs_own_committees` replaces the expected failure. A file without `--freeze` is still written last, since its removals need each chain.

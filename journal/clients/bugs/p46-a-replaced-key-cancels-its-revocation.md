@@ -17,3 +17,7 @@ Leaving a thief's parting shots to `--thaw-anyway` was rejected. He could then m
 **Tests.** In `revoking::thaws`, `a_member_who_replaces_her_own_key_...`, `a_member_who_leaves_in_the_freeze_...`, `what_waives_a_thiefs_parting_shot_lifts_no_other_bar` and `a_refused_submit_lists_every_bar_...` each failed before its fix, on real processes.
 
 **Cost.** If the thief began to revoke others, the thaw needs one more flag.
+
+## In 0.8.0
+
+The flag is gone, and so is the cause: [no client revokes a key by a guess](../stopping-a-key.md#who-was-robbed). `a_member_whose_key_leaves_in_the_freeze_does_not_cancel_her_report` replaces those tests.

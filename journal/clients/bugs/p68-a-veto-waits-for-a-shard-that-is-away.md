@@ -1,4 +1,4 @@
-# P68: The veto of `key revoke` waits for the key's seats on a shard that is away (partly open)
+# P68: The veto of `key revoke` waits for the key's seats on a shard that is away
 
 **Found by** a tester, a model that did not write the code, on real processes. 0.6.0 has it too.
 
@@ -14,3 +14,7 @@
 
 **Left.** Every veto, freeze and removal still waits one `--timeout`, since the command shows all that it would sign and asks once. To work on each committee by itself was not tried.
 `a_veto_does_not_wait_at_all_for_a_committee_that_does_not_answer` is expected to fail.
+
+## Closed in 0.8.0
+
+Each committee now goes [by itself](../stopping-a-key.md#nothing-waits-for-anything-else), and that test is an ordinary one. The two tests of the order of second tries went with those tries.

@@ -1,4 +1,4 @@
-# H27: Where every key is needed, a copy of one ends each freeze and revocation (open)
+# H27: Where every key is needed, a copy of one ends each freeze and revocation
 
 **Found by** a tester, a model that did not write the code, with no fault.
 
@@ -21,3 +21,6 @@ For a file, a request that carries a proposal with its approvals, and is applied
 
 Either key of a new 2-of-2 freezes it with a [report](../reports.md), which nobody can end. The removal can come with its approvals, and `enactments::a_thief_with_a_copy_of_a_needed_key_can_neither_reject_nor_withdraw_nor_crowd_it_out` shows that.
 Such a committee still needs the owner's copy of the stolen key to rotate. That has no fix, since one key alone must not be able to evict the other.
+
+`key revoke` now reports, and `submit` and `--approve` send a proposal whole. `revoking::stops::where_every_key_is_needed_a_copy_of_one_ends_neither_the_freeze_nor_the_revocation` replaces the expected failure.
+Such members must sign their removal in a file, since a thief can still reject one that gathers its votes in the service.
