@@ -152,5 +152,5 @@ fn a_freeze_of_version_5_still_names_the_key_that_bars_a_thaw() {
     let quorate = restore(&desk);
     let thaw =
         format!("{quorate} rotation propose vault --unfreeze --approve -k alice.key -k bob.key -y");
-    desk.exits(2, &thaw, "dana");
+    desk.exits(3, &thaw, "dana");
 }
