@@ -47,6 +47,11 @@ The first trial showed the opposite fault. Every freeze held, and both members g
 0.7.0 revoked any key that left during a freeze. An honest member who changed her key as a precaution was revoked with it, and the service ignores a revoked key's reports, so [P46](bugs/p46-a-replaced-key-cancels-its-revocation.md) would be back.
 To spare such keys silently would pay the thief of `--freeze --remove carol`, which used to be safe. So the command line and Python now refuse, until told `--revoke` or `--routine`. A review also warns when a revocation ends its key's reports of others.
 
+## A thaw by silence, in Rust
+
+A tester found the kind of Y11 once more: `live.successor(Config::new(..))` thawed a plain freeze, since a new `Config` is not frozen. The service cannot tell, as `frozen: false` is signed the same whether or not it was meant.
+To keep the freeze silently, as Python does, would turn each thaw that 0.7.0's Rust programs spell as `frozen: false` into a rotation that does nothing. So `successor` fails, and a thaw takes `Epoch::settling`.
+
 ## What went
 
 The command line's check of thaws (385 lines), its accusations in nonces, `--thaw-anyway`, `--past-retention` and `--ignore-proposer`. What is left of them is a refusal before anybody signs, which names the reports.

@@ -27,7 +27,7 @@ All of these come from saying "this key is stolen" with a proposal, which has on
 |---|---|---|---|
 | Report | `Client::report(Report::sign(&live, stolen, &key))`, or `Report::new` over `Report::message_for` | `POST /v1/reports` | `report` |
 | Read what stands | `Client::reports(name)`, and `Reports::unsettled_by(&next)` | `GET /v1/committees/NAME/reports` | `reports` |
-| Pardon | `Epoch::pardoning(config, keys)` in place of `successor` | The config's `pardon` | The same |
+| Thaw or pardon | `Epoch::settling(config, keys)` in place of `successor` | The config's `pardon` | The same |
 | Enact | `Client::enact(Approved { proposal, approvals })` | `POST /v1/rotations` | `enact` |
 
 ## What a report names

@@ -126,6 +126,14 @@ mod tests {
     }
 
     #[test]
+    fn no_config_ends_a_freeze_by_saying_nothing_of_it() {
+        let frozen = first().successor(config("abcd", "", true)).unwrap();
+        let anew = Config::new(frozen.members().to_vec(), 2);
+        assert_eq!(frozen.successor(anew.clone()), Err(EpochError::Thaws));
+        assert_eq!(judge(&frozen.settling(anew, []).unwrap(), 'a', "ab"), Clear);
+    }
+
+    #[test]
     fn an_approval_is_held_by_a_freeze_or_by_a_revoked_key_that_it_needs() {
         for (seated, revoked, frozen, opener, approvers, expected) in [
             ("abcdh", "", false, 'a', "ab", Clear),

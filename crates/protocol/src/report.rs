@@ -209,15 +209,17 @@ impl Epoch {
         self.child(Config { frozen: true, reported: Some(reported), ..self.config().clone() })
     }
 
-    /// A [successor](Self::successor) that pardons `keys`. With none, it gives no pardon.
-    pub fn pardoning(
+    /// A [successor](Self::successor) that thaws unless `config` is frozen, and that pardons `keys` if there are any.
+    ///
+    /// A thaw lets every held approval be paid, unless it rests on a revoked key.
+    pub fn settling(
         &self,
         config: Config,
         keys: impl IntoIterator<Item = Suspect>,
     ) -> Result<Self, EpochError> {
         let pardon =
             Pardon { epoch: self.number().wrapping_add(1), keys: BTreeSet::from_iter(keys) };
-        self.successor(Config { pardon: Some(pardon).filter(|it| !it.keys.is_empty()), ..config })
+        self.carrying_on(Config { pardon: Some(pardon).filter(|it| !it.keys.is_empty()), ..config })
     }
 
     /// Whether it may follow `parent` only if it settles every report. A pardon voids them all, so it must too.

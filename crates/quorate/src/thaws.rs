@@ -17,7 +17,7 @@ impl Session {
         config: Config,
         pardon: &[Suspect],
     ) -> Result<Epoch> {
-        let make = |config| live.pardoning(config, pardon.iter().copied()).map_err(usage);
+        let make = |config| live.settling(config, pardon.iter().copied()).map_err(usage);
         if live.config().frozen && !config.frozen || !pardon.is_empty() {
             let reports = self.client()?.reports(live.committee()).await?;
             let keys = reports.unsettled_by(&make(Config { frozen: true, ..config.clone() })?);

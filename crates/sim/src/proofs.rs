@@ -189,7 +189,7 @@ fn takeover(world: &mut World, parent: &Epoch, is_approved: bool, voucher: &Secr
     config.max_life_ms -= 1;
     let next = Arc::new(
         parent
-            .pardoning(config, parent.config().reported.as_ref().map(|it| it.key.into()))
+            .settling(config, parent.config().reported.as_ref().map(|it| it.key.into()))
             .expect("a valid epoch"),
     );
     let nonce = Nonce(world.rng.random());

@@ -30,3 +30,7 @@ The places are deleted, and `shares::a_quorums_proposals_stay_within_the_memory_
 What is left concerns only committees with a time lock or guardians. An approved proposal that waits must be held somewhere, and promise I says that others cannot keep it out. So two rotations and two recoveries for each committee come on top of the budget,
 whoever leads. `enactments::those_that_wait_stay_within_the_memory` is expected to fail. No rule of admission can both always take one and keep to a budget that others have filled. The room would have to be charged at the founding, which
 would let a shard hold about a thirteenth as many such committees, and could not be asked of those that are stored.
+
+We then built the other choice (`c3126183`, reverted in `e2b7059a`): a pool of an eighth of the shard's part for such waits, shared by founder like the rest. With 100 committees in 512 KiB they added under 86 KiB.
+But `shares::one_founders_waiting_proposals_leave_room_for_another_founders` failed, as a removal was refused for room. Worse, a thief who shares his victims' credential could fill the pool with year-long waits in committees of his own.
+A locked vault's thaw waits too, so it would stay frozen for as long as he liked. Memory that an operator can add is the lesser harm.

@@ -60,7 +60,8 @@ impl Lane<'_> {
         let size = size.clamp(workload.size.least(), workload.size.most());
         layout.fill(&mut members, size as usize, &named.members, &mut self.rng);
         let config = layout.config(committee, named.epoch.number() + 1, &members, rule);
-        let epoch = named.epoch.successor(Config { frozen, ..config }).expect("a valid committee");
+        let epoch =
+            named.epoch.settling(Config { frozen, ..config }, []).expect("a valid committee");
         Rc::new(Seating { epoch: Arc::new(epoch), members, rule })
     }
 

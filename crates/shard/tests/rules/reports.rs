@@ -91,7 +91,7 @@ fn propose_bare(shard: &mut Shard, next: Config) -> Result<Item, Refusal> {
 }
 
 fn pardon(shard: &mut Shard, keys: Vec<Suspect>, next: Config) -> Result<Item, Refusal> {
-    let next = shard.live().pardoning(next, keys).unwrap();
+    let next = shard.live().settling(next, keys).unwrap();
     submit(shard, 'a', next, None)
 }
 
@@ -206,7 +206,10 @@ fn a_thaw_must_revoke_or_pardon_each_reported_key() {
     let mut shard = Shard::new("abcde", 3);
     assert!(report(&mut shard, "abc", 'e') && report(&mut shard, "a", 'd'));
     shard.restart();
-    assert_eq!(shard.live().successor(config("abcde", 3)), Err(EpochError::Reported(public('e'))));
+    assert_eq!(
+        shard.live().settling(config("abcde", 3), []),
+        Err(EpochError::Reported(public('e')))
+    );
     assert_eq!(propose_bare(&mut shard, config("abcde", 3)), barred_by("de"));
     assert_eq!(propose_bare(&mut shard, config("abc", 2)), barred_by("de"));
     assert_eq!(propose_bare(&mut shard, revoking("e", config("abcd", 3))), barred_by("d"));

@@ -79,7 +79,7 @@ impl Load {
         }
         // No epoch can be made that thaws over the key that it lists.
         pardoned.extend(epoch.config().reported.iter().filter(|_| thaws).map(|it| it.key));
-        epoch.pardoning(config, pardoned.into_iter().map(Suspect::Key)).expect("a valid epoch")
+        epoch.settling(config, pardoned.into_iter().map(Suspect::Key)).expect("a valid epoch")
     }
 
     /// It may come with its approvals, or now and then with too few.
