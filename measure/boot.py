@@ -174,7 +174,10 @@ class Fleet:
 
     def play(self, workload: Path) -> None:
         bench = [self.args.binary, "bench", workload, "--cluster", self.dir / "cluster.toml"]
-        with tempfile.TemporaryFile() as out, subprocess.Popen([*bench, "--json"], stdout=out) as it:
+        with (
+            tempfile.TemporaryFile() as out,
+            subprocess.Popen([*bench, "--json"], stdout=out) as it,
+        ):
             try:
                 self.watch_until(lambda: it.poll() is not None, self.args.limit)
             finally:
