@@ -60,6 +60,19 @@ The rules that need no I/O are `Changes` and `retirement` in the client library.
 One refusal became a warning. A restore forgets the reports that its backup lacks, and 0.7.0 refused the next thaw until told `--thaw-anyway`. No flag can say which keys were reported, and the service cannot tell. The review of that thaw now says so.
 A stale file of `rotation propose --revoke` no longer bars a thaw in the same `submit` either. A file of `key revoke` does, since it holds reports.
 
+## 4,000 committees
+
+`measure/theft.py BINARY` founds them as 2 of 3 on seven nodes and 16 shards. Four processes with the stolen key open, propose, withdraw, reject and report all the while. Both members start with no pins, and every chain is verified afterwards.
+These are single runs of the tests' build, on 32 cores with a load above 100, so they show the behaviour and only bound the time.
+
+| Members run it | Last freeze, after the second began | Both commands | Exit codes | Result | The thief's requests taken |
+|---|---|---|---|---|---|
+| Together | 6.1 s | 47 s | 0 and 0 | 4,000 frozen and revoked | 9,432 |
+| In turn | 2.8 s | 31 s | 10, then 0 | 4,000 frozen | 54,170 |
+| Together, with two nodes paused | 3.6 s | 59 s | 6 and 6 | 2,955 frozen and revoked; the other 1,045 named | 1,725 |
+
+In the last, the thief's own lists wait for the shards that are away, so his flood is weak. The command's later searches each wait a timeout for them too.
+
 ## What checks it
 
 `revoking::stops` runs members together and in turn, with a shard away, and by file. The three scripts that showed Y8, Y9 and Y33 pass unchanged.
