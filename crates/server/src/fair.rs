@@ -29,6 +29,10 @@ impl<Q: Default> Turns<Q> {
         self.queues.values().map(|(_, queue)| queue)
     }
 
+    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Q> {
+        self.queues.values_mut().map(|(_, queue)| queue)
+    }
+
     /// `take` gives a piece of work and its effort, from a queue that `has_work`.
     pub fn next<T>(
         &mut self,
@@ -70,6 +74,10 @@ impl<T> Default for Line<T> {
 impl<T> Line<T> {
     pub fn is_empty(&self) -> bool {
         self.items.is_empty()
+    }
+
+    pub fn first(&self) -> Option<&T> {
+        self.items.first_key_value().map(|(_, (_, _, item))| item)
     }
 
     pub fn has(&self, connection: &Connection) -> bool {

@@ -98,6 +98,11 @@ fn own_metrics(intake: &Intake, gauges: &Gauges) -> impl Iterator<Item = Metric>
             "The opens that it allows while it paces them, or else 0.",
             intake.paced_opens_per_s().into(),
         ),
+        (
+            "quorate_metered_governance",
+            "Weight of the proposals, votes on them and orders that wait their turn.",
+            intake.metered.load(Relaxed).into(),
+        ),
         ("quorate_api_connections", "Open client connections.", gauges.connections.used() as f64),
         ("quorate_api_body_bytes", "Bytes of bodies in hand.", gauges.body_bytes.used() as f64),
         (
