@@ -41,11 +41,7 @@ impl Governance {
 
     /// The votes a second that it allows at this delay.
     pub fn rate_per_s(delay: Delay) -> f32 {
-        LEAST_PER_S.max(
-            MOST_PER_S
-                * 0.5f32
-                    .powf(delay.longest().div_duration_f32(HALVING * crate::x!("H", 2) as u32 / 2)),
-        )
+        LEAST_PER_S.max(MOST_PER_S * 0.5f32.powf(delay.longest().div_duration_f32(HALVING)))
     }
 
     /// Call this before each batch of requests, and every millisecond or so while any waits.
@@ -57,7 +53,7 @@ impl Governance {
 
     /// Whether the next piece of work must wait.
     pub fn is_spent(&self) -> bool {
-        self.allowance <= 0.0 && crate::x!("METER", 1) == 1
+        self.allowance <= 0.0
     }
 
     /// Counts work that costs as much as so many votes.
