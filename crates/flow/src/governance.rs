@@ -10,6 +10,8 @@
 use crate::Delay;
 use std::time::{Duration, Instant};
 
+/// With less delay than this, nothing waits.
+const CALM: Duration = Duration::from_micros(500);
 /// In votes a second, with no delay at all. No loop could apply as many.
 const MOST_PER_S: f32 = 256_000.0;
 /// Each so much delay halves that. It is steep, so on any machine a storm settles at about the same delay,
@@ -44,11 +46,13 @@ impl Governance {
         LEAST_PER_S.max(MOST_PER_S * 0.5f32.powf(delay.longest().div_duration_f32(HALVING)))
     }
 
-    /// Call this before each batch of requests, and every millisecond or so while any waits.
+    /// Call this before each piece of work, and every millisecond or so while any waits.
     pub fn advance(&mut self, now: Instant, delay: Delay) {
         let (rate, since) = (Self::rate_per_s(delay), self.advanced_at.replace(now));
         let earned = rate * (now - since.unwrap_or(now)).as_secs_f32();
-        self.allowance = (self.allowance + earned).min(LEAST_SAVED.max(rate * SAVED.as_secs_f32()));
+        let most = LEAST_SAVED.max(rate * SAVED.as_secs_f32());
+        let is_calm = delay.longest() < CALM;
+        self.allowance = if is_calm { most } else { most.min(self.allowance + earned) };
     }
 
     /// Whether the next piece of work must wait.

@@ -19,7 +19,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("clearances", "Clear Frozen Revoked"),
     ("modes", "paced spaced_syncs stand_ins"),
     ("proofs", "taken"),
-    ("unknowns", "Unsettled"),
+    ("unknowns", "Unsettled NotAdmitted"),
     ("orders", "ChangeRoster SetRetention WriteOff Rebuild Resume"),
     ("orders_amid_faults", "WriteOff Rebuild"),
     ("feed_gaps", "Loss Restart Retention"),

@@ -4,6 +4,7 @@ use crate::script::Script;
 use quorate_core::Load;
 use quorate_protocol::*;
 use quorate_sim::Scenario;
+use std::time::Duration;
 
 impl Script {
     fn leads(&self, node: NodeId) -> usize {
@@ -85,4 +86,31 @@ fn a_fleet_that_is_starved_all_over_moves_no_leader() {
     script.world.ids().for_each(|id| script.world.set_load(id, Load { running: 20, waiting: 80 }));
     script.keep_reading(node, 3000);
     assert_eq!(script.leads(node), 2);
+}
+
+#[test]
+fn a_storm_of_governance_waits_and_the_decisions_beside_it_do_not() {
+    const STORM: u64 = 15_000;
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let node = script.replicas(0)[0];
+    let opens = Vec::from_iter((0..150).map(|_| script.decision(node).0));
+    let (proposal, _) = script.prepare_rotation(node);
+    // It can take 10,000 requests a second, and for one second gets half as many again.
+    script.world.machine(node).request_cost = Duration::from_micros(100);
+    for nth in 0..STORM {
+        script.world.submit_after(nth * 1000 / STORM, node, 1000 + nth, proposal.clone());
+    }
+    for (nth, open) in (0..).zip(opens) {
+        script.world.submit_after(10 * nth, node, nth, open);
+    }
+    let (start, mut left) = (script.world.now(), STORM + 150);
+    while left > 0 {
+        for (ticket, answer) in script.world.advance(u64::MAX) {
+            answer.unwrap();
+            let wait = (script.world.now() - start).saturating_sub(10 * ticket);
+            assert!(ticket >= 1000 || wait < 60, "open {ticket} waited {wait} ms");
+            left -= 1;
+        }
+    }
+    assert!(script.world.now() - start < 1700, "the node stood idle");
 }
