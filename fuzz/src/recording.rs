@@ -3,7 +3,8 @@
 
 use crate::{NODES, NOW, STORY, VERIFIER, node_key};
 use quorate_core::{Core, Frame, Now, Output, Settings, Tuning};
-use quorate_protocol::{NodeId, Request, Verified, admit};
+use quorate_protocol::sheaf::{Judged, Sheaf};
+use quorate_protocol::{NodeId, Request, Route, Verified, admit};
 use quorate_store::SimDisk;
 use std::sync::{Arc, LazyLock};
 
@@ -30,7 +31,12 @@ pub fn start(id: NodeId) -> Core {
 /// Gives nothing if the core has stopped, as it may on hearing what cannot be true.
 pub fn tell(core: &mut Core, ms: u64, input: &Input) -> Option<Output> {
     match input {
-        Input::Request(request) => core.handle_request(at(ms), ms, request.clone()),
+        Input::Request(request) => match request.route(STORY.charter.shards) {
+            Route::Shard(shard) if Sheaf::takes(request) => {
+                core.handle_sheaf(at(ms), Sheaf::bind(shard, vec![(ms, request.clone())]).into())
+            }
+            _ => core.handle_request(at(ms), ms, request.clone()),
+        },
         Input::Frame(from, bytes) => {
             if let Ok(frame) = Frame::decode(bytes) {
                 core.handle_frame(at(ms), *from, frame);
@@ -39,6 +45,7 @@ pub fn tell(core: &mut Core, ms: u64, input: &Input) -> Option<Output> {
         Input::Step => {
             let mut output = core.step(at(ms)).ok()?;
             output.jobs.drain(..).for_each(|job| core.handle_done(at(ms), job.run()));
+            output.responses.extend(output.judged.drain(..).flat_map(Judged::into_responses));
             return Some(output);
         }
     }

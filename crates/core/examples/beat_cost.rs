@@ -8,9 +8,10 @@
 use quorate_core::{Core, Frame, Job, Now, Settings, Tuning};
 use quorate_crypto::{BulkVerifier, SecretKey, Signature};
 use quorate_protocol::fleet::{Charter, Node};
+use quorate_protocol::sheaf::{Judged, Sheaf};
 use quorate_protocol::{
-    Choice, Config, Epoch, Id, Link, Member, NodeId, Nonce, Open, Payload, Request, Sender, Signed,
-    Subject, Terms, Verified, Vote, admit,
+    Admitted, Choice, Config, Epoch, Id, Link, Member, NodeId, Nonce, Open, Payload, Request,
+    Sender, Signed, Subject, Terms, Verified, Vote, admit_bound,
 };
 use quorate_store::SimDisk;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -39,7 +40,7 @@ const END_AT: u64 = MEASURE_AT + 2_000_000;
 enum Input {
     Frame(NodeId, Vec<u8>),
     Job(Job),
-    Requests(Vec<Verified>),
+    Requests(Vec<Verified>, Vec<Sheaf>),
 }
 
 /// One node's CPU time, steps, and answers that were no failure.
@@ -74,8 +75,7 @@ fn main() {
         if time % (beat_ms * 1000) == 0 {
             let opens = if time >= LOAD_AT { rate * beat_ms / 1000 } else { 0 };
             for (id, requests) in (0..).zip(clients.send(time, opens)) {
-                let verified = verify(id, requests, &verifier);
-                due.entry((time, id)).or_default().push(Input::Requests(verified));
+                due.entry((time, id)).or_default().extend(verify(id, requests, shards, &verifier));
             }
         }
         for (id, core) in (0..).zip(&mut cores) {
@@ -114,7 +114,7 @@ fn step(
         match input {
             Input::Frame(from, bytes) => frames.push((from, bytes)),
             Input::Job(job) => done.push(job.run()),
-            Input::Requests(batch) => requests = batch,
+            Input::Requests(alone, sheaves) => requests.push((alone, sheaves)),
         }
     }
     let (began, mut buffer) = (cpu_time(), Vec::with_capacity(64 << 10));
@@ -122,7 +122,10 @@ fn step(
         core.handle_frame(now, *from, Frame::decode(bytes).unwrap());
     }
     done.into_iter().for_each(|done| core.handle_done(now, done));
-    requests.into_iter().for_each(|request| core.handle_request(now, 0, request));
+    for (alone, sheaves) in requests {
+        alone.into_iter().for_each(|request| core.handle_request(now, 0, request));
+        sheaves.into_iter().for_each(|sheaf| core.handle_sheaf(now, sheaf.into()));
+    }
     let output = core.step(now).unwrap();
     for (to, frame) in output.frames {
         buffer.clear();
@@ -132,7 +135,8 @@ fn step(
     core.next_deadline_us();
     *cpu += cpu_time() - began;
     *steps += 1;
-    *answers += output.responses.iter().filter(|(_, it)| it.answer.is_ok()).count() as u32;
+    let judged = output.judged.into_iter().flat_map(Judged::into_responses);
+    *answers += judged.chain(output.responses).filter(|(_, it)| it.answer.is_ok()).count() as u32;
     output.jobs.into_iter().for_each(|job| later(SYNC, id, Input::Job(job)));
 }
 
@@ -165,12 +169,20 @@ fn charter(keys: &[SecretKey], shards: u32) -> Charter {
 }
 
 /// Only the first node's requests are signed. The others take theirs as from a peer, unchecked.
-fn verify(id: NodeId, requests: Vec<Request>, verifier: &BulkVerifier) -> Vec<Verified> {
-    if id == 0 {
-        return admit(requests, verifier).map(Result::unwrap).collect();
-    }
+fn verify(id: NodeId, requests: Vec<Request>, shards: u32, verifier: &BulkVerifier) -> Vec<Input> {
+    /// As many as a front checks together.
+    const SLICE: usize = 128;
     let as_forwarded = |request| postcard::to_stdvec(&(request, None::<Sender>)).unwrap();
-    requests.into_iter().map(|it| postcard::from_bytes(&as_forwarded(it)).unwrap()).collect()
+    let admit = |slice: &[Request]| {
+        if id > 0 {
+            let alone =
+                slice.iter().map(|it| postcard::from_bytes(&as_forwarded(it.clone())).unwrap());
+            return Input::Requests(alone.collect(), Vec::new());
+        }
+        let Admitted { sheaves, rest } = admit_bound(slice.to_vec(), shards, |_| Some(0), verifier);
+        Input::Requests(rest.into_iter().map(|it| it.1.unwrap()).collect(), sheaves)
+    };
+    requests.chunks(SLICE).map(admit).collect()
 }
 
 struct Clients {

@@ -8,7 +8,7 @@
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::Node;
 use quorate_protocol::proof::Trust;
-use quorate_protocol::{NodeId, Refusal, Request, Verified};
+use quorate_protocol::{NodeId, Refusal, Request};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -66,15 +66,15 @@ impl StandIns {
     }
 
     /// What only the node where a request enters can judge, since a log outlives its fleet.
-    pub(crate) fn check(&self, request: &Verified) -> Result<(), Refusal> {
-        match request.unless_vote_on_decision() {
+    pub(crate) fn check(&self, request: &Request) -> Result<(), Refusal> {
+        match request {
             // Members' signatures are no proof that a rotation ran: its proposal may have been withdrawn.
-            Some(Request::Prove(chain)) => {
+            Request::Prove(chain) => {
                 let never = || Refusal::invalid("this fleet was not restored from a backup");
                 let earlier = self.earlier.as_ref().ok_or_else(never)?;
                 chain.check_receipts(earlier).map_err(Refusal::invalid)
             }
-            Some(Request::Order(signed)) if signed.restore != self.restore.or(self.orders_for) => {
+            Request::Order(signed) if signed.restore != self.restore.or(self.orders_for) => {
                 let advise = |id| {
                     format!(
                         ", and this one needs `orders_for = \"{id}\"` at the top of cluster.toml"

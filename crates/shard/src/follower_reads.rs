@@ -57,7 +57,7 @@ impl FollowerReads {
             }
             _ => {
                 pending.caller.needs_leader = true;
-                out.returned.push(pending);
+                out.returned.push(pending.into());
             }
         }
     }

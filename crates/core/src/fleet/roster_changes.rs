@@ -5,7 +5,7 @@
 //! they count as up, and shards keep their old witnesses until a survey has reached most of the new.
 
 use super::Statuses;
-use crate::host::{Host, Origin, Pending};
+use crate::host::{Caller, Host, Origin, Pending};
 use quorate_protocol::fleet::{MAX_NODES, Node, Order, Roster, outlive_any_machine};
 use quorate_protocol::{Failure, NodeId, Refusal, Request, Unknown};
 
@@ -15,8 +15,8 @@ const LEAST_NODES_TO_SPARE_ONE: usize = 3;
 const LAST_NUMBER_TO_SKIP_TO: NodeId = NodeId::MAX / 2;
 
 /// Whether this is a change of roster that has entered here, and has yet to be [passed](pass_on).
-pub(crate) fn awaits_survey(Pending { caller, request, .. }: &Pending) -> bool {
-    matches!(&**request, Request::Order(it) if matches!(it.order, Order::ChangeRoster { .. }))
+pub(crate) fn awaits_survey(caller: &Caller, request: &Request) -> bool {
+    matches!(request, Request::Order(it) if matches!(it.order, Order::ChangeRoster { .. }))
         && matches!(caller.origin, Origin::Client(_))
         && !caller.is_surveyed
 }
@@ -29,7 +29,7 @@ pub(super) fn pass_on(host: &mut Host, pending: Pending, reached: &Statuses) {
     }
     let mut pending = Pending::new(host.clock(), pending.caller.origin, pending.request);
     pending.caller.is_surveyed = true;
-    host.returned.push(pending);
+    host.returned.push(pending.into());
 }
 
 pub(super) fn has_majority(roster: &Roster, reached: &Statuses) -> bool {

@@ -35,6 +35,12 @@ pub enum Answering {
 /// `Ok(None)` means that the request is acceptable but has not run.
 type Standing = Result<Option<Reply>, Failure>;
 
+impl<T> Gated<T> {
+    pub(crate) fn map<U>(self, change: impl FnOnce(T) -> U) -> Gated<U> {
+        Gated { answer: change(self.answer), reveals: self.reveals }
+    }
+}
+
 impl ShardState {
     /// The caller must know that this state holds everything committed before the request arrived.
     /// An inbox shows only the committees in `scope`.
