@@ -16,13 +16,17 @@ struct Decision {
     committee: Name,
     sent_ms: Millis,
     acknowledged_ms: Option<Millis>,
+    /// A restore is a known loss, which must not pass for a mere restart.
+    precedes_restore: bool,
 }
 
 impl Dates {
     pub fn sending(&mut self, request: &Request, now_ms: Millis) {
         if let Request::Open(open) = request {
             let committee = open.body.committee;
-            let decision = Decision { committee, sent_ms: now_ms, acknowledged_ms: None };
+            let (acknowledged_ms, precedes_restore) = (None, false);
+            let decision =
+                Decision { committee, sent_ms: now_ms, acknowledged_ms, precedes_restore };
             self.0.entry(open.body.id()).or_insert(decision);
         }
     }
@@ -30,6 +34,10 @@ impl Dates {
     /// Nothing tells a fleet that has lost every disk of what it held.
     pub fn start_anew(&mut self) {
         self.0.values_mut().for_each(|it| it.acknowledged_ms = None);
+    }
+
+    pub fn note_restore(&mut self) {
+        self.0.values_mut().for_each(|it| it.precedes_restore = it.acknowledged_ms.is_some());
     }
 
     /// # Panics
@@ -51,7 +59,7 @@ impl Dates {
                     let is_due = decision.acknowledged_ms.is_some_and(|at| at < sent_ms)
                         && after.is_none_or(|after| place(&after) < place(id))
                         && page.next.is_none_or(|next| place(id) <= place(&next));
-                    judge_decision(id, decision.sent_ms, is_due, &page, summary);
+                    judge_decision(id, decision, is_due, &page, summary);
                 }
             }
             _ => {}
@@ -64,7 +72,8 @@ fn place(id: &Id) -> (u64, Id) {
     (id.stamp(), *id)
 }
 
-fn judge_decision(id: &Id, sent_ms: Millis, is_due: bool, page: &Items, summary: &mut Summary) {
+fn judge_decision(id: &Id, decision: &Decision, is_due: bool, page: &Items, summary: &mut Summary) {
+    let Decision { sent_ms, precedes_restore, .. } = *decision;
     let dating = page.dating.as_ref().expect("a history has a dating");
     let earliest_ms = dating.earliest_date_ms(sent_ms);
     if let Some(view) = page.decisions.iter().find(|it| it.id == *id) {
@@ -72,9 +81,10 @@ fn judge_decision(id: &Id, sent_ms: Millis, is_due: bool, page: &Items, summary:
         assert!(earliest_ms <= date_ms, "an export since {sent_ms} omits {view:?}: {dating:?}");
         summary.add("dates", "early", u64::from(date_ms + 3000 < sent_ms));
     } else if is_due {
-        // A restart has the shard's dates.
-        let is_named = |gap: &&Gap| {
-            gap.until_ms >= if gap.cause == GapCause::Restart { earliest_ms } else { sent_ms }
+        let is_named = |gap: &&Gap| match gap.cause {
+            // A restart has the shard's dates.
+            GapCause::Restart => !precedes_restore && gap.until_ms >= earliest_ms,
+            GapCause::Loss | GapCause::Retention => gap.until_ms >= sent_ms,
         };
         let Some(gap) = page.gaps.iter().find(is_named) else {
             panic!("no gap has {id}, which was sent at {sent_ms}: {:?}, {dating:?}", page.gaps)

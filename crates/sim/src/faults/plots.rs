@@ -68,6 +68,8 @@ pub(super) enum Act {
     LoseShard(Vec<NodeId>),
     GoBack,
     PutBack(Vec<NodeId>),
+    /// Starts them, and asks each for the live epochs at every step for this long.
+    Question(Vec<NodeId>, u64),
     /// Waits until an approval is reported.
     Decide,
     WriteOff(NodeId),
@@ -183,6 +185,10 @@ impl Plot {
                 BreakMove { after_ms, spares_old } => {
                     self.break_move(world, faults, after_ms, spares_old) || waited_ms >= PATIENCE_MS
                 }
+                Question(ref nodes, span_ms) => {
+                    self.question(world, load, nodes);
+                    waited_ms >= span_ms
+                }
                 Decide => self.decide(world, load) || waited_ms >= PATIENCE_MS,
                 Rotate => self.rotate(world, load) || waited_ms >= PATIENCE_MS,
                 AwaitReplacement(id) => self.is_replaced(world, id) || waited_ms >= PATIENCE_MS,
@@ -218,6 +224,13 @@ impl Plot {
             LoseShard(hosts) => faults.lose_shard(world, hosts),
             GoBack => faults.go_back(world),
             PutBack(nodes) => faults.put_back(world, nodes),
+            Question(nodes, _) => {
+                faults.start_at.retain(|id, _| !nodes.contains(id));
+                nodes
+                    .iter()
+                    .filter(|id| !faults.destroyed.contains(id))
+                    .for_each(|id| world.start(*id))
+            }
             SaveChains => {
                 for &committee in load.committees.keys() {
                     let times = world.rng.random();
@@ -309,6 +322,13 @@ impl Plot {
         outcomes.filter(|it| **it == Outcome::Approved).count() > 1
     }
 
+    fn question(&self, world: &mut World, load: &mut Load, nodes: &[NodeId]) {
+        for &id in nodes {
+            load.client.probe(world, id, Request::Committees { key: None, after: None, limit: 9 });
+            load.client.probe(world, id, Request::Committee { committee: self.committee });
+        }
+    }
+
     fn depose(&mut self, world: &mut World, faults: &Faults, span_ms: u64) {
         let mut hosts = Cast::draw(world, faults, self.shard).hosts;
         let leads = |id| world.replica(id, self.shard).is_some_and(|it| it.leader() == Some(id));
@@ -347,6 +367,7 @@ impl Plot {
         chains.retain(|_| world.rng.random_bool(0.25));
         let client = &mut load.client;
         client.chains.go_back(world.now(), taken_at);
+        client.dates.note_restore();
         for chain in faults.restore_fleet(world, backup, &chains) {
             chain.links.iter().for_each(|link| client.chains.show(link.epoch(), world.now()));
         }

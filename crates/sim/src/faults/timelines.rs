@@ -2,8 +2,8 @@
 
 use super::plots::Act::{self, *};
 use super::{Fate, Fault, Faults};
-use crate::{World, pick};
-use quorate_core::timeline;
+use crate::{Lane, World, pick};
+use quorate_core::{give_up, timeline};
 use quorate_crypto::Hash;
 use quorate_protocol::ledger::Head;
 use quorate_protocol::{NodeId, ShardId};
@@ -38,13 +38,20 @@ pub(super) fn plot(world: &mut World, hosts: &[NodeId], all: &[NodeId]) -> Vec<A
             acts.extend([Start(all.to_vec()), Wait(rng.random_range(500..900))]);
             acts.push(strike(Fault::Backup));
         }
-        acts.extend([Mend, AwaitRecovery]);
-        acts.extend(rng.random_bool(0.5).then_some(Rotate));
-        acts.extend([Decide, Wait(pick(rng, &[0, 100, 2000])), strike(Fault::Backup)]);
+        // The new timeline is then barely stored when the old disks come.
+        let is_hasty = rng.random_bool(0.3);
+        acts.push(Mend);
+        acts.extend(is_hasty.then(|| Lag(all.to_vec(), Lane::Witness, pick(rng, &[200, 700]))));
+        acts.push(AwaitRecovery);
+        acts.extend((!is_hasty && rng.random_bool(0.6)).then_some(Rotate));
+        let rest_ms = if is_hasty { 0 } else { pick(rng, &[0, 100, 2000]) };
+        acts.extend([Decide, Wait(rest_ms), strike(Fault::Backup)]);
         if round > 0 {
             let (among, count) = (pick(rng, &[hosts, hosts, all]), rng.random_range(1..=2));
-            acts.push(PutBack(among.choose_multiple(rng, count).copied().collect()));
+            let old = Vec::from_iter(among.choose_multiple(rng, count).copied());
+            acts.push(PutBack(old.clone()));
             acts.extend(rng.random_bool(0.6).then(|| strike(Fault::PowerCutOfAll)));
+            acts.extend(rng.random_bool(0.6).then_some(Question(old, 300)));
             acts.extend([AwaitRecovery, AwaitRecovery]);
         }
     }
@@ -79,12 +86,14 @@ impl Faults {
         tracing::debug!(now = world.now(), id, shard, "gives up its timeline");
         self.bounds.count(id, false);
         world.kill(id);
+        let disk = Arc::new(world.machine(id).disk.clone());
         // If the disk fails meanwhile, the fork shows again after the next start.
-        _ = timeline::give_up(
-            Arc::new(world.machine(id).disk.clone()),
-            &[shard],
-            world.scenario.shards,
-        );
+        if world.rng.random_bool(0.7) {
+            _ = timeline::give_up(disk, &[shard], world.scenario.shards);
+        } else {
+            // As a runbook of 0.7.0 has it. The abandoned log stays.
+            _ = give_up::ledger(disk, shard);
+        }
     }
 
     /// The operator keeps the timeline that users saw last, or any if they have seen none.

@@ -218,6 +218,10 @@ impl Play {
             |it: &&Fact| self.first_seen[it] > reader.began && !reader.told.contains(it);
         assert_eq!(reader.view.iter().find(is_skipped), None, "the feed skipped an outcome");
         reader.bookmark = (reader.keep)(page.bookmark);
+        // A rescope is a new start, which must not undo the old one.
+        if reader.was_open.is_some() && self.rng.random_ratio(1, 6) {
+            reader.bookmark = reader.bookmark.starting_here();
+        }
         page.is_caught_up()
     }
 

@@ -31,6 +31,8 @@ struct Play {
     opened: Vec<Opened>,
     disks: Option<Vec<(NodeId, SimImage)>>,
     backup: Option<Backup>,
+    /// The true time of the last restore. What that has lost must not pass for a mere restart.
+    restored_ms: Millis,
     /// What the judge has had to allow for.
     met: Vec<&'static str>,
 }
@@ -58,10 +60,18 @@ impl Play {
         let error_ms =
             self.pick(&[0, 1500, 5000, 40_000, 400 * DAY_MS as i64]) * self.pick(&[-1, 1]);
         let node = self.leader().filter(|_| self.rng.random()).unwrap_or_else(|| self.any_node());
-        match self.rng.random_range(0..5) {
+        match self.rng.random_range(0..6) {
             0 | 1 => self.script.skew(&self.all, error_ms),
             2 => self.script.skew(&[node], error_ms),
             3 => self.script.world.machine(node).monotonic_error_ms += error_ms.abs().min(40_000),
+            // Both clocks of every node leap. That is no time that they have lived.
+            4 => {
+                for id in self.all.clone() {
+                    let machine = self.script.world.machine(id);
+                    machine.clock_error_ms += 40_000;
+                    machine.monotonic_error_ms += 40_000;
+                }
+            }
             // Its time of day stands still, and then both its clocks race.
             _ => {
                 for (wall_ms, monotonic_ms, steps) in [(-20, 0, 400), (400, 400, 20)] {
@@ -100,6 +110,7 @@ impl Play {
         match (kind, self.disks.take()) {
             (5 | 6, Some(disks)) => self.script.restore(&disks),
             (7 | 8, _) if let Some(backup) = self.backup.take() => {
+                self.restored_ms = self.script.world.time_of_day();
                 backups::restore(&mut self.script, backup)
             }
             (9, _) if self.all.len() == 7 => {
@@ -148,8 +159,9 @@ impl Play {
         let dating = page.dating.as_ref().unwrap();
         for &Opened { id, sent_ms, uptime_ms } in &self.opened {
             let earliest_ms = dating.earliest_date_ms(sent_ms);
-            let owns_up = |gap: &&Gap| {
-                gap.until_ms >= if gap.cause == GapCause::Restart { earliest_ms } else { sent_ms }
+            let owns_up = |gap: &&Gap| match gap.cause {
+                GapCause::Restart => sent_ms >= self.restored_ms && gap.until_ms >= earliest_ms,
+                GapCause::Loss | GapCause::Retention => gap.until_ms >= sent_ms,
             };
             let Some(view) = page.decisions.iter().find(|it| it.id == id) else {
                 self.met.push(match page.gaps.iter().find(owns_up).map(|it| it.cause) {
@@ -182,10 +194,28 @@ impl Play {
         self.script.world.sleep(15_000);
         self.script.order(0, Order::CloseProving {}).unwrap();
         self.script.world.sleep(2 * RETENTION_MS);
+        // An idle shard logs its count, so a power cut loses no more than a minute of it.
+        if self.rng.random_ratio(1, 4) {
+            self.script.world.sleep(130_000);
+            self.script.restart(&self.all);
+            self.script.world.sleep(15_000);
+            let (since_ms, page) =
+                (self.script.world.time_of_day() - 100_000, self.history().unwrap());
+            assert!(
+                page.gaps.iter().all(|it| it.cause == GapCause::Restart || it.until_ms < since_ms)
+            );
+        }
         let (since_ms, page) = (self.script.world.time_of_day() - 10_000, self.history().unwrap());
         let is_past = |gap: &Gap| gap.cause == GapCause::Restart || gap.until_ms < since_ms;
         assert!(page.gaps.iter().all(is_past), "at {since_ms}: {:?}", page.gaps);
         assert!(page.dating.unwrap().earliest_date_ms(since_ms) + 4500 > since_ms);
+
+        let topic = Topic::Committee(self.script.name);
+        let events = self.script.insist(0, Request::Events { topic, after: None, wait_ms: 0 });
+        let Ok(Reply::Events(events)) = events else { panic!("{events:?}") };
+        let located =
+            self.script.insist(0, Request::Locate { topic, bookmark: events.bookmark.into() });
+        assert!(matches!(&located, Ok(Reply::Located(it)) if it.gap.is_none()), "{located:?}");
     }
 }
 
@@ -196,8 +226,8 @@ fn play(seed: u64) -> Vec<&'static str> {
     scenario.retention_ms = rng.random_bool(0.3).then_some(RETENTION_MS);
     (scenario.tuning.checkpoint_ms, scenario.tuning.heal_after_ms) = (1000, DAY_MS);
     let (script, all) = (Script::seeded(scenario, seed), Vec::from_iter(0..nodes));
-    let (opened, disks, backup, met) = Default::default();
-    let mut play = Play { script, rng, all, opened, disks, backup, met };
+    let (opened, disks, backup, restored_ms, met) = Default::default();
+    let mut play = Play { script, rng, all, opened, disks, backup, restored_ms, met };
     for _ in 0..16 {
         if play.rng.random() {
             play.upset_clocks()
