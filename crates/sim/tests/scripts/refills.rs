@@ -154,8 +154,10 @@ fn history_that_no_replica_has_reads_interrupted_and_holds_nobody_back() {
 /// That gap would also end later with each checkpoint, and bar every export for good.
 #[test]
 fn a_lost_history_is_not_taken_for_a_trim() {
-    let (mut script, _) = with_history(3, 3, 600);
+    let (mut script, _) = with_history(3, 3, 100);
+    script.world.lost_pieces = 1.0;
     script.leave_the_history_on_a_dead_node();
+    script.world.lost_pieces = 0.0;
     script.replace_disk(0);
     (0..3).for_each(|node| _ = script.await_standing(node, None));
     let gaps = script.gaps(1);
