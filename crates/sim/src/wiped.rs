@@ -3,7 +3,7 @@
 //! The next fleet begins at generation 0 again, and the checker begins anew with it. Only the id of
 //! the generation tells the two apart, and the checker knows no ids.
 
-use quorate_protocol::{Answer, Failure, GenerationId, Refusal, Request, Unknown};
+use quorate_protocol::{Answer, Failure, GenerationId, Refusal, Reply, Request, Unknown};
 use std::collections::BTreeMap;
 
 /// The ids of those generations, each with the time of its loss.
@@ -33,7 +33,14 @@ impl Wiped {
         let Some(lost_at) = signed_for(request).and_then(|id| self.0.get(&id)) else {
             return answer;
         };
-        assert!(answer.is_err() || sent_at <= *lost_at, "a wiped fleet's request got {answer:?}");
+        let has_run = match (request, answer) {
+            // Its reference may be taken by a later decision with the same payload.
+            (Request::Open(open), Ok(Reply::Opened(opened))) => {
+                opened.id.as_deref().is_none_or(|id| *id == open.body.id())
+            }
+            _ => answer.is_ok(),
+        };
+        assert!(!has_run || sent_at <= *lost_at, "a wiped fleet's request got {answer:?}");
         if *answer == Err(Refusal::Interrupted.into()) { &UNSEEN } else { answer }
     }
 }
