@@ -92,6 +92,10 @@ pub trait ArchiveReader {
     fn trimmed(&self) -> Option<Trimmed> {
         None
     }
+    /// The entry of the oldest checkpoint of which it has anything. This reads the disk.
+    fn first_part(&self) -> Result<LogIndex, Failure> {
+        Ok(LogIndex::MAX)
+    }
     /// What is missing, if no replica has the older history any more.
     fn lost(&self) -> Option<LostHistory> {
         None

@@ -111,7 +111,13 @@ impl KnownTrims {
         archive: &impl ArchiveReader,
     ) -> Result<Option<Dropped>, Failure> {
         let cut = archive.trimmed();
-        let gone = self.trims.kept.iter().rfind(|it| cut.is_some_and(|cut| it.first <= cut.index));
+        let through = cut.map_or(0, |cut| cut.index);
+        let mut gone = self.trims.kept.iter().rfind(|it| it.first <= through);
+        // After a refill, one lender's volume may reach across another's checkpoint. Only the disk tells.
+        if gone.is_some() {
+            let first_part = archive.first_part()?;
+            gone = self.trims.kept.iter().rfind(|it| it.first <= through && it.first < first_part);
+        }
         if let Some(Archiving { uptime_ms, date_ms, .. }) = gone.copied().or(self.trims.forgotten) {
             return Ok(Some(Dropped { date_ms, uptime_ms: Some(uptime_ms) }));
         }

@@ -165,6 +165,29 @@ fn a_lost_history_is_not_taken_for_a_trim() {
     assert!(gaps.iter().all(|gap| gap.cause != GapCause::Retention), "{gaps:?}");
 }
 
+/// Node 2's last checkpoint is from before half of the history, which lies in one volume on node 1.
+#[test]
+fn nor_is_a_history_that_two_lenders_have_supplied() {
+    for lag_ms in (0..12).map(|it| it * 50) {
+        let (mut script, _) = with_history(3, 3, 10);
+        script.world.machine(2).slow_lanes_ms.insert(Lane::Background, 600_000);
+        script.add_history(0, 30);
+        script.world.sleep(5000);
+        script.replace_disk(0);
+        script.await_standing(0, Some("copying_history"));
+        script.world.sleep(lag_ms);
+        script.world.cuts.extend([(0, 1), (1, 0)]);
+        script.world.sleep(5000);
+        script.world.cuts.clear();
+        script.await_standing(0, None);
+        script.world.hand_over(1);
+        script.world.hand_over(2);
+        script.await_that("node 0 leads", |it| it.replicas(0)[0] == 0);
+        let gaps = script.gaps(0);
+        assert!(gaps.iter().all(|gap| gap.cause != GapCause::Retention), "{lag_ms}: {gaps:?}");
+    }
+}
+
 #[test]
 fn a_lost_history_casts_no_doubt_on_a_later_generation() {
     let (mut script, _) = with_history(3, 3, 600);
