@@ -1,8 +1,9 @@
 //! The schedules of random seeds that once stalled.
 
 use crate::script::Script;
-use quorate_protocol::{Choice, Reply};
-use quorate_sim::{Scenario, World};
+use quorate_protocol::fleet::Order;
+use quorate_protocol::{Choice, Reply, Request, Topic};
+use quorate_sim::{Scenario, World, node, operator};
 
 #[test]
 fn a_leader_whose_slow_disk_only_searches_for_references_hands_over() {
@@ -19,6 +20,26 @@ fn a_leader_whose_slow_disk_only_searches_for_references_hands_over() {
         assert!(matches!(script.insist(replicas[1], item.request), Ok(Reply::Opened(_))));
         let took_ms = script.world.now() - began;
         assert!(took_ms < 2000, "it took {took_ms} ms");
+    }
+}
+
+/// Founder 2 reaches only the newcomers, so it cannot have the founders witness anything.
+#[test]
+fn shards_serve_after_they_move_to_a_founder_that_is_cut_from_the_others() {
+    for seed in 0..20 {
+        let mut script =
+            Script::seeded(Scenario { latency_ms: 40, ..Scenario::calm(3, 3, 9) }, seed);
+        script.world.isolate(&[2]);
+        let later = [(); 2].map(|()| script.world.add_machine(Vec::from_iter(0..5)));
+        let put = later.map(node).into();
+        script.order(0, Order::ChangeRoster { from_version: 0, put, remove: Vec::new() }).unwrap();
+        script.world.sleep(20_000);
+        for shard in 0..9 {
+            let topic = Topic::Inbox { key: operator(1).1.key, shard };
+            let pending = Request::Pending { topic, after: None, limit: 1 };
+            let answers = [3, 4, 0, 1].map(|id| script.world.call(id, pending.clone()));
+            assert!(answers.iter().any(Result::is_ok), "seed {seed}: {answers:?}");
+        }
     }
 }
 
