@@ -43,7 +43,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [H23: a second credential stopped the old committees from revoking keys](rules/bugs/h23-committees-with-no-founder-cannot-revoke.md)
 - [H24: refused approvals counted as in flight, and kept out a revocation](rules/bugs/h24-refused-approvals-count-as-in-flight.md)
 - [H25: foundings took the room of marks that were waiting](rules/bugs/h25-foundings-ignore-promised-growth.md)
-- [H27: Where every key is needed, a copy of one ends each freeze and revocation (open)](rules/bugs/h27-a-needed-key-ends-its-own-freeze.md)
+- [H27: Where every key is needed, a copy of one ends each freeze and revocation](rules/bugs/h27-a-needed-key-ends-its-own-freeze.md)
 - [P33: `--max-life 1ms` left a committee unable to rotate or freeze](rules/bugs/p33-a-life-too-short-to-rotate.md)
 - [R3: After a lost history, a reference is approved twice, with no hold](rules/bugs/r3-lost-history-frees-references.md)
 - [R11: A fleet that 0.3.0 restored still approved a lost reference again, in three ways](rules/bugs/r11-an-old-restore-frees-references.md)
@@ -54,6 +54,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 ## Consensus and rollbacks
 
 - [Our own Raft, or raft-rs](consensus/consensus-library.md): Our own Raft, for the sake of the restart protocol.
+- [Requests sign a wide id of their generation](consensus/generation-ids.md)
 - [Waiting for a replica that has long been dead](consensus/long-dead.md): That election waits for every member that is not written off.
 - [Restarting on a disk that may be old](consensus/restart-protocol.md): Every start is unsure, until a marker or a unanimous election.
 - [A machine that is restored with its memory](consensus/restored-memory.md): Numbered frames expose a machine that was put back with its memory.
@@ -74,7 +75,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [C14: one old disk outranks a shard that began again by slow clocks](consensus/bugs/c14-an-old-disk-outranks-its-shard.md)
 - [K5: a shard was called lost beside its intact old replicas](consensus/bugs/k5-new-voters-die-mid-move.md)
 - [L1: The mark of an opened store hid a loss of data](consensus/bugs/l1-the-mark-hides-a-loss.md)
-- [L5: A committee can outlive its founding, and then has no chain (open)](consensus/bugs/l5-a-committee-without-a-chain.md)
+- [L5: A committee can outlive its founding, and then has no chain](consensus/bugs/l5-a-committee-without-a-chain.md)
 - [L6: One disk from an abandoned time can stop the good nodes](consensus/bugs/l6-an-abandoned-disk-stops-the-good-nodes.md)
 - [N9: a shard was handed to a replica that could not win](consensus/bugs/n9-handover-to-a-loser.md)
 - [Y1: Two timelines used the same terms, and replicas diverged](consensus/bugs/y1-terms-repeat.md)
@@ -89,6 +90,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [One proof that nobody has more](fleet/one-proof.md): One poll proves that nobody has more, for sweeps, reads, orders and rebuilds.
 - [Placement: computed by everyone, carried out by each shard](fleet/placement.md): Every node computes the plan, and each shard carries out its part.
 - [What ready, healthy and removed mean](fleet/readiness.md): A node is ready once it is sure of every shard that is placed on it.
+- [A rebuild keeps its survivors' log](fleet/rebuild-with-survivors.md): A lost shard that has a live replica stays the same consensus group, and an order forces new voters on it (Y5).
 - [A refilled replica votes before it has the history](fleet/refill.md): A wiped replica votes before it has copied the history.
 - [The relay: a hypercube, with waves out and questions in](fleet/relay.md): Waves and questions travel over a hypercube.
 - [Whom a sweep waits for](fleet/sweep.md): A sweep ends on a sure majority, or on every node that is not written off.
@@ -161,6 +163,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A shard as a closed machine](storage/closed-shard.md): A shard is a closed machine that borrows nothing from its node.
 - [A segment that ended with its term](storage/end-of-a-term.md): How a lost segment that ended with its term is proved, and when a retention cannot explain a hole.
 - [A full disk frees itself](storage/full-disks.md): A node keeps enough room to record what frees its disk.
+- [Going back from an upgrade is a restore](storage/going-back.md): The way back is the old release's restore of its own backup, with the hold and the proofs of any restore, and never copies of the data directories (Y6).
 - [Entries with no good copy](storage/holes.md): Entries and outcomes with no good copy.
 - [The log](storage/log.md): Our own log, with one sync for all shards and one manifest.
 - [The archive is read by parts](storage/parts.md): The archive reads the same after a repair or a copy.
@@ -185,11 +188,11 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [B12: one unreadable block emptied the store](storage/bugs/b12-unreadable-block-empties-the-store.md)
 - [B13: good entries behind a lost seal](storage/bugs/b13-entries-behind-a-lost-seal.md)
 - [B14: a shard that was cut off went on deleting](storage/bugs/b14-cut-off-shard-deletes.md)
-- [B23: another node's file passed for the node's own (partly open)](storage/bugs/b23-another-nodes-file.md)
+- [B23: another node's file passed for the node's own](storage/bugs/b23-another-nodes-file.md)
 - [C12: a trim outlives the entry that allowed it, and a history omits items with no gap](storage/bugs/c12-a-trim-outlives-its-entry.md)
 - [C19: after a backup under fast clocks, a true rotation could not be proved (partly open)](storage/bugs/c19-a-fast-backup-refuses-a-proof.md)
 - [C22: a restore was taken for a salvage, and named a loss from 1970](storage/bugs/c22-a-restore-was-taken-for-a-salvage.md)
-- [C23: a restored fleet says `on_hold` again for a moment, after a shard gets new disks (open)](storage/bugs/c23-on-hold-again-after-new-disks.md)
+- [C23: a restored fleet says `on_hold` again for a moment, after a shard gets new disks](storage/bugs/c23-on-hold-again-after-new-disks.md)
 - [D1: an upgrade filled the disk with twins](storage/bugs/d1-twins-fill-the-disk.md)
 - [DK2: over 256 dead entries kept every node unready](storage/bugs/dk2-hundreds-of-dead-entries.md)
 - [DK3: another store's segment made a node delete its log](storage/bugs/dk3-foreign-segment-deletes-the-log.md)
@@ -245,6 +248,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Fixed threads for clients](serving/fronts.md): A fixed few threads own the connections, and rest between beats.
 - [Charging memory, disk and work to whoever caused them](serving/isolation.md): Memory, disk and work are charged to whoever caused them.
 - [Pacing opens by their votes](serving/overload.md): Opens are paced by the votes that they will cause.
+- [Slow is not dead](serving/slow-is-not-dead.md): Patience follows the time of a commit, a starved node leads nothing, and no log can stop the loop.
 - [Inbox streams and the feed](serving/streams.md): Each node subscribes at the shards' leaders, and fans out to its own streams.
 - [Whose turn it is in a shard](serving/turns.md): A shard's turns go by credential, then committee, then member.
 
@@ -273,9 +277,9 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [H15: the events of past rotations used up the memory](serving/bugs/h15-events-use-up-the-pool.md)
 - [H17: unread inbox streams passed the memory budget](serving/bugs/h17-stalled-inboxes.md)
 - [H18: unfinished TLS handshakes passed the memory budget, and could stop a node](serving/bugs/h18-evicted-sockets.md)
-- [H19: padded orders were kept for ever, until the roster's history could not be read (partly open)](serving/bugs/h19-padded-orders.md)
+- [H19: padded orders were kept for ever, until the roster's history could not be read](serving/bugs/h19-padded-orders.md)
 - [H20: marks that were pending together overfilled the pool for good](serving/bugs/h20-pending-marks-overfill-the-pool.md)
-- [H26: one client's large answers fill the link between two nodes (open)](serving/bugs/h26-large-answers-fill-the-link.md)
+- [H26: one client's large answers fill the link between two nodes](serving/bugs/h26-large-answers-fill-the-link.md)
 - [J15: a rotation that waits for the fleet silences its shard's inboxes](serving/bugs/j15-rotation-silences-inboxes.md)
 - [J17: a new stream was never told of a removal that waited for the fleet](serving/bugs/j17-removal-untold.md)
 - [J18: on a small node, one rotation ended other tenants' inbox streams](serving/bugs/j18-rotation-ends-inboxes.md)
@@ -283,7 +287,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [J20: a key that was named in thousands of committees got no inbox stream](serving/bugs/j20-key-in-many-committees.md)
 - [J21: under a small `reply_bytes`, an executor could never read the feed](serving/bugs/j21-limits-under-one-message.md)
 - [J22: A turn for each credential took a node past its memory, and slow readers took it from each other](serving/bugs/j22-a-turn-for-each-credential.md)
-- [J23: A slow reader keeps another credential's very large inbox from catching up (open)](serving/bugs/j23-a-slow-reader-keeps-the-turn.md)
+- [J23: A slow reader keeps another credential's very large inbox from catching up](serving/bugs/j23-a-slow-reader-keeps-the-turn.md)
 - [J24: One lost entry stopped its voters' inbox streams for a whole shard](serving/bugs/j24-a-lost-entry-stops-inboxes.md)
 - [S9: five proposals of one member made each other start again for ever](serving/bugs/s9-vettings-evict-each-other.md)
 - [U4: Two new reads failed under narrow credentials](serving/bugs/u4-new-reads-under-narrow-credentials.md)
@@ -293,6 +297,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 
 ## Clients and the command line
 
+- [Behind a load balancer or a proxy](clients/behind-a-balancer.md)
 - [What a client stores, and what a file can prove](clients/bookmarks.md): A bookmark names its network, shard and scope, and has a checksum.
 - [The command line: believe the server only about what is pending](clients/command-line.md): It recomputes what it signs, and believes the server only about what is pending.
 - [The console's long lists, and new alarms](clients/console.md): A key's page reads its whole inbox, and only new alarms stick.
@@ -301,10 +306,14 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A signer's fresh epoch](clients/fresh-epochs.md): A signer makes one read for many approvals.
 - [Readers resume by lineage, and not by dates](clients/lineage.md): A bookmark names its generation by id, with its ancestors' ends and its reader's start, and one function on the node locates it.
 - [Clients that outlive new values](clients/new-values.md): A client is lenient about what it is told, and strict about what it signs.
+- [One runner for every program of a user's](clients/one-runner-of-programs.md)
 - [References and durations, as people type them](clients/pasted-text.md): References and durations as people paste them.
 - [Long chains in the Python client](clients/python-long-chains.md): How the Python client verifies a chain of 10,000 epochs.
+- [A name's addresses are raced](clients/racing-addresses.md)
+- [A long-lived executor reads ahead](clients/reading-ahead.md)
 - [When a client may say "refused"](clients/refusals.md): A refusal that can clear is held back while a copy of the request is unanswered.
 - [One way to replace a file](clients/replacing-files.md): Every program replaces a file through one crate, which syncs its name, keeps its owner, and lets a rewriter lock it.
+- [`key revoke` stops a key by reports](clients/stopping-a-key.md): What the command sends and in which order, why it no longer guesses who was robbed, and how long 4,000 committees take.
 - [Whose receipts count](clients/trust.md): Which nodes' receipts count, as the roster changes.
 - [A watch that outlives its cursor](clients/watch-recovery.md): A watch outlives its cursor by remembering the open ids and a time.
 - [What a signer sees, and what a script is told](clients/what-a-signer-sees.md): True statements that misled a signer or a script, and what replaced them.
@@ -370,7 +379,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [P42: An approved decision was in neither of two adjoining exports](clients/bugs/p42-an-export-lacks-an-epoch.md)
 - [P43: Under a low rate, Python's feed and inbox never got through](clients/bugs/p43-python-under-a-rate.md)
 - [P44: A stranger's invitations stopped a Python signer in spite of `pinned`](clients/bugs/p44-invitations-stop-a-python-signer.md)
-- [P45: A thief can delay the file of `key revoke --out` (open)](clients/bugs/p45-a-thief-delays-a-file.md)
+- [P45: A thief can delay the file of `key revoke --out`](clients/bugs/p45-a-thief-delays-a-file.md)
 - [P46: A member whose key left in a freeze cancelled her revocation of the thief](clients/bugs/p46-a-replaced-key-cancels-its-revocation.md)
 - [P47: The fixes of P15, P16 and P22 each broke an honest use](clients/bugs/p47-three-regressions-of-thaws-and-files.md)
 - [P48: `key revoke` signed rejections after a no to its second question](clients/bugs/p48-a-no-that-still-signs.md)
@@ -392,7 +401,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [P64: the veto of `key revoke` waited for unrelated committees](clients/bugs/p64-a-veto-waits-for-unrelated-committees.md)
 - [P65: a second stolen key could dismiss a revocation, and a thaw then paid the thief](clients/bugs/p65-a-stolen-key-dismisses-a-revocation.md)
 - [P66: After a rescope and a plain restart, an executor held approvals that were due](clients/bugs/p66-a-rescope-holds-a-backlog.md)
-- [P68: The veto of `key revoke` waits for the key's seats on a shard that is away (partly open)](clients/bugs/p68-a-veto-waits-for-a-shard-that-is-away.md)
+- [P68: The veto of `key revoke` waits for the key's seats on a shard that is away](clients/bugs/p68-a-veto-waits-for-a-shard-that-is-away.md)
 - [P69: With `allow_gaps=True`, Python gave what a lost freeze had held before it told of the loss](clients/bugs/p69-python-gives-an-approval-before-the-gap.md)
 - [P71: After a salvage, payers that were behind paid what a lost freeze had held](clients/bugs/p71-a-salvage-is-told-after-the-payments.md)
 - [P72: After a wipe, each power cut held the approvals that were open across it](clients/bugs/p72-a-start-outlives-its-numbers.md)
@@ -442,7 +451,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [W3: a stranger's invitations made the pager drop a real recovery's alarm](clients/bugs/w3-the-pager-drops-an-invitation.md)
 - [W4: Python's watch repeated an alarm after its proposal had ended](clients/bugs/w4-a-stale-look-repeats-an-alarm.md)
 - [W5: each queued alarm of a shard that was away held the pager for 5 s](clients/bugs/w5-a-shard-that-is-away-holds-the-pager.md)
-- [W6: alarms of ended proposals keep a live one of the same committee waiting (open)](clients/bugs/w6-ended-proposals-delay-an-alarm.md)
+- [W6: alarms of ended proposals keep a live one of the same committee waiting](clients/bugs/w6-ended-proposals-delay-an-alarm.md)
 - [X2: A check took the feed's first page for all of it](clients/bugs/x2-one-page-for-the-whole.md)
 - [Y10: A chain's first page passed for the whole chain](clients/bugs/y10-a-first-page-passed-for-the-chain.md)
 - [Y11: A committee's file thawed it](clients/bugs/y11-a-file-thawed-its-committee.md)
@@ -450,6 +459,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Y15: Errors repeated private keys](clients/bugs/y15-errors-repeated-private-keys.md)
 - [Y16: A token went out in clear text](clients/bugs/y16-a-token-went-out-in-clear-text.md)
 - [Y19: The console denied proposals, and showed a held approval as plain](clients/bugs/y19-the-console-denied-proposals.md)
+- [Y34: a drill that went live, and an executor that paid nothing](clients/bugs/y34-two-silent-mistakes.md)
 
 ## Speed
 
@@ -483,9 +493,11 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [One committee from many lanes, and a client that notices silence](testing/generator.md): Many lanes of the load share one committee by reading its chain.
 - [Schedules aimed at pairs of mechanisms](testing/hostile-rounds.md): Schedules aimed at restarts and moves, two mechanisms at a time.
 - [Hostile rounds: retention, locks, the feed, restores and references](testing/hostile-rounds-history.md): The same for retention, locks, the feed, restores and references.
+- [Checking losses and safe defaults from outside](testing/losses-from-outside.md): Real fleets went through rollbacks, forks and restores beside wrong clocks, with every kind of reader. An export and both watches had a fault each.
 - [The seeds that failed, and why](testing/open-seeds.md): The cause of each rare seed that failed.
 - [Requests at their limits](testing/requests-at-their-limits.md): Small nodes under every request at its limits.
 - [Model-checking rollbacks](testing/rollback-model.md): The rollback protocol has a model that was written apart from the code.
+- [Random seeds judge losses against the true time](testing/seeds-against-true-time.md): No wrong clock or loss excuses a history or a reader, and three quick schedules meet what the ordinary seeds are too thin for.
 - [The simulator, and what it found](testing/simulator.md): The shipped code runs under seeded faults, and what that found.
 - [Plots, and what the simulator forgave](testing/simulator-plots.md): Plots line up the faults that chance does not.
 - [A suite that is quick and steady on two cores](testing/test-suite.md): How the suite stays quick and steady on two cores.

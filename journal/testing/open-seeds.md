@@ -66,6 +66,21 @@ Each seed fails at `0984e731`, and passes there with these four cures. The last 
 | 65002406 | An open with a reference first reads the index, so a slow disk showed only at the sync after that. Seed 31002260 of f028d34 was the same | A search of over 100 ms counts as a sync. Shorter ones must not, or their speed would hide slow syncs | `past_seeds::a_leader_whose_slow_disk…` |
 | 64028069 | Under a retention of 2 s, one open decision kept 2,900 checkpoints as future bases, and each segment's head lists them all | Past the retention, checkpoints are thinned to an eighth of their age apart. So the log can outlast a long decision by an eighth of its life | In the store, `a_decision_that_stays_open…` |
 
+## The seeds of 0.8.0
+
+These come from the runs with [judges of the true time](seeds-against-true-time.md).
+
+| Seeds | Whose fault | Cause | Cure and test |
+|---|---|---|---|
+| 71001674, 71002500 | Product | An archive that had lost its oldest part passed for a trimmed one. So a shard with no retention named a `retention` gap, which would end later with each checkpoint and bar every export | Only an archive with all its runs can be trimmed. `refills::a_lost_history_is_not_taken…` |
+| 80003223 | Product | The same false gap. A refill took a volume from one lender, and from another a checkpoint that lay inside it | A trim that the log does not know is confirmed by the archive's first part. `refills::nor_is_a_history_that_two_lenders…` |
+| 80003674, and 52028833 below | Product | A founder was cut from the other two. A shard moved to it and two newcomers, and was handed to it while the old roster still witnessed the shard | A leader keeps its shard until the move's end and the new roster are witnessed. Waiting for the move alone left 3 stalls in 150 runs of the script, and both left none in 500. `past_seeds::shards_serve_after…` |
+| 80004378 | Judge | A lost segment held a whole term, so no lender could prove its copy, as the docs say. The operator gave the log up, and that was not counted as a lost disk. The same rule had excused too much since terms have had random bits | Both are corrected |
+| 71000693; by their messages 71002568 and 71002852 | Judge | A shard stays on a removed node if leaving would give a zone most of it | The judge counts room by zones |
+| About one in 400 from 80000000 | Judge | An open for a wiped fleet was answered with the later decision that held its reference, and so did not run | That answer is allowed |
+| 836 | Judge | A wiped fleet ran a request of its first generation again, before requests signed an id | The readers begin anew with the fleet |
+| 73004919 | Chance | Two followers polled within 2 ms of each other twice in a row, and the second time split the vote. The third election was ending when the judge stopped, 2 s after the request | None. A replica yields only every other time, since its rival may never hear an answer |
+
 ## Not mended
 
 Of 100,000 seeds at f028d34, eight failed. Three are above. **These five are traced and not mended**, and the first is the gravest.
@@ -103,7 +118,7 @@ These fail at `4e320eb5`. The two from 61000000 are the only ones of 30,000 fres
 | 53022150 | C12 |
 | 1222 | A salvage kept a committee whose founding no ledger had, which is [L5](../consensus/bugs/l5-a-committee-without-a-chain.md) |
 | 61005404 | The judge's fault, as in 31601743. A node waited for entry 22, which nobody had, and its entry 14 rotted meanwhile |
-| 52028833 | A stall, traced in part and not mended. Founder 2 is cut from founders 0 and 1, and nodes 3 and 4 join. A shard moves to 2, 3 and 4 and is handed to 2, and serves nothing for 15 s. The end of its move probably waits at the gate |
+| 52028833 | A stall, [since mended](#the-seeds-of-080). Founder 2 is cut from founders 0 and 1, and nodes 3 and 4 join. A shard moves to 2, 3 and 4 and is handed to 2, and serves nothing for 15 s. The end of its move probably waits at the gate |
 | 61000807 | A slow answer, traced in part and not mended. A leader notices its slow link after 2.2 s and hands over 0.4 s later. A read from before then has waited 1.8 s when the judge stops it |
 
 Of 8,000 from 62005000, near `f079cfd5`, none fails. Nor did any from 62000000 at `0c908b22`, in a run that was stopped after about 6,000, judging by its time.
