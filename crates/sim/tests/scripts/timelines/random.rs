@@ -129,7 +129,7 @@ impl Play {
             script.world.machine(id).stopped = None;
             let disk = Arc::new(script.world.machine(id).disk.clone());
             match self.has_order || self.rng.random() {
-                true => drop(timeline::give_up(disk, &[0], 1).unwrap()),
+                true => timeline::give_up(disk, &[0], 1).unwrap(),
                 false => drop(give_up::ledger(disk, 0).unwrap()),
             }
         }
