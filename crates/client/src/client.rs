@@ -4,7 +4,7 @@ use crate::clock::now_ms;
 use crate::dispatch::{self, Dialer, Job, Sink};
 use crate::limits::Lines;
 use crate::lists::Omissions;
-use crate::roster::Knowledge;
+use crate::service::Knowledge;
 use crate::{ClusterFile, ConfigError, Options};
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::fleet::{RosterHistory, SignedOrder};
@@ -89,7 +89,7 @@ impl Client {
         options: Options,
     ) -> Result<Self, ConfigError> {
         let (knowledge, roster_version) = (Knowledge::new(file.trust()), Arc::default());
-        let history = history.filter(|history| knowledge.learn(history.clone()).is_ok());
+        let history = history.filter(|history| knowledge.roster.learn(history.clone()).is_ok());
         let (dialer, left_out) = (Dialer::new(file)?, Omissions::default());
         Ok(Self {
             jobs: dispatch::spawn(

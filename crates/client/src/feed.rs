@@ -1,13 +1,13 @@
 //! Following the outcomes of decisions, from a position that can be saved.
 
-use crate::Client;
 use crate::client::{ask, of_kind};
 use crate::limits::time_per_request;
+use crate::{Client, FeedOptions};
 use futures_util::future::{BoxFuture, join_all, try_join_all};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{GapCause, Outcome};
-use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Located, Outcomes, Proof, Selection};
+use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Located, Outcomes, Proof};
 use quorate_protocol::{Failure, Refusal, Reply, Request, ShardId, Topic};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,31 +17,6 @@ const FAR_BEHIND: u64 = 16_384;
 /// A page costs a node 10 ms, mostly to sign its receipts, so one at a time cannot keep up with a
 /// very busy shard. A reader who is a little behind asks for up to so many more at once.
 const PAGES_AHEAD: usize = 3;
-
-/// A bookmark for each shard that has given one. Save it only once the pages before it are dealt with.
-pub type Bookmarks = BTreeMap<ShardId, Bookmark>;
-
-/// Which outcomes a [`Feed`] gives, and from where.
-#[derive(Debug, Clone)]
-pub struct FeedOptions {
-    /// Which outcomes are wanted.
-    pub selection: Selection,
-    /// Where to resume, for each shard.
-    pub after: Bookmarks,
-    /// A shard with no bookmark starts after its newest outcome, and not with its oldest. That is a
-    /// later "now" if other shards have bookmarks, or its first request fails, so its first page then
-    /// has the gap `Loss`. The bookmarks keep that start: see [`Feed::withheld`].
-    pub from_now: bool,
-    /// Only these, so that several consumers can share the work.
-    pub shards: Option<Vec<ShardId>>,
-}
-
-impl FeedOptions {
-    /// Follows every shard, from the oldest outcome that is kept.
-    pub fn new(selection: Selection) -> Self {
-        Self { selection, after: Bookmarks::new(), from_now: false, shards: None }
-    }
-}
 
 /// The pages of every shard that can hold a wanted outcome. A committee's come in order.
 ///
@@ -113,25 +88,17 @@ impl Client {
 
     /// Each shard's first page comes at once, even if it is empty.
     pub async fn feed(&self, options: FeedOptions) -> Result<Feed, Failure> {
-        let FeedOptions { selection, after, from_now, shards } = options;
-        let all = selection.shards(self.network().await?.shards.len() as u32);
-        let shards = Vec::from_iter(
-            all.filter(|shard| shards.as_ref().is_none_or(|only| only.contains(shard))),
-        );
-        let is_late = |it: &ShardId| from_now && !after.is_empty() && !after.contains_key(it);
+        let shards = options.shards_of(self.network().await?.shards.len() as u32);
         let feed = Feed {
             client: self.clone(),
-            late: Some(shards.iter().copied().filter(is_late).collect()),
+            late: Some(shards.iter().copied().filter(|it| options.is_late(*it)).collect()),
             shards,
             newest: BTreeMap::new(),
             withheld: Vec::new(),
             asked: FuturesUnordered::new(),
         };
         for &shard in &feed.shards {
-            let after = after.get(&shard).map(|it| if from_now { it.with_start() } else { *it });
-            let selection = selection.clone();
-            let query = FeedQuery { shard, selection, after, from_now, wait_ms: 0, may_lag: false };
-            feed.ask(self, query, Vec::new());
+            feed.ask(self, options.first_query(shard), Vec::new());
         }
         Ok(feed)
     }

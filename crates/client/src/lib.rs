@@ -16,7 +16,8 @@
 //! no effect and will have none; or `Failure::Unknown`, which may have one and can be sent again.
 //! A refusal that could clear while an earlier copy is unanswered is `Unknown::Unsettled`.
 //!
-//! To pay, use [`Client::approvals`], which holds back what a freeze or a revoked key forbids.
+//! To pay, use [`Client::approvals`], which verifies each approval and holds back what a freeze or a
+//! revoked key forbids. [`Client::reader`] has the other reads that do not take the server's word.
 //!
 //! Requests are not ordered. Send a vote only after its open or proposal has been answered.
 //!
@@ -27,7 +28,6 @@
 
 mod approvals;
 mod bulk;
-mod changes;
 mod client;
 mod clock;
 mod cluster_file;
@@ -40,18 +40,21 @@ mod lists;
 mod options;
 mod reports;
 pub mod retirement;
-mod roster;
+mod service;
 mod tray;
 mod watch;
 
 pub use approvals::{Approvals, Owing, Turn};
 pub use bulk::{BulkReceiver, BulkSender, Submission};
-pub use changes::{ChangeError, Changes};
 pub use client::{Client, SUBMIT_WINDOW_MS, terms};
 pub use cluster_file::{ClusterFile, ConfigError, NodeEntry, tls_trusting};
-pub use feed::{Bookmarks, Feed, FeedOptions};
+pub use feed::Feed;
 pub use inbox::InboxStream;
 pub use lists::{ChainError, Inbox};
 pub use options::Options;
+pub use quorate_client_core::feed::{Bookmarks, FeedOptions};
+pub use quorate_client_core::{
+    ChangeError, Changes, Committee, Error, Reader, VerifiedCertificate, guards,
+};
 pub use tray::Finished;
 pub use watch::{Missing, Position, Progress, Watch};

@@ -23,7 +23,8 @@ async fn main() -> Result<()> {
     loop {
         match approvals.next().await? {
             Turn::Act(certificate) => {
-                let reference = certificate.open.body.reference.context("it has no reference")?;
+                let reference =
+                    certificate.open.body.reference.as_ref().context("it has no reference")?;
                 let status = Command::new(program).arg(reference.as_str()).status()?;
                 ensure!(status.success(), "{reference:?} failed");
             }

@@ -1,72 +1,20 @@
-//! What has changed in a committee since a decision opened.
-//!
-//! A decision is judged by the epoch that it captured, so a thief's open and approval still count
-//! after the key is replaced, and under a name that now belongs to the honest key. The service must
-//! count them. Whoever is asked to finish the decision must be told.
+//! Reads what has changed since a decision opened, and shows the open decisions of keys that leave.
 
 use crate::describe::{self, count, list, short};
 use crate::session::Session;
 use crate::terminal::{indent, table};
 use anyhow::{Context, Result};
+pub use quorate_client::guards::{Hindsight, may_open};
 use quorate_crypto::PublicKey;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::DecisionView;
 use quorate_protocol::{Choice, Epoch, EpochNumber, Id, MAX_PAGE, Member, Name, Topic};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Open decisions that a review names for each key that leaves.
 const MOST_NAMED: usize = 20;
-
-/// It is no part of what is signed. A false one can hide a warning or add one, and nothing else.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Hindsight {
-    pub live: Arc<Epoch>,
-    /// The keys that have approved the decision.
-    pub approvals: Vec<PublicKey>,
-}
-
-impl Hindsight {
-    pub fn of(certificate: &Certificate, live: Arc<Epoch>) -> Self {
-        Self { live, approvals: certificate.approvals.iter().map(|by| by.key).collect() }
-    }
-
-    /// Why a signer should think twice about approving, if there is any reason.
-    pub fn doubts(&self, captured: &Epoch, opener: &PublicKey) -> Vec<String> {
-        let (live, number) = (&*self.live, self.live.number());
-        let doubt = |deed: &str, key: &PublicKey, power: &str| {
-            let fate = match live.member(key) {
-                Some(_) => format!("may no longer {power}"),
-                None if live.has_revoked(key) => "is REVOKED".into(),
-                None => "is RETIRED".into(),
-            };
-            let name = describe::holder(key, [captured]);
-            format!("it was {deed} by a key that {fate} in epoch {number}: {name}'s {key}")
-        };
-        let opened = (!may_open(live, opener)).then(|| doubt("opened", opener, "open"));
-        let approved = self.approvals.iter().filter(|key| live.weight_of(key) == 0);
-        let frozen =
-            live.config().frozen.then(|| format!("the committee is FROZEN in epoch {number}"));
-        let approved = approved.map(|key| doubt("approved", key, "vote"));
-        opened.into_iter().chain(approved).chain(frozen).collect()
-    }
-
-    /// Whether a doubt is of a freeze or a revoked key, and not of a routine change.
-    pub fn is_incident(&self, opener: &PublicKey) -> bool {
-        let mut signers = self.approvals.iter().chain([opener]);
-        self.live.config().frozen || signers.any(|key| self.live.has_revoked(key))
-    }
-
-    pub fn warnings(&self, captured: &Epoch, opener: &PublicKey) -> String {
-        self.doubts(captured, opener).iter().map(|doubt| format!("WARNING: {doubt}\n")).collect()
-    }
-}
-
-pub fn may_open(epoch: &Epoch, key: &PublicKey) -> bool {
-    epoch.member(key).is_some_and(|member| member.may_open)
-}
 
 /// A listed decision's opener, whom the list gives only by name.
 pub fn opener<'a>(view: &DecisionView, captured: &'a Epoch) -> Option<&'a Member> {

@@ -347,8 +347,9 @@ async fn a_rust_payer_stops_between_two_payments_and_goes_on_after_a_restart_and
     let mut approvals = client.approvals(Selection::default(), Owing::default()).await.unwrap();
     assert_eq!(next(&mut approvals).await, "pay first");
     rotate(&desk, "--freeze --revoke carol.pub");
-    assert_eq!(next(&mut approvals).await, "frozen second");
-    assert_eq!(next(&mut approvals).await, "pay wages");
+    for expected in ["frozen second", "revoked stolen", "frozen third", "pay wages"] {
+        assert_eq!(next(&mut approvals).await, expected);
+    }
 
     let saved = serde_json::to_string(approvals.position()).unwrap();
     let saved = serde_json::from_str(&saved).unwrap();
@@ -357,7 +358,7 @@ async fn a_rust_payer_stops_between_two_payments_and_goes_on_after_a_restart_and
     assert_eq!(next(&mut approvals).await, "pay bonus");
     rotate(&desk, "--unfreeze");
     approved(&desk, "treasury", "fourth", HONEST);
-    for expected in ["pay second", "revoked stolen", "pay third", "pay fourth"] {
+    for expected in ["pay second", "pay third", "pay fourth"] {
         assert_eq!(next(&mut approvals).await, expected);
     }
 }

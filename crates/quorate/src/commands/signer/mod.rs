@@ -420,13 +420,11 @@ impl Daemon<'_> {
         if let Some(live) = live.as_ref().filter(|live| *live != captured) {
             // Others may have approved it while the policy ran.
             let now = Hindsight::of(&self.session.decision(committee, id).await?, live.clone());
-            let (mut doubts, is_revoked) = (now.doubts(captured, opener), live.has_revoked(&key));
-            doubts.extend(is_revoked.then(|| "this signer's own key is REVOKED".into()));
-            let is_waived = self.args.trust_policy && !is_revoked && !now.is_incident(opener);
-            if !doubts.is_empty() && !is_waived {
-                return Ok(Some(Verdict::HeldBack { doubts, live: live.number() }));
+            let objection = now.objection(captured, opener, &key);
+            if let Some(it) = objection.filter(|it| it.is_incident || !self.args.trust_policy) {
+                return Ok(Some(Verdict::HeldBack { doubts: it.doubts, live: it.live }));
             }
-            if doubts != shown.doubts(captured, opener) {
+            if now.doubts(captured, opener) != shown.doubts(captured, opener) {
                 return Ok(None);
             }
         }

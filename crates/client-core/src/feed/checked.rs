@@ -1,0 +1,126 @@
+//! A page of the feed whose certificates have been verified.
+
+use crate::error::require;
+use crate::{Committee, Committees, Error, Reader, Service, VerifiedCertificate};
+use quorate_protocol::reply::{GapCause, Outcome};
+use quorate_protocol::stream::{Bookmark, Outcomes};
+use quorate_protocol::{Failure, Id, Name, Refusal, ShardId};
+use serde::Serialize;
+use std::collections::VecDeque;
+
+/// What a page lacks.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
+pub struct Notes {
+    /// Outcomes may be missing here. A `Restart` took none that was seen.
+    pub gap: Option<GapCause>,
+    /// Decisions that only a newer release can verify. If one is approved, the gap is `Loss`.
+    pub unrecognized: Vec<Id>,
+    /// Decisions that are passed over, since their committees are not pinned.
+    pub unpinned: Vec<Id>,
+    /// Outcomes that a loss may have brought from before `from_now`. If one is approved, the gap is `Loss`.
+    pub withheld: Vec<(Name, Id)>,
+}
+
+impl Notes {
+    fn lack(&mut self, cause: GapCause) {
+        self.gap = self.gap.filter(|it| *it == GapCause::Loss).or(Some(cause));
+    }
+}
+
+/// What is left to hand over of a page that a node gave.
+#[derive(Debug)]
+pub struct CheckedPage {
+    pub(super) shard: ShardId,
+    pub(super) bookmark: Bookmark,
+    pub(super) is_caught_up: bool,
+    pub(super) notes: Notes,
+    pub(super) left: VecDeque<Entry>,
+}
+
+#[derive(Debug)]
+pub(super) struct Entry {
+    pub id: Id,
+    /// Resumes just after it.
+    pub bookmark: Bookmark,
+    pub committee: Committee,
+    pub certificate: VerifiedCertificate,
+}
+
+impl CheckedPage {
+    /// Verifies a page that was asked for with proofs. Those of `unreadable` were too new to decode.
+    pub async fn of(
+        reader: &Reader<impl Service>,
+        committees: &Committees,
+        page: Outcomes,
+        unreadable: &[Id],
+    ) -> Result<Self, Error> {
+        let (shard, bookmark, is_caught_up) = (page.shard, page.bookmark, page.is_caught_up());
+        let gap = if page.withheld.is_empty() { page.gap } else { page.other_gap };
+        let mut notes = Notes { gap, ..Notes::default() };
+        let all = page.withheld.into_iter().map(|it| (it, true));
+        let (mut places, mut certificates) = (Vec::new(), Vec::new());
+        for (ending, is_withheld) in all.chain(page.endings.into_iter().map(|it| (it, false))) {
+            let (name, id, tally) = (ending.committee, ending.id, ending.tally);
+            let is_approval = tally.outcome == Outcome::Approved;
+            if !committees.covers(&name) {
+                notes.unpinned.push(id);
+                continue;
+            }
+            if is_withheld || tally.outcome == Outcome::Unrecognized || unreadable.contains(&id) {
+                match is_withheld {
+                    true => notes.withheld.push((name, id)),
+                    false => notes.unrecognized.push(id),
+                }
+                notes.gap = is_approval.then_some(GapCause::Loss).or(notes.gap);
+                continue;
+            }
+            let (committee, after) = (committees.get(reader, name).await?, bookmark.after(&ending));
+            let found = match ending.proof {
+                // The service may keep a held approval's proof out of the feed.
+                None if is_approval && !tally.may_act() => {
+                    approval(reader, &committee, id).await?.map(VerifiedCertificate::into_inner)
+                }
+                _ => {
+                    let captured = reader.epoch(&committee, tally.epoch).await?;
+                    ending.into_certificate(captured).ok_or(GapCause::Retention)
+                }
+            };
+            match found {
+                Ok(certificate) => {
+                    require!(certificate.open.body.id() == id, "the proof is of another decision");
+                    certificates.push((committee.clone(), certificate));
+                    places.push((id, after, committee));
+                }
+                Err(cause) => notes.lack(cause),
+            }
+        }
+        let verified = places.into_iter().zip(reader.verify(certificates).await?);
+        let left = verified
+            .map(|((id, bookmark, committee), certificate)| Entry {
+                id,
+                bookmark,
+                committee,
+                certificate,
+            })
+            .collect();
+        Ok(Self { shard, bookmark, is_caught_up, notes, left })
+    }
+}
+
+/// The certificate of an approval that the feed has shown, or why it is gone.
+pub(super) async fn approval(
+    reader: &Reader<impl Service>,
+    committee: &Committee,
+    id: Id,
+) -> Result<Result<VerifiedCertificate, GapCause>, Error> {
+    use Refusal::{Interrupted, NoSuchCommittee, NoSuchItem, PastRetention};
+    Ok(match reader.certificate(committee, id).await {
+        Ok(it) if it.outcome == Outcome::Approved => Ok(it),
+        Err(Error::Failure(Failure::Refused(PastRetention))) => Err(GapCause::Retention),
+        Ok(_)
+        | Err(Error::Failure(Failure::Refused(Interrupted | NoSuchItem | NoSuchCommittee))) => {
+            Err(GapCause::Loss)
+        }
+        Err(other) => return Err(other),
+    })
+}

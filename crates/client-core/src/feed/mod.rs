@@ -1,0 +1,13 @@
+//! The feed of outcomes as a payer needs it.
+//!
+//! The host fetches each shard's pages, starting with [`FeedOptions::first_query`]. It has each
+//! [checked](CheckedPage::of), on any thread, and gives it to one [`Payer`], which hands over only what
+//! may be acted on now.
+
+mod checked;
+mod payer;
+mod place;
+
+pub use checked::{CheckedPage, Notes};
+pub use payer::{LOOK_EVERY_MS, Page, Payer, PayerOptions};
+pub use place::{Bookmarks, FeedOptions, Place};

@@ -1,0 +1,241 @@
+//! Which approval may be paid when: promise S, for every library.
+//!
+//! A payer acts on a page and then saves its place. So the committee is read just before a page is
+//! handed over, and a freeze stops the very next payment. An approval that a freeze holds is named in
+//! the place until the thaw, so a restart cannot lose it.
+//!
+//! Each method changes its state only after its last read, so a failed or dropped call loses nothing.
+
+use super::checked::{CheckedPage, Entry, Notes, approval};
+use super::{FeedOptions, Place};
+use crate::{Committee, Committees, Error, Reader, Service, VerifiedCertificate};
+use quorate_protocol::reply::{GapCause, Outcome};
+use quorate_protocol::stream::{Bookmark, FeedQuery, Selection};
+use quorate_protocol::{Clearance, Failure, Millis, Name, ShardId};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+/// How often a committee that is owed is asked whether it has thawed.
+pub const LOOK_EVERY_MS: Millis = 1000;
+
+/// How much a [`Payer`] hands over.
+#[derive(Debug, Clone, Copy)]
+pub struct PayerOptions {
+    /// No freeze stops a page that is in hand. So raise it above 1 only if a page's payments all start at once.
+    pub approvals_per_page: usize,
+    /// Otherwise it stays before a loss or a gap of retention, and fails with [`Error::Gap`].
+    pub allow_gaps: bool,
+}
+
+/// Some outcomes of one shard. Save [`Payer::places`] once they are dealt with.
+#[derive(Debug, Clone, Default)]
+pub struct Page {
+    /// Whose they are.
+    pub shard: ShardId,
+    /// Check each one's outcome. An approval here may be acted on now.
+    pub certificates: Vec<VerifiedCertificate>,
+    /// Approvals that must not be acted on. One that is frozen comes again after the thaw.
+    pub held: Vec<(VerifiedCertificate, Clearance)>,
+    /// Whether it reaches the shard's newest outcome.
+    pub is_caught_up: bool,
+    /// What it lacks.
+    pub notes: Notes,
+}
+
+/// Hands over each committee's approvals in order. One that is frozen or silent keeps no other waiting.
+pub struct Payer {
+    selection: Selection,
+    options: PayerOptions,
+    committees: Arc<Committees>,
+    places: BTreeMap<ShardId, Place>,
+    in_hand: VecDeque<CheckedPage>,
+    /// Committees whose last read failed. Their approvals are owed until they answer again.
+    silent: BTreeSet<Name>,
+    /// What is left of the present round of looks for thaws.
+    to_look_at: VecDeque<(ShardId, Name)>,
+    /// When the next round is due. It is set at the first call after a round, since that may be slow.
+    look_at_ms: Option<Millis>,
+}
+
+impl Payer {
+    /// `places` has those of the shards that `feed` follows, as an earlier run saved them.
+    pub fn new(
+        feed: &FeedOptions,
+        mut places: BTreeMap<ShardId, Place>,
+        committees: Arc<Committees>,
+        options: PayerOptions,
+    ) -> Self {
+        for (shard, place) in &mut places {
+            place.bookmark = feed.first_query(*shard).after.unwrap_or(place.bookmark);
+        }
+        Self {
+            selection: Selection { proofs: false, ..feed.selection.clone() },
+            options,
+            committees,
+            places,
+            in_hand: VecDeque::new(),
+            silent: BTreeSet::new(),
+            to_look_at: VecDeque::new(),
+            look_at_ms: Some(0),
+        }
+    }
+
+    /// Where it stands: just after the last page.
+    pub fn places(&self) -> &BTreeMap<ShardId, Place> {
+        &self.places
+    }
+
+    /// Takes a shard's next page.
+    pub fn handle_page(&mut self, page: CheckedPage) {
+        self.in_hand.push_back(page);
+    }
+
+    /// Takes back an approval of the last page that was not acted on. It is owed, and comes again.
+    pub fn put_back(&mut self, shard: ShardId, approval: &VerifiedCertificate) {
+        let (name, id) = (approval.open.body.committee, approval.open.body.id());
+        self.places.entry(shard).or_default().owed.entry(name).or_default().push_front(id);
+        self.to_look_at.push_front((shard, name));
+    }
+
+    /// If there is none, call again with another page in hand, or after [`LOOK_EVERY_MS`].
+    pub async fn poll_page(
+        &mut self,
+        reader: &Reader<impl Service>,
+        now_ms: Millis,
+    ) -> Result<Option<Page>, Error> {
+        if self.to_look_at.is_empty()
+            && now_ms >= *self.look_at_ms.get_or_insert(now_ms + LOOK_EVERY_MS)
+        {
+            let owed =
+                self.places.iter().flat_map(|(at, it)| it.owed.keys().map(|name| (*at, *name)));
+            self.to_look_at = owed.filter(|(_, name)| self.committees.covers(name)).collect();
+            self.look_at_ms = None;
+        }
+        while let Some(&(shard, name)) = self.to_look_at.front() {
+            let found = self.first_owed(reader, shard, name).await;
+            if let Ok(Some(page)) = found {
+                return Ok(Some(page));
+            }
+            self.to_look_at.pop_front();
+            found?;
+        }
+        self.next_in_hand(reader).await
+    }
+
+    /// As much of the first page as comes before one approval too many.
+    async fn next_in_hand(&mut self, reader: &Reader<impl Service>) -> Result<Option<Page>, Error> {
+        let Some(rest) = self.in_hand.front() else { return Ok(None) };
+        let (shard, bookmark) = (rest.shard, rest.bookmark);
+        self.pass(shard, rest.notes.gap)?;
+        let is_approval = |it: &Entry| it.certificate.outcome == Outcome::Approved;
+        let mut approvals = rest.left.iter().enumerate().filter(|(_, it)| is_approval(it));
+        let too_many = approvals.nth(self.options.approvals_per_page.max(1));
+        let count = too_many.map_or(rest.left.len(), |(at, _)| at);
+        let approvals = rest.left.range(..count).filter(|it| is_approval(it));
+        let mut to_read =
+            BTreeMap::from_iter(approvals.map(|it| (it.committee.name(), it.committee.clone())));
+        to_read.retain(|name, _| !self.owes(shard, name) && !self.silent.contains(name));
+
+        let mut has_lost = false;
+        for (name, committee) in &to_read {
+            let read = self.refresh(reader, committee, shard, bookmark).await;
+            self.silent.extend(matches!(read, Err(Error::Failure(_))).then_some(*name));
+            has_lost |= read?;
+        }
+
+        let rest = &mut self.in_hand[0];
+        let mut page = Page { shard, notes: std::mem::take(&mut rest.notes), ..Page::default() };
+        page.notes.gap = has_lost.then_some(GapCause::Loss).or(page.notes.gap);
+        let place = self.places.entry(shard).or_default();
+        for Entry { id, bookmark, committee, certificate } in rest.left.drain(..count) {
+            let (name, clearance) = (committee.name(), certificate.clearance(&committee.head()));
+            place.bookmark = bookmark;
+            match clearance {
+                None => page.certificates.push(certificate),
+                Some(Clearance::Clear) if to_read.contains_key(&name) => {
+                    page.certificates.push(certificate)
+                }
+                Some(Clearance::Revoked) => page.held.push((certificate, Clearance::Revoked)),
+                Some(clearance) => {
+                    place.owed.entry(name).or_default().push_back(id);
+                    page.held.extend(
+                        (clearance == Clearance::Frozen).then_some((certificate, clearance)),
+                    );
+                }
+            }
+        }
+        if rest.left.is_empty() {
+            (place.bookmark, page.is_caught_up) = (bookmark, rest.is_caught_up);
+            self.in_hand.pop_front();
+        }
+        Ok(Some(page))
+    }
+
+    /// The oldest approval that is owed to a committee, unless that is still frozen or silent.
+    async fn first_owed(
+        &mut self,
+        reader: &Reader<impl Service>,
+        shard: ShardId,
+        name: Name,
+    ) -> Result<Option<Page>, Error> {
+        let place = &self.places[&shard];
+        let Some(&id) = place.owed.get(&name).and_then(VecDeque::front) else { return Ok(None) };
+        let (bookmark, committee) = (place.bookmark, self.committees.get(reader, name).await?);
+        let head = committee.head();
+        if head.config().frozen || self.silent.contains(&name) {
+            match reader.service.glance(name).await {
+                Err(Error::Failure(Failure::Unknown(_))) => return Ok(None),
+                Ok(live) if head.config().frozen && live.hash == head.hash() => return Ok(None),
+                read => read?,
+            };
+        }
+        let mut page = Page { shard, ..Page::default() };
+        match approval(reader, &committee, id).await? {
+            Ok(certificate) => {
+                let has_lost = self.refresh(reader, &committee, shard, bookmark).await?;
+                match certificate.clearance(&committee.head()) {
+                    // The feed's next page tells of the loss, which must come first.
+                    _ if has_lost => return Ok(None),
+                    Some(Clearance::Frozen) => return Ok(None),
+                    Some(Clearance::Revoked) => page.held.push((certificate, Clearance::Revoked)),
+                    _ => page.certificates.push(certificate),
+                }
+            }
+            Err(cause) => page.notes.gap = Some(cause),
+        }
+        self.pass(shard, page.notes.gap)?;
+        self.silent.remove(&name);
+        let owed = &mut self.places.entry(shard).or_default().owed;
+        owed.entry(name).or_default().pop_front();
+        if owed[&name].is_empty() {
+            owed.remove(&name);
+        }
+        Ok(Some(page))
+    }
+
+    fn owes(&self, shard: ShardId, name: &Name) -> bool {
+        self.places.get(&shard).is_some_and(|it| it.owed.contains_key(name))
+    }
+
+    /// Reads the live epoch. Returns whether there was a loss since `after`, which may have taken a freeze.
+    async fn refresh(
+        &self,
+        reader: &Reader<impl Service>,
+        committee: &Committee,
+        shard: ShardId,
+        after: Bookmark,
+    ) -> Result<bool, Error> {
+        if reader.live(committee).await?.generation == after.generation {
+            return Ok(false);
+        }
+        let (selection, after) = (self.selection.clone(), Some(after));
+        let query = FeedQuery { shard, selection, after, ..FeedQuery::default() };
+        let loss = reader.service.gap(query).await?.filter(|it| *it == GapCause::Loss);
+        self.pass(shard, loss).map(|()| loss.is_some())
+    }
+
+    fn pass(&self, shard: ShardId, gap: Option<GapCause>) -> Result<(), Error> {
+        let barred = gap.filter(|it| *it != GapCause::Restart && !self.options.allow_gaps);
+        barred.map_or(Ok(()), |cause| Err(Error::Gap { shard, cause }))
+    }
+}

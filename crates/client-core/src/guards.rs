@@ -1,0 +1,130 @@
+//! When a signer abstains, and what a rotation must explain.
+//!
+//! A decision is judged by the epoch that it captured, so a thief's open and approval still count
+//! after the key is replaced. The service must count them. Whoever is asked to finish the decision
+//! must be told.
+
+use crate::{Committee, Error, Reader, Service};
+use quorate_crypto::PublicKey;
+use quorate_protocol::proof::Certificate;
+use quorate_protocol::{Config, Epoch, EpochNumber, Id, Name};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// What has changed in a committee since a decision opened.
+///
+/// It is no part of what is signed. A false one can hide a warning or add one, and nothing else.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hindsight {
+    /// The committee's live epoch.
+    pub live: Arc<Epoch>,
+    /// The keys that have approved the decision.
+    pub approvals: Vec<PublicKey>,
+}
+
+/// Why a signer that acts unattended holds an approval back.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Objection {
+    /// For people. There is at least one.
+    pub doubts: Vec<String>,
+    /// Whether any is of a freeze or a revoked key. Only the others may be waived.
+    pub is_incident: bool,
+    /// Whether a revoked key is among the causes, so that no later epoch will end it.
+    pub is_final: bool,
+    /// The epoch that it rests on.
+    pub live: EpochNumber,
+}
+
+impl Hindsight {
+    /// That of a decision, once `live` has been read.
+    pub fn of(certificate: &Certificate, live: Arc<Epoch>) -> Self {
+        Self { live, approvals: certificate.approvals.iter().map(|by| by.key).collect() }
+    }
+
+    /// Why a signer should think twice about approving, if there is any reason.
+    pub fn doubts(&self, captured: &Epoch, opener: &PublicKey) -> Vec<String> {
+        let (live, number) = (&*self.live, self.live.number());
+        let doubt = |deed: &str, key: &PublicKey, power: &str| {
+            let fate = match live.member(key) {
+                Some(_) => format!("may no longer {power}"),
+                None if live.has_revoked(key) => "is REVOKED".into(),
+                None => "is RETIRED".into(),
+            };
+            let name = captured.name_of(key).map_or(key.to_string(), |it| it.to_string());
+            format!("it was {deed} by a key that {fate} in epoch {number}: {name}'s {key}")
+        };
+        let opened = (!may_open(live, opener)).then(|| doubt("opened", opener, "open"));
+        let approved = self.approvals.iter().filter(|key| live.weight_of(key) == 0);
+        let frozen =
+            live.config().frozen.then(|| format!("the committee is FROZEN in epoch {number}"));
+        let approved = approved.map(|key| doubt("approved", key, "vote"));
+        opened.into_iter().chain(approved).chain(frozen).collect()
+    }
+
+    /// The doubts, each on a line of its own.
+    pub fn warnings(&self, captured: &Epoch, opener: &PublicKey) -> String {
+        self.doubts(captured, opener).iter().map(|doubt| format!("WARNING: {doubt}\n")).collect()
+    }
+
+    /// Why `voter` must not approve without a person, if there is any reason.
+    pub fn objection(
+        &self,
+        captured: &Epoch,
+        opener: &PublicKey,
+        voter: &PublicKey,
+    ) -> Option<Objection> {
+        let (live, mut doubts) = (&self.live, self.doubts(captured, opener));
+        doubts.extend(live.has_revoked(voter).then(|| "this signer's own key is REVOKED".into()));
+        let is_final = self.approvals.iter().chain([opener, voter]).any(|it| live.has_revoked(it));
+        let is_incident = is_final || live.config().frozen;
+        (!doubts.is_empty()).then(|| Objection {
+            doubts,
+            is_incident,
+            is_final,
+            live: live.number(),
+        })
+    }
+}
+
+impl<S: Service> Reader<S> {
+    /// The [objection](Hindsight::objection) to approving a decision of the epoch `captured`.
+    ///
+    /// It is as fresh as the last [`Reader::live`], so call that first, once for a batch of votes.
+    pub async fn objection(
+        &self,
+        committee: &Committee,
+        captured: EpochNumber,
+        id: Id,
+        voter: &PublicKey,
+    ) -> Result<Option<Objection>, Error> {
+        let (captured, live) = (self.epoch(committee, captured).await?, committee.head());
+        let has_lost_power = captured.members().iter().any(|it| {
+            it.may_open && !may_open(&live, &it.key)
+                || it.weight > 0 && live.weight_of(&it.key) == 0
+        });
+        if !has_lost_power && !live.config().frozen {
+            return Ok(None);
+        }
+        let now = self.certificate(committee, id).await?;
+        Ok(Hindsight::of(&now, live).objection(&now.epoch, &now.open.body.opener, voter))
+    }
+}
+
+/// Whether `key` may open decisions in `epoch`.
+pub fn may_open(epoch: &Epoch, key: &PublicKey) -> bool {
+    epoch.member(key).is_some_and(|member| member.may_open)
+}
+
+/// The first key that leaves with or during a freeze, and that nobody has `explained` as stolen or not.
+///
+/// Only people know. To revoke an honest key ends its reports, and to spare a stolen one pays its thief.
+pub fn unexplained_leaver<'a>(
+    old: &'a Config,
+    new: &Config,
+    explained: impl Fn(&PublicKey) -> bool,
+) -> Option<(Name, &'a PublicKey)> {
+    let staying = foldhash::HashSet::from_iter(new.holders().map(|(_, key)| key));
+    let mut leavers = old.holders().filter(|(_, key)| !staying.contains(key));
+    leavers.find(|(_, key)| !explained(key)).filter(|_| old.frozen || new.frozen)
+}

@@ -1,0 +1,36 @@
+//! The rules that keep a client safe, written once for Rust, the command line and the bindings.
+//!
+//! The crate owns no socket, file, thread or clock. A rule that needs several reads is an `async fn`
+//! that asks a [`Service`] for them, and needs no runtime. The Rust client answers over gRPC, and the
+//! simulator from its replicas. [`surface`] turns each read into a value, for hosts in other languages.
+//!
+//! - A [`Reader`] follows a [`Committee`]'s chain. Only a check makes a [`VerifiedCertificate`].
+//! - [`feed`] says where a reader begins, and which approval may be paid when.
+//! - [`guards`] say when a signer abstains, and what a rotation must explain.
+//! - [`Doubts`] are the writes of which a copy may still take effect.
+//! - [`Changes`] spell a committee's next configuration.
+//!
+//! Left to each host: choosing nodes, timeouts, keys and storage. `journal/clients/client-core.md` says why.
+
+#![warn(missing_docs)]
+
+mod changes;
+mod doubts;
+mod error;
+pub mod feed;
+pub mod guards;
+mod service;
+pub mod surface;
+mod trust;
+
+pub use changes::{ChangeError, Changes};
+pub use doubts::Doubts;
+pub use error::Error;
+pub use service::{Live, Service};
+pub use trust::{Committee, Committees, Learned, Reader, Roster, VerifiedCertificate};
+
+use std::sync::{Mutex, MutexGuard};
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of this lock panics")
+}

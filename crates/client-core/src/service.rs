@@ -1,0 +1,63 @@
+//! The reads that the core asks its host for. It believes none of the answers.
+
+use crate::{Error, Learned, Roster};
+use quorate_crypto::{Hash, PublicKey};
+use quorate_protocol::proof::{Certificate, Chain};
+use quorate_protocol::reply::{CommitteeView, GapCause};
+use quorate_protocol::stream::FeedQuery;
+use quorate_protocol::{EpochNumber, Generation, GenerationId, Id, Name};
+use serde::{Deserialize, Serialize};
+
+/// Which epoch of a committee is live.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "they are those of `CommitteeView` and its epoch")]
+pub struct Live {
+    pub committee: Name,
+    pub epoch: EpochNumber,
+    pub hash: Hash,
+    pub genesis: Hash,
+    pub generation: Generation,
+    pub generation_id: Option<GenerationId>,
+}
+
+impl From<CommitteeView> for Live {
+    fn from(CommitteeView { epoch, generation, generation_id }: CommitteeView) -> Self {
+        let (committee, hash, genesis) = (epoch.committee(), epoch.hash(), epoch.genesis());
+        Self { committee, epoch: epoch.number(), hash, genesis, generation, generation_id }
+    }
+}
+
+/// A way to the nodes. Each read is retried as long as the host sees fit, and may be dropped at any time.
+#[allow(async_fn_in_trait, reason = "the futures are `Send` exactly where the host's are")]
+pub trait Service {
+    /// The live epoch. It must not come from a cache, since a payment rests on it.
+    async fn live(&self, committee: Name) -> Result<Live, Error>;
+
+    /// The same, for a caller who has other work and will ask again. It may give up sooner.
+    async fn glance(&self, committee: Name) -> Result<Live, Error> {
+        self.live(committee).await
+    }
+
+    /// Up to `limit` links from epoch `from`.
+    async fn links(
+        &self,
+        committee: Name,
+        from: EpochNumber,
+        limit: u32,
+        times: bool,
+    ) -> Result<Chain, Error>;
+
+    /// Where a decision stands.
+    async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Error>;
+
+    /// The gap of the page that `query` asks for.
+    async fn gap(&self, query: FeedQuery) -> Result<Option<GapCause>, Error>;
+
+    /// Has `roster` [fetch](Roster::fetch) from a few nodes in turn, until it knows enough about `key`.
+    async fn learn_roster(
+        &self,
+        roster: &Roster,
+        key: &PublicKey,
+        is_enough: fn(&Learned, &PublicKey) -> bool,
+    ) -> Result<(), Error>;
+}

@@ -1,0 +1,181 @@
+//! The operations that need no read.
+
+use super::http::ErrorBody;
+use super::{VERIFIER, operations};
+use crate::error::{invalid, require};
+use crate::trust::check_giver;
+use crate::{Changes, Error, VerifiedCertificate, doubts, guards};
+use quorate_crypto::{Claim, Hash, PublicKey, Signature};
+use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::proof::{Certificate, Chain, ProofError, Trust};
+use quorate_protocol::*;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::sync::Arc;
+
+/// Runs the operation `name` on an object of arguments.
+pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
+    operations! { name, arguments;
+        // Configurations and epochs. Only `check_config` and those that take or give an epoch check one.
+        "new_config"(members: Vec<Member>, threshold: Weight) => Config::new(members, threshold),
+        "change"(config: Config, changes: Changes) => changes.apply(&config).map_err(invalid)?,
+        "check_config"(config: Config) => in_any_epoch(config).map(|_| true)?,
+        "defaults"(config: Config) => json!({
+            "veto_threshold": config.default_veto_threshold(),
+            "stop_threshold": config.default_stop_threshold(),
+        }),
+        "has_revoked"(config: Config, key: PublicKey) => in_any_epoch(config)?.has_revoked(&key),
+        "epoch_hash"(epoch: Epoch) => epoch.hash(),
+        "check_new"(epoch: Epoch) => epoch.check_new().map(|()| true).map_err(invalid)?,
+        // `routine` lists the keys that may leave in a freeze without being revoked.
+        "successor"(epoch: Epoch, config: Config, pardon: Vec<Suspect>, routine: Vec<PublicKey>) =>
+            successor(&epoch, config, pardon, &routine)?,
+        "shard_of"(committee: Name, shards: u32) => committee.shard(shards),
+        "check_reference"(reference: Reference) => reference,
+
+        // What is signed.
+        "founding_message"(epoch: Epoch) => hex::encode(epoch.founding_message()),
+        "open"(open: Open) => {
+            let most = MAX_PAYLOAD_BYTES;
+            require!(open.payload.0.len() <= most, "a payload is at most {most} bytes");
+            json!({"id": open.id(), "message": hex::encode(open.message())})
+        },
+        "proposal"(proposal: Proposal) =>
+            json!({"id": proposal.id(), "message": hex::encode(proposal.message())}),
+        "vote_message"(subject: Subject, epoch_hash: Hash, id: Id, choice: Choice) =>
+            hex::encode(Vote::message_for(subject, &epoch_hash, &id, choice)),
+        "report"(epoch: Epoch, stolen: PublicKey) => json!({
+            "since": epoch.reports_since(),
+            "message": hex::encode(Report::message_for(&epoch, &stolen)),
+        }),
+        "epoch_receipt_message"(epoch: Epoch) => hex::encode(Chain::receipt_message(&epoch)),
+        "receipt_message"(certificate: Certificate) => {
+            let Certificate { open, epoch, opened_ms, outcome, .. } = certificate;
+            hex::encode(Certificate::receipt_message(&open.body, &epoch, opened_ms, outcome))
+        },
+
+        // Offline checks. `roster` is the history that a saved proof may carry.
+        "check_key"(key: PublicKey) => key.check_enrollable().map(|()| true).map_err(invalid)?,
+        "check_signature"(key: PublicKey, message: String, signature: Signature) => {
+            let message = &hex::decode(message).map_err(invalid)?;
+            let is_valid = VERIFIER.verify(&[Claim { key: &key, message, signature: &signature }])[0];
+            is_valid.then_some(true).ok_or(ProofError::BadSignature(key))?
+        },
+        "extend_trust"(trust: Trust, roster: RosterHistory) => trust.extended(&roster)?,
+        // Gives the hashes of `trusted`, unless the chain starts at its genesis, and of each link.
+        "verify_chain"(
+            chain: Chain,
+            roster: Option<RosterHistory>,
+            trust: Trust,
+            trusted: Option<Epoch>,
+            genesis: Option<Hash>,
+        ) => verify_chain(&chain, &extended(trust, roster)?, trusted.as_ref(), genesis)?,
+        // `activated` is the hash that a verified chain has at the number of the captured epoch.
+        "verify_certificate"(
+            certificate: Certificate,
+            roster: Option<RosterHistory>,
+            trust: Trust,
+            activated: Option<Hash>,
+        ) => {
+            let (all, trust) = (vec![(certificate, activated)], extended(trust, roster)?);
+            VerifiedCertificate::check_all(all, &trust, &VERIFIER)?[0].outcome
+        },
+        // `held_as` is the `clearance` that a saved certificate may carry.
+        "clearance"(certificate: Certificate, live: Epoch, held_as: Option<Clearance>) =>
+            certificate.clearance(&live).map(|it| it.max(held_as.unwrap_or(it))),
+
+        // Writes, each as an element of a batch. Keep the identity of one while a copy has no answer.
+        "identities"(writes: Vec<Write>) =>
+            Vec::from_iter(writes.into_iter().map(|it| doubts::identity(&it.into()))),
+        // What to report in place of `failure` while another copy has no answer, if that differs.
+        "with_copy_in_flight"(write: Write, failure: ErrorBody) => {
+            let failure = Failure::from(failure);
+            let told = failure.clone().with_copy_in_flight(&write.into());
+            (told != failure).then(|| error_body(&told))
+        },
+    }
+}
+
+/// A configuration is judged as part of an epoch. This one is late enough for any pardon.
+fn in_any_epoch(config: Config) -> Result<Epoch, Error> {
+    let any = Hash([1; 32]);
+    Epoch::new(any, Name::fleet(), any, EpochNumber::MAX, any, config).map_err(invalid)
+}
+
+fn successor(
+    epoch: &Epoch,
+    config: Config,
+    pardon: Vec<Suspect>,
+    routine: &[PublicKey],
+) -> Result<Epoch, Error> {
+    let next = epoch.settling(config, pardon).map_err(invalid)?;
+    let explained = |key: &PublicKey| next.has_revoked(key) || routine.contains(key);
+    if let Some((_, key)) = guards::unexplained_leaver(epoch.config(), next.config(), explained) {
+        return Err(invalid(format!(
+            "{key} leaves in a freeze: revoke it, or say that this is routine"
+        )));
+    }
+    match next.still_reported(epoch).filter(|_| next.must_settle(epoch)) {
+        Some(it) => {
+            Err(invalid(format!("{} is reported, so a pardon must name it or revoke it", it.key)))
+        }
+        None => Ok(next),
+    }
+}
+
+fn extended(trust: Trust, roster: Option<RosterHistory>) -> Result<Trust, ProofError> {
+    roster.iter().try_fold(trust, |trust, roster| trust.extended(roster))
+}
+
+fn verify_chain(
+    chain: &Chain,
+    trust: &Trust,
+    trusted: Option<&Epoch>,
+    genesis: Option<Hash>,
+) -> Result<Vec<Hash>, Error> {
+    check_giver(trust, &chain.receipt)?;
+    let head = chain.verify(trust, trusted)?;
+    require!(genesis.is_none_or(|it| it == head.genesis()), "the chain has another genesis");
+    let parent = trusted.filter(|_| chain.links[0].epoch().number() > 1);
+    Ok(parent
+        .into_iter()
+        .chain(chain.links.iter().map(|it| &**it.epoch()))
+        .map(Epoch::hash)
+        .collect())
+}
+
+fn error_body(failure: &Failure) -> Value {
+    let (error, tagged) = match failure {
+        Failure::Refused(refusal) => ("refused", json!(refusal)),
+        Failure::Unknown(unknown) => ("unknown", json!(unknown)),
+    };
+    let (code, details) = match tagged.as_object().and_then(|it| it.iter().next()) {
+        Some((code, details)) => (json!(code), details.clone()),
+        None => (tagged, json!({})),
+    };
+    json!({"error": error, "code": code, "message": failure.to_string(), "details": details})
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Write {
+    Vote(Box<Vote>),
+    Open(Box<Signed<Open>>),
+    Propose(Box<Signed<Proposal>>),
+    Found(Arc<Link>),
+    Report(Box<Report>),
+    Enact(Box<Approved>),
+}
+
+impl From<Write> for Request {
+    fn from(write: Write) -> Self {
+        match write {
+            Write::Vote(it) => Self::Vote(*it),
+            Write::Open(it) => Self::Open(it),
+            Write::Propose(it) => Self::Propose(it),
+            Write::Found(it) => Self::Found(it),
+            Write::Report(it) => Self::Report(it),
+            Write::Enact(it) => Self::Enact(it),
+        }
+    }
+}

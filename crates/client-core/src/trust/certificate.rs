@@ -1,0 +1,47 @@
+//! The proof that a certificate was checked.
+
+use super::check_giver;
+use crate::Error;
+use crate::error::require;
+use quorate_crypto::{BulkVerifier, Hash};
+use quorate_protocol::proof::{Certificate, Trust};
+use serde::Serialize;
+use std::ops::Deref;
+
+/// A certificate whose epoch is in a verified chain, and whose signatures support its outcome.
+///
+/// That outcome need not be an approval, and an approval need not be [clear](Certificate::clearance).
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[serde(transparent)]
+pub struct VerifiedCertificate(Certificate);
+
+impl VerifiedCertificate {
+    /// Each comes with the hash that a verified chain has at the number of its epoch, if it has any.
+    pub(crate) fn check_all(
+        all: Vec<(Certificate, Option<Hash>)>,
+        trust: &Trust,
+        verifier: &BulkVerifier,
+    ) -> Result<Vec<Self>, Error> {
+        for (it, activated) in &all {
+            require!(*activated == Some(it.epoch.hash()), "the captured epoch is not in the chain");
+        }
+        let claims = Vec::from_iter(all.iter().map(|(it, _)| (it, trust, &*it.epoch)));
+        for ((it, _), verdict) in all.iter().zip(Certificate::verify_all(&claims, verifier)) {
+            check_giver(trust, &it.receipt)?;
+            verdict?;
+        }
+        Ok(all.into_iter().map(|(it, _)| Self(it)).collect())
+    }
+
+    /// The certificate, to keep or to hand on.
+    pub fn into_inner(self) -> Certificate {
+        self.0
+    }
+}
+
+impl Deref for VerifiedCertificate {
+    type Target = Certificate;
+    fn deref(&self) -> &Certificate {
+        &self.0
+    }
+}

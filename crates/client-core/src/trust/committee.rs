@@ -1,0 +1,122 @@
+//! A committee's pin: its genesis, and the part of its chain that has been verified.
+
+use crate::error::require;
+use crate::{Error, Reader, Service, lock};
+use quorate_crypto::Hash;
+use quorate_protocol::{Epoch, EpochNumber, Name};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex};
+
+/// Past epochs that are kept whole. A reader of a feed meets them nearly in order.
+const EPOCHS_KEPT: usize = 16;
+
+/// Consecutive epochs that were activated. They only grow, so no answer can move a client to a fork or
+/// back to an older epoch. Clones share them.
+#[derive(Debug, Clone)]
+pub struct Committee(Arc<Mutex<Verified>>);
+
+#[derive(Debug)]
+struct Verified {
+    head: Arc<Epoch>,
+    /// The newest first.
+    hashes: VecDeque<Hash>,
+    kept: VecDeque<Arc<Epoch>>,
+}
+
+impl Verified {
+    fn hash_at(&self, number: EpochNumber) -> Option<Hash> {
+        let age = self.head.number().checked_sub(number)?;
+        self.hashes.get(usize::try_from(age).ok()?).copied()
+    }
+
+    fn first(&self) -> EpochNumber {
+        self.head.number() - (self.hashes.len() as u64 - 1)
+    }
+}
+
+impl Committee {
+    /// Starts from an epoch that the caller vouches for, such as one that an earlier run verified.
+    pub fn trusting(head: Arc<Epoch>) -> Self {
+        let hashes = [head.hash()].into();
+        Self(Arc::new(Mutex::new(Verified { head, hashes, kept: VecDeque::new() })))
+    }
+
+    /// The newest epoch that has been verified.
+    pub fn head(&self) -> Arc<Epoch> {
+        lock(&self.0).head.clone()
+    }
+
+    /// Its name.
+    pub fn name(&self) -> Name {
+        lock(&self.0).head.committee()
+    }
+
+    pub(super) fn first(&self) -> EpochNumber {
+        lock(&self.0).first()
+    }
+
+    pub(super) fn hash_at(&self, number: EpochNumber) -> Option<Hash> {
+        lock(&self.0).hash_at(number)
+    }
+
+    pub(super) fn kept(&self, number: EpochNumber) -> Option<Arc<Epoch>> {
+        let it = lock(&self.0);
+        [&it.head].into_iter().chain(&it.kept).find(|it| it.number() == number).cloned()
+    }
+
+    pub(super) fn keep(&self, epoch: Arc<Epoch>) {
+        let kept = &mut lock(&self.0).kept;
+        kept.truncate(EPOCHS_KEPT - 1);
+        kept.push_front(epoch);
+    }
+
+    /// Adds a verified successor of an epoch that it holds. Another task may have added it, or a rival.
+    pub(super) fn push(&self, epoch: &Arc<Epoch>) -> Result<(), Error> {
+        let mut it = lock(&self.0);
+        if epoch.follows(&it.head) {
+            it.hashes.push_front(epoch.hash());
+            it.head = epoch.clone();
+        }
+        let (name, number) = (epoch.committee(), epoch.number());
+        require!(it.hash_at(number) == Some(epoch.hash()), "{name} forks at epoch {number}");
+        Ok(())
+    }
+
+    /// Adds the ancestors from epoch `from` on, whose hashes lead to one that it holds.
+    pub(super) fn push_ancestors(&self, from: EpochNumber, hashes: &[Hash]) {
+        let mut it = lock(&self.0);
+        let lacking = it.first().saturating_sub(from) as usize;
+        it.hashes.extend(hashes[..lacking].iter().rev());
+    }
+}
+
+/// The committees of a stream. If the user has named any, all others are passed over, since anyone can
+/// found one. Otherwise each is pinned to the genesis that is first shown.
+#[derive(Debug, Default)]
+pub struct Committees {
+    known: Mutex<BTreeMap<Name, Committee>>,
+    is_closed: bool,
+}
+
+impl Committees {
+    /// These and no others.
+    pub fn only(pinned: impl IntoIterator<Item = Committee>) -> Self {
+        let known = pinned.into_iter().map(|it| (it.name(), it)).collect();
+        Self { known: Mutex::new(known), is_closed: true }
+    }
+
+    /// Whether the stream gives the items of this committee.
+    pub fn covers(&self, name: &Name) -> bool {
+        !self.is_closed || lock(&self.known).contains_key(name)
+    }
+
+    /// The pin of a committee that it covers.
+    pub async fn get(&self, reader: &Reader<impl Service>, name: Name) -> Result<Committee, Error> {
+        if let Some(known) = lock(&self.known).get(&name) {
+            return Ok(known.clone());
+        }
+        require!(!self.is_closed, "{name} is not pinned");
+        let met = reader.committee(name, None, None).await?;
+        Ok(lock(&self.known).entry(name).or_insert(met).clone())
+    }
+}

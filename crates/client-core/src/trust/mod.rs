@@ -1,0 +1,22 @@
+//! What a client may believe: the nodes' keys, each committee's epochs, and certificates.
+
+mod certificate;
+mod committee;
+mod reader;
+mod roster;
+
+pub use certificate::VerifiedCertificate;
+pub use committee::{Committee, Committees};
+pub use reader::Reader;
+pub use roster::{Learned, Roster};
+
+use crate::Error;
+use crate::error::require;
+use quorate_protocol::proof::{Receipt, Trust};
+
+/// A proof with such a receipt would not verify either. This tells its holder why.
+pub(crate) fn check_giver(trust: &Trust, Receipt { key, .. }: &Receipt) -> Result<(), Error> {
+    require!(!trust.distrusted.contains(key), "the receipt is from {key}, which is distrusted");
+    require!(trust.accepts(key), "the receipt is not from a node that is known to the roster");
+    Ok(())
+}

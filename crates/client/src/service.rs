@@ -1,0 +1,151 @@
+//! The client as the core's [`Service`], and which nodes it asks for the roster's history.
+
+use crate::client::ask;
+use crate::{ChainError, Client};
+use quorate_client_core::{Error, Learned, Live, Reader, Roster, Service};
+use quorate_crypto::PublicKey;
+use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::proof::{Certificate, Chain, Receipt, Trust};
+use quorate_protocol::reply::GapCause;
+use quorate_protocol::stream::FeedQuery;
+use quorate_protocol::{EpochNumber, Failure, Id, Name, Refusal, Reply, Request};
+use rand::seq::SliceRandom;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Nodes that are asked for their history when the first one's falls short.
+const SECOND_OPINIONS: usize = 4;
+const GLANCE: Duration = Duration::from_secs(1);
+
+/// What a client and its clones know of the roster.
+pub(crate) struct Knowledge {
+    pub from_file: Trust,
+    pub roster: Arc<Roster>,
+    /// Many reads meet a new key at once, and one of them asks for all.
+    asking: tokio::sync::Mutex<()>,
+    /// For a client that was given none.
+    verifier: std::sync::OnceLock<Arc<quorate_crypto::BulkVerifier>>,
+}
+
+impl Knowledge {
+    pub fn new(from_file: Trust) -> Self {
+        let roster = Roster::new(from_file.clone()).into();
+        Self { from_file, roster, asking: Default::default(), verifier: Default::default() }
+    }
+}
+
+impl From<Error> for ChainError {
+    fn from(why: Error) -> Self {
+        match why {
+            Error::Failure(why) => Self::Failure(why),
+            Error::Proof(why) => Self::Proof(why),
+            other => Self::Failure(Refusal::invalid(other).into()),
+        }
+    }
+}
+
+impl Client {
+    /// The reads that verify what they give: chains, certificates and proposals.
+    pub fn reader(&self) -> Reader<Self> {
+        let Knowledge { roster, verifier, .. } = &*self.knowledge;
+        let verifier = self.verifier.as_ref().unwrap_or_else(|| verifier.get_or_init(Arc::default));
+        Reader::new(self.clone(), roster.clone(), verifier.clone())
+    }
+
+    /// See [`Reader::trust_for`].
+    pub async fn trust_for(&self, receipt: &Receipt) -> Result<Arc<Trust>, ChainError> {
+        Ok(self.reader().trust_for(receipt).await?)
+    }
+
+    /// See [`Reader::history_for`].
+    pub async fn history_for(
+        &self,
+        receipt: &Receipt,
+    ) -> Result<Option<Arc<RosterHistory>>, ChainError> {
+        Ok(self.reader().history_for(receipt).await?)
+    }
+
+    /// The roster's history, fetched now and verified, with the trust that follows from it.
+    pub async fn roster(&self) -> Result<(Arc<RosterHistory>, Arc<Trust>), ChainError> {
+        let roster = &self.knowledge.roster;
+        self.fetch_history(roster).await?;
+        let history = self.known_history().expect("one was just learned");
+        // A receipt that vouches for the newest key vouches for every order before it.
+        if let Some(newest) = history.entries().last() {
+            self.learn_roster(roster, &newest.key, |it, key| it.trust.accepts(key)).await?;
+        }
+        let learned = roster.learned();
+        Ok((learned.history.unwrap_or(history), learned.trust))
+    }
+
+    /// The longest history that this client has verified.
+    pub fn known_history(&self) -> Option<Arc<RosterHistory>> {
+        self.knowledge.roster.learned().history
+    }
+
+    async fn fetch_history(&self, roster: &Roster) -> Result<(), Error> {
+        let page = |links, orders| async move {
+            let request = Request::Roster { paged: true, links, orders };
+            Ok(ask!(self, request, Reply::Roster(history) => *history)?)
+        };
+        roster.fetch(page).await
+    }
+}
+
+impl Service for Client {
+    async fn live(&self, committee: Name) -> Result<Live, Error> {
+        Ok(self.committee(committee).await?.into())
+    }
+
+    async fn glance(&self, committee: Name) -> Result<Live, Error> {
+        Ok(self.with_deadline(GLANCE).committee(committee).await?.into())
+    }
+
+    async fn links(
+        &self,
+        committee: Name,
+        from: EpochNumber,
+        limit: u32,
+        times: bool,
+    ) -> Result<Chain, Error> {
+        Ok(ask!(self, Request::Chain { committee, from, limit, times }, Reply::Chain(it) => *it)?)
+    }
+
+    async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Error> {
+        Ok(Client::certificate(self, committee, id).await?)
+    }
+
+    async fn gap(&self, query: FeedQuery) -> Result<Option<GapCause>, Error> {
+        Ok(self.outcomes(query).await?.gap)
+    }
+
+    /// One node's history may lag. It may also lack a receipt that this client can use, as for an
+    /// order that version 0.1.0 stored, and then a trusted node's own receipt makes up for it.
+    async fn learn_roster(
+        &self,
+        roster: &Roster,
+        key: &PublicKey,
+        is_enough: fn(&Learned, &PublicKey) -> bool,
+    ) -> Result<(), Error> {
+        let knows_enough = || is_enough(&roster.learned(), key);
+        let _turn = self.knowledge.asking.lock().await;
+        if !knows_enough() {
+            self.fetch_history(roster).await?;
+        }
+        if knows_enough() {
+            return Ok(());
+        }
+        let (mut nodes, Learned { trust, history, .. }) =
+            (self.network().await?.nodes, roster.learned());
+        let is_founder = |key: &PublicKey| history.as_ref().is_some_and(|it| it.is_founder(key));
+        nodes.shuffle(&mut rand::rng());
+        nodes.sort_by_key(|it| (it.key != *key, !is_founder(&it.key), !trust.accepts(&it.key)));
+        for node in nodes.iter().take(SECOND_OPINIONS) {
+            self.via(node.id).fetch_history(roster).await?;
+            if knows_enough() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
