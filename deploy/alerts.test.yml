@@ -88,6 +88,32 @@ tests:
           - { labels: '{alertname="QuorateShardWithoutLeader"}', value: 1 }
           - { labels: '{alertname="QuorateShardAtRisk"}', value: 1 }
 
+  - name: shards wait for a node, in a fleet with a fatal zone
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x20 }
+      - { series: 'quorate_node_awaited{instance="a",node="7"}', values: 1x20 }
+      - { series: 'quorate_zone_fatal{instance="a",zone="east"}', values: 1x20 }
+      - { series: 'quorate_backup_timestamp_seconds{instance="a"}', values: 0x20 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="QuorateNodeAwaited"}', value: 1 }
+          - { labels: '{alertname="QuorateZoneFatal"}', value: 1 }
+
+  - name: backups have stopped, and the node that knew has restarted
+    interval: 5m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x600 }
+      - { series: 'quorate_backup_timestamp_seconds{instance="a"}', values: 1x10 0x590 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 47h, exp_samples: [] }
+      - expr: *firing
+        eval_time: 49h
+        exp_samples:
+          - { labels: '{alertname="QuorateBackupOld"}', value: 1 }
+
   - name: a disk is failing
     interval: 1m
     input_series:

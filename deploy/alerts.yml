@@ -42,6 +42,27 @@ groups:
         annotations:
           summary: A shard would stop if it lost one more replica. Restart no node that is up.
 
+      - alert: QuorateNodeAwaited
+        expr: max by (node) (quorate_node_awaited{node!=""}) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Shards wait for node {{ $labels.node }}. Start it, or `quorate cluster revive` it."
+
+      - alert: QuorateZoneFatal
+        expr: max by (zone) (quorate_zone_fatal) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The fleet would stop with the zone {{ $labels.zone }}. Add nodes to the others."
+
+      # A node forgets this when it restarts. A fleet with no backup in the last 30 days is taken to want none.
+      - alert: QuorateBackupOld
+        expr: time() - (max(max_over_time(quorate_backup_timestamp_seconds[30d])) > 0) > 2 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: The last backup is over two days old.
+
       - alert: QuorateNodeNotReady
         expr: quorate_ready == 0 unless on (instance) quorate_unready{reason=~"removed|copying_history"}
         for: 15m

@@ -194,6 +194,9 @@ impl Samples {
             order(Order::ChangeRoster { from_version: self.any(), put, remove: nodes() }),
             order(Order::WriteOff { nodes: nodes() }),
             order(Order::CloseProving {}),
+            order(Order::Revive { nodes: vec![self.node()], replaces: vec![self.node().key] }),
+            order(Order::AllowFatalZone { from_version: self.any(), change: Hash::of(b"it") }),
+            order(Order::Drain { nodes: nodes(), made_ms: self.any(), until_ms: self.any() }),
             order(Order::Rebuild { shard, lineage, replicas: nodes() }),
             order(Order::Resume { shard, lineage, replicas: nodes(), log: 1 }),
             Request::Committee { committee },
@@ -412,6 +415,7 @@ impl Samples {
             Reply::Network(self.network().into()),
             Reply::Fleet(
                 FleetView {
+                    drained: vec![7],
                     network,
                     reports,
                     down,

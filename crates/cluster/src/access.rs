@@ -2,20 +2,16 @@
 
 use crate::files::{CLUSTER_FILE, CREDENTIALS, TOKEN, TOKENS, create_private_dir};
 use crate::founding::shared;
-use crate::local::ask;
 use crate::source::Source;
 use anyhow::{Context, Result, ensure};
 use quorate_client::ClusterFile;
 use quorate_keys::read_text;
 use quorate_node::config::{Config, read_toml};
 use quorate_node::private;
-use quorate_protocol::Name;
+use quorate_protocol::{Name, reply::FleetView};
 use quorate_server::{AccessList, Credential, DEFAULT_CREDENTIAL, hashed};
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::time::Duration;
-
-const PATIENCE: Duration = Duration::from_secs(120);
 
 type Credentials = BTreeMap<Name, Credential>;
 
@@ -38,10 +34,9 @@ impl Access {
     }
 
     /// That of every node that runs in the network of `dir`. They must agree.
-    pub fn of_fleet(dir: &Path) -> Result<Self> {
+    pub fn of_fleet(dir: &Path, fleet: &FleetView) -> Result<Self> {
         let file = ClusterFile::load(dir.join(CLUSTER_FILE))?;
-        let (source, fleet) =
-            (Source::new(&file)?, ask(dir, PATIENCE, async |it| it.confirmed_fleet().await)??);
+        let source = Source::new(&file)?;
         let mut first = None;
         for node in fleet.network.nodes.iter().filter(|node| !fleet.down.contains(&node.id)) {
             let own = match source.access(node) {

@@ -1,10 +1,11 @@
 //! `quorate cluster`.
 
-use crate::files::{CERTIFICATE, CERTIFICATE_KEY, CLUSTER_FILE, JOINING, MACHINES};
+use crate::files::{CERTIFICATE, CERTIFICATE_KEY, CLUSTER_FILE, JOINING, MACHINES, REVIVING};
 use crate::founding::found_local;
-use crate::{LocalCluster, LocalOptions, Retention, layout, machines};
+use crate::{LocalCluster, LocalOptions, Retention, layout, machines, revival};
 use anyhow::{Context, Result, ensure};
 use quorate_protocol::NodeId;
+use quorate_protocol::fleet::{MAX_NODES, Node};
 use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -67,6 +68,20 @@ enum Command {
         nodes: Option<std::num::NonZeroU32>,
         /// Make no TLS certificates, because the machines get theirs from your own authority
         #[arg(long, conflicts_with = "nodes")]
+        no_certificates: bool,
+    },
+    /// Give dead nodes' places to new machines with empty disks, so that no shard waits for them
+    Revive {
+        #[command(flatten)]
+        at: At,
+        /// Numbers or ranges, such as 3 5-9
+        #[arg(value_name = "ID", required = true, value_delimiter = ',', value_parser = numbers)]
+        ids: Vec<Numbers>,
+        /// A TOML file that lists the new machines, for a network made by `found`
+        #[arg(long, value_name = "FILE")]
+        fleet: Option<PathBuf>,
+        /// Make no TLS certificates, because the machines get theirs from your own authority
+        #[arg(long, requires = "fleet")]
         no_certificates: bool,
     },
     /// Make a cluster with new keys and addresses from a backup; `up` then starts it
@@ -186,13 +201,7 @@ pub fn run(args: Args) -> Result<()> {
             let (joining, advice) = match fleet {
                 Some(fleet) => {
                     let joining = machines::prepare(&fleet, &at.dir, !no_certificates)?;
-                    let own = format!(
-                        "Each machine's directory needs your {CERTIFICATE} and {CERTIFICATE_KEY}.\n"
-                    );
-                    (
-                        joining,
-                        if no_certificates { own } else { String::new() } + &copy_advice(&at.dir),
-                    )
+                    (joining, certificate_advice(no_certificates) + &copy_advice(&at.dir))
                 }
                 None => (
                     at.open()?.prepare(nodes.map_or(0, u32::from))?,
@@ -203,6 +212,22 @@ pub fn run(args: Args) -> Result<()> {
             let list = at.dir.join(JOINING);
             let order = format!("quorate fleet add {}", list.display());
             format!("Prepared nodes {ids:?}.\n{advice}\nThen have them voted in: {order}")
+        }
+        Command::Revive { at, ids, fleet, no_certificates } => {
+            let ids = Vec::from_iter(ids.into_iter().flatten());
+            let order = format!("quorate fleet revive {}", at.dir.join(REVIVING).display());
+            match fleet {
+                Some(fleet) => {
+                    let nodes = revival::prepare(&fleet, &at.dir, &ids, !no_certificates)?;
+                    let place =
+                        |it: &Node| format!("Prepared node {} on {}.\n", it.id, it.machine());
+                    String::from_iter(nodes.iter().map(place))
+                        + &certificate_advice(no_certificates)
+                        + &format!("{}\nThen order: {order}", copy_advice(&at.dir))
+                }
+                None if at.open()?.revive(&ids)? => format!("Nodes {ids:?} are revived."),
+                None => format!("New nodes {ids:?} have started. To let them in, order: {order}"),
+            }
         }
         Command::Restore { from, at: At { dir }, chain, after, fleet, close_proving } => {
             let restored = crate::backup::restore(
@@ -225,6 +250,29 @@ pub fn run(args: Args) -> Result<()> {
         }
     };
     Ok(writeln!(std::io::stdout(), "{report}")?)
+}
+
+fn certificate_advice(has_none: bool) -> String {
+    match has_none {
+        true => {
+            format!("Each machine's directory needs your {CERTIFICATE} and {CERTIFICATE_KEY}.\n")
+        }
+        false => String::new(),
+    }
+}
+
+/// Some nodes or shards.
+pub type Numbers = std::ops::RangeInclusive<u32>;
+
+/// Reads them as `fleet status` prints them.
+pub fn numbers(text: &str) -> Result<Numbers, &'static str> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    match (first.trim().parse::<u32>(), last.trim().parse()) {
+        (Ok(first), Ok(last)) if first <= last && ((last - first) as usize) < MAX_NODES => {
+            Ok(first..=last)
+        }
+        _ => Err("expected a number, or a range such as 5-9"),
+    }
 }
 
 fn copy_advice(out: &Path) -> String {

@@ -13,6 +13,7 @@ pub const CHARTER: &str = "charter.json";
 pub const CONTACTS: &str = "contacts.json";
 pub const CLUSTER_FILE: &str = "cluster.toml";
 pub const JOINING: &str = "joining.json";
+pub const REVIVING: &str = "reviving.json";
 pub const STAND_INS: &str = "stand-ins.json";
 pub const FLEET_KEYS: &str = "fleet";
 pub const NODES: &str = "nodes";
@@ -34,6 +35,16 @@ pub const NODE_DATA: &str = "data";
 
 pub fn node_dir(cluster: &Path, id: NodeId) -> PathBuf {
     cluster.join(NODES).join(id.to_string())
+}
+
+/// Moves a node's directory to `removed/`, and returns where it is. Its number may have been there before.
+pub fn set_aside(cluster: &Path, id: NodeId) -> Result<PathBuf> {
+    let removed = cluster.join(REMOVED);
+    create_private_dir(&removed)?;
+    let names = [id.to_string()].into_iter().chain((2..).map(|nth| format!("{id}.{nth}")));
+    let dir = names.map(|it| removed.join(it)).find(|it| !it.exists()).expect("endless");
+    fs::rename(node_dir(cluster, id), &dir)?;
+    Ok(dir)
 }
 
 /// For a directory that holds keys, or will. Missing parents become private too.

@@ -22,7 +22,7 @@ pub struct FleetFile {
     pub limits: Option<Limits>,
     pub committee: Option<Committee>,
     pub retention: Option<Retention>,
-    /// Found or restore the network although it stops with one of its machines.
+    /// Found or restore the network although it stops with one of its machines or zones.
     #[serde(default)]
     pub allow_crowding: bool,
     pub threads: Option<NonZeroUsize>,
@@ -68,6 +68,17 @@ impl Committee {
 }
 
 impl FleetFile {
+    /// Reads one that lists machines for a network that has been founded.
+    pub fn of_later_machines(path: &Path) -> Result<Self> {
+        let fleet: Self = quorate_node::config::read_toml(path)?;
+        let Self { replicas: None, shards: None, limits: None, committee: None, .. } = fleet else {
+            anyhow::bail!(
+                "replicas, shards, limits and committee can be given only at the founding"
+            );
+        };
+        Ok(fleet)
+    }
+
     /// The nodes of each machine, numbered from `first`.
     pub fn newcomers(&self, file: &Path, first: NodeId) -> Result<Vec<(&str, Vec<Newcomer>)>> {
         let (mut machines, mut count) = (Vec::new(), 0);

@@ -21,15 +21,17 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 /// How long a request is retried, and an order stays valid.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 /// Moving a shard copies its whole log.
-const MOVE_PATIENCE: Duration = Duration::from_secs(3600);
+pub const MOVE_PATIENCE: Duration = Duration::from_secs(3600);
 
 /// The roster, with the nodes that were prepared and are not yet admitted.
 pub struct Contacts {
     pub nodes: Vec<Node>,
     pub next_id: NodeId,
     pub retention: Retention,
+    /// The status that they were read from.
+    pub fleet: FleetView,
     /// Its nodes include removed ones that a shard still needs.
     admitted: NetworkView,
     /// Removed nodes that may have to start again, for which they need their entries.
@@ -44,10 +46,12 @@ pub fn lock(dir: &Path) -> Result<File> {
 
 impl Contacts {
     pub fn fetch(dir: &Path) -> Result<Self> {
-        let read = ask(dir, PATIENCE, async |client| {
-            Ok((client.confirmed_fleet().await?, client.roster().await))
-        })?;
-        let (fleet, history) = read.context("cannot read the roster")?;
+        let fleet = ask(dir, PATIENCE, async |client| client.confirmed_fleet().await)?;
+        Self::of(dir, fleet.context("cannot read the roster")?)
+    }
+
+    pub fn of(dir: &Path, fleet: FleetView) -> Result<Self> {
+        let history = ask(dir, PATIENCE, async |client| Ok(client.roster().await))??;
         let (network, mut admitted) = (fleet.network.clone(), fleet.network.clone());
         admitted.nodes.extend(still_needed(&fleet, &history?.0));
         let (prepared, mut lingering): (Vec<_>, Vec<_>) = read_contacts(&dir.join(CONTACTS))?
@@ -64,7 +68,21 @@ impl Contacts {
             retention: Retention(network.retention_ms),
             admitted,
             lingering,
+            fleet,
         })
+    }
+
+    /// Lists each of `nodes` in place of the one with its number, for nodes alone. Clients come to
+    /// trust them by the roster.
+    pub fn replace(&mut self, dir: &Path, nodes: &[Node]) -> Result<()> {
+        for entry in self.nodes.iter_mut().chain(&mut self.admitted.nodes) {
+            if let Some(new) = nodes.iter().find(|it| it.id == entry.id) {
+                entry.clone_from(new);
+            }
+        }
+        files::guard_secrets(dir)?;
+        let all = [&self.nodes[..], &self.lingering].concat();
+        files::write(&dir.join(CONTACTS), &contacts_text(&all))
     }
 
     /// Tells a new node, whose files are in `cluster`, which nodes are out.
@@ -181,10 +199,9 @@ impl LocalCluster {
         let newest = self.ids().pop().context("no nodes live in this directory")?;
         let like: Config = read_toml(&self.process(newest).dir.join(NODE_CONFIG))?;
         ensure!(like.tls.is_none(), "nodes for a fleet's machines are prepared from a fleet file");
-        crate::access::Access::of_fleet(&self.dir)?;
-        let template = Config { threads: like.threads, ..crate::access::shared_with(like)? };
-
         let contacts = Contacts::fetch(&self.dir)?;
+        crate::access::Access::of_fleet(&self.dir, &contacts.fleet)?;
+        let template = Config { threads: like.threads, ..crate::access::shared_with(like)? };
         let zones: BTreeSet<_> = contacts.nodes.iter().map(|node| node.zone.clone()).collect();
         let newcomers = Newcomer::local(contacts.next_id, count, &Vec::from_iter(zones))?;
         let joining: Vec<_> = newcomers.iter().map(|newcomer| newcomer.node.clone()).collect();
@@ -214,18 +231,19 @@ impl LocalCluster {
         // A client that knows only these nodes reads their map once a second, and so finds the others.
         std::thread::sleep(Duration::from_secs(2));
         self.end(ids, Signal::TERM)?;
-        let removed = self.dir.join(REMOVED);
-        files::create_private_dir(&removed)?;
         for id in ids {
             self.nodes.write().expect("no holder panics").remove(id);
-            // The number of a node that never joined is used again.
-            let names = [id.to_string()].into_iter().chain((2..).map(|nth| format!("{id}.{nth}")));
-            let dir = names.map(|it| removed.join(it)).find(|it| !it.exists()).expect("endless");
-            std::fs::rename(self.process(*id).dir, &dir)?;
+            let dir = files::set_aside(&self.dir, *id)?;
             // Someone may have started it again meanwhile, and `down` would no longer find it.
             Process { dir }.signal(Signal::KILL)?;
         }
-        self.drop_contacts(ids)
+        self.drop_contacts(ids)?;
+        if prepared.is_empty() {
+            return Ok(());
+        }
+        // A node that has read of them would wait for them after a crash, until it reads the file again.
+        let contacts = read_contacts(&self.dir.join(CONTACTS))?;
+        self.wait(PATIENCE, &[], |health| health.check_prepared(&contacts)).map(drop)
     }
 
     fn drop_contacts(&self, ids: &[NodeId]) -> Result<()> {
@@ -240,7 +258,14 @@ impl LocalCluster {
         let restore = ClusterFile::load(self.dir.join(CLUSTER_FILE))?.id_in_orders();
         let deadline = SystemTime::UNIX_EPOCH.elapsed()? + PATIENCE;
         Ok(ask(&self.dir, PATIENCE, async |client| {
-            let epoch_hash = client.committee(Name::fleet()).await?.epoch.hash();
+            let epoch_hash = match order.is_detached() {
+                true => client.fleet().await?.order_epoch.map(|epoch| epoch.hash()),
+                false => None,
+            };
+            let epoch_hash = match epoch_hash {
+                Some(hash) => hash,
+                None => client.committee(Name::fleet()).await?.epoch.hash(),
+            };
             let deadline_ms = deadline.as_millis() as u64;
             let mut signed =
                 SignedOrder { restore, ..SignedOrder::unsigned(order, epoch_hash, deadline_ms) };

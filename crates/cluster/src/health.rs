@@ -7,7 +7,8 @@ mod stopping;
 pub use forks::{Fork, Timeline};
 pub use stopping::Obstacle;
 
-use quorate_protocol::reply::{FleetView, NodeReport, ReplicaReport, ShardView};
+use quorate_protocol::fleet::{Node, fatal_zones, has_enough_zones};
+use quorate_protocol::reply::{FleetView, NetworkView, NodeReport, ReplicaReport, ShardView};
 use quorate_protocol::{Millis, NodeId, ShardId};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +19,7 @@ pub struct Health {
     /// Every shard serves.
     pub serving: bool,
     /// Every shard serves, and nothing below needs attention. So the fleet can lose any one node,
-    /// unless it was founded with one replica of each shard.
+    /// unless it was founded with one replica of each shard, and any one zone if it has three.
     pub healthy: bool,
     /// A write-off of every node that is down could be given now.
     pub takes_orders: bool,
@@ -36,6 +37,10 @@ pub struct Health {
     pub written_off: Vec<NodeId>,
     /// So many are written off that one more failure would stop every rotation.
     pub bare_majority: bool,
+    /// In a fleet of three zones or more, those with which it would stop.
+    pub fatal_zones: Vec<String>,
+    /// Nodes that lead nothing for now, and whose replicas are not replaced. They leave the fleet healthy.
+    pub drained: Vec<NodeId>,
     /// Nodes that have found their data directories empty, and have not caught up since.
     pub blank: Vec<NodeId>,
     /// With those that are written off they are half the roster, and so some shard cannot start.
@@ -86,6 +91,9 @@ pub struct Health {
     /// Nodes of any roster that report a sure witness, and are not stopping.
     #[serde(skip)]
     witnesses: BTreeSet<NodeId>,
+    /// Nodes that some other has lately called in vain.
+    #[serde(skip)]
+    unreached: BTreeSet<NodeId>,
     #[serde(skip)]
     next_node: NodeId,
 }
@@ -227,6 +235,9 @@ impl Health {
             serving,
             lacks_disks: !serving && !blank.is_empty() && !are_most(size - lost_disks),
             blank,
+            fatal_zones: fatal_zones_of(network),
+            drained: fleet.drained.clone(),
+            unreached: all_reports.iter().flat_map(|it| it.unreached.iter().copied()).collect(),
             healthy: false,
             takes_orders: fleet.order_epoch.is_some() && !would_strand,
             roster_version: network.roster_version,
@@ -280,6 +291,7 @@ impl Health {
         ];
         health.healthy = ailing.iter().all(|nodes| nodes.is_empty())
             && !health.bare_majority
+            && health.fatal_zones.is_empty()
             && health.shards.iter().all(ShardHealth::is_sound);
         health
     }
@@ -348,6 +360,13 @@ impl Health {
         first_of(&self.damaged).map_or(Ok(()), |node| Err(format!("node {node} awaits a repair")))
     }
 
+    /// `Ok` once no node counts on more prepared nodes than `contacts` has.
+    pub(crate) fn check_prepared(&self, contacts: &[Node]) -> Result<(), String> {
+        let listed = contacts.iter().filter(|node| node.id >= self.next_node).count();
+        let why = || "a node still counts on one that was only prepared".into();
+        (self.prepared as usize <= listed).then_some(()).ok_or_else(why)
+    }
+
     /// `Ok` once every shard has followed roster `version`, and needs no removed node.
     pub(crate) fn check_moved(&self, version: u64) -> Result<(), String> {
         if self.roster_version < version {
@@ -356,6 +375,18 @@ impl Health {
         let moving = self.shards.iter().find(|shard| shard.moving);
         moving.map_or(Ok(()), |it| Err(format!("shard {} is still moving", it.shard)))
     }
+}
+
+/// A shard in the middle of a move shows its old and its new replicas, and is not healthy anyway.
+fn fatal_zones_of(network: &NetworkView) -> Vec<String> {
+    let NetworkView { nodes, replicas, written_off, shards, .. } = network;
+    if !has_enough_zones(nodes, *replicas) {
+        return Vec::new();
+    }
+    let settled =
+        shards.iter().map(|it| &it.replicas[..]).filter(|it| it.len() <= *replicas as usize);
+    let fatal = fatal_zones(nodes, |node| written_off.contains(&node), settled);
+    fatal.into_iter().map(String::from).collect()
 }
 
 fn with_other_access(reports: &[&NodeReport]) -> Vec<NodeId> {

@@ -2,7 +2,7 @@
 
 use crate::Retention;
 use anyhow::{Result, bail, ensure};
-use quorate_protocol::fleet::{Charter, Domain, Node, Roster, half_or_more};
+use quorate_protocol::fleet::{Charter, Domain, Node, Roster, half_or_more, has_enough_zones};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A machine or a zone that the network cannot do without.
@@ -31,6 +31,19 @@ pub fn check_spread(roster: &Roster, nodes: &[Node]) -> Result<()> {
         Some(Weakness { place, consequence }) => bail!(
             "losing the machine {place} would {consequence}; spread the nodes over more machines, \
              or set `allow_crowding = true`"
+        ),
+        None => Ok(()),
+    }
+}
+
+/// Refuses a network of three zones or more that would stop with one, and so never be healthy.
+pub fn check_promise_of_zones(charter: &Charter) -> Result<()> {
+    let (roster, nodes) = (charter.roster(), &charter.nodes);
+    match weakness(&roster, nodes, Node::zone).filter(|_| has_enough_zones(nodes, charter.replicas))
+    {
+        Some(Weakness { place, consequence }) => bail!(
+            "losing the zone {place} would {consequence}; spread the nodes more evenly over the \
+             zones, or set `allow_crowding = true`"
         ),
         None => Ok(()),
     }

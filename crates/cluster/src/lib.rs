@@ -32,11 +32,12 @@ mod machines;
 mod ports;
 mod process;
 mod retention;
+mod revival;
 mod source;
 
 pub use authority::authority_faults;
 pub use backup::{BackupSummary, check_fleet_is_off, read_chains, take_backup, verify_backup};
-pub use command::{Args, run};
+pub use command::{Args, Numbers, numbers, run};
 pub use founding::LocalOptions;
 pub use health::{Fork, Health, Obstacle, ShardHealth, ShardState, Timeline};
 pub use local::{LocalCluster, NodeStatus};

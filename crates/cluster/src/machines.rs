@@ -33,6 +33,7 @@ pub fn found(path: &Path, out: &Path) -> Result<Charter> {
     )?;
     if !fleet.allow_crowding {
         layout::check_spread(&founding.charter.roster(), &founding.charter.nodes)?;
+        layout::check_promise_of_zones(&founding.charter)?;
     }
     founding.write(out, &cluster_file(&founding.charter))?;
     let access = Access::with_new_token(None, out)?;
@@ -63,14 +64,8 @@ pub fn write_with_new_authority(
 
 /// Adds the machines of a fleet file to the network that was founded in `out`.
 pub fn prepare(path: &Path, out: &Path, certify: bool) -> Result<Vec<Node>> {
-    let fleet: FleetFile = read_toml(path)?;
-    let FleetFile { replicas: None, shards: None, limits: None, committee: None, .. } = fleet
-    else {
-        anyhow::bail!("replicas, shards, limits and committee can be given only at the founding");
-    };
-    let authority = certify.then(|| authority(out)).transpose().context(
-        "cannot make certificates that clients would accept; to bring your own, add --no-certificates",
-    )?;
+    let fleet = FleetFile::of_later_machines(path)?;
+    let authority = later_authority(out, certify)?;
     let _alone = growth::lock(out)?;
     let contacts = Contacts::fetch(out)?;
     ensure!(
@@ -80,7 +75,7 @@ pub fn prepare(path: &Path, out: &Path, certify: bool) -> Result<Vec<Node>> {
     );
     let machines = fleet.newcomers(path, contacts.next_id)?;
     let joining = nodes(&machines, &contacts.nodes)?;
-    let access = Access::of_fleet(out)?;
+    let access = Access::of_fleet(out, &contacts.fleet)?;
     contacts.write(out, &joining)?;
     write(&fleet, &machines, authority.as_ref(), &access, out)?;
     for (host, newcomers) in &machines {
@@ -88,6 +83,13 @@ pub fn prepare(path: &Path, out: &Path, certify: bool) -> Result<Vec<Node>> {
         newcomers.iter().try_for_each(|newcomer| contacts.introduce(&dir, newcomer.node.id))?;
     }
     Ok(joining)
+}
+
+/// What certifies the machines that come after the founding, unless the operator's own authority does.
+pub fn later_authority(out: &Path, certify: bool) -> Result<Option<Authority>> {
+    certify.then(|| authority(out)).transpose().context(
+        "cannot make certificates that clients would accept; to bring your own, add --no-certificates",
+    )
 }
 
 fn authority(out: &Path) -> Result<Authority> {
@@ -112,7 +114,7 @@ pub fn nodes(machines: &Machines, present: &[Node]) -> Result<Vec<Node>> {
     Ok(nodes)
 }
 
-fn write(
+pub fn write(
     fleet: &FleetFile,
     machines: &Machines,
     authority: Option<&Authority>,

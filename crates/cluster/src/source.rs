@@ -73,6 +73,11 @@ impl Source {
         accepted(self.ask(node, &Asked::Inspection { damaged: path.into() })?).map(drop)
     }
 
+    /// Tells the node that a backup is complete.
+    pub fn report_backup(&self, node: &Node) -> Result<()> {
+        accepted(self.ask(node, &Asked::Done { done: true })?).map(drop)
+    }
+
     /// A node of release 0.6.0 or earlier does not know the question.
     pub fn provers(&self, node: &Node) -> Result<Vec<PublicKey>> {
         let response = self.ask(node, &Asked::Provers { provers: true })?;

@@ -28,11 +28,7 @@ pub(crate) fn network(host: &Host, shards: &Shards, losses: &Losses) -> NetworkV
         replicas: charter.replicas,
         roster_version: roster.version(),
         next_node: roster.next_id(),
-        nodes: roster
-            .nodes()
-            .iter()
-            .map(|it| host.settings.stand_ins.resolve(it).clone())
-            .collect(),
+        nodes: roster.nodes().iter().map(|it| host.serving(it).clone()).collect(),
         written_off: host.witness.written_off().iter().copied().collect(),
         shards: (0..charter.shards).map(shard_view).collect(),
     }
@@ -50,6 +46,7 @@ pub(crate) fn latest_placement(host: &Host, shard: ShardId) -> Placement {
 pub(crate) struct AllowedPeers {
     /// The newest roster, the oldest one that witnesses a shard, and removed nodes that hold a replica.
     basis: Option<(u64, u64, BTreeSet<NodeId>)>,
+    revivals: u32,
     /// The last two of those, each time that they changed, with the witness's batch that stores the
     /// reason. Only the first is known to be synced. A node that is shut out stays so, while a power
     /// cut may bring back any of these needs.
@@ -86,7 +83,9 @@ impl AllowedPeers {
         let oldest = needs().fold(oldest, |oldest, need| oldest.min(need.0));
         let lingering = BTreeSet::from_iter(needs().flat_map(|need| &need.1).copied());
         let basis = Some((roster.version(), oldest, lingering.clone()));
-        if std::mem::replace(&mut self.basis, basis) == self.basis {
+        let is_revived =
+            std::mem::replace(&mut self.revivals, host.standing.revivals) != self.revivals;
+        if std::mem::replace(&mut self.basis, basis) == self.basis && !is_revived {
             return;
         }
         let mut nodes = BTreeMap::new();
@@ -102,9 +101,7 @@ impl AllowedPeers {
             };
             // The newest entry of a node wins, so a replaced key stops working at once.
             for node in earlier.nodes().iter().filter(is_needed) {
-                nodes
-                    .entry(node.id)
-                    .or_insert_with(|| host.settings.stand_ins.resolve(node).clone());
+                nodes.entry(node.id).or_insert_with(|| host.serving(node).clone());
             }
         }
         host.outbox.output.peers = Some(nodes.into_values().collect());

@@ -2,7 +2,8 @@
 //!
 //! The reply is a [`Listing`] on one line of JSON, and then the bytes of each such file, in its order.
 
-use crate::input::{Input, InputQueue};
+use crate::backend::Node;
+use crate::input::Input;
 use quorate_core::{Cut, PinnedFiles};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::{NodeId, ShardId};
@@ -12,8 +13,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, path::Path};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -42,6 +42,11 @@ pub enum Asked {
         /// Always true.
         provers: bool,
     },
+    /// Says that a backup is complete, for the metrics. The reply is empty.
+    Done {
+        /// Always true.
+        done: bool,
+    },
 }
 
 /// An untagged enum would first be read as a tree, which can take 65 times the size of its text.
@@ -52,19 +57,23 @@ struct Fields {
     held: Option<BTreeSet<Hash>>,
     damaged: Option<String>,
     provers: Option<bool>,
+    done: Option<bool>,
 }
 
 impl TryFrom<Fields> for Asked {
     type Error = &'static str;
 
-    fn try_from(Fields { store, held, damaged, provers }: Fields) -> Result<Self, Self::Error> {
+    fn try_from(
+        Fields { store, held, damaged, provers, done }: Fields,
+    ) -> Result<Self, Self::Error> {
         const PATH_BYTES: usize = 4096;
-        match (store, held, damaged, provers) {
-            (Some(store), Some(held), None, None) => Ok(Self::Files(Wanted { store, held })),
-            (None, None, Some(damaged), None) if damaged.len() <= PATH_BYTES => {
+        match (store, held, damaged, provers, done) {
+            (Some(store), Some(held), None, None, None) => Ok(Self::Files(Wanted { store, held })),
+            (None, None, Some(damaged), None, None) if damaged.len() <= PATH_BYTES => {
                 Ok(Self::Inspection { damaged })
             }
-            (None, None, None, Some(true)) => Ok(Self::Provers { provers: true }),
+            (None, None, None, Some(true), None) => Ok(Self::Provers { provers: true }),
+            (None, None, None, None, Some(true)) => Ok(Self::Done { done: true }),
             _ => Err("give `store` and `held`, or else the path that is `damaged`"),
         }
     }
@@ -118,14 +127,13 @@ pub struct Listed {
 }
 
 /// Nothing is read faster than the receiver takes it, and dropping that lets the files go.
-pub(crate) fn start(
-    id: NodeId,
-    root: PathBuf,
-    input_queue: &InputQueue,
-    provers: &[PublicKey],
-    request: &[u8],
-) -> io::Result<Pieces> {
+pub(crate) fn start(node: &Node, provers: &[PublicKey], request: &[u8]) -> io::Result<Pieces> {
+    let (id, root, input_queue) = (node.id, node.data_dir.clone(), &node.input_queue);
     let wanted = match serde_json::from_slice(request)? {
+        Asked::Done { .. } => {
+            node.report().backed_up_s = UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs());
+            return Ok(mpsc::channel(1).1);
+        }
         Asked::Files(wanted) => wanted,
         Asked::Inspection { damaged } => {
             input_queue.push(Input::Suspect(damaged));

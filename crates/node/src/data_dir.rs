@@ -7,9 +7,10 @@ use quorate_crypto::Hash;
 use quorate_protocol::NodeId;
 use quorate_store::{FileName, RealDisk, remove_twins};
 use rustix::io::Errno;
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::io::ErrorKind;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
 
 const OWNER: &str = "owner";
@@ -58,6 +59,16 @@ pub fn move_unused(old: &Path, new: &Path) -> Result<()> {
     }
     ensure!(!old.exists(), "move {} to {} first", old.display(), new.display());
     Ok(())
+}
+
+/// The room that its files take. Those that are set aside are hard links, and count once.
+pub fn stored_bytes(dir: &Path) -> u64 {
+    const BLOCK_BYTES: u64 = 512;
+    let list = |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten();
+    // Only a store's folder has anything in it.
+    let files = list(dir).flat_map(|it| list(&it.path()).chain([it]));
+    let sizes = files.filter_map(|it| it.metadata().ok()).map(|it| (it.ino(), it.blocks()));
+    BTreeMap::from_iter(sizes).values().sum::<u64>() * BLOCK_BYTES
 }
 
 fn is_new(dir: &Path) -> bool {

@@ -64,9 +64,21 @@ pub struct Admitted {
     pub next_node: NodeId,
     /// The roster, and removed nodes that a shard still needs.
     pub peers: PeerList,
+    /// How many orders to revive nodes that list follows.
+    #[serde(default)]
+    pub revivals: u32,
 }
 
 impl Admitted {
+    /// Whether it says no more than the charter does.
+    pub fn is_founding(&self) -> bool {
+        self.age() == (0, 0)
+    }
+
+    fn age(&self) -> (u64, u32) {
+        (self.roster_version, self.revivals)
+    }
+
     pub fn is_out(&self, id: NodeId) -> bool {
         id < self.next_node && self.peers.get(id).is_none()
     }
@@ -190,7 +202,7 @@ impl KnownPeers {
 
     /// Takes what is not older than what it knows, and says whether anything changed.
     pub fn learn(&mut self, mut news: Admitted) -> bool {
-        if news.roster_version < self.admitted.roster_version {
+        if news.age() < self.admitted.age() {
             return false;
         }
         // A core that is catching up takes removed nodes to be needed until it sees the shards move.
@@ -223,6 +235,7 @@ pub fn introduce(config: &Path, fleet: Hash, node: NodeId, network: &NetworkView
         roster_version: network.roster_version,
         next_node: network.next_node,
         peers: PeerList::new(network.nodes.clone()),
+        revivals: 0,
     };
     KnownPeers { admitted, ..KnownPeers::none(fleet, node) }.save(&default_path(config))
 }
@@ -248,7 +261,7 @@ pub fn keep_saved(
             }
             let (path, latest) = (path.clone(), known.borrow_and_update().clone());
             let mut copy = latest.clone();
-            if copy.admitted.roster_version == 0 {
+            if copy.admitted.is_founding() {
                 copy.admitted = Admitted::default();
             }
             let is_new = written.replace(copy.clone()).as_ref() != Some(&copy);
@@ -316,7 +329,7 @@ fn a_node_waits_for_later_ones_only_until_it_knows_their_roster() {
     assert!(!known.has_heard_of(&shown));
     known.hear_of(&shown);
     assert!(known.has_heard_of(&shown) && !known.later.is_empty());
-    known.learn(Admitted { roster_version: 1, next_node: 4, peers: shown.clone() });
+    known.learn(Admitted { roster_version: 1, next_node: 4, peers: shown.clone(), revivals: 0 });
     known.hear_of(&shown);
     assert!(known.has_heard_of(&shown) && known.later.is_empty());
 }

@@ -17,6 +17,9 @@ pub struct Report {
     /// Zero unless it beats.
     pub period: Duration,
     pub load: quorate_core::Load,
+    pub stored_bytes: u64,
+    /// The time of day.
+    pub backed_up_s: u64,
     pub steps: u64,
     pub busy_seconds: f64,
 }

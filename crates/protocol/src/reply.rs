@@ -435,6 +435,9 @@ pub struct FleetView {
     /// Those that still witness a shard. Each must keep a majority.
     #[serde(default)]
     pub older_rosters: Vec<OlderRoster>,
+    /// Nodes that lead nothing for now, and whose replicas are not replaced.
+    #[serde(default)]
+    pub drained: Vec<NodeId>,
 }
 
 /// The roster at an earlier version.
@@ -500,6 +503,9 @@ pub struct NodeReport {
     /// What slows it down just now, each in a few words.
     #[serde(default)]
     pub held_back: Vec<String>,
+    /// Some of the nodes that it has lately called in vain. They may be down, or cut off from it.
+    #[serde(default)]
+    pub unreached: Vec<NodeId>,
 }
 
 /// A committee, or a member of it, that has lately used four fifths or more of a limit.

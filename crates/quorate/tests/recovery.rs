@@ -195,11 +195,16 @@ async fn lose_disks(desk: &Desk) -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn all_fifteen_lose_power_and_one_stays_down() {
-    lose_power(&Desk::new()).await.unwrap();
+async fn all_fifteen_lose_power_and_one_is_revived() {
+    lose_power(&Desk::new(), "After a power cut").await.unwrap();
 }
 
-async fn lose_power(desk: &Desk) -> Result<()> {
+#[tokio::test(flavor = "multi_thread")]
+async fn all_fifteen_lose_power_and_one_stays_down() {
+    lose_power(&Desk::new(), "Writing a node off").await.unwrap();
+}
+
+async fn lose_power(desk: &Desk, remedy: &str) -> Result<()> {
     const DEAD: NodeId = 7;
     desk.follow(RUNBOOK, "Before a bad day");
     let (cluster, client) = (desk.cluster(), connect(desk)?);
@@ -233,7 +238,7 @@ async fn lose_power(desk: &Desk) -> Result<()> {
     };
     timeout(Duration::from_secs(30), settled).await??;
     std::fs::remove_dir_all(desk.path("home"))?;
-    desk.follow(RUNBOOK, "After a power cut");
+    desk.follow(RUNBOOK, remedy);
     carry_on(&client, committees.iter_mut()).await?;
     for (committee, id) in approved {
         assert_eq!(client.decision(committee, id).await?.tally.outcome, Outcome::Approved);

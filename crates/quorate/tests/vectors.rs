@@ -209,6 +209,9 @@ fn messages() {
         Order::WriteOff { nodes: vec![1, 2] },
         Order::Rebuild { shard: 17, lineage: 1, replicas: vec![0, 4, 5] },
         Order::Resume { shard: 17, lineage: 2, replicas: vec![0, 6, 7], log: 1 },
+        Order::Revive { nodes: vec![node()], replaces: vec![trust().nodes[0]] },
+        Order::AllowFatalZone { from_version: 4, change: trust().network },
+        Order::Drain { nodes: vec![3, 9], made_ms: 1_800_000_000_000, until_ms: 1_800_007_200_000 },
     ]
     .map(|order| {
         let (epoch_hash, deadline_ms) = (trust().fleet_genesis, TERMS.deadline_ms);

@@ -8,7 +8,6 @@ use quorate_protocol::fleet::{Order, Roster};
 use quorate_protocol::{Answer, Failure, NodeId, Reply};
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use std::collections::BTreeSet;
 
 const MOST_VERSIONS: u64 = 3;
 
@@ -19,24 +18,19 @@ pub(crate) struct Orders {
     /// Each with the version of the roster that it would make.
     given: Vec<(u64, Order)>,
     refused: Vec<Order>,
-    /// Growths that would crowd a zone, and were refused for it. They are not sent again, and clients
-    /// avoid their nodes as they do removed ones.
-    barred: Vec<Order>,
+    /// Changes that were refused for a fatal zone, and that the committee has then said it intends.
+    intended: Vec<Order>,
 }
 
 impl Orders {
     pub fn new(world: &World) -> Self {
         let (roster, committee) = (world.charter.roster(), FleetCommittee::new(world));
-        Self { roster, committee, given: Vec::new(), refused: Vec::new(), barred: Vec::new() }
+        Self { roster, committee, given: Vec::new(), refused: Vec::new(), intended: Vec::new() }
     }
 
-    /// Whether one of the orders for each version has been reported as done, or all had to be refused.
+    /// Whether one of the orders for each version has been reported as done.
     pub fn are_settled(&self) -> bool {
-        self.standing().all(|(version, _)| *version <= self.roster.version())
-    }
-
-    fn standing(&self) -> impl Iterator<Item = &(u64, Order)> {
-        self.given.iter().filter(|(_, order)| !self.barred.contains(order))
+        self.given.iter().all(|(version, _)| *version <= self.roster.version())
     }
 
     /// Gives an old order again, and the next one if it is due.
@@ -44,8 +38,7 @@ impl Orders {
         if self.committee.is_rotating() {
             return;
         }
-        let standing = Vec::from_iter(self.standing());
-        let mut orders = Vec::from_iter(standing.into_iter().choose(&mut world.rng).cloned());
+        let mut orders = Vec::from_iter(self.given.iter().choose(&mut world.rng).cloned());
         let from_version = self.roster.version();
         if self.are_settled() && from_version < MOST_VERSIONS {
             let count =
@@ -94,41 +87,39 @@ impl Orders {
         true
     }
 
-    /// Returns them, after those that a barred growth has left waiting.
     fn add_machines(&self, world: &mut World, client: &mut Client, count: u32) -> Vec<NodeId> {
-        let next_id = self.roster.next_id();
-        let waiting = self.barred.iter().flat_map(newcomers);
-        let mut added = BTreeSet::from_iter(waiting.filter(|id| count > 0 && *id >= next_id));
-        let contacts: Vec<_> = (0..next_id + added.len() as u32 + count).collect();
-        added.extend((0..count).map(|_| world.add_machine(contacts.clone())));
+        let contacts: Vec<_> = (0..self.roster.next_id() + count).collect();
+        let added = (0..count).map(|_| world.add_machine(contacts.clone())).collect();
         client.trust_every_machine(world);
-        added.into_iter().collect()
+        added
     }
 
-    /// Whether the order only adds nodes, and would give a zone half of a shard of which none has half.
-    fn crowds_a_zone(&self, world: &World, order: &Order) -> bool {
-        let is_crowded = |roster: &Roster, shard| {
-            let planned = roster.planned(shard);
-            let zone = |id| roster.node(id).map(|it| &it.zone);
-            let beside = |id| planned.iter().filter(|it| zone(**it) == zone(id)).count();
-            planned.iter().any(|id| 2 * beside(*id) >= planned.len())
+    /// Whether the order would make a fleet that outlives any zone into one that does not.
+    fn makes_a_zone_fatal(&self, world: &World, order: &Order) -> bool {
+        let outlives = |roster: &Roster| {
+            let is_spread = |nodes: &[NodeId]| {
+                let zone = |id| roster.node(id).map(|it| &it.zone);
+                let beside = |id| nodes.iter().filter(|it| zone(**it) == zone(id)).count();
+                nodes.iter().all(|id| 2 * beside(*id) < nodes.len())
+            };
+            is_spread(&Vec::from_iter(roster.nodes().iter().map(|it| it.id)))
+                && (0..world.scenario.shards).all(|shard| is_spread(roster.planned(shard)))
         };
-        let newly = |new: Roster| {
-            (0..world.scenario.shards)
-                .any(|it| is_crowded(&new, it) && !is_crowded(&self.roster, it))
-        };
-        matches!(order, Order::ChangeRoster { remove, .. } if remove.is_empty())
-            && self.roster.apply(order).is_ok_and(newly)
+        outlives(&self.roster) && self.roster.apply(order).is_ok_and(|new| !outlives(&new))
     }
 
     /// Of rival orders exactly one is done, and it says so every time.
     pub fn handle_answer(
         &mut self,
-        world: &World,
+        world: &mut World,
         client: &mut Client,
         order: &Order,
         answer: &Answer,
     ) {
+        let is_allowed = |it: &&Order| it.allowing_a_fatal_zone().as_ref() == Some(order);
+        if let Some(change) = self.intended.iter().find(is_allowed).filter(|_| answer.is_ok()) {
+            self.committee.send(world, client, 0, change);
+        }
         let Some(&(version, _)) = self.given.iter().find(|(_, given)| given == order) else {
             return;
         };
@@ -139,12 +130,13 @@ impl Orders {
                     let mut cores = world.ids().filter_map(|id| world.core(id));
                     let is_mending = cores.any(|it| !it.written_off().is_empty());
                     assert!(
-                        is_mending || !self.crowds_a_zone(world, order),
-                        "{order:?} crowds a zone"
+                        is_mending
+                            || self.intended.contains(order)
+                            || !self.makes_a_zone_fatal(world, order),
+                        "{order:?} makes a zone fatal"
                     );
                     self.roster = self.roster.apply(order).expect("a valid order");
                     client.summary.note("orders", order);
-                    newcomers(order).for_each(|id| _ = client.removed.remove(&id));
                 }
                 assert!(
                     self.roster.version_made_by(order).is_some(),
@@ -154,23 +146,17 @@ impl Orders {
                     client.removed.extend(remove);
                 }
             }
+            // While another copy is on its way, that refusal is reported as unsettled.
+            Err(why) if why.to_string().contains("--allow-fatal-zone") => {
+                client.summary.add("runs", "fatal_zones", 1);
+                self.intended.push(order.clone());
+                let leave = order.allowing_a_fatal_zone().expect("it changes the roster");
+                self.committee.send(world, client, 0, &leave);
+            }
             Err(Failure::Refused(_)) => self.refused.push(order.clone()),
             Err(Failure::Unknown(_)) => {}
-        }
-        // While another copy is on its way, that refusal is reported as unsettled.
-        let is_for_a_zone =
-            |it: &Failure| it.to_string().contains("add nodes to the smaller zones");
-        if answer.as_ref().is_err_and(is_for_a_zone) && self.crowds_a_zone(world, order) {
-            client.summary.add("runs", "barred_growths", 1);
-            client.removed.extend(newcomers(order));
-            self.barred.push(order.clone());
         }
         let done = self.refused.iter().find(|it| self.roster.version_made_by(it).is_some());
         assert_eq!(done, None, "an order is both refused and done");
     }
-}
-
-fn newcomers(order: &Order) -> impl Iterator<Item = NodeId> {
-    let put = if let Order::ChangeRoster { put, .. } = order { &put[..] } else { &[] };
-    put.iter().map(|it| it.id)
 }

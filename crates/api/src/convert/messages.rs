@@ -195,7 +195,7 @@ structs! {
     }
     NodeReport {
         node, version, disk_low, witness_sure, lacks, damaged, replicas, near_limits, access,
-        not_in_roster, stopping, prepared, bad_certificate, blank, branches, held_back
+        not_in_roster, stopping, prepared, bad_certificate, blank, branches, held_back, unreached
     }
     Branch { shard, timeline, witnessed, rival, epochs }
     BranchEpoch { committee, number, hash }
@@ -205,7 +205,7 @@ structs! {
     Proof { open, approvals, rejections, withdrawal, receipt }
     Invitation { id, open, epoch, epoch_hash, opened_ms }
     OlderRoster { version, nodes }
-    FleetView { network, reports, down, order_epoch, older_rosters }
+    FleetView { network, reports, down, order_epoch, older_rosters, drained }
 }
 
 impl Wire<pb::Outcomes> for Outcomes {
@@ -268,6 +268,9 @@ oneofs! {
         SetLimits { from_version, limits }
         CloseProving {}
         Resume { shard, lineage, replicas, log }
+        Revive { nodes, replaces }
+        AllowFatalZone { from_version, change }
+        Drain { nodes, made_ms, until_ms }
     }
     Reply in reply {
         Voted, Opened, Committee, Decision, Proposal, Chain, Certificate, Items, Events, Committees,

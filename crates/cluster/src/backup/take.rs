@@ -48,6 +48,8 @@ struct Taker<'a> {
     repaired: BTreeSet<(NodeId, String)>,
     failed: BTreeSet<NodeId>,
     asked_last: Option<NodeId>,
+    /// The nodes that the last attempt chose.
+    sources: Vec<Node>,
 }
 
 /// Makes a backup in `dir`, or brings the one there up to date. It blocks, while `runtime` runs
@@ -81,6 +83,7 @@ pub fn take_backup(
         repaired: BTreeSet::new(),
         failed: BTreeSet::new(),
         asked_last: None,
+        sources: Vec::new(),
     };
     let (mut outcome, mut attempts) = (taker.attempt(), 1);
     while let Err(why) = &outcome
@@ -92,7 +95,10 @@ pub fn take_backup(
     }
     let manifest = outcome.with_context(|| format!("cannot back up to {}", dir.display()))?;
     let summary = BackupSummary::of(&manifest, |stamp| taker.folder.drafts().contains_key(stamp));
-    taker.folder.commit(&manifest).map(|()| summary)
+    taker.folder.commit(&manifest)?;
+    // This is only for the metrics, so the backup stands if no node hears of it.
+    _ = taker.sources.iter().any(|node| taker.source.report_backup(node).is_ok());
+    Ok(summary)
 }
 
 impl Taker<'_> {
@@ -104,6 +110,8 @@ impl Taker<'_> {
             |it| matches!(it, Err(ChainError::Failure(why)) if is_over_rate(why)),
         )?;
         let (chosen, charter) = (self.choose(&fleet)?, &roster.charter);
+        let sources = chosen.iter().map(|(node, _)| entry(&fleet, *node).cloned());
+        self.sources = sources.collect::<Result<_>>()?;
         let floors = self.read_floors(&fleet, &chosen)?;
         // By now the followers have applied as much.
         std::thread::sleep(PAUSE);

@@ -29,7 +29,8 @@ impl Health {
     pub fn obstacles_to_stopping(&self, nodes: &[NodeId], loses_disks: bool) -> Vec<Obstacle> {
         let going = &[nodes, &self.stopping].concat();
         // Such a node may reach the others only through one of those that are to stop.
-        let unheard = BTreeSet::from_iter(self.shards.iter().flat_map(|it| &it.unheard));
+        let unheard = self.shards.iter().flat_map(|it| &it.unheard).chain(&self.unreached);
+        let unheard = BTreeSet::from_iter(unheard);
         let stays = |node: &&NodeId| {
             self.witnesses.contains(node) && !nodes.contains(node) && !unheard.contains(node)
         };

@@ -39,6 +39,7 @@ fn sound_fleet() -> FleetView {
         shards: vec![ShardView { lineage: 0, log: 0, lost: false, replicas: vec![0, 1, 2] }],
     };
     FleetView {
+        drained: Vec::new(),
         network,
         reports: ALL.map(report).into(),
         down: Vec::new(),
@@ -187,15 +188,15 @@ fn a_node_that_some_shard_does_not_hear_is_no_witness_to_count_on() {
 }
 
 #[test]
-#[should_panic(expected = "open bug A30")]
 fn the_only_link_between_two_halves_may_not_stop_though_few_shards_span_them() {
     // The same cut, with one shard.
     let health = health_after(|it| {
         it.network.shards[0].replicas = vec![0, 1, 3];
         it.reports[3].replicas = std::mem::take(&mut it.reports[2].replicas);
         it.reports[0].replicas[0].waiting_for = vec![3];
+        it.reports[4].unreached = vec![0];
     });
-    assert_ne!(health.obstacles_to_stopping(&[2], false), [], "open bug A30");
+    assert_eq!(health.obstacles_to_stopping(&[2], false), [Obstacle::FewWitnesses]);
 }
 
 #[test]

@@ -6,7 +6,9 @@
 
 use super::Statuses;
 use crate::host::{Caller, Host, Origin, Pending};
-use quorate_protocol::fleet::{MAX_NODES, Node, Order, Roster, outlive_any_machine};
+use quorate_protocol::fleet::{
+    MAX_NODES, Node, Order, Roster, has_enough_zones, outlive_any_machine,
+};
 use quorate_protocol::{Failure, NodeId, Refusal, Request, Unknown};
 
 /// In a smaller roster no key could ever be replaced, if the others had to be a majority.
@@ -36,7 +38,7 @@ pub(super) fn has_majority(roster: &Roster, reached: &Statuses) -> bool {
     !are_half(roster, |node| !reached.contains_key(&node))
 }
 
-fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<(), Failure> {
+pub(super) fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<(), Failure> {
     let (old, gone) = (host.witness.roster(), host.witness.written_off());
     if order.roster_version() > Some(old.version()) {
         return Err(Unknown::Busy.into());
@@ -49,7 +51,7 @@ fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<(), Failure> 
             format!("that would leave too few numbers; new nodes start at {}", old.next_id());
         return Err(Refusal::order(reason).into());
     }
-    let real = |node: &Node| host.settings.stand_ins.resolve(node).clone();
+    let real = |node: &Node| host.serving(node).clone();
     // The roster keeps its own entries apart, but does not know the stand-ins.
     let serving = Vec::from_iter(new.nodes().iter().map(real));
     Roster::check_nodes(&serving, host.settings.charter.replicas).map_err(Refusal::order)?;
@@ -78,9 +80,18 @@ fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<(), Failure> 
         let is_judged = were.is_empty() || new.next_id() > old.next_id();
         new.all_crowded(&serving, domain).find(|(shard, ..)| is_judged && !were.contains(shard))
     };
-    // A fleet that has lost a zone must be able to replace its nodes in the others, and to drop them.
-    let is_at_leisure =
-        old.nodes().iter().all(|it| new.node(it.id).is_some() && !gone.contains(&it.id));
+    let is_allowed = |change| {
+        host.standing.allowed_changes(old.version()).any(|it| it == change)
+            || reached.values().any(|it| it.allowed_changes.contains(&change))
+    };
+    // Once a zone is written off, each of the other two is fatal already. So it can be replaced, or dropped.
+    let newly_fatal_zone = || {
+        let is_promised = |nodes: &[Node]| has_enough_zones(nodes, host.settings.charter.replicas);
+        let were = old.fatal_zones(&were_serving, |node| gone.contains(&node));
+        let are = new.fatal_zones(&serving, |node| gone.contains(&node));
+        let zone = are.difference(&were).next().copied();
+        zone.filter(|_| is_promised(&were_serving) || is_promised(&serving))
+    };
     let is_silent = |node| old.node(node).is_some() && !reached.contains_key(&node);
     if stops_without(&|_| false) {
         let dead = Vec::from_iter(gone.iter().filter(|node| new.node(**node).is_some()));
@@ -102,10 +113,10 @@ fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<(), Failure> 
              put the restored nodes with the same order, as `quorate fleet` does"
         );
         Err(Refusal::order(reason).into())
-    } else if let Some((shard, zone, _)) = comes_to_crowd(Node::zone).filter(|_| is_at_leisure) {
+    } else if let Some(zone) = newly_fatal_zone().filter(|_| !is_allowed(order.digest())) {
         let reason = format!(
-            "the zone {zone} would hold most of shard {shard}, and its loss would lose decisions; \
-             add nodes to the smaller zones too"
+            "the zone {zone} would hold half the nodes or most of a shard, so the fleet would stop \
+             with it; add nodes to the smaller zones too, or order this with --allow-fatal-zone"
         );
         Err(Refusal::order(reason).into())
     } else if stops_without(&is_silent) {

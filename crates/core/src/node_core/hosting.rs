@@ -2,6 +2,7 @@
 
 use super::Core;
 use crate::Stop;
+use crate::fleet::standing::{self, Standing};
 use crate::frame::Message;
 use crate::repair::Need;
 use crate::rewind::GREET_EVERY_MS;
@@ -77,6 +78,9 @@ impl Core {
         if self.host.witness.written_off().contains(&self.host.id()) {
             return Err(Stop::WrittenOff);
         }
+        self.host.standing = Standing::of(self.host.witness.orders().map(|it| &it.order));
+        standing::update(&mut self.host);
+        crate::fleet::publish_status(&mut self.host, &self.shards);
         self.shards.values_mut().for_each(|shard| shard.handle_write_offs(&self.host.context()));
         (0..self.host.settings.charter.shards)
             .try_for_each(|shard| self.follow_placement(shard, &self.host.witness.placement(shard)))

@@ -23,7 +23,7 @@ impl Peers {
         let listed = admitted.peers.get(id);
         let contact = self.contacts.get(id).filter(|_| self.uses_contacts);
         // The charter is older than any contact, and so is a roster that lacks this node.
-        let contacts_are_newer = admitted.roster_version == 0 || !self.is_member(admitted);
+        let contacts_are_newer = admitted.is_founding() || !self.is_member(admitted);
         let peer = if contacts_are_newer { contact.or(listed) } else { listed.or(contact) };
         let peer = self.shown(admitted, id).or(peer).filter(|_| !admitted.is_out(id))?;
         let address = self.dial.get(&id).map_or(&*peer.address, String::as_str).into();

@@ -77,7 +77,8 @@ impl End {
 
     fn know_version(&self, roster_version: u64, next_node: NodeId, ends: &[&End]) {
         let peers = PeerList::new(ends.iter().map(|end| end.node.clone()).collect());
-        self.transport.set_peers(Admitted { roster_version, next_node, peers }, Arc::default());
+        self.transport
+            .set_peers(Admitted { roster_version, next_node, peers, revivals: 0 }, Arc::default());
     }
 
     fn say(&self, to: NodeId, text: &'static str) {
@@ -199,7 +200,10 @@ async fn nothing_is_sent_to_another_key_at_a_peers_address() {
     let (mut a, other) = acquainted(settings(0), Settings { id: 1, ..settings(2) }).await;
     let expected = Node { key: settings(1).key.public_key(), ..other.node.clone() };
     let peers = PeerList::new(vec![a.node.clone(), expected]);
-    a.transport.set_peers(Admitted { roster_version: 1, next_node: 2, peers }, Arc::default());
+    a.transport.set_peers(
+        Admitted { roster_version: 1, next_node: 2, peers, revivals: 0 },
+        Arc::default(),
+    );
     a.say(1, "secret");
     assert_eq!(a.next().await, Event::Down(1));
 }

@@ -11,12 +11,19 @@ pub struct Chooser<'a> {
     /// No one place of these kinds gets most of the shard, even if it must stay short of replicas.
     guarded: Vec<Domain>,
     chosen: Vec<&'a Node>,
+    /// The machine and the zone of each. A large fleet's plan compares them a million times.
+    places: Vec<[&'a str; 2]>,
 }
 
 impl<'a> Chooser<'a> {
     /// For a shard of so many replicas, of which no place in `guarded` may get most.
     pub fn new(replicas: usize, guarded: impl IntoIterator<Item = Domain>) -> Self {
-        Self { replicas, guarded: guarded.into_iter().collect(), chosen: Vec::new() }
+        Self {
+            replicas,
+            guarded: guarded.into_iter().collect(),
+            chosen: Vec::new(),
+            places: Vec::new(),
+        }
     }
 
     /// For a shard that must outlive any machine, and any zone, if it would on `planned`.
@@ -39,23 +46,33 @@ impl<'a> Chooser<'a> {
     pub fn keep(&mut self, nodes: impl IntoIterator<Item = &'a Node>) {
         for node in nodes {
             if self.has_room_for(node) {
-                self.chosen.push(node);
+                self.take(node);
             }
         }
     }
 
-    /// Takes the best of `nodes` for as long as one has room: those on the machine with the fewest
-    /// replicas, then in the zone with the fewest, then of the least `rank`.
+    /// Takes the best of `nodes` for as long as one has room.
     pub fn fill<K: Ord>(
         &mut self,
         nodes: impl Iterator<Item = &'a Node> + Clone,
         rank: impl Fn(&Node) -> K,
     ) {
-        while let Some(best) = (nodes.clone().filter(|node| self.has_room_for(node)))
-            .min_by_key(|node| (self.crowding(node), rank(node)))
-        {
-            self.chosen.push(best);
-        }
+        while !self.is_full() && self.take_best(nodes.clone(), &rank).is_some() {}
+    }
+
+    /// Takes one of `nodes`, and returns it with its position: on the machine with the fewest replicas,
+    /// then in the zone with the fewest, then of the least `rank`, and then the first.
+    ///
+    /// Stored plans are replayed with this, so that order must never change.
+    pub fn take_best<K: Ord>(
+        &mut self,
+        nodes: impl Iterator<Item = &'a Node>,
+        rank: impl Fn(&Node) -> K,
+    ) -> Option<(usize, &'a Node)> {
+        let offered = nodes.enumerate().filter(|(_, node)| self.has_room_for(node));
+        let best = offered.min_by_key(|(_, node)| (self.crowding(node), rank(node)))?;
+        self.take(best.1);
+        Some(best)
     }
 
     /// Those of `nodes` that have room, in the order in which to find out if they are up. The zones take
@@ -70,12 +87,18 @@ impl<'a> Chooser<'a> {
         deal(nodes.into_iter(), Node::zone)
     }
 
+    fn take(&mut self, node: &'a Node) {
+        self.chosen.push(node);
+        self.places.push([node.machine(), node.zone()]);
+    }
+
     fn beside(&self, domain: Domain, node: &Node) -> usize {
         self.chosen.iter().filter(|it| domain(it) == domain(node)).count()
     }
 
     fn crowding(&self, node: &Node) -> [usize; 2] {
-        [Node::machine, Node::zone].map(|domain| self.beside(domain, node))
+        let own = [node.machine(), node.zone()];
+        [0, 1].map(|at| self.places.iter().filter(|it| it[at] == own[at]).count())
     }
 
     fn has_room_for(&self, node: &Node) -> bool {

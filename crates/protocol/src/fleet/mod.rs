@@ -9,6 +9,7 @@ mod plan;
 mod rebuild;
 mod roster;
 mod spread;
+mod zones;
 
 pub use charter::Charter;
 pub use chooser::Chooser;
@@ -18,3 +19,4 @@ pub use order::{Order, SignedOrder};
 pub(crate) use plan::{Derived, Plan};
 pub use roster::{FleetError, MAX_NODES, Node, Roster};
 pub use spread::{Domain, half_or_more, outlive_any_machine};
+pub use zones::{LEAST_ZONES, fatal_zones, has_enough_zones};

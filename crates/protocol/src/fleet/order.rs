@@ -5,7 +5,7 @@ use super::{FleetError, MAX_NODES, Node};
 use crate::canonical::Canonical;
 use crate::ledger::Placement;
 use crate::{Endorsement, Epoch, Limits, Millis, NodeId, Refusal, ShardId};
-use quorate_crypto::Hash;
+use quorate_crypto::{Hash, PublicKey};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,16 @@ pub enum Order {
     /// Rebuilds a shard that has lost most of its replicas, and keeps what the rest hold. They must be
     /// among `replicas`. `log` is the lineage in which their log began.
     Resume { shard: ShardId, lineage: u32, replicas: Vec<NodeId>, log: u32 },
+    /// Gives dead nodes' places to new machines with empty disks. Each of `nodes` takes over from the
+    /// node that has its number, and the key at the same position in `replaces`. Readers trust the new
+    /// keys only once a change of roster has put the same entries.
+    Revive { nodes: Vec<Node>, replaces: Vec<PublicKey> },
+    /// The change of roster with this [digest](Order::digest) is intended, although the fleet would
+    /// then stop with one of its zones.
+    AllowFatalZone { from_version: u64, change: Hash },
+    /// Until then these nodes lead nothing, and their replicas are not replaced. Of two orders for
+    /// one node, the one that was made later stands.
+    Drain { nodes: Vec<NodeId>, made_ms: Millis, until_ms: Millis },
 }
 
 impl Order {
@@ -48,8 +58,25 @@ impl Order {
             Self::WriteOff { .. }
             | Self::Rebuild { .. }
             | Self::Resume { .. }
+            | Self::Revive { .. }
+            | Self::AllowFatalZone { .. }
+            | Self::Drain { .. }
             | Self::CloseProving {} => None,
         }
+    }
+
+    /// The nodes whose machines and disks it declares gone for good.
+    pub fn gives_up(&self) -> Vec<NodeId> {
+        match self {
+            Self::WriteOff { nodes } => nodes.clone(),
+            Self::Revive { nodes, .. } => nodes.iter().map(|node| node.id).collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// The order that lets this change of roster leave a fatal zone.
+    pub fn allowing_a_fatal_zone(&self) -> Option<Self> {
+        Some(Self::AllowFatalZone { from_version: self.roster_version()?, change: self.digest() })
     }
 
     /// The shard that it rebuilds, and where that starts again.
@@ -70,15 +97,19 @@ impl Order {
             Self::ChangeRoster { put, remove, .. } => put.len() + remove.len(),
             Self::WriteOff { nodes }
             | Self::Rebuild { replicas: nodes, .. }
-            | Self::Resume { replicas: nodes, .. } => nodes.len(),
+            | Self::Resume { replicas: nodes, .. }
+            | Self::Drain { nodes, .. } => nodes.len(),
+            Self::Revive { nodes, replaces } if nodes.len() == replaces.len() => nodes.len(),
+            Self::Revive { .. } => return Err(FleetError::KeysOfRevival),
             Self::SetRetention { retention_ms, .. } => return check_retention(*retention_ms),
             Self::SetLimits { limits, .. } => return check_limits(limits),
-            Self::CloseProving {} => return Ok(()),
+            Self::CloseProving {} | Self::AllowFatalZone { .. } => return Ok(()),
         };
         if (1..=MAX_NODES).contains(&named) { Ok(()) } else { Err(FleetError::OrderSize) }
     }
 
-    pub(super) fn digest(&self) -> Hash {
+    /// Names it apart from its signatures and its deadline.
+    pub fn digest(&self) -> Hash {
         self.write(Canonical::new("quorate/1/order-digest")).hash()
     }
 
@@ -103,6 +134,16 @@ impl Order {
             Self::CloseProving {} => to.number(6u8),
             Self::Resume { shard, lineage, replicas, log } => {
                 to.number(7u8).number(*shard).number(*lineage).list(replicas, id).number(*log)
+            }
+            Self::Revive { nodes, replaces } => to
+                .number(8u8)
+                .list(nodes, |to, node| node.write(to))
+                .list(replaces, |to, key| to.key(key)),
+            Self::AllowFatalZone { from_version, change } => {
+                to.number(9u8).number(*from_version).raw(&change.0)
+            }
+            Self::Drain { nodes, made_ms, until_ms } => {
+                to.number(10u8).list(nodes, id).number(*made_ms).number(*until_ms)
             }
         }
     }

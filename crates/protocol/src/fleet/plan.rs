@@ -4,8 +4,8 @@
 //! machines, and a shard lives within a cell. So a node has a few steady peers at any fleet size.
 //! A new plan starts from the last one and moves as little as it can.
 
-use super::Node;
 use super::spread::spread;
+use super::{Chooser, Node};
 use crate::NodeId;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::OnceLock;
@@ -24,8 +24,6 @@ pub(crate) struct Plan {
 #[derive(Debug, Default, Eq)]
 pub(crate) struct Derived {
     homes: OnceLock<Homes>,
-    /// No order has changed the nodes. A roster that was read from a checkpoint does not know that.
-    pub(super) is_founding: bool,
 }
 
 /// By shard.
@@ -37,7 +35,7 @@ pub(super) struct Homes {
 
 impl Clone for Derived {
     fn clone(&self) -> Self {
-        Self { homes: OnceLock::new(), ..*self }
+        Self::default()
     }
 }
 
@@ -56,11 +54,9 @@ impl Plan {
         }
     }
 
-    /// A founding plan stands as it is, since it says where each shard began.
-    pub(super) fn homes(&self, nodes: &[Node], is_founding: bool) -> &Homes {
+    pub(super) fn homes(&self, nodes: &[Node]) -> &Homes {
         self.derived.homes.get_or_init(|| {
-            let replicas =
-                if is_founding { self.shards.clone() } else { spread(&self.shards, nodes) };
+            let replicas = spread(&self.shards, nodes);
             Homes { leaders: leaders(&replicas, nodes), replicas }
         })
     }
@@ -174,20 +170,17 @@ pub(super) fn deal<'a>(
     dealt.into_iter().map(|(_, node)| node).collect()
 }
 
-/// Grows `group` to `size` from `free`, avoiding a shared machine first and a shared zone second.
-fn fill(
+/// Grows `group` to `size` from the front of `free`.
+fn fill<'a>(
     group: &mut Vec<NodeId>,
     size: usize,
-    free: &mut VecDeque<&Node>,
-    nodes: &BTreeMap<NodeId, &Node>,
+    free: &mut VecDeque<&'a Node>,
+    nodes: &BTreeMap<NodeId, &'a Node>,
 ) {
-    while group.len() < size {
-        let taken = Vec::from_iter(group.iter().map(|id| [nodes[id].machine(), nodes[id].zone()]));
-        let crowding = |candidate: &Node| {
-            let own = [candidate.machine(), candidate.zone()];
-            [0, 1].map(|at| taken.iter().filter(|it| it[at] == own[at]).count())
-        };
-        let best = (0..free.len().min(LOOKAHEAD)).min_by_key(|at| crowding(free[*at]));
-        group.push(best.and_then(|at| free.remove(at)).expect("there are enough nodes").id);
+    let mut chooser = Chooser::new(size, []);
+    chooser.keep(group.iter().map(|id| nodes[id]));
+    while let Some((at, best)) = chooser.take_best(free.iter().copied().take(LOOKAHEAD), |_| ()) {
+        free.remove(at);
+        group.push(best.id);
     }
 }

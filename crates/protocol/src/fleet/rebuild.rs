@@ -1,7 +1,7 @@
-//! The order that rebuilds a lost shard, as the fleet's status suggests it.
+//! The orders that rebuild a lost shard and that revive nodes, as the fleet's status suggests them.
 
-use super::Order;
-use crate::reply::{FleetView, NodeReport};
+use super::{Node, Order};
+use crate::reply::{FleetView, NetworkView, NodeReport};
 use crate::{NodeId, ShardId};
 
 impl NodeReport {
@@ -28,5 +28,20 @@ impl FleetView {
             true => Order::Rebuild { shard, lineage: old.lineage + 1, replicas },
             false => Order::Resume { shard, lineage: old.lineage + 1, replicas, log: old.log },
         }
+    }
+}
+
+impl NetworkView {
+    /// The orders that give `nodes` the places of those with their numbers. The first lets them in,
+    /// unless that was done before. The last lists them, once the fleet committee's shard serves.
+    pub fn revive(&self, nodes: &[Node]) -> Vec<Order> {
+        let with_old_key = |new: &Node| {
+            let old = self.nodes.iter().find(|old| old.id == new.id && *old != new)?;
+            Some((new.clone(), old.key))
+        };
+        let (from_version, put, remove) = (self.roster_version, nodes.to_vec(), Vec::new());
+        let (nodes, replaces): (Vec<_>, _) = nodes.iter().filter_map(with_old_key).unzip();
+        let revival = (!nodes.is_empty()).then_some(Order::Revive { nodes, replaces });
+        revival.into_iter().chain([Order::ChangeRoster { from_version, put, remove }]).collect()
     }
 }

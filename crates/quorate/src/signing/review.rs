@@ -133,6 +133,13 @@ pub fn order(order: &Order) -> String {
         | Order::Resume { shard, lineage, replicas, .. } => {
             format!("rebuild shard {shard} on {} (lineage {lineage})", numbered("node", replicas))
         }
+        Order::Revive { .. } => format!("revive {}", numbered("node", &order.gives_up())),
+        Order::AllowFatalZone { from_version, .. } => {
+            format!("allow a fatal zone, in one change from roster version {from_version}")
+        }
+        Order::Drain { nodes, until_ms, .. } => {
+            format!("drain {} until {}", numbered("node", nodes), moment(*until_ms))
+        }
         Order::CloseProving {} => "close proving".into(),
         Order::SetLimits { from_version, .. } => {
             format!("set the limits, from roster version {from_version}")
@@ -160,6 +167,12 @@ fn consequences(order: &Order) -> String {
         Order::WriteOff { .. } => {
             "This is final, and each node counts as a lost disk. Sign only if they can never run again.".into()
         }
+        Order::Revive { nodes, .. } => {
+            table(nodes.iter().map(row)).trim_end().to_owned()
+                + "\nThe old machines are shut out, and each counts as a lost disk. Sign only if they can never run again."
+        }
+        Order::AllowFatalZone { .. } => "After that change, the loss of one zone may stop the fleet and lose decisions.".into(),
+        Order::Drain { .. } => "Until then they lead nothing. If they stop, their shards do without those replicas.".into(),
         Order::Rebuild { .. } => "Committees keep every epoch. No replica of this shard is left, so its decisions are lost.".into(),
         Order::Resume { .. } => "Committees keep every epoch, and the decisions that the surviving replicas hold.".into(),
         Order::SetRetention { retention_ms: Some(_), .. } => {

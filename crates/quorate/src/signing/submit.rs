@@ -19,9 +19,25 @@ impl Session {
     pub async fn submit(&self, items: &[Signable]) -> Vec<Result<Done>> {
         let progress =
             (items.len() > 1).then(|| terminal::progress("submitting", Some(items.len())));
-        stream::iter(items)
-            .map(|item| self.submit_one(item))
-            .buffered(IN_FLIGHT)
+        let goes_first = |item: &Signable| {
+            matches!(
+                item.act,
+                Act::Order { order: Order::Revive { .. } | Order::AllowFatalZone { .. }, .. }
+            )
+        };
+        let (mut results, mut items) = (Vec::new(), items);
+        // The change of roster that follows such an order is sound only after it.
+        while let Some((first, rest)) = items.split_first().filter(|(it, _)| goes_first(it)) {
+            results.push(self.submit_one(first).await);
+            if results.last().is_some_and(Result::is_err) {
+                let unsent =
+                    || Err(anyhow::anyhow!("it was not sent, since the order before it failed"));
+                return results.into_iter().chain(rest.iter().map(|_| unsent())).collect();
+            }
+            items = rest;
+        }
+        stream::iter(results)
+            .chain(stream::iter(items).map(|item| self.submit_one(item)).buffered(IN_FLIGHT))
             .inspect(|_| progress.iter().for_each(|bar| bar.inc(1)))
             .collect()
             .await
@@ -32,8 +48,10 @@ impl Session {
         let committee = item.epoch.committee();
         item.check_complete(&item.signed_by()).context(committee)?;
         self.in_cluster_file(&item.epoch)?;
-        if let Act::Order { order: Order::WriteOff { nodes }, .. } = &item.act {
-            self.refuse_if_answering(&self.client()?.fleet().await?, nodes).await?;
+        if let Act::Order { order, .. } = &item.act
+            && !order.gives_up().is_empty()
+        {
+            self.refuse_if_answering(&self.client()?.fleet().await?, order).await?;
         }
         if let Act::Order { order: Order::CloseProving {}, .. } = &item.act {
             self.refuse_if_old_fleet_answers().await?;

@@ -13,12 +13,14 @@ mod orders;
 mod readiness;
 mod reload;
 mod removal;
+mod revivals;
 mod sectors;
 mod settings;
 mod sizes;
 mod starts;
 mod sweeps;
 mod tenants;
+mod zones;
 
 use harness::{Network, run, until};
 use quorate_protocol::Request;

@@ -197,3 +197,20 @@ fn the_status_tells_of_a_prepared_node_before_a_power_cut_waits_for_it() {
     network.cluster.start(3).unwrap();
     network.quorate("fleet status --wait 60s");
 }
+
+#[test]
+fn the_metrics_tell_what_is_stored_and_when_the_last_backup_ended() {
+    let network = Network::up(1, 1);
+    let backed_up = || network.metric(0, "quorate_backup_timestamp_seconds").unwrap();
+    let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as f64;
+    let (before, stored) = (now(), network.metric(0, "quorate_stored_bytes").unwrap());
+    assert_eq!(backed_up(), 0.0);
+    network.quorate("fleet backup --out backup");
+    assert!((before..=now()).contains(&backed_up()));
+
+    let aside = network.data_dir(0).join("log.aside-1");
+    std::fs::create_dir(&aside).unwrap();
+    std::fs::write(aside.join("1.log"), vec![1; 1 << 20]).unwrap();
+    let more = Some(stored + f64::from(1 << 20));
+    until("it counts that", || network.metric(0, "quorate_stored_bytes") >= more);
+}

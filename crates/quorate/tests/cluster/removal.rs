@@ -284,7 +284,6 @@ fn no_write_off_takes_the_majority_of_a_roster_that_still_witnesses_a_shard() {
 }
 
 #[test]
-#[should_panic(expected = "open bug A31")]
 fn no_node_counts_on_a_prepared_one_that_was_removed() {
     let network = Network::up(3, 3);
     network.cluster.prepare(1).unwrap();
@@ -293,7 +292,7 @@ fn no_node_counts_on_a_prepared_one_that_was_removed() {
     network.quorate("fleet status --healthy --wait 90s");
     network.cluster.remove(&[3]).unwrap();
     let said = network.quorate("fleet status --healthy --wait 90s");
-    assert!(!said.contains("a power cut would wait for them"), "open bug A31: {said}");
+    assert!(!said.contains("a power cut would wait for them"), "{said}");
 }
 
 #[test]

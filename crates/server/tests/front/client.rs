@@ -404,6 +404,7 @@ async fn a_node_is_down_only_if_a_second_node_does_not_hear_it_either() {
                 up.into_iter().map(|node| reply::NodeReport { node, ..Default::default() });
             let (network, reports) = (network.clone(), reports.collect());
             let view = reply::FleetView {
+                drained: Vec::new(),
                 network,
                 reports,
                 down,
@@ -431,6 +432,7 @@ async fn a_node_that_is_cut_off_from_its_peers_is_down_even_if_it_is_asked_first
             let reports =
                 up.into_iter().map(|node| reply::NodeReport { node, ..Default::default() });
             let view = reply::FleetView {
+                drained: Vec::new(),
                 network: network.clone(),
                 reports: reports.collect(),
                 down,

@@ -9,7 +9,7 @@ pub(crate) struct Hosts(Vec<BTreeSet<NodeId>>);
 
 impl Hosts {
     pub fn new(world: &World) -> Self {
-        let planned = |shard| world.first_roster.planned(shard).iter().copied().collect();
+        let planned = |shard| world.first_roster.founding_replicas(shard).iter().copied().collect();
         Self((0..world.scenario.shards).map(planned).collect())
     }
 

@@ -65,6 +65,7 @@ fn describe(health: &Health) -> String {
         ("key not in the roster", &health.not_in_roster),
         ("certificate not valid", &health.bad_certificate),
         ("stopping", &health.stopping),
+        ("drained", &health.drained),
         ("other tokens", &health.other_access),
     ];
     let ailing = ailing.into_iter().filter(|(_, nodes)| !nodes.is_empty());
@@ -103,6 +104,15 @@ fn describe(health: &Health) -> String {
     } else if health.bare_majority {
         text +=
             "  one more failure would stop every rotation; remove the nodes that are written off\n";
+    }
+    for zone in &health.fatal_zones {
+        let zone = terminal::escape(zone, |_| false);
+        text += &format!(
+            "  the zone {zone} is FATAL: the fleet would stop with it; add nodes to the other zones, and remove any that are written off\n"
+        );
+    }
+    if !health.not_in_roster.is_empty() {
+        text += "  if a node with a key that is not in the roster was revived, run the same `quorate fleet revive` again\n";
     }
     if health.serving && 2 * up <= health.nodes {
         text += "  half the roster is down; if that is nodes which were added and never started, start them or `quorate fleet remove` them\n";
@@ -155,7 +165,10 @@ fn describe(health: &Health) -> String {
     let awaited = Vec::from_iter(health.awaited());
     if health.takes_orders && !awaited.is_empty() {
         let nodes = ranges(&awaited);
-        text += &format!("  if they are gone for good, run `quorate fleet write-off {nodes}`\n");
+        text += &format!(
+            "  if they are gone for good, put new machines in their places: `quorate cluster revive --dir DIR {nodes}`\n"
+        );
+        text += &format!("    or else go on without them: `quorate fleet write-off {nodes}`\n");
     } else if !awaited.is_empty() && health.mute.is_empty() && health.later.is_empty() {
         text += "  no write-off can be given until most nodes answer with their disks; start all that you can\n";
     }

@@ -17,8 +17,9 @@ use crate::signing::{Act, Offline, Signable};
 use crate::{edits, files, terminal};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
+use quorate_cluster::{Numbers, numbers};
 use quorate_crypto::PublicKey;
-use quorate_protocol::fleet::{MAX_NODES, Node, Order};
+use quorate_protocol::fleet::{Node, Order};
 use quorate_protocol::reply::{FleetView, NetworkView};
 use quorate_protocol::{Epoch, Millis, Name, NodeId, Refusal, Unknown};
 use std::{collections::BTreeMap, collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
@@ -42,13 +43,31 @@ pub enum Command {
         #[arg(required = true)]
         files: Vec<PathBuf>,
         #[command(flatten)]
-        how: How,
+        how: HowChanged,
     },
     /// Order nodes to leave; their replicas move first
     Remove {
         /// Numbers or ranges, such as 3 5-9
         #[arg(required = true, value_delimiter = ',', value_parser = numbers)]
         nodes: Vec<Numbers>,
+        #[command(flatten)]
+        how: HowChanged,
+    },
+    /// Order new machines into the places of dead nodes; it works while shards wait for those
+    Revive {
+        /// The JSON list of nodes from `quorate cluster revive`
+        file: PathBuf,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Order nodes to lead nothing for a while, and their replicas not to be replaced if they stop
+    Drain {
+        /// Numbers or ranges, such as 3 5-9
+        #[arg(required = true, value_delimiter = ',', value_parser = numbers)]
+        nodes: Vec<Numbers>,
+        /// For how long, counted from now; 0s ends a drain
+        #[arg(long = "for", value_name = "DURATION", value_parser = edits::millis)]
+        span_ms: Millis,
         #[command(flatten)]
         how: How,
     },
@@ -106,17 +125,14 @@ pub struct How {
     offline: Offline,
 }
 
-type Numbers = std::ops::RangeInclusive<u32>;
-
-/// As `fleet status` prints them.
-fn numbers(text: &str) -> Result<Numbers, &'static str> {
-    let (first, last) = text.split_once('-').unwrap_or((text, text));
-    match (first.trim().parse::<u32>(), last.trim().parse()) {
-        (Ok(first), Ok(last)) if first <= last && ((last - first) as usize) < MAX_NODES => {
-            Ok(first..=last)
-        }
-        _ => Err("expected a number, or a range such as 5-9"),
-    }
+/// How a change of the nodes is ordered.
+#[derive(clap::Args)]
+pub struct HowChanged {
+    /// Order it even if the fleet would then stop with one of its zones
+    #[arg(long)]
+    allow_fatal_zone: bool,
+    #[command(flatten)]
+    how: How,
 }
 
 pub async fn run(session: &Session, command: Command) -> Result<()> {
@@ -149,7 +165,26 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         Command::Rekey { node, new, how } => {
             let network = current_network(session).await?;
             let node = Node { key: new, ..find(&network, node)?.clone() };
+            let how = HowChanged { allow_fatal_zone: false, how };
             change_roster(session, &network, vec![node], Vec::new(), &how).await
+        }
+        Command::Revive { file, how } => {
+            let (nodes, fleet): (Vec<Node>, _) = (files::read_json(&file)?, client.fleet().await?);
+            nodes.iter().try_for_each(|node| find(&fleet.network, node.id).map(drop))?;
+            let mut orders = fleet.network.revive(&nodes);
+            let dead = orders[0].gives_up();
+            session.refuse_if_answering(&fleet, &orders[0]).await?;
+            if let Some(Order::ChangeRoster { put, .. }) = orders.last_mut() {
+                list_stand_ins(session, &fleet.network, put, &[]).await?;
+            }
+            let warning = revival_warning(&fleet.network, &dead);
+            give(session, order_epoch(session, &fleet)?, orders, &warning, &how).await
+        }
+        Command::Drain { nodes, span_ms, how } => {
+            let (fleet, made_ms) = (client.fleet().await?, now_ms());
+            let (nodes, until_ms) = (in_roster(&fleet.network, nodes)?, made_ms + span_ms);
+            let orders = vec![Order::Drain { nodes, made_ms, until_ms }];
+            give(session, order_epoch(session, &fleet)?, orders, "", &how).await
         }
         Command::WriteOff { nodes, how } => {
             let fleet = client.fleet().await?;
@@ -158,9 +193,9 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             if let Some(node) = nodes.iter().find(|node| **node >= fleet.network.next_node) {
                 return Err(usage(format!("node {node} is not in the roster")));
             }
-            session.refuse_if_answering(&fleet, &nodes).await?;
             let warning = write_off_warning(&fleet.network, &nodes);
             let orders = vec![Order::WriteOff { nodes }];
+            session.refuse_if_answering(&fleet, &orders[0]).await?;
             give(session, order_epoch(session, &fleet)?, orders, &warning, &how).await
         }
         Command::Rebuild { shards, how, .. } => {
@@ -228,16 +263,28 @@ async fn change_roster(
     network: &NetworkView,
     mut put: Vec<Node>,
     remove: Vec<NodeId>,
-    how: &How,
+    HowChanged { allow_fatal_zone, how }: &HowChanged,
+) -> Result<()> {
+    list_stand_ins(session, network, &mut put, &remove).await?;
+    let order = Order::ChangeRoster { from_version: network.roster_version, put, remove };
+    let leave = order.allowing_a_fatal_zone().filter(|_| *allow_fatal_zone);
+    let orders = leave.into_iter().chain([order]).collect();
+    give(session, session.live(Name::fleet()).await?.epoch, orders, "", how).await
+}
+
+async fn list_stand_ins(
+    session: &Session,
+    network: &NetworkView,
+    put: &mut Vec<Node>,
+    remove: &[NodeId],
 ) -> Result<()> {
     // A node with the wrong key may show no history. The service refuses an order that needed it.
     if let Ok((history, trust)) = session.client()?.roster().await {
-        let stand_ins = history.stand_ins_to_list(network, &put, &remove);
+        let stand_ins = history.stand_ins_to_list(network, put, remove);
         // The map is one node's word, and must bring in no key.
         put.extend(stand_ins.into_iter().filter(|node| trust.accepts(&node.key)));
     }
-    let order = Order::ChangeRoster { from_version: network.roster_version, put, remove };
-    give(session, session.live(Name::fleet()).await?.epoch, vec![order], "", how).await
+    Ok(())
 }
 
 /// The fleet committee's chain may be unreadable just when it is needed, so this epoch is checked
@@ -272,6 +319,18 @@ async fn give(
 
 fn is_majority(replicas: &[NodeId], counts: impl Fn(&NodeId) -> bool) -> bool {
     replicas.iter().filter(|node| counts(node)).count() * 2 > replicas.len()
+}
+
+fn revival_warning(network: &NetworkView, nodes: &[NodeId]) -> String {
+    let is_lost = |node: &NodeId| nodes.contains(node) || network.written_off.contains(node);
+    let shards = (0..).zip(&network.shards).filter(|(_, it)| is_majority(&it.replicas, is_lost));
+    match Vec::from_iter(shards.map(|(shard, _)| shard)) {
+        shards if shards.is_empty() => String::new(),
+        shards => format!(
+            "WARNING: this gives up most disks of {}. The decisions that no other replica holds are lost. If those machines are only cut off, they may go on answering.\n",
+            numbered("shard", &shards)
+        ),
+    }
 }
 
 fn write_off_warning(network: &NetworkView, nodes: &[NodeId]) -> String {
@@ -323,11 +382,20 @@ impl Session {
         Ok(answers.filter_map(async |it| it).collect().await)
     }
 
-    /// A write-off must be true: a shard that is only cut off would go on beside its rebuilt self.
+    /// A write-off or a revival must be true: a shard that is only cut off would go on beside its rebuilt self.
     /// The fleet may not hear a node that we can, or the other way round, so both are asked.
-    pub async fn refuse_if_answering(&self, fleet: &FleetView, nodes: &[NodeId]) -> Result<()> {
+    pub async fn refuse_if_answering(&self, fleet: &FleetView, order: &Order) -> Result<()> {
+        let successors = if let Order::Revive { nodes, .. } = order { &nodes[..] } else { &[] };
+        let has_successor = |id: &NodeId, is_like: fn(&Node, &Node) -> bool| {
+            let pair =
+                successors.iter().find(|it| it.id == *id).zip(find(&fleet.network, *id).ok());
+            pair.is_some_and(|(new, listed)| is_like(new, listed))
+        };
+        // It may be the new machine that answers: once the order is in force, or at the old address.
+        let nodes = order.gives_up().into_iter().filter(|id| !has_successor(id, |a, b| a == b));
         let reported = |node: &NodeId| fleet.reports.iter().any(|report| report.node == *node);
-        let (mut alive, silent): (Vec<_>, Vec<_>) = nodes.iter().copied().partition(reported);
+        let (mut alive, mut silent): (Vec<_>, Vec<_>) = nodes.partition(reported);
+        silent.retain(|id| !has_successor(id, |a, b| a.client_address == b.client_address));
         alive.extend(self.reachable(&silent).await?);
         alive.sort_unstable();
         if alive.is_empty() {

@@ -113,7 +113,14 @@ mod tests {
             shards: vec![shard(true, [0, 1, 2]), shard(false, [2, 3, 4]), shard(false, [0, 1, 3])],
         };
         let (reports, down, older_rosters) = Default::default();
-        let mut fleet = FleetView { network, reports, down, order_epoch: None, older_rosters };
+        let mut fleet = FleetView {
+            network,
+            reports,
+            down,
+            order_epoch: None,
+            older_rosters,
+            drained: Vec::new(),
+        };
         let code_for = |shard| plan(&fleet, &[shard]).err().map(|it| crate::exit::code(&it));
         assert_eq!([0, 1, 2].map(code_for), [None, Some(3), Some(6)]);
         assert_eq!(crate::exit::code(&check_none_left_out(&fleet).unwrap_err()), 6);

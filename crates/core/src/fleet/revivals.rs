@@ -1,0 +1,44 @@
+//! Which revivals a node takes, beyond what it asks of any order that gives nodes up.
+
+use super::{Statuses, roster_changes};
+use crate::host::Host;
+use quorate_crypto::PublicKey;
+use quorate_protocol::fleet::{Node, Order};
+use quorate_protocol::{Failure, Refusal};
+
+pub(super) fn check(
+    host: &Host,
+    nodes: &[Node],
+    replaces: &[PublicKey],
+    reached: &Statuses,
+) -> Result<(), Failure> {
+    let (roster, gone) = (host.witness.roster(), host.witness.written_off());
+    for (new @ Node { id, .. }, key) in nodes.iter().zip(replaces) {
+        let flaw = match roster.node(*id).map(|entry| host.serving(entry)) {
+            None => "it is not in the roster",
+            Some(_) if gone.contains(id) => "it is written off, so add a new node instead",
+            Some(old) if old.key != *key => "its key has changed since this order was made",
+            Some(_) if new.key == *key || host.standing.has_replaced(*id, new.key) => {
+                "it needs a key that it has never had"
+            }
+            Some(old) if old.zone != new.zone => "its new machine must be in the same zone",
+            Some(_) => continue,
+        };
+        return Err(Refusal::order(format!("node {id} cannot be revived: {flaw}")).into());
+    }
+    let is_lost = |node: &&Node| {
+        nodes.iter().any(|it| it.id == node.id)
+            || gone.contains(&node.id)
+            || reached.get(&node.id).is_some_and(|it| it.report.blank)
+    };
+    if 2 * roster.nodes().iter().filter(is_lost).count() >= roster.nodes().len() {
+        let reason = "half the fleet or more would have lost its disks, and with them perhaps a \
+                      rotation; start more of the old nodes, or restore a backup";
+        return Err(Refusal::order(reason).into());
+    }
+    // The change of roster that follows it must not be refused.
+    let (from_version, put, remove) = (roster.version(), nodes.to_vec(), Vec::new());
+    let listing = Order::ChangeRoster { from_version, put, remove };
+    roster.apply(&listing).map_err(Refusal::order)?;
+    roster_changes::check(host, &listing, reached)
+}

@@ -1,0 +1,83 @@
+//! New machines take the places of dead nodes.
+
+use crate::harness::{BINARY, Network, fleet_file, run, until};
+use quorate_cluster::LocalCluster;
+use std::fs;
+use std::process::{Command, Stdio};
+
+#[test]
+fn one_command_ends_a_power_cut_that_killed_most_of_a_shard_and_the_old_machine_stays_out() {
+    let network = Network::up(7, 5);
+    let mut committees = network.found_committees();
+    network.work(&mut committees);
+    // These have all that was acknowledged.
+    network.quorate("fleet status --healthy --wait 90s");
+    let clients = network.dir.path().join("cluster.toml");
+    let old_clients = fs::read(&clients).unwrap();
+    network.kill(0..7);
+    (3..7).for_each(|id| network.cluster.start(id).unwrap());
+    until("the status advises it", || {
+        network.quorate("fleet status").contains("quorate cluster revive --dir DIR 0-2")
+    });
+
+    let awaits = |node| network.metric(node, r#"quorate_node_awaited{node="0"}"#) == Some(1.0);
+    until("a metric names them", || (3..7).any(awaits));
+
+    assert!(network.cluster.revive(&[0, 1, 2]).unwrap());
+    fs::write(&clients, old_clients).unwrap();
+    network.quorate("fleet status --healthy --wait 90s");
+    network.check(&committees);
+    committees.iter_mut().for_each(|it| it.may_sign_anew = true);
+    network.work(&mut committees);
+    for node in 0..3 {
+        network.quorate(&format!("committee history c0 --via {node}"));
+    }
+
+    let mut old = Command::new(BINARY);
+    old.args(["node", "--config", "removed/0/node.toml"]).current_dir(network.dir.path());
+    // It never learnt of its successor, or of that one's ports.
+    let contacts = fs::read_to_string(network.dir.path().join("removed/0/node.toml")).unwrap();
+    let contacts = contacts.replace("contacts = ", "# contacts = ");
+    fs::write(network.dir.path().join("removed/0/node.toml"), contacts).unwrap();
+    let refused = || network.metric(3, "quorate_peer_refusals_total").unwrap();
+    let (before, pid) = (refused(), network.cluster.pid(0));
+    let mut old = old.stderr(Stdio::null()).spawn().unwrap();
+    until("a peer refuses it", || refused() > before);
+    network.work(&mut committees);
+    old.kill().unwrap();
+    old.wait().unwrap();
+    assert_eq!(network.cluster.pid(0), pid);
+    assert!(!network.log(0).contains("starting anew"), "{}", network.log(0));
+    network.check(&committees);
+}
+
+/// The machines of a founding, with TLS and tokens, and orders that are signed in a file.
+#[test]
+fn a_founded_fleet_revives_a_node_from_a_fleet_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let quorate = |line: &str| {
+        let settings = ["QUORATE_HOME=home", "QUORATE_CLUSTER=net/cluster.toml", BINARY];
+        run("env", &Vec::from_iter(settings.into_iter().chain(line.split(' '))), dir.path())
+    };
+    fs::write(dir.path().join("fleet.toml"), fleet_file("replicas = 3\nshards = 2", 3)).unwrap();
+    quorate("cluster found fleet.toml --out net");
+    let machine = dir.path().join("net/machines/127.0.0.1");
+    let open = || LocalCluster::open(BINARY.as_ref(), &machine).unwrap();
+    let network = Network::of(open(), tempfile::tempdir().unwrap());
+    network.heal();
+    network.kill(0..3);
+    (0..2).for_each(|id| network.cluster.start(id).unwrap());
+
+    fs::write(dir.path().join("new.toml"), fleet_file("", 1)).unwrap();
+    let said = quorate("cluster revive --dir net 2 --fleet new.toml");
+    assert!(said.contains("quorate fleet revive net/reviving.json"), "{said}");
+    open().start(2).unwrap();
+    until("most nodes can take an order", || quorate("fleet status").contains("cluster revive"));
+    quorate("fleet revive net/reviving.json --out order.json");
+    quorate("sign order.json --key net/fleet/operator.key --yes");
+    for _ in 0..2 {
+        let said = quorate("submit order.json");
+        assert!(said.contains("accepted: revive node 2"), "{said}");
+        quorate("fleet status --healthy --wait 90s");
+    }
+}

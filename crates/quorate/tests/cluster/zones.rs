@@ -1,0 +1,49 @@
+//! Promise Z, and fleets that shrink.
+
+use crate::harness::{BINARY, Network, run};
+use quorate_cluster::{LocalCluster, LocalOptions};
+
+const SIGNED: &str = "--key fleet/operator.key --yes";
+
+fn in_three_zones(nodes: u32, shards: u32) -> Network {
+    let (dir, shards) = (tempfile::tempdir().unwrap(), Some(shards));
+    let options = LocalOptions { nodes, replicas: 3, shards, zones: 3, ..Default::default() };
+    let network =
+        Network::of(LocalCluster::found(BINARY.as_ref(), dir.path(), &options).unwrap(), dir);
+    network.heal();
+    network
+}
+
+#[test]
+fn a_fatal_zone_takes_an_order_that_says_so_and_then_shows_in_the_status() {
+    let network = in_three_zones(5, 2);
+    network.quorate("fleet status --healthy --wait 90s");
+    let order = format!("fleet remove 4 {SIGNED}");
+    let refused = format!("! QUORATE_HOME=home '{BINARY}' {order} --cluster cluster.toml 2>&1");
+    let said = run("sh", &["-c", &refused], network.dir.path());
+    assert!(said.contains("the zone zone-0 would hold half"), "{said}");
+
+    network.quorate(&format!("{order} --allow-fatal-zone"));
+    crate::until("the status names it", || {
+        let said = network.quorate("fleet status");
+        said.starts_with("NEEDS ATTENTION") && said.contains("the zone zone-0 is FATAL")
+    });
+    let fatal = r#"quorate_zone_fatal{zone="zone-0"}"#;
+    crate::until("a metric names it", || network.metric(1, fatal) == Some(1.0));
+}
+
+#[test]
+fn a_shard_serves_clients_while_all_its_replicas_are_on_removed_nodes() {
+    let network = in_three_zones(6, 8);
+    let mut committees = network.found_committees();
+    let fleet = network.with_client(async |client| client.fleet().await.unwrap());
+    let own = &fleet.network.shards[quorate_protocol::Name::fleet().shard(8) as usize].replicas;
+    let leaving = Vec::from_iter((0..6).filter(|id| !own.contains(id)).map(|id| id.to_string()));
+    // No move can end while one of the three nodes that are left is away.
+    network.quorate(&format!("fleet drain {} --for 1h {SIGNED}", own[2]));
+    network.cluster.stop(own[2]).unwrap();
+    network.quorate(&format!("fleet remove {} {SIGNED}", leaving.join(",")));
+    network.work(&mut committees);
+    let status = network.quorate("fleet status");
+    assert!(status.contains("still needs removed"), "{status}");
+}
