@@ -1,0 +1,16 @@
+# From the project's root: docker build --file deploy/container/Dockerfile --tag quorate .
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY Cargo.toml Cargo.lock ./
+COPY crates crates
+RUN cargo build --release --locked --package quorate && strip target/release/quorate
+
+FROM debian:bookworm-slim
+COPY --from=build /source/target/release/quorate /usr/bin/
+COPY deploy/container/quorate-volume /usr/bin/
+RUN install --directory --owner 7400 --group 7400 --mode 700 /var/lib/quorate
+USER 7400:7400
+VOLUME /var/lib/quorate
+WORKDIR /var/lib/quorate
+EXPOSE 7400 7401
+CMD ["quorate-volume", "run"]
