@@ -1,4 +1,4 @@
-# A30: `can-stop` let the only link between two halves go (partly open)
+# A30: `can-stop` let the only link between two halves go
 
 **Found by** a tester, a model that did not write the code, on 0.6.0.
 
@@ -12,5 +12,9 @@
 
 **Cost.** While a link is broken, `can-stop` may refuse a stop that would do no harm.
 
-**Still open.** A cut that separates few shards' replicas, or none, can still get a yes. Reports do not say which peers a node reaches, and adding that changes the peer protocol. It was not tried.
-`the_only_link_between_two_halves_may_not_stop_though_few_shards_span_them` is expected to fail.
+**What that left.** A cut that separates few shards' replicas, or none, still got a yes, since reports did not say which peers a node reaches.
+
+**Second fix.** Each report names up to 16 peers that its witness is probing in vain. Gossip calls every neighbour within seconds, whatever the shards, and such a node does not count either.
+A suspect that nobody has wanted for 30 s is left out, since it may be back unnoticed. Asking instead for a connected graph of recent greetings was rejected by reading: between cells those are sparse, so a sound fleet would often get a no.
+
+**Tests.** `the_only_link_between_two_halves_may_not_stop_though_few_shards_span_them` was expected to fail, and has the new field now. The simulator's `nodes_on_either_side_of_a_cut_report_each_other` shows that nodes fill it.

@@ -1,4 +1,4 @@
-# A31: Shards can wait for a prepared node that was removed (open)
+# A31: Shards can wait for a prepared node that was removed
 
 **Found by** a tester, a model that did not write the code, on 0.6.0.
 
@@ -6,8 +6,7 @@
 
 **Cause.** As in [A21](a21-a-refused-growth-deletes-awaited-nodes.md), a node keeps the contacts that it read at its start.
 
-**Why it is open.** It was found too late for a fix to be tested, and none was tried. A running witness would have to forget a contact, which touches its guard against a growth that it missed. Or `remove` would have to restart nodes, which it cannot do under a service manager.
+**Fix.** While its contacts name a node that has not joined, a node reads that file again whenever it changes. It forgets such a node once the file drops it, unless a roster or a caller has shown that it did join.
+A restart forgot as much, so the guard against a missed growth is no weaker. `cluster remove` waits until the status agrees.
 
-**The way out.** While the status says `prepared and not added`, restart each node that has started since the preparation.
-
-**Test.** `no_node_counts_on_a_prepared_one_that_was_removed` is expected to fail. It reads from the status that the node is still counted, and crashes none.
+**Test.** `no_node_counts_on_a_prepared_one_that_was_removed` was expected to fail. It still failed with the first half of the fix alone, since the command returned before any node had read the file.

@@ -92,6 +92,10 @@ pub(super) fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<()
         let zone = are.difference(&were).next().copied();
         zone.filter(|_| is_promised(&were_serving) || is_promised(&serving))
     };
+    // A zone that is fatal already must not get most of further shards by a mere growth.
+    let is_at_leisure =
+        old.nodes().iter().all(|it| new.node(it.id).is_some() && !gone.contains(&it.id));
+    let worse_zone = || Some(comes_to_crowd(Node::zone).filter(|_| is_at_leisure)?.1);
     let is_silent = |node| old.node(node).is_some() && !reached.contains_key(&node);
     if stops_without(&|_| false) {
         let dead = Vec::from_iter(gone.iter().filter(|node| new.node(**node).is_some()));
@@ -113,9 +117,11 @@ pub(super) fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<()
              put the restored nodes with the same order, as `quorate fleet` does"
         );
         Err(Refusal::order(reason).into())
-    } else if let Some(zone) = newly_fatal_zone().filter(|_| !is_allowed(order.digest())) {
+    } else if let Some(zone) =
+        newly_fatal_zone().or_else(worse_zone).filter(|_| !is_allowed(order.digest()))
+    {
         let reason = format!(
-            "the zone {zone} would hold half the nodes or most of a shard, so the fleet would stop \
+            "the zone {zone} would hold most of a shard or half the nodes, so the fleet would stop \
              with it; add nodes to the smaller zones too, or order this with --allow-fatal-zone"
         );
         Err(Refusal::order(reason).into())

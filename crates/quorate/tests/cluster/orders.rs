@@ -119,8 +119,9 @@ fn a_shard_that_one_zone_has_most_of_does_not_let_a_growth_crowd_the_others() {
     run(BINARY, &Vec::from_iter(up.split(' ')), dir.path());
     let network = Network::of(LocalCluster::open(BINARY.as_ref(), dir.path()).unwrap(), dir);
     network.heal();
-    network.cluster.remove(&[5, 8]).unwrap();
     let removal = Order::ChangeRoster { from_version: 0, put: vec![], remove: vec![5, 8] };
+    network.cluster.order(removal.allowing_a_fatal_zone().unwrap()).unwrap();
+    network.cluster.remove(&[5, 8]).unwrap();
     let old = network.cluster.charter().roster().apply(&removal).unwrap();
     let (zone, joining) = (&old.nodes()[0].zone, network.cluster.prepare(3).unwrap());
     let put = Vec::from_iter(joining.iter().map(|it| Node { zone: zone.clone(), ..it.clone() }));
@@ -128,7 +129,7 @@ fn a_shard_that_one_zone_has_most_of_does_not_let_a_growth_crowd_the_others() {
     let crowded = |roster: &Roster| roster.all_crowded(roster.nodes(), Node::zone).count();
     assert!((1..crowded(&old.apply(&order).unwrap())).contains(&crowded(&old)));
     let refusal = network.cluster.order(order).unwrap_err().to_string();
-    assert!(refusal.contains("would hold most of shard"), "{refusal}");
+    assert!(refusal.contains("would hold most of a shard"), "{refusal}");
 
     // The smallest zone can still catch up.
     let small = &old.node(2).unwrap().zone;

@@ -21,7 +21,7 @@ fn a_fatal_zone_takes_an_order_that_says_so_and_then_shows_in_the_status() {
     let order = format!("fleet remove 4 {SIGNED}");
     let refused = format!("! QUORATE_HOME=home '{BINARY}' {order} --cluster cluster.toml 2>&1");
     let said = run("sh", &["-c", &refused], network.dir.path());
-    assert!(said.contains("the zone zone-0 would hold half"), "{said}");
+    assert!(said.contains("the zone zone-0 would hold most of a shard or half"), "{said}");
 
     network.quorate(&format!("{order} --allow-fatal-zone"));
     crate::until("the status names it", || {

@@ -168,7 +168,8 @@ fn describe(health: &Health) -> String {
         text += &format!(
             "  if they are gone for good, put new machines in their places: `quorate cluster revive --dir DIR {nodes}`\n"
         );
-        text += &format!("    or else go on without them: `quorate fleet write-off {nodes}`\n");
+        text +=
+            &format!("    or else, to go on without them, run `quorate fleet write-off {nodes}`\n");
     } else if !awaited.is_empty() && health.mute.is_empty() && health.later.is_empty() {
         text += "  no write-off can be given until most nodes answer with their disks; start all that you can\n";
     }
