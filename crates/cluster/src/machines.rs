@@ -242,6 +242,22 @@ mod tests {
     }
 
     #[test]
+    fn uneven_zones_are_spread_with_no_order_and_a_fatal_one_is_refused() {
+        let fleet = |zones: &str| {
+            let machine = |(at, zone)| format!("{{ host = 'h{at}', zone = '{zone}' }}");
+            let machines = Vec::from_iter(zones.chars().enumerate().map(machine));
+            format!("replicas = 3\nmachine = [{}]", machines.join(", "))
+        };
+        assert_refused(&fleet("aaabbc"), "losing the zone a would take 3 of the 6 nodes");
+        let roster = found_from(&fleet("aaaabbbcc")).1.unwrap().roster();
+        let zones = |ids: &[u32]| {
+            BTreeSet::from_iter(ids.iter().map(|id| roster.node(*id).unwrap().zone())).len()
+        };
+        assert!((0..20).any(|shard| zones(roster.founding_replicas(shard)) < 3));
+        assert!((0..20).all(|shard| zones(roster.planned(shard)) == 3));
+    }
+
+    #[test]
     fn certificates_are_made_only_under_an_authority_that_clients_trust() {
         let [ours, theirs] = [(); 2].map(|()| found_from(ONE_MACHINE).0);
         let (out, other) = (ours.path().join("out"), theirs.path().join("out"));

@@ -117,6 +117,9 @@ pub(super) fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<()
              put the restored nodes with the same order, as `quorate fleet` does"
         );
         Err(Refusal::order(reason).into())
+    } else if stops_without(&is_silent) {
+        let reason = "too few nodes answer for that roster to have a majority; start the others, or remove them first";
+        Err(Unknown::Disconnected { reason: reason.into() }.into())
     } else if let Some(zone) =
         newly_fatal_zone().or_else(worse_zone).filter(|_| !is_allowed(order.digest()))
     {
@@ -125,9 +128,6 @@ pub(super) fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<()
              with it; add nodes to the smaller zones too, or order this with --allow-fatal-zone"
         );
         Err(Refusal::order(reason).into())
-    } else if stops_without(&is_silent) {
-        let reason = "too few nodes answer for that roster to have a majority; start the others, or remove them first";
-        Err(Unknown::Disconnected { reason: reason.into() }.into())
     } else {
         Ok(())
     }

@@ -26,11 +26,10 @@ fn assert_stays_spread(desk: &Desk, head: &str, hosts: &[u8], upset: impl Fn(&[S
     }
 }
 
-/// The founding plan crowds a zone, so any new plan would differ.
 #[test]
 fn a_retention_moves_no_shard_of_a_restored_fleet_onto_one_machine() {
     let desk = Desk::new();
-    back_up_machines(&desk, &[11, 12, 13, 14, 15, 16], "aaabbc");
+    back_up_machines(&desk, &[11, 12, 13, 14, 15, 16], "aabbcc");
     assert_stays_spread(&desk, "", &[21, 21, 22, 22, 23, 23], |_| {
         insist(&desk, &format!("{UNPINNED} fleet retention 90days {OPERATOR}"));
         desk.ok(&format!("sleep 5 && {HEALTHY} {RESTORED}"));
@@ -38,7 +37,7 @@ fn a_retention_moves_no_shard_of_a_restored_fleet_onto_one_machine() {
     });
     desk.ok("quorate cluster restore --from second --dir again --fleet new.toml");
 
-    desk.write("new.toml", in_zones(on_hosts("", &[21, 22, 23, 24, 25, 26]), "xyzxyz"));
+    desk.write("new.toml", in_zones(on_hosts("", &[21, 22, 23, 24, 25, 26]), "xyxzyz"));
     let restore = "quorate cluster restore --from backup --dir mixed --fleet new.toml";
     desk.exits(1, restore, "losing the zone zx");
 }
