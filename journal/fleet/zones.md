@@ -20,6 +20,7 @@ We thought that this replaced the old guard. Its test showed otherwise: a zone t
 | **A detached order that names the change's digest** | Chosen. It is in no history, and goes in the same file |
 
 The change can enter at another node than its leave did, before gossip has spread that. So statuses carry the digests, and the survey that precedes every change finds them.
+At first a node published that status before its replicas had heard of the orders. After a write-off they then called a shard lost for a moment, which a script of moves caught.
 
 ## One chooser
 

@@ -160,26 +160,3 @@ fn a_replica_whose_disk_hangs_is_not_ready_and_the_status_says_so() {
     script.world.sleep(20_000);
     assert_eq!(standing(&mut script), (None, vec![]));
 }
-
-/// No shard spans the cut, so only gossip can find it.
-#[test]
-fn nodes_on_either_side_of_a_cut_report_each_other() {
-    let mut script = Script::new(Scenario::calm(5, 1, 1));
-    let unreached = |script: &mut Script| -> Vec<u32> {
-        script.world.sleep(15_000);
-        let mut nodes =
-            Vec::from_iter(script.fleet(2).reports.into_iter().flat_map(|it| it.unreached));
-        nodes.sort_unstable();
-        nodes.dedup();
-        nodes
-    };
-    assert_eq!(unreached(&mut script), [0; 0]);
-    for (a, b) in [(0, 3), (0, 4), (1, 3), (1, 4)] {
-        script.world.cuts.extend([(a, b), (b, a)]);
-    }
-    let named = unreached(&mut script);
-    assert!(named.len() >= 2 && !named.contains(&2), "{named:?}");
-    script.world.cuts.clear();
-    script.world.sleep(30_000);
-    assert_eq!(unreached(&mut script), [0; 0]);
-}

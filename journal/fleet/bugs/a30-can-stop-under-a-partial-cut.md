@@ -14,7 +14,8 @@
 
 **What that left.** A cut that separates few shards' replicas, or none, still got a yes, since reports did not say which peers a node reaches.
 
-**Second fix.** Each report names up to 16 peers that its witness is probing in vain. Gossip calls every neighbour within seconds, whatever the shards, and such a node does not count either.
+**Second fix.** Each report names up to 16 peers that its witness is probing in vain. Gossip calls every neighbour within seconds, whatever the shards, and the transport reports a call that fails. Such a node does not count either.
 A suspect that nobody has wanted for 30 s is left out, since it may be back unnoticed. Asking instead for a connected graph of recent greetings was rejected by reading: between cells those are sparse, so a sound fleet would often get a no.
 
-**Tests.** `the_only_link_between_two_halves_may_not_stop_though_few_shards_span_them` was expected to fail, and has the new field now. The simulator's `nodes_on_either_side_of_a_cut_report_each_other` shows that nodes fill it.
+**Tests.** `the_only_link_between_two_halves_may_not_stop_though_few_shards_span_them` was expected to fail, and has the new field now. `the_only_link_between_two_halves_may_not_stop` cuts real nodes.
+A simulated cut showed nothing, since it drops frames in silence and gossip expects no answer. A real connection fails about four seconds after such a write.

@@ -80,10 +80,13 @@ impl Core {
         }
         self.host.standing = Standing::of(self.host.witness.orders().map(|it| &it.order));
         standing::update(&mut self.host);
-        crate::fleet::publish_status(&mut self.host, &self.shards);
         self.shards.values_mut().for_each(|shard| shard.handle_write_offs(&self.host.context()));
-        (0..self.host.settings.charter.shards)
-            .try_for_each(|shard| self.follow_placement(shard, &self.host.witness.placement(shard)))
+        for shard in 0..self.host.settings.charter.shards {
+            self.follow_placement(shard, &self.host.witness.placement(shard))?;
+        }
+        // Not before the replicas know of a write-off, or they would report that it leaves them stuck.
+        crate::fleet::publish_status(&mut self.host, &self.shards);
+        Ok(())
     }
 
     /// A log can be whole and yet lack the leaver's entries, if it began again after a loss of disks.

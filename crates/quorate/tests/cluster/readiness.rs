@@ -214,3 +214,27 @@ fn the_metrics_tell_what_is_stored_and_when_the_last_backup_ended() {
     let more = Some(stored + f64::from(1 << 20));
     until("it counts that", || network.metric(0, "quorate_stored_bytes") >= more);
 }
+
+/// The only shard has one replica, so no report of a shard shows the cut.
+#[test]
+fn the_only_link_between_two_halves_may_not_stop() {
+    let dir = tempfile::tempdir().unwrap();
+    let options = LocalOptions { nodes: 5, replicas: 1, shards: Some(1), ..Default::default() };
+    let network = Network::of(LocalCluster::found(BINARY.as_ref(), dir.path(), &options).unwrap(), dir);
+    network.heal();
+    network.quorate("fleet can-stop 2 --wait 90s");
+    let nowhere = format!("127.0.0.1:{}", quorate_cluster::reserve_ports(1).unwrap()[0]);
+    network.cluster.down().unwrap();
+    for (side, others) in [([0, 1], [3, 4]), ([3, 4], [0, 1])] {
+        let dial = others.map(|id| (id, nowhere.clone()));
+        side.into_iter().for_each(|id| network.cluster.set_dial(id, dial.clone().into()).unwrap());
+    }
+    network.heal();
+    until("the status shows the cut", || {
+        let fleet = network.with_client(async |client| client.via(2).fleet().await.unwrap());
+        let health = quorate_cluster::Health::of(&fleet);
+        health.catching_up.is_empty()
+            && health.down.is_empty()
+            && health.obstacles_to_stopping(&[2], false) == [quorate_cluster::Obstacle::FewWitnesses]
+    });
+}
