@@ -82,9 +82,14 @@ impl Orders {
         let put = self.add_machines(world, client, added).into_iter().map(node).collect();
         let from_version = self.roster.version();
         let order = Order::ChangeRoster { from_version, put, remove: removed.to_vec() };
-        self.committee.send(world, client, 0, &order);
-        self.given.push((from_version + 1, order));
+        self.give_alone(world, client, order);
         true
+    }
+
+    /// Gives the next change of the roster, which has no rival.
+    pub fn give_alone(&mut self, world: &mut World, client: &mut Client, order: Order) {
+        self.committee.send(world, client, 0, &order);
+        self.given.push((self.roster.version() + 1, order));
     }
 
     fn add_machines(&self, world: &mut World, client: &mut Client, count: u32) -> Vec<NodeId> {

@@ -220,7 +220,8 @@ fn the_metrics_tell_what_is_stored_and_when_the_last_backup_ended() {
 fn the_only_link_between_two_halves_may_not_stop() {
     let dir = tempfile::tempdir().unwrap();
     let options = LocalOptions { nodes: 5, replicas: 1, shards: Some(1), ..Default::default() };
-    let network = Network::of(LocalCluster::found(BINARY.as_ref(), dir.path(), &options).unwrap(), dir);
+    let network =
+        Network::of(LocalCluster::found(BINARY.as_ref(), dir.path(), &options).unwrap(), dir);
     network.heal();
     network.quorate("fleet can-stop 2 --wait 90s");
     let nowhere = format!("127.0.0.1:{}", quorate_cluster::reserve_ports(1).unwrap()[0]);
@@ -235,6 +236,7 @@ fn the_only_link_between_two_halves_may_not_stop() {
         let health = quorate_cluster::Health::of(&fleet);
         health.catching_up.is_empty()
             && health.down.is_empty()
-            && health.obstacles_to_stopping(&[2], false) == [quorate_cluster::Obstacle::FewWitnesses]
+            && health.obstacles_to_stopping(&[2], false)
+                == [quorate_cluster::Obstacle::FewWitnesses]
     });
 }
