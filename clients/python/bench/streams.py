@@ -12,8 +12,13 @@ DECISIONS = 5_000
 MEMBERS, THRESHOLD = 5, 3
 
 
-def report(what: str, began: float) -> None:
-    print(f"{what}: {DECISIONS / (time.perf_counter() - began):,.0f} a second")
+def now() -> tuple[float, float]:
+    return time.perf_counter(), time.process_time()
+
+
+def report(what: str, began: tuple[float, float]) -> None:
+    wall, cpu = (end - start for start, end in zip(began, now(), strict=True))
+    print(f"{what}: {DECISIONS / wall:,.0f} a second, {cpu / DECISIONS * 1e6:.0f} µs of CPU each")
 
 
 def main() -> None:
@@ -24,7 +29,7 @@ def main() -> None:
         committee = client.found("c" + secrets.token_hex(8), config, keys)
         committee.open_many((secrets.token_bytes(100) for _ in range(DECISIONS)), keys[0])
 
-        began = time.perf_counter()
+        began = now()
         decisions: list[Decision] = []
         for batch in client.follow_inbox([keys[0].public_key]):
             decisions += (item for item in batch if isinstance(item, Decision))
@@ -34,7 +39,7 @@ def main() -> None:
 
         client.batch(it.sign_vote("approve", key) for it in decisions for key in keys[:THRESHOLD])
         for size in (1, 256):
-            began, collected = time.perf_counter(), 0
+            began, collected = now(), 0
             with client.feed(committee=committee.name, approvals_per_page=size) as feed:
                 while collected < DECISIONS:
                     collected += len(next(feed).certificates)

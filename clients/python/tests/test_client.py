@@ -147,7 +147,14 @@ def test_committees_and_chains_span_pages(
     monkeypatch, client, committee, rotate, config, alice, bob, carol
 ):
     monkeypatch.setattr("quorate.lists.PAGE", 2)
-    monkeypatch.setattr("quorate.committee.PAGE", 2)
+    get = client.transport.get
+
+    def two_links_at_most(path, *arguments, **query):
+        if path.endswith("/chain"):
+            query["limit"] = min(int(query["limit"]), 2)
+        return get(path, *arguments, **query)
+
+    monkeypatch.setattr(client.transport, "get", two_links_at_most)
     names = [f"{committee.name}-{n}" for n in range(4)]
     client.batch(client.sign_genesis(name, config, [alice, bob, carol]) for name in names)
     listed = client.committees(bob.public_key).epochs
@@ -198,9 +205,9 @@ def test_no_new_epoch_holds_a_number_that_json_readers_round(
         return config.changed(max_life=timedelta(milliseconds=ms))
 
     client.found(f"{committee.name}-a", living(2**53 - 1), [alice, bob, carol]).open(b"", alice)
-    with pytest.raises(Invalid, match="longest life"):
+    with pytest.raises(Invalid, match="max_life_ms is over"):
         client.found(f"{committee.name}-b", living(2**53), [alice, bob, carol])
-    with pytest.raises(Invalid, match="longest life"):
+    with pytest.raises(Invalid, match="max_life_ms is over"):
         committee.propose(committee.epoch.successor(living(2**53)), alice)
 
 

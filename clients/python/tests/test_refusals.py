@@ -14,7 +14,7 @@ from proxy import LOCKED_OUT, honest, hurried, script
 
 import quorate
 from quorate import Client, Cluster, Failure, Member, PrivateKey, Refused, SignedOpen, Unknown
-from quorate.writes import can_clear
+from quorate.writes import with_copy_in_flight
 
 
 def open_alone(committee, opener):
@@ -112,6 +112,17 @@ def test_the_refusals_that_can_clear_are_those_of_the_api_page(committee, config
     page = (REPOSITORY / "docs/api.md").read_text()
     rows = [line.split("|") for line in page.splitlines() if re.match(r"\| `.*\| 4\d\d \|", line)]
     assert len(rows) > 20
+    tally = {"epoch": 1, "outcome": "expired", "approvals": 0, "rejections": 0, "threshold": 1}
+    details = dict.fromkeys(
+        ["named", "live", "epoch", "current", "now_ms", "latest_ms", "limit"], 1
+    )
+    details |= dict.fromkeys(["reason", "field", "name", "whose"], "text")
+    details |= {"genesis": committee.genesis, "id": rotation.id, "keys": [], "tally": tally}
+    details |= {"choice": "reject", "outcome": "expired"}
+
+    def can_clear(code, vote):
+        return isinstance(with_copy_in_flight(Refused(code, "no", details), vote), Unknown)
+
     for row in rows:
         for code in re.findall(r"\w+", row[1]):
             clears = [can_clear(code, vote) for vote in (on_decision, on_proposal)]
@@ -132,7 +143,7 @@ def test_the_doubt_stays_with_a_vote_that_is_signed_again(
     with hurried(proxy), pytest.raises(Unknown):
         delayed.approve(bob)
     rotate(frozen=True)
-    with pytest.raises(Unknown, match="frozen"):
+    with pytest.raises(Unknown, match="FROZEN"):
         offered(client, bob).approve(bob)
 
     rotate(frozen=False)

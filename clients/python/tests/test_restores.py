@@ -11,9 +11,12 @@ from conftest import Cli
 from test_restarts import EXPIRED, approve, told
 
 from quorate import Client, CursorExpired, Invalid, Position, Refused, from_json, to_json
-from quorate.bookmarks import sealed
 
 LIMITED = {"error": "refused", "code": "limit_reached", "message": "", "details": {}}
+
+
+def sealed(text):
+    return f"{text}-{int.from_bytes(sha256(text.encode()).digest()[:4], 'big'):x}"
 
 
 @pytest.fixture

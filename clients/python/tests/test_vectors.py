@@ -98,7 +98,8 @@ def test_votes():
 
 def test_epoch_receipt():
     vector = MESSAGES["epoch_receipt"]
-    assert_signs(vector, epoch_receipt_message(vector["epoch_hash"]))
+    [epoch] = (it["epoch"] for it in MESSAGES["epochs"] if it["hash"] == vector["epoch_hash"])
+    assert_signs(vector, epoch_receipt_message(parse(epoch, Epoch)))
 
 
 def test_shards():
@@ -179,7 +180,7 @@ def test_a_fully_signed_rotation_must_follow_its_parent(change):
     body = replace(parse(MESSAGES["proposal"]["body"], Proposal), next=epoch)
     signed = quorate.SignedProposal(body, key_named("alice").sign(body.message).hex())
     approvals = endorsements(vote_message("proposal", parent.hash, body.id, "approve"))
-    receipt = Endorsement.by(key_named("node"), epoch_receipt_message(epoch.hash))
+    receipt = Endorsement.by(key_named("node"), epoch_receipt_message(epoch))
     chain = Chain((Link(rotation=PassedProposal(signed, approvals)),), receipt, epoch.number)
     with verdict(not change):
         quorate.verify_chain(chain, trust, trusted=parent, genesis=parent.hash)
@@ -262,7 +263,7 @@ def test_an_old_chain_with_a_number_above_2_to_the_53_still_verifies():
     epoch = replace(first, config=replace(first.config, max_life_ms=2**63 + 1))
     keys = (key_named(member.name) for member in epoch.config.members)
     founders = tuple(Endorsement.by(key, epoch.founding_message) for key in keys)
-    receipt = Endorsement.by(key_named("node"), epoch_receipt_message(epoch.hash))
+    receipt = Endorsement.by(key_named("node"), epoch_receipt_message(epoch))
     saved = quorate.to_json(Chain((Link(quorate.Genesis(epoch, founders)),), receipt, 1))
     assert quorate.verify_chain(quorate.from_json(saved, Chain), trust).head == epoch
 

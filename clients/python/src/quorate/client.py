@@ -11,20 +11,20 @@ from functools import cached_property
 from . import writes
 from .cluster import Cluster
 from .committee import Committee
+from .core import Session
 from .encoding import check_key, check_name
 from .epochs import Config, Epoch
-from .errors import Failure, Invalid, Unknown
+from .errors import Failure, Unknown
 from .feed import Feed
 from .follow import follow_inbox
-from .follower import RosterFollower
 from .items import Decision, Rotation
 from .keys import Signer
-from .lists import Listing, all_committees, all_proposals, chain_page
+from .lists import Listing, all_committees, all_proposals
 from .messages import Genesis, Request
 from .position import Item, Memory, Position
 from .streams import Directory, InboxStream
 from .transport import Transport
-from .verify import Trust, verify_page
+from .verify import Trust
 from .views import Cursor, ItemPage, Network, ProposalView, Reply
 from .watch import Pending, Watch
 
@@ -51,7 +51,7 @@ class Client:
             cluster = Cluster.load(cluster)
         self.submit_within = submit_within
         self.transport = Transport(cluster, timeout, via)
-        self.roster = RosterFollower(self.transport, cluster.trust)
+        self.core = Session(self.transport, cluster.trust)
 
     def __enter__(self) -> Client:
         return self
@@ -65,7 +65,7 @@ class Client:
     @property
     def trust(self) -> Trust:
         """That of `cluster.toml`, and the nodes that the fleet is since known to have admitted."""
-        return self.roster.trust
+        return self.core.run("trust", Trust)
 
     @cached_property
     def network(self) -> Network:
@@ -89,16 +89,9 @@ class Client:
 
         With neither `genesis` nor `trusted`, the server chooses which committee has this name.
         """
-        if trusted is None:
-            first = chain_page(self.transport, check_name(name), 1, 1)
-            trusted = verify_page(first, self.roster.trust_for(first.receipt)).head
-        if (trusted.network, trusted.committee) != (self.trust.network, name):
-            raise Invalid(f"the epoch is not one of {name} in this network")
-        if genesis not in (None, trusted.genesis_hash):
-            raise Invalid(f"{name} has another genesis, {trusted.genesis_hash}")
-        committee = Committee(self, trusted)
-        committee.refresh()
-        return committee
+        pin = {"genesis": genesis, "trusted": trusted}
+        handle = self.core.run("committee", int, name=check_name(name), **pin)
+        return Committee(self, self.core.run("head", Epoch, committee=handle), handle)
 
     def committees(self, key: str | None = None, *, partial: bool = False) -> Listing:
         """All committees, or those that hold `key`. Unless `partial`, every shard must answer."""
@@ -158,7 +151,8 @@ class Client:
         If `pinned` names any committee, the items of all others are passed over.
 
         An approval of such a decision is refused as `held_back`, and not sent, if the committee is
-        frozen by then or a revoked key opened or approved it. After a thaw it comes again.
+        frozen by then, or a key that opened or approved it has lost that power. Unless that key is
+        revoked, the decision comes again with each new epoch.
         """
         return follow_inbox(self, keys, pinned)
 
@@ -186,8 +180,16 @@ class Client:
         `approvals_per_page` only if you start a page's payments all at once, or make none. It then
         reads several times as fast: see journal/rules/revocation.md.
         """
-        selection = shards, committee, prefix, from_now
-        return Feed(self, after or {}, pinned, *selection, approvals_per_page, allow_gaps)
+        options = {
+            "shard_count": len(self.network.shards),
+            "committee": committee and check_name(committee),
+            "prefix": prefix or None,
+            "from_now": from_now,
+            "shards": None if shards is None else list(shards),
+            "approvals_per_page": max(approvals_per_page, 1),
+            "allow_gaps": allow_gaps,
+        }
+        return Feed(self, after or {}, pinned, options)
 
     def submit(self, request: Request) -> Reply:
         """Sends a signed request. Sending it again is always safe."""

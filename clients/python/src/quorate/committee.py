@@ -5,24 +5,23 @@ The chain only grows, so no answer can move a `Committee` to a fork or back to a
 
 from __future__ import annotations
 
-import threading
-from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from datetime import timedelta
 from itertools import repeat
-from typing import TYPE_CHECKING, cast
+from typing import TYPE_CHECKING, Any, Generic, TypeVar, cast
 from urllib.parse import quote
 
-from msgspec import UNSET
+from msgspec import UNSET, Raw, Struct
 from msgspec.structs import replace
 
+from .core import call, decode
 from .encoding import check_id
 from .epochs import MAX_REVOKED, MILLISECOND, Epoch
 from .errors import CursorExpired, Failure, Invalid, Unknown
 from .items import Decision, Rotation
-from .keys import Signer, check_enrollable, check_signature, signature_by
-from .lists import PAGE, History, chain_page
+from .keys import Signer, signature_by
+from .lists import History
 from .messages import (
     Approved,
     Endorsement,
@@ -37,9 +36,9 @@ from .messages import (
 )
 from .position import Position
 from .proofs import Certificate, Chain
+from .roster import RosterHistory
 from .streams import Stream
 from .transport import attempts
-from .verify import VerifiedChain, verify_certificate, verify_chain, verify_page
 from .views import DecisionView, LiveEpoch, Opened, ProposalView, Reports
 from .watch import Pending, Watch
 
@@ -49,17 +48,26 @@ if TYPE_CHECKING:
 DECISION_LIFE = timedelta(days=1)
 PROPOSAL_LIFE = timedelta(days=3)
 
+T = TypeVar("T")
+
+
+class _Portable(Struct, Generic[T]):
+    proof: T
+    roster: RosterHistory | None
+
 
 class Committee:
     """Get one from `Client.committee` or `Client.found`, and keep it. Threads may share it."""
 
-    def __init__(self, client: Client, trusted: Epoch) -> None:
+    def __init__(self, client: Client, trusted: Epoch, _handle: int | None = None) -> None:
         self.client = client
         self.name = trusted.committee
         self.genesis = trusted.genesis_hash
         self._path = f"/committees/{self.name}"
-        self._chain = VerifiedChain.trusting(trusted)
-        self._growing = threading.Lock()
+        self._head = trusted
+        self._handle = client.core.tie(
+            _handle or client.core.run("trusting", int, epoch=trusted), self
+        )
 
     def __repr__(self) -> str:
         return f"<Committee {self.name} at epoch {self.epoch.number}>"
@@ -67,7 +75,10 @@ class Committee:
     @property
     def epoch(self) -> Epoch:
         """The last verified epoch. Save it, and pass it as `trusted` on the next run."""
-        return self._chain.head
+        known = self._head
+        newer = self._run("head", Raw, unless=known.hash)
+        self._head = head = known if bytes(newer) == b"null" else decode(newer, Epoch)
+        return head
 
     def refresh(self) -> Epoch:
         """Verifies any newer epochs, and returns the live one."""
@@ -75,34 +86,19 @@ class Committee:
         return self.epoch
 
     def epoch_at(self, number: int) -> Epoch:
-        if number == (head := self.epoch).number:
-            return head
-        epoch = chain_page(self.client.transport, self.name, number, 1).links[0].epoch
-        self.check_activated(number, epoch.hash)
-        return epoch
+        return self._run("epoch", Epoch, number=number)
 
     def check_activated(self, number: int, epoch_hash: str) -> None:
         """Raises `Invalid` unless the chain holds this epoch."""
-        if not self._reach(number).holds(number, epoch_hash):
-            raise Invalid(f"that is not epoch {number} of the verified chain of {self.name}")
+        self._run("check_activated", bool, number=number, hash=epoch_hash)
 
     def chain(self, *, times: bool = False) -> Chain:
         """The whole chain, verified afresh, to hand to an offline verifier.
 
         With `times`, each link has its `activated_ms`.
         """
-        pages = list(self._pages(1, self.refresh().number, times))
-        links = tuple(link for page in pages for link in page.links)
-        dated = tuple(each for page in pages for each in page.time_receipts)
-        births = tuple(dict.fromkeys(each for page in pages for each in page.births))
-        roster = self.client.roster
-        # Each page may have come from another node.
-        histories = [roster.history_for(page.receipt) for page in pages]
-        history = max(histories, key=lambda each: len(each.orders) if each else -1)
-        chain = Chain(links, pages[-1].receipt, len(links), time_receipts=dated, births=births)
-        verified = verify_chain(chain, roster.trust_for(chain.receipt), genesis=self.genesis)
-        self.check_activated(verified.head.number, verified.head.hash)
-        return replace(chain, roster=history)
+        it = self._run("chain", _Portable[Chain], times=times)
+        return replace(it.proof, roster=it.roster or UNSET)
 
     def open(
         self,
@@ -151,7 +147,7 @@ class Committee:
 
     def decision(self, id: str) -> Decision:
         """Fetches and verifies a decision, to review and vote on."""
-        certificate = self._certificate(id)
+        certificate = self._certificate(id, portable=False)
         return Decision(self, certificate.open.body, certificate.epoch.hash)
 
     def find(self, reference: str) -> Decision:
@@ -169,14 +165,11 @@ class Committee:
 
         It does not say whether an approval may be acted on. `Decision.wait` does.
         """
-        certificate = self._certificate(id)
-        roster = self.client.roster.history_for(certificate.receipt)
-        return replace(certificate, roster=roster, held_as=UNSET)
+        return self._certificate(id, portable=True)
 
     def verify(self, certificate: Certificate) -> None:
         """Raises `Invalid` unless it is a sound certificate of this committee."""
-        chain = self._reach(certificate.epoch.number)
-        verify_certificate(certificate, chain, self.client.roster.trust_for(certificate.receipt))
+        self._run("verify", str, certificate=certificate._bare())
 
     def propose(self, next: Epoch, proposer: Signer, *, life: timedelta | None = None) -> Rotation:
         """Proposes `committee.epoch.successor(config)`. This is not a vote.
@@ -193,7 +186,7 @@ class Committee:
         self, next: Epoch, proposer: Signer, *, life: timedelta | None = None
     ) -> SignedProposal:
         """Signs without sending, so that approvals can be gathered for an `Approved`."""
-        next.config.check_new()
+        call("check_new", bool, epoch=next)
         self.check_added_keys(next)
         terms = self._terms(self._read_live(), life, PROPOSAL_LIFE)
         body = self._rotation(Proposal(next, proposer.public_key, terms)).request
@@ -251,8 +244,8 @@ class Committee:
 
     def rotation_of(self, signed: SignedProposal) -> Rotation:
         """Verifies a proposal that came some other way."""
-        check_signature(signed.body.proposer, signed.body.message, signed.signature)
-        return self._rotation(signed.body)
+        self._run("check_proposal", bool, proposal=signed)
+        return Rotation(self, signed.body, signed.body.next.parent)
 
     def pending(self) -> Pending:
         stream = Stream(self.client, self.name)
@@ -280,13 +273,9 @@ class Committee:
         """Events from now on."""
         return self.client.watch(self.pending().position)
 
-    def _certificate(self, id: str) -> Certificate:
-        path = f"{self._path}/decisions/{check_id(id)}/certificate"
-        certificate = self.client.transport.get(path, Certificate)
-        if certificate.id != id:
-            raise Invalid("the certificate is that of another decision")
-        self.verify(certificate)
-        return certificate
+    def _certificate(self, id: str, portable: bool) -> Certificate:
+        it = self._run("certificate", _Portable[Certificate], id=check_id(id), portable=portable)
+        return replace(it.proof, roster=it.roster or UNSET)
 
     def _sign_open(
         self,
@@ -327,63 +316,11 @@ class Committee:
         return first
 
     def _rotation(self, proposal: Proposal) -> Rotation:
-        epoch = proposal.next
-        ours = (self.epoch.network, self.name, self.genesis)
-        if (epoch.network, epoch.committee, epoch.genesis) != ours:
-            raise Invalid(f"the proposed epoch does not continue the chain of {self.name}")
-        self.check_activated(epoch.number - 1, epoch.parent)
-        for key in epoch.config.keys:
-            check_enrollable(key)
-        return Rotation(self, proposal, epoch.parent)
+        self._run("check_next", bool, next=proposal.next)
+        return Rotation(self, proposal, proposal.next.parent)
 
     def _read_live(self) -> LiveEpoch:
-        known = self.epoch.number
-        live = self.client.transport.get(self._path, LiveEpoch)
-        if live.genesis != self.genesis:
-            raise Invalid(f"{self.name} has another genesis, {live.genesis}")
-        if live.epoch < known:
-            raise Invalid(f"{self.name} is said to be at epoch {live.epoch}, but reached {known}")
-        self.check_activated(live.epoch, live.hash)
-        return live
+        return self._run("live", LiveEpoch)
 
-    def _reach(self, number: int) -> VerifiedChain:
-        """Grows the verified chain, at either end, until it spans `number`."""
-        if (chain := self._chain).first <= number <= chain.head.number:
-            return chain
-        with self._growing:
-            chain = self._chain
-            if number > chain.head.number:
-                for page in self._pages(chain.head.number + 1, number):
-                    trust = self.client.roster.trust_for(page.receipt)
-                    newer = verify_page(page, trust, trusted=chain.head)
-                    self._chain = chain = VerifiedChain(newer.head, chain.hashes + newer.hashes[1:])
-            elif 1 <= number < chain.first:
-                self._chain = self._with_ancestors(chain, number)
-            return self._chain
-
-    def _with_ancestors(self, chain: VerifiedChain, start: int) -> VerifiedChain:
-        """An activated epoch's hash vouches for all before it, so no signature needs checking."""
-        hashes: list[str] = []
-        for page in self._pages(start, chain.first):
-            for link in page.links:
-                if hashes and link.epoch.parent != hashes[-1]:
-                    raise Invalid(f"the chain of {self.name} breaks at epoch {link.epoch.number}")
-                hashes.append(link.epoch.hash)
-        if hashes[-1] != chain.hashes[0]:
-            raise Invalid(f"the chain of {self.name} does not lead to the trusted epoch")
-        return VerifiedChain(chain.head, (*hashes[:-1], *chain.hashes))
-
-    def _pages(self, first: int, last: int, times: bool = False) -> Iterator[Chain]:
-        """Fetches each page while the caller verifies the one before."""
-
-        def fetch(start: int) -> Chain:
-            limit = min(last - start + 1, PAGE)
-            return chain_page(self.client.transport, self.name, start, limit, times)
-
-        page = fetch(first)
-        with ThreadPoolExecutor(1) as ahead:
-            while (first := first + len(page.links)) <= last:
-                coming = ahead.submit(fetch, first)
-                yield page
-                page = coming.result()
-        yield page
+    def _run(self, operation: str, kind: type[T], **arguments: Any) -> T:
+        return self.client.core.run(operation, kind, committee=self._handle, **arguments)

@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 import time
-from bisect import bisect_left
 
 from msgspec import Struct
+
+from .core import call
 
 SLACK_MS = 2_000
 """The count may be this far behind when an entry is made, and catch up afterwards."""
@@ -32,7 +33,4 @@ class Dating(Struct, frozen=True):
 
     def earliest_date_ms(self, time_ms: int) -> int:
         """The least date of anything that may have happened at this true time or later."""
-        uptime_ms = self.uptime_ms - (self.now_ms + SLACK_MS - time_ms)
-        first = max(bisect_left(self.offsets, uptime_ms, key=lambda it: it.uptime_ms) - 1, 0)
-        dates = [max(it.uptime_ms, uptime_ms) + it.offset_ms for it in self.offsets[first:]]
-        return max(min([time_ms, *dates]), 0)
+        return call("earliest_date", int, dating=self, time_ms=max(time_ms, 0))

@@ -1,17 +1,16 @@
-"""The two encodings: JSON for transport, and the bytes that are hashed and signed.
+"""JSON, and the text forms of names, keys and ids.
 
 Hashes, ids, keys and signatures stay in their text form, lower-case, so that they compare with
 `==` and print as the command line prints them.
 """
 
-import hashlib
 import re
-from collections.abc import Sequence
 from typing import Annotated, TypeVar
 
 import msgspec
 from msgspec import Meta
 
+from .core import call
 from .errors import Invalid
 from .misplaced import quoted
 
@@ -60,10 +59,6 @@ def check_key(key: str) -> str:
     return _check(_KEY, key, "a public key (ed25519:HEX or p256:HEX)")
 
 
-def check_suspect(key: str) -> str:
-    return _check(_SUSPECT, key, "a public key or a fingerprint")
-
-
 def check_id(id: str) -> str:
     return _check(_ID, id, "an id (80 lower-case hex digits)")
 
@@ -74,45 +69,5 @@ def _check(pattern: re.Pattern[str], value: str, what: str) -> str:
     return value
 
 
-def tag(name: str) -> bytes:
-    return b"quorate/1/" + name.encode() + b"\0"
-
-
-def u64(number: int) -> bytes:
-    try:
-        return number.to_bytes(8, "big")
-    except OverflowError:
-        raise Invalid(f"{number} does not fit in 64 bits") from None
-
-
-def sized(data: bytes) -> bytes:
-    return u64(len(data)) + data
-
-
-def listed(items: Sequence[bytes]) -> bytes:
-    return u64(len(items)) + b"".join(items)
-
-
-def fixed(digits: str, size: int = 32) -> bytes:
-    """A field with no length prefix. A wrong size would shift the fields after it."""
-    if len(digits) != 2 * size or len(data := bytes.fromhex(digits)) != size:
-        raise Invalid(f"{quoted(digits)} is not {size} bytes of hex")
-    return data
-
-
-def key_bytes(key: str) -> bytes:
-    algorithm, _, digits = key.partition(":")
-    return b"\1" + fixed(digits) if algorithm == "ed25519" else b"\2" + fixed(digits, 33)
-
-
-def suspect_bytes(key: str) -> bytes:
-    kind, _, digits = key.partition(":")
-    return b"\0" + fixed(digits, 8) if kind == "fingerprint" else key_bytes(key)
-
-
-def digest(*parts: bytes) -> bytes:
-    return hashlib.sha256(b"".join(parts)).digest()
-
-
 def shard_of(committee: str, shards: int) -> int:
-    return int.from_bytes(digest(committee.encode())[:4], "big") * shards >> 32
+    return call("shard_of", int, committee=committee, shards=shards)

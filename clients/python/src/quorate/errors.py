@@ -52,6 +52,11 @@ class Failure(QuorateError):
         self.message = message
         self.details = dict(details or {})
 
+    def body(self) -> dict[str, Any]:
+        """As the HTTP API gives it."""
+        error = "refused" if isinstance(self, Refused) else "unknown"
+        return {"error": error, "code": self.code, "message": self.message, "details": self.details}
+
     def __str__(self) -> str:
         # A server chose this text, and it is likely to reach a terminal.
         text = f"{self.code}: {self.message}"

@@ -1,4 +1,4 @@
-"""Keeps a signer that follows its inbox from approving in an incident.
+"""Keeps a signer that follows its inbox from approving what the core objects to.
 
 What the stream last told may be seconds old, and a policy takes time. So the committee is read just
 before such approvals are sent, once for all of a batch.
@@ -9,7 +9,7 @@ from __future__ import annotations
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 from weakref import WeakValueDictionary, finalize
 
 from .errors import Failure, Refused
@@ -34,10 +34,10 @@ _covers: WeakValueDictionary[str, _Cover] = WeakValueDictionary()
 
 
 class Guard:
-    """That of one inbox stream. It keeps what a freeze held back, to be offered again."""
+    """That of one inbox stream. It keeps what was held back, to be offered again."""
 
     def __init__(self) -> None:
-        self._frozen_out: dict[str, tuple[Decision, int]] = {}
+        self._held_back: dict[str, tuple[Decision, int]] = {}
         self._told: dict[str, int] = {}
 
     def cover(self, approval: Vote, decision: Decision) -> None:
@@ -50,28 +50,22 @@ class Guard:
 
     def take_thawed(self) -> list[Decision]:
         """Those whose committee has rotated since, which may have been the thaw."""
-        waiting = list(self._frozen_out.items())
+        waiting = list(self._held_back.items())
         due = [id for id, (it, epoch) in waiting if self._told.get(it.committee.name, 0) > epoch]
-        return [self._frozen_out.pop(id)[0] for id in due]
+        return [self._held_back.pop(id)[0] for id in due]
 
     def judge(self, decision: Decision, voter: str) -> Failure | None:
         """By the epoch that its committee has just read."""
-        live = decision.committee.epoch
-        if live.hash == decision.epoch_hash:
-            return None
-        if live.config.has_revoked(voter):
-            return Refused("held_back", "this signer's own key is revoked")
+        about = {"epoch": decision._captured, "id": decision.id, "voter": voter}
         try:
-            votes = decision.status().votes if live.config.revoked else ()
+            objection: Any = decision.committee._run("objection", object, **about)
         except Failure as failure:
             return failure
-        keys = [decision.request.opener, *(it.key for it in votes if it.choice == "approve")]
-        if any(map(live.config.has_revoked, keys)):
-            return Refused("held_back", "a revoked key opened or approved this decision")
-        if live.config.frozen:
-            self._frozen_out[decision.id] = decision, live.number
-            return Refused("held_back", "the committee is frozen")
-        return None
+        if not objection:
+            return None
+        if not objection["is_final"]:
+            self._held_back[decision.id] = decision, objection["live"]
+        return Refused("held_back", "; ".join(objection["doubts"]))
 
 
 def objections(requests: Sequence[Request]) -> list[Failure | None]:

@@ -87,6 +87,7 @@ class Decision(_Item[Open, Tally]):
 
     guard: Guard | None = field(default=None, compare=False, repr=False)
     """Present if an inbox stream gave it."""
+    _captured: int = field(default=0, compare=False, repr=False)
 
     def sign_vote(self, choice: Choice, signer: Signer) -> Vote:
         vote = super().sign_vote(choice, signer)

@@ -1,4 +1,4 @@
-"""Keys, and the strict rule for a valid signature."""
+"""Keys and signers."""
 
 from __future__ import annotations
 
@@ -6,13 +6,11 @@ import os
 from functools import lru_cache
 from typing import Literal, Protocol
 
-from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, utils
-from nacl.bindings import crypto_core_ed25519_is_valid_point, crypto_sign_open
-from nacl.exceptions import BadSignatureError
 
 from . import keyfiles
+from .core import call
 from .encoding import check_key
 from .errors import Invalid
 
@@ -108,40 +106,16 @@ def signature_by(signer: Signer, message: bytes) -> str:
     return signature.hex()
 
 
+@lru_cache(MAX_CACHED_KEYS)
 def check_enrollable(key: str) -> None:
     """Raises `Invalid` unless `key` may be a member of a committee."""
-    _decode(key)
+    call("check_key", bool, key=check_key(key))
 
 
 def check_signature(key: str, message: bytes, signature: str) -> None:
     """Raises `Invalid` unless the key is enrollable and the signature is valid."""
-    point, raw = _decode(key), bytes.fromhex(signature)
-    try:
-        if len(raw) != 64:
-            raise InvalidSignature
-        if isinstance(point, bytes):
-            # libsodium is twice as fast as OpenSSL here, and applies the whole rule: S is reduced,
-            # R is compared as bytes, and R is not of small order.
-            crypto_sign_open(raw + message, point)
-        else:
-            r, s = int.from_bytes(raw[:32], "big"), int.from_bytes(raw[32:], "big")
-            point.verify(utils.encode_dss_signature(r, s), message, _ECDSA)
-    except (InvalidSignature, BadSignatureError):
-        raise Invalid(f"the signature of {key} is not valid") from None
-
-
-@lru_cache(MAX_CACHED_KEYS)
-def _decode(key: str) -> bytes | ec.EllipticCurvePublicKey:
-    algorithm, _, digits = check_key(key).partition(":")
-    raw = bytes.fromhex(digits)
-    if algorithm == "ed25519":
-        if not crypto_core_ed25519_is_valid_point(raw):
-            raise Invalid(f"{key} is not a point of the prime-order subgroup")
-        return raw
-    try:
-        return ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), raw)
-    except ValueError:
-        raise Invalid(f"{key} is not a point of P-256") from None
+    check_enrollable(key)
+    call("check_signature", bool, key=key, message=message.hex(), signature=signature)
 
 
 def _text_of(key: object) -> str:

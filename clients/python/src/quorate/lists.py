@@ -4,11 +4,11 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from .encoding import ZERO_HASH, u64
+from .encoding import ZERO_HASH
 from .epochs import Epoch
 from .errors import Interrupted, Invalid, PastRetention, Unknown
 from .messages import Link
@@ -33,7 +33,7 @@ Page = TypeVar("Page", CommitteePage, ProposalPage)
 
 
 def _pages_of_all_shards(
-    transport: Transport, path: str, kind: type[Page], partial: bool, **query: str | None
+    transport: Transport, path: str, kind: type[Page], partial: bool, **query: Any
 ) -> list[Page]:
     def page_after(after: str | None) -> Page:
         for _ in attempts(transport.deadline()):
@@ -63,22 +63,6 @@ def all_proposals(
     return [view for page in pages for view in page.proposals]
 
 
-def chain_page(
-    transport: Transport, name: str, first: int, limit: int, times: bool = False
-) -> Chain:
-    """Unverified, but numbered as asked."""
-    query: dict[str, int | str | None] = {
-        "from": first,
-        "limit": limit,
-        "times": "true" if times else None,
-    }
-    page = transport.get(f"/committees/{name}/chain", Chain, 0, **query)
-    numbers = [link.epoch.number for link in page.links]
-    if not numbers or numbers != list(range(first, first + min(len(numbers), limit))):
-        raise Invalid(f"the answer is not the chain of {name} from epoch {first}")
-    return page
-
-
 class Links:
     """One committee's chain, on the server's word, read as it is needed."""
 
@@ -89,8 +73,11 @@ class Links:
 
     def link(self, number: int, ahead: int = 0) -> Link:
         if number not in self._held:
-            page = chain_page(self._transport, self.committee, number, min(ahead + 1, PAGE))
+            query: dict[str, Any] = {"from": number, "limit": min(ahead + 1, PAGE)}
+            page = self._transport.get(f"/committees/{self.committee}/chain", Chain, **query)
             self._held.update((link.epoch.number, link) for link in page.links)
+        if number not in self._held:
+            raise Invalid(f"the answer is not the chain of {self.committee} from epoch {number}")
         return self._held[number]
 
     def epoch(self, number: int) -> Epoch:
@@ -99,7 +86,7 @@ class Links:
 
 def item_pages(transport: Transport, path: str, since_ms: int = 0) -> Iterator[ItemPage]:
     """Starts with what could be submitted at `since_ms`, and so holds all that opened since."""
-    after = ZERO_HASH + u64((since_ms << 16) - 1).hex() if since_ms > 0 else None
+    after = f"{ZERO_HASH}{(since_ms << 16) - 1:016x}" if since_ms > 0 else None
     while True:
         page = transport.get(path, ItemPage, limit=PAGE, after=after)
         yield page

@@ -11,35 +11,15 @@ from collections.abc import Iterable
 from datetime import timedelta
 from functools import cached_property
 from typing import Literal, TypeVar
-from unicodedata import category
 from weakref import WeakValueDictionary
 
-from msgspec import field
+from msgspec import Struct, field
 
-from .encoding import (
-    GenerationId,
-    Hash,
-    Hex,
-    Id,
-    Name,
-    Nonce,
-    PublicKey,
-    Signature,
-    check_key,
-    digest,
-    fixed,
-    key_bytes,
-    listed,
-    sized,
-    tag,
-    u64,
-)
+from .core import call, message
+from .encoding import GenerationId, Hash, Hex, Id, Name, Nonce, PublicKey, Signature, check_key
 from .epochs import MILLISECOND, Epoch, Signable
 from .errors import Invalid
 from .keys import Signer, signature_by
-
-MAX_PAYLOAD_BYTES = 131_072
-MAX_REFERENCE_BYTES = 128
 
 Subject = Literal["decision", "proposal"]
 Choice = Literal["approve", "reject", "withdraw", "veto"]
@@ -60,8 +40,10 @@ ProposalOutcome = Literal[
 ]
 """An item that is `unrecognized` has ended in a way that only a newer release knows."""
 
-_SUBJECTS = {"decision": b"\1", "proposal": b"\2"}
-_CHOICES = {"approve": b"\1", "reject": b"\2", "withdraw": b"\3", "veto": b"\4"}
+
+class _Digest(Struct):
+    id: str
+    message: str
 
 
 class Terms(Signable, frozen=True, omit_defaults=True):
@@ -73,12 +55,6 @@ class Terms(Signable, frozen=True, omit_defaults=True):
     deadline_ms: int
     generation_id: GenerationId | None = None
     """Without it, the request can run again if its shard draws a lost generation's number."""
-
-    def __post_init__(self) -> None:
-        if not 0 <= self.generation < 1 << 16:
-            raise Invalid("the generation is not from 0 to 65535")
-        if not 0 <= self.submit_by_ms <= self.deadline_ms < 1 << 48:
-            raise Invalid("the terms need 0 <= submit_by_ms <= deadline_ms < 2^48")
 
     @classmethod
     def fresh(
@@ -93,25 +69,9 @@ class Terms(Signable, frozen=True, omit_defaults=True):
         deadline = now + life // MILLISECOND
         return cls(generation, secrets.token_hex(16), submit_by, deadline, generation_id)
 
-    def encode(self) -> bytes:
-        times = u64(self.submit_by_ms) + u64(self.deadline_ms)
-        generation = u64(self.generation)
-        if self.generation_id is not None:
-            generation = u64(65536 + self.generation) + fixed(self.generation_id, 16)
-        return generation + fixed(self.nonce, 16) + times
-
-    def id_of(self, *body: bytes) -> str:
-        return (digest(*body) + u64(self.submit_by_ms << 16 | self.generation)).hex()
-
 
 def check_reference(reference: str) -> str:
-    """One that differed from another only by a stray space or line ending would be paid twice."""
-    is_text = not any(category(each) in ("Cc", "Cs") for each in reference)
-    if not (is_text and 1 <= len(reference.encode()) <= MAX_REFERENCE_BYTES):
-        raise Invalid(f"a reference is 1 to {MAX_REFERENCE_BYTES} bytes, with no control character")
-    if reference != reference.strip(" "):
-        raise Invalid("a reference has no space at either end")
-    return reference
+    return call("check_reference", str, reference=reference)
 
 
 class Open(Signable, frozen=True, dict=True, omit_defaults=True):
@@ -123,8 +83,6 @@ class Open(Signable, frozen=True, dict=True, omit_defaults=True):
     reference: str | None = None
 
     def __post_init__(self) -> None:
-        if len(self.payload_hex) % 2 or len(self.payload_hex) > 2 * MAX_PAYLOAD_BYTES:
-            raise Invalid(f"a payload is at most {MAX_PAYLOAD_BYTES} whole bytes")
         if self.reference is not None:
             check_reference(self.reference)
 
@@ -133,20 +91,16 @@ class Open(Signable, frozen=True, dict=True, omit_defaults=True):
         return bytes.fromhex(self.payload_hex)
 
     @cached_property
+    def _digest(self) -> _Digest:
+        return call("open", _Digest, open=self)
+
+    @property
     def id(self) -> str:
-        return self.terms.id_of(
-            tag("decision"),
-            sized(self.committee.encode()),
-            fixed(self.genesis),
-            key_bytes(self.opener),
-            self.terms.encode(),
-            sized(self.payload),
-            b"" if self.reference is None else sized(self.reference.encode()),
-        )
+        return self._digest.id
 
     @property
     def message(self) -> bytes:
-        return tag("open") + fixed(self.id, 40)
+        return bytes.fromhex(self._digest.message)
 
 
 class SignedOpen(Signable, frozen=True, weakref=True):
@@ -161,13 +115,11 @@ class Proposal(Signable, frozen=True, dict=True):
 
     @cached_property
     def id(self) -> str:
-        return self.terms.id_of(
-            tag("proposal"), fixed(self.next.hash), key_bytes(self.proposer), self.terms.encode()
-        )
+        return call("proposal", _Digest, proposal=self).id
 
     @property
     def message(self) -> bytes:
-        return tag("propose") + fixed(self.id, 40)
+        return bytes.fromhex(call("proposal", _Digest, proposal=self).message)
 
 
 class SignedProposal(Signable, frozen=True, weakref=True):
@@ -186,7 +138,7 @@ class Vote(Signable, frozen=True, weakref=True):
 
 
 def vote_message(subject: Subject, epoch_hash: str, id: str, choice: Choice) -> bytes:
-    return tag("vote") + _SUBJECTS[subject] + fixed(epoch_hash) + fixed(id, 40) + _CHOICES[choice]
+    return message("vote_message", subject=subject, epoch_hash=epoch_hash, id=id, choice=choice)
 
 
 class Endorsement(Signable, frozen=True):
@@ -213,13 +165,10 @@ class Report(Signable, frozen=True, weakref=True):
     @classmethod
     def signed(cls, epoch: Epoch, stolen: str, reporter: Signer) -> Report:
         """`epoch` is any since the committee's last pardon."""
-        by = Endorsement.by(reporter, report_message(epoch, check_key(stolen)))
-        place = (epoch.committee, epoch.genesis_hash, epoch.reports_since)
+        it = call("report", dict, epoch=epoch, stolen=check_key(stolen))
+        by = Endorsement.by(reporter, bytes.fromhex(it["message"]))
+        place = (epoch.committee, epoch.genesis_hash, it["since"])
         return unsent(cls(*place, stolen, by.key, by.signature))
-
-
-def report_message(epoch: Epoch, stolen: str) -> bytes:
-    return tag("report") + fixed(epoch.genesis_hash) + u64(epoch.reports_since) + key_bytes(stolen)
 
 
 class Approved(Signable, frozen=True, weakref=True):
@@ -236,7 +185,7 @@ class Genesis(Signable, frozen=True, weakref=True, omit_defaults=True):
 
     @classmethod
     def signed(cls, epoch: Epoch, founders: Iterable[Signer]) -> Genesis:
-        epoch.config.check_new()
+        call("check_new", bool, epoch=epoch)
         message = epoch.founding_message
         return unsent(cls(epoch, tuple(Endorsement.by(key, message) for key in founders)))
 
@@ -288,22 +237,9 @@ class Link(Signable, frozen=True, omit_defaults=True):
         made = self.rotation or self.genesis or self.stop
         return made.activated_ms if made else None
 
-    def encode_times(self) -> bytes:
-        at, wait = self.activated_ms, self.rotation.wait if self.rotation else None
-        waits = []
-        if wait:
-            vetoers = [key_bytes(veto.key) for veto in wait.vetoes]
-            waits.append(u64(wait.approved_ms) + listed(vetoers))
-        return fixed(self.epoch.hash) + listed([] if at is None else [u64(at)]) + listed(waits)
 
-
-def time_receipt_message(links: Iterable[Link]) -> bytes:
-    times = listed([link.encode_times() for link in links])
-    return tag("time-receipt") + digest(tag("times"), times)
-
-
-def epoch_receipt_message(epoch_hash: str) -> bytes:
-    return tag("epoch-receipt") + fixed(epoch_hash)
+def epoch_receipt_message(epoch: Epoch) -> bytes:
+    return message("epoch_receipt_message", epoch=epoch)
 
 
 Request = Genesis | SignedOpen | SignedProposal | Vote | Report | Approved

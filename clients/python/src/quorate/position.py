@@ -203,3 +203,8 @@ def submit_by_ms(id: str) -> int:
 
 def generation_of(id: str) -> int:
     return int(id[76:], 16)
+
+
+def tag_at(bookmark: str) -> str:
+    """The start of its generation's id."""
+    return bookmark.rpartition("_")[2][:12]

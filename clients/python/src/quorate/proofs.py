@@ -2,24 +2,17 @@
 
 from __future__ import annotations
 
-from typing import Literal
+from typing import Any, Literal, cast
 
 from msgspec import UNSET, UnsetType, field
+from msgspec.structs import replace
 
-from .encoding import GenerationId, Nonce, fixed, tag, u64
+from .core import call, message
+from .encoding import GenerationId, Nonce
 from .epochs import Clearance, Epoch, Signable
 from .errors import Unrecognized
 from .messages import DecisionOutcome, Endorsement, Link, SignedOpen
 from .roster import RosterHistory
-
-_OUTCOMES = {
-    "open": 0,
-    "approved": 1,
-    "rejected": 2,
-    "withdrawn": 3,
-    "expired": 4,
-    "interrupted": 7,
-}
 
 
 class TimeReceipt(Signable, frozen=True):
@@ -68,13 +61,8 @@ class Certificate(Signable, frozen=True):
 
     def clearance(self, live: Epoch) -> Clearance | None:
         """`None` unless it is an approval. It is as fresh as `live`."""
-        if self.outcome != "approved":
-            return None
-        captured, has_revoked = self.epoch.config, live.config.has_revoked
-        sound = captured.weight_of(by.key for by in self.approvals if not has_revoked(by.key))
-        if has_revoked(self.open.body.opener) or sound < captured.threshold:
-            return "revoked"
-        return self.held_as or ("frozen" if live.config.frozen else "clear")
+        given: dict[str, Any] = {"certificate": self._bare(), "held_as": self.held_as or None}
+        return cast(Clearance | None, call("clearance", object, live=live, **given))
 
     @property
     def id(self) -> str:
@@ -90,8 +78,10 @@ class Certificate(Signable, frozen=True):
 
     @property
     def receipt_message(self) -> bytes:
+        return message("receipt_message", certificate=self._bare())
+
+    def _bare(self) -> Certificate:
+        """Without what is not signed."""
         if self.outcome == "unrecognized":
             raise Unrecognized("only a newer release of the client can verify this outcome")
-        subject = fixed(self.epoch.hash) + fixed(self.id, 40)
-        result = u64(self.opened_ms) + u64(_OUTCOMES[self.outcome])
-        return tag("decision-receipt") + subject + result
+        return replace(self, roster=UNSET, held_as=UNSET)

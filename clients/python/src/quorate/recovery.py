@@ -8,7 +8,6 @@ from dataclasses import dataclass
 
 from msgspec import to_builtins
 
-from .bookmarks import tag_at
 from .errors import (
     CursorExpired,
     Interrupted,
@@ -21,7 +20,7 @@ from .errors import (
 from .lists import Links, item_pages
 from .messages import DecisionOutcome, Link, ProposalOutcome
 from .novel import warn_of
-from .position import Item, Memory, Stage, generation_of
+from .position import Item, Memory, Stage, generation_of, tag_at
 from .streams import Live, Stream
 from .views import Alarm, Cursor, DecisionView, Event, EventPage, Gap, ItemView, ProposalView
 

@@ -130,14 +130,20 @@ class Transport:
     def deadline(self) -> float:
         return time.monotonic() + self._timeout
 
-    def get(self, path: str, kind: type[T], wait: float = 0, **query: str | int | None) -> T:
-        """The node may hold its answer back for `wait` seconds, until something changes."""
+    def get(
+        self, path: str, kind: type[T], wait: float = 0, within: float | None = None, **query: Any
+    ) -> T:
+        """The node may hold its answer back for `wait` seconds, until something changes.
+
+        `within` shortens the time for which it is asked again.
+        """
+        timeout = min(within or self._timeout, self._timeout)
         query["wait_ms"] = round(wait * 1000) or None
         given = urlencode({name: value for name, value in query.items() if value is not None})
         target = f"{path}?{given}" if given else path
         for _ in attempts(time.monotonic() + max(patience_with_limits_s.get(), self._timeout)):
             try:
-                return self._call(target, None, kind, self.deadline() + wait, wait)
+                return self._call(target, None, kind, time.monotonic() + timeout + wait, wait)
             except Refused as refusal:
                 if refusal.code != "limit_reached":
                     raise

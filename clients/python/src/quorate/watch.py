@@ -13,7 +13,6 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from .bookmarks import tag_at
 from .encoding import shard_of
 from .errors import (
     CursorExpired,
@@ -26,7 +25,7 @@ from .errors import (
     Unrecognized,
 )
 from .lookout import Lookout
-from .position import Item, Memory, Position
+from .position import Item, Memory, Position, tag_at
 from .recovery import Recovered, Recovery
 from .streams import FULL_PAGE, Directory, InboxStream, Stream
 from .transport import LONG_POLL_S, patience_with_limits_s

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 
 from msgspec import Raw, Struct
 
+from .core import call, decode
 from .encoding import from_json, to_json
 from .errors import Failure, Invalid, Refused, Unknown
 from .guard import objections
@@ -23,7 +24,6 @@ from .messages import (
     Request,
     SignedOpen,
     SignedProposal,
-    Vote,
     begin_sending,
     unsent,
 )
@@ -35,40 +35,15 @@ from .views import LiveEpoch, Opened, ProposalView, Reply, Reports, Tally
 BATCH_REQUESTS = 512
 BATCH_BYTES = 1 << 20
 
-# Any other code may clear, HTTP's own and those of a later version included.
-_FINAL = {
-    "already_approved",
-    "already_voted",
-    "bad_signature",
-    "cursor_expired",
-    "decision_ended",
-    "interrupted",
-    "invalid",
-    "name_taken",
-    "not_a_voter",
-    "not_the_author",
-    "proposal_ended",
-    "reference_taken",
-    "reported",
-    "stale",
-    "too_late",
-    "wrong_epoch",
-}
-
-_in_doubt: set[tuple[str, ...]] = set()
-"""To sign again gives the same vote, report or founding, though maybe with another signature."""
+_in_doubt: set[str] = set()
+"""The identities of writes. One that is signed again may be another object, and yet a copy."""
 
 
-def can_clear(code: str, request: Request) -> bool:
-    """Whether `request` could take effect later, though it was refused with this code now."""
-    if code == "past_retention":
-        # A proposal that is yet to come looks like one that has been dropped.
-        is_vote_on_proposal = isinstance(request, Vote) and request.subject == "proposal"
-        return is_vote_on_proposal or isinstance(request, SignedProposal | Approved)
-    if isinstance(request, Report) and code in ("not_a_voter", "wrong_epoch"):
-        # A report names no one epoch, so its key may yet get a seat.
-        return True
-    return code not in _FINAL
+def with_copy_in_flight(failure: Failure, request: Request) -> Failure:
+    """What to report while another copy of `request` has no answer."""
+    write = Raw(_Write.of(request).in_a_batch)
+    told = call("with_copy_in_flight", Raw, write=write, failure=failure.body())
+    return failure if bytes(told) == b"null" else decode(told, ErrorBody).failure()
 
 
 @dataclass
@@ -78,6 +53,7 @@ class _Write:
     batch_field: bytes
     body: bytes
     reply: type[Reply]
+    identity: str = ""
     in_doubt: bool = False
     """Some copy has had no answer, and may yet take effect."""
     unknown: Unknown | None = None
@@ -99,25 +75,19 @@ class _Write:
         return cls(request, "/votes", b"vote", to_json(request), reply)
 
     @property
-    def identity(self) -> set[tuple[str, ...]]:
-        """Empty for a request with a nonce, which is another if it is signed again."""
-        it = self.request
-        if isinstance(it, Genesis):
-            return {(it.epoch.hash, *sorted(each.key for each in it.founders))}
-        if isinstance(it, Report):
-            return {(it.genesis, str(it.since), it.stolen, it.reporter)}
-        return {(it.id, it.voter, it.choice)} if isinstance(it, Vote) else set()
+    def in_a_batch(self) -> bytes:
+        return b'{"%b":%b}' % (self.batch_field, self.body)
 
-    def begin(self) -> None:
-        self.in_doubt = not begin_sending(self.request) or bool(self.identity & _in_doubt)
+    def begin(self, identity: str) -> None:
+        self.identity = identity
+        self.in_doubt = not begin_sending(self.request) or identity in _in_doubt
 
     def doubt(self) -> None:
         self.in_doubt = True
 
     def record(self, answer: Reply | Failure) -> None:
-        if isinstance(answer, Refused) and self.in_doubt and can_clear(answer.code, self.request):
-            reason = "an earlier try has no answer and may yet take effect; the latest was refused"
-            answer = Unknown("unsettled", f"{reason}: {answer.message}", {"reason": answer.message})
+        if isinstance(answer, Refused) and self.in_doubt:
+            answer = with_copy_in_flight(answer, self.request)
         if isinstance(answer, Unknown):
             self.in_doubt |= answer.code != NOT_ADMITTED
             self.unknown = most_telling(self.unknown, answer)
@@ -127,7 +97,7 @@ class _Write:
         self.forget()
 
     def forget(self) -> None:
-        _in_doubt.difference_update(self.identity)
+        _in_doubt.discard(self.identity)
         if not self.in_doubt:
             unsent(self.request)
 
@@ -135,9 +105,8 @@ class _Write:
         if self.settled is not None:
             return self.settled
         assert self.unknown
-        if self.in_doubt and self.unknown.code == NOT_ADMITTED:
-            return Unknown.about(self.request, Unknown("busy", "busy, retry"))
-        return Unknown.about(self.request, self.unknown)
+        cause = with_copy_in_flight(self.unknown, self.request) if self.in_doubt else self.unknown
+        return Unknown.about(self.request, cause)
 
 
 class Answer(Struct):
@@ -175,12 +144,14 @@ def _batches(writes: Iterable[_Write]) -> Iterator[list[_Write]]:
 def _settle(transport: Transport, writes: list[_Write], send: _Send) -> list[Reply | Failure]:
     """Resends whatever is still unknown, until the deadline."""
     unsettled = []
-    for write, objection in zip(writes, objections([it.request for it in writes]), strict=True):
-        write.begin()
+    identities = call("identities", list, writes=[Raw(it.in_a_batch) for it in writes])
+    objected = objections([it.request for it in writes])
+    for write, identity, objection in zip(writes, identities, objected, strict=True):
+        write.begin(identity)
         if objection:
             write.record(objection)
         else:
-            _in_doubt.update(write.identity)
+            _in_doubt.add(write.identity)
             unsettled.append(write)
     deadline = transport.deadline()
     for _ in attempts(deadline) if unsettled else ():
@@ -213,7 +184,7 @@ def _send_together(
         for write in writes:
             write.doubt()
 
-    body = b"[%b]" % b",".join(b'{"%b":%b}' % (write.batch_field, write.body) for write in writes)
+    body = b"[%b]" % b",".join(write.in_a_batch for write in writes)
     try:
         answers = transport.post("/batch", body, list[Raw], deadline, doubt)
     except Refused as refused:

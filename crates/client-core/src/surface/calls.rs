@@ -18,7 +18,9 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
     operations! { name, arguments;
         // Configurations and epochs. Only `check_config` and those that take or give an epoch check one.
         "new_config"(members: Vec<Member>, threshold: Weight) => Config::new(members, threshold),
-        "change"(config: Config, changes: Changes) => changes.apply(&config).map_err(invalid)?,
+        // It leaves out `reported` and `pardon`, which `successor` sets.
+        "change"(config: Config, changes: Changes) =>
+            Config { reported: None, pardon: None, ..changes.apply(&config).map_err(invalid)? },
         "check_config"(config: Config) => in_any_epoch(config).map(|_| true)?,
         "defaults"(config: Config) => json!({
             "veto_threshold": config.default_veto_threshold(),
@@ -31,6 +33,7 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
         "successor"(epoch: Epoch, config: Config, pardon: Vec<Suspect>, routine: Vec<PublicKey>) =>
             successor(&epoch, config, pardon, &routine)?,
         "shard_of"(committee: Name, shards: u32) => committee.shard(shards),
+        "earliest_date"(dating: dating::Dating, time_ms: Millis) => dating.earliest_date_ms(time_ms),
         "check_reference"(reference: Reference) => reference,
 
         // What is signed.

@@ -4,7 +4,7 @@ use super::check_giver;
 use crate::Error;
 use crate::error::require;
 use quorate_crypto::{BulkVerifier, Hash};
-use quorate_protocol::proof::{Certificate, Trust};
+use quorate_protocol::proof::{Certificate, ProofError, Trust};
 use serde::Serialize;
 use std::ops::Deref;
 
@@ -28,7 +28,9 @@ impl VerifiedCertificate {
         let claims = Vec::from_iter(all.iter().map(|(it, _)| (it, trust, &*it.epoch)));
         for ((it, _), verdict) in all.iter().zip(Certificate::verify_all(&claims, verifier)) {
             check_giver(trust, &it.receipt)?;
-            verdict?;
+            // Its giver is trusted, so only its signature can be at fault.
+            let forged = ProofError::BadSignature(it.receipt.key);
+            verdict.map_err(|why| if why == ProofError::Receipt { forged } else { why })?;
         }
         Ok(all.into_iter().map(|(it, _)| Self(it)).collect())
     }
