@@ -93,6 +93,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A rebuild keeps its survivors' log](fleet/rebuild-with-survivors.md): A lost shard that has a live replica stays the same consensus group, and an order forces new voters on it (Y5).
 - [A refilled replica votes before it has the history](fleet/refill.md): A wiped replica votes before it has copied the history.
 - [The relay: a hypercube, with waves out and questions in](fleet/relay.md): Waves and questions travel over a hypercube.
+- [A storm of rotations, as a group commit](fleet/storms.md): In a storm every wave goes by one node, which sends them down one tree every 24 ms.
 - [Whom a sweep waits for](fleet/sweep.md): A sweep ends on a sure majority, or on every node that is not written off.
 - [Two dead ends: a frozen fleet committee, and a node that knows nobody](fleet/ways-back.md): A frozen fleet committee, and a node that knows nobody.
 - [Witnesses: one replicated ledger for each shard](fleet/witnesses.md): Each shard has one hash-chained ledger, held by a majority of all nodes.
@@ -467,6 +468,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [What limits five large machines](speed/ceiling.md): What limits five large machines: the loop, and then the wire.
 - [Crowding: a hot committee on a small, shared machine](speed/crowding.md): A node that waits for a core gets larger batches and fewer shards.
 - [The first working version](speed/first-working.md): The version against which later ones are measured.
+- [Idle and light nodes](speed/light-nodes.md): An idle shard slows its heartbeats to two a second, and a light node of a large fleet seals every 16 ms.
 - [What a beat costs the loop](speed/loop-cost.md): What a beat costs the loop, and why that was not halved.
 - [Every run behind the figures](speed/measurements.md): Every run behind the published figures.
 - [A node's threads and connections](speed/node-threads.md): A node's threads, connections and memory, before it had fronts.

@@ -135,6 +135,7 @@ class Fleet:
             at, cpu_s, means = time.monotonic() - started, self.cpu_seconds(), self.metrics()
             why = {k.split('"')[1]: 100 * v for k, v in means.items() if k.startswith("unready")}
             counts = {name: means[COUNTS[name]] for name in ("writes", "witness_disk_s")}
+            counts |= {"sure": 100 - 100 * means["replicas_unsure"], "gb": self.peaks["private_gb"]}
             say(f" {at:.0f}s", cpu_s=cpu_s, stretch=means["timeout_stretch"], **counts, **why)
 
     def boot(self, phase: str) -> None:
@@ -207,6 +208,7 @@ def main() -> None:
     parser.add_argument("binary", type=Path)
     parser.add_argument("--nodes", type=int, default=300)
     parser.add_argument("--shards", type=int)
+    parser.add_argument("--once", action="store_true", help="leave out the restart")
     parser.add_argument("--limit", type=float, default=120, help="seconds for a boot or workload")
     parser.add_argument("--most-gb", type=float, default=available_gb() / 2)
     parser.add_argument("--settle", type=float, default=15, help="seconds before it counts as idle")
@@ -222,8 +224,9 @@ def main() -> None:
         fleet = Fleet(args, Path(root))
         try:
             fleet.boot("founding")
-            fleet.kill()
-            fleet.boot("restart")
+            if not args.once:
+                fleet.kill()
+                fleet.boot("restart")
             if args.idle:
                 fleet.idle()
             if args.workload:

@@ -17,7 +17,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("runs", "held_requests fatal_zones"),
     ("given_up", "contradicted forked"),
     ("clearances", "Clear Frozen Revoked"),
-    ("modes", "paced spaced_syncs stand_ins"),
+    ("modes", "paced dozing spaced_syncs stand_ins"),
     ("proofs", "taken"),
     ("unknowns", "Unsettled NotAdmitted"),
     ("orders", "ChangeRoster SetRetention WriteOff Rebuild Resume Revive"),

@@ -119,6 +119,11 @@ impl InternalCommands {
         }
     }
 
+    /// Whether a time lock or the retention counts the time served. A doze would look like an outage.
+    pub fn is_measuring(&self) -> bool {
+        [&self.lock_clock, &self.age_clock].iter().any(|it| it.probes_since().is_some())
+    }
+
     /// The reads of the fleet that its clocks wait for.
     pub fn awaited_reads(
         &self,

@@ -107,10 +107,17 @@ fn a_reader_who_is_behind_is_told_of_a_salvage_on_its_first_page() {
     script.rotate(0);
     script.restore(&backups);
     script.decide(0);
-    for request in [Request::Outcomes(Box::default()), after(start, false), after(start, true)] {
-        let first = page(script.insist(0, request).map_err(Into::into));
+    let expect_loss = |script: &mut Script, node, request| {
+        let first = page(script.insist(node, request).map_err(Into::into));
         assert_eq!((first.endings.len(), first.gap), (1, Some(GapCause::Loss)));
-    }
+    };
+    expect_loss(&mut script, 0, Request::Outcomes(Box::default()));
+    expect_loss(&mut script, 0, after(start, false));
+    let leader = script.replicas(0)[0];
+    expect_loss(&mut script, leader, after(start, true));
+    // A page that may lag comes from a follower as it is, and that applies its log in strides.
+    script.world.sleep(1000);
+    script.world.ids().for_each(|node| expect_loss(&mut script, node, after(start, true)));
 }
 
 #[test]

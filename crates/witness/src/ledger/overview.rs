@@ -5,6 +5,7 @@ use std::cell::OnceCell;
 
 use quorate_protocol::ledger::Placement;
 use quorate_protocol::{NodeId, ShardId};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Ledgers, Standing};
 
@@ -13,6 +14,7 @@ pub(super) struct Overview {
     /// The shards that are unsure, and the batch that holds the last of what the others copied.
     standings: OnceCell<(Vec<ShardId>, u64)>,
     homes: OnceCell<Vec<ShardId>>,
+    digest: OnceCell<u64>,
 }
 
 impl Ledgers {
@@ -30,6 +32,16 @@ impl Ledgers {
         self.overview.homes.get_or_init(|| {
             let named = |shard| self.get(shard).placements().flat_map(Placement::nodes);
             self.shards().filter(|it| planned(*it) || named(*it).any(|node| node == me)).collect()
+        })
+    }
+
+    /// A hash of all that gossip compares.
+    pub fn digest(&self) -> u64 {
+        *self.overview.digest.get_or_init(|| {
+            let ledgers = self.shards().map(|shard| self.get(shard));
+            let told =
+                ledgers.map(|it| (it.accepted.rank(), it.witnessed.rank(), it.fork().is_some()));
+            xxh3_64(&postcard::to_stdvec(&Vec::from_iter(told)).expect("ranks serialise"))
         })
     }
 

@@ -7,5 +7,6 @@ pub(crate) mod overlay;
 pub(crate) mod peers;
 pub(crate) mod positions;
 pub(crate) mod questions;
+mod storm;
 mod timers;
 pub(crate) mod waves;

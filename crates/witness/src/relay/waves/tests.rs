@@ -52,7 +52,8 @@ impl Relay {
     fn ask(&mut self, asker: NodeId, name: WaveName, ask: Ask) {
         let (ticket, overlay) = (Ticket { start: asker.into(), serial: 1 }, self.overlay());
         let (block, ask) = (overlay.everyone(), Arc::new(ask));
-        let delegation = Delegation { ticket, name, roster: 0, block, lifetime: 1000, ask };
+        let delegation =
+            Delegation { ticket, name, roster: 0, block, lifetime: 1000, climbs: false, ask };
         self.waves.handle_delegation(0, &mut self.peers, asker, overlay, delegation);
     }
 

@@ -56,6 +56,7 @@ pub struct Traffic {
     pub messages: u64,
     pub packets: u64,
     pub bytes: u64,
+    pub syncs: u64,
 }
 
 pub struct World {
@@ -69,6 +70,8 @@ pub struct World {
     pub noise: f64,
     /// How long a host gathers inputs before it polls.
     pub tick_ms: u64,
+    /// For the witnesses that start from now on.
+    pub always_storms: bool,
     /// The events that the world does not act on itself.
     pub events: Vec<(NodeId, Event)>,
     links: Box<dyn Fn(NodeId, NodeId) -> Link>,
@@ -91,6 +94,7 @@ impl World {
             traffic: Traffic::default(),
             noise: 0.0,
             tick_ms: 0,
+            always_storms: false,
             events: Vec::new(),
             links: Box::new(|_, _| Link::Open),
             held: Vec::new(),
@@ -103,12 +107,15 @@ impl World {
 
     /// A fleet in which every shard serves and every witness is sure.
     pub fn founded(seed: u64, nodes: u32, shards: u32) -> Self {
-        let mut world = Self::new(seed, nodes, shards);
-        (0..nodes).for_each(|node| world.start(node));
-        (0..shards)
-            .for_each(|shard| world.elect_unanimously(shard, world.founding.planned(shard)[0]));
-        world.expect_within(60_000, "founding", Self::is_settled);
-        world
+        Self::new(seed, nodes, shards).found()
+    }
+
+    pub fn found(mut self) -> Self {
+        self.nodes().for_each(|node| self.start(node));
+        (0..self.shards.len() as ShardId)
+            .for_each(|shard| self.elect_unanimously(shard, self.founding.planned(shard)[0]));
+        self.expect_within(60_000, "founding", Self::is_settled);
+        self
     }
 
     pub fn add_host(&mut self) -> NodeId {
@@ -147,6 +154,7 @@ impl World {
         let setup = Setup {
             segment_bytes: quorate_witness::SEGMENT_BYTES,
             reserve_bytes: 0,
+            always_storms: self.always_storms,
             id: node,
             start: self.rng.random(),
             seed: self.rng.random(),
@@ -338,6 +346,7 @@ impl World {
             match witness.poll_effect(self.now).unwrap() {
                 Some(Effect::Send { to, message }) => packets.entry(to).or_default().push(message),
                 Some(Effect::Disk(job)) => {
+                    self.traffic.syncs += 1;
                     self.schedule(self.now + DISK_MS, node, Input::Disk(life, job))
                 }
                 Some(Effect::Event(event)) => self.handle_event(node, event),

@@ -1,0 +1,66 @@
+//! An idle shard slows its heartbeats, and must be none the worse for it.
+
+#[path = "scripts/script.rs"]
+mod script;
+
+use quorate_protocol::NodeId;
+use quorate_sim::Scenario;
+use script::Script;
+
+fn dozing(seed: u64) -> (Script, Vec<NodeId>) {
+    let mut script = Script::seeded(Scenario::calm(5, 5, 1), seed);
+    let replicas = script.replicas(0);
+    script.world.sleep(12_000 + 37 * seed);
+    assert!(replicas.iter().all(|id| script.world.core(*id).unwrap().is_dozing()));
+    (script, replicas)
+}
+
+fn elections(script: &Script) -> u64 {
+    script.world.ids().filter_map(|id| script.world.metrics(id)).map(|it| it.elections_won).sum()
+}
+
+#[test]
+fn an_idle_node_sends_a_third_as_much_and_stays_ready_under_its_leader() {
+    let (mut script, replicas) = dozing(1);
+    let frames_in = |script: &mut Script, seconds| {
+        let before = script.world.frames_sent;
+        for _ in 0..10 * seconds {
+            script.world.sleep(100);
+            assert!(replicas.iter().all(|id| script.world.metrics(*id).unwrap().ready));
+        }
+        (script.world.frames_sent - before) / seconds
+    };
+    let before = elections(&script);
+    let asleep = frames_in(&mut script, 200);
+    script.read(replicas[0]);
+    let awake = frames_in(&mut script, 5);
+    println!("{asleep} frames a second in a doze, and {awake} awake");
+    assert!(100 * asleep < 35 * awake && elections(&script) == before);
+}
+
+#[test]
+fn the_first_request_waits_for_one_more_round_trip_at_most() {
+    for seed in 0..10 {
+        let (mut script, replicas) = dozing(seed);
+        let [first, second] = [(); 2].map(|()| {
+            let began = script.world.now();
+            script.read(replicas[0]);
+            script.world.now() - began
+        });
+        assert!(first <= second + 6, "{first} ms, and then {second}");
+    }
+}
+
+#[test]
+fn a_dozing_leader_is_replaced_unasked_and_at_once_if_its_connections_close() {
+    for (seed, is_killed) in (0..10).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let (mut script, replicas) = dozing(seed);
+        match is_killed {
+            true => script.world.kill(replicas[0]),
+            false => script.world.machine(replicas[0]).paused_until = u64::MAX / 2,
+        }
+        script.world.sleep(if is_killed { 100 } else { 1150 });
+        let leads = |id: &NodeId| script.world.metrics(*id).unwrap().leading > 0;
+        assert!(replicas[1..].iter().any(leads), "seed {seed}");
+    }
+}

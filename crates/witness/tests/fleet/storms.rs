@@ -1,0 +1,77 @@
+//! What a storm of rotations costs each witness, and what becomes of it without its collector.
+
+use quorate_protocol::NodeId;
+
+use crate::world::{Link, Traffic, World};
+
+const SHARDS: u32 = 60;
+
+fn fleet(nodes: u32) -> World {
+    let mut world = World::founded(1, nodes, SHARDS);
+    (0..SHARDS).for_each(|shard| _ = world.rotate_and_wait(shard));
+    world.tick_ms = 2;
+    world.run(5000);
+    world
+}
+
+/// Rotates for a second, and returns how long the last rotation then took.
+fn storm(world: &mut World, per_second: u32) -> u64 {
+    for ms in 0..1000 {
+        let due = ms * per_second / 1000..(ms + 1) * per_second / 1000;
+        due.for_each(|nth| _ = world.rotate(nth % SHARDS));
+        world.run(1);
+    }
+    world.expect_within(10_000, "the storm", |it| it.shards.iter().all(|it| it.is_at_rest()))
+}
+
+#[test]
+fn twenty_five_times_the_rotations_cost_at_most_half_as_many_packets_and_syncs_again() {
+    let mut world = fleet(300);
+    let [slow, fast] = [100, 2500].map(|rate| {
+        storm(&mut world, rate);
+        world.traffic = Traffic::default();
+        let tail_ms = storm(&mut world, rate);
+        let Traffic { packets, syncs, .. } = world.traffic;
+        println!("{rate}/s: {} packets, {} syncs, {tail_ms} ms", packets / 300, syncs / 300);
+        [packets, syncs]
+    });
+    assert!([0, 1].iter().all(|&at| 2 * fast[at] <= 3 * slow[at]));
+}
+
+#[test]
+fn a_lone_rotation_waits_for_no_turn_once_the_storm_is_over() {
+    let mut world = fleet(100);
+    let slowest = |world: &mut World| {
+        let each = (0..20).map(|shard| {
+            world.run(501);
+            let began = world.now;
+            world.rotate_and_wait(shard);
+            world.now - began
+        });
+        each.max().unwrap()
+    };
+    let before = slowest(&mut world);
+    storm(&mut world, 500);
+    assert!(before < 24 && slowest(&mut world) <= before + world.tick_ms);
+}
+
+#[test]
+fn a_storm_passes_although_its_collector_is_dead_or_deaf_or_mute() {
+    for fault in 0..3 {
+        let mut world = fleet(100);
+        let rank = |node: &NodeId| xxhash_rust::xxh3::xxh3_64(&node.to_le_bytes());
+        let collector = world.nodes().min_by_key(rank).unwrap();
+        let heir = world.nodes().find(|it| *it != collector).unwrap();
+        for shard in 0..SHARDS {
+            if world.shards[shard as usize].leader == Some(collector) {
+                world.elect(shard, heir);
+            }
+        }
+        storm(&mut world, 500);
+        world.set_links(move |from, to| {
+            let is_cut = [from == collector || to == collector, to == collector, from == collector];
+            if is_cut[fault] { Link::Cut } else { Link::Open }
+        });
+        assert!(storm(&mut world, 500) < 500, "fault {fault}");
+    }
+}
