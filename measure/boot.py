@@ -168,10 +168,12 @@ class Fleet:
 
     def idle(self) -> None:
         self.rest(self.args.settle)
-        began, before = time.monotonic(), self.cpu_seconds()
+        first, began, before = self.metrics(), time.monotonic(), self.cpu_seconds()
         self.rest(self.args.idle)
-        cores = (self.cpu_seconds() - before) / (time.monotonic() - began)
-        say("idle", cores=cores, stretch=self.metrics()["timeout_stretch"])
+        took, spent, last = time.monotonic() - began, self.cpu_seconds() - before, self.metrics()
+        rates = {it: (last[COUNTS[it]] - first[COUNTS[it]]) / took for it in ("steps", "writes")}
+        held = sum(it for _, it in of_each(self.pids, private_gb))
+        say("idle", cores=spent / took, **rates, dozing=last["dozing"], private_gb=held)
 
     def play(self, workload: Path) -> None:
         bench = [self.args.binary, "bench", workload, "--cluster", self.dir / "cluster.toml"]
