@@ -519,7 +519,15 @@ fn a_batch_is_read_as_prost_reads_it_after_every_change_of_one_byte() {
     };
     let [vote, open, ..] = &samples.requests()[..] else { unreachable!() };
     assert!(matches!(vote, Request::Vote(_)));
-    let requests = [(0, vote), (300, open), (u32::MAX, vote)].map(tagged).into();
+    let plain = |generation, generation_id| {
+        let mut open = samples.open();
+        (open.body.reference, open.body.payload) = (None, Payload(vec![7; 130].into()));
+        (open.body.terms.generation, open.body.terms.generation_id) = (generation, generation_id);
+        Request::Open(open.into())
+    };
+    let [old, new] = [plain(0, None), plain(u16::MAX, Some(Default::default()))];
+    let requests =
+        [(0, vote), (300, open), (1, &old), (2, &new), (u32::MAX, vote)].map(tagged).into();
     let sound = pb::RequestBatch { requests }.encode_to_vec();
     for (place, byte) in
         (0..sound.len()).flat_map(|at| [0, 1, 8, 0x12, 0x80, 0xff].map(|it| (at, it)))
@@ -540,7 +548,12 @@ fn responses_are_written_as_prost_reads_them() {
     for seed in 0..50 {
         let samples = Samples::new(seed);
         let widest = Tally { epoch: u64::MAX, approvals: u32::MAX, ..samples.tally() };
-        let replies = samples.replies().into_iter().chain([Reply::Voted(widest)]);
+        let (rejections, threshold) = (u32::MAX, u32::MAX);
+        let widest = Tally { rejections, threshold, ..widest };
+        let opened =
+            quorate_protocol::reply::Opened { epoch_hash: samples.hash(), tally: widest, id: None };
+        let replies =
+            samples.replies().into_iter().chain([Reply::Voted(widest), Reply::Opened(opened)]);
         let answers = replies.map(Ok).chain(samples.failures().into_iter().map(Err));
         let (mut written, mut responses) = (batch::Responses::new(seed as u8, 0), Vec::new());
         for answer in answers {
