@@ -17,7 +17,7 @@ impl Host {
     pub(crate) fn pass_on_verdicts(
         &mut self,
         caller: Caller,
-        mut verdicts: Vec<Verdict>,
+        verdicts: Vec<Verdict>,
         served_by: NodeId,
     ) {
         let sheaf = match caller.origin {
@@ -27,7 +27,7 @@ impl Host {
             Origin::Sheaf(place) => self.sheaves.remove(place),
             Origin::Client(_) => unreachable!("only a sheaf gets verdicts"),
         };
-        for (nth, verdict) in verdicts.iter_mut().enumerate() {
+        for (nth, verdict) in verdicts.iter().enumerate() {
             if let Verdict::Again { in_doubt } = *verdict {
                 let origin = Origin::Client(sheaf.tickets()[nth]);
                 let mut alone = Pending::new(self.clock(), origin, sheaf.alone(nth));
