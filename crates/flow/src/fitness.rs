@@ -7,7 +7,8 @@
 //!
 //! An open with a reference reads the index before anything is synced, so a long search counts as a sync.
 //!
-//! A node is also slow while it is *starved*: it needs more CPU than it gets, and its peers do not.
+//! A busy node cannot wait for that much evidence, since its backlog grows meanwhile. It is slow as soon as
+//! one sync hangs, or it is *starved*: it needs more CPU than it gets. Neither counts if its peers fare alike.
 
 use std::collections::VecDeque;
 
@@ -21,10 +22,10 @@ const LONG_SEARCH_MS: u64 = 100;
 /// How long it stays slow after the last sign of it. Each relapse doubles that, up to the longest.
 const LEAST_REST_MS: u64 = 5000;
 const LONGEST_REST_MS: u64 = 320_000;
-/// The load is a running mean, so the node has been short of time for about twice as long by then.
-const STARVED_MS: u64 = 100;
-/// With fewer requests a second than this, even a starved node builds no backlog.
-const LEAST_STARVED_RATE: u32 = 150;
+/// A busy node's sync counts as hung once it has taken this much longer than is sound. A handover takes less.
+const HUNG_MS: u64 = 120;
+/// With fewer requests a second than this, a node builds no backlog, and has time to be sure.
+const BUSY_RATE: u32 = 150;
 
 /// How a node stands beside its peers.
 #[derive(Debug, Clone, Copy)]
@@ -41,6 +42,13 @@ pub struct Comparison {
     pub led_rate: u32,
 }
 
+impl Comparison {
+    /// One node at a time, or a shard that is too hot for any machine would drive out node after node.
+    fn calls_for_haste(self) -> bool {
+        self.led_rate >= BUSY_RATE && !self.is_any_slow
+    }
+}
+
 /// Judges whether a node is slow. All times are milliseconds of its monotonic clock.
 #[derive(Default)]
 pub struct Fitness {
@@ -52,8 +60,8 @@ pub struct Fitness {
     /// When each search of the index that is under way began.
     searches: VecDeque<u64>,
     excess_ms: u64,
-    /// The first of the ticks in a row at which it has been short of CPU.
-    hungry_since: Option<u64>,
+    /// The sync that was under way at the last tick. One that a single tick has seen may only span a pause.
+    seen_syncing_since: Option<u64>,
     is_starved: bool,
     slow_until: u64,
     rest_ms: u64,
@@ -112,13 +120,18 @@ impl Fitness {
         self.is_starved
     }
 
+    /// Whether a tick would find it starved.
+    pub fn starves(&self, now: u64, peers: Comparison) -> bool {
+        peers.is_denied_cpu && (self.is_slow(now) || peers.calls_for_haste())
+    }
+
     /// Call this ten times a second.
     pub fn tick(&mut self, now: u64, peers: Comparison) {
-        // One node at a time, or a shard that is too hot for any machine would drive out node after node.
-        let is_hungry = peers.is_denied_cpu
-            && (self.is_slow(now) || peers.led_rate >= LEAST_STARVED_RATE && !peers.is_any_slow);
-        self.hungry_since = is_hungry.then(|| self.hungry_since.unwrap_or(now));
-        let starves = self.hungry_since.is_some_and(|since| now >= since + STARVED_MS);
+        let starves = self.starves(now, peers);
+        let hangs = std::mem::replace(&mut self.seen_syncing_since, self.syncing_since)
+            .filter(|since| Some(*since) == self.syncing_since && peers.calls_for_haste())
+            .zip(peers.sound_delay_ms)
+            .is_some_and(|(since, sound)| now > since + sound + HUNG_MS);
         self.is_starved = starves || self.is_starved && self.is_slow(now);
         let sync_ms = (std::mem::take(&mut self.has_synced) || self.syncing_since.is_some())
             .then(|| self.last_sync_ms.max(now - self.syncing_since.unwrap_or(now)));
@@ -132,7 +145,8 @@ impl Fitness {
         let best = self.syncs.best() + self.round_trips.best();
         let excess_ms = peers.sound_delay_ms.map_or(0, |sound| best.saturating_sub(sound));
         self.excess_ms = if excess_ms > 0 { self.excess_ms + excess_ms } else { 0 };
-        if !starves && (excess_ms == 0 || self.excess_ms < TOLERATED_MS && !self.is_slow(now)) {
+        let lags = excess_ms > 0 && (self.excess_ms >= TOLERATED_MS || self.is_slow(now));
+        if !(starves || hangs || lags) {
             return;
         }
         if !self.is_slow(now) {

@@ -114,3 +114,27 @@ fn a_storm_of_governance_waits_and_the_decisions_beside_it_do_not() {
     }
     assert!(script.world.now() - start < 1700, "the node stood idle");
 }
+
+#[test]
+fn a_busy_node_leaves_at_its_first_hung_sync_unless_all_disks_hang() {
+    for (hanging, most_ms, leads) in [(1, 330, 0), (5, 2000, 1)] {
+        let mut script = Script::new(Scenario::calm(5, 5, 1));
+        let shard = script.replicas(0);
+        let opens = Vec::from_iter((0..600).map(|_| script.decision(shard[0]).0));
+        let start = script.world.now();
+        for (nth, open) in (0..).zip(opens) {
+            script.world.submit_after(4 * nth, shard[1], nth, open);
+        }
+        script.world.sleep(1000);
+        let mut left = 600 - script.world.advance(0).len();
+        shard[..hanging].iter().for_each(|id| script.world.machine(*id).slow_disk_ms = 600);
+        while left > 0 {
+            for (nth, _) in script.world.advance(u64::MAX) {
+                let wait = script.world.now() - start - 4 * nth;
+                assert!(wait <= most_ms, "{wait} ms, with {hanging} disks");
+                left -= 1;
+            }
+        }
+        assert_eq!(script.leads(shard[0]), leads);
+    }
+}
