@@ -50,6 +50,15 @@ It knows that client by its gRPC user agent. `.ci/old-clients` checks with 0.7.0
 - A read by item id signs nothing, and shows only the number. In a generation that repeats the number, it says `no_such_item` for a lost item whose `submit_by_ms` is later than that
   generation's beginning. Sending the request again gets the true answer, `interrupted`. To mend the read, the item's id would have to show the generation's id, and so change its length or give up a part of its hash.
 
+Four ways to mend that read were weighed, and none was built.
+
+| Design | Why not |
+|---|---|
+| The hash ends with a marker of two bytes and two bytes of the generation's id | It mends every read and vote, with no change to the API. But each payment's id would resist collisions to 112 bits and not 128, which is too much to pay for this |
+| Only those two bytes, with the marker outside the hash | No bit is free. The generation uses all 16, and the top bits of the time order lists and the archive's keys |
+| Only those two bytes, and no marker | Nearly every id of a request that signs none would mismatch. Clients of 0.7.0 would then be told `interrupted` of a vote that is merely early |
+| Reads and votes may carry the generation's id | Whoever can fill it holds the terms, and learns the same by comparing them with a read of the committee. The docs now say so. A bare id stays as it is |
+
 ## Evidence
 
 The simulator's clients sign ids. Two of the first 300 seeds then failed, and the checker was at fault. A fleet that loses every disk begins at generation 0 again, and used to run its old requests
