@@ -69,17 +69,20 @@ Each seed fails at `0984e731`, and passes there with these four cures. The last 
 ## The seeds of 0.8.0
 
 These come from the runs with [judges of the true time](seeds-against-true-time.md).
+Of 20,000 from 80000000, run at `17392be5` with the last draws of `Timelines` added, 23 failed. None lost data, omitted an item or showed a wrong epoch. Two named a gap that was not there, one stalled, one was slow, and 19 were the judges' faults.
+All but the slow one pass there with the cures below. Of 2,500 from 90000000 near `d33654ef`, which has the cures, none fails.
 
 | Seeds | Whose fault | Cause | Cure and test |
 |---|---|---|---|
 | 71001674, 71002500 | Product | An archive that had lost its oldest part passed for a trimmed one. So a shard with no retention named a `retention` gap, which would end later with each checkpoint and bar every export | Only an archive with all its runs can be trimmed. `refills::a_lost_history_is_not_taken…` |
-| 80003223 | Product | The same false gap. A refill took a volume from one lender, and from another a checkpoint that lay inside it | A trim that the log does not know is confirmed by the archive's first part. `refills::nor_is_a_history_that_two_lenders…` |
+| 80003223, 80018373 | Product | The same false gap. A refill took a volume from one lender, and from another a checkpoint that lay inside it | A trim that the log does not know is confirmed by the archive's first part. `refills::nor_is_a_history_that_two_lenders…` |
 | 80003674, and 52028833 below | Product | A founder was cut from the other two. A shard moved to it and two newcomers, and was handed to it while the old roster still witnessed the shard | A leader keeps its shard until the move's end and the new roster are witnessed. Waiting for the move alone left 3 stalls in 150 runs of the script, and both left none in 500. `past_seeds::shards_serve_after…` |
 | 80004378 | Judge | A lost segment held a whole term, so no lender could prove its copy, as the docs say. The operator gave the log up, and that was not counted as a lost disk. The same rule had excused too much since terms have had random bits | Both are corrected |
 | 71000693; by their messages 71002568 and 71002852 | Judge | A shard stays on a removed node if leaving would give a zone most of it | The judge counts room by zones |
-| About one in 400 from 80000000 | Judge | An open for a wiped fleet was answered with the later decision that held its reference, and so did not run | That answer is allowed |
+| 80002094 and 17 more | Judge | An open for a wiped fleet was answered with the later decision that held its reference, and so did not run | That answer is allowed |
 | 836 | Judge | A wiped fleet ran a request of its first generation again, before requests signed an id | The readers begin anew with the fleet |
 | 73004919 | Chance | Two followers polled within 2 ms of each other twice in a row, and the second time split the vote. The third election was ending when the judge stopped, 2 s after the request | None. A replica yields only every other time, since its rival may never hear an answer |
+| 80019051 | Product, traced in part | A leader with a slow link had handed over. Half a second later, a read entered at a node outside the shard, and had waited 320 ms where 312 are allowed. That node probably still tried the old leader | None, and no test |
 
 ## Not mended
 
