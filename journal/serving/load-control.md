@@ -40,3 +40,34 @@ and calm was 16 to 18 ms. About 125 decisions expire in any run, since some memb
 
 `newcomers.toml` was written after the design, with new keys and overlapping storms. Without the meter its bystanders waited 16,450 ms and 48,677 opens were refused. With it they waited 1,434 ms, and none was.
 
+## Each older rule, switched off
+
+Five nodes on five cores were offered 110,000 decisions a second, which is over three times what they carry. Each cell is one run's decisions a second, from the third second of the overload on.
+Two runs with all rules differ by a twelfth, so that is the least noise.
+
+| Switched off | Clients retry | Clients drop a shed open | Verdict |
+|---|---|---|---|
+| Nothing | 30,490; 27,956 | 28,825 | |
+| No opens while commits are slow (`is_swamped`) | 26,039 | 26,378 | Kept. We had expected pacing to replace it, but both runs lost a tenth, and votes waited longer |
+| No votes once signatures wait 400 ms | 22,780 | 29,535 | Kept. It was worse once in rate, and once in the p99 of votes: 2,540 ms against 1,622 |
+| A paced node turns away opens that are past their submit-by time | 26,634 | | **Deleted.** The rate was about the same, and a third fewer decisions expired. Clients already send such opens last |
+| Clients' detours and relief | 29,044 | | Kept. The p99 of votes was 3,211 ms against about 1,000, and [small machines](../speed/crowding.md) need them |
+| Handing a light shard to a node with room | 26,778 | | Kept. Beside a starved node, four seconds were near or over 1 s without it, and one with it |
+| Doubling the beat on a crowded machine | 28,055 | | No gain here. Kept for what it gained on small machines, which was not measured again |
+| *Added:* the pacer remembers the rate before the trouble | 21,241 | | Not taken. With the meter, a storm no longer starts the pacer |
+
+Pacing itself, the clients' gaps and the spacing of syncs have switches in that commit, and were not run. An earlier run without pacing let 175,000 decisions expire.
+So there are not fewer rules than before: one went, and the meter came.
+
+## Making governance cheaper
+
+We had expected signatures on the loop to be the cost. A profile of 0.7.0 in a storm alone, on a crowded machine with IFMA, says otherwise. These are shares of all samples of that kind of thread.
+
+| Loops | Share | Fronts | Share |
+|---|---:|---|---:|
+| Applying commands, with their signatures | 16% | Signatures | 32% |
+| Signatures, of which new keys' tables are nearly half | 10% | Checking that a proposal's keys are sound | 11% |
+| Decoding peers' frames | 8% | Encoding replies, each with the whole proposal | 10% |
+
+So moving the signatures off the loop can gain a tenth of it, and was not built. Rivals share all but a key or two, so a batch now checks only the keys that its last sound proposal lacks. That was not timed by itself.
+The storm still needs about twice the time that is left for it, and so proposals wait for seconds. The next things to try are a reply that holds only the tally, and applying on another thread.

@@ -74,7 +74,7 @@ leaves out distance and disks. It counts only while the node is short of CPU by 
 Each `busy` narrowed the shard's one window, which votes share. So refusing opens, which is meant to make room for votes, held them in the
 client. Opens now have a limit of their own within the window.
 
-When there are more opens than room, the newest goes first, since the oldest has no time left for its votes. One that is past its submit-by time goes last, and a paced node does not count it.
+When there are more opens than room, the newest goes first, since the oldest has no time left for its votes. One that is past its submit-by time goes last. A paced node also turned it away, until [that showed no gain](load-control.md).
 
 ## Measured
 

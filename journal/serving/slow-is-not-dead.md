@@ -49,3 +49,15 @@ A first meter, built on Tokio's busy time, missed the starvation. Only one node 
 A front that shed a request said `busy`, and so did a leader that had queued it. So a client had to [doubt](../clients/refusals.md) both. If the retry of a shed open was then refused as `not_an_opener`, the client went on until the open's submit-by time,
 which kept the p99 of opens at 10 s in a storm. `not_admitted` says that this copy had no effect. It stays an *unknown* with status 503, so older programs retry it as they did.
 A client passes it on to its caller only if it is true of every copy, and otherwise says `busy`.
+
+## One sick node at the peak
+
+These are the p99s of the first two seconds after the node that leads most was struck, in ms, on a quiet 32-core machine without IFMA (`measure/troubles.py`). Calm was 25 to 34, and each is one run.
+
+| Killed | Wiped | Paused | Cut off | Starved | Syncs of 300 ms |
+|---|---|---|---|---|---|
+| 47; 29 | 115; 35 | 226; 30 | 305; 38 | 1,540; 67 | 2,089; 1,180 |
+
+The last two were slow to be noticed. A slow disk had to be the *best* of ten samples, and starvation had to fill a running mean, wait a tick, and then wait for the next. At the peak each 100 ms of that is a backlog which the sick node must still hand on.
+So a busy node now leaves at the first sync that two ticks have seen under way, and that has taken 120 ms longer than its peers' make sound. Two readings in a row with half their time lost are believed at once.
+One such reading is not, since that is what a short pause looks like.
