@@ -1,0 +1,195 @@
+//! The shipped payer of the client core, on simulated replicas.
+//!
+//! A seed draws decisions, freezes, a theft, power cuts and restarts of the payer. It also makes reads
+//! fail, and drops the payer's calls in the middle of a read.
+
+use super::{Story, THIEF, revoke_thief};
+use quorate_client_core::feed::{CheckedPage, FeedOptions, Payer, PayerOptions};
+use quorate_client_core::{Committees, Error, Learned, Live, Reader, Roster, Service};
+use quorate_crypto::PublicKey;
+use quorate_protocol::proof::{Certificate, Chain};
+use quorate_protocol::reply::GapCause;
+use quorate_protocol::stream::{FeedQuery, Outcomes, Selection};
+use quorate_protocol::*;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+struct Network {
+    story: RefCell<Story>,
+    rng: RefCell<StdRng>,
+    is_calm: Cell<bool>,
+}
+
+impl Network {
+    fn draw(&self, choices: u32) -> u32 {
+        self.rng.borrow_mut().random_range(0..choices)
+    }
+
+    async fn ask(&self, request: Request) -> Answer {
+        match self.draw(24) {
+            0 if !self.is_calm.get() => Err(Unknown::TimedOut.into()),
+            1 if !self.is_calm.get() => std::future::pending().await,
+            node => Ok(self.story.borrow_mut().script.insist(node % 3, request)?),
+        }
+    }
+
+    async fn outcomes(&self, query: FeedQuery) -> Result<Outcomes, Error> {
+        let Reply::Outcomes(page) = self.ask(Request::Outcomes(query.into())).await? else {
+            panic!()
+        };
+        Ok(*page)
+    }
+}
+
+impl Service for &Network {
+    async fn live(&self, committee: Name) -> Result<Live, Error> {
+        let Reply::Committee(view) = self.ask(Request::Committee { committee }).await? else {
+            panic!()
+        };
+        Ok(view.into())
+    }
+
+    /// Its pages are short, so that a chain takes several.
+    async fn links(
+        &self,
+        committee: Name,
+        from: u64,
+        limit: u32,
+        times: bool,
+    ) -> Result<Chain, Error> {
+        let request = Request::Chain { committee, from, limit: limit.min(3), times };
+        let Reply::Chain(page) = self.ask(request).await? else { panic!() };
+        Ok(*page)
+    }
+
+    async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Error> {
+        match self.ask(Request::Certificate { committee, id }).await? {
+            Reply::Certificate(it) | Reply::HeldCertificate { certificate: it, .. } => Ok(*it),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    async fn gap(&self, query: FeedQuery) -> Result<Option<GapCause>, Error> {
+        Ok(self.outcomes(query).await?.gap)
+    }
+
+    async fn learn_roster(
+        &self,
+        _: &Roster,
+        key: &PublicKey,
+        _: fn(&Learned, &PublicKey) -> bool,
+    ) -> Result<(), Error> {
+        panic!("{key} is a founder's");
+    }
+}
+
+/// One run of the paying program.
+struct Program<'a> {
+    reader: Reader<&'a Network>,
+    committees: Arc<Committees>,
+    query: FeedQuery,
+    payer: Payer,
+}
+
+impl<'a> Program<'a> {
+    fn start(network: &'a Network, saved: Option<&str>) -> Self {
+        let places = BTreeMap::from_iter(saved.map(|text| (0, text.parse().unwrap())));
+        let mut options = FeedOptions::new(Selection { proofs: true, ..Selection::default() });
+        options
+            .after
+            .extend(places.values().map(|it: &quorate_client_core::feed::Place| (0, it.bookmark)));
+        let roster = Roster::new(network.story.borrow().script.world.charter.trust());
+        let (committees, limits) =
+            (Arc::default(), PayerOptions { approvals_per_page: 1, allow_gaps: false });
+        let payer = Payer::new(&options, places, Arc::clone(&committees), limits);
+        let reader = Reader::new(network, roster.into(), Arc::default());
+        Self { reader, committees, query: options.first_query(0), payer }
+    }
+
+    /// What it pays, if a page was handed over.
+    async fn step(&mut self, now_ms: Millis) -> Result<Option<Vec<Id>>, Error> {
+        if let Some(page) = self.payer.poll_page(&self.reader, now_ms).await? {
+            return Ok(Some(page.certificates.iter().map(|it| it.open.body.id()).collect()));
+        }
+        let page = self.reader.service.outcomes(self.query.clone()).await?;
+        let bookmark = page.bookmark;
+        self.payer.handle_page(CheckedPage::of(&self.reader, &self.committees, page, &[]).await?);
+        self.query.after = Some(bookmark);
+        Ok(None)
+    }
+}
+
+/// Returns whether it saved a place that owed an approval, and whether it left one of the thief's unpaid.
+fn run(seed: u64) -> [bool; 2] {
+    const STEPS: usize = 160;
+    let (story, rng) = (Story::new(3, 1000).into(), StdRng::seed_from_u64(seed).into());
+    let network = Network { story, rng, is_calm: false.into() };
+    let mut program = Program::start(&network, None);
+    let (mut approved, mut stolen, mut paid) = (Vec::new(), BTreeSet::new(), Vec::new());
+    let (mut saved, mut has_owed, mut is_revoked) = (None::<String>, false, false);
+    for step in 0..2 * STEPS {
+        network.is_calm.set(step >= STEPS);
+        let mut story = network.story.borrow_mut();
+        let is_frozen = story.script.epoch.config().frozen;
+        match network.draw(32) {
+            _ if step >= STEPS && is_frozen => story.rotate(0, |it| it.frozen = false),
+            _ if step >= STEPS => story.script.world.sleep(1000),
+            who @ 0..12 if !is_frozen => {
+                let is_thief = who < 4 && !is_revoked;
+                let id = story.decide(1, if is_thief { THIEF } else { 2 }).open.body.id();
+                approved.push(id);
+                stolen.extend(is_thief.then_some(id));
+            }
+            12..15 => story.rotate(0, |it| it.frozen = !is_frozen),
+            15 if step > STEPS / 2 && !is_revoked => {
+                story.rotate(0, revoke_thief);
+                is_revoked = true;
+            }
+            16 => {
+                story.script.cut_power(&[0, 1, 2]);
+                story.script.start(&[0, 1, 2]);
+            }
+            17 => {
+                drop(story);
+                program = Program::start(&network, saved.as_deref());
+                continue;
+            }
+            _ => story.script.world.sleep(300),
+        }
+        let (now_ms, is_frozen) = (story.script.world.now(), story.script.epoch.config().frozen);
+        drop(story);
+        let polled =
+            std::pin::pin!(program.step(now_ms)).poll(&mut Context::from_waker(Waker::noop()));
+        match polled {
+            Poll::Ready(Ok(Some(ids))) => {
+                for id in &ids {
+                    assert!(!is_frozen, "seed {seed} pays {id} in a freeze");
+                    assert!(
+                        !(is_revoked && stolen.contains(id)),
+                        "seed {seed} pays the thief's {id}"
+                    );
+                }
+                paid.extend(ids);
+                let place = &program.payer.places()[&0];
+                has_owed |= !place.owed.is_empty();
+                saved = Some(place.to_string());
+            }
+            Poll::Ready(Ok(None) | Err(Error::Failure(Failure::Unknown(_)))) | Poll::Pending => {}
+            Poll::Ready(Err(why)) => panic!("seed {seed}: {why}"),
+        }
+    }
+    let count = approved.len();
+    approved.retain(|id| paid.contains(id) || !(is_revoked && stolen.contains(id)));
+    assert_eq!(paid, approved, "seed {seed} pays each that is due, once and in order");
+    [has_owed, approved.len() < count]
+}
+
+#[test]
+fn a_payer_pays_all_that_is_due_once_and_nothing_that_is_held() {
+    let seeds = std::env::var("PAYER_SEEDS").map_or(12, |count| count.parse().unwrap());
+    let reached = Vec::from_iter((0..seeds).map(run));
+    assert!((0..2).all(|case| reached.iter().any(|it| it[case])), "a case was never drawn");
+}
