@@ -2,7 +2,6 @@
 
 use crate::Signature;
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use ring::signature::{ECDSA_P256_SHA256_FIXED, UnparsedPublicKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use std::{fmt, str::FromStr};
 
@@ -120,16 +119,24 @@ impl PublicKey {
         match &self.0 {
             Encoded::Ed25519(bytes) => ed25519_dalek::VerifyingKey::from_bytes(bytes)
                 .is_ok_and(|key| key.verify_strict(message, &signature.0.into()).is_ok()),
-            // ring is several times faster than p256, but takes only uncompressed points.
-            Encoded::P256(bytes) => {
-                p256::ecdsa::VerifyingKey::from_sec1_bytes(bytes).is_ok_and(|key| {
-                    let key =
-                        UnparsedPublicKey::new(&ECDSA_P256_SHA256_FIXED, key.to_sec1_point(false));
-                    key.verify(message, &signature.0).is_ok()
-                })
-            }
+            Encoded::P256(bytes) => p256::ecdsa::VerifyingKey::from_sec1_bytes(bytes)
+                .is_ok_and(|key| verify_p256(&key, message, signature)),
         }
     }
+}
+
+/// ring is several times faster than p256, but takes only uncompressed points.
+#[cfg(not(target_family = "wasm"))]
+fn verify_p256(key: &p256::ecdsa::VerifyingKey, message: &[u8], signature: &Signature) -> bool {
+    use ring::signature::{ECDSA_P256_SHA256_FIXED, UnparsedPublicKey};
+    let key = UnparsedPublicKey::new(&ECDSA_P256_SHA256_FIXED, key.to_sec1_point(false));
+    key.verify(message, &signature.0).is_ok()
+}
+
+#[cfg(target_family = "wasm")]
+fn verify_p256(key: &p256::ecdsa::VerifyingKey, message: &[u8], signature: &Signature) -> bool {
+    use p256::ecdsa::signature::Verifier;
+    p256::ecdsa::Signature::from_slice(&signature.0).is_ok_and(|it| key.verify(message, &it).is_ok())
 }
 
 impl fmt::Display for PublicKey {

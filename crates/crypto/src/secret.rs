@@ -35,6 +35,7 @@ impl SecretKey {
     }
 
     /// A new key from the operating system's randomness.
+    #[cfg(not(target_family = "wasm"))]
     pub fn generate(algorithm: Algorithm) -> Self {
         let mut secret = Zeroizing::new([0; 32]);
         loop {
