@@ -4,10 +4,11 @@
 //! after the key is replaced. The service must count them. Whoever is asked to finish the decision
 //! must be told.
 
+use crate::error::require;
 use crate::{Committee, Error, Reader, Service};
-use quorate_crypto::PublicKey;
+use quorate_crypto::{BulkVerifier, Claim, PublicKey};
 use quorate_protocol::proof::Certificate;
-use quorate_protocol::{Config, Epoch, EpochNumber, Id, Name};
+use quorate_protocol::{Config, Epoch, EpochNumber, Id, Name, Open, Signed};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -109,6 +110,20 @@ impl<S: Service> Reader<S> {
         let now = self.certificate(committee, id).await?;
         Ok(Hindsight::of(&now, live).objection(&now.epoch, &now.open.body.opener, voter))
     }
+}
+
+/// Fails unless an opener of the epoch `captured` signed the request that an inbox shows.
+pub fn check_open(
+    Signed { body, signature }: &Signed<Open>,
+    captured: &Epoch,
+    verifier: &BulkVerifier,
+) -> Result<(), Error> {
+    let claim = Claim { key: &body.opener, message: &body.message(), signature };
+    let is_sound = (body.committee, body.genesis) == (captured.committee(), captured.genesis())
+        && may_open(captured, &body.opener)
+        && verifier.verify(&[claim]) == [true];
+    require!(is_sound, "the inbox shows a request that no opener of its epoch signed");
+    Ok(())
 }
 
 /// Whether `key` may open decisions in `epoch`.

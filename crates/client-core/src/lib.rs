@@ -8,7 +8,7 @@
 //! - [`feed`] says where a reader begins, and which approval may be paid when.
 //! - [`guards`] say when a signer abstains, and what a rotation must explain.
 //! - [`Doubts`] are the writes of which a copy may still take effect.
-//! - [`Changes`] spell a committee's next configuration.
+//! - [`Changes`] spell a committee's next configuration, and [`retirement`] plans the votes that drop a key.
 //!
 //! Left to each host: choosing nodes, timeouts, keys and storage. `journal/clients/client-core.md` says why.
 
@@ -19,6 +19,7 @@ mod doubts;
 mod error;
 pub mod feed;
 pub mod guards;
+pub mod retirement;
 mod service;
 pub mod surface;
 mod trust;

@@ -39,7 +39,6 @@ mod limits;
 mod lists;
 mod options;
 mod reports;
-pub mod retirement;
 mod service;
 mod tray;
 mod watch;
@@ -54,7 +53,7 @@ pub use lists::{ChainError, Inbox};
 pub use options::Options;
 pub use quorate_client_core::feed::{Bookmarks, FeedOptions};
 pub use quorate_client_core::{
-    ChangeError, Changes, Committee, Error, Reader, VerifiedCertificate, guards,
+    ChangeError, Changes, Committee, Error, Reader, VerifiedCertificate, guards, retirement,
 };
 pub use tray::Finished;
 pub use watch::{Missing, Position, Progress, Watch};

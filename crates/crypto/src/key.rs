@@ -136,7 +136,8 @@ fn verify_p256(key: &p256::ecdsa::VerifyingKey, message: &[u8], signature: &Sign
 #[cfg(target_family = "wasm")]
 fn verify_p256(key: &p256::ecdsa::VerifyingKey, message: &[u8], signature: &Signature) -> bool {
     use p256::ecdsa::signature::Verifier;
-    p256::ecdsa::Signature::from_slice(&signature.0).is_ok_and(|it| key.verify(message, &it).is_ok())
+    p256::ecdsa::Signature::from_slice(&signature.0)
+        .is_ok_and(|it| key.verify(message, &it).is_ok())
 }
 
 impl fmt::Display for PublicKey {

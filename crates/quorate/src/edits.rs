@@ -8,7 +8,6 @@ use quorate_client::Changes;
 use quorate_crypto::PublicKey;
 use quorate_protocol::{Config, Guardian, Member, Millis, Name, NameError, Suspect, Weight};
 use serde::Deserialize;
-use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -183,15 +182,13 @@ impl Edits {
                 "the longest life must be at least a minute, since it also bounds the proposal that would raise it",
             ));
         }
-        // Only people know. To revoke an honest key ends its reports, and to spare a stolen one pays its thief.
-        if (to.frozen || config.frozen) && !self.routine {
-            let staying = HashSet::<_>::from_iter(config.holders().map(|(_, key)| key));
-            let is_explained = |key| staying.contains(key) || self.revoke.contains(key);
-            if let Some((name, key)) = to.holders().find(|(_, key)| !is_explained(*key)) {
-                return Err(usage(format!(
-                    "{name}'s key leaves in a freeze, so say whether it was stolen: pass --revoke {key}, or --routine"
-                )));
-            }
+        let is_explained = |key: &PublicKey| self.routine || self.revoke.contains(key);
+        if let Some((name, key)) =
+            quorate_client::guards::unexplained_leaver(to, &config, is_explained)
+        {
+            return Err(usage(format!(
+                "{name}'s key leaves in a freeze, so say whether it was stolen: pass --revoke {key}, or --routine"
+            )));
         }
         Ok(config)
     }

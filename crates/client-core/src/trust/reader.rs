@@ -3,7 +3,7 @@
 use super::check_giver;
 use crate::error::{invalid, require};
 use crate::{Committee, Error, Learned, Live, Roster, Service, VerifiedCertificate};
-use quorate_crypto::{BulkVerifier, Claim, Hash, PublicKey, Signature};
+use quorate_crypto::{BulkVerifier, Hash, PublicKey};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, Chain, ProofError, Receipt, Trust};
 use quorate_protocol::{Epoch, EpochNumber, Id, MAX_PAGE, Name, Open, Proposal, Signed};
@@ -171,7 +171,9 @@ impl<S: Service> Reader<S> {
         committee: &Committee,
         Signed { body, signature }: &Signed<Proposal>,
     ) -> Result<(), Error> {
-        self.check_signature(&body.proposer, &body.message(), signature)?;
+        if !body.proposer.verify(&body.message(), signature) {
+            return Err(ProofError::BadSignature(body.proposer).into());
+        }
         self.check_next(committee, &body.next).await
     }
 
@@ -180,25 +182,10 @@ impl<S: Service> Reader<S> {
         &self,
         committee: &Committee,
         number: EpochNumber,
-        Signed { body, signature }: &Signed<Open>,
+        open: &Signed<Open>,
     ) -> Result<Arc<Epoch>, Error> {
         let epoch = self.epoch(committee, number).await?;
-        let is_ours = (body.committee, body.genesis) == (epoch.committee(), epoch.genesis());
-        require!(
-            is_ours && crate::guards::may_open(&epoch, &body.opener),
-            "the inbox shows a request that no opener of its epoch signed"
-        );
-        self.check_signature(&body.opener, &body.message(), signature).map(|()| epoch)
-    }
-
-    fn check_signature(
-        &self,
-        key: &PublicKey,
-        message: &[u8],
-        signature: &Signature,
-    ) -> Result<(), Error> {
-        let is_valid = self.verifier.verify(&[Claim { key, message, signature }])[0];
-        is_valid.then_some(()).ok_or(ProofError::BadSignature(*key).into())
+        crate::guards::check_open(open, &epoch, &self.verifier).map(|()| epoch)
     }
 
     /// Grows the verified chain, at either end, until it spans `number`.

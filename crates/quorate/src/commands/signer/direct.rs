@@ -6,9 +6,8 @@ use super::{Daemon, Verdict};
 use crate::commands::decision;
 use crate::exit::unverified;
 use anyhow::{Result, ensure};
-use quorate_crypto::Claim;
+use quorate_client::guards::check_open;
 use quorate_protocol::stream::Invitation;
-use quorate_protocol::{Epoch, Signed};
 use std::sync::Arc;
 
 impl Daemon<'_> {
@@ -31,7 +30,8 @@ impl Daemon<'_> {
         let (policy, verifier, asked, epoch) =
             (self.policy.clone(), self.verifier.clone(), invitation.clone(), captured.clone());
         let judgment = tokio::spawn(async move {
-            verify(&asked, &epoch, &verifier)?;
+            ensure!(asked.open.body.id() == id, unverified("the inbox shows another id"));
+            check_open(&asked.open, &epoch, &verifier).map_err(unverified)?;
             policy.ask(id, &decision::invitation_json(&asked, &epoch)).await
         });
         let Some(choice) = judgment.await?? else { return Ok(Some(Verdict::Abstained)) };
@@ -41,19 +41,4 @@ impl Daemon<'_> {
         }
         self.cast(&captured, id, choice, live).await
     }
-}
-
-fn verify(
-    invitation: &Invitation,
-    captured: &Epoch,
-    verifier: &quorate_crypto::BulkVerifier,
-) -> Result<()> {
-    let Signed { body: open, signature } = &invitation.open;
-    let claim = Claim { key: &open.opener, message: &open.message(), signature };
-    let is_sound = open.id() == invitation.id
-        && open.genesis == captured.genesis()
-        && crate::hindsight::may_open(captured, &open.opener)
-        && verifier.verify(&[claim]) == [true];
-    ensure!(is_sound, unverified("the inbox shows a request that no opener of its epoch signed"));
-    Ok(())
 }
