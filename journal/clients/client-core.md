@@ -33,9 +33,28 @@ The extension is a Cargo workspace of its own, so the service builds without Pyt
 
 ## What it gained
 
-MEASURED
+`clients/python/bench/streams.py` reads 5,000 approvals of 3 of 5. These are single runs on a machine with a load of 130, so only the CPU times say much.
+
+| Python, µs of CPU for each | 0.7.0 | On the core |
+|---|---|---|
+| A decision from the inbox | 92 | 32 |
+| An approval from the feed, 256 to a page | 349 | 73 |
+| An approval from the feed, 1 to a page | 829 | 855 |
+
+Ten more runs of the second row, five to a process, took 341 to 414 µs before and 41 to 64 µs after. Their medians were 2,100 and 7,400 a second.
+
+The default of one approval to a page gained nothing. Each needs a read of the committee that starts after the last payment, and 87% of a profile is that read.
+To start it earlier would let a payment through a freeze.
+
+Decoding is 42% of what is left at 256. Skipping `msgspec`'s patterns on the core's own output saved a fifth of the CPU, for a second set of types. I left it out.
 
 A page names its epochs by place, so Python decodes each once. Each shard's thread verifies its page with the interpreter released.
+
+## How it was checked
+
+- Python's 387 tests pass. A few needed another message or another helper, and none another outcome.
+- `crates/sim/tests/clearance/payer.rs` runs the payer on simulated replicas, through freezes, a theft, power cuts, failed reads and dropped calls. `PAYER_SEEDS` sets how many seeds.
+- Built for `wasm32-unknown-unknown` with Rust 1.96, the core gave the right verdict on 103 vectors of signatures and chains under Node.js. That took `p256` in place of `ring`, and no `getrandom`. CI does not repeat this yet.
 
 ## Wrong guesses
 
@@ -49,5 +68,5 @@ A page names its epochs by place, so Python decodes each once. Each shard's thre
 |---|---|
 | Resuming a watch | Neither copy contains the other. Python's position is exact after each event, and its lookout lets committees take turns. For an inbox that was listed and never watched, Python also looks back by the longest life; by my reading Rust does not, and may miss the end of an older item. The two saved forms differ too |
 | The executor's queue | It keeps approvals in a database and pays many at once. It shares only `Clearance` and `Bookmark` |
-| The command line's pins on disk, and its walk along a chain | They record the lineage and the user's choice under file locks. It checks certificates and invitations through the core |
+| The command line's pins on disk, and its walk along a chain | They record the lineage and the user's choice under file locks. I put its certificates through the core, and took that out again: both call the same `Certificate::verify`, and its hint about `fleet trust` was lost |
 | Choosing nodes, and pacing retries | gRPC batches by shard, and HTTP stays with one node. Only the judgment of doubt is common |

@@ -18,7 +18,8 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
-GLANCE_S = 1.0
+GLANCE_S = 3.0
+"""As long as one node is waited for, so that a thaw is seen over a slow link too."""
 
 
 class _Error(Struct):
