@@ -2,6 +2,7 @@
 
 use crate::harness::{BINARY, Network, run};
 use quorate_cluster::{LocalCluster, LocalOptions};
+use quorate_protocol::reply::ShardView;
 
 const SIGNED: &str = "--key fleet/operator.key --yes";
 
@@ -33,17 +34,28 @@ fn a_fatal_zone_takes_an_order_that_says_so_and_then_shows_in_the_status() {
 }
 
 #[test]
-fn a_shard_serves_clients_while_all_its_replicas_are_on_removed_nodes() {
+fn a_removed_node_serves_clients_while_it_holds_a_replica() {
     let network = in_three_zones(6, 8);
     let mut committees = network.found_committees();
     let fleet = network.with_client(async |client| client.fleet().await.unwrap());
     let own = &fleet.network.shards[quorate_protocol::Name::fleet().shard(8) as usize].replicas;
     let leaving = Vec::from_iter((0..6).filter(|id| !own.contains(id)).map(|id| id.to_string()));
-    // No move can end while one of the three nodes that are left is away.
+    // While one of the three nodes that are left is away, the shards that move keep one old replica.
     network.quorate(&format!("fleet drain {} --for 1h {SIGNED}", own[2]));
     network.cluster.stop(own[2]).unwrap();
     network.quorate(&format!("fleet remove {} {SIGNED}", leaving.join(",")));
     network.work(&mut committees);
-    let status = network.quorate("fleet status");
-    assert!(status.contains("still needs removed"), "{status}");
+    let path = format!("/v1/committees/{}", committees[0].name());
+    crate::until("such a replica answers", || {
+        let fleet = network.with_client(async |client| client.fleet().await.unwrap());
+        let kept = |it: &ShardView| {
+            Vec::from_iter(it.replicas.iter().copied().filter(|id| !own.contains(id)))
+        };
+        let kept = Vec::from_iter(fleet.network.shards.iter().map(kept));
+        let serves = |id: &u32| {
+            network.metric(*id, "quorate_roster_version") == Some(1.0)
+                && network.get(*id, &path).starts_with("HTTP/1.1 200")
+        };
+        kept.iter().all(|it| it.len() <= 1) && kept.concat().first().is_some_and(serves)
+    });
 }
