@@ -37,3 +37,6 @@ The gains of single changes are from a review of 0.7.0 on a busy 32-core machine
 - In that run `a_running_node_hands_over_its_shards_and_then_serves_nothing` failed once: `fleet remove` "did not wholly succeed", and the harness had dropped the reason.
   It passed 60 times of 60 on one starved core, so a stalled disk is a guess and no more. The harness now prints the command's output.
 - The test of time locks demanded a veto that chance had to supply. The workload now scripts one (`veto_every`).
+- On a fresh Debian, `.ci/test` failed one test, which needs Prometheus. Only `.ci/run` had installed it, so no run of CI could show that. `.ci/setup` now does.
+- That fresh Debian was a chroot with its own `/tmp`, and so its own cursor of ports, on the same loopback as a run of CI. When one cursor passed the other, two tests of CI
+  failed with "Address already in use". Runs that share a loopback must share their temporary folder.
