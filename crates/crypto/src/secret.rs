@@ -1,7 +1,7 @@
 //! Signing keys held in memory.
 
 use crate::key::Encoded;
-use crate::{Algorithm, KeyError, PublicKey, Signature};
+use crate::{Algorithm, Engine, KeyError, PublicKey, Signature};
 use ed25519_dalek::Signer;
 use ed25519_dalek::pkcs8::KeypairBytes;
 use pkcs8::{AssociatedOid, EncodePrivateKey, PrivateKeyInfoRef};
@@ -89,6 +89,15 @@ impl SecretKey {
                 Signer::<p256::ecdsa::Signature>::sign(key, message).to_bytes().into()
             }
         })
+    }
+
+    /// What [`Self::sign`] gives for each message, several times as fast for many.
+    pub fn sign_all(&self, messages: &[&[u8]]) -> Vec<Signature> {
+        let together = match &self.0 {
+            Scheme::Ed25519(key) => crate::signing::sign_all(Engine::chosen(), key, messages),
+            Scheme::P256(_) => None,
+        };
+        together.unwrap_or_else(|| messages.iter().map(|message| self.sign(message)).collect())
     }
 }
 

@@ -23,6 +23,8 @@ impl Shape {
     pub const SMALL_BASE: Self = Self::new(1, 12, 21);
     /// The base point under load: 6 MiB, 16 additions.
     pub const LARGE_BASE: Self = Self::new(2, 16, 8);
+    /// The base point for secret scalars, where each addition reads a whole comb: 26 KiB, 51 additions.
+    pub const BLIND_BASE: Self = Self::new(17, 5, 3);
 
     pub const MAX_COLUMNS: usize = 21;
     pub const MAX_TEETH: usize = 18;

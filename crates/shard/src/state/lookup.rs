@@ -104,6 +104,10 @@ pub trait ArchiveReader {
     fn unreadable(&self, why: Unreadable) -> Failure;
     /// Signs with the node's key.
     fn receipt(&self, message: &[u8]) -> Receipt;
+    /// The same for each, which a node does faster together.
+    fn receipts(&self, messages: &[&[u8]]) -> Vec<Receipt> {
+        messages.iter().map(|message| self.receipt(message)).collect()
+    }
 }
 
 /// The older part of a history, which no replica has.

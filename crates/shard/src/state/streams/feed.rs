@@ -356,9 +356,15 @@ impl Page {
             }
         }
         drop(cache);
+        let messages = Vec::from_iter(collected.iter().filter_map(|(each, _, found)| {
+            found
+                .as_ref()
+                .map(|(signed, captured)| signed.receipt_message(&each.decision, captured))
+        }));
+        let messages = Vec::from_iter(messages.iter().map(|message| &message[..]));
+        let mut receipts = archive.receipts(&messages).into_iter();
         for (each, tally, found) in collected {
-            let proof = found
-                .map(|(signed, captured)| signed.with_receipt(&each.decision, &captured, archive));
+            let proof = found.and_then(|(signed, _)| Some(signed.with_receipt(receipts.next()?)));
             reply.endings.push(Ending { proof, ..each.ending(tally) });
         }
         Ok(fenced(reply, &self.fence))
