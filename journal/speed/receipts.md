@@ -1,0 +1,37 @@
+# Signing receipts together
+
+> Signing a page's receipts in the verifier's lanes.
+
+## The problem
+
+With `--signers`, every outcome leaves as a certificate, and a node signs a receipt for each. That was 21 µs of the whole job's roofline of 75, and about a tenth of the nodes' profile.
+Nearly all of it is the nonce's point. [An earlier look](stream-cost.md#receipts) passed over the verifier's lanes, because they were not constant-time.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| One receipt for a page, over a tree of its outcomes | The cheapest, but it changes the certificate, and every program that checks one |
+| `aws-lc-rs` | Half the time, for a second large C library |
+| **The lanes, with a constant-time choice of rows** | The same bytes as before |
+
+Only the choice of a row depended on a scalar. The field arithmetic, the additions and the inversion had no branch on a value already. So `engine/blind.rs` reads all 16 rows of a comb, and keeps one by masks.
+We chose 17 combs of 5 teeth by counting instructions: 4 teeth need 64 additions in place of 51, and 6 read twice the rows to spare nine.
+
+Nonces are deterministic, so one wrong point beside the right signature of the same message would give the key away. Each signature is therefore verified before it leaves. The figures include that.
+
+## What it gains
+
+`examples/receipts.rs` on a crowded Zen 5 machine, in the tests' build. These are medians of 101 calls, in µs for each receipt. A call of one goes to dalek.
+
+| Receipts in a call | 1 | 3 | 4 | 8 | 16 | 64 | 256 |
+|---|---:|---:|---:|---:|---:|---:|---:|
+| `avx512-ifma` | 16.3 | 8.3 | 6.4 | 3.7 | 3.2 | 2.8 | 2.9 |
+| `avx2` | 16.2 | 15.2 | 10.8 | 8.7 | 7.8 | 7.8 | 7.2 |
+
+Its gain in whole nodes was not measured by itself.
+
+## The price
+
+The node's key now signs through arithmetic of our own. Its constant time is argued from the source, and no tool has checked the compiled code. The `portable` engine leaves signing to dalek,
+since a compiler may turn scalar masks into branches.
