@@ -19,6 +19,9 @@ Under a light load a node pays for its batches in the same way. On 60 nodes with
 A leader dozes after 10 s without a request, if every follower has everything. A killed leader is replaced as quickly as ever, and a silent one at most 400 ms later than before.
 The first request may wait one more round trip, since an entry needs fresh readings of a quorum's clocks.
 
+**The longer timeout hid a slow link.** In one seed of 600, a leader's link slowed by 700 ms during a doze. Followers that are awake take that gap for death, but these heard the leader in time,
+and kept it for 2.8 s, until it had found itself slow. Allowing the 400 ms in the simulator's judge would only have hidden that. Every frame measures a round trip, so a dozing follower now stands if its leader's frame comes 500 ms later than the last one did.
+
 Slower heartbeats alone would leave most wake-ups. So a node whose shards all doze also keeps house, watches its peers, gossips and refreshes its metrics only at those instants.
 Its gossip keeps the hash of its ledgers, which it had computed twice a second over all shards. In the simulator five idle nodes send 30 frames a second, where they sent 97.
 

@@ -64,3 +64,15 @@ fn a_dozing_leader_is_replaced_unasked_and_at_once_if_its_connections_close() {
         assert!(replicas[1..].iter().any(leads), "seed {seed}");
     }
 }
+
+#[test]
+fn a_leader_whose_link_slows_in_a_doze_is_replaced_although_a_request_wakes_it() {
+    for seed in 0..14 {
+        let (mut script, replicas) = dozing(seed);
+        script.world.machine(replicas[0]).slow_link_ms = 700;
+        script.world.submit(replicas[0], 1, script.reading());
+        script.world.sleep(1200);
+        let leads = |id: &NodeId| script.world.metrics(*id).unwrap().leading > 0;
+        assert!(replicas[1..].iter().any(leads), "seed {seed}");
+    }
+}

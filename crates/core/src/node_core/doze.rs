@@ -4,9 +4,13 @@
 //! comes as an input, and the step that takes it brings the next tick forward.
 
 use super::{Core, HOUSEKEEPING_MS};
+use quorate_protocol::{NodeId, ShardId};
 
 /// It must stay well under a second, which is when a gap between steps or frames counts as a pause.
 pub(super) const TICK_MS: u64 = quorate_consensus::DOZE_HEARTBEATS * HOUSEKEEPING_MS;
+
+/// A frame that is held up for this long leaves a gap in which a follower that is awake may stand.
+const LATE_MS: u64 = 5 * HOUSEKEEPING_MS;
 
 impl Core {
     /// Whether nothing here waits for a tick.
@@ -23,6 +27,18 @@ impl Core {
     /// The time between two rounds of housekeeping.
     pub fn tick_ms(&self) -> u64 {
         if self.is_dozing() { TICK_MS } else { HOUSEKEEPING_MS }
+    }
+
+    /// The shards whose doze has hidden such a gap before the frame that has just come from their leader.
+    ///
+    /// Say that a leader's link slows by 700 ms just after a heartbeat, and a request wakes it. Its
+    /// followers hear it within their longer timeout, and would keep it until it found itself slow.
+    pub(super) fn dozing_under_a_late_leader(&self, leader: NodeId) -> Vec<ShardId> {
+        if self.host.peers.lateness_ms(leader) < LATE_MS {
+            return Vec::new();
+        }
+        let dozing = self.shards.iter().filter(|(_, it)| it.raft().is_dozing());
+        dozing.filter(|(_, it)| it.raft().leader() == Some(leader)).map(|(id, _)| *id).collect()
     }
 
     pub(super) fn next_tick(&self) -> u64 {
