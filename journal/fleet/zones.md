@@ -42,7 +42,8 @@ A drain is the opposite wish, and a third detached order. Its end is a time of d
 
 A removed node turns clients away, and the client went on picking it while it was a shard's replica. It now passes over such nodes, and any other node forwards.
 That passed the drill's script, but left released clients shut out, and under load the first second still had waits of 1 to 1.7 s, against 0.2 s before it, on a crowded machine: every request failed until the client had read a new map.
-So a removed node now also serves for as long as it holds a replica. The client's rule stays, so that it has left by the time the node is shut out.
+So a removed node now also serves the shards that it leads, for as long as it holds a replica. It still forwards nothing. The client's rule stays, so that it has left by the time the node is shut out.
+The longest wait of the same drill then was 0.39 s, against 0.31 s before the removal, in a single run on that machine.
 
 ## Tests
 
