@@ -73,7 +73,7 @@ turns to a follower, which gives one page at a time and yields to its log. Nothi
 
 ## Where the aims were missed
 
-The figures are in [Performance](../../docs/performance.md#signers-and-executors). Waits are in milliseconds.
+The figures are in [Performance](../speed/earlier-figures.md#signers-and-executors). Waits are in milliseconds.
 
 ### `notify` and `deliver` under 30 at the peak
 

@@ -38,3 +38,8 @@ That is 11% and 17% in the first two pairs, for 20 to 35 MiB. The third pair's f
 We had feared a longer tail, since the first touch of a huge page can take 5 ms. None showed at p99, but the collapsing falls within the warm-up.
 
 The huge pages and the slower giving back were not measured apart. By the first two rows, the fixes between 0.7.0 and `51deb3d8` cost 3 to 4%.
+
+## After the load
+
+One node on a crowded machine carried 15% of the peak for 12 s, and was then left alone. It started with 28 MiB, as 0.7.0 did. It had 494 MiB after the load, turned huge pages off within 30 s, and settled at 131.
+0.7.0 had 415, and settled at 106 half a minute sooner. These are single runs. Part of the 25 MiB is probably free memory that a collapse made resident, which the allocator does not know that it holds.

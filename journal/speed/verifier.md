@@ -230,7 +230,7 @@ had gone cold. It now halves about once a second, and wide tables have 32 MiB. A
 We had guessed that fetching earlier could only help. The likely cause of the loss is that a core holds few misses in flight and stalls on the rest; we did not confirm it.
 
 **Huge pages had not been there.** The allocator turns them off for the whole process, to keep a quiet node small, so a node's advice did nothing. That may be why an earlier trial found no gain
-(`node-threads.md`). A node now turns them on for the moments in which it moves tables into them.
+(`node-threads.md`). A node then turned them on for the moments in which it moved tables into them, and now does [while it is busy](huge-pages.md).
 
 ## Growing without a stall
 
@@ -340,6 +340,34 @@ In their profiles one function, most likely the plan with its additions, was abo
 
 Not built, by count alone: limbs of 52 bits spare 6% of an addition's instructions, but overflow the fold or load the multiplier more. Splitting the last few signatures over spare lanes would gain 2%.
 Larger calls are worth more than any of these: on one host a signature cost 1.7 µs in calls of 24, 1.4 in 70 and 1.3 in 128, and on another 3.4, 1.9 and 1.6.
+
+## Both engines beside their rooflines
+
+`units` of `measure/roofline` counts the multiplier's instructions and the hash's, and races the verifier. These are medians in µs a signature, in calls of 270, on a crowded Zen 5 at 3.6 to 3.8 GHz.
+
+| Keys | IFMA's roofline | IFMA | AVX2's roofline | `avx2` |
+|---|---:|---:|---:|---:|
+| 31 | 0.40 | 0.98 | 0.91 | 3.21 |
+| A node's share of the peak | 0.46 | 1.27 | 1.02 | 3.77 |
+| 60,000, all as busy | 0.54 | 1.27 | 1.18 | 4.36 |
+
+So IFMA is 2.8 times its roofline at the peak, and AVX2 3.7 times. AVX2's gap is there with 31 keys too, so it is not memory. Its roofline counts 378 fused multiply-adds in a point addition, and the
+compiled addition has about 1,950 instructions. In a profile their samples are spread evenly, and a third fall on moves. Each partial product needs a move, a subtraction and an addition beside its two multiply-adds, because
+those overwrite an operand. At six instructions a cycle, this design's own limit is about 1.6 µs.
+
+Three more changes were tried, and none was kept. Copies of `examples/cold.rs` ran at once on the same two cores. Cells are the median call's µs a signature, over the last four seconds of nine.
+
+| Variant | `avx2` | Again | IFMA | Tables, MiB |
+|---|---:|---:|---:|---:|
+| As shipped, two copies | 4.70; 4.07 | 4.41; 4.42 | 1.83; 1.66 | 115 |
+| Narrow tables of 9 KiB, with seven doublings fewer | 3.88 | 4.04 | 1.91 | 153 |
+| 85 MiB for wide tables in place of 32 | 5.06 | 4.21 | 1.64 | 121 |
+| Without `inline(never)` on the product | 4.08 | 4.49 | 1.67 | 115 |
+
+The larger narrow tables probably gain 5 to 8% on AVX2, which is 2 to 3% of a node. But the default cache would then hold 52,000 keys, fewer than the peak has. The room for wide tables went unused, since few more keys earn one.
+The last row changed nothing, and the profile shows why: the compiler inlines the product anyway.
+
+Not built: a squaring of its own for AVX2, with 21 partial products in place of 27. By count it saves 3% of the verifier.
 
 ## Giving the tables back
 
