@@ -179,12 +179,7 @@ fn verify(id: NodeId, requests: Vec<Request>, shards: u32, verifier: &BulkVerifi
                 slice.iter().map(|it| postcard::from_bytes(&as_forwarded(it.clone())).unwrap());
             return Input::Requests(alone.collect(), Vec::new());
         }
-        let Admitted { sheaves, rest } = admit_bound(
-            slice.to_vec(),
-            shards,
-            |_| (quorate_crypto::x!("SINGLE") == 0).then_some(0),
-            verifier,
-        );
+        let Admitted { sheaves, rest } = admit_bound(slice.to_vec(), shards, |_| Some(0), verifier);
         Input::Requests(rest.into_iter().map(|it| it.1.unwrap()).collect(), sheaves)
     };
     requests.chunks(SLICE).map(admit).collect()

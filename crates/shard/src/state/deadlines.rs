@@ -27,9 +27,6 @@ impl Queue {
     }
 
     fn push(&mut self, due: Due) {
-        if quorate_crypto::x!("HEAP") > 0 {
-            return self.heap.push(Reverse(due));
-        }
         let later = self.run.iter().rev().take(MOST_SHIFTED).take_while(|it| **it > due).count();
         if later == MOST_SHIFTED {
             // The last goes too, or a few far deadlines would keep all others out for as long as they last.
