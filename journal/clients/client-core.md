@@ -11,6 +11,7 @@ A review of 0.7.0 found each rule up to three times: in the Rust client, the com
 | Paying from the feed | Rust's `approvals` verified nothing, and had no pins. In Python, one committee that did not answer kept all others waiting |
 | When a signer abstains | The command line also held back what a departed key had opened or approved. Python approved it |
 | Which writes are in doubt | Python knew a vote by its voter and choice. Rust knew it by its bytes, so a P-256 key that signed again cleared the doubt |
+| A watch from an inbox that was only listed | If its cursor had expired, Rust missed the end of any item that opened over five minutes before the listing. Python did not. Rust now remembers the list, and looks back by the longest life for what the list left out |
 | A refusal after an unanswered copy | Python had a list of codes. It lacked that a stale report may have counted |
 | Hashes and verification | Each new field of an epoch had to be encoded and checked a second time |
 
@@ -53,7 +54,7 @@ A page names its epochs by place, so Python decodes each once. Each shard's thre
 ## How it was checked
 
 - Python's 387 tests pass. A few needed another message or another helper, and none another outcome.
-- `crates/sim/tests/clearance/payer.rs` runs the payer on simulated replicas, through freezes, a theft, power cuts, failed reads and dropped calls. `PAYER_SEEDS` sets how many seeds.
+- `crates/sim/tests/clearance/payer.rs` runs the payer on simulated replicas, through freezes, a theft, power cuts, failed reads and dropped calls. It passed 300 seeds (`PAYER_SEEDS=300`), and catches three planted bugs at the first.
 - Built for `wasm32-unknown-unknown` with Rust 1.96, the core gave the right verdict on 103 vectors of signatures and chains under Node.js. That took `p256` in place of `ring`, and no `getrandom`. CI does not repeat this yet.
 
 ## Wrong guesses
@@ -66,7 +67,7 @@ A page names its epochs by place, so Python decodes each once. Each shard's thre
 
 | Rule | Why |
 |---|---|
-| Resuming a watch | Neither copy contains the other. Python's position is exact after each event, and its lookout lets committees take turns. For an inbox that was listed and never watched, Python also looks back by the longest life; by my reading Rust does not, and may miss the end of an older item. The two saved forms differ too |
+| Resuming a watch | Neither copy contains the other. Python's position is exact after each event, and its lookout lets committees take turns. Rust reads committees side by side, and tells of what it cannot read. The two saved forms differ too |
 | The executor's queue | It keeps approvals in a database and pays many at once. It shares only `Clearance` and `Bookmark` |
 | The command line's pins on disk, and its walk along a chain | They record the lineage and the user's choice under file locks. I put its certificates through the core, and took that out again: both call the same `Certificate::verify`, and its hint about `fleet trust` was lost |
 | Choosing nodes, and pacing retries | gRPC batches by shard, and HTTP stays with one node. Only the judgment of doubt is common |

@@ -270,7 +270,7 @@ impl Client {
             |shard, after| Request::Pending { topic: topic(shard), after, limit: MAX_PAGE };
         let mut inbox = Inbox::default();
         for (shard, part) in self.of_each_shard(request).await? {
-            inbox.position.push_listed(topic(shard), part.as_ref().map(|items| items.cursor));
+            inbox.position.push_listed(topic(shard), part.clone());
             match part {
                 Some(items) => {
                     inbox.decisions.extend(items.decisions);

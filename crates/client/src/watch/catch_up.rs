@@ -15,7 +15,8 @@ use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use quorate_api::LeftOut;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{
-    Change, Committees, DecisionView, Event, Events, Gap, GapCause, Items, Outcome, ProposalView,
+    Cast, Change, Committees, DecisionView, Event, Events, Gap, GapCause, Items, Outcome,
+    ProposalView,
 };
 use quorate_protocol::stream::{Bookmark, Located, Tag};
 use quorate_protocol::{
@@ -83,6 +84,8 @@ pub(super) struct Sighting {
     pub epoch_hash: Hash,
     outcome: Outcome,
     opened_by_ms: Millis,
+    deadline_ms: Millis,
+    votes: Vec<Cast>,
     /// What a proposal would bring.
     next: Option<Arc<Epoch>>,
     alarms: Vec<Alarm>,
@@ -100,6 +103,8 @@ impl From<DecisionView> for Sighting {
             epoch_hash,
             outcome,
             opened_by_ms,
+            deadline_ms: view.deadline_ms,
+            votes: view.votes,
             next: None,
             alarms: Vec::new(),
         }
@@ -109,7 +114,7 @@ impl From<DecisionView> for Sighting {
 impl From<ProposalView> for Sighting {
     fn from(view: ProposalView) -> Self {
         let alarms = view.alarms().collect();
-        let ProposalView { id, proposal, outcome, .. } = view;
+        let ProposalView { id, proposal, outcome, votes, .. } = view;
         let next = proposal.body.next;
         Self {
             id,
@@ -119,6 +124,8 @@ impl From<ProposalView> for Sighting {
             epoch_hash: next.parent(),
             outcome,
             opened_by_ms: id.submit_by_ms(),
+            deadline_ms: proposal.body.terms.deadline_ms,
+            votes,
             next: Some(next),
             alarms,
         }
@@ -141,7 +148,7 @@ impl Sighting {
     }
 }
 
-fn sightings(items: Items) -> impl Iterator<Item = Sighting> {
+pub(super) fn sightings(items: Items) -> impl Iterator<Item = Sighting> {
     items.decisions.into_iter().map(Into::into).chain(items.proposals.into_iter().map(Into::into))
 }
 
@@ -184,6 +191,8 @@ struct Recovery {
     /// It takes the place of the one that has expired.
     cursor: Cursor,
     since: Located,
+    /// The watch knows only what an inbox listed, since it never had its first look.
+    is_only_listed: bool,
 }
 
 /// What a recovery finds of one committee.
@@ -260,7 +269,8 @@ impl Reader {
 
     async fn recover_until(&self, old: Option<Cursor>, start: Events) -> Result<Finding, Failure> {
         let (cursor, live) = (start.cursor, self.live_epochs(Instant::now()).await?);
-        let recovery = Recovery { cursor, since: self.locate(old, &live).await? };
+        let is_only_listed = old.is_some() && !self.memory.is_whole && self.memory.since_ms > 0;
+        let recovery = Recovery { cursor, since: self.locate(old, &live).await?, is_only_listed };
         let mut open = BTreeMap::<_, Vec<_>>::new();
         for item in self.open(&live).await? {
             open.entry(item.committee).or_default().push(item);
@@ -366,6 +376,12 @@ impl Reader {
                 events.push(about_epoch(recovery.cursor, &epoch, Change::EpochActivated));
             }
         }
+        if recovery.is_only_listed {
+            for item in self.unlisted(&recovery.since, &mut chain).await? {
+                let ending = item.event(recovery.cursor, item.outcome, None);
+                events.extend((!found.contains_key(&item.id)).then_some(ending));
+            }
+        }
         let mut found = Vec::from_iter(found.into_values());
         found.sort_by_key(|item| (item.epoch, item.opened_by_ms));
         for item in found {
@@ -403,12 +419,54 @@ impl Reader {
             self.memory.items.contains_key(&item.id)
                 || (since.is_new(&item.id, item.opened_by_ms) && !had_ended)
         };
-        let (mut untold, mut after) = (Vec::new(), Id::from_parts(Hash::ZERO, since.from_ms << 16));
+        self.history(committee, since.from_ms, is_untold).await
+    }
+
+    /// The ended items that may have been open when the inbox was listed, although it did not show them.
+    /// The history does not say when each ended, so some may be from before.
+    async fn unlisted(
+        &self,
+        since: &Located,
+        chain: &mut Epochs<'_>,
+    ) -> Result<Vec<Sighting>, Failure> {
+        let Some(key) = self.key() else { return Ok(Vec::new()) };
+        // The network's limit on lives says nothing here, since it may have been another then.
+        let (mut longest_ms, mut unlisted) = (0, Vec::new());
+        for number in 1..=chain.live {
+            let epoch = chain.get(number).await?;
+            longest_ms = longest_ms.max(epoch.config().max_life_ms * u64::from(epoch.holds(key)));
+        }
+        if longest_ms == 0 {
+            return Ok(unlisted);
+        }
+        let was_alive =
+            |it: &Sighting| it.outcome != Outcome::Open && it.deadline_ms >= since.from_ms;
+        for item in self
+            .history(chain.committee, since.from_ms.saturating_sub(longest_ms), was_alive)
+            .await?
+        {
+            let judge = chain.get(item.epoch).await?;
+            let has_voted = item.votes.iter().any(|it| it.key == *key);
+            if judge.holds(key) && (has_voted || judge.weight_of(key) == 0) {
+                unlisted.push(item);
+            }
+        }
+        Ok(unlisted)
+    }
+
+    /// The wanted items among all that could still be submitted at `from_ms`.
+    async fn history(
+        &self,
+        committee: Name,
+        from_ms: Millis,
+        is_wanted: impl Fn(&Sighting) -> bool,
+    ) -> Result<Vec<Sighting>, Failure> {
+        let (mut wanted, mut after) = (Vec::new(), Id::from_parts(Hash::ZERO, from_ms << 16));
         loop {
             let page = self.client.history(committee, Some(after), MAX_PAGE).await?;
             let next = page.next;
-            untold.extend(sightings(page).filter(is_untold));
-            let Some(next) = next else { return Ok(untold) };
+            wanted.extend(sightings(page).filter(&is_wanted));
+            let Some(next) = next else { return Ok(wanted) };
             after = next;
         }
     }
@@ -449,6 +507,8 @@ impl Reader {
                         epoch_hash: judge.hash(),
                         outcome: Outcome::Interrupted,
                         opened_by_ms: 0,
+                        deadline_ms: 0,
+                        votes: Vec::new(),
                         next: None,
                         alarms: Vec::from_iter(alarm),
                     }

@@ -119,6 +119,13 @@ impl Memory {
         Self { since_ms, ..Self::default() }
     }
 
+    /// Remembers items that a list shows as open.
+    pub fn add_open(&mut self, open: impl IntoIterator<Item = Sighting>) {
+        for Sighting { id, committee, subject, epoch, epoch_hash, .. } in open {
+            self.items.entry(id).or_insert(Item::new(committee, subject, epoch, epoch_hash));
+        }
+    }
+
     pub fn take(&mut self, finding: Finding) -> Progress {
         let Finding { page, standing, survey, recovered_at, rewound, missing } = finding;
         for committee in rewound {
@@ -148,9 +155,7 @@ impl Memory {
             for live in survey.epochs {
                 self.add_epoch(live.committee(), live.number(), live.hash());
             }
-            for Sighting { id, committee, subject, epoch, epoch_hash, .. } in survey.open {
-                self.items.entry(id).or_insert(Item::new(committee, subject, epoch, epoch_hash));
-            }
+            self.add_open(survey.open);
             self.is_whole = true;
         }
         if self.is_whole && !is_full {

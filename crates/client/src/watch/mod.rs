@@ -18,7 +18,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::{self, AbortHandle, Abortable, BoxStream, FuturesUnordered, SelectAll};
 use memory::Memory;
 use quorate_api::LeftOut;
-use quorate_protocol::reply::{Event, Gap, GapCause};
+use quorate_protocol::reply::{Event, Gap, GapCause, Items};
 use quorate_protocol::{Cursor, Failure, Id, Millis, Name, Refusal, Subject, Topic};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -59,10 +59,12 @@ impl Position {
         Self(vec![Lane(Topic::Committee(committee), start, Arc::default())])
     }
 
-    pub(crate) fn push_listed(&mut self, topic: Topic, cursor: Option<Cursor>) {
+    pub(crate) fn push_listed(&mut self, topic: Topic, list: Option<Items>) {
         let now_ms = crate::clock::now_ms();
-        let memory = Memory::since(now_ms.saturating_sub(CLOCK_MARGIN_MS));
-        self.0.push(Lane(topic, cursor.map_or(Start::Unlisted, Start::After), memory.into()));
+        let mut memory = Memory::since(now_ms.saturating_sub(CLOCK_MARGIN_MS));
+        let start = list.as_ref().map_or(Start::Unlisted, |it| Start::After(it.cursor));
+        memory.add_open(list.into_iter().flat_map(catch_up::sightings));
+        self.0.push(Lane(topic, start, memory.into()));
     }
 
     /// Whether the watch has looked at what is open, in every topic that could be listed. Until then
