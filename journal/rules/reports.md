@@ -94,7 +94,7 @@ At first all did. The test of the largest requests then failed: a thousand appro
 
 Its accusations and unfinished revocations are in the chain and the archive, which no replica reads as it applies. Before an elder's first thaw, a leader reads both, a stretch at a time, and logs what they imply.
 A nonce holds only eight bytes of a key's hash. If no seat matches, the report is of that *fingerprint*, and a pardon can name it. Otherwise a thief could get honest members to approve a freeze that accuses
-a key which does not exist, and nothing could settle that. A revocation that the retention dropped before the upgrade is not found.
+a key which does not exist, and nothing could settle that. If the history is not whole, the thaw must [pardon the loss](lost-reports.md).
 
 ## Enactments and room
 

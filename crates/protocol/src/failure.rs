@@ -101,7 +101,13 @@ pub enum Refusal {
 fn some_of(keys: &[Suspect]) -> String {
     const SHOWN: usize = 4;
     let more = (keys.len() > SHOWN).then(|| format!("and {} more", keys.len() - SHOWN));
-    Vec::from_iter(keys.iter().take(SHOWN).map(Suspect::to_string).chain(more)).join(", ")
+    let text = |key: &Suspect| match *key {
+        Suspect::LOST => {
+            format!("{key} (which stands for any key whose report was lost, as in a restore)")
+        }
+        _ => key.to_string(),
+    };
+    Vec::from_iter(keys.iter().take(SHOWN).map(text).chain(more)).join(", ")
 }
 
 impl Refusal {

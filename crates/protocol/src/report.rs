@@ -110,12 +110,23 @@ pub struct ReportedKey {
     pub implied_by: Vec<PublicKey>,
 }
 
+impl ReportedKey {
+    /// The service lists only [`Suspect::LOST`] so.
+    pub fn by_nobody(key: Suspect) -> Self {
+        Self { key, weight: 0, by: Vec::new(), implied_by: Vec::new() }
+    }
+}
+
 impl Reports {
     /// The keys that bar `next`, if it thaws or pardons.
     pub fn unsettled_by(&self, next: &Epoch) -> Vec<Suspect> {
         let settlement = next.settlement();
         let bars = |it: &&ReportedKey| {
-            it.by.iter().chain(&it.implied_by).any(|by| !settlement.settles(&it.key, by))
+            let mut reporters = it.by.iter().chain(&it.implied_by).peekable();
+            match reporters.peek() {
+                None => !settlement.covers(&it.key),
+                Some(_) => reporters.any(|by| !settlement.settles(&it.key, by)),
+            }
         };
         self.keys.iter().filter(bars).map(|it| it.key).collect()
     }

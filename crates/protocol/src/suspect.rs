@@ -35,6 +35,10 @@ impl Suspect {
     /// The one that sorts first.
     pub const FIRST: Self = Self::Fingerprint(Fingerprint::ZERO);
 
+    /// Stands for whichever keys were reported in a part of the history that is gone, as after a restore.
+    /// Only its pardon settles it, which says that every stolen key has been revoked.
+    pub const LOST: Self = Self::Fingerprint(Fingerprint::ZERO);
+
     /// Its length tells its kind.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, KeyError> {
         let fingerprint = Fingerprint::try_from(bytes).map(Self::Fingerprint);
@@ -90,6 +94,7 @@ impl Settlement<'_> {
         self.pardoned.is_some_and(|keys| keys.contains(key))
             || match key {
                 Suspect::Key(key) => self.epoch.has_revoked(key),
+                &Suspect::LOST => false,
                 Suspect::Fingerprint(it) => {
                     let [listed, held] = self.fingerprints.get_or_init(fingerprints);
                     listed.contains(it) || revoked.len() == MAX_REVOKED && !held.contains(it)

@@ -161,11 +161,19 @@ pub fn past_holder(key: &PublicKey, then: &Epoch, live: &Epoch) -> String {
 
 /// A reported or pardoned key, by its holder's name if `config` seats it.
 pub fn suspect(suspect: &Suspect, config: &Config) -> String {
+    if *suspect == Suspect::LOST {
+        return "any key whose report was lost".into();
+    }
     let seat = config.holders().find(|(_, key)| suspect.is(key));
     seat.map_or("a key with no seat".into(), |(name, _)| format!("{name}'s key"))
 }
 
 pub fn report(reported: &ReportedKey, live: &Epoch) -> String {
+    if reported.key == Suspect::LOST {
+        return "REPORTS MAY BE LOST with part of the history, as in a restore. Ask the members which keys \
+            were stolen. A thaw must then revoke those, and pass `--pardon lost`"
+            .into();
+    }
     let mut by = Vec::from_iter(&reported.by);
     by.extend(reported.implied_by.iter().filter(|it| !reported.by.contains(it)));
     let mut by = Vec::from_iter(by.into_iter().map(|key| holder(key, [live])));

@@ -55,8 +55,11 @@ fn named_weight(text: &str) -> Result<(Name, u16)> {
     Ok((name(owner)?, weight.trim().parse().context("a weight is from 0 to 65535")?))
 }
 
-/// A key in any form, or the fingerprint by which a refusal named one.
+/// A key in any form, the fingerprint by which a refusal named one, or `lost`.
 pub fn suspect(text: &str) -> Result<Suspect> {
+    if text == "lost" {
+        return Ok(Suspect::LOST);
+    }
     text.trim().parse().or_else(|_| Ok(quorate_keys::read_public_key(text)?.into()))
 }
 

@@ -27,6 +27,7 @@ export const seatOf = (config, key) => seats(config).find((member) => member.key
 
 /** @type {(config: Config, key: string) => string} */
 export function whoseKey(config, key) {
+  if (key === "fingerprint:0000000000000000") return "any key whose report was lost";
   const holder = seatOf(config, key);
   return holder ? `${holder.name}'s key` : "a key with no seat";
 }

@@ -34,3 +34,17 @@ would let a shard hold about a thirteenth as many such committees, and could not
 We then built the other choice (`c3126183`, reverted in `e2b7059a`): a pool of an eighth of the shard's part for such waits, shared by founder like the rest. With 100 committees in 512 KiB they added under 86 KiB.
 But `shares::one_founders_waiting_proposals_leave_room_for_another_founders` failed, as a removal was refused for room. Worse, a thief who shares his victims' credential could fill the pool with year-long waits in committees of his own.
 A locked vault's thaw waits too, so it would stay frozen for as long as he liked. Memory that an operator can add is the lesser harm.
+
+## The argument, checked
+
+A second model, which wrote none of this, checked it. The conclusion holds for less than was claimed.
+
+| Part | Verdict |
+|---|---|
+| One waiting rotation and one recovery for each committee that an earlier release stored | **No rule of admission can fix it.** Those committees may already fill the budget, promise I demands that each can begin a removal, and promise L that it is kept until its delay ends. Only keeping the waiting proposal out of memory would do |
+| The same, for a committee that is founded or locked from now on | It has a fix: charge the room when the lock or the guardians are set, which may be refused. The price is the number of such committees that a shard holds. That is a choice, and no proof |
+| The second of each kind | It is a choice too. It lets a quorum correct a proposal, or replace one that was vetoed and is still in memory, while the shard is full |
+| "It must be held somewhere" | True, but not in memory. A waiting proposal needs only its id, its timer, its vetoes and what it settles. Its epoch and approvals are in the log, and could be read back to execute it |
+
+The last row would shrink all of it to a small constant, which the founding could be charged. It was not built. Every replica applies from memory alone, so the leader would have to read the proposal back and log it again,
+a checkpoint would have to pin that entry, and a replica that is still copying its history could not end a wait. So H14 is open, and is not shown to have no fix.

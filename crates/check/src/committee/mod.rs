@@ -237,7 +237,7 @@ impl Committee {
         } else if let Some(proposal) = self.proposals.get_mut(&item) {
             proposal.handle_answer(ask, answer, moment, &mut self.chain)?;
             self.check_rivals(item, moment.at)?;
-            self.check_bar(item, answer, moment.at)?;
+            self.check_bar(item, answer, moment)?;
         } else {
             use Refusal::{Interrupted, NoSuchItem, PastRetention};
             let denies =

@@ -229,12 +229,21 @@ impl Committee {
     }
 
     /// What an answer about a proposal says of reports.
-    pub(super) fn check_bar(&mut self, item: ItemId, answer: &Answer, at: Micros) -> Checked {
-        let proposal = &self.proposals[&item];
+    pub(super) fn check_bar(&mut self, item: ItemId, answer: &Answer, moment: &Moment) -> Checked {
+        let (proposal, at) = (&self.proposals[&item], moment.at);
         if let Answer::Proposal { outcome: Outcome::Barred, .. }
         | Answer::Refused(Refusal::Reported | Refusal::ProposalEnded(Outcome::Barred)) = answer
         {
-            require!(self.may_be_barred(proposal), Justification, "no report bars it");
+            // A restored fleet refuses a thaw for the reports that it may have lost.
+            let is_in_doubt = matches!(answer, Answer::Refused(Refusal::Reported))
+                && moment.upset_since(Upset::FleetLoss, 0)
+                && !proposal.next.frozen
+                && proposal.named.as_ref().is_none_or(|parent| parent.frozen);
+            require!(
+                is_in_doubt || self.may_be_barred(proposal),
+                Justification,
+                "no report bars it"
+            );
         }
         let Answer::Proposal { votes, .. } = answer else { return Ok(()) };
         let approvers = votes.iter().filter(|(_, choice): &&Cast| *choice == Choice::Approve);

@@ -56,7 +56,8 @@ pub struct Propose {
     committee: Name,
     #[command(flatten)]
     edits: Edits,
-    /// Say that a reported key was not stolen, so that what it signed may be paid; may be repeated
+    /// Say that a reported key was not stolen, so that what it signed may be paid; may be repeated.
+    /// `lost` says so of any key whose report a restore may have lost
     #[arg(long, value_name = "KEY", value_parser = edits::suspect)]
     pardon: Vec<Suspect>,
     /// Propose although nothing changes, to practise a rotation

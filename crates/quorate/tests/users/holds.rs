@@ -262,14 +262,18 @@ fn a_thaw_is_refused_if_the_freeze_came_days_and_a_rotation_after_the_revocation
 }
 
 #[test]
-fn a_thaw_is_warned_that_a_restore_may_have_lost_a_revocation() {
+fn a_thaw_is_refused_if_a_restore_may_have_lost_a_revocation() {
     let desk = locked();
     desk.json("quorate fleet backup --out backup");
     desk.json(&format!("quorate key revoke carol.pub {HONEST}"));
     let _stopper = crate::restores::lose_and_restore(&desk);
     crate::backup::close_proving(&desk, "restored");
     let thaw = format!("{THAW} {}", crate::backup::RESTORED);
-    desk.exits(0, &thaw, "REPORTS MAY BE LOST");
+    desk.exits(3, &thaw, "REPORTS MAY BE LOST");
+    // Another key may have been reported too.
+    desk.exits(3, &format!("{thaw} --revoke carol.pub"), "REPORTS MAY BE LOST");
+    let pardon = format!("{thaw} --revoke carol.pub --pardon lost");
+    desk.exits(0, &pardon, "PARDON any key whose report was lost");
 }
 
 #[test]

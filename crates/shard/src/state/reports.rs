@@ -7,6 +7,7 @@
 //! They could not pass later either: only a rotation settles a report, and that makes them stale.
 
 mod docket;
+mod doubts;
 mod elders;
 mod salvage;
 
@@ -20,7 +21,8 @@ use quorate_crypto::{PublicKey, Signature};
 use quorate_protocol::ledger::{Filing, Record};
 use quorate_protocol::reply::{Change, Outcome};
 use quorate_protocol::{
-    Epoch, Link, MAX_PARDONED, Name, Proposal, Refusal, Reply, Report, Reported, Reports, Suspect,
+    Epoch, Link, MAX_PARDONED, Name, Proposal, Refusal, Reply, Report, Reported, ReportedKey,
+    Reports, Suspect,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,6 +40,8 @@ pub(super) const IMPLYING_APPROVERS: usize = 4;
 pub(super) struct Reporting {
     /// None is empty.
     dockets: BTreeMap<Name, Docket>,
+    /// Those whose next thaw must pardon [`Suspect::LOST`].
+    doubted: BTreeSet<Name>,
     elders: elders::Elders,
     staged: Option<salvage::Staged>,
 }
@@ -77,7 +81,11 @@ impl ShardState {
     pub(super) fn reports_reply(&self, slot: Slot) -> Reply {
         let epoch = self.live_in(slot).clone();
         let stop_threshold = epoch.stop_threshold(self.is_elder(epoch.committee()));
-        let keys = self.docket(epoch.committee()).view(&epoch);
+        let mut keys = self.docket(epoch.committee()).view(&epoch);
+        if epoch.config().frozen && self.may_have_lost_reports(epoch.committee()) {
+            keys.retain(|it| it.key != Suspect::LOST);
+            keys.insert(0, ReportedKey::by_nobody(Suspect::LOST));
+        }
         Reply::Reports(Box::new(Reports { epoch, stop_threshold, keys }))
     }
 
@@ -205,7 +213,10 @@ impl ShardState {
             let own = proposal.suspects(live).into_iter().map(|it| (proposal.proposer, it));
             let settlement = next.settlement();
             let standing = docket.all().chain(own).filter(|(by, it)| !settlement.settles(it, by));
-            let keys = BTreeSet::from_iter(standing.map(|(_, stolen)| stolen));
+            let mut keys = BTreeSet::from_iter(standing.map(|(_, stolen)| stolen));
+            let thaws = live.config().frozen && !next.config().frozen;
+            let is_in_doubt = thaws && self.may_have_lost_reports(live.committee());
+            keys.extend(Some(Suspect::LOST).filter(|it| is_in_doubt && !settlement.covers(it)));
             if !keys.is_empty() {
                 return Err(Refusal::Reported {
                     keys: keys.into_iter().take(MAX_PARDONED).collect(),
@@ -218,6 +229,7 @@ impl ShardState {
     /// Must follow the activation of `link`. One that is proved may show reports that the backup lacked.
     pub(super) fn settle_reports(&mut self, slot: Slot, link: &Link, parent: &Epoch) {
         let (live, settlement) = (link.epoch(), link.epoch().settlement());
+        self.end_doubt_if_pardoned(live);
         if self.count_reports(live.committee()) > 0 {
             let stands =
                 |by: &_, stolen: &_| live.pardoned().is_none() && !settlement.settles(stolen, by);

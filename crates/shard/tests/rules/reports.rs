@@ -435,6 +435,34 @@ fn a_stop_that_is_proved_to_a_restored_shard_brings_its_reports() {
 }
 
 #[test]
+fn after_a_restore_no_client_thaws_until_the_lost_reports_are_pardoned() {
+    let mut shard = Shard::new("abc", 2);
+    let rotate = |shard: &mut Shard, keys: &[Suspect], next| {
+        let item = pardon(shard, keys.to_vec(), next).unwrap();
+        assert_eq!(shard.approve(&item, "ab"), Outcome::Executed);
+    };
+    rotate(&mut shard, &[], frozen(config("abc", 2)));
+    let in_doubt = Err(Refusal::Reported { keys: vec![Suspect::LOST] });
+    for _ in 0..2 {
+        let restored = Command::Restored { taken_ms: shard.now, until_ms: shard.now + 1 };
+        for command in [restored, Command::CloseProving] {
+            shard.log(Draft::new(Clocks::default(), vec![command]));
+            assert_eq!(propose_bare(&mut shard, config("abc", 2)), in_doubt);
+        }
+        assert_eq!(standing(&mut shard).keys, [ReportedKey::by_nobody(Suspect::LOST)]);
+        assert_eq!(propose_bare(&mut shard, revoking("c", config("ab", 2))), in_doubt);
+        // Neither another pardon nor any other rotation ends the doubt.
+        rotate(&mut shard, &suspects("c"), frozen(config("abc", 2)));
+        assert_eq!(pardon(&mut shard, suspects("c"), config("abc", 2)), in_doubt);
+
+        rotate(&mut shard, &[Suspect::LOST], config("abc", 2));
+        for next in [frozen(config("abc", 2)), config("abc", 2), frozen(config("abc", 2))] {
+            rotate(&mut shard, &[], next);
+        }
+    }
+}
+
+#[test]
 fn no_stop_verifies_that_changes_anything_else_or_lacks_its_reports() {
     let parent = Epoch::first(Hash::ZERO, "vault".parse().unwrap(), config("abc", 2)).unwrap();
     let check = |parent: &Epoch, by: &str, signed_for: char, edit: fn(&mut Config)| {

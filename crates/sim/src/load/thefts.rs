@@ -79,7 +79,12 @@ impl Load {
         }
         // No epoch can be made that thaws over the key that it lists.
         pardoned.extend(epoch.config().reported.iter().filter(|_| thaws).map(|it| it.key));
-        epoch.settling(config, pardoned.into_iter().map(Suspect::Key)).expect("a valid epoch")
+        let pardons_loss =
+            thaws && world.restores > 0 && (self.is_calm || world.rng.random_bool(0.7));
+        let pardoned = pardoned.into_iter().map(Suspect::Key);
+        epoch
+            .settling(config, pardoned.chain(pardons_loss.then_some(Suspect::LOST)))
+            .expect("a valid epoch")
     }
 
     /// It may come with its approvals, or now and then with too few.

@@ -116,8 +116,7 @@ impl Docket {
     pub fn view(&self, live: &Epoch) -> Vec<ReportedKey> {
         let mut all = BTreeMap::new();
         for (&(by, key), signature) in &self.reports {
-            let none = || ReportedKey { key, weight: 0, by: Vec::new(), implied_by: Vec::new() };
-            let reported = all.entry(key).or_insert_with(none);
+            let reported = all.entry(key).or_insert_with(|| ReportedKey::by_nobody(key));
             if signature.is_some() {
                 reported.weight += live.weight_of(&by);
                 reported.by.push(by);
