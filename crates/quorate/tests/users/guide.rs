@@ -3,44 +3,23 @@
 mod pipeline;
 
 use crate::desk::Desk;
+use crate::webhooks::receiver::{Excuse, Receiver};
 use serde_json::{Value, json};
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpListener;
+use std::io::{BufRead, BufReader};
 use std::process::Stdio;
-use std::sync::mpsc;
 
 #[test]
 fn the_guide_is_true() {
-    let (webhook, posted) = mock_webhook();
+    let desk = Desk::new();
+    let mut receiver = Receiver::new(&desk, "webhook.secret");
+    receiver.start(&[Excuse::Fails, Excuse::Redirects]);
     let guide = include_str!("../../../../docs/guide.md");
-    Desk::new().follow(&format!("$ export WEBHOOK={webhook}\n{guide}"), "");
-    let alarms =
-        Vec::from_iter(posted.try_iter().map(|it| json!([it["committee"], it["alarm"]["cause"]])));
-    assert_eq!(alarms, [json!(["vault", "waiting"])]);
-}
-
-/// Its address, and what it has taken. First it fails, then it sends the caller to a login page, and
-/// then it has moved.
-fn mock_webhook() -> (String, mpsc::Receiver<Value>) {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let (address, (sender, posted)) = (listener.local_addr().unwrap(), mpsc::channel());
-    std::thread::spawn(move || {
-        let mut excuses = ["500 Oops", "302 Found\r\nLocation: /login"].into_iter();
-        for socket in listener.incoming().map(Result::unwrap) {
-            let mut request = BufReader::new(&socket);
-            let lines = request.by_ref().lines().map(Result::unwrap);
-            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
-            let mut bodies = serde_json::Deserializer::from_reader(request).into_iter();
-            let body = head[0].starts_with("POST").then(|| bodies.next().unwrap().unwrap());
-            let status = match head[0].split(' ').nth(1).unwrap() {
-                "/" => excuses.next().unwrap_or("308 Moved\r\nLocation: /moved"),
-                "/moved" => sender.send(body.unwrap()).map(|()| "204 No Content").unwrap(),
-                _ => "200 OK",
-            };
-            write!(&socket, "HTTP/1.0 {status}\r\n\r\n").unwrap();
-        }
-    });
-    (format!("http://{address}/"), posted)
+    desk.follow(&format!("$ export WEBHOOK={}\n{guide}", receiver.url()), "");
+    let gist = |it: &Value| json!([it["type"], it["data"]["committee"]]);
+    assert_eq!(
+        Vec::from_iter(receiver.taken().iter().map(gist)),
+        [json!(["alarm.waiting", "vault"])]
+    );
 }
 
 /// `story` has a line that ends in `pids 1, 2, ...`.

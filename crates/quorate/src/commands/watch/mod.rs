@@ -4,6 +4,7 @@ mod news;
 mod pager;
 mod pinner;
 mod seats;
+mod webhook;
 
 use crate::exit::{self, Stop, usage};
 use crate::files::{self, Version};
@@ -46,6 +47,8 @@ pub struct Args {
     /// Stop once this many events have been printed; the last batch is printed whole
     #[arg(long, value_name = "N")]
     count: Option<usize>,
+    #[command(flatten)]
+    delivery: webhook::Args,
     /// Reads each alarm and each gap as JSON. Each is kept in the state, and given again, until it exits 0
     #[arg(last = true, value_name = "PROGRAM", requires = "state")]
     program: Vec<OsString>,
@@ -70,6 +73,10 @@ struct State {
 pub async fn run(session: &Session, args: Args) -> Result<()> {
     // Without a program it serves a terminal or a pipe, and should end with that.
     match args.program.is_empty() {
+        true if args.delivery.is_given() => {
+            terminal::never_block();
+            daemon::until_stopped(follow(session, args, None)).await
+        }
         true => follow(session, args, None).await,
         false => {
             terminal::never_block();
@@ -86,6 +93,8 @@ async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<(
         Some(committee) => committee.to_string(),
         None => session.public_key()?.to_string(),
     };
+    let key = args.committee.is_none().then(|| session.public_key()).transpose()?;
+    let webhook = args.delivery.open(client, key)?;
     let old_state = args.state.as_deref().filter(|path| path.exists());
     let (position, mut owed, unpinned) = match (old_state, args.committee) {
         (Some(path), _) => match files::read_checked::<State>(path)? {
@@ -97,14 +106,13 @@ async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<(
         (None, Some(committee)) => (Position::committee(committee, None), vec![], vec![]),
         (None, None) => (client.inbox(session.public_key()?).await?.position, vec![], vec![]),
     };
-    if args.program.is_empty() {
+    if args.program.is_empty() && webhook.is_none() {
         for News { json, text, .. } in owed.drain(..).map(News::of_owed) {
             session.print(&json, || text)?;
         }
     }
-    let (mut pager, pinner) = (Pager::new(args.program, owed).guarded(guard), Pinner::new(session));
-    let key = args.committee.is_none().then(|| session.public_key()).transpose()?;
-    let seats = key.map(|key| Seats::new(client, key));
+    let mut pager = Pager::new(args.program, owed).guarded(guard).posting_to(webhook);
+    let (seats, pinner) = (key.map(|key| Seats::new(client, key)), Pinner::new(session));
     let mut teller = Teller { session, seats, pinner, has_program: pager.has_program() };
     unpinned.into_iter().for_each(|committee| teller.pinner.add(committee));
     // Only here has nothing answered yet, so a wrong address is not retried for ever.
@@ -158,15 +166,15 @@ async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<(
             }
             found = teller.pinner.next() => {
                 if let Some(news) = found.map(News::of_contradiction) {
-                    owe(&mut pager, teller.say(news)?);
+                    pager.owe_any(teller.say(news)?);
                 }
                 continue;
             }
         };
         match step {
             Ok(progress) => {
-                let urgent = pager.page_during(teller.tell(&progress)).await?;
-                owe(&mut pager, urgent);
+                let news = pager.page_during(teller.tell(&progress)).await?;
+                pager.owe_any(news);
                 progress.events.iter().for_each(|event| pager.hear(event));
                 printed += progress.events.len();
                 is_gapless &= progress.missing.is_empty();
@@ -182,10 +190,6 @@ async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<(
     }
 }
 
-fn owe(pager: &mut Pager, news: impl IntoIterator<Item = News>) {
-    news.into_iter().for_each(|it| pager.owe(it.json, it.unread));
-}
-
 struct Teller<'a> {
     session: &'a Session,
     /// For a watch by key.
@@ -195,7 +199,7 @@ struct Teller<'a> {
 }
 
 impl Teller<'_> {
-    /// Prints all of it, and returns what is for the program.
+    /// Prints all of it, and returns it if there is a program.
     async fn tell(&mut self, progress: &Progress) -> Result<Vec<News>> {
         if progress.restarted {
             terminal::note(
@@ -214,7 +218,7 @@ impl Teller<'_> {
             }
             None => (BTreeMap::new(), client.clone()),
         };
-        let (began, mut urgent) = (Instant::now(), Vec::new());
+        let (began, mut told) = (Instant::now(), Vec::new());
         let (mut invitations, mut own) = (0, 0);
         let has_room = |so_far: &mut usize| {
             *so_far += 1;
@@ -232,13 +236,13 @@ impl Teller<'_> {
                 }
                 _ => News::of_event(Some(client), event, is_recovered).await,
             };
-            urgent.extend(self.say(news)?);
+            told.extend(self.say(news)?);
         }
         let gaps = progress.missing.iter().map(News::of_gap);
         for news in gaps.chain(contradictions.into_iter().map(News::of_contradiction)) {
-            urgent.extend(self.say(news)?);
+            told.extend(self.say(news)?);
         }
-        Ok(urgent)
+        Ok(told)
     }
 
     /// Before the epochs among `events` are reported, unless that would hold the rest back for long.
@@ -257,12 +261,12 @@ impl Teller<'_> {
         found
     }
 
-    /// Gives it back if it is for the program.
+    /// Gives it back if there is a program.
     fn say(&self, news: News) -> Result<Option<News>> {
         let printed = self.session.print(&news.json, || news.text.clone());
         match self.has_program {
             // A pager outlives its terminal, and the disk of its log.
-            true => Ok(news.is_urgent.then_some(news)),
+            true => Ok(Some(news)),
             false => printed.map(|()| None),
         }
     }

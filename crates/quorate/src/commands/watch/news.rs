@@ -19,6 +19,8 @@ const LONGEST_CHANGES: usize = 500;
 pub const INVITED: &str = "invited";
 /// The same, if all that is known is that the committee is not among the key's seats.
 pub const UNLISTED: &str = "unlisted";
+/// The field that marks an opening or an outcome which is kept for a webhook.
+pub const ROUTINE: &str = "routine";
 
 pub struct News {
     pub json: Value,
@@ -157,17 +159,29 @@ async fn add_details(
             return format!("It had {vetoes}{due}. It cannot be read now: {why:#}");
         }
     };
+    json["executes_ms"] = json!(view.executes_ms());
+    json["proposal"] = proposal_in_json(&view, &parent);
+    let (proposer, changes) = proposal_in_words(&view, &parent);
+    format!("Proposed by {proposer}: {changes}. It is {}", describe::standing(&view))
+}
+
+pub fn proposal_in_json(view: &ProposalView, parent: &Epoch) -> Value {
+    let ((proposer, changes), key) = (proposal_in_words(view, parent), view.proposal.body.proposer);
+    json!({"proposer": proposer, "proposer_key": key, "changes": changes, "outcome": view.outcome})
+}
+
+/// Its proposer, and its changes.
+fn proposal_in_words(view: &ProposalView, parent: &Epoch) -> (String, String) {
     let body = &view.proposal.body;
-    let proposer = describe::holder(&body.proposer, [&*parent]);
-    let mut changes = describe::change_summary(parent.config(), body.next.config());
+    (describe::holder(&body.proposer, [parent]), changes_in_words(parent, &body.next))
+}
+
+pub fn changes_in_words(parent: &Epoch, next: &Epoch) -> String {
+    let mut changes = describe::change_summary(parent.config(), next.config());
     if let Some((end, _)) = changes.char_indices().nth(LONGEST_CHANGES) {
         changes.replace_range(end.., "... AND MORE, which `quorate rotation show` lists");
     }
-    json["executes_ms"] = json!(view.executes_ms());
-    json["proposal"] = json!({
-        "proposer": proposer, "proposer_key": body.proposer, "changes": changes, "outcome": view.outcome,
-    });
-    format!("Proposed by {proposer}: {changes}. It is {}", describe::standing(&view))
+    changes
 }
 
 /// Not against the pins: an alarm must get through even if the chain looks wrong.

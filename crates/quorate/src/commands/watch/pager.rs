@@ -1,11 +1,13 @@
-//! Hands news to the program that tells a person.
+//! Hands news to the program that tells a person, or to a webhook.
 //!
 //! The program runs for one alarm at a time, and each is owed until the program has taken it. A member
 //! or a stranger can raise any number, so they do not go in order: the committees take turns, and
 //! those in which the key has a seat come first. A committee's open proposals are few, so the alarms
-//! of those that have come to nothing wait in a line of their own.
+//! of those that have come to nothing wait in a line of their own. A webhook's openings and outcomes
+//! wait with the invitations, so that no flood of them delays an alarm.
 
-use super::news::{INVITED, UNLISTED, Unread};
+use super::news::{INVITED, News, ROUTINE, UNLISTED, Unread};
+use super::webhook::Webhook;
 use crate::{daemon, terminal};
 use anyhow::Result;
 use quorate_programs::{Ended, Guard, Tree};
@@ -14,7 +16,7 @@ use quorate_protocol::reply::{Change, Event, Outcome};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::io::{self, Read};
-use std::{ffi::OsString, process::Stdio, time::Duration};
+use std::{ffi::OsString, process::Stdio, sync::Arc, time::Duration};
 use tokio::process::Command;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -38,6 +40,8 @@ const MOOT: &str = "moot";
 pub struct Pager {
     program: Vec<OsString>,
     guard: Option<Guard>,
+    /// It takes the place of the program.
+    webhook: Option<Arc<Webhook>>,
     /// None is empty.
     lanes: BTreeMap<LaneId, Lane>,
     /// At most one.
@@ -90,6 +94,7 @@ impl Pager {
         let mut pager = Self {
             program,
             guard: None,
+            webhook: None,
             lanes: BTreeMap::new(),
             running: JoinSet::new(),
             offered: None,
@@ -106,8 +111,24 @@ impl Pager {
         Self { guard, ..self }
     }
 
+    pub fn posting_to(self, webhook: Option<Webhook>) -> Self {
+        Self { webhook: webhook.map(Arc::new), ..self }
+    }
+
+    /// A webhook counts as one.
     pub fn has_program(&self) -> bool {
-        !self.program.is_empty()
+        !self.program.is_empty() || self.webhook.is_some()
+    }
+
+    /// Owes whatever of `news` its program or its webhook is to get.
+    pub fn owe_any(&mut self, news: impl IntoIterator<Item = News>) {
+        for it in news {
+            let chosen = match &self.webhook {
+                Some(webhook) => webhook.select(it),
+                None => it.is_urgent.then_some(it),
+            };
+            chosen.into_iter().for_each(|it| self.owe(it.json, it.unread));
+        }
     }
 
     /// The oldest first.
@@ -127,7 +148,9 @@ impl Pager {
     /// Invitations and untried alarms do not count, or a flood could stop the watch.
     pub fn is_full(&self) -> bool {
         let retries = self.owed_in(|id| id.is_retry && !id.is_invitation);
-        retries.filter(|(_, it)| !it.pause.is_zero()).count() >= MOST_REFUSED
+        let routine = self.owed_in(|id| id.is_retry && id.is_invitation);
+        let routine = routine.filter(|(_, it)| it.body[ROUTINE] == true);
+        retries.chain(routine).filter(|(_, it)| !it.pause.is_zero()).count() >= MOST_REFUSED
     }
 
     /// Whether it has yet to try something that is no invitation.
@@ -143,13 +166,13 @@ impl Pager {
     }
 
     /// If it is `unread`, its proposal is read when its turn comes.
-    pub fn owe(&mut self, body: Value, unread: Option<Box<Unread>>) {
+    fn owe(&mut self, body: Value, unread: Option<Box<Unread>>) {
         self.admit(body, unread, false);
     }
 
     fn admit(&mut self, body: Value, unread: Option<Box<Unread>>, is_retry: bool) {
         let committee = body["committee"].as_str().unwrap_or_default().into();
-        let is_invitation = body[INVITED] == true || body[UNLISTED] == true;
+        let is_invitation = [INVITED, UNLISTED, ROUTINE].iter().any(|mark| body[mark] == true);
         let due = Instant::now() + if is_retry { daemon::FIRST_PAUSE } else { Duration::ZERO };
         self.count += 1;
         let id = LaneId { committee, is_invitation, is_retry, is_moot: body[MOOT] == true };
@@ -197,7 +220,7 @@ impl Pager {
                 sleep_until(place.0).await;
             }
             let (program, guard, id) = (self.program.clone(), self.guard.clone(), id.clone());
-            let mut body = next.body.clone();
+            let (mut body, webhook) = (next.body.clone(), self.webhook.clone());
             let unread = next.unread.clone().filter(|_| Instant::now() >= self.reads_resume);
             self.offered = Some(place);
             self.running.spawn(async move {
@@ -208,7 +231,10 @@ impl Pager {
                 }
                 // It is for the state file. The program reads the proposal's outcome.
                 body.as_object_mut().and_then(|it| it.remove(MOOT));
-                let is_taken = offer(&program, guard, &body).await?;
+                let is_taken = match webhook {
+                    Some(webhook) => post(&webhook, body).await,
+                    None => offer(&program, guard, &body).await?,
+                };
                 Ok(Tried { id, place, is_taken, has_read_stalled })
             });
         }
@@ -264,6 +290,14 @@ impl Pager {
             self.put(LaneId { is_retry: true, ..id }, (Instant::now() + owed.pause, place.1), owed);
         }
     }
+}
+
+/// Returns whether the receiver took it.
+async fn post(webhook: &Webhook, body: Value) -> bool {
+    let tell = |why| {
+        terminal::note(format!("the webhook has yet to take an event ({why:#}); trying again"))
+    };
+    webhook.deliver(body).await.map_err(tell).is_ok()
 }
 
 /// Returns whether the program took it.
