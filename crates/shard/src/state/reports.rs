@@ -172,13 +172,16 @@ impl ShardState {
             Filing { committee, since: live.reports_since(), stolen, reporter: by, signature };
         let position = self.saved.ledger.append(Record::Report(Box::new(filing)));
         self.edit_docket(slot, |docket| docket.add(&filing, position));
+        self.bar(slot, |next| next.must_settle(&live) && !next.settlement().settles(&stolen, &by));
+    }
 
+    /// Ends the open proposals that would bring such an epoch.
+    fn bar(&mut self, slot: Slot, is_unfit: impl Fn(&Epoch) -> bool) {
         let is_barred = |serial: &_| {
             let rival = &self.saved.proposals[serial];
             rival.outcome == Outcome::Open
-                && rival.parent.hash() == live.hash()
-                && rival.next().must_settle(&live)
-                && !rival.next().settlement().settles(&stolen, &by)
+                && rival.parent.hash() == self.live_in(slot).hash()
+                && is_unfit(rival.next())
         };
         for serial in Vec::from_iter(self.committee(slot).rivals.iter().copied().filter(is_barred))
         {

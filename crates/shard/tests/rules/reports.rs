@@ -353,6 +353,37 @@ fn an_accusation_in_an_elders_chain_bars_a_thaw_once_the_retention_has_taken_its
 }
 
 #[test]
+fn a_revocation_that_an_elders_history_has_lost_bars_its_thaw() {
+    let losses: [fn(&mut Shard); 2] = [
+        |shard| _ = shard.command(Command::HistoryLost { through: shard.state.progress().index }),
+        |shard| {
+            for _ in 0..3 {
+                shard.wait(LIFE_MS);
+                shard.command(Command::Age { lived_ms: LIFE_MS, retention_ms: LIFE_MS });
+                shard.restart();
+            }
+        },
+    ];
+    for lose in losses {
+        let mut shard = Shard::of_format(5, Limits::default(), config("abc", 2));
+        UNFINISHED[3](&mut shard);
+        shard.restart();
+        lose(&mut shard);
+        shard.disk.archive.clear();
+        let thaw = shard.propose('a', config("abc", 2)).unwrap();
+        shard.approve(&thaw, "a");
+        shard.format = FORMAT;
+        shard.wait(0);
+        let ended = Refusal::ProposalEnded { outcome: Outcome::Barred };
+        assert_eq!(shard.vote(&thaw, 'b', Choice::Approve), Err(ended));
+        let in_doubt = Refusal::Reported { keys: vec![Suspect::LOST] };
+        assert_eq!(propose_bare(&mut shard, config("abc", 2)), Err(in_doubt));
+        let thaw = pardon(&mut shard, vec![Suspect::LOST], config("abc", 2)).unwrap();
+        assert_eq!(shard.approve(&thaw, "ab"), Outcome::Executed);
+    }
+}
+
+#[test]
 fn an_approval_keeps_up_an_accusation_whose_proposer_is_revoked() {
     let mut shard = Shard::with(Limits::default(), frozen(config("abcde", 3)));
     let revocation = shard.propose('d', frozen(revoking("e", config("abcd", 3)))).unwrap();

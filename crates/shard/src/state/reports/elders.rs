@@ -185,7 +185,7 @@ impl ShardState {
             return;
         };
         *is_over = true;
-        self.doubt_inquiry(committee);
+        self.doubt_inquiry(slot);
         let live = self.live_in(slot).clone();
         self.sightings.inquiries.get_mut().remove(&live.genesis());
         let revocations = live.revocations();
