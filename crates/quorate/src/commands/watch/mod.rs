@@ -4,6 +4,7 @@ mod news;
 mod pager;
 mod pinner;
 mod seats;
+mod standing;
 mod webhook;
 
 use crate::exit::{self, Stop, usage};
@@ -22,6 +23,7 @@ use quorate_protocol::{Failure, Name, Refusal};
 use seats::Seats;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use standing::{Standing, Watched};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{ffi::OsString, path::PathBuf, time::Duration};
 use tokio::time::{Instant, timeout_at};
@@ -68,6 +70,9 @@ struct State {
     /// Committees of which an epoch was told that has yet to be pinned.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     unpinned: Vec<Name>,
+    /// The reports that stand have yet to be read.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    may_lack_reports: bool,
 }
 
 pub async fn run(session: &Session, args: Args) -> Result<()> {
@@ -96,9 +101,11 @@ async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<(
     let key = args.committee.is_none().then(|| session.public_key()).transpose()?;
     let webhook = args.delivery.open(client, key)?;
     let old_state = args.state.as_deref().filter(|path| path.exists());
+    let mut may_lack_reports = true;
     let (position, mut owed, unpinned) = match (old_state, args.committee) {
         (Some(path), _) => match files::read_checked::<State>(path)? {
             it if (it.network, &it.about) == (network, &about) => {
+                may_lack_reports = it.may_lack_reports;
                 (it.position, it.owed, it.unpinned)
             }
             _ => return Err(usage(format!("{} belongs to another watch", path.display()))),
@@ -119,6 +126,11 @@ async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<(
     let is_untried = old_state.is_none() && args.committee.is_some();
     let (mut watch, mut saved) = (client.watch(position), String::new());
     let (mut printed, mut has_started, mut is_gapless) = (0, false, true);
+    let watched = key.map(Watched::Key).or(args.committee.map(Watched::Committee));
+    let mut standing = Standing::new(client, watched.expect("it watches one or the other"));
+    if may_lack_reports {
+        standing.search();
+    }
     let (mut busy_since, mut failure) = (None, None::<Failure>);
     loop {
         let can_wait = has_started
@@ -128,7 +140,9 @@ async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<(
         if let Some(path) = args.state.as_ref().filter(|_| !can_wait) {
             let (about, position) = (about.clone(), watch.position().clone());
             let (owed, unpinned) = (pager.owed(), teller.pinner.due());
-            let state = State { version: Version, network, about, position, owed, unpinned };
+            let (version, may_lack_reports) = (Version, standing.is_due());
+            let state =
+                State { version, network, about, position, owed, unpinned, may_lack_reports };
             let text = serde_json::to_string(&state)?;
             if text != saved {
                 match files::write_checked(path, &state) {
@@ -155,13 +169,21 @@ async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<(
             terminal::note(format!("watching {about}"));
         }
         let has_enough = has_started && args.count.is_some_and(|count| printed >= count);
-        if has_enough && pager.is_done() {
+        if has_enough && pager.is_done() && !standing.is_untried() {
             return Ok(());
         }
         let step = tokio::select! {
             step = watch.advance(), if !has_enough && failure.is_none() && !pager.is_full() => step,
             tried = pager.page() => {
                 tried?;
+                continue;
+            }
+            // Only once it has its cursors, or a report could fall between the search and the events.
+            events = standing.next(), if has_started => {
+                for event in &events {
+                    pager.owe_any(teller.say(News::of_event(None, event, true).await)?);
+                }
+                printed += events.len();
                 continue;
             }
             found = teller.pinner.next() => {
@@ -177,6 +199,9 @@ async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<(
                 pager.owe_any(news);
                 progress.events.iter().for_each(|event| pager.hear(event));
                 printed += progress.events.len();
+                if progress.recovered {
+                    standing.search();
+                }
                 is_gapless &= progress.missing.is_empty();
             }
             Err(Failure::Unknown(why)) if has_started || !is_untried => {

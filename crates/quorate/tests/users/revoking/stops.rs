@@ -171,3 +171,18 @@ fn copies_of_a_file_of_reports_are_signed_apart_and_outlast_a_rotation() {
     desk.ok("quorate sign a.rest.json -k alice.key -k bob.key -y && quorate submit a.rest.json");
     assert_eq!(desk.json(&format!("quorate decision show treasury {id}"))["outcome"], "rejected");
 }
+
+#[test]
+fn a_report_reaches_a_watch_that_is_new_or_has_lost_its_cursor() {
+    let desk = treasury(ONE_NODE);
+    let watch = |about, count| format!("timeout 120 quorate watch {about} --count {count}");
+    let old = ["treasury --state one", "--key alice.pub --state all"];
+    old.iter().for_each(|about| _ = desk.ok(&watch(about, 0)));
+    desk.ok("quorate key revoke carol.pub --freeze --out reports.json -p bob");
+    desk.exits(10, "quorate sign reports.json -p bob -y && quorate submit reports.json", "");
+    desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+    for about in old.iter().chain(&["treasury", "--key alice.pub"]) {
+        desk.exits(0, &watch(about, 1), "is REPORTED AS STOLEN");
+    }
+    assert!(!desk.ok(&watch(&old[0], 0)).contains("REPORTED"));
+}
