@@ -462,7 +462,9 @@ fn a_stop_that_is_proved_to_a_restored_shard_brings_its_reports() {
     let early = signed(&mut shard, 'a', 'b');
     assert!(matches!(send(&mut shard, &early), Err(Refusal::OnHold { .. })));
     shard.run(Request::Prove(lost.chain().into())).unwrap();
-    assert_eq!(standing(&mut shard), standing(&mut lost));
+    let mut expected = standing(&mut lost);
+    expected.keys.insert(0, ReportedKey::by_nobody(Suspect::LOST));
+    assert_eq!(standing(&mut shard), expected);
 }
 
 #[test]
