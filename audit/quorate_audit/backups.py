@@ -78,6 +78,7 @@ async def restore_a_backup(stage: Stage) -> None:
             left = await _save_chain(stage, lost.name, home="another-home")
             chains = {each.name: await _save_chain(stage, each.name) for each in (given, proved)}
             loss = Upset("loss", list(stage.placement), now(), 0, start, [lost.name])
+            stage.client.is_restored = True
             with stage.upsetting(loss):
                 await stage.expect("the restore", cluster.restore(folder, *chains.values()))
                 newest = {name: _last_epoch(file) for name, file in chains.items()}

@@ -41,6 +41,8 @@ class Client:
         """Nodes to which writes are dropped unsent."""
         self.late_copy_share = 0.05
         """Of writes, how many arrive once more, seconds later."""
+        self.is_restored = False
+        """Whether the fleet may have come from a backup, so that a thaw must pardon the loss."""
         self._recorder = recorder
         self._rng = rng
         self._troubled: set[int] = set()

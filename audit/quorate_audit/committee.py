@@ -114,6 +114,8 @@ class Committee:
         frozen = self._rng.random() < self.freeze_share
         gone, are_stolen = self._gone_after(parent), self._rng.random() < self.revoke_share
         proposed = configs.successor(parent, self._keys, self._rng, frozen, gone, are_stolen)
+        if self._client.is_restored:
+            proposed = configs.after_restore(parent, proposed)
         self._suspects.update(wire.revoked(proposed))
         proposers = wire.voters(parent)
         if self._guarded:

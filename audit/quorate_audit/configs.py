@@ -9,6 +9,7 @@ from .wire import Json
 
 WEEK_MS = 604_800_000
 DELAYS_MS = (100, 600)
+LOST = "fingerprint:" + "0" * 16
 
 
 def genesis(network: str, committee: str, keys: Keyring, rng: Random) -> Json:
@@ -93,6 +94,14 @@ def frozen(parent: Json) -> Json:
 
 def thawed(parent: Json) -> Json:
     return _child(parent, parent["config"] | {"frozen": False})
+
+
+def after_restore(parent: Json, epoch: Json) -> Json:
+    """A thaw pardons the reports that may be lost, and any other epoch carries that on."""
+    pardon = parent["config"].get("pardon")
+    if parent["config"]["frozen"] and not epoch["config"]["frozen"]:
+        pardon = {"epoch": epoch["number"], "keys": [LOST]}
+    return epoch | {"config": epoch["config"] | ({"pardon": pardon} if pardon else {})}
 
 
 def settled(parent: Json, revoked: list[str], pardoned: list[str]) -> Json:

@@ -73,6 +73,8 @@ class Payer:
                 return
             parent = self._epochs[live.reply["hash"]]
             proposed = configs.frozen(parent) if frozen else configs.thawed(parent)
+            if self._client.is_restored:
+                proposed = configs.after_restore(parent, proposed)
             self._epochs[wire.epoch_hash(proposed)] = proposed
             voters, generation = wire.voters(parent), wire.generation_in(live.reply)
             signed = self._keys.propose(proposed, voters[0], generation, LONG_LIFE_MS)
