@@ -5,6 +5,7 @@ use crate::exit::{self, Stop, failure, usage};
 use crate::pins::Pin;
 use crate::session::Session;
 use crate::signing::{Act, Bundle, Done, Signable, review};
+use crate::thaws::Suspicions;
 use crate::{files, terminal, verified};
 use anyhow::{Result, ensure};
 use quorate_protocol::{Choice, Failure, Succession, Unknown};
@@ -130,6 +131,7 @@ pub async fn submit(session: &Session, args: Submit) -> Result<()> {
             }
         }
     }
+    let said = Suspicions::in_items(&items);
     let unsigned = items.iter().filter(|item| item.signatures.is_empty()).count();
     if (1..items.len()).contains(&unsigned) {
         terminal::note(format!("leaving out {} that nobody has signed", count(unsigned, "item")));
@@ -137,11 +139,14 @@ pub async fn submit(session: &Session, args: Submit) -> Result<()> {
     }
     send_whole(&mut items);
     items.sort_by_key(turn);
+    let mut held_back = Vec::new();
+    items.retain(|it| said.check(it).map_err(|why| held_back.push(Err(why))).is_ok());
     let mut results = Vec::new();
     for together in items.chunk_by(|a, b| turn(a) == turn(b)) {
         let sent = session.submit(together).await;
         results.extend(sent.into_iter().zip(together).map(|(it, item)| qualify(it, item)));
     }
+    results.extend(held_back);
     let unstopped = results.iter().flatten().filter(|it| it.has_stopped() == Some(false));
     let unstopped = Vec::from_iter(unstopped.map(|it| it.item.epoch.committee()));
     match results.len() {
