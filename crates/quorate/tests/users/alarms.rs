@@ -343,6 +343,11 @@ fn a_locked_proposal_that_a_restart_interrupts_or_a_rollback_loses_is_an_alarm()
     let desk = vault(ONE_NODE);
     let restart = |between: &str| desk.ok(&RESTART.replace("&&", &format!("&& {between} &&")));
     let revoke = || desk.json("quorate key revoke erin.pub -k alice.key -k bob.key -k carol.key");
+    // The reports of the key come too, each time that the watch begins or catches up.
+    let is_no_report = |it: &Value| it["change"]["reported"].is_null();
+    let paged = |desk, about, count| {
+        Vec::from_iter(paged(desk, about, count).into_iter().filter(is_no_report))
+    };
     revoke();
     WATCHES
         .iter()
@@ -363,7 +368,7 @@ fn a_locked_proposal_that_a_restart_interrupts_or_a_rollback_loses_is_an_alarm()
     let paged =
         Vec::from_iter(desk.read("paged").lines().map(|it| serde_json::from_str(it).unwrap()));
     let (gaps, alarms): (Vec<Value>, _) =
-        paged.into_iter().partition(|it: &Value| it["missing"].is_object());
+        paged.into_iter().filter(is_no_report).partition(|it: &Value| it["missing"].is_object());
     assert_eq!((gaps.len(), gist(&alarms)), (1, vec![[&json!("interrupted"), &Value::Null]]));
 }
 

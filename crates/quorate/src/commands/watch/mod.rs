@@ -131,7 +131,7 @@ async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<(
     if may_lack_reports {
         standing.search();
     }
-    let (mut busy_since, mut failure) = (None, None::<Failure>);
+    let (mut busy_since, mut failure, mut has_said_so) = (None, None::<Failure>, false);
     loop {
         let can_wait = has_started
             && pager.is_busy()
@@ -164,8 +164,9 @@ async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<(
         if let Some(why) = failure.take_if(|_| !pager.has_news()) {
             return Err(why.into());
         }
-        if !has_started && watch.position().has_started() {
-            has_started = true;
+        has_started |= watch.position().has_started();
+        if has_started && !has_said_so && !standing.is_untried() {
+            has_said_so = true;
             terminal::note(format!("watching {about}"));
         }
         let has_enough = has_started && args.count.is_some_and(|count| printed >= count);
@@ -183,7 +184,6 @@ async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<(
                 for event in &events {
                     pager.owe_any(teller.say(News::of_event(None, event, true).await)?);
                 }
-                printed += events.len();
                 continue;
             }
             found = teller.pinner.next() => {

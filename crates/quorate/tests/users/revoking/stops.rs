@@ -181,8 +181,9 @@ fn a_report_reaches_a_watch_that_is_new_or_has_lost_its_cursor() {
     desk.ok("quorate key revoke carol.pub --freeze --out reports.json -p bob");
     desk.exits(10, "quorate sign reports.json -p bob -y && quorate submit reports.json", "");
     desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
-    for about in old.iter().chain(&["treasury", "--key alice.pub"]) {
-        desk.exits(0, &watch(about, 1), "is REPORTED AS STOLEN");
+    desk.json("quorate decision open treasury pay");
+    for (about, count) in [(&old[0], 1), (&old[1], 1), (&"treasury", 0), (&"--key alice.pub", 0)] {
+        desk.exits(0, &watch(about, count), "is REPORTED AS STOLEN");
     }
     assert!(!desk.ok(&watch(&old[0], 0)).contains("REPORTED"));
 }
