@@ -26,3 +26,6 @@ There is no watch by prefix, since the service has no such topic. A key of weigh
 ## What checks it
 
 `tests/users/webhooks.rs` has a receiver on loopback that fails, redirects, hangs, and is down while the watch is killed. Another test shows that the ids of live events equal those worked out from the history.
+
+A receiver with the Python package `standardwebhooks` 1.4.2 was also run once, on 500 decisions in 20 committees. It answered 125 tries with an error and 125 with a redirect, hung on one, and was down for a while, during which the watch was killed.
+It got all 1,000 events with their references, and no signature failed. Over TLS, an unknown certificate was refused, and the events came once `SSL_CERT_FILE` named it.
