@@ -355,7 +355,7 @@ fn an_accusation_in_an_elders_chain_bars_a_thaw_once_the_retention_has_taken_its
 #[test]
 fn a_revocation_that_an_elders_history_has_lost_bars_its_thaw() {
     let losses: [fn(&mut Shard); 2] = [
-        |shard| _ = shard.command(Command::HistoryLost { through: shard.state.progress().index }),
+        |shard| shard.command(Command::HistoryLost { through: shard.state.progress().index }),
         |shard| {
             for _ in 0..3 {
                 shard.wait(LIFE_MS);
