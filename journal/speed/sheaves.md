@@ -51,7 +51,7 @@ That build ranged from 5,110 to 5,818 by itself, so **a difference under about 1
 | Slices of 256 signatures, not 128 | Not in it | 5,329 against 5,163, in one run | A front keeps its sockets waiting twice as long | No |
 | Five shards, not 20 | Not run | 6,129 against 5,110, in one run | A network's room to grow | No |
 
-The losers are in "Add switches for experiments on the data path", and the next commit takes them out. Dozing had gained 3% in the prototype. Why it fell behind here was not traced.
+The losers are in `73bc063b`, and `80686751` takes them out. Dozing had gained 3% in the prototype. Why it fell behind here was not traced.
 
 ## Against 0.7.0
 
@@ -87,11 +87,12 @@ No other function passes 0.8%. Without IFMA, 1.5 times means taking 33 of the 57
 
 - **One entry for all the shards that a node leads on the same replicas.** Five shards show that it is the largest prize left, at 10 to 20%. But shards elect, move and recover apart, so a shared entry means a shared log position,
   or an envelope that each replica still opens by itself. Frames and syncs are such envelopes already. The prefetch above is the part of "one visit" that needed no change of protocol.
-  The functions of a visit add up to only about 1% of the profile, so where five shards save the rest is not known. Find that first, by two profiles on a quiet machine.
+  In one pair side by side, the core took 0.222 cores with five shards and 0.323 with twenty, which is 10 µs a decision. The two profiles differ everywhere: the allocator has under a tenth of the difference, and no other function a twentieth.
+  So only fewer entries will take it away, as the prototype found.
 - **Fewer copies around TLS.** A peer's byte is copied five times on its way in: out of the kernel, twice inside rustls, into the link's buffer, and into its entry. Only the last two are ours. A frame spans records, so one of them must stay,
   and the prototype's attempt at the other gave +2 and −3%. In the core, that copy and its allocation are 4%.
 
 ## Wrong guesses
 
 - That the prototype's 1.22 times was mostly its flat rows. It had huge pages and dozing too.
-- That a crowded machine could give the profile. At a load of 120, a third of the peak had medians of seconds, and the router's table led the profile.
+- That a crowded machine could give the profile. At a load of 120, a third of the peak had medians of seconds, and the router's table was among the loop's largest functions.
