@@ -30,7 +30,7 @@ and turns new requests away. We first meant to stop answering probes. That would
 ## A starved node could not see it
 
 Stopped for 20 ms in every 25, a node reported 20% running and 10% waiting, because the scheduler's account leaves out stopped and stolen time. It went on leading, gathered 160,000 requests, and cost 4 to 8 s.
-Now whatever the loop has neither run nor meant to sleep counts as waiting. A node that needs 80% of its time, and waits 30 points more than its median peer, is slow, as one with a slow disk is. It hands over all its shards at once.
+Now whatever the loop has neither run nor meant to sleep counts as waiting. A node that needs 80% of its time, and waits 30 points more than three times what its median peer does, is slow, as one with a slow disk is. It hands over all its shards at once.
 
 These are the worst second's p99 at the peak, in ms, from a prototype on a crowded 32-core machine. Each row adds to the one above.
 
@@ -61,3 +61,6 @@ These are the p99s of the first two seconds after the node that leads most was s
 The last two were slow to be noticed. A slow disk had to be the *best* of ten samples, and starvation had to fill a running mean, wait a tick, and then wait for the next. At the peak each 100 ms of that is a backlog which the sick node must still hand on.
 So a busy node now leaves at the first sync that two ticks have seen under way, and that has taken 120 ms longer than its peers' make sound. Two readings in a row with half their time lost are believed at once.
 One such reading is not, since that is what a short pause looks like.
+
+That haste had a price. At first the bar was only 30 points over the median peer. On a machine with a load of 100, and with no fault, nodes then called themselves starved four times in a run, which made 14 elections where the slower rule had made none.
+A node's own reading now jumps, while it hears its peers' smoothed. So the bar became three times theirs, and 30 points.

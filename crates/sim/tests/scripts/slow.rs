@@ -83,7 +83,9 @@ fn a_starved_node_leads_nothing_and_forwards_little_until_it_is_fed() {
 fn a_fleet_that_is_starved_all_over_moves_no_leader() {
     let mut script = Script::new(Scenario::calm(5, 5, 10));
     let node = script.replicas(0)[0];
-    script.world.ids().for_each(|id| script.world.set_load(id, Load { running: 20, waiting: 80 }));
+    for id in script.world.ids() {
+        script.world.set_load(id, Load { running: 20, waiting: if id == node { 80 } else { 45 } });
+    }
     script.keep_reading(node, 3000);
     assert_eq!(script.leads(node), 2);
 }
