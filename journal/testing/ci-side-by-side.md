@@ -40,3 +40,12 @@ The gains of single changes are from a review of 0.7.0 on a busy 32-core machine
 - On a fresh Debian, `.ci/test` failed one test, which needs Prometheus. Only `.ci/run` had installed it, so no run of CI could show that. `.ci/setup` now does.
 - That fresh Debian was a chroot with its own `/tmp`, and so its own cursor of ports, on the same loopback as a run of CI. When one cursor passed the other, two tests of CI
   failed with "Address already in use". Runs that share a loopback must share their temporary folder.
+
+## Checks
+
+With each stage replaced in turn by a script that fails, `.ci/run` failed eleven times of eleven, and its last line named the stage. If the setup fails, no stage starts.
+That tests the runner alone. Real faults have failed `test`, `python`, `lint` and `measure`. None has been planted in the other stages.
+
+On a minimal Debian 12 with only Rust and a C compiler, pinned to two cores of a busy machine, at `3d6dcade`, the demo built and ran in 14 minutes.
+`.ci/test` took 58 minutes, of which 29 were tests, and 1,962 of 1,966 passed. One failure was on every machine at that commit, one was Prometheus, and one the clash of ports.
+The fourth runs a daemon as process 1, and the kernel gives a chroot no user namespace. That run has not been repeated.
