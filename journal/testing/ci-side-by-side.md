@@ -49,3 +49,6 @@ That tests the runner alone. Real faults have failed `test`, `python`, `lint` an
 On a minimal Debian 12 with only Rust and a C compiler, pinned to two cores of a busy machine, at `3d6dcade`, the demo built and ran in 14 minutes.
 `.ci/test` took 58 minutes, of which 29 were tests, and 1,962 of 1,966 passed. One failure was on every machine at that commit, one was Prometheus, and one the clash of ports.
 The fourth runs a daemon as process 1, and the kernel gives a chroot no user namespace. That run has not been repeated.
+
+Under a load of 200 the console's test of Back and Reload once found the page scrolled by 339 pixels, and not 415. It had looked before the banner of alarms, which is 76 high, had loaded.
+With that read delayed by 1.5 s the same figures came at will, and the reader's place was right both before and after. The test now waits for the whole page, and makes the same assertion.

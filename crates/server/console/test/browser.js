@@ -24,6 +24,7 @@ import {
   page,
   screenshot,
   search,
+  settled,
   stranger,
   textOf,
   visit,
@@ -316,6 +317,8 @@ void test("Back and Reload return to the same page and place", async () => {
   for (const move of [() => page.goBack(), () => page.reload()]) {
     await move();
     await page.getByText("Page 2").waitFor();
+    // The banner of alarms may come after the page, and adds its height to the offset.
+    await settled();
     assert.deepEqual([await focused(), await page.evaluate(() => scrollY)], ["vault-39", scrolled]);
   }
   await page.setViewportSize(DESK);
