@@ -116,6 +116,16 @@ fn a_reader_who_is_behind_is_told_of_a_salvage_on_its_first_page() {
     let leader = script.replicas(0)[0];
     expect_loss(&mut script, leader, after(start, true));
     // A page that may lag comes from a follower as it is, and that applies its log in strides.
+    // It may then be from before the loss. It clears no approval, and the next page tells of the loss.
+    for node in script.world.ids() {
+        let first = page(script.insist(node, after(start, true)).map_err(Into::into));
+        if first.gap != Some(GapCause::Loss) {
+            assert_eq!(first.bookmark.generation, start.generation, "{first:?}");
+            assert!(first.endings.iter().all(|it| it.tally.clearance.is_none()), "{first:?}");
+            let next = page(script.insist(node, after(first.bookmark, false)).map_err(Into::into));
+            assert_eq!(next.gap, Some(GapCause::Loss), "{next:?}");
+        }
+    }
     script.world.sleep(1000);
     script.world.ids().for_each(|node| expect_loss(&mut script, node, after(start, true)));
 }
