@@ -5,9 +5,10 @@ use crate::fleet_committee::FleetCommittee;
 use crate::scenario::{RETENTIONS_MS, node};
 use crate::{World, pick};
 use quorate_protocol::fleet::{Order, Roster};
-use quorate_protocol::{Answer, Failure, NodeId, Reply};
+use quorate_protocol::{Answer, Failure, NodeId, Reply, ShardId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use std::collections::BTreeSet;
 
 const MOST_VERSIONS: u64 = 3;
 
@@ -99,18 +100,20 @@ impl Orders {
         added
     }
 
-    /// Whether the order would make a fleet that outlives any zone into one that does not.
-    fn makes_a_zone_fatal(&self, world: &World, order: &Order) -> bool {
-        let outlives = |roster: &Roster| {
-            let is_spread = |nodes: &[NodeId]| {
-                let zone = |id| roster.node(id).map(|it| &it.zone);
-                let beside = |id| nodes.iter().filter(|it| zone(**it) == zone(id)).count();
-                nodes.iter().all(|id| 2 * beside(*id) < nodes.len())
-            };
-            is_spread(&Vec::from_iter(roster.nodes().iter().map(|it| it.id)))
-                && (0..world.scenario.shards).all(|shard| is_spread(roster.planned(shard)))
-        };
-        outlives(&self.roster) && self.roster.apply(order).is_ok_and(|new| !outlives(&new))
+    /// Whether the order makes a zone fatal in a fleet that had none, or only adds nodes and crowds a further shard.
+    fn needs_leave(&self, world: &World, order: &Order) -> bool {
+        let Ok(new) = self.roster.apply(order) else { return false };
+        let (were, are) = (crowds(world, &self.roster), crowds(world, &new));
+        let is_further =
+            |(shard, _): &Crowd| shard.is_some() && were.iter().all(|it| it.0 != *shard);
+        let is_growth = matches!(order, Order::ChangeRoster { remove, .. } if remove.is_empty());
+        were.is_empty() && !are.is_empty() || is_growth && are.iter().any(is_further)
+    }
+
+    /// Whether the order gives no zone half of anything of which it had less.
+    fn spares_the_zones(&self, world: &World, order: &Order) -> bool {
+        let were = crowds(world, &self.roster);
+        self.roster.apply(order).is_ok_and(|new| crowds(world, &new).is_subset(&were))
     }
 
     /// Of rival orders exactly one is done, and it says so every time.
@@ -132,12 +135,10 @@ impl Orders {
             Ok(reply) => {
                 assert_eq!(*reply, Reply::Ordered { roster_version: version }, "{order:?}");
                 if version > self.roster.version() {
-                    let mut cores = world.ids().filter_map(|id| world.core(id));
-                    let is_mending = cores.any(|it| !it.written_off().is_empty());
                     assert!(
-                        is_mending
+                        is_mending(world)
                             || self.intended.contains(order)
-                            || !self.makes_a_zone_fatal(world, order),
+                            || !self.needs_leave(world, order),
                         "{order:?} makes a zone fatal"
                     );
                     self.roster = self.roster.apply(order).expect("a valid order");
@@ -153,6 +154,10 @@ impl Orders {
             }
             // While another copy is on its way, that refusal is reported as unsettled.
             Err(why) if why.to_string().contains("--allow-fatal-zone") => {
+                assert!(
+                    is_mending(world) || !self.spares_the_zones(world, order),
+                    "{order:?} crowds no zone: {why}"
+                );
                 client.summary.add("runs", "fatal_zones", 1);
                 self.intended.push(order.clone());
                 let leave = order.allowing_a_fatal_zone().expect("it changes the roster");
@@ -164,4 +169,24 @@ impl Orders {
         let done = self.refused.iter().find(|it| self.roster.version_made_by(it).is_some());
         assert_eq!(done, None, "an order is both refused and done");
     }
+}
+
+fn is_mending(world: &World) -> bool {
+    world.ids().filter_map(|id| world.core(id)).any(|it| !it.written_off().is_empty())
+}
+
+/// A zone that has half or more of a shard, or with no shard, of the nodes.
+type Crowd = (Option<ShardId>, String);
+
+fn crowds(world: &World, roster: &Roster) -> BTreeSet<Crowd> {
+    let all = Vec::from_iter(roster.nodes().iter().map(|it| it.id));
+    let shards = (0..world.scenario.shards).map(|shard| (Some(shard), roster.planned(shard)));
+    let zone = |id: &NodeId| &roster.node(*id).expect("a node of the roster").zone;
+    let mut crowds = BTreeSet::new();
+    for (shard, nodes) in shards.chain([(None, &all[..])]) {
+        let has_half =
+            |own: &_| 2 * nodes.iter().filter(|id| zone(id) == *own).count() >= nodes.len();
+        crowds.extend(nodes.iter().map(zone).filter(has_half).map(|it| (shard, it.to_string())));
+    }
+    crowds
 }
