@@ -39,6 +39,9 @@ class Client:
         """The nodes to talk to. The cluster changes it as nodes join and leave."""
         self.read_only: set[int] = set()
         """Nodes to which writes are dropped unsent."""
+        self.may_send = asyncio.Event()
+        """While it is clear, every request but for metrics waits unsent."""
+        self.may_send.set()
         self.late_copy_share = 0.05
         """Of writes, how many arrive once more, seconds later."""
         self.is_restored = False
@@ -79,6 +82,8 @@ class Client:
         patience_s: float | None = None,
     ) -> Call:
         """Sends once. Even a cancelled attempt is recorded, since it may have had an effect."""
+        if request.kind != "metrics":
+            await self.may_send.wait()
         call = self._call(request, node, surface)
         try:
             if node in self.urls and not (node in self.read_only and request.kind in WRITES):
@@ -96,6 +101,7 @@ class Client:
         self, request: Request, node: int, seconds: float | None, surface: str | None = None
     ) -> Json:
         """Holds a stream open, and returns its last reply. Each is recorded as a call."""
+        await self.may_send.wait()
         call, reply = self._call(request, node, surface), None
         with suppress(TimeoutError):
             async with asyncio.timeout(seconds):
@@ -119,6 +125,7 @@ class Client:
         if request.kind in WRITES and self._rng.random() < self.late_copy_share:
             self.spawn(self._send_late(request))
         while True:
+            await self.may_send.wait()
             node = self.pick_node()
             attempt = self.spawn(self.attempt(request, node))
             await asyncio.wait([attempt], timeout=HEDGE_AFTER_S)

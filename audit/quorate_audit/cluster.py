@@ -120,6 +120,10 @@ class Cluster:
     async def bench(self, workload: Path) -> None:
         await self.quorate("bench", workload, "--cluster", self.file)
 
+    def in_zone_of(self, node: int) -> list[int]:
+        zone = self._nodes()[node]["zone"]
+        return [id_ for id_, other in self._nodes().items() if other["zone"] == zone]
+
     def has_checkpoints(self) -> bool:
         return all(any(self._data(node).rglob("*.checkpoint")) for node in self.urls)
 

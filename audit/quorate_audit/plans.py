@@ -4,6 +4,7 @@ from . import (
     backups,
     clocks,
     disks,
+    dozes,
     errands,
     faults,
     late_watches,
@@ -14,6 +15,7 @@ from . import (
     strays,
     tenants,
     thefts,
+    upkeep,
 )
 from .cluster import Shape
 
@@ -107,6 +109,19 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         strays.restore_stray_votes,
         strays.restore_stray_opens,
     ],
+    Shape("dozes", nodes=5, references=True): [
+        dozes.kill_dozing_leader,
+        dozes.cut_off_dozing_leader,
+        dozes.wake_dozing_leader_alone,
+        dozes.kill_all_dozing,
+    ],
+    Shape("wide-dozes", nodes=15): [dozes.cut_off_dozing_leader, dozes.kill_all_dozing],
+    Shape("upkeep", nodes=5, proxies=False, references=True): [
+        upkeep.drain_and_kill,
+        upkeep.revive_after_power_cut,
+        upkeep.revive_under_load,
+    ],
+    Shape("zones", nodes=9, proxies=False, references=True): [upkeep.lose_zone] * 2,
     Shape("wipe", nodes=5): [rollbacks.wipe_fleet],
     Shape("locks", nodes=5, clocks=True): [
         locks.kill_during_locks,

@@ -49,7 +49,7 @@ class Theft:
 
     async def _enact(self, proposed: Json, approvers: list[str]) -> None:
         while True:
-            generation = (await self._send("epoch")).reply["generation"]
+            generation = wire.generation_in((await self._send("epoch")).reply)
             signed = self._keys.propose(
                 proposed, approvers[0], generation, LONG_LIFE_MS, LONG_LIFE_MS
             )

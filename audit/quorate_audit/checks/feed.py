@@ -78,6 +78,7 @@ def _check_none_missed(history: History, findings: Findings, pages: list[Call]) 
     judged = 0
     for page in pages:
         given |= {ending["id"] for ending in page.reply["endings"]}
+        given |= _rightly_withheld(history, first, page)
         gaps += [page] if page.reply.get("gap") else []
         if is_at_present(page):
             judged = 0 if page is presents[-1] else judged
@@ -86,6 +87,18 @@ def _check_none_missed(history: History, findings: Findings, pages: list[Call]) 
                 holds = item.id in given or _may_be_skipped(history, item, first, gaps, page)
                 findings.expect(Rule.FEED_MISSED, holds, page, claim.call, first, *gaps)
                 judged += 1
+
+
+def _rightly_withheld(history: History, first: Call, page: Call) -> set[str]:
+    """A shard that has lost the place where a reader began only names the older decisions."""
+    losses = history.losses_between(first, page) if first.request.get("from_now") else []
+    return {
+        ending["id"]
+        for ending in page.reply.get("withheld", [])
+        if (item := history.items.get(ending["id"]))
+        and any(item.first_sent < loss.end for loss in losses)
+        and (ending["tally"]["outcome"] != "approved" or page.reply.get("gap") == "loss")
+    }
 
 
 def _may_be_skipped(

@@ -56,6 +56,12 @@ def feed_skips_an_outcome(history: History) -> None:
 
 
 @breaks(Rule.FEED_MISSED)
+def feed_withholds_with_no_loss(history: History) -> None:
+    reply = keen_pages(history)[3].reply
+    reply["withheld"] = [reply["endings"].pop()]
+
+
+@breaks(Rule.FEED_MISSED)
 def restart_gap_hides_a_skip(history: History) -> None:
     restart = history.record.upsets[-1]
     page = next(page for page in keen_pages(history) if page.sent > restart.start)
