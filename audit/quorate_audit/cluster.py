@@ -34,6 +34,7 @@ class Shape:
     name: str
     nodes: int
     replicas: int = 5
+    zones: int = 1
     heal_after_s: int = 60
     tls: bool = False
     clocks: bool = False
@@ -74,9 +75,8 @@ class Cluster:
     async def found(self, network: Network) -> Messages:
         """Founds the cluster, and restarts it with every pair of nodes behind a proxy."""
         shape = self._shape
-        await self.manage(
-            "up", "--nodes", shape.nodes, "--replicas", shape.replicas, "--threads", 1
-        )
+        size = "--nodes", shape.nodes, "--replicas", shape.replicas, "--zones", shape.zones
+        await self.manage("up", *size, "--threads", 1)
         self.access.network = self._status["network"]
         messages = Messages(self.urls[0].removeprefix("http://"))
         await self.manage("down")

@@ -121,7 +121,7 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         upkeep.revive_after_power_cut,
         upkeep.revive_under_load,
     ],
-    Shape("zones", nodes=9, proxies=False, references=True): [upkeep.lose_zone] * 2,
+    Shape("zones", nodes=9, zones=3, references=True): [upkeep.lose_zone] * 2,
     Shape("wipe", nodes=5): [rollbacks.wipe_fleet],
     Shape("locks", nodes=5, clocks=True): [
         locks.kill_during_locks,
