@@ -61,3 +61,13 @@ fn a_removed_node_turns_no_client_away_while_it_holds_a_replica() {
         kept.iter().all(|it| it.len() <= 1) && kept.concat().first().is_some_and(serves)
     });
 }
+
+#[test]
+fn a_drain_for_no_time_ends_the_last() {
+    let network = in_three_zones(3, 1);
+    let drained = || network.with_client(async |client| client.fleet().await.unwrap()).drained;
+    network.quorate(&format!("fleet drain 1 --for 1h {SIGNED}"));
+    crate::until("the status shows the drain", || drained().len() == 1);
+    network.quorate(&format!("fleet drain 1 --for 0s {SIGNED}"));
+    crate::until("the drain has ended", || drained().is_empty());
+}

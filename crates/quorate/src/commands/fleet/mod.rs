@@ -66,7 +66,7 @@ pub enum Command {
         #[arg(required = true, value_delimiter = ',', value_parser = numbers)]
         nodes: Vec<Numbers>,
         /// For how long, counted from now; 0s ends a drain
-        #[arg(long = "for", value_name = "DURATION", value_parser = edits::millis)]
+        #[arg(long = "for", value_name = "DURATION", value_parser = edits::delay)]
         span_ms: Millis,
         #[command(flatten)]
         how: How,
