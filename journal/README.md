@@ -8,6 +8,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 
 - [Alarms, and revoking a seat that is yet to come](rules/alarms.md): A wait that begins is an alarm, in a list of its own.
 - [A true signature behind a forged one](rules/forged-votes.md): A true signature behind a forged one.
+- [A loss stands as a report](rules/lost-reports.md): After a restore, the service refuses each committee's next thaw until a quorum signs a pardon of `lost`.
 - [References](rules/references.md): A caller's own id is kept unique by sorted tables that are derived from the archive.
 - [Reports: the service stops a stolen key](rules/reports.md): Members sign reports that add up to a freeze, the shard refuses a thaw that leaves one unsettled, and a proposal may bring all its approvals.
 - [Revoked keys, and the clearance of an approval](rules/revocation.md): Every epoch lists all revoked keys, and old clients cannot pay past one.
@@ -83,6 +84,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 ## The fleet
 
 - [A large fleet that boots on few cores](fleet/boot.md): A starved fleet slows down, since it no longer answers slowness with more work (Y20).
+- [A node's keys reach its pod once](fleet/containers.md): The chart's pods wait for a machine's directory on their volumes, as machines wait for `scp`. Nothing is kept in a Secret.
 - [Going round a cut, and not moving the leader](fleet/cut-links.md): Cuts are gone round, and no leader moves.
 - [A fleet with empty disks waits](fleet/empty-fleet.md): Any node that has lost its data is blank, and a first start needs a mark that lies on the data disk, so unmounted disks never pass for a new fleet (Y7).
 - [Noticing a dead or slow node](fleet/failure-detection.md): A node is judged by all its frames, and only while they are dense.
@@ -93,10 +95,12 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A rebuild keeps its survivors' log](fleet/rebuild-with-survivors.md): A lost shard that has a live replica stays the same consensus group, and an order forces new voters on it (Y5).
 - [A refilled replica votes before it has the history](fleet/refill.md): A wiped replica votes before it has copied the history.
 - [The relay: a hypercube, with waves out and questions in](fleet/relay.md): Waves and questions travel over a hypercube.
+- [Reviving a dead node](fleet/revival.md): A detached order gives a node's number to a new key. To the protocols that is a restart on an empty disk, so they did not change.
 - [A storm of rotations, as a group commit](fleet/storms.md): In a storm every wave goes by one node, which sends them down one tree every 24 ms.
 - [Whom a sweep waits for](fleet/sweep.md): A sweep ends on a sure majority, or on every node that is not written off.
 - [Two dead ends: a frozen fleet committee, and a node that knows nobody](fleet/ways-back.md): A frozen fleet committee, and a node that knows nobody.
 - [Witnesses: one replicated ledger for each shard](fleet/witnesses.md): Each shard has one hash-chained ledger, held by a majority of all nodes.
+- [Promise Z: a healthy fleet outlives any zone](fleet/zones.md): One function says which zones are fatal. Orders, the status and a metric all ask it, and a second order says that a fatal zone is intended.
 
 ### Bugs
 
@@ -120,8 +124,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A26: A cluster file that 0.3.0 had pruned refuses a live node's receipts](fleet/bugs/a26-a-cluster-file-that-0-3-0-pruned.md)
 - [A27: `can-stop` answered by a status that was five seconds old](fleet/bugs/a27-a-status-from-before-the-handshakes.md)
 - [A28: After a refused growth beside a stopped node, `cluster up` waited with no warning](fleet/bugs/a28-kept-nodes-are-not-named.md)
-- [A30: `can-stop` let the only link between two halves go (partly open)](fleet/bugs/a30-can-stop-under-a-partial-cut.md)
-- [A31: Shards can wait for a prepared node that was removed (open)](fleet/bugs/a31-a-removed-prepared-node-is-still-awaited.md)
+- [A30: `can-stop` let the only link between two halves go](fleet/bugs/a30-can-stop-under-a-partial-cut.md)
+- [A31: Shards can wait for a prepared node that was removed](fleet/bugs/a31-a-removed-prepared-node-is-still-awaited.md)
 - [A32: `fleet rebuild` denied or passed over shards that might be lost](fleet/bugs/a32-a-rebuild-passes-over-shards-in-doubt.md)
 - [B3: A shard that had just moved was rebuilt while it ran](fleet/bugs/b3-rebuilt-while-it-runs.md)
 - [B17: a retired fleet key wrote off nodes](fleet/bugs/b17-retired-fleet-key.md)
@@ -248,6 +252,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The id of a server-sent event](serving/event-ids.md): Short ids that survive failures.
 - [Fixed threads for clients](serving/fronts.md): A fixed few threads own the connections, and rest between beats.
 - [Charging memory, disk and work to whoever caused them](serving/isolation.md): Memory, disk and work are charged to whoever caused them.
+- [One home for load control, and a meter on governance](serving/load-control.md): A storm waits for the time that decisions leave, and each older rule was switched off in turn.
 - [Pacing opens by their votes](serving/overload.md): Opens are paced by the votes that they will cause.
 - [Slow is not dead](serving/slow-is-not-dead.md): Patience follows the time of a commit, a starved node leads nothing, and no log can stop the loop.
 - [Inbox streams and the feed](serving/streams.md): Each node subscribes at the shards' leaders, and fans out to its own streams.
@@ -300,6 +305,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 
 - [Behind a load balancer or a proxy](clients/behind-a-balancer.md)
 - [What a client stores, and what a file can prove](clients/bookmarks.md): A bookmark names its network, shard and scope, and has a checksum.
+- [One core for every client](clients/client-core.md)
 - [The command line: believe the server only about what is pending](clients/command-line.md): It recomputes what it signs, and believes the server only about what is pending.
 - [The console's long lists, and new alarms](clients/console.md): A key's page reads its whole inbox, and only new alarms stick.
 - [An executor that is safe by default](clients/executor.md): Each committee has its own queue, which can wait while the others go on.
@@ -317,6 +323,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [`key revoke` stops a key by reports](clients/stopping-a-key.md): What the command sends and in which order, why it no longer guesses who was robbed, and how long 4,000 committees take.
 - [Whose receipts count](clients/trust.md): Which nodes' receipts count, as the roster changes.
 - [A watch that outlives its cursor](clients/watch-recovery.md): A watch outlives its cursor by remembering the open ids and a time.
+- [Webhooks ride on the pager](clients/webhooks.md): `watch --webhook` keeps bare events in the pager's state, reads their details at each try, and names each by its content.
 - [What a signer sees, and what a script is told](clients/what-a-signer-sees.md): True statements that misled a signer or a script, and what replaced them.
 - [Who could sign at a time](clients/who-could-sign.md): Why `--at` is an upper bound.
 
@@ -467,14 +474,19 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Batching: one beat](speed/batching.md): Busy nodes seal their batches on one beat.
 - [What limits five large machines](speed/ceiling.md): What limits five large machines: the loop, and then the wire.
 - [Crowding: a hot committee on a small, shared machine](speed/crowding.md): A node that waits for a core gets larger batches and fewer shards.
+- [The figures of earlier releases](speed/earlier-figures.md): The manual's figures for 0.2.0 to 0.7.0, as they stood.
 - [The first working version](speed/first-working.md): The version against which later ones are measured.
+- [Huge pages for a busy node](speed/huge-pages.md): Huge pages for a busy node's whole heap.
 - [Idle and light nodes](speed/light-nodes.md): An idle shard slows its heartbeats to two a second, and a light node of a large fleet seals every 16 ms.
 - [What a beat costs the loop](speed/loop-cost.md): What a beat costs the loop, and why that was not halved.
 - [Every run behind the figures](speed/measurements.md): Every run behind the published figures.
 - [A node's threads and connections](speed/node-threads.md): A node's threads, connections and memory, before it had fronts.
+- [The optimised build](speed/optimised-build.md): The build that a profile guides, and the settings that gained nothing.
+- [Signing receipts together](speed/receipts.md): Signing a page's receipts in the verifier's lanes.
 - [Storms of rival proposals](speed/rival-storms.md): What makes a storm of rival proposals dear, and what was cut.
 - [The roofline, and how far the product is from it](speed/roofline.md): What a decision must cost, the product beside that, and stalls beside a starved or paused node.
 - [Three thousand nodes: what was tried, and what is still missed](speed/scale.md): What was tried on 3,000 nodes, and which aims are missed.
+- [Sheaves, and what else was tried on the data path](speed/sheaves.md): Votes and small opens travel as one request for each shard. That takes 15% off the core, which does not show in whole nodes; the goal of 1.5 times is missed.
 - [Small costs of a request and an entry](speed/small-costs.md): Local changes gain 1% of the loop at most. The profile from which a redesign should start.
 - [What streams and certificates cost](speed/stream-cost.md): What streams and certificates cost, and what was cut.
 - [Waking on a clock](speed/ticks.md): Waking the loop on a clock saved at most 8%, for too long a wait.
@@ -503,6 +515,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The simulator, and what it found](testing/simulator.md): The shipped code runs under seeded faults, and what that found.
 - [Plots, and what the simulator forgave](testing/simulator-plots.md): Plots line up the faults that chance does not.
 - [A suite that is quick and steady on two cores](testing/test-suite.md): How the suite stays quick and steady on two cores.
+- [Trying to get a thief paid](testing/thief-from-outside.md): A model that wrote none of the reports played a stolen key on real processes. It got the thief paid in three ways. Two are fixed, and the third is the design's own rule.
 
 ### Bugs
 

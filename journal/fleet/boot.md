@@ -37,6 +37,32 @@ After that a slow disk is more likely the node's own fault, and the others must 
 
 B16's rules stand. Half of the fleet must answer, and no frame is used before all the news that its sender had. Four planted bugs guard the new ways in which that could break.
 
+## 3,000 nodes on a 32-core machine
+
+The goal is to serve within 60 s of the last start, in under 35 GB. **It is missed.** Each row is one run of `measure/boot.py`, with nothing else on the machine. CPU, writes and syncs are one node's.
+*Stolen* is the time for which the machine's CPUs waited for their host during the whole run.
+
+| Build | Boot | Seconds | GB | CPU, ms | Writes | Witness's syncs | Their time, s | Stolen, s |
+|---|---|---:|---:|---:|---:|---:|---:|---:|
+| The five changes above | Founding | 76 | 40.5 | 749 | 3,894 | 22 | 56 | 20 |
+| The same run | After a kill of all | 87 | 47.8 | 854 | 4,612 | 45 | 72 | |
+| Smaller tallies, a cheaper plan, and gossip stretched up to 16 times | Founding | 77 | 39.3 | 707 | 4,207 | 23 | 60 | 24 |
+| Those tallies and that plan, with all waves down [one tree](storms.md) | Founding | 74 | 40.2 | 732 | 2,827 | 26 | 57 | 53 |
+| That tree, that gossip, and rests a quarter as long | Founding | Over 90 | 40.3 | 860 | 3,635 | 25 | 81 | 87 |
+| `d8c264a3`, which gives memory back while it starts | Founding | Over 110 | 41.5 | 978 | 4,001 | 20 | 92 | 511 |
+
+The last run's host was crowded, so it does not show whether that build is slower. It shows no collapse: memory and connections stayed where they were. 1,000 nodes of the first row's build served after 11 s and 10 s, in 7.6 and 9.3 GB.
+
+Four guesses were wrong.
+
+- **That waves hold the memory.** A map of one finding took room for eleven, and boxing those saved about 1 GB at most. The nodes hold 36 GB after 8 s, before most waves exist.
+- **That the rest is garbage from the start.** One node of such a fleet, alone, holds 7.5 MB and not 12. But giving pages back every 2 s of the boot saved nothing, so "Give no memory back while a node starts" takes that out. No heap profile was taken.
+- **That packets are the cost.** A third fewer writes left the CPU as it was.
+- **That gossip is the cost.** Stretching it four times more changed nothing that one run can show.
+
+What is left looks like a chain of waits. A hop takes about 0.7 s and a witness's sync 2 to 4 s, and a boot needs two roll calls, a catch-up, a gate, an announcement and a survey in turn.
+Whether the syncs wait for the one disk or for a core was not measured. Try that first, and then one roll call for all shards, or fewer shards.
+
 ## One budget
 
 A node allowed 16 MiB for each link and 64 MiB of input, which with 90 links bounds nothing. All of them now share 64 MiB. A plain shared pool would let four peers that have stopped reading take all of it.

@@ -27,10 +27,13 @@ The route needs no new way to fail over. It is the route of a question, so the n
 
 These are one node's, in one second, among 300 witnesses in memory with 60 shards. A hop takes 1 ms, a sync 2 and a step 2.
 
-| Rotations a second | Packets | Disk jobs | The same, before checkpoints were rationed | From the last rotation until all have passed |
-|---:|---:|---:|---:|---:|
-| 100 | 90 | 43 | 43 | 56 ms |
-| 2,500 | 115 | 59 | 163 | 80 ms |
+| Build | Packets at 100 rotations a second; at 2,500 | Disk jobs | From the last rotation until all have passed, ms |
+|---|---|---|---|
+| Rationed checkpoints alone | 198; 2,422 | 100; 348 | 19; 18 |
+| The collector alone | 90; 115 | 43; 163 | 56; 81 |
+| **Both** | 90; 115 | 43; 59 | 56; 80 |
+
+So a rotation in a storm waits three to four times as long where packets are free, as they are here. No storm was measured on real nodes.
 
 **A wrong guess was that one packet in a turn means one sync.** Each ledger took a checkpoint after 64 records, which at 2,500 rotations a second is 39 checkpoints, each with disk jobs of its own.
 All ledgers together now take at most one in 16 writes.

@@ -36,3 +36,19 @@ while the fleet would otherwise have over five batches a millisecond and its own
 
 Only the seals move. A sync still waits for other leaders' entries by the short period, or a follower of a hot shard would hold its entries for half of the long one.
 Two clients that each ask one thing after another, on one shard of a large fleet, now wait 16 ms where they waited 4. A `pace` that is set by hand is never lengthened for this.
+
+## Measured
+
+60 nodes carried a tenth of `peak.toml` in 20 shards, on one 32-core machine, in three pairs in turn. The host was crowded from the second pair on. No run had a violation.
+
+| Build | Cores | Decisions/s per core | Vote p50 | Writes p99 | Seconds that the CPUs waited for their host |
+|---|---|---|---|---|---|
+| 0.7.0 | 11.8; 10.7; 10.5 | 423; 463; 475 | 15; 21; 20 | 25; 56; 41 | 1; 170; 139 |
+| `d8c264a3` | 5.3; 6.7; 5.8 | 953; 744; 864 | 18; 25; 21 | 34; 51; 46 | 38; much; much |
+| The same with `QUORATE_PACE_MS=4` | 10.2 | 478 | 24 | 313 | Much. The generator was late, so the bench calls this run void |
+
+A decision costs 0.44, 0.62 and 0.55 of what it did. The goal of a half, with a p99 under 50 ms, is met only by the first pair. The void run suggests that nearly all of the gain is the beat's.
+A beat of 32 ms would save more, but its p99 would pass 50 ms.
+
+100 real nodes that doze take 7.8 steps and make 6.8 writes a second. **The cores of 3,000 dozing nodes were not measured,** since the one run that would have shown them missed its boot. Before the doze they took 11.9.
+The same cost for each step would give about 3.5 against a goal of 3, and rarer steps are probably dearer.
