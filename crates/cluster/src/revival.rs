@@ -16,6 +16,10 @@ use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Node;
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::time::{Duration, Instant};
+
+const TIME_TO_MEET: Duration = Duration::from_secs(60);
+const ASK_EVERY: Duration = Duration::from_millis(250);
 
 /// The nodes that are to be revived, and the fleet as it is without them.
 struct Vacancies {
@@ -26,8 +30,16 @@ struct Vacancies {
 impl Vacancies {
     /// It needs most nodes, and no shard.
     fn find(dir: &Path, ids: &[NodeId]) -> Result<Self> {
-        let fleet = ask(dir, PATIENCE, async |client| client.fleet().await)?;
-        let fleet = fleet.context("cannot read the roster")?;
+        let began = Instant::now();
+        // After a power cut the living may have only just started. No order can be made until they meet.
+        let fleet = loop {
+            let fleet = ask(dir, PATIENCE, async |client| client.fleet().await)?;
+            let fleet = fleet.context("cannot read the roster")?;
+            if fleet.order_epoch.is_some() || began.elapsed() > TIME_TO_MEET {
+                break fleet;
+            }
+            std::thread::sleep(ASK_EVERY);
+        };
         let (network, mut dead) = (&fleet.network, Vec::new());
         for id in BTreeSet::from_iter(ids) {
             let node = network.nodes.iter().find(|node| node.id == *id);
