@@ -59,3 +59,8 @@ The Python client ran only in the audit's errands and as its payer.
 | `a_lost_history_is_not_taken_for_a_trim` has 100 decisions in place of 600, and drops the refill's pieces | Its assertions are the same. We did not run it against the old bug |
 | The console's test of Back and Reload waits for the page to settle | Sound, by reading. The console keeps its offset from the top of `main`, so `scrollY` compares only once the banner is there. The assertion is still exact |
 | The Rust payer's order of notices, Python's messages, and the zones of the cluster tests | Sound. The payments and the assertions are the same |
+| `zones::a_removed_node_turns_no_client_away…` also accepts `no_leader` (`f3ef2fde`) | **Weaker, and open.** It shows that the node no longer says "removed", but passes if the node serves nothing. This test no longer shows that a removed leader serves. `17a2591b` also deleted the planted bug of the client's rule to pass over removed nodes, which stays |
+| The checker allows `reported` for a thaw after a fleet's loss | **A little wide, and left so.** It lasts for the whole run, and covers a thaw that pardons `lost`. The rules' tests assert both of those cases |
+| Thaws after a restore pass `--pardon lost`, and one test of alarms passes over reports | Sound, by reading. New tests require the refusal and the reports |
+| The guide's webhook no longer answers 308 | It follows the new receiver, and a redirect of that kind is no longer tested there |
+| A fleet that is starved all over now has one node that fares worse than the rest | A harder case, with the same assertion |
