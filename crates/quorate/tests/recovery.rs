@@ -123,7 +123,9 @@ async fn carry_on<'a>(
         let reported = committee.live.epoch.clone();
         committee.decide_and_rotate(client).await?;
         let chain = client.chain(committee.name(), None).await?;
-        assert_eq!(chain.verify(client.trust(), Some(&reported))?, committee.live.epoch);
+        // A revived node signs with a key that only the roster's history shows.
+        let trust = client.trust_for(&chain.receipt).await?;
+        assert_eq!(chain.verify(&trust, Some(&reported))?, committee.live.epoch);
         anyhow::Ok(())
     };
     try_join_all(committees.map(one)).await.map(drop)

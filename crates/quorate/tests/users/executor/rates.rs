@@ -193,13 +193,19 @@ fn a_thaws_life_begins_after_its_check() {
     let desk = treasury(ONE_NODE);
     desk.rotate("--freeze");
     limit_rate(&desk, 1);
+    let answered = || counter(&desk, "requests") - refusals(&desk);
+    let before = answered();
     let began_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     desk.ok("quorate rotation propose treasury --unfreeze --life 1h --out thaw.json");
     let file = quorate_protocol::checked::open::<Value>(&desk.read("thaw.json")).unwrap().value;
     let deadline_ms = file["items"][0]["act"]["propose"]["terms"]["deadline_ms"].as_u64().unwrap();
-    // The check makes four reads after two others, and the rate lets only the first two go at once.
-    let waited_ms = deadline_ms - 3_600_000 - began_ms;
-    assert!(waited_ms >= 3_500, "its terms were made after {waited_ms} ms");
+    let (waited_ms, reads) = (deadline_ms - 3_600_000 - began_ms, (answered() - before) as u64);
+    // The check reads after two other reads, and the rate lets only those two go at once.
+    assert!(reads > 2, "it made {reads} reads");
+    assert!(
+        waited_ms >= (reads - 2) * 1000 - 500,
+        "its terms came {waited_ms} ms into {reads} reads"
+    );
 }
 
 /// Approvals that shared a look would vote together, and be refused together again.
