@@ -86,6 +86,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A large fleet that boots on few cores](fleet/boot.md): A starved fleet slows down, since it no longer answers slowness with more work (Y20).
 - [A node's keys reach its pod once](fleet/containers.md): The chart's pods wait for a machine's directory on their volumes, as machines wait for `scp`. Nothing is kept in a Secret.
 - [Going round a cut, and not moving the leader](fleet/cut-links.md): Cuts are gone round, and no leader moves.
+- [Drills under load](fleet/drills.md): `measure/drills.py` loses each zone, shrinks a fleet and cuts its power, while the bench checks every answer. No run broke a promise. The waits are not yet known for a quiet machine.
 - [A fleet with empty disks waits](fleet/empty-fleet.md): Any node that has lost its data is blank, and a first start needs a mark that lies on the data disk, so unmounted disks never pass for a new fleet (Y7).
 - [Noticing a dead or slow node](fleet/failure-detection.md): A node is judged by all its frames, and only while they are dense.
 - [A replica stays until its successor has the history](fleet/last-copy.md): A dead replica stays until its successor has the history.
@@ -501,6 +502,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Checking references, holds and alarms from outside](testing/checking-references-from-outside.md): The outside check's rules for references, holds and alarms.
 - [Checking R and F from outside](testing/checking-r-and-f-from-outside.md): Allowances come from what the check did, never from what the service says.
 - [Checking S and standing alarms from outside](testing/checking-s-from-outside.md): How a clearance is bounded from outside, and a late watch that had never begun.
+- [A check of five redesigns by a model that wrote none of them](testing/checking-the-redesigns-of-080.md): Real nodes and fresh seeds showed no wrong answer and no loss. They found one bad command, one slow answer, and two weakened tests.
 - [CI that builds once, and runs its stages side by side](testing/ci-side-by-side.md): From 42 to 47 minutes to under twelve, with no test dropped.
 - [Holding later versions to what 0.1.0 stored](testing/fixtures.md): Data that each release wrote is kept, and must open whole.
 - [What fuzzing found](testing/fuzzing.md): What the fuzzers found.
