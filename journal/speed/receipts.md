@@ -29,7 +29,9 @@ Nonces are deterministic, so one wrong point beside the right signature of the s
 | `avx512-ifma` | 16.3 | 8.3 | 6.4 | 3.7 | 3.2 | 2.8 | 2.9 |
 | `avx2` | 16.2 | 15.2 | 10.8 | 8.7 | 7.8 | 7.8 | 7.2 |
 
-Its gain in whole nodes was not measured by itself.
+Its gain in whole nodes was not measured by itself. With every other change and PGO, the peak with `--signers 200` took 264, 265 and 265 µs a decision on a quiet Zen 3 machine, against 289, 290 and 295 for 0.7.0.
+The aim was half. Signers still add about 100 µs, as they did. Both builds and their generator nearly fill that machine, where threads share cores, and 0.7.0's long waits make larger batches. Either could hide a gain, and we confirmed neither.
+In a profile, the threads that collect and sign certificates had 8% of the machine's samples, and the fronts 29%, of which the verifier was 20 points.
 
 ## The price
 
