@@ -40,6 +40,16 @@ and calm was 16 to 18 ms. About 125 decisions expire in any run, since some memb
 
 `newcomers.toml` was written after the design, with new keys and overlapping storms. Without the meter its bystanders waited 16,450 ms and 48,677 opens were refused. With it they waited 1,434 ms, and none was.
 
+These are single runs of `d6d3926b`, on another such machine. It also has smaller slices of governance, lacks the rule on late opens, and has other changes to the data path, so no difference can be credited to one.
+
+| Workload | Calm | Bystanders, ms | Proposals' p99 | Rotations' p99 | Executed | Opens refused |
+|---|---:|---:|---:|---:|---:|---:|
+| `rivals.toml`, while its host withheld CPU | 35 | 241 | 7,373 | 2,146 | 7,389 | 60 |
+| `rivals.toml` | 18 | 225 | 6,160 | 1,270 | 7,500 | 56 |
+| `newcomers.toml` | 18 | 1,163 | 4,653 | 2,376 | 5,320 | 334 |
+
+The aims were three times calm for bystanders, 500 ms for governance, and nothing refused. **None is met.** Why some opens were refused in these runs, and none in the earlier ones, was not traced.
+
 ## Each older rule, switched off
 
 Five nodes on five cores were offered 110,000 decisions a second, which is over three times what they carry. Each cell is one run's decisions a second, from the third second of the overload on.

@@ -64,3 +64,6 @@ One such reading is not, since that is what a short pause looks like.
 
 That haste had a price. At first the bar was only 30 points over the median peer. On a machine with a load of 100, and with no fault, nodes then called themselves starved four times in a run, which made 14 elections where the slower rule had made none.
 A node's own reading now jumps, while it hears its peers' smoothed. So the bar became three times theirs, and 30 points.
+
+With those changes (`d6d3926b`), the first two seconds beside a starved node were 504 and 34 ms, and in another run 322 and 29. Later seconds of the first run reached 129. With slow syncs they were 647 and 74, in one run whose calm was 88.
+The aim of 300 ms is still missed for both.
