@@ -86,6 +86,17 @@ All but the slow one pass there with the cures below. Of 2,500 from 90000000 nea
 
 ## Not mended
 
+Of 20,000 from 120000000 at `d6d3926b`, five fail. The last two rows are from the seeds that follow those. None of them has a test yet.
+
+| Seed | What happens |
+|---|---|
+| 120013596, 120018100 | The checker objects that nobody proposed an epoch. By the trace it is the simulator's fault, which nobody else has checked. The old fleet froze the committee by reports, but the load learns of such an epoch only from a read of the committee, and that came after the restore. So `Load::forge` took it for the restored fleet's, and sent a `TooLate` forgery, which has every signature and is then a true proof |
+| 120016043 | A stall, not traced. Among 22 nodes, a shard serves nothing for its first 21 s. Its first leader stays provisional beside a slow node and a one-way partition |
+| 120006754 | A read waits over 293 ms, three seconds after a death. Not traced |
+| 120014420 | An open waits over 388 ms after a pause. Not traced |
+| 120022612 | The same after a slow link. Not traced |
+| 120024642 | A withdrawal of a proposal is never answered. Not traced |
+
 Of 100,000 seeds at f028d34, eight failed. Three are above. **These five are traced and not mended**, and the first is the gravest.
 
 | Seed | Whose fault | Cause | What would mend it |
