@@ -84,25 +84,32 @@ All but the slow one pass there with the cures below. Of 2,500 from 90000000 nea
 | 73004919 | Chance | Two followers polled within 2 ms of each other twice in a row, and the second time split the vote. The third election was ending when the judge stopped, 2 s after the request | None. A replica yields only every other time, since its rival may never hear an answer |
 | 80019051 | Product, traced in part | A leader with a slow link had handed over. Half a second later, a read entered at a node outside the shard, and had waited 320 ms where 312 are allowed. That node probably still tried the old leader | None, and no test |
 
+Of 55,000 from 120000000 at `296a8c17`, nine fail. Six pass there with these cures. None of the nine was a wrong answer.
+
+| Seeds | Whose fault | Cause | Cure and test |
+|---|---|---|---|
+| 120013596, 120018100 | Simulator | The checker objected that nobody had proposed an epoch. Reports had frozen the committee before a restore: in the first seed a chain showed that at 4.7 s, and the restore came at 5.8 s. The load learned of such an epoch only from a read of the committee, so it took this one for the restored fleet's. It then "forged" a successor with every member's signature and a lost node's key, which is a true proof | The epochs of saved chains count as old. So does a stop on an old parent, unless the same generation was seen without it. That last rule draws the forgery a little less often |
+| 120028492 | Judge | A restored fleet refused a founding with `on_hold`, as documented. The checker knew that refusal only for opens, proposals and reports | It is allowed after a restore, and only then. `only_a_reference_after_a_loss_or_a_restored_fleet_is_on_hold` |
+| 120049885 | Judge | The fleet answered everything. A removed node kept an old membership, and the judge's set of hosts took its members in and let them go on alternate ticks. Each time counted as a new loss, for which the load resent 25 requests, so it never drained | The set is extended first and judged afterwards, which excuses less than before |
+| 120024642, and 30900390 below | Simulator | A vote concerned records that no disk had any more. The node waited and advised `--give-up-history`, a step that the simulator's operator did not know | The operator takes it, after the same check that nobody has the record |
+| 120014420 | Product | A follower had caught up on a disk that synced in 2 s, and was patient for that reason. The patience fades over 12 s. So when its leader paused 6 s later, it refused the other follower's poll for 1.2 s | The disk's part of the patience ends once the node has caught up. That shifts the seed's schedule, so the evidence is `past_seeds::a_follower_that_started_on_a_slow_disk…`, whose failover falls from 2,737 to 640 ms. A first version of that script passed without the cure. It mended the disk after a fixed time, and gave the node nothing to catch up on |
+
 ## Not mended
 
-Of 20,000 from 120000000 at `d6d3926b`, five fail. The last two rows are from the seeds that follow those. None of them has a test yet.
+These are the other three of those nine. None has a test yet.
 
 | Seed | What happens |
 |---|---|
-| 120013596, 120018100 | The checker objects that nobody proposed an epoch. By the trace it is the simulator's fault, which nobody else has checked. The old fleet froze the committee by reports, but the load learns of such an epoch only from a read of the committee, and that came after the restore. So `Load::forge` took it for the restored fleet's, and sent a `TooLate` forgery, which has every signature and is then a true proof |
-| 120016043 | A stall, not traced. Among 22 nodes, a shard serves nothing for its first 21 s. Its first leader stays provisional beside a slow node and a one-way partition |
-| 120006754 | A read waits over 293 ms, three seconds after a death. Not traced |
-| 120014420 | An open waits over 388 ms after a pause. Not traced |
-| 120022612 | The same after a slow link. Not traced |
-| 120024642 | A withdrawal of a proposal is never answered. Not traced |
+| 120016043 | Among 22 nodes that are 40 ms apart and lose 5% of their frames, a shard's first sweep, which needs everyone, ends 13 s after the last fault |
+| 120006754 | Reads wait over 293 ms for the gate at the end of a move. The node that collects a storm's waves had died silently five seconds before |
+| 120022612 | A leader takes 2.7 s to find that its link has slowed to 400 ms, and 0.4 s more to hand over |
 
 Of 100,000 seeds at f028d34, eight failed. Three are above. **These five are traced and not mended**, and the first is the gravest.
 
 | Seed | Whose fault | Cause | What would mend it |
 |---|---|---|---|
 | 31800321 | Product | Five of eleven nodes were written off, and an order then removed two *living* ones. It was accepted, though it left four standing in a roster of nine, which can witness nothing. The moves hung. After the next power cut no sweep could end, so no shard served and no further order could be given. `fleet remove` now refuses this, but the service does not, so the seed still fails | Refuse a roster in which no majority stands. Write-offs are not in the replicated state, so one leader could refuse what the next accepts, and a write-off can also race the order. Until then, remove written-off nodes before any others |
-| 30900390 | Simulator, and a gap in the product | A node lost the segment with entries 5 to 23, and the other two voters were wiped. It stayed unready and advised `--give-up-history`, as documented, but the simulator's operator knows only the other two ways to give up. With that step added, the seed passes. Meanwhile the node leads, and says `busy` of a certificate: of a lost run of entries, only the first counts as lost | Teach the operator that step, with a check that no replica has the entries |
+| 30900390 | Simulator, and a gap in the product | A node lost the segment with entries 5 to 23, and the other two voters were wiped. It stayed unready and advised `--give-up-history`, as documented, but the simulator's operator knows only the other two ways to give up. With that step added, the seed passes. Meanwhile the node leads, and says `busy` of a certificate: of a lost run of entries, only the first counts as lost | The operator has since learned that step |
 | 31601743 | Judge | Entry 3 rotted after its node had started and read it. The node waited for entry 12, which nobody had. After 20 s the judge opened a copy of the disk, found entry 3 too, and blamed the node for damage that it had not yet met. Given 40 s, the node repairs it and the seed passes | Have the operator wait for a pass of the scrubber |
 | 30902485 | Product | A leader's disk stuck, and consensus handed over by itself, to the first voter with every entry. Unlike the rebalancer it does not know who is catching up. That voter had just had a full disk for 130 s, and its stored checkpoints were 100 entries behind. Its index waits for them, so an open with a reference waited too, for 720 ms when the judge stopped it. We first guessed that another shard's checkpoint hid the backlog; it did not | Let the host tell consensus which successors to prefer |
 | 31601808 | Judge | In a growth, founders 2 and 3 missed it, 1 lost its list of peers, 0 and 4 were wiped, destroyed and written off, and the later nodes were cut off. [promises.md](../../docs/promises.md) lists that case, whose twin is a fleet that never grew. The simulator's bounds do not know it, so it reports P1 | Teach the bounds that case |

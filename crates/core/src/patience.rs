@@ -17,29 +17,48 @@ const HOPS_PER_SYNC: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct Patience {
-    lag_ms: u64,
-    noted_at: u64,
+    cpu: Lag,
+    disk: Lag,
 }
 
 impl Patience {
     /// Notes that the loop wanted a core for this long.
     pub fn note_lag(&mut self, now: u64, lag_ms: u64) {
-        if lag_ms >= self.lag_ms(now) {
-            *self = Self { lag_ms: lag_ms.min(MOST_LAG_MS), noted_at: now };
-        }
+        self.cpu.note(now, lag_ms);
     }
 
     /// Notes that a write has waited for this long.
     pub fn note_disk(&mut self, now: u64, waited_ms: u64) {
-        self.note_lag(now, waited_ms / HOPS_PER_SYNC);
+        self.disk.note(now, waited_ms / HOPS_PER_SYNC);
+    }
+
+    /// The disk's waits no longer say anything about the peers.
+    pub fn forget_disk(&mut self) {
+        self.disk = Lag::default();
     }
 
     pub fn stretch(&self, now: u64) -> u32 {
-        1 + (self.lag_ms(now).saturating_sub(TOLERATED_LAG_MS) / LAG_MS_PER_STRETCH) as u32
+        let lag_ms = self.cpu.ms(now).max(self.disk.ms(now));
+        1 + (lag_ms.saturating_sub(TOLERATED_LAG_MS) / LAG_MS_PER_STRETCH) as u32
+    }
+}
+
+/// The longest recent wait of one kind.
+#[derive(Default)]
+struct Lag {
+    ms: u64,
+    noted_at: u64,
+}
+
+impl Lag {
+    fn note(&mut self, now: u64, ms: u64) {
+        if ms >= self.ms(now) {
+            *self = Self { ms: ms.min(MOST_LAG_MS), noted_at: now };
+        }
     }
 
-    fn lag_ms(&self, now: u64) -> u64 {
-        self.lag_ms >> ((now - self.noted_at) / HALF_LIFE_MS).min(63)
+    fn ms(&self, now: u64) -> u64 {
+        self.ms >> ((now - self.noted_at) / HALF_LIFE_MS).min(63)
     }
 }
 
@@ -52,4 +71,14 @@ fn short_waits_stretch_nothing_and_the_longest_is_forgotten_in_twelve_seconds() 
     patience.note_lag(1000, 60_000);
     patience.note_lag(1100, 0);
     assert_eq!([1100, 4000, 13_000].map(|now| patience.stretch(now)), [MOST_STRETCH, 15, 1]);
+}
+
+#[test]
+fn a_slow_disk_is_forgotten_apart_from_a_want_of_cores() {
+    let mut patience = Patience::default();
+    patience.note_lag(0, 200);
+    patience.note_disk(0, 4000);
+    assert_eq!(patience.stretch(0), 19);
+    patience.forget_disk();
+    assert_eq!(patience.stretch(0), 3);
 }

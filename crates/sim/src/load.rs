@@ -51,7 +51,7 @@ pub(crate) struct Load {
     inboxes: Vec<Inbox>,
     /// Every epoch that was founded or proposed, or that reports were seen to make.
     epochs: BTreeMap<Hash, Arc<Epoch>>,
-    /// Those that were proposed before the last restore, and so may have come back by a proof.
+    /// Those that were proposed or made before the last restore, and so may have come back by a proof.
     old_epochs: BTreeSet<Hash>,
     /// Items, each with an epoch under which its votes have been cast.
     voted: BTreeSet<(Id, Hash)>,
@@ -131,8 +131,10 @@ impl Load {
 
     /// Returns the chains that members have saved.
     pub fn note_restore(&mut self) -> Vec<Arc<Chain>> {
-        self.old_epochs.extend(self.epochs.keys());
-        self.proofs.note_restore(self.items.keys())
+        let chains = self.proofs.note_restore(self.items.keys());
+        let saved = chains.iter().flat_map(|it| &it.links).map(|it| it.epoch().hash());
+        self.old_epochs.extend(self.epochs.keys().copied().chain(saved));
+        chains
     }
 
     pub fn forge(&mut self, world: &mut World, committee: Name) {
@@ -520,6 +522,13 @@ impl Load {
                 if self.epochs.insert(view.epoch.hash(), view.epoch.clone()).is_none() {
                     self.client.summary.add("runs", "stops", 1);
                     self.stops.push(view.epoch.clone());
+                    // Unless this generation was seen without it, the backup may have held it.
+                    let seen = self.committees[&committee].known.as_ref();
+                    if self.old_epochs.contains(&view.epoch.parent())
+                        && seen.is_none_or(|it| it.generation_id != view.generation_id)
+                    {
+                        self.old_epochs.insert(view.epoch.hash());
+                    }
                 }
                 let known = Some(view);
                 self.committees.entry(committee).and_modify(|it| it.known = known);

@@ -4,6 +4,7 @@ use super::Committee;
 use crate::generations::Claim;
 use crate::moment::Moment;
 use crate::proposal::Proposal;
+use crate::record::Upset;
 use crate::record::{Answer, Ask, Digest, Epoch, ItemId, Micros, Outcome, Refusal};
 use crate::violation::{Checked, breach, require};
 use std::sync::Arc;
@@ -26,6 +27,11 @@ impl Committee {
             }
             (Ask::Found(_), Answer::Refused(Refusal::LimitReached(..))) => {
                 self.chain.show_live(0, sent, at)
+            }
+            (Ask::Found(_), Answer::Refused(Refusal::OnHold)) => {
+                let may_be_restored = moment.upset_since(Upset::FleetLoss, 0);
+                require!(may_be_restored, Justification, "the fleet was never restored");
+                Ok(())
             }
             (Ask::Committee | Ask::Directory(None), Answer::Committee { epoch, .. }) => {
                 self.chain.show_live(epoch.number, sent, at)

@@ -131,4 +131,7 @@ fn only_a_reference_after_a_loss_or_a_restored_fleet_is_on_hold() {
     open(&mut after(Upset::Loss), 2, 5, held()).passes();
     plain(after(Upset::Loss)).breaks_as(Promise::Justification, "no reference");
     plain(after(Upset::FleetLoss)).passes();
+    let founding = |upset| after(upset).ask("", Ask::Found(first().hash), held()).clone();
+    founding(Upset::Loss).breaks_as(Promise::Justification, "never restored");
+    founding(Upset::FleetLoss).passes();
 }

@@ -21,9 +21,9 @@ impl Hosts {
     pub fn update(&mut self, world: &World, is_well: impl Fn(NodeId) -> bool) {
         for (shard, hosts) in (0..).zip(&mut self.0) {
             let membership = |id| world.replica(id, shard)?.membership();
+            hosts.extend(world.ids().filter_map(membership).flat_map(|it| it.members()));
             let mut at_rest = None;
             for own in world.ids().filter_map(membership) {
-                hosts.extend(own.members());
                 let agrees = |id| membership(id) == Some(own) && is_well(id);
                 if hosts.len() > own.voters.len() && !own.is_joint() && own.members().all(agrees) {
                     at_rest = Some(own);

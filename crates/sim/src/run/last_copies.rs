@@ -35,9 +35,11 @@ impl Run {
     fn give_up_if_stuck(&mut self, id: NodeId, shard: ShardId) {
         let disk = self.world.machine(id).disk.clone();
         let is_mending = self.world.is_up(id) && self.world.core(id).is_none();
+        let cuts_log = || give_up::log(copy_of(&disk), shard).expect("a sound disk").is_some();
         let (dir, give_up): (_, fn(_, _) -> _) = match is_mending {
             true => ("witness", give_up::ledger),
-            false => (LOG_DIR, give_up::log),
+            false if cuts_log() => (LOG_DIR, give_up::log),
+            false => (LOG_DIR, give_up::history),
         };
         let obstacle = match is_mending {
             true => files::obstacle(&mut open(&disk, dir), shard).expect("a sound disk"),

@@ -56,3 +56,26 @@ fn every_shard_soon_serves_in_a_fleet_that_starts_while_frames_are_lost() {
         }
     }
 }
+
+/// A follower was patient while it caught up on a slow disk, and stayed so for ten seconds more.
+#[test]
+fn a_follower_that_started_on_a_slow_disk_does_not_delay_the_next_failover() {
+    let mut script = Script::new(Scenario { refusals: false, ..Scenario::calm(3, 3, 1) });
+    let [leader, other, slow] = script.replicas(0)[..] else { panic!("three replicas") };
+    script.world.kill(slow);
+    script.rotate(leader);
+    script.world.machine(slow).slow_disk_ms = 4000;
+    script.world.start(slow);
+    while !script.world.metrics(slow).is_some_and(|it| it.witness_sure) {
+        script.world.sleep(100);
+    }
+    script.world.machine(slow).slow_disk_ms = 0;
+    while !script.world.metrics(slow).is_some_and(|it| it.ready) {
+        script.world.sleep(100);
+    }
+    script.world.kill(leader);
+    let began = script.world.now();
+    script.decide(other);
+    let took_ms = script.world.now() - began;
+    assert!(took_ms < 1500, "it took {took_ms} ms");
+}
