@@ -375,6 +375,8 @@ impl Plot {
         // Only a fleet without a hold, as old releases restored it, can rotate and still take proofs.
         if world.rng.random_bool(0.75) {
             load.put_on_hold(world);
+        } else {
+            load.go_without_hold();
         }
     }
 

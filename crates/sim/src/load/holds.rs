@@ -13,6 +13,14 @@ impl Load {
         self.proofs.is_on_hold = true;
     }
 
+    /// For one that has no hold. A report names no generation, so one that is still on its way may freeze.
+    pub fn go_without_hold(&mut self) {
+        let reports = self.signed.iter().filter(|it| matches!(it, Request::Report(_)));
+        for report in reports.filter(|report| self.client.awaits(|it| it == *report)) {
+            self.proofs.note_sent(report);
+        }
+    }
+
     /// Does nothing unless the fleet is on hold.
     pub fn close_proving(&mut self, world: &mut World) {
         if self.before_hold.take().is_some() {
