@@ -3,15 +3,16 @@
 
 pub mod recording;
 
-use quorate_crypto::{BulkVerifier, PublicKey, SecretKey};
 use bytes::Bytes;
-use quorate_shard::state::{
-    Answering, ArchiveReader, Clocks, Command, Draft, FORMAT, LogIndex, ShardState, Slot, Snapshot, VisitRecord,
-};
+use quorate_crypto::{BulkVerifier, PublicKey, SecretKey};
 use quorate_protocol::fleet::{Charter, Node, Order, SignedOrder};
 use quorate_protocol::proof::Receipt;
-use quorate_protocol::*;
 use quorate_protocol::stream::{BacklogQuery, FeedQuery, Owed, Selection, Subscription};
+use quorate_protocol::*;
+use quorate_shard::state::{
+    Answering, ArchiveReader, Clocks, Command, Draft, FORMAT, LogIndex, ShardState, Slot, Snapshot,
+    VisitRecord,
+};
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::{Arc, LazyLock};
 
@@ -92,8 +93,7 @@ impl Story {
         };
         let order = |order| {
             let epoch_hash = charter.fleet_genesis().hash();
-            let mut signed =
-                SignedOrder::unsigned(order, epoch_hash, NOW + 9000);
+            let mut signed = SignedOrder::unsigned(order, epoch_hash, NOW + 9000);
             signed.approvals.push(Endorsement::new(author, &signed.message()));
             Request::Order(Arc::new(signed))
         };
@@ -117,7 +117,8 @@ impl Story {
         let stopped = second.stopped(Reported { key, by }).unwrap();
         let thawed = Config { stop_threshold: Some(1), ..config(0..4, 2) };
         let pardoned = [key.into(), Suspect::Fingerprint(Fingerprint::ZERO)];
-        let thaw = Proposal { next: stopped.settling(thawed, pardoned).unwrap().into(), ..proposal(3) };
+        let thaw =
+            Proposal { next: stopped.settling(thawed, pardoned).unwrap().into(), ..proposal(3) };
         let enact = |it: Proposal| Request::Enact(Approved::by(it.sign(author), &KEYS[..4]).into());
         let next = vec![
             found("other"),
@@ -140,9 +141,21 @@ impl Story {
             order(Order::WriteOff { nodes: vec![0] }),
             Request::Committee { committee },
             Request::Chain { committee, from: 1, limit, times: false },
-            Request::Item { committee, subject: Subject::Proposal, id: rotation, wait_ms: 1 },
-            Request::Item { committee, subject: Subject::Decision, id: pending, wait_ms: 1 },
-            Request::Certificate { committee, id: approved },
+            Request::Item {
+                committee,
+                subject: Subject::Proposal,
+                id: rotation,
+                wait_ms: 1,
+                generation_id: None,
+            },
+            Request::Item {
+                committee,
+                subject: Subject::Decision,
+                id: pending,
+                wait_ms: 1,
+                generation_id: None,
+            },
+            Request::Certificate { committee, id: approved, generation_id: None },
             Request::Pending {
                 topic: Topic::Inbox { key, shard: 0 },
                 after: Some(approved),
@@ -194,12 +207,13 @@ pub struct Shard {
 impl Shard {
     /// The shard after the story's past.
     pub fn after_story() -> Self {
-        static SAVED: LazyLock<(Vec<u8>, Vec<Bytes>, Vec<(Slot, Id, Vec<u8>)>)> = LazyLock::new(|| {
-            let mut shard = Shard::empty();
-            STORY.past.iter().for_each(|request| drop(shard.serve(request).unwrap().unwrap()));
-            shard.witness();
-            (shard.checkpoint(), shard.log, shard.archive)
-        });
+        static SAVED: LazyLock<(Vec<u8>, Vec<Bytes>, Vec<(Slot, Id, Vec<u8>)>)> =
+            LazyLock::new(|| {
+                let mut shard = Shard::empty();
+                STORY.past.iter().for_each(|request| drop(shard.serve(request).unwrap().unwrap()));
+                shard.witness();
+                (shard.checkpoint(), shard.log, shard.archive)
+            });
         let mut shard = Self { log: SAVED.1.clone(), archive: SAVED.2.clone(), ..Self::empty() };
         shard.book.restore(FORMAT, &SAVED.0).unwrap();
         shard
@@ -227,7 +241,9 @@ impl Shard {
 
     /// Lets what has ended pass the gate, so that a checkpoint archives it.
     pub fn witness(&mut self) {
-        let log = |this: &mut Self, command| this.apply(Draft::new(Clocks::at(NOW), vec![command]).encode().into());
+        let log = |this: &mut Self, command| {
+            this.apply(Draft::new(Clocks::at(NOW), vec![command]).encode().into())
+        };
         log(self, Command::Mark { lease_ms: 0 });
         let length = self.book.ledger().head().length;
         log(self, Command::Witnessed { ballot: Default::default(), length });
@@ -244,7 +260,8 @@ impl Shard {
         let (mut draft, mut bytes) = (Draft::default(), Vec::new());
         draft.ask_for_checkpoint(self.book.outcomes());
         let snapshot = self.apply(draft.encode().into()).expect("the entry asks for one");
-        snapshot.encode(&mut bytes, |slot, id, record| self.archive.push((slot, *id, record.to_vec())));
+        snapshot
+            .encode(&mut bytes, |slot, id, record| self.archive.push((slot, *id, record.to_vec())));
         bytes
     }
 
@@ -266,11 +283,20 @@ impl ArchiveReader for Shard {
         Ok(self.archive.iter().find(|it| (it.0, it.1) == (slot, *id)).map(|it| it.2.clone()))
     }
 
-    fn archived_after(&self, slot: Slot, _: Option<&Id>, _: usize) -> Result<Vec<(Id, Vec<u8>)>, Failure> {
+    fn archived_after(
+        &self,
+        slot: Slot,
+        _: Option<&Id>,
+        _: usize,
+    ) -> Result<Vec<(Id, Vec<u8>)>, Failure> {
         Ok(self.archive.iter().filter(|it| it.0 == slot).map(|it| (it.1, it.2.clone())).collect())
     }
 
-    fn read_part_after(&self, after: LogIndex, visit: &mut VisitRecord<'_>) -> Result<Option<LogIndex>, Failure> {
+    fn read_part_after(
+        &self,
+        after: LogIndex,
+        visit: &mut VisitRecord<'_>,
+    ) -> Result<Option<LogIndex>, Failure> {
         if after >= only_part() {
             return Ok(None);
         }
@@ -292,7 +318,9 @@ impl ArchiveReader for Shard {
         first: EpochNumber,
         last: EpochNumber,
     ) -> Result<Vec<Arc<Link>>, Failure> {
-        let Request::Found(genesis) = &STORY.past[0] else { unreachable!("the story starts with it") };
+        let Request::Found(genesis) = &STORY.past[0] else {
+            unreachable!("the story starts with it")
+        };
         let later = self.book.ledger().records_after(0).filter_map(|record| match record {
             ledger::Record::Link(link) if link != genesis => Some(link),
             _ => None,
@@ -337,7 +365,8 @@ fn sign_again(request: &mut Request) -> Option<()> {
         Request::Propose(it) => it.signature = secret(&it.body.proposer)?.sign(&it.body.message()),
         Request::Report(it) => it.signature = secret(&it.reporter)?.sign(&it.message()),
         Request::Enact(it) => {
-            it.proposal.signature = secret(&it.proposal.body.proposer)?.sign(&it.proposal.body.message());
+            it.proposal.signature =
+                secret(&it.proposal.body.proposer)?.sign(&it.proposal.body.message());
             let message = it.message();
             endorse(&mut it.approvals, &message)?;
         }

@@ -24,7 +24,15 @@ fn at(ms: u64) -> Now {
 pub fn start(id: NodeId) -> Core {
     let tuning = Tuning { pace_ms: 0, checkpoint_bytes: 1000, ..Tuning::default() };
     let (key, charter) = (node_key(id).clone(), STORY.charter.clone());
-    let settings = Settings { id, key, charter, contacts: Vec::new(), stand_ins: Arc::default(), seed: id.into(), tuning };
+    let settings = Settings {
+        id,
+        key,
+        charter,
+        contacts: Vec::new(),
+        stand_ins: Arc::default(),
+        seed: id.into(),
+        tuning,
+    };
     Core::open(settings, Arc::new(SimDisk::new(0)), VERIFIER.clone(), at(0)).unwrap()
 }
 

@@ -12,7 +12,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((node, mut rest)) = input.split_first() else { return };
     let node = usize::from(*node) % RECORDINGS.len();
     let recording = &RECORDINGS[node];
-    let places = Vec::from_iter((0..recording.len()).filter(|at| matches!(recording[*at].1, Input::Frame(..))));
+    let places = Vec::from_iter(
+        (0..recording.len()).filter(|at| matches!(recording[*at].1, Input::Frame(..))),
+    );
     // Each edit puts its bytes in the place of one or more of a frame's.
     let mut edits = Vec::new();
     while let Some((&[f0, f1, o0, o1, len], after)) = rest.split_first_chunk() {

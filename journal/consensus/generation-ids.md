@@ -47,17 +47,37 @@ It knows that client by its gRPC user agent. `.ci/old-clients` checks with 0.7.0
 ## What is left
 
 - A request that signs no id keeps the old risks of B20 and C19.
-- A read by item id signs nothing, and shows only the number. In a generation that repeats the number, it says `no_such_item` for a lost item whose `submit_by_ms` is later than that
-  generation's beginning. Sending the request again gets the true answer, `interrupted`. To mend the read, the item's id would have to show the generation's id, and so change its length or give up a part of its hash.
 
-Four ways to mend that read were weighed, and none was built.
+## Reads by id
+
+An item's id shows only the number. So in a generation that repeated the number, a read said `no_such_item` of a lost item. Four ways to mend that were weighed at first, and none was built.
 
 | Design | Why not |
 |---|---|
 | The hash ends with a marker of two bytes and two bytes of the generation's id | It mends every read and vote, with no change to the API. But each payment's id would resist collisions to 112 bits and not 128, which is too much to pay for this |
 | Only those two bytes, with the marker outside the hash | No bit is free. The generation uses all 16, and the top bits of the time order lists and the archive's keys |
 | Only those two bytes, and no marker | Nearly every id of a request that signs none would mismatch. Clients of 0.7.0 would then be told `interrupted` of a vote that is merely early |
-| Reads and votes may carry the generation's id | Whoever can fill it holds the terms, and learns the same by comparing them with a read of the committee. The docs now say so. A bare id stays as it is |
+| Reads and votes may carry the generation's id | Whoever can fill it holds the terms, and learns the same by comparing them with a read of the committee. A bare id stays as it is |
+
+The mistake was to look only for ways to tell the two cases apart. A shard that cannot tell them apart can say so. The last design is now built, together with that rule. Past generation 0, an id that is not on record gets:
+
+| Request | While the item is in time | Once it is too late |
+|---|---|---|
+| A read with the present `generation_id` | `no_such_item` | `no_such_item` |
+| A read with another | `interrupted` | `interrupted` |
+| A read with none | `unsettled` | `interrupted` |
+| A vote | `no_such_item` | `interrupted` |
+
+`interrupted` promises that the item will never run. So it is not said while the item could still arrive, and it waits at the gate as `too_late` does.
+Clients of every release are safe without a change. The Python client's items and the bench send the wide id. The other shipped readers hold only ids of items that they have seen, which are either found or lost.
+
+| Also weighed | Why not |
+|---|---|
+| Doubt only ids that are due within a day of the generation's beginning | It rests on clocks. A machine that is put back with its clock is the likeliest to repeat a number, and its lost time can be longer than a day |
+| A new refusal for "not on record" | Clients of 0.7.0 would stop at it, in every fleet that has been upgraded |
+| `unsettled` for a vote that is in time | Votes follow their opens without waiting. Each vote for a refused open would be retried for a minute, just when the shard is full. The refusal of a vote says that it had no effect and may yet have one, which is true in both cases |
+
+The price is that a mistyped id no longer gets 404 once its shard has restarted as a whole. That was already so for every id from before the restart.
 
 ## Evidence
 

@@ -88,6 +88,10 @@ def _may_be_forgotten(history: History, item: Item, call: Call, reads: list[Call
     """Unless it may be lost, it was never accepted, and its generation is over."""
     if item.acknowledged:
         return history.may_be_lost(item, call)
+    # An id alone may be of a lost generation with the same number.
+    is_bare = call.kind not in ("open", "propose") and wire.generation_of(item.id) != 0
+    if is_bare and history.is_due(item, "submit_by_ms", call):
+        return True
     later = next((read for read in reads if read.sent > call.received), None)
     if later is None or later.reply["generation"] != wire.generation_of(item.id):
         return True

@@ -249,7 +249,13 @@ impl Client {
 
     /// Where a decision stands now.
     pub async fn decision(&self, committee: Name, id: Id) -> Result<DecisionView, Failure> {
-        let request = Request::Item { committee, subject: Subject::Decision, id, wait_ms: 0 };
+        let request = Request::Item {
+            committee,
+            subject: Subject::Decision,
+            id,
+            wait_ms: 0,
+            generation_id: None,
+        };
         ask!(self, request, Reply::Decision(view) => *view)
     }
 
@@ -266,7 +272,7 @@ impl Client {
     pub async fn wait_decision(&self, committee: Name, id: Id) -> Result<DecisionView, Failure> {
         let (subject, wait_ms) = (Subject::Decision, MAX_WAIT_MS);
         loop {
-            let request = Request::Item { committee, subject, id, wait_ms };
+            let request = Request::Item { committee, subject, id, wait_ms, generation_id: None };
             let view = ask!(self, request, Reply::Decision(view) => *view)?;
             if view.tally.outcome != Outcome::Open {
                 return Ok(view);
@@ -277,7 +283,7 @@ impl Client {
     /// Not verified: check it against [`Client::trust_for`] and the epoch that the chain holds.
     /// It proves an outcome. Whether to act on one is for [`Certificate::clearance`] to say.
     pub async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Failure> {
-        ask!(self, Request::Certificate { committee, id }, Reply::Certificate(it) | Reply::HeldCertificate { certificate: it, .. } => *it)
+        ask!(self, Request::Certificate { committee, id, generation_id: None }, Reply::Certificate(it) | Reply::HeldCertificate { certificate: it, .. } => *it)
     }
 
     /// Submits a proposal. Proposing is not a vote.
@@ -292,7 +298,13 @@ impl Client {
 
     /// Where a proposal stands now.
     pub async fn proposal(&self, committee: Name, id: Id) -> Result<ProposalView, Failure> {
-        let request = Request::Item { committee, subject: Subject::Proposal, id, wait_ms: 0 };
+        let request = Request::Item {
+            committee,
+            subject: Subject::Proposal,
+            id,
+            wait_ms: 0,
+            generation_id: None,
+        };
         ask!(self, request, Reply::Proposal(view) => *view)
     }
 
@@ -300,7 +312,7 @@ impl Client {
     pub async fn wait_proposal(&self, committee: Name, id: Id) -> Result<ProposalView, Failure> {
         let (subject, wait_ms) = (Subject::Proposal, MAX_WAIT_MS);
         loop {
-            let request = Request::Item { committee, subject, id, wait_ms };
+            let request = Request::Item { committee, subject, id, wait_ms, generation_id: None };
             let view = ask!(self, request, Reply::Proposal(view) => *view)?;
             if view.outcome != Outcome::Open {
                 return Ok(view);

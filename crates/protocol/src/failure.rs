@@ -220,9 +220,7 @@ pub enum Unknown {
     TimedOut,
     #[error("the connection failed: {reason}")]
     Disconnected { reason: String },
-    #[error(
-        "an earlier try has no answer and may yet take effect; the latest was refused: {reason}"
-    )]
+    #[error("a request that has no answer may yet take effect; the latest was refused: {reason}")]
     Unsettled { reason: String },
     /// This copy had no effect and never will, so it puts no later refusal in doubt.
     #[error("the node is overloaded and did not take the request; retry")]

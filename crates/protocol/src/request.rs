@@ -4,8 +4,8 @@ use crate::fleet::SignedOrder;
 use crate::proof::Chain;
 use crate::stream::{Bookmark, FeedQuery, Subscription};
 use crate::{
-    Approved, EpochNumber, Generation, Id, Link, Name, Open, Proposal, Reference, Report, ShardId,
-    Signed, Subject, Vote,
+    Approved, EpochNumber, Generation, GenerationId, Id, Link, Name, Open, Proposal, Reference,
+    Report, ShardId, Signed, Subject, Vote,
 };
 use quorate_crypto::PublicKey;
 use schemars::JsonSchema;
@@ -30,10 +30,17 @@ pub enum Request {
     Committee { committee: Name },
     /// `Chain`: up to `limit` links, from epoch `from`. With `times`, it says when each was activated.
     Chain { committee: Name, from: EpochNumber, limit: u32, times: bool },
-    /// `Decision` or `Proposal`, once it has ended or `wait_ms` have passed.
-    Item { committee: Name, subject: Subject, id: Id, wait_ms: u32 },
+    /// `Decision` or `Proposal`, once it has ended or `wait_ms` have passed. With the `generation_id` of
+    /// the item's terms, a shard can tell one that has not come from one that was lost.
+    Item {
+        committee: Name,
+        subject: Subject,
+        id: Id,
+        wait_ms: u32,
+        generation_id: Option<GenerationId>,
+    },
     /// `Certificate`: a decision's request and signed votes so far, with a receipt.
-    Certificate { committee: Name, id: Id },
+    Certificate { committee: Name, id: Id, generation_id: Option<GenerationId> },
     /// `Decision`: the latest that has this reference.
     Referenced { committee: Name, reference: Reference },
     /// `Items`: the open decisions and pending proposals of a topic.
@@ -126,6 +133,17 @@ pub enum Route {
 impl Request {
     /// Asks for the whole history of the roster in one reply.
     pub const ROSTER: Self = Self::Roster { paged: false, links: 0, orders: 0 };
+
+    /// The id of the generation that its item was signed for, if it says.
+    pub fn generation_id(&self) -> Option<GenerationId> {
+        match self {
+            Self::Item { generation_id, .. } | Self::Certificate { generation_id, .. } => {
+                *generation_id
+            }
+            Self::Open(open) => open.body.terms.generation_id,
+            _ => self.proposal()?.body.terms.generation_id,
+        }
+    }
 
     /// The committee that this request is about, if it is about one.
     pub fn committee(&self) -> Option<Name> {

@@ -73,7 +73,7 @@ export async function byId(committee, id, likely = "decisions") {
   try {
     return await committee.get(`/${likely}/${id}`);
   } catch (miss) {
-    if (!failedWith(miss, "no_such_item", "interrupted", "past_retention")) throw miss;
+    if (!failedWith(miss, "no_such_item", "unsettled", "interrupted", "past_retention")) throw miss;
     try {
       return await committee.get(`/${likely === "decisions" ? "proposals" : "decisions"}/${id}`);
     } catch (error) {

@@ -108,7 +108,11 @@ impl Inbox {
         for (&id, &mut (committee, ref mut stage)) in due {
             *stage = Stage::Passed;
             let (subject, wait_ms) = (Subject::Decision, CHECK_WAIT_MS);
-            client.send(world, 0, Request::Item { committee, subject, id, wait_ms });
+            client.send(
+                world,
+                0,
+                Request::Item { committee, subject, id, wait_ms, generation_id: None },
+            );
         }
     }
 

@@ -16,7 +16,7 @@ use quorate_protocol::proof::Chain;
 use quorate_protocol::reply::{CommitteeView, Items, Outcome, ProposalView};
 use quorate_protocol::stream::Outcomes;
 use quorate_protocol::{
-    Answer, Choice, Config, Cursor, Epoch, Failure, Id, Link, MAX_PAYLOAD_BYTES,
+    Answer, Choice, Config, Cursor, Epoch, Failure, GenerationId, Id, Link, MAX_PAYLOAD_BYTES,
     MAX_SUBMIT_WINDOW_MS, Member, Millis, Name, Nonce, Open, Payload, Proposal, Refusal, Reply,
     Request, Route, Subject, Terms, Topic, Vote,
 };
@@ -39,7 +39,7 @@ pub(crate) struct Load {
     pub proofs: Proofs,
     pub committees: BTreeMap<Name, Committee>,
     /// Decisions and proposals that were signed, whatever became of them.
-    pub items: BTreeMap<Id, (Name, Subject)>,
+    pub items: BTreeMap<Id, (Name, Subject, Option<GenerationId>)>,
     /// The first ending that was reported of each.
     pub outcomes: BTreeMap<Id, Outcome>,
     /// In the end, everyone approves at once and nobody watches.
@@ -158,7 +158,7 @@ impl Load {
     /// The executors have caught up since `outcomes` were reported.
     pub fn check_executors(&self, world: &World, outcomes: &BTreeMap<Id, Outcome>) {
         for (id, outcome) in outcomes {
-            let (committee, subject) = self.items[id];
+            let (committee, subject, _) = self.items[id];
             let executor = self.executors.get(committee.shard(world.scenario.shards) as usize);
             if let Some(executor) = executor.filter(|_| subject == Subject::Decision) {
                 let is_signed_both_ways = self.signed_both_ways.contains(id);
@@ -268,12 +268,14 @@ impl Load {
             (2, _) => Request::History { committee, after: None, limit },
             (3, _) => Request::Pending { topic: Topic::Committee(committee), after: None, limit },
             (4, _) => Request::Pending { topic: inbox(world, committee), after: None, limit },
-            (5, Some((id, (committee, Subject::Decision)))) => {
-                Request::Certificate { committee, id }
+            (5, Some((id, (committee, Subject::Decision, generation_id)))) => {
+                Request::Certificate { committee, id, generation_id }
             }
-            (5..8, Some((id, (committee, subject)))) => {
+            (kind @ 5..8, Some((id, (committee, subject, signed_for)))) => {
+                // Some readers were given only the id.
+                let generation_id = signed_for.filter(|_| kind != 7);
                 let wait_ms = pick(&mut world.rng, &[0, 300, 3000]);
-                Request::Item { committee, subject, id, wait_ms }
+                Request::Item { committee, subject, id, wait_ms, generation_id }
             }
             (8, _) => match self.references.any(world) {
                 Some(reference) => Request::Referenced { committee, reference },
@@ -366,7 +368,7 @@ impl Load {
         let (reference, payload) = self.references.draw(world, payload, self.is_calm);
         let open = Open { committee, genesis: epoch.genesis(), opener, terms, payload, reference };
         let id = open.id();
-        self.items.insert(id, (committee, Subject::Decision));
+        self.items.insert(id, (committee, Subject::Decision, terms.generation_id));
         self.signed_at.entry(id).or_insert(world.now());
         if let Some(inbox) = self.inboxes.get_mut(committee.shard(world.scenario.shards) as usize) {
             inbox.note_signed(id, committee);
@@ -393,7 +395,7 @@ impl Load {
         self.epochs.insert(next.hash(), next.clone());
         let proposal = Proposal { next, proposer, terms };
         let id = proposal.id();
-        self.items.insert(id, (committee, Subject::Proposal));
+        self.items.insert(id, (committee, Subject::Proposal, terms.generation_id));
         let request = self.submission(world, &epoch, proposal.sign(secret(&proposer)));
         self.send_signed(world, 0, request);
         Some(id)
@@ -508,7 +510,13 @@ impl Load {
                     self.client.send(
                         world,
                         0,
-                        Request::Item { committee, subject, id, wait_ms: 4000 },
+                        Request::Item {
+                            committee,
+                            subject,
+                            id,
+                            wait_ms: 4000,
+                            generation_id: None,
+                        },
                     );
                 }
                 self.note(view.id, view.outcome);

@@ -163,7 +163,11 @@ impl Proofs {
         client.send(world, 0, Request::Chain { committee, from: 1, limit: 1000, times: false });
         if let Link::Rotation { proposal, .. } = &**last {
             let (subject, id) = (Subject::Proposal, proposal.body.id());
-            client.send(world, 0, Request::Item { committee, subject, id, wait_ms: 0 });
+            client.send(
+                world,
+                0,
+                Request::Item { committee, subject, id, wait_ms: 0, generation_id: None },
+            );
         }
     }
 }

@@ -10,18 +10,9 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub(crate) struct Wiped(BTreeMap<GenerationId, u64>);
 
-fn signed_for(request: &Request) -> Option<GenerationId> {
-    match request {
-        Request::Open(open) => open.body.terms.generation_id,
-        Request::Propose(proposal) => proposal.body.terms.generation_id,
-        Request::Enact(approved) => approved.proposal.body.terms.generation_id,
-        _ => None,
-    }
-}
-
 impl Wiped {
     pub fn note(&mut self, signed: &Request, now: u64) {
-        signed_for(signed).into_iter().for_each(|id| _ = self.0.entry(id).or_insert(now));
+        signed.generation_id().into_iter().for_each(|id| _ = self.0.entry(id).or_insert(now));
     }
 
     /// Returns what the checker is to see.
@@ -30,7 +21,7 @@ impl Wiped {
     /// If such a request has run again.
     pub fn judge<'a>(&self, request: &Request, sent_at: u64, answer: &'a Answer) -> &'a Answer {
         static UNSEEN: Answer = Err(Failure::Unknown(Unknown::TimedOut));
-        let Some(lost_at) = signed_for(request).and_then(|id| self.0.get(&id)) else {
+        let Some(lost_at) = request.generation_id().and_then(|id| self.0.get(&id)) else {
             return answer;
         };
         let has_run = match (request, answer) {

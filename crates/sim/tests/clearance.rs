@@ -36,7 +36,7 @@ impl Decision {
 
     fn read(&self) -> Request {
         let (committee, id) = (self.open.body.committee, self.open.body.id());
-        Request::Item { committee, subject: Subject::Decision, id, wait_ms: 0 }
+        Request::Item { committee, subject: Subject::Decision, id, wait_ms: 0, generation_id: None }
     }
 }
 
@@ -167,7 +167,10 @@ impl Story {
                 "way {nth}"
             );
         }
-        let certificate = match self.script.insist(0, Request::Certificate { committee, id }) {
+        let certificate = match self
+            .script
+            .insist(0, Request::Certificate { committee, id, generation_id: None })
+        {
             Ok(Reply::Certificate(certificate)) if !is_fenced => certificate,
             Ok(Reply::HeldCertificate { certificate, clearance })
                 if is_fenced && clearance == expected =>

@@ -16,8 +16,8 @@ state, and the second demands that the request runs. Refusing, for a minute afte
 requests after every power cut and covers no longer window. So the exception stays, for requests whose `submit_by_ms` is still ahead at the start on old disks. Its remedy is now true.
 A wider generation would make a repeat negligible, but it is part of every id and signature, so no released client could sign a request.
 
-**Since 0.8.0,** requests sign a [wide id](../generation-ids.md) beside the number, which ends this for them. `a_generation_that_is_drawn_again_runs_no_request_without_its_id_twice` and
-`a_read_by_id_denies_nothing_of_a_generation_that_is_drawn_again` are expected to fail.
+**Since 0.8.0,** requests sign a [wide id](../generation-ids.md) beside the number, which ends this for them. `a_generation_that_is_drawn_again_runs_no_request_without_its_id_twice` is expected to fail.
+A [read by id](../generation-ids.md#reads-by-id) no longer denies a lost item, whatever it signed.
 
 **Test.** `what_the_command_line_signs_can_be_submitted_for_a_minute_at_most`, on processes. The tester's script passes: generations still repeat, and nothing runs again.
 

@@ -69,7 +69,8 @@ class _Item(Generic[Body, Count]):
 
     def _read(self, kind: type[View], wait: float = 0) -> View:
         path = f"/committees/{self.committee.name}/{self.subject}s/{self.id}"
-        return self.committee.client.transport.get(path, kind, wait)
+        signed_for = self.request.terms.generation_id
+        return self.committee.client.transport.get(path, kind, wait, generation_id=signed_for)
 
     def _wait(self, kind: type[View], ended: Callable[[View], bool], timeout: float | None) -> View:
         deadline = float("inf") if timeout is None else time.monotonic() + timeout

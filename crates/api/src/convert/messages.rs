@@ -237,8 +237,8 @@ oneofs! {
         Reports { committee }
         Committee { committee }
         Chain { committee, from, limit, times }
-        Item { committee, subject, id, wait_ms }
-        Certificate { committee, id }
+        Item { committee, subject, id, wait_ms, generation_id }
+        Certificate { committee, id, generation_id }
         Referenced { committee, reference }
         Pending { topic, after, limit }
         History { committee, after, limit }

@@ -249,8 +249,17 @@ impl Abuse {
             (committee.epoch.committee(), lasting.body.id(), Subject::Decision);
         loop {
             self.flood([Request::Open(lasting.clone().into())]).await;
-            self.flood(vec![Request::Item { committee, subject, id, wait_ms: 5000 }; 100_000])
-                .await;
+            self.flood(vec![
+                Request::Item {
+                    committee,
+                    subject,
+                    id,
+                    wait_ms: 5000,
+                    generation_id: None
+                };
+                100_000
+            ])
+            .await;
         }
     }
 

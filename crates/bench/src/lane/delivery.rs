@@ -153,6 +153,7 @@ impl Lane<'_> {
             subject: Subject::Decision,
             id: *id,
             wait_ms: 0,
+            generation_id: None,
         };
         let mut sent = self.observer.sending(item.deliveries.due, &request, false);
         sent.may_lag = true;

@@ -196,11 +196,21 @@ impl Lane<'_> {
             Task::Item(slot) | Task::AwaitEnd(slot) => {
                 let (committee, subject, id) = about(slot);
                 let wait_ms = if matches!(task, Task::Item(_)) { 0 } else { LONG_POLL_MS };
-                Request::Item { committee, subject, id, wait_ms }
+                Request::Item {
+                    committee,
+                    subject,
+                    id,
+                    wait_ms,
+                    generation_id: self.items[slot].generation_id,
+                }
             }
             Task::Certificate(slot) => {
                 let (committee, _, id) = about(slot);
-                Request::Certificate { committee, id }
+                Request::Certificate {
+                    committee,
+                    id,
+                    generation_id: self.items[slot].generation_id,
+                }
             }
             Task::Referenced(slot) => {
                 let reference =

@@ -10,7 +10,9 @@ use crate::schedule::Reception;
 use crate::{MILLISECOND, Micros};
 use quorate_crypto::Hash;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Choice, Generation, Id, Nonce, Reference, Request, Subject, Terms};
+use quorate_protocol::{
+    Choice, Generation, GenerationId, Id, Nonce, Reference, Request, Subject, Terms,
+};
 use rand::Rng;
 use std::rc::Rc;
 
@@ -26,6 +28,7 @@ pub struct Item {
     pub serial: u64,
     pub committee: u32,
     pub id: Id,
+    pub generation_id: Option<GenerationId>,
     pub role: Role,
     /// The epoch that it names, or captured; until then, the one that its opener was drawn from.
     pub epoch: Rc<Seating>,
@@ -157,6 +160,7 @@ impl Lane<'_> {
             serial,
             committee,
             id,
+            generation_id: request.generation_id(),
             role,
             epoch,
             request: Some(Box::new(request)),

@@ -46,7 +46,7 @@ impl Committee {
         refusal: Refusal,
         moment: &Moment,
     ) -> Checked {
-        let terms = self.item(item).expect("the item was judged first").terms;
+        let Item { terms, accepted_at, .. } = *self.item(item).expect("the item was judged first");
         match (ask, refusal) {
             // Once an id is too late, only the history says whether it ran, and a loss may have taken that.
             (_, Refusal::Interrupted)
@@ -58,6 +58,14 @@ impl Committee {
             // It was too late before its generation began, so it may be of a lost one with that number.
             (_, Refusal::Interrupted)
                 if terms.generation != 0 && moment.may_have_new_generation(terms.submit_by) =>
+            {
+                Ok(())
+            }
+            // An id alone does not show that it is of no lost generation with the same number.
+            (Ask::Item(_) | Ask::Vote(..), Refusal::Interrupted)
+                if terms.generation != 0
+                    && accepted_at.is_none()
+                    && moment.may_have_reached(terms.submit_by, moment.sent) =>
             {
                 Ok(())
             }

@@ -172,7 +172,7 @@ fn large_answers_that_go_through_another_node_cost_no_frame() {
             let (proposer, terms) = (member.public_key(), quorate_client::terms(&live, 3_600_000));
             let proposal = Proposal { next, proposer, terms }.sign(&member);
             let id = client.propose(proposal).await.unwrap().id;
-            let read = Request::Item { committee, subject, id, wait_ms: 0 };
+            let read = Request::Item { committee, subject, id, wait_ms: 0, generation_id: None };
             reads.push(encode_request(&read, &mut Default::default()).unwrap());
         }
         let tagged =

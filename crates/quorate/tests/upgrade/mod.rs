@@ -85,7 +85,11 @@ impl Fleet {
     }
 
     fn certificate(&mut self, captured: &Epoch, id: Id) -> Certificate {
-        let reply = self.ask(Request::Certificate { committee: captured.committee(), id });
+        let reply = self.ask(Request::Certificate {
+            committee: captured.committee(),
+            id,
+            generation_id: None,
+        });
         let Reply::Certificate(certificate) = reply else { panic!() };
         certificate.verify(&self.trust(), captured, &BulkVerifier::default()).unwrap();
         *certificate
@@ -238,7 +242,13 @@ impl Fleet {
             let (subject, id) = (parse(&item["subject"]), parse(&item["id"]));
             let (label, then) = (item["label"].as_str().unwrap(), &item["answer"]);
             let was_trimmed = label.starts_with("trimmed");
-            let outcome = match self.answer(&Request::Item { committee, subject, id, wait_ms: 0 }) {
+            let outcome = match self.answer(&Request::Item {
+                committee,
+                subject,
+                id,
+                wait_ms: 0,
+                generation_id: None,
+            }) {
                 Ok(Reply::Decision(view)) => view.tally.outcome,
                 Ok(Reply::Proposal(view)) => view.outcome,
                 Err(Failure::Refused(Refusal::PastRetention)) if was_trimmed => continue,

@@ -35,8 +35,11 @@ fn every_item_is_as_release_0_7_0_left_it() {
         assert_eq!(Vec::from_iter(proposals.iter().map(|it| it.is_waiting())), [false, true]);
         for _as_upgraded_then_restarted in 0..2 {
             for certificate in &certificates {
-                let read =
-                    node.ask(Request::Certificate { committee, id: certificate.open.body.id() });
+                let read = node.ask(Request::Certificate {
+                    committee,
+                    id: certificate.open.body.id(),
+                    generation_id: None,
+                });
                 assert_eq!(read, Reply::Certificate(certificate.clone().into()));
                 let again = node.ask(Request::Open(certificate.open.clone().into()));
                 assert!(
@@ -84,7 +87,11 @@ fn what_was_open_ends_beside_a_decision_that_signs_the_generations_id() {
         let mut node = node.restart(&desk);
         let trust = ClusterFile::load(desk.path("cluster.toml")).unwrap().trust();
         for open in opens {
-            let read = node.ask(Request::Certificate { committee, id: open.body.id() });
+            let read = node.ask(Request::Certificate {
+                committee,
+                id: open.body.id(),
+                generation_id: None,
+            });
             let Reply::Certificate(certificate) = read else { panic!() };
             assert_eq!((&certificate.open, certificate.outcome), (open, Outcome::Approved));
             certificate.verify(&trust, &epoch, &Default::default()).unwrap();

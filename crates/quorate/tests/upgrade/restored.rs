@@ -44,7 +44,7 @@ fn check_node(desk: Desk) {
     for certificate in &certificates {
         let id = certificate.open.body.id();
         let is_by_carol = certificate.open.body.opener == key(&desk, "carol.key").public_key();
-        let read = match node.ask(Request::Certificate { committee, id }) {
+        let read = match node.ask(Request::Certificate { committee, id, generation_id: None }) {
             Reply::Certificate(read) if !is_by_carol => read,
             Reply::HeldCertificate { certificate, .. } if is_by_carol => certificate,
             other => panic!("only her key is revoked: {other:?}"),

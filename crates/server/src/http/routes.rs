@@ -70,9 +70,8 @@ fn decisions(table: Table) -> Table {
         .get::<_, DecisionView>(referenced, |Referenced { committee, reference }| {
             Request::Referenced { committee, reference }
         })
-        .get::<_, Certificate>(certificate, |Decision { committee, id }| Request::Certificate {
-            committee,
-            id,
+        .get::<_, Certificate>(certificate, |Decision { committee, id, generation_id }| {
+            Request::Certificate { committee, id, generation_id }
         })
 }
 
@@ -276,9 +275,20 @@ parameters! {
         /// And what follows so many orders. Only the last page has `receipts`.
         orders: Option<u32>,
     }
-    Decision { committee: Name, id: Id }
+    Decision {
+        committee: Name,
+        id: Id,
+        /// That of the item's terms. It tells an item that has not come from one that was lost.
+        generation_id: Option<GenerationId>,
+    }
     Referenced { committee: Name, reference: Reference }
-    Item { committee: Name, id: Id, #[serde(default)] wait_ms: WaitMs }
+    Item {
+        committee: Name,
+        id: Id,
+        #[serde(default)] wait_ms: WaitMs,
+        /// That of the item's terms. It tells an item that has not come from one that was lost.
+        generation_id: Option<GenerationId>,
+    }
     CommitteesPage {
         /// Only committees whose live epoch holds this key.
         key: Option<PublicKey>,
@@ -339,6 +349,7 @@ parameters! {
 
 impl Item {
     fn request(self, subject: Subject) -> Request {
-        Request::Item { committee: self.committee, subject, id: self.id, wait_ms: self.wait_ms.0 }
+        let Self { committee, id, wait_ms: WaitMs(wait_ms), generation_id } = self;
+        Request::Item { committee, subject, id, wait_ms, generation_id }
     }
 }

@@ -83,5 +83,5 @@ pub fn read() -> Request {
 
 pub fn wait() -> Request {
     let (subject, wait_ms) = (Subject::Decision, MAX_WAIT_MS);
-    Request::Item { committee: treasury(), subject, id: Id::ZERO, wait_ms }
+    Request::Item { committee: treasury(), subject, id: Id::ZERO, wait_ms, generation_id: None }
 }

@@ -37,8 +37,11 @@ async fn each_route_makes_its_request() {
     let node = TestNode::start().await;
     let (committee, id, key) = (treasury(), Id([9; 40]), key(1).public_key());
     let (own, inbox) = (Topic::Committee(committee), Topic::Inbox { key, shard: 4 });
-    let item = |subject, wait_ms| Request::Item { committee, subject, id, wait_ms };
+    let item =
+        |subject, wait_ms| Request::Item { committee, subject, id, wait_ms, generation_id: None };
     let after = Some(Cursor { generation: 1, sequence: 2 });
+    let wide = quorate_protocol::GenerationId([7; 16]);
+    let generation_id = Some(wide);
     let gets = [
         ("committees/treasury".into(), read()),
         (
@@ -53,7 +56,15 @@ async fn each_route_makes_its_request() {
         (format!("committees/treasury/proposals/{id}"), item(Subject::Proposal, 0)),
         (
             format!("committees/treasury/decisions/{id}/certificate"),
-            Request::Certificate { committee, id },
+            Request::Certificate { committee, id, generation_id: None },
+        ),
+        (
+            format!("committees/treasury/decisions/{id}/certificate?generation_id={wide}"),
+            Request::Certificate { committee, id, generation_id },
+        ),
+        (
+            format!("committees/treasury/proposals/{id}?generation_id={wide}"),
+            Request::Item { committee, subject: Subject::Proposal, id, wait_ms: 0, generation_id },
         ),
         (
             "committees/treasury/pending".into(),

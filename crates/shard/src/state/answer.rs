@@ -36,6 +36,11 @@ pub enum Answering {
 type Standing = Result<Option<Reply>, Failure>;
 
 impl<T> Gated<T> {
+    /// One that reveals nothing by itself.
+    pub(super) fn open(answer: T) -> Self {
+        Self { answer, reveals: 0 }
+    }
+
     pub(crate) fn map<U>(self, change: impl FnOnce(T) -> U) -> Gated<U> {
         Gated { answer: change(self.answer), reveals: self.reveals }
     }
@@ -60,7 +65,7 @@ impl ShardState {
         let answering = match *request {
             Request::Vote(Vote { committee, subject: Subject::Decision, id, .. })
             | Request::Item { committee, subject: Subject::Decision, id, .. }
-            | Request::Certificate { committee, id } => {
+            | Request::Certificate { committee, id, .. } => {
                 self.answer_decision(request, committee, id, now, screened)
             }
             Request::Open(ref open) => {
@@ -70,7 +75,7 @@ impl ShardState {
                 self.answer_by_reference(committee, reference, None, Refusal::NoSuchItem.into())
             }
             Request::Vote(Vote { committee, id, .. }) | Request::Item { committee, id, .. } => {
-                self.answer_proposal_item(request, committee, id, Refusal::NoSuchItem)
+                self.answer_proposal_item(request, committee, id, || self.denial(request, &id))
             }
             Request::Propose(ref proposal) => self.answer_proposal(request, proposal, now),
             Request::Enact(ref approved) => self.answer_enactment(request, approved, now),
@@ -312,6 +317,7 @@ impl ShardState {
             return found(&decision, 0);
         }
         let is_new = self.is_known_unarchived(&id);
+        let mut gate = 0;
         let otherwise = match request {
             // It shares its fingerprint with another, and waits to be too late.
             Request::Open(_) if self.could_be_accepted(&id) && !is_new => Unknown::Busy.into(),
@@ -321,7 +327,11 @@ impl ShardState {
                     Err(refusal) => refusal.into(),
                 }
             }
-            _ => Refusal::NoSuchItem.into(),
+            _ => {
+                let denial = self.denial(request, &id);
+                gate = denial.reveals;
+                denial.answer
+            }
         };
         if let Request::Open(open) = request
             && let Some(reference) = &open.body.reference
@@ -334,11 +344,12 @@ impl ShardState {
                 otherwise,
             );
         }
+        let reveals = self.reveals(Some(committee)).max(gate);
         if is_new || self.saved.duplicates.contains_key(&id) {
-            return Ok(self.done(request, Err(otherwise)));
+            return Ok(self.done_at(Err(otherwise), reveals));
         }
         let search = Search::Archived { subject: Subject::Decision, id, otherwise };
-        self.lookup(committee, search, self.reveals(Some(committee)))
+        self.lookup(committee, search, reveals)
     }
 
     /// Whether the spent ids would have this one, had its item been in this log.
@@ -358,16 +369,17 @@ impl ShardState {
         request: &Request,
         committee: Name,
         id: Id,
-        otherwise: Refusal,
+        otherwise: impl FnOnce() -> Gated<Failure>,
     ) -> Result<Answering, Refusal> {
         let reveals = self.reveals(Some(committee));
         let Some(proposal) = self.proposal_of(committee, &id) else {
+            let Gated { answer: otherwise, reveals: gate } = otherwise();
+            let reveals = reveals.max(gate);
             if self.is_known_unarchived(&id) {
                 self.slot_of(committee)?;
-                return Err(otherwise);
+                return Ok(self.done_at(Err(otherwise), reveals));
             }
-            let search =
-                Search::Archived { subject: Subject::Proposal, id, otherwise: otherwise.into() };
+            let search = Search::Archived { subject: Subject::Proposal, id, otherwise };
             return self.lookup(committee, search, reveals);
         };
         if proposal.may_have_won(self.committee(proposal.slot).live().number) {
@@ -392,6 +404,7 @@ impl ShardState {
             self.check_signature(signed.endorsement(), &proposal.message())?;
             return Ok(Answering::NotYet);
         };
+        let refusal = || Gated::open(refusal.into());
         self.answer_proposal_item(request, proposal.next.committee(), proposal.id(), refusal)
     }
 
@@ -410,6 +423,7 @@ impl ShardState {
         if earlier.is_some_and(|it| it.outcome == Outcome::Open && !it.is_waiting()) {
             return Err(refusal);
         }
+        let refusal = || Gated::open(refusal.into());
         self.answer_proposal_item(request, proposal.next.committee(), proposal.id(), refusal)
     }
 

@@ -217,7 +217,8 @@ impl Lookup {
                     let Some(Item::Decision(decision)) = item else {
                         // An open that was turned away is known never to have been a decision.
                         return Err(match Met::archived(self.slot, id, archive)? {
-                            Some(_) => otherwise.clone(),
+                            Some(_) if matches!(request, Request::Open(_)) => otherwise.clone(),
+                            Some(_) => Refusal::NoSuchItem.into(),
                             None => self.absence(Subject::Decision, id, otherwise, archive),
                         });
                     };
@@ -281,7 +282,7 @@ impl Lookup {
                         | Refusal::WrongParent { .. }
                         | Refusal::TooLate { .. }
                         | Refusal::Interrupted
-                )
+                ) | Failure::Unknown(_)
             );
         let may_hold = |it: &LostHistory| it.ids.is_none_or(|it| self.recall.may_be_among(it, id));
         let loss = archive.lost().filter(may_hold).map(|_| Refusal::Interrupted);

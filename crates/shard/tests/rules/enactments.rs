@@ -18,7 +18,8 @@ pub fn enact(shard: &mut Shard, approved: &Approved) -> Result<Outcome, Refusal>
 }
 
 fn is_unknown(shard: &mut Shard, Item { subject, id, .. }: Item) -> bool {
-    let read = Request::Item { committee: shard.name, subject, id, wait_ms: 0 };
+    let read =
+        Request::Item { committee: shard.name, subject, id, wait_ms: 0, generation_id: None };
     shard.run(read) == Err(Refusal::NoSuchItem)
 }
 

@@ -70,16 +70,54 @@ fn a_generation_that_is_drawn_again_runs_no_request_twice() {
     assert!(again.submit_open(&anew).is_ok());
 }
 
-/// An item's id ends with the generation's number alone, and a read carries nothing else.
+/// Every way to ask for a decision and a proposal by their ids.
+fn reads(
+    name: Name,
+    [decision, proposal]: [Id; 2],
+    generation_id: Option<GenerationId>,
+) -> [Request; 3] {
+    let item =
+        |subject, id| Request::Item { committee: name, subject, id, wait_ms: 0, generation_id };
+    let certificate = Request::Certificate { committee: name, id: decision, generation_id };
+    [certificate, item(Subject::Decision, decision), item(Subject::Proposal, proposal)]
+}
+
 #[test]
-#[should_panic(expected = "open bug B20: ")]
 fn a_read_by_id_denies_nothing_of_a_generation_that_is_drawn_again() {
     let [mut lost, mut again] = twins();
-    let open = opening(&mut lost);
-    let (id, subject) = (lost.submit_open(&open).unwrap().id, Subject::Decision);
-    let read = again.run(Request::Item { committee: again.name, subject, id, wait_ms: 0 });
-    assert_ne!(read, Err(Refusal::NoSuchItem), "open bug B20: a lost decision never was");
-    assert_eq!(read, Err(Refusal::Interrupted));
+    let (open, epoch) = (opening(&mut lost), lost.live());
+    let decision = lost.submit_open(&open).unwrap().id;
+    let ids = [decision, rotate(&mut lost, "ab").proposal().unwrap().body.id()];
+    let named = reads(again.name, ids, open.body.terms.generation_id);
+    let bare = reads(again.name, ids, None);
+    for (named, bare) in named.iter().zip(&bare) {
+        assert_eq!(again.run(named.clone()), Err(Refusal::Interrupted));
+        let answer = again.run_unchecked(bare).unwrap();
+        assert!(matches!(answer, Err(Failure::Unknown(Unknown::Unsettled { .. }))), "{answer:?}");
+    }
+    again.wait(2 * 60_000);
+    let votes = [Subject::Decision, Subject::Proposal].into_iter().zip(ids);
+    let votes = votes.map(|(of, id)| Request::Vote(Vote::sign(of, &epoch, id, Approve, key('a'))));
+    for request in votes.chain(named).chain(bare) {
+        assert_eq!(again.run(request), Err(Refusal::Interrupted));
+    }
+}
+
+#[test]
+fn an_item_that_is_yet_to_come_is_denied_only_to_a_reader_who_names_its_generation() {
+    let [_, mut shard] = twins();
+    let opens = [(); 2].map(|()| opening(&mut shard));
+    let [coming, never] = opens.each_ref().map(|it| it.body.id());
+    let (name, signed_for) = (shard.name, opens[0].body.terms.generation_id);
+    let early = Vote::sign(Subject::Decision, &shard.live(), coming, Approve, key('a'));
+    for request in reads(name, [coming; 2], signed_for).into_iter().chain([Request::Vote(early)]) {
+        assert_eq!(shard.run(request), Err(Refusal::NoSuchItem));
+    }
+    assert!(shard.submit_open(&opens[0]).is_ok());
+    shard.wait(2 * 60_000);
+    for read in reads(name, [never; 2], signed_for) {
+        assert_eq!(shard.run(read), Err(Refusal::NoSuchItem));
+    }
 }
 
 #[test]

@@ -66,7 +66,7 @@ impl Service for &Network {
     }
 
     async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Error> {
-        match self.ask(Request::Certificate { committee, id }).await? {
+        match self.ask(Request::Certificate { committee, id, generation_id: None }).await? {
             Reply::Certificate(it) | Reply::HeldCertificate { certificate: it, .. } => Ok(*it),
             other => panic!("{other:?}"),
         }

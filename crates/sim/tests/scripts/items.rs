@@ -27,7 +27,13 @@ impl Item {
 
     pub fn reading(&self) -> Request {
         let Self { subject, id, .. } = *self;
-        Request::Item { committee: self.epoch.committee(), subject, id, wait_ms: 0 }
+        Request::Item {
+            committee: self.epoch.committee(),
+            subject,
+            id,
+            wait_ms: 0,
+            generation_id: None,
+        }
     }
 }
 

@@ -29,7 +29,8 @@ impl Script {
     }
 
     fn is_denied(&mut self, node: NodeId, item: &Item) -> bool {
-        let request = Request::Certificate { committee: self.name, id: item.id };
+        let request =
+            Request::Certificate { committee: self.name, id: item.id, generation_id: None };
         matches!(self.world.call(node, request), Err(Failure::Refused(_)))
     }
 

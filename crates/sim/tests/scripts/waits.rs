@@ -170,7 +170,8 @@ fn a_waiting_read_follows_the_leader() {
         let item = script.open(shard[0], DAY_MS);
         let (committee, subject, id) = (script.name, Subject::Decision, item.id);
         for (ticket, entry) in (0..).zip(script.others(&shard)) {
-            let read = Request::Item { committee, subject, id, wait_ms: 30_000 };
+            let read =
+                Request::Item { committee, subject, id, wait_ms: 30_000, generation_id: None };
             script.world.submit(entry, ticket, read);
         }
         script.world.sleep(100);
@@ -198,7 +199,11 @@ fn a_waiting_read_outlives_the_loss_of_its_frame_or_its_answers() {
         script.world.sleep(200);
         script.world.cuts.insert(link);
         let (subject, id) = (Subject::Decision, item.id);
-        script.world.submit(shard[1], 0, Request::Item { committee, subject, id, wait_ms: 30_000 });
+        script.world.submit(
+            shard[1],
+            0,
+            Request::Item { committee, subject, id, wait_ms: 30_000, generation_id: None },
+        );
         script.world.sleep(20);
         assert_eq!(script.send(shard[0], item.vote(Choice::Approve)), Ok(Outcome::Approved));
         script.world.sleep(20);
@@ -242,7 +247,13 @@ fn a_busy_leader_that_is_cut_off_gives_its_waiting_reads_back() {
     let shard = script.replicas(0);
     let (id, committee) = (script.open(shard[0], DAY_MS).id, script.name);
     script.get_busy(shard[1]);
-    let read = Request::Item { committee, subject: Subject::Decision, id, wait_ms: 30_000 };
+    let read = Request::Item {
+        committee,
+        subject: Subject::Decision,
+        id,
+        wait_ms: 30_000,
+        generation_id: None,
+    };
     script.world.submit(shard[0], 0, read);
     script.world.sleep(20);
     script.world.isolate(&shard[..1]);

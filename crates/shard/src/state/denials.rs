@@ -1,0 +1,33 @@
+//! What to say of an id that the shard has no record of.
+//!
+//! Copy a stopped fleet, start it, and approve a payment. Put the copy back, and one time in 32,767 the
+//! shard draws the same generation's number. The payment's id ends with that number, so it looks like the
+//! id of a request that has not come yet. Only the generation's wide id tells the two apart.
+
+use super::{Gated, ShardState};
+use quorate_protocol::{Failure, Id, Refusal, Request, Unknown};
+
+const MAY_BE_EITHER: &str = "this id is not on record, and only its `generation_id` can tell an item that has not come from one that was lost";
+
+impl ShardState {
+    /// The answer to a read or a vote, should neither memory nor the archive have its item.
+    pub(super) fn denial(&self, request: &Request, id: &Id) -> Gated<Failure> {
+        // The first generation's number is not drawn. An open that was turned away is on record.
+        let is_sure = self.saved.generation == 0 || self.saved.duplicates.contains_key(id);
+        let answer = match request.generation_id() {
+            Some(named) if named != self.generation_id() => Refusal::Interrupted.into(),
+            Some(_) => Refusal::NoSuchItem.into(),
+            None if is_sure => Refusal::NoSuchItem.into(),
+            // This says that it will never run, so it waits as `too_late` does.
+            None if id.submit_by_ms() <= self.saved.time_ms => {
+                let is_present = self.recall().is_present(id);
+                let reveals = if is_present { self.saved.ledger.mark_of_term() } else { 0 };
+                return Gated { answer: Refusal::Interrupted.into(), reveals };
+            }
+            // A vote often overtakes its open. The refusal says that it had no effect and may yet have one.
+            None if request.is_write() => Refusal::NoSuchItem.into(),
+            None => Unknown::Unsettled { reason: MAY_BE_EITHER.into() }.into(),
+        };
+        Gated::open(answer)
+    }
+}
