@@ -98,4 +98,19 @@ A checkpoint is opaque to the store, so the core reads each inherited one at the
 
 **Tests.** The expected failure now passes, with two more in `damage.rs` and one in `formats.rs`.
 
-**What nothing can tell.** A peer's segment whose successor has been rewritten, and that has every entry that is asked of it, differs only if the peer cut one of them later. No own byte is left to compare it with.
+**What we thought nothing could tell.** A peer's segment whose successor has been rewritten, and that has every entry that is asked of it, differs only if the peer cut one of them later. No own byte is left to compare it with.
+
+## A check of that last claim
+
+A model that did not write the argument checked it, and **it fails**. An impossibility needs a harmless case in which the whole fleet has the same bytes, and there is none.
+
+| What is left to compare with | Verdict |
+|---|---|
+| The first entry of the rewritten successor | Built. A cut takes all later entries too, so the last entry that is read from the peer's segment has a wrong term. A term changes only at a leader's first entry |
+| The segment's own head, which must equal the end of the one before | Not built. A mismatch does not say which of the two is foreign, and a wrong guess loses history where a shard has one replica |
+| The other replicas' entries | Complete, and not built, for the reasons in the table above |
+
+Each start now compares the two entries at every such seam among the inherited segments, and disowns the earlier segment if they clash. That costs one opening of each inherited segment.
+`a_peers_cut_entry_is_replaced_even_if_the_next_segment_has_no_head` first reads the cut entry, as the old code did, and then sees it replaced. The node's own segment passes.
+
+**What still passes** is not impossible to tell either, since the peers could. It is the same swap, if a second election falls exactly on the seam, or on a node that commit 1b36d3dd restored, which has no marks.

@@ -302,6 +302,42 @@ fn a_peers_segment_with_the_same_indexes_and_an_entry_that_was_cut_is_replaced()
     }
 }
 
+/// The same before an upgrade, while the next segment has been rewritten. An entry's bytes stand for its term.
+#[test]
+fn a_peers_cut_entry_is_replaced_even_if_the_next_segment_has_no_head() {
+    let [disk, other] = [false, true].map(|has_led| {
+        let disk = SimDisk::new(1);
+        let options = Options { segment_entries: 4, ..Options::default() };
+        let mut store = Store::open(Arc::new(disk.clone()), DIR, options).unwrap().0;
+        for index in 1..=18 {
+            if has_led && index == 8 {
+                store.append(1, index, b"doomed");
+                store.flush().unwrap();
+                store.truncate(1, index);
+            }
+            store.append(1, index, b"stable");
+            store.flush().unwrap();
+        }
+        disk
+    });
+    let (paths, peer) = (files_ending(&disk, ".log"), open(&other));
+    remove_twins(&disk);
+    remove_durably(&disk, &paths[2]);
+    mend(&mut open(&disk), &peer).unwrap();
+    let (image, own) = (disk.snapshot(), contents(&disk, &paths[1]));
+    for (segment, is_own) in [(own, true), (contents(&other, &paths[1]), false)] {
+        disk.restore(&image);
+        remove_twins(&disk);
+        disk.create(&paths[1]).unwrap().write_at(0, &segment).unwrap();
+        let mut store = start(&disk, 1 << 24).unwrap();
+        assert_eq!(store.entry(1, 8).unwrap() == b"stable"[..], is_own);
+        store.vet_seams(|earlier, later| earlier != later).unwrap();
+        assert_eq!(store.entry(1, 8).is_ok(), is_own);
+        mend(&mut store, &peer).unwrap();
+        assert!((1..=18).all(|index| store.entry(1, index).unwrap() == b"stable"[..]));
+    }
+}
+
 /// Its successor was rewritten, and has no head to compare it with.
 #[test]
 fn a_peers_segment_that_nothing_vouches_against_is_replaced_once_a_read_fails() {
