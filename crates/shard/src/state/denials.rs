@@ -5,11 +5,20 @@
 //! id of a request that has not come yet. Only the generation's wide id tells the two apart.
 
 use super::{Gated, ShardState};
-use quorate_protocol::{Failure, Id, Refusal, Request, Unknown};
+use quorate_protocol::{Failure, Id, Millis, Refusal, Request, Unknown};
 
 const MAY_BE_EITHER: &str = "this id is not on record, and only its `generation_id` can tell an item that has not come from one that was lost";
 
 impl ShardState {
+    /// Whether a read of this id alone stays unsettled only because the log's time is behind.
+    pub(super) fn tick_would_settle(&self, id: &Id, now_ms: Millis) -> bool {
+        self.saved.generation != 0
+            && self.could_be_accepted(id)
+            && id.submit_by_ms() <= now_ms
+            && !self.spent.contains(id)
+            && !self.proposal_serials.contains_key(id)
+    }
+
     /// The answer to a read or a vote, should neither memory nor the archive have its item.
     pub(super) fn denial(&self, request: &Request, id: &Id) -> Gated<Failure> {
         // The first generation's number is not drawn. An open that was turned away is on record.
