@@ -204,7 +204,10 @@ fn a_lost_history_casts_no_doubt_on_a_later_generation() {
         assert_eq!(script.world.metrics(1).unwrap().lost_histories, 1);
         let late = script.sign_open(1, 1000);
         script.world.sleep(3000);
-        assert_eq!(script.outcome(1, &late), Err(Refusal::NoSuchItem));
+        let (committee, generation_id) = (script.name, script.view(1).generation_id);
+        let (subject, id) = (quorate_protocol::Subject::Decision, late.id);
+        let read = Request::Item { committee, subject, id, wait_ms: 0, generation_id };
+        assert_eq!(script.send(1, read), Err(Refusal::NoSuchItem));
         assert!(matches!(script.send(1, late.request), Err(Refusal::TooLate { .. })));
     }
 }
