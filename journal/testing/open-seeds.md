@@ -94,8 +94,8 @@ Of 55,000 from 120000000 at `296a8c17`, nine fail. Six pass there with these cur
 | 120024642, and 30900390 below | Simulator | A vote concerned records that no disk had any more. The node waited and advised `--give-up-history`, a step that the simulator's operator did not know | The operator takes it, after the same check that nobody has the record |
 | 120014420 | Product | A follower had caught up on a disk that synced in 2 s, and was patient for that reason. The patience fades over 12 s. So when its leader paused 6 s later, it refused the other follower's poll for 1.2 s | The disk's part of the patience ends once the node has caught up. That shifts the seed's schedule, so the evidence is `past_seeds::a_follower_that_started_on_a_slow_disk…`, whose failover falls from 2,737 to 640 ms. A first version of that script passed without the cure. It mended the disk after a fixed time, and gave the node nothing to catch up on |
 
-Of 1,500 from 130000000 with those cures, one failed, by the judge's fault. In 130000913 a report that was sent before a restore reached a fleet with no hold, as releases before 0.4.0 restored it, and froze the committee.
-Its true chain was then rightly refused. The judge had counted only reports that were sent afterwards.
+Of 1,500 from 130000000 with those cures, one failed, by the judge's fault. In 130000913 a report that was signed before a restore was sent again to a fleet with no hold, as releases before 0.4.0 restored it, and froze the committee.
+Its true chain was then rightly refused. The judge had counted only reports that were signed afterwards. We first took it for a copy that was still on its way, and `9f3fc61f` mended only that case.
 
 ## Not mended
 

@@ -291,6 +291,9 @@ impl Load {
         let reach = pick(&mut world.rng, &[count, 4 * count, usize::MAX]);
         let recent = &self.signed[self.signed.len().saturating_sub(reach)..];
         for request in recent.choose_multiple(&mut world.rng, count) {
+            if let Request::Report(_) = request {
+                self.proofs.note_sent(request);
+            }
             self.client.send(world, within_ms, request.clone());
         }
     }
