@@ -322,6 +322,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [When a client may say "refused"](clients/refusals.md): A refusal that can clear is held back while a copy of the request is unanswered.
 - [One way to replace a file](clients/replacing-files.md): Every program replaces a file through one crate, which syncs its name, keeps its owner, and lets a rewriter lock it.
 - [`key revoke` stops a key by reports](clients/stopping-a-key.md): What the command sends and in which order, why it no longer guesses who was robbed, and how long 4,000 committees take.
+- [A manual of half the length](clients/the-manual.md): What left the manual, where it went, and why it was not simply deleted.
 - [Whose receipts count](clients/trust.md): Which nodes' receipts count, as the roster changes.
 - [A watch that outlives its cursor](clients/watch-recovery.md): A watch outlives its cursor by remembering the open ids and a time.
 - [Webhooks ride on the pager](clients/webhooks.md): `watch --webhook` keeps bare events in the pager's state, reads their details at each try, and names each by its content.
@@ -512,6 +513,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Checking losses and safe defaults from outside](testing/losses-from-outside.md): Real fleets went through rollbacks, forks and restores beside wrong clocks, with every kind of reader. An export and both watches had a fault each.
 - [The seeds that failed, and why](testing/open-seeds.md): The cause of each rare seed that failed.
 - [Requests at their limits](testing/requests-at-their-limits.md): Small nodes under every request at its limits.
+- [Results of the independent check](testing/results-of-the-independent-check.md): What `audit/run` checked on releases before 0.8.0, also under real power cuts.
 - [Model-checking rollbacks](testing/rollback-model.md): The rollback protocol has a model that was written apart from the code.
 - [Random seeds judge losses against the true time](testing/seeds-against-true-time.md): No wrong clock or loss excuses a history or a reader, and three quick schedules meet what the ordinary seeds are too thin for.
 - [The simulator, and what it found](testing/simulator.md): The shipped code runs under seeded faults, and what that found.

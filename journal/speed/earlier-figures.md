@@ -208,7 +208,7 @@ a signer holds it, and `deliver` from the deciding vote's until the executor hol
 
 ### Beside an abusive tenant
 
-Five machines carry half the peak, each node in a cgroup of 2 GiB. The [abuser](../../docs/limits.md#trying-it) has its own machine, and a credential with no quota.
+Five machines carry half the peak, each node in a cgroup of 2 GiB. The [abuser](../../crates/bench/README.md#an-abusive-tenant) has its own machine, and a credential with no quota.
 No open was refused, and no node died. The commit is `3e290c7`.
 
 | The abuser does | Writes p99 | Reads p99 | Rotations p99 | Worst second's p99 | Largest node, MiB |
@@ -222,7 +222,7 @@ On one machine, where the abuser shares the generator's process, writes had a p9
 **A rotation of 1,000 members** executes 20 to 29 ms after its last vote. Beside it, 1,000 decisions a second had a median of 7 and a longest wait of 17. Clients that opened
 decisions back to back waited at most 14 to 19 after the last vote, and up to 82 while the votes came, against 13 to 50 with no rotation.
 
-**At ten times the usual size,** no read grows faster than its answer, but for those that [cost](../../docs/limits.md#what-each-request-costs) a step for each committee. These are medians over HTTP,
+**At ten times the usual size,** no read grows faster than its answer, but for those that [cost](../../crates/shard/README.md#what-each-request-costs) a step for each committee. These are medians over HTTP,
 to one node on 4 cores, at `04500db`.
 
 | | 4,000 committees, 100,000 open, a chain of 10,000 | 40,000, a million, 100,000 |

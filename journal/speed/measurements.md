@@ -275,7 +275,7 @@ Five nodes and all clients share one 8-core machine. Three runs each.
 
 ## Beside an abusive tenant
 
-The workload is half the peak, 25,000 decisions a second. The [abuser](../../docs/limits.md#trying-it) has a credential of its own with no quota.
+The workload is half the peak, 25,000 decisions a second. The [abuser](../../crates/bench/README.md#an-abusive-tenant) has a credential of its own with no quota.
 No run had a violation, a refused open or an unanswered request, and no node died. Runs last 25 to 35 s, of which the first 10 are not measured.
 
 **On separate machines.** Five virtual machines of 8 cores with AVX-512 IFMA each run a node behind TLS, in a cgroup of 2 GiB. Two more
@@ -331,7 +331,7 @@ back to back saw these worst waits, beside a median of 10:
 | 667 votes come in one batch | 17, 20, 82 |
 | The last vote comes, and 0.25 s after | 14 to 19 |
 
-**At ten times the usual size,** no read grows faster than its answer but the two that [cost](../../docs/limits.md#what-each-request-costs) a step for each committee. These are medians of 21 calls over HTTP,
+**At ten times the usual size,** no read grows faster than its answer but the two that [cost](../../crates/shard/README.md#what-each-request-costs) a step for each committee. These are medians of 21 calls over HTTP,
 to one node on 4 cores at `04500db`. About 0.4 of each is the client's.
 
 | | 4,000 committees, 100,000 open, a chain of 10,000 | 40,000, a million, 100,000 |

@@ -5,7 +5,7 @@
 ## The problem
 
 Sheaves, metered governance, dozing shards, zones with revivals and drains, and Python on the Rust client core landed within half an hour. Only their authors had tested them.
-The [independent check](../../docs/independent-check.md) never let a shard idle, and knew no revival, drain or zone. So it gained those faults.
+The [independent check](../../audit/README.md) never let a shard idle, and knew no revival, drain or zone. So it gained those faults.
 
 ## Method
 

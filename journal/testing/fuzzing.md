@@ -2,7 +2,7 @@
 
 > What the fuzzers found.
 
-The targets are described in [the docs](../../docs/fuzzing.md). Each run had one core of a busy AMD EPYC virtual machine, overflow checks and no sanitizer.
+The targets are described in [the docs](../../fuzz/README.md). Each run had one core of a busy AMD EPYC virtual machine, overflow checks and no sanitizer.
 
 ## The first run on the new formats
 

@@ -56,7 +56,7 @@ The price: a removed voter is in no wave, and hears of a record by gossip. While
 - `Poll::keep_answers` drops its answers when the local copy shrinks, and I found no way round that. No schedule made a copy shrink during a sweep.
 - A witness that has lost a whole sealed segment proves its place by a later record. If it alone holds that one, nobody can lend, and it cuts its ledger short. Sending the record with the question
   would mend that. It takes a ledger of 16 MiB, and I did not script it.
-- Damage to a batch's changes in the open segment drops all that follows. With two more disks of five lost, that did lose an epoch. [It counts as a lost disk](../../docs/storage.md#what-is-set-aside), so that was a third.
+- Damage to a batch's changes in the open segment drops all that follows. With two more disks of five lost, that did lose an epoch. [It counts as a lost disk](../../crates/store/README.md#what-is-set-aside), so that was a third.
 - A write-off is acknowledged before any disk has it, so after a power cut it may have to be given again.
 
 ## Round 2, the fixes of round 1

@@ -1,4 +1,4 @@
-//! The workload file, which `docs/bench.md` describes key by key.
+//! The workload file, which `workloads/README.md` describes key by key.
 
 use crate::draw::{Bands, Rule};
 use crate::{MILLISECOND, Micros};
@@ -16,7 +16,7 @@ const MAX_PROPOSALS_PER_ROUND: u32 = 10_000;
 /// The generator's tick. Nothing can change more often.
 const MIN_PERIOD_S: f64 = 0.001;
 
-/// What the clients do in a run. `docs/bench.md` explains each key of the file.
+/// What the clients do in a run. `workloads/README.md` explains each key of the file.
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Workload {

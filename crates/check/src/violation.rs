@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-/// What a violation breaks. `docs/bench.md` says when each one fails.
+/// What a violation breaks. `crates/check/README.md` says when each one fails.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     /// A reported epoch is shown by every later read.
