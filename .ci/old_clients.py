@@ -212,6 +212,25 @@ def new_requests_stop_them_aloud(client: quorate.Client) -> None:
     assert paid("mixed-paid") == [new, later]
 
 
+def rules_stop_them_aloud(client: quorate.Client) -> None:
+    rule = "--rule=any=1 of alice,bob,carol"
+    found = f"committee found ruled alice.pub bob.pub carol.pub {KEYS} --yes"
+    subprocess.run([NEW, *found.split(), rule], check=True, capture_output=True, **options(NEW))
+    approved = open_decision(NEW, "ruled", "first --rule any -k alice.key")
+    waiting = ask(NEW, "decision open ruled second --rule any -k alice.key")["id"]
+    for line in (
+        "committee show ruled",
+        "decision open ruled third -k alice.key --yes",
+        f"decision wait ruled {approved}",
+        f"decision approve ruled {waiting} -k bob.key --yes",
+        "executor --committee ruled --state ruled.json --once --allow-gaps -- tee -a ruled-paid",
+    ):
+        assert attempt(OLD, line).returncode, line
+    with suppress(quorate.Unrecognized):
+        raise AssertionError(client.committee("ruled").decision(approved).wait(30))
+    assert paid("ruled-paid") == [] and not ask(NEW, f"decision show ruled {waiting}")["votes"]
+
+
 def going_back_is_a_restore() -> None:
     """The steps of "Going back" in docs/operations.md, on a fleet that the old release founded."""
     os.environ.update(QUORATE_CLUSTER=f"{DESK}/upgraded/cluster.toml")
@@ -249,6 +268,7 @@ def main() -> None:
     check(client, "robbed", "")
     check(client, "frozen", "--freeze")
     new_requests_stop_them_aloud(client)
+    rules_stop_them_aloud(client)
 
     # They still serve the other committees.
     ask(OLD, "committee found other alice.pub --threshold 1 -k alice.key")

@@ -59,7 +59,10 @@ fn fields(message: &MessageDescriptor) -> String {
             _ => "u64".into(),
         };
         let (number, name, is_packed) = (field.number(), field.name(), field.is_packed());
-        Some(format!("Field({number}, {name:?}, size_of::<{item}>(), {is_packed}, {inner}),"))
+        // The parts of a rule hold no key, and a name may take three bytes, so they get more room.
+        let is_of_rule = name == "rules" || ["Rule", "Clause"].contains(&message.name());
+        let size = format!("size_of::<{item}>(){}", if is_of_rule { " / 3" } else { "" });
+        Some(format!("Field({number}, {name:?}, {size}, {is_packed}, {inner}),"))
     });
     format!("&[{}]", String::from_iter(each))
 }

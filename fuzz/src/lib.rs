@@ -79,7 +79,7 @@ impl Story {
             committee,
             genesis: first.genesis(),
             opener: key,
-            reference: None,
+            reference: None, rule: None,
             terms: terms(n),
             payload: Payload(vec![n; 8].into()),
         };

@@ -35,7 +35,7 @@ def load(name):
 MESSAGES, SIGNATURES = load("messages"), load("signatures")
 CHAINS, CERTIFICATES, ROSTERS = load("chains"), load("certificates"), load("rosters")
 SAFEGUARDS, REVOCATIONS = load("safeguards"), load("revocations")
-REPORTS = load("reports")
+REPORTS, RULES = load("reports"), load("rules")
 GENERATIONS = load("generations")
 
 
@@ -72,7 +72,11 @@ def assert_signs(vector, message):
 
 def test_epoch_hashes():
     for vector in (
-        MESSAGES["epochs"] + SAFEGUARDS["epochs"] + REVOCATIONS["epochs"] + REPORTS["epochs"]
+        MESSAGES["epochs"]
+        + SAFEGUARDS["epochs"]
+        + REVOCATIONS["epochs"]
+        + REPORTS["epochs"]
+        + RULES["epochs"]
     ):
         assert parse(vector["epoch"], Epoch).hash == vector["hash"]
 
@@ -124,6 +128,7 @@ def test_signature(case):
     + SAFEGUARDS["invalid_epochs"]
     + REVOCATIONS["invalid_epochs"]
     + REPORTS["invalid_epochs"]
+    + RULES["invalid_epochs"]
 )
 def test_invalid_epoch(case):
     with pytest.raises(Invalid):
@@ -135,6 +140,7 @@ def test_invalid_epoch(case):
     + SAFEGUARDS["cases"]
     + REVOCATIONS["cases"]
     + REPORTS["cases"]
+    + RULES["chains"]
     + GENERATIONS["chains"]
 )
 def test_chain(case):
@@ -151,6 +157,14 @@ def test_certificate(case):
     certificate = parse(case["certificate"], Certificate)
     with verdict(case["valid"]):
         quorate.verify_certificate(certificate, chain, trust)
+
+
+@each(RULES["cases"])
+def test_certificate_under_a_rule(case):
+    chain = quorate.VerifiedChain.trusting(parse(RULES["captured"], Epoch))
+    certificate = parse(case["certificate"], Certificate)
+    with verdict(case["valid"]):
+        quorate.verify_certificate(certificate, chain, parse(RULES["trust"], Trust))
 
 
 @each(REVOCATIONS["clearances"])

@@ -52,6 +52,7 @@ fn classify(failure: &Failure) -> (&'static str, Class) {
             WrongGeneration { .. } => ("wrong_generation", CONFLICT),
             AlreadyVoted { .. } => ("already_voted", CONFLICT),
             AlreadyApproved => ("already_approved", CONFLICT),
+            WrongRule { .. } => ("wrong_rule", CONFLICT),
             Frozen { .. } => ("frozen", CONFLICT),
             OnHold { .. } => ("on_hold", CONFLICT),
             Reported { .. } => ("reported", CONFLICT),

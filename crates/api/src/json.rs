@@ -43,6 +43,8 @@ pub struct LiveEpoch {
     pub reported: Option<Reported>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pardon: Option<Pardon>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rules: Vec<quorate_protocol::Rule>,
 }
 
 impl From<&CommitteeView> for LiveEpoch {
@@ -58,6 +60,7 @@ impl From<&CommitteeView> for LiveEpoch {
             stop_threshold,
             reported,
             pardon,
+            rules,
         } = epoch.config().clone();
         Self {
             committee: epoch.committee(),
@@ -78,6 +81,7 @@ impl From<&CommitteeView> for LiveEpoch {
             stop_threshold,
             reported,
             pardon,
+            rules,
         }
     }
 }

@@ -80,3 +80,22 @@ fn a_request_that_comes_in_pieces_is_merged() {
     let whole = Request::Chain { committee, from: 1, limit: 5, times: false };
     assert_eq!(batch.decoded, [(0, Ok(whole))]);
 }
+
+#[test]
+fn rules_that_list_a_thousand_short_names_are_not_too_many_items() {
+    use quorate_protocol::{Config, Epoch, Link, Member, Request};
+    let names = Vec::from_iter((0..62).map(|number| number.to_string()));
+    let member = |name: &String| {
+        let key =
+            quorate_crypto::PublicKey::from_bytes(&quorate_crypto::Hash::of(name.as_bytes()).0);
+        Member::voter(name.parse().unwrap(), key.unwrap())
+    };
+    let clauses = Vec::from_iter(names.chunks(4).map(|some| format!("1 of {}", some.join(","))));
+    let rules = (0..16).map(|name| format!("{name}={}", clauses.join(";")).parse().unwrap());
+    let config =
+        Config { rules: rules.collect(), ..Config::new(names.iter().map(member).collect(), 0) };
+    let epoch = Epoch::first(quorate_crypto::Hash::ZERO, "vault".parse().unwrap(), config).unwrap();
+    let request = Request::Found(Link::genesis(epoch.into(), Vec::new()).into());
+    let encoded = quorate_api::encode_request(&request, &mut Default::default()).unwrap();
+    assert_eq!(quorate_api::decode_request(encoded), Ok(request));
+}

@@ -118,6 +118,7 @@ impl Samples {
             terms: self.terms(),
             payload,
             reference: None,
+            rule: None,
         })
     }
 
@@ -250,6 +251,7 @@ impl Samples {
             deadline_ms,
             votes,
             reference: None,
+            rule: None,
         }
     }
 

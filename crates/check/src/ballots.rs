@@ -126,6 +126,11 @@ impl Ballots {
         self.0.iter().any(|each| (each.voter, each.choice) == cast && each.counted_at != NEVER)
     }
 
+    /// Whether a count made after `since` must hold it.
+    pub fn counted_by(&self, cast: Cast, since: Micros) -> bool {
+        self.0.iter().any(|each| (each.voter, each.choice) == cast && each.counted_by(since))
+    }
+
     pub fn may_have_voted(&self, voter: Key) -> bool {
         self.may_count((voter, Choice::Approve)) || self.may_count((voter, Choice::Reject))
     }

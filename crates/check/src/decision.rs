@@ -2,12 +2,13 @@
 
 use crate::chain::Chain;
 use crate::item::{Item, check_withdrawal};
+use crate::jury::Jury;
 use crate::moment::Moment;
 use crate::record::{
     Answer, Ask, Cast, Choice, Digest, Epoch, ItemId, Micros, Outcome, Refusal, Tally, Upset, Vote,
 };
 use crate::violation::{Checked, breach, require};
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 pub(crate) struct Decision {
     pub item: Item,
@@ -15,7 +16,10 @@ pub(crate) struct Decision {
     /// Its reference and its payload, if it has a reference.
     pub claim: Option<(Digest, Digest)>,
     pub met: Option<Met>,
-    total_weight: u32,
+    /// The rule that it names.
+    pub rule: Option<Digest>,
+    /// Known with the captured epoch.
+    pub jury: Option<Jury>,
     /// Votes sent before any answer showed the captured epoch, which says what they weigh.
     early: Vec<(Vote, Micros)>,
     final_tally: Option<Tally>,
@@ -46,7 +50,8 @@ impl Decision {
             captured: None,
             claim: None,
             met: None,
-            total_weight: 0,
+            rule: None,
+            jury: None,
             early: Vec::new(),
             final_tally: None,
             possible_when_interrupted: None,
@@ -70,9 +75,9 @@ impl Decision {
     }
 
     fn weigh(&mut self, vote: Vote) {
-        let Some(captured) = &self.captured else { return };
+        let Some(jury) = &self.jury else { return };
         let (voter, choice) = vote.cast;
-        let weight = captured.weight_of(voter);
+        let weight = jury.weight_of(voter);
         let has_a_say =
             if choice == Choice::Withdraw { voter == self.item.terms.author } else { weight > 0 };
         if has_a_say && self.item.is_signed_for_it(vote) {
@@ -94,7 +99,8 @@ impl Decision {
         require!(epoch.lets_open(self.item.terms.author), P5, "epoch {number} bars its opener");
         require!(!epoch.frozen, P5, "it captured epoch {number}, which is frozen");
         self.item.check_life(epoch.max_life, moment)?;
-        self.total_weight = epoch.weight_where(|_| true);
+        self.jury = Jury::new(epoch.clone(), self.rule, self.item.terms.author);
+        require!(self.jury.is_some(), P5, "it names no rule of epoch {number}");
         self.item.judged_by = Some(epoch.hash);
         self.item.ballots.make_room(epoch.members.len());
         self.captured = Some(epoch);
@@ -130,9 +136,11 @@ impl Decision {
             (Ask::Item(_), Answer::Decision { tally, votes, .. }) => {
                 votes.iter().try_for_each(|&cast| self.admit(cast, chain))?;
                 self.item.ballots.show(votes, horizon(*tally, moment), moment.at)?;
-                let captured = self.captured()?;
-                let listed = [Choice::Approve, Choice::Reject]
-                    .map(|choice| captured.weight_where(|key| votes.contains(&(key, choice))));
+                let jury = self.jury()?;
+                let listed = [
+                    jury.approvals(|key| votes.contains(&(key, Choice::Approve))),
+                    jury.rejections(|key| votes.contains(&(key, Choice::Reject))),
+                ];
                 let adds_up = listed == [tally.approvals, tally.rejections];
                 require!(adds_up, Justification, "its tally is not the sum of its votes");
                 self.show(*tally, moment, None)?;
@@ -144,7 +152,10 @@ impl Decision {
             (
                 Ask::Submit(_),
                 Answer::Refused(
-                    Refusal::NotAnOpener { .. } | Refusal::Frozen { .. } | Refusal::OnHold,
+                    Refusal::NotAnOpener { .. }
+                    | Refusal::WrongRule { .. }
+                    | Refusal::Frozen { .. }
+                    | Refusal::OnHold,
                 ),
             ) => self.item.refuse(false, moment.sent),
             (_, &Answer::Refused(refusal)) => self.item.handle_refusal(ask, refusal, moment),
@@ -163,18 +174,19 @@ impl Decision {
         if refusal == Refusal::NoSuchItem {
             self.discard_early(vote, moment.sent);
         }
-        match (refusal, &self.captured) {
+        match (refusal, &self.jury) {
             (Refusal::DecisionEnded(tally), _) => {
                 require!(tally.outcome != Outcome::Open, Protocol, "it has not ended");
                 self.item.ballots.bar(vote.cast)?;
                 self.show(tally, moment, None)
             }
-            (Refusal::NotAVoter { epoch } | Refusal::WrongEpoch { epoch }, Some(captured)) => {
+            (Refusal::NotAVoter { epoch } | Refusal::WrongEpoch { epoch }, Some(jury)) => {
+                let captured = &jury.epoch;
                 require!(epoch == captured.number, P4, "it captured epoch {}", captured.number);
                 let is_right = match refusal {
                     Refusal::WrongEpoch { .. } => !self.item.is_signed_for_it(vote),
                     _ if choice == Choice::Withdraw => captured.member(voter).is_none(),
-                    _ => captured.weight_of(voter) == 0,
+                    _ => jury.weight_of(voter) == 0,
                 };
                 require!(is_right, P4, "a sound vote of a member of epoch {epoch} is refused");
                 Ok(())
@@ -202,47 +214,72 @@ impl Decision {
         }
     }
 
-    fn captured(&self) -> Checked<&Epoch> {
-        self.captured.as_deref().ok_or_else(|| breach!(Protocol, "its open was never answered"))
+    fn jury(&self) -> Checked<&Jury> {
+        self.jury.as_ref().ok_or_else(|| breach!(Protocol, "its open was never answered"))
     }
 
     /// A vote counts, so it must come from the captured epoch.
     fn admit(&self, (voter, choice): Cast, chain: &Chain) -> Checked {
-        let captured = self.captured()?;
+        let jury = self.jury()?;
         if choice == Choice::Withdraw {
             require!(voter == self.item.terms.author, Justification, "a stranger withdrew it");
             return Ok(());
         }
-        if captured.weight_of(voter) > 0 {
+        if jury.weight_of(voter) > 0 {
             return Ok(());
         }
-        let number = captured.number;
+        let number = jury.epoch.number;
         let removed = chain.epochs.range(..number).any(|(_, old)| old.weight_of(voter) > 0);
-        require!(!removed, P5, "{voter:x} counts, whose vote was removed by epoch {number}");
+        require!(
+            !removed || jury.has_rule(),
+            P5,
+            "{voter:x} counts, whose vote was removed by epoch {number}"
+        );
         Err(breach!(P4, "{voter:x} counts, who has no vote in epoch {number}"))
     }
 
     /// Whether the votes sent so far could have approved it, and whether they could have rejected it.
     pub fn may_be_decided(&self) -> [bool; 2] {
-        let Some(captured) = &self.captured else { return [false; 2] };
-        let reach = self.total_weight.saturating_sub(self.item.ballots.most(Choice::Reject));
-        [self.item.ballots.most(Choice::Approve) >= captured.threshold, reach < captured.threshold]
+        let (Some(jury), ballots) = (&self.jury, &self.item.ballots) else { return [false; 2] };
+        let may_reject = |key| ballots.may_count((key, Choice::Reject));
+        [
+            *self.bounds(Choice::Approve, 0, None).end() >= jury.threshold,
+            jury.is_lost(ballots.most(Choice::Reject), may_reject),
+        ]
+    }
+
+    /// Whether a count made after `since`, which acknowledges `own`, must hold this vote.
+    fn must_count(&self, cast: Cast, since: Micros, own: Option<Cast>) -> bool {
+        own == Some(cast) || self.item.ballots.counted_by(cast, since)
+    }
+
+    /// What such a count can show for one choice.
+    fn bounds(&self, choice: Choice, since: Micros, own: Option<Cast>) -> RangeInclusive<u32> {
+        match &self.jury {
+            Some(jury) if jury.has_rule() && choice == Choice::Approve => {
+                jury.approvals(|key| self.must_count((key, choice), since, own))
+                    ..=jury.approvals(|key| self.item.ballots.may_count((key, choice)))
+            }
+            _ => self.item.ballots.bounds(choice, since, own),
+        }
     }
 
     fn show(&mut self, tally: Tally, moment: &Moment, own: Option<Cast>) -> Checked {
-        let Epoch { number, threshold, .. } = self.captured()?;
+        let jury = self.jury()?;
+        let (number, threshold) = (jury.epoch.number, jury.threshold);
         require!(
-            (tally.epoch, tally.threshold) == (*number, *threshold),
+            (tally.epoch, tally.threshold) == (number, threshold),
             P4,
             "it captured epoch {number}, with threshold {threshold}"
         );
-        let reach = self.total_weight.saturating_sub(tally.rejections);
+        let may_reject = |key| self.item.ballots.may_count((key, Choice::Reject));
+        let rejects = |key| self.must_count((key, Choice::Reject), horizon(tally, moment), own);
         let follows = match tally.outcome {
-            Outcome::Approved => tally.approvals >= *threshold,
-            Outcome::Rejected => reach < *threshold,
-            _ => tally.approvals < *threshold && reach >= *threshold,
+            Outcome::Approved => tally.approvals >= threshold,
+            Outcome::Rejected => jury.is_lost(tally.rejections, may_reject),
+            _ => tally.approvals < threshold && !jury.is_lost(tally.rejections, rejects),
         };
-        require!(follows, P4, "the outcome does not follow from a weight of {}", self.total_weight);
+        require!(follows, P4, "the outcome does not follow from its votes");
 
         self.show_outcome(tally.outcome, moment)?;
         if tally.outcome != Outcome::Open {
@@ -286,7 +323,7 @@ impl Decision {
         for (choice, shown) in
             [(Choice::Approve, tally.approvals), (Choice::Reject, tally.rejections)]
         {
-            let (least, most) = self.item.ballots.bounds(choice, since, own).into_inner();
+            let (least, most) = self.bounds(choice, since, own).into_inner();
             require!(shown >= least, Durability, "it counts {shown} of {least} acknowledged");
             require!(shown <= most, Justification, "it counts {shown}; only {most} can count");
         }

@@ -29,6 +29,7 @@ mod feed;
 pub mod file;
 mod generations;
 mod item;
+mod jury;
 mod moment;
 mod proposal;
 pub mod record;

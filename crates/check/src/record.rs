@@ -131,6 +131,24 @@ pub enum Fact {
     Reporting(Report),
     /// Reports made this epoch before the whole network was wiped, and copies of them may make it again.
     Stopped(Epoch),
+    /// Follows the [`Fact::Opening`] of a decision that names a rule.
+    Ruling {
+        item: ItemId,
+        rule: Digest,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rule {
+    pub name: Digest,
+    pub clauses: Vec<Clause>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clause {
+    pub need: u32,
+    pub keys: Vec<Key>,
+    pub except_opener: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -180,6 +198,7 @@ pub struct Epoch {
     pub safeguards: Option<Box<Safeguards>>,
     pub revoked: Vec<Key>,
     pub reporting: Reporting,
+    pub rules: Box<[Rule]>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -192,11 +211,15 @@ enum Rest {
     Safeguarded(Box<Safeguards>),
     Revoking(Option<Box<Safeguards>>, Vec<Key>),
     Reporting(Option<Box<Safeguards>>, Vec<Key>, Reporting),
+    Ruled(Option<Box<Safeguards>>, Vec<Key>, Reporting, Box<[Rule]>),
 }
 
 impl From<Epoch> for StoredEpoch {
     fn from(it: Epoch) -> Self {
         let rest = match it.safeguards {
+            safeguards if !it.rules.is_empty() => {
+                Rest::Ruled(safeguards, it.revoked, it.reporting, it.rules)
+            }
             safeguards if it.reporting != Reporting::default() => {
                 Rest::Reporting(safeguards, it.revoked, it.reporting)
             }
@@ -216,11 +239,16 @@ impl From<StoredEpoch> for Epoch {
     fn from(StoredEpoch(plain, rest): StoredEpoch) -> Self {
         let (number, hash, parent, members, threshold, rotation_threshold, max_life, frozen) =
             plain;
+        let mut rules = Box::default();
         let (safeguards, revoked, reporting) = match rest {
             Rest::Plain => (None, Vec::new(), Reporting::default()),
             Rest::Safeguarded(safeguards) => (Some(safeguards), Vec::new(), Reporting::default()),
             Rest::Revoking(safeguards, revoked) => (safeguards, revoked, Reporting::default()),
             Rest::Reporting(safeguards, revoked, reporting) => (safeguards, revoked, reporting),
+            Rest::Ruled(safeguards, revoked, reporting, named) => {
+                rules = named;
+                (safeguards, revoked, reporting)
+            }
         };
         Self {
             number,
@@ -234,6 +262,7 @@ impl From<StoredEpoch> for Epoch {
             safeguards,
             revoked,
             reporting,
+            rules,
         }
     }
 }
@@ -443,6 +472,9 @@ pub enum Refusal {
     PastRetention,
     AlreadyApproved,
     Reported,
+    WrongRule {
+        epoch: u64,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -214,6 +214,7 @@ impl Epoch {
             safeguards: None,
             revoked: Vec::new(),
             reporting: Default::default(),
+            rules: Default::default(),
         }
     }
 }

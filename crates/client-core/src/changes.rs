@@ -2,7 +2,7 @@
 
 use quorate_crypto::PublicKey;
 use quorate_protocol::{
-    Config, EpochError, Guardian, Member, Millis, Name, RecoveryQuorum, Safeguards, Weight,
+    Config, EpochError, Guardian, Member, Millis, Name, RecoveryQuorum, Rule, Safeguards, Weight,
 };
 
 const USUAL_RECOVERY_DELAY_MS: Millis = 30 * 24 * 60 * 60 * 1000;
@@ -16,7 +16,7 @@ pub struct Changes {
     pub add: Vec<Member>,
     /// New guardians.
     pub guardians: Vec<Guardian>,
-    /// Members or guardians who leave.
+    /// Members or guardians who leave. A member leaves its clauses too.
     pub remove: Vec<Name>,
     /// Members or guardians who get a new key.
     pub rekey: Vec<(Name, PublicKey)>,
@@ -24,6 +24,10 @@ pub struct Changes {
     pub revoke: Vec<PublicKey>,
     pub weights: Vec<(Name, u16)>,
     pub may_open: Vec<(Name, bool)>,
+    /// Each is added, or replaces the rule of its name. The first ends the threshold.
+    pub rules: Vec<Rule>,
+    /// Rules that end. After the last, `threshold` must be given.
+    pub remove_rules: Vec<Name>,
     pub threshold: Option<Weight>,
     pub rotation_threshold: Option<Weight>,
     /// `Some(None)` goes back to the default.
@@ -45,6 +49,12 @@ pub enum ChangeError {
     NoSuchMember { name: Name, members: String },
     #[error("a recovery threshold or delay needs a guardian")]
     NoGuardian,
+    #[error("there is no rule named {0}")]
+    NoSuchRule(Name),
+    #[error(
+        "no rotation threshold is safe for these rules: either one clause can rotate another away, or one member can block their own removal. Give weight to more members outside the heaviest clause, or choose the rotation threshold yourself"
+    )]
+    NoSafeRotation,
     #[error(transparent)]
     Epoch(#[from] EpochError),
 }
@@ -78,18 +88,40 @@ impl Changes {
         for (name, may_open) in &self.may_open {
             member(&mut config, *name)?.may_open = *may_open;
         }
-        config.threshold = self.threshold.unwrap_or(config.threshold);
+        self.change_rules(&mut config)?;
+        let kept = if config.rules.is_empty() { config.threshold } else { 0 };
+        config.threshold = self.threshold.unwrap_or(kept);
         config.max_life_ms = self.max_life_ms.unwrap_or(config.max_life_ms);
         config.frozen = self.frozen.unwrap_or(config.frozen);
-        let chosen = Some(before.rotation_threshold);
-        let chosen = chosen.filter(|it| *it != before.least_rotation_threshold());
-        config.rotation_threshold =
-            self.rotation_threshold.or(chosen).unwrap_or(config.least_rotation_threshold());
+        config.rotation_threshold = match self.rotation_threshold {
+            Some(chosen) => chosen,
+            None => following_rotation_threshold(before, &config)?,
+        };
         // Otherwise a chosen one could stand in the way of a removal.
         let kept = before.stop_threshold.map(|it| it.min(config.rotation_threshold));
         config.stop_threshold = self.stop_threshold.unwrap_or(kept);
         config.safeguards = self.safeguards(before, &config, guardians)?;
         Ok(config)
+    }
+
+    fn change_rules(&self, config: &mut Config) -> Result<(), ChangeError> {
+        let Config { members, rules, .. } = config;
+        for name in &self.remove_rules {
+            let removed = rules.extract_if(.., |rule| rule.name == *name).next();
+            removed.ok_or(ChangeError::NoSuchRule(*name))?;
+        }
+        for clause in rules.iter_mut().flat_map(|rule| &mut rule.clauses) {
+            clause.members.retain(|name| members.iter().any(|it| it.name == *name));
+        }
+        for (nth, rule) in self.rules.iter().enumerate() {
+            // A name that is given twice stays twice, so that the epoch is refused.
+            let is_first = self.rules[..nth].iter().all(|it| it.name != rule.name);
+            match rules.iter_mut().find(|it| it.name == rule.name && is_first) {
+                Some(old) => *old = rule.clone(),
+                None => rules.insert(rules.partition_point(|it| it.name < rule.name), rule.clone()),
+            }
+        }
+        Ok(())
     }
 
     fn safeguards(
@@ -123,6 +155,20 @@ impl Changes {
         let veto_threshold =
             self.veto_threshold.or(chosen).unwrap_or(config.default_veto_threshold());
         Ok(Some(Safeguards { rotation_delay_ms, veto_threshold, recovery }))
+    }
+}
+
+/// One that was chosen stays. But if it was above the default of rules, it does not fall below that unseen.
+fn following_rotation_threshold(before: &Config, next: &Config) -> Result<Weight, ChangeError> {
+    let (was, old_default) = (before.rotation_threshold, before.default_rotation_threshold());
+    let default = || {
+        next.check_rules().map_err(EpochError::from)?;
+        next.default_rotation_threshold().ok_or(ChangeError::NoSafeRotation)
+    };
+    match old_default {
+        Some(old) if was == old => default(),
+        Some(old) if was > old && !next.rules.is_empty() => Ok(was.max(default()?)),
+        _ => Ok(was),
     }
 }
 

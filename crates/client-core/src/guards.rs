@@ -56,7 +56,7 @@ impl Hindsight {
             format!("it was {deed} by a key that {fate} in epoch {number}: {name}'s {key}")
         };
         let opened = (!may_open(live, opener)).then(|| doubt("opened", opener, "open"));
-        let approved = self.approvals.iter().filter(|key| live.weight_of(key) == 0);
+        let approved = self.approvals.iter().filter(|key| !live.decides(key));
         let frozen =
             live.config().frozen.then(|| format!("the committee is FROZEN in epoch {number}"));
         let approved = approved.map(|key| doubt("approved", key, "vote"));
@@ -102,7 +102,7 @@ impl<S: Service> Reader<S> {
         let (captured, live) = (self.epoch(committee, captured).await?, committee.head());
         let has_lost_power = captured.members().iter().any(|it| {
             it.may_open && !may_open(&live, &it.key)
-                || it.weight > 0 && live.weight_of(&it.key) == 0
+                || !live.decides(&it.key) && captured.decides(&it.key)
         });
         if !has_lost_power && !live.config().frozen {
             return Ok(None);
@@ -120,7 +120,7 @@ pub fn check_open(
 ) -> Result<(), Error> {
     let claim = Claim { key: &body.opener, message: &body.message(), signature };
     let is_sound = (body.committee, body.genesis) == (captured.committee(), captured.genesis())
-        && may_open(captured, &body.opener)
+        && captured.jury(body).is_ok()
         && verifier.verify(&[claim]) == [true];
     require!(is_sound, "the inbox shows a request that no opener of its epoch signed");
     Ok(())

@@ -240,6 +240,7 @@ impl Clients {
                 },
                 payload: Payload(vec![0; rng.random_range(32..200)].into()),
                 reference: None,
+                rule: None,
             };
             let (id, signature) = (body.id(), sign(*leader, first, &body.message()));
             for key in (first..).take(THRESHOLD) {

@@ -17,7 +17,7 @@ impl Deed {
     pub fn is_allowed(self, epoch: &Epoch, key: &PublicKey) -> bool {
         match self {
             Self::Opened => epoch.member(key).is_some_and(|member| member.may_open),
-            Self::Approved => epoch.weight_of(key) > 0,
+            Self::Approved => epoch.decides(key),
         }
     }
 

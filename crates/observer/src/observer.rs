@@ -171,7 +171,9 @@ impl Observer {
             (Some(name), _) => {
                 let committee = self.number(at, name);
                 let referring = fact.as_ref().and_then(|fact| referring(request, fact));
-                let facts = fact.into_iter().chain(referring).chain(approvals(request, ask));
+                let ruling = fact.as_ref().and_then(|fact| ruling(request, fact));
+                let facts =
+                    fact.into_iter().chain(referring).chain(ruling).chain(approvals(request, ask));
                 self.records.extend(facts.map(|fact| Record::About { committee, at, fact }));
                 Scope::One(committee)
             }
@@ -401,7 +403,15 @@ impl Observer {
 fn referring(request: &Request, fact: &Fact) -> Option<Fact> {
     let (Request::Open(open), &Fact::Opening { item, .. }) = (request, fact) else { return None };
     let reference = translate::text(open.body.reference.as_ref()?.as_str());
-    Some(Fact::Referring { item, reference, payload: translate::text(&open.body.payload.0) })
+    // Under another rule, the same payload is another question.
+    let rule = open.body.rule.map_or(0, |it| translate::text(it.as_str()));
+    Some(Fact::Referring { item, reference, payload: translate::text(&open.body.payload.0) ^ rule })
+}
+
+/// What follows the `fact` of an open that names a rule.
+fn ruling(request: &Request, fact: &Fact) -> Option<Fact> {
+    let (Request::Open(open), &Fact::Opening { item, .. }) = (request, fact) else { return None };
+    Some(Fact::Ruling { item, rule: translate::text(open.body.rule.as_ref()?.as_str()) })
 }
 
 /// The votes that come with a proposal.

@@ -7,8 +7,8 @@ use quorate_protocol::reply::{
     Cast, Change, DecisionView, Event, Gap, GapCause, Outcome, ProposalView, Tally,
 };
 use quorate_protocol::{
-    Choice, Clearance, Cursor, Endorsement, Epoch, Id, JointTally, Limits, Millis, Refusal, Report,
-    Reports, Safeguards, Subject, Suspect, Terms, Vote,
+    Choice, Clause, Clearance, Cursor, Epoch, Id, JointTally, Limits, Millis, Refusal, Report,
+    Reports, Rule, Safeguards, Subject, Suspect, Terms, Vote,
 };
 
 /// A 64-bit fingerprint, which sorts as the hash does.
@@ -98,6 +98,19 @@ pub fn epoch(epoch: &Epoch) -> record::Epoch {
                 .as_ref()
                 .map(|it| (it.epoch, it.keys.iter().map(suspect).collect())),
         },
+        rules: config.rules.iter().map(|it| rule(it, epoch)).collect(),
+    }
+}
+
+fn rule(rule: &Rule, epoch: &Epoch) -> record::Rule {
+    let clause = |it: &Clause| {
+        let members = epoch.members().iter().filter(|member| it.members.contains(&member.name));
+        let keys = members.map(|member| key(&member.key)).collect();
+        record::Clause { need: it.need.into(), keys, except_opener: it.except_opener }
+    };
+    record::Rule {
+        name: text(rule.name.as_str()),
+        clauses: rule.clauses.iter().map(clause).collect(),
     }
 }
 
@@ -180,14 +193,7 @@ pub fn proposal(view: &ProposalView) -> Answer {
 /// A certificate states no tally, so it is given the one that its signatures add up to.
 pub fn certificate(certificate: &Certificate) -> Answer {
     let Certificate { epoch: captured, approvals, rejections, withdrawal, .. } = certificate;
-    let weight = |side: &[Endorsement]| side.iter().map(|it| captured.weight_of(&it.key)).sum();
-    let tally = record::Tally {
-        epoch: captured.number(),
-        outcome: outcome(certificate.outcome),
-        approvals: weight(approvals),
-        rejections: weight(rejections),
-        threshold: captured.config().threshold,
-    };
+    let tally = tally(&certificate.tally());
     let sides = [
         (approvals.as_slice(), record::Choice::Approve),
         (rejections, record::Choice::Reject),
@@ -228,6 +234,7 @@ pub fn refusal(refusal: &Refusal, limits: &Limits) -> Answer {
         Refusal::WrongParent { live } => To::WrongParent { live },
         Refusal::WrongEpoch { epoch } => To::WrongEpoch { epoch },
         Refusal::NotAnOpener { epoch } => To::NotAnOpener { epoch },
+        Refusal::WrongRule { epoch, .. } => To::WrongRule { epoch },
         Refusal::NotAVoter { epoch } => To::NotAVoter { epoch },
         Refusal::NotTheAuthor => To::NotTheAuthor,
         Refusal::AlreadyVoted { choice: earlier } => To::AlreadyVoted(choice(earlier)),

@@ -6,7 +6,7 @@
 
 use crate::proof::Certificate;
 use crate::reply::Outcome;
-use crate::{Epoch, EpochNumber, MAX_REVOKED, Weight};
+use crate::{Epoch, EpochNumber, Jury, MAX_REVOKED};
 use quorate_crypto::PublicKey;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -22,24 +22,23 @@ pub enum Clearance {
     Clear,
     /// Not until its committee thaws.
     Frozen,
-    /// Not even then: a revoked key opened it, or it is short of its threshold without such keys.
+    /// Not even then: a revoked key opened it, or it is short of its threshold or its rule without such keys.
     Revoked,
 }
 
 impl Clearance {
-    /// For a decision that `approvers` approved in `captured`. Each counts once.
+    /// For a decision that `approvers` approved. Each counts once.
     ///
     /// It reads none of them unless the committee has revoked a key.
     pub fn of<'a>(
         live: &Epoch,
-        captured: &Epoch,
-        opener: &PublicKey,
+        jury: Jury<'_>,
         approvers: impl IntoIterator<Item = &'a PublicKey>,
     ) -> Self {
-        Self::whoever_signed(live, captured.number()).unwrap_or_else(|| {
+        Self::whoever_signed(live, jury.captured().number()).unwrap_or_else(|| {
             let sound = approvers.into_iter().filter(|key| !live.has_revoked(key));
-            let weight: Weight = captured.weight_among(sound);
-            if live.has_revoked(opener) || weight < captured.config().threshold {
+            let stands = jury.count(sound, []).outcome == Outcome::Approved;
+            if live.has_revoked(&jury.opener().key) || !stands {
                 Self::Revoked
             } else {
                 Self::if_sound(live)
@@ -85,8 +84,8 @@ impl Certificate {
     /// Nothing unless it is an approval. It is as fresh as `live`, so read that just before you act.
     pub fn clearance(&self, live: &Epoch) -> Option<Clearance> {
         let approvers = self.approvals.iter().map(|by| &by.key);
-        (self.outcome == Outcome::Approved)
-            .then(|| Clearance::of(live, &self.epoch, &self.open.body.opener, approvers))
+        let jury = self.jury().ok().filter(|_| self.outcome == Outcome::Approved)?;
+        Some(Clearance::of(live, jury, approvers))
     }
 
     /// Those of its opener and its approvers that `live` has revoked.
@@ -122,7 +121,9 @@ mod tests {
     }
 
     fn judge(live: &Epoch, opener: char, approvers: &str) -> Clearance {
-        Clearance::of(live, &first(), &key(opener), &Vec::from_iter(approvers.chars().map(key)))
+        let first = first();
+        let jury = Jury::new(&first, None, first.seat_of(&key(opener)).unwrap());
+        Clearance::of(live, jury, &Vec::from_iter(approvers.chars().map(key)))
     }
 
     #[test]

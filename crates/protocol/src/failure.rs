@@ -1,7 +1,7 @@
 //! The two ways in which a request is not done.
 
 use crate::reply::{Outcome, Tally};
-use crate::{Choice, EpochNumber, Generation, Id, Millis, NodeId, Request, ShardId, Suspect};
+use crate::{Choice, EpochNumber, Generation, Id, Millis, Name, NodeId, Request, ShardId, Suspect};
 use quorate_crypto::Hash;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -81,7 +81,7 @@ pub enum Refusal {
     /// Outside the scope of the credential, whether or not the committee exists.
     #[error("{reason}")]
     Forbidden { reason: String },
-    #[error("the reference is taken by decision {id}, which has another payload")]
+    #[error("the reference is taken by decision {id}, which has another payload or rule")]
     ReferenceTaken { id: Box<Id> },
     /// A restore or a loss may have taken what would forbid it, and nobody who knows has spoken yet.
     #[error("{reason}")]
@@ -92,10 +92,20 @@ pub enum Refusal {
         some_of(keys)
     )]
     Reported { keys: Vec<Suspect> },
+    /// It lists the rules that the live epoch has.
+    #[error("epoch {epoch} {}", rules_to_name(rules))]
+    WrongRule { epoch: EpochNumber, rules: Vec<Name> },
     /// Made by a client, for a refusal or the reply to a read that only a newer release knows.
     #[error("{reason}")]
     #[schemars(skip)]
     Unrecognized { reason: String },
+}
+
+fn rules_to_name(rules: &[Name]) -> String {
+    match Vec::from_iter(rules.iter().map(Name::as_str)).join(", ").as_str() {
+        "" => "has no rules, so a decision can name none".into(),
+        names => format!("opens only a decision that names one of its rules: {names}"),
+    }
 }
 
 fn some_of(keys: &[Suspect]) -> String {
@@ -138,6 +148,7 @@ impl Refusal {
                 | Self::WrongParent { .. }
                 | Self::WrongGeneration { .. }
                 | Self::NotAnOpener { .. }
+                | Self::WrongRule { .. }
                 | Self::Frozen { .. }
                 | Self::OnHold { .. }
                 | Self::TooFarAhead { .. }

@@ -9,6 +9,12 @@ const DAY_MS: Millis = 24 * 60 * 60 * 1000;
 
 /// Members of one epoch.
 pub const MAX_MEMBERS: usize = 1000;
+/// Rules of one epoch.
+pub const MAX_RULES: usize = 16;
+/// Clauses of one rule.
+pub const MAX_CLAUSES: usize = 16;
+/// Names that the rules of one epoch list together.
+pub const MAX_RULE_PLACES: usize = 1000;
 /// Revoked keys that one epoch lists.
 pub const MAX_REVOKED: usize = 1000;
 /// Keys that one epoch pardons.

@@ -337,7 +337,7 @@ impl Proposal {
 }
 
 fn check_stop(parent: &Epoch, epoch: &Epoch, reports: &[Endorsement]) -> Result<(), LinkError> {
-    if let Some(key) = first_stray(reports, |key| parent.weight_of(key) > 0) {
+    if let Some(key) = first_stray(reports, |key| parent.is_voter(key)) {
         return Err(LinkError::StrayVote(key));
     }
     let key = epoch.config().reported.as_ref().ok_or(LinkError::NotAStop)?.key;

@@ -5,10 +5,10 @@
 //! may be fully signed. So each proof also carries a [`Receipt`] from a node that the reader trusts.
 
 use crate::canonical::Canonical;
-use crate::reply::Outcome;
+use crate::reply::{Outcome, Tally};
 use crate::{
-    Ancestry, Birth, Choice, Endorsement, Epoch, EpochError, EpochNumber, Failure, Link, LinkError,
-    MAX_PAGE_SEATS, Millis, Open, Refusal, Signed, Subject, Vote,
+    Ancestry, Birth, Choice, Endorsement, Epoch, EpochError, EpochNumber, Failure, Jury, Link,
+    LinkError, MAX_PAGE_SEATS, Millis, Open, Refusal, Signed, Subject, Vote,
 };
 use quorate_crypto::{BulkVerifier, Claim, Hash, PublicKey};
 use schemars::JsonSchema;
@@ -59,6 +59,8 @@ pub enum ProofError {
     OtherEpoch,
     #[error("the opener may not open decisions in this epoch")]
     NotAnOpener,
+    #[error("the decision names no rule of its epoch")]
+    WrongRule,
     #[error("the signature of {0} is not valid")]
     BadSignature(PublicKey),
     #[error("the signatures do not support the outcome `{0}`")]
@@ -291,6 +293,22 @@ impl Certificate {
         head.number(opened_ms).number(outcome as u8).finish()
     }
 
+    /// The count of its votes, with the outcome that it claims. It counts none without a [jury](Self::jury).
+    pub fn tally(&self) -> Tally {
+        let of_nobody = |_| Jury::new(&self.epoch, None, 0).count_seats([]);
+        Tally {
+            outcome: self.outcome,
+            ..self.jury().map_or_else(of_nobody, |it| self.counted_by(it))
+        }
+    }
+
+    /// What its votes alone come to.
+    fn counted_by(&self, jury: Jury<'_>) -> Tally {
+        let [approvers, rejecters] =
+            [&self.approvals, &self.rejections].map(|votes| votes.iter().map(|by| &by.key));
+        jury.count(approvers, rejecters)
+    }
+
     /// Checks the certificate against `captured`, which the caller took from a verified [`Chain`].
     pub fn verify(
         &self,
@@ -376,12 +394,8 @@ impl Certificate {
         if let Some(forged) = verdicts.iter().position(|is_valid| !is_valid) {
             return Err(ProofError::BadSignature(*claims[forged].key));
         }
-        let weight =
-            |votes: &[Endorsement]| captured.weight_among(votes.iter().map(|vote| &vote.key));
-        let supported = match (
-            captured.quorum().judge(weight(&self.approvals), weight(&self.rejections)),
-            self.outcome,
-        ) {
+        let jury = captured.jury(open).map_err(|_| ProofError::WrongRule)?;
+        let supported = match (self.counted_by(jury).outcome, self.outcome) {
             (Outcome::Open, Outcome::Withdrawn) => {
                 self.withdrawal.is_some_and(|by| by.key == open.opener)
             }

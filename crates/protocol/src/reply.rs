@@ -112,6 +112,9 @@ impl fmt::Display for Outcome {
 }
 
 /// A decision's count, in weights of the epoch that it captured.
+///
+/// Under a rule each vote weighs 1, an approval beyond the need of its clause is left out, and the
+/// threshold is the sum of the needs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Tally {
     /// The number of the epoch that it captured.
@@ -199,6 +202,9 @@ pub struct DecisionView {
     /// The opener's own id for it, if it has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<Reference>,
+    /// The rule that judges it, if the captured epoch has rules.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rule: Option<Name>,
 }
 crate::stored::in_json_or_as_fields!(DecisionView {
     committee,
@@ -209,7 +215,8 @@ crate::stored::in_json_or_as_fields!(DecisionView {
     opened_ms,
     deadline_ms,
     votes,
-    reference
+    reference,
+    rule
 });
 
 /// A proposal, and where it stands.

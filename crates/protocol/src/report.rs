@@ -134,6 +134,7 @@ impl Reports {
 
 impl Config {
     /// The weight that could block every decision anyway, and at most the rotation threshold.
+    /// Weight blocks no rule, so with rules it is the latter.
     pub fn default_stop_threshold(&self) -> Weight {
         let spare = self.total_weight().saturating_sub(self.threshold);
         spare.saturating_add(1).min(self.rotation_threshold)
@@ -206,13 +207,16 @@ impl Epoch {
         })
     }
 
-    /// Whether these keys' reports of one key are enough to freeze it.
+    /// Whether these keys' reports of one key are enough to freeze it: they have the weight, or they
+    /// could block every rule.
     pub fn is_stopped_by<'a>(
         &self,
         reporters: impl IntoIterator<Item = &'a PublicKey>,
         is_elder: bool,
     ) -> bool {
-        self.weight_among(reporters) >= self.stop_threshold(is_elder)
+        let reporters = BTreeSet::from_iter(reporters);
+        self.is_blocked_by(&reporters)
+            || self.weight_among(reporters) >= self.stop_threshold(is_elder)
     }
 
     /// The epoch that these reports would make of this one.

@@ -106,6 +106,9 @@ pub struct Open {
     /// The opener's own id for it. In one committee, at most one decision with a given reference is approved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<Reference>,
+    /// The rule that judges it. It names one exactly if its committee has rules.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rule: Option<Name>,
 }
 crate::stored::in_json_or_as_fields!(Open {
     committee,
@@ -113,7 +116,8 @@ crate::stored::in_json_or_as_fields!(Open {
     opener,
     terms,
     payload,
-    reference
+    reference,
+    rule
 });
 
 impl Open {
@@ -123,8 +127,12 @@ impl Open {
     }
 
     fn canonical(&self) -> Canonical {
-        let head =
-            Canonical::new("quorate/1/decision").text(self.committee.as_str()).raw(&self.genesis.0);
+        // A second optional text at the end could be taken for the reference.
+        let head = match &self.rule {
+            None => Canonical::new("quorate/1/decision"),
+            Some(rule) => Canonical::new("quorate/1/ruled-decision").text(rule.as_str()),
+        };
+        let head = head.text(self.committee.as_str()).raw(&self.genesis.0);
         let plain = self.terms.write(head.key(&self.opener)).bytes(&self.payload.0);
         self.reference.iter().fold(plain, |to, reference| to.text(reference.as_str()))
     }

@@ -50,6 +50,7 @@ impl Fixture {
             terms: quorate_client::terms(live, LIFE_MS),
             payload: Payload("pay Acme 40,000".into()),
             reference: None,
+            rule: None,
         };
         let id = open.id();
         self.client.open(open.sign(&self.keys[0])).await?;

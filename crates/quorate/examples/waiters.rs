@@ -26,9 +26,16 @@ fn key() -> SecretKey {
 async fn time_one(voter: Client, waiter: Client, committee: Name, due: Instant) -> Result<u128> {
     let view = voter.committee(committee).await?;
     let (genesis, opener, terms) = (view.epoch.genesis(), key().public_key(), terms(&view, 30_000));
-    let open =
-        Open { committee, genesis, opener, terms, payload: Payload::default(), reference: None }
-            .sign(&key());
+    let open = Open {
+        committee,
+        genesis,
+        opener,
+        terms,
+        payload: Payload::default(),
+        reference: None,
+        rule: None,
+    }
+    .sign(&key());
     let id = open.body.id();
     voter.open(open).await?;
     let vote = async {

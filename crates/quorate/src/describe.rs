@@ -4,10 +4,12 @@ use crate::clock::now_ms;
 use crate::terminal::{indent, table};
 use crate::visible;
 use quorate_crypto::{Hash, PublicKey};
-use quorate_protocol::reply::{Cast, Gap, GapCause, LockView, Outcome, ProposalView, Tally};
+use quorate_protocol::reply::{
+    Cast, DecisionView, Gap, GapCause, LockView, Outcome, ProposalView, Tally,
+};
 use quorate_protocol::{
-    Choice, Clearance, Config, Epoch, Id, JointTally, Member, Millis, Name, Payload, ReportedKey,
-    Succession, Suspect, Terms, Weight,
+    Choice, ClauseCount, Clearance, Config, Epoch, Id, JointTally, Member, Millis, Name, Payload,
+    ReportedKey, Rule, Succession, Suspect, Terms, Weight,
 };
 use std::fmt::Display;
 use std::time::{Duration, SystemTime};
@@ -188,9 +190,11 @@ pub fn accusation(terms: &Terms, parent: &Epoch) -> Option<(&'static str, String
     Some(("accuses", format!("{whose}, so a thaw must revoke or pardon that")))
 }
 
-fn role(member: &Member) -> String {
+fn role(member: &Member, config: &Config) -> String {
     match (member.weight, member.may_open) {
-        (0, _) => "opens only".into(),
+        (0, _) if config.clauses().all(|it| !it.members.contains(&member.name)) => {
+            "opens only".into()
+        }
         (weight, true) => format!("weight {weight}"),
         (weight, false) => format!("weight {weight}, cannot open"),
     }
@@ -199,11 +203,34 @@ fn role(member: &Member) -> String {
 /// The name, role and key of each member and guardian.
 fn seats(config: &Config) -> Vec<(Name, String, PublicKey)> {
     let guardians = config.guardians().iter().map(|it| (it.name, "guardian".into(), it.key));
-    config.members.iter().map(|it| (it.name, role(it), it.key)).chain(guardians).collect()
+    config.members.iter().map(|it| (it.name, role(it, config), it.key)).chain(guardians).collect()
 }
 
 pub fn quorum(config: &Config) -> String {
-    format!("{} of {}", config.threshold, config.total_weight())
+    match config.rules.len() {
+        0 => format!("{} of {}", config.threshold, config.total_weight()),
+        _ => format!(
+            "rule {}",
+            Vec::from_iter(config.rules.iter().map(|it| it.name.as_str())).join(" or ")
+        ),
+    }
+}
+
+/// One of the [`fields`].
+pub fn rule(name: Name, config: &Config) -> (&'static str, String) {
+    let found = config.rules.iter().find(|rule| rule.name == name);
+    ("rule", format!("{name}: {}", found.map_or("no such rule now".into(), Rule::condition)))
+}
+
+/// One of the [`fields`], unless the clause is met.
+pub fn unmet(clause: ClauseCount) -> Option<(&'static str, String)> {
+    let lacks = usize::from(clause.need).saturating_sub(clause.approved.len());
+    (lacks > 0).then(|| ("needs", format!("{lacks} more of {}", list(clause.waiting))))
+}
+
+pub fn approvals(view: &DecisionView) -> String {
+    let rule = view.rule.map(|name| format!(" as {name}")).unwrap_or_default();
+    format!("{} of {}{rule}", view.tally.approvals, view.tally.threshold)
 }
 
 pub fn epoch(epoch: &Epoch) -> String {
@@ -212,18 +239,24 @@ pub fn epoch(epoch: &Epoch) -> String {
         .into_iter()
         .map(|(name, role, key)| [name.to_string(), role, key.to_string()]);
     let frozen = if config.frozen { ", but it is FROZEN and opens none" } else { "" };
+    let is_weak = config.rotation_threshold <= config.weight_of_a_faction();
+    let weak = if is_weak { "; WARNING: one clause can rotate another away" } else { "" };
     let rules = [
         (
             "decisions",
             format!("need {}, within {}{frozen}", quorum(config), life(config.max_life_ms)),
         ),
-        ("rotations", format!("need {} of {}", config.rotation_threshold, config.total_weight())),
+        (
+            "rotations",
+            format!("need {} of {}{weak}", config.rotation_threshold, config.total_weight()),
+        ),
         ("survives", resilience(config)),
     ];
     let revoked =
         (!config.revoked.is_empty()).then(|| ("revoked", count(config.revoked.len(), "key")));
     let stop = config.stop_threshold.map(|it| ("stops", format!("at reports of weight {it}")));
-    let rules = rules.into_iter().chain(stop).chain(safeguards(config)).chain(revoked);
+    let named = config.rules.iter().map(|it| rule(it.name, config));
+    let rules = named.chain(rules).chain(stop).chain(safeguards(config)).chain(revoked);
     indent(&table(members)) + &fields(rules)
 }
 
@@ -294,7 +327,7 @@ fn resilience(config: &Config) -> String {
             "0 lost keys; one loss can leave it to the guardians".into()
         }
         0 => "WARNING: 0 lost keys; one loss can stop it from ever rotating again".into(),
-        rotating if rotating == deciding => count(rotating, "lost key"),
+        rotating if rotating == deciding || !config.rules.is_empty() => count(rotating, "lost key"),
         rotating => {
             format!("{} (it could still decide with {deciding} lost)", count(rotating, "lost key"))
         }
@@ -323,6 +356,16 @@ pub fn changes(old: &Config, new: &Config) -> Vec<[String; 3]> {
             row("~", name, format!("{old_role} -> {role}"));
         }
     }
+    for rule in old.rules.iter().filter(|was| new.rules.iter().all(|is| is.name != was.name)) {
+        row("-", &format!("rule {}", rule.name), rule.condition());
+    }
+    for rule in new.rules.iter().filter(|is| !old.rules.contains(is)) {
+        let what = format!("rule {}", rule.name);
+        match old.rules.iter().find(|was| was.name == rule.name) {
+            Some(was) => row("~", &what, format!("{} -> {}", was.condition(), rule.condition())),
+            None => row("+", &what, rule.condition()),
+        }
+    }
     for key in new.revoked.difference(&old.revoked) {
         let holder = before.iter().find(|was| was.2 == *key);
         let whose = holder.map_or("a key with no seat".into(), |was| format!("{}'s key", was.0));
@@ -340,7 +383,7 @@ pub fn changes(old: &Config, new: &Config) -> Vec<[String; 3]> {
         let (safeguards, recovery) = (config.safeguards.as_ref(), config.recovery());
         let or_none = |value: Option<String>| value.unwrap_or("none".into());
         [
-            ("threshold", config.threshold.to_string()),
+            ("threshold", or_none(config.rules.is_empty().then(|| config.threshold.to_string()))),
             ("rotation threshold", config.rotation_threshold.to_string()),
             ("stop threshold", config.stop_threshold.map_or("default".into(), |it| it.to_string())),
             ("longest life", life(config.max_life_ms)),

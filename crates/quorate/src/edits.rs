@@ -6,8 +6,11 @@ use crate::signing::MINUTE_MS;
 use anyhow::{Context, Result};
 use quorate_client::Changes;
 use quorate_crypto::PublicKey;
-use quorate_protocol::{Config, Guardian, Member, Millis, Name, NameError, Suspect, Weight};
+use quorate_protocol::{
+    Config, Guardian, Member, Millis, Name, NameError, Rule, RuleError, Suspect, Weight,
+};
 use serde::Deserialize;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -50,6 +53,10 @@ pub fn named_key(text: &str) -> Result<(Name, PublicKey)> {
     Ok((name(owner)?, quorate_keys::read_public_key(source)?))
 }
 
+fn rule(text: &str) -> Result<Rule, RuleError> {
+    text.to_ascii_lowercase().parse()
+}
+
 fn named_weight(text: &str) -> Result<(Name, u16)> {
     let (owner, weight) = text.split_once('=').context("expected NAME=WEIGHT")?;
     Ok((name(owner)?, weight.trim().parse().context("a weight is from 0 to 65535")?))
@@ -90,7 +97,10 @@ pub struct Settings {
     /// The weight that approves a decision
     #[arg(long, value_name = "N")]
     pub threshold: Option<Weight>,
-    /// The weight that approves a rotation [default: the least allowed, unless set higher before]
+    /// In place of a threshold, add or replace a rule that decisions can name, such as 'large=2 of a,b; 1 of c,d'
+    #[arg(long, value_name = "NAME=CLAUSES", value_parser = rule, conflicts_with = "threshold")]
+    pub rule: Vec<Rule>,
+    /// The weight that approves a rotation [default: the least allowed, and more than any one clause has]
     #[arg(long, value_name = "N")]
     rotation_threshold: Option<Weight>,
     /// The weight of reports of a stolen key that freezes it, or `default`: the weight that could block every decision
@@ -152,6 +162,9 @@ pub struct Edits {
     /// The keys that leave unrevoked were not stolen. It must be said if any leaves with or during a freeze
     #[arg(long)]
     pub routine: bool,
+    /// End a rule; after the last, give --threshold
+    #[arg(long, value_name = "NAME", value_parser = name)]
+    pub remove_rule: Vec<Name>,
     /// Let a member open decisions again
     #[arg(long, value_name = "NAME", value_parser = name)]
     pub allow_open: Vec<Name>,
@@ -208,6 +221,8 @@ impl Edits {
             revoke: self.revoke.clone(),
             weights: settings.weight.clone(),
             may_open: allowed.chain(settings.deny_open.iter().map(|it| (*it, false))).collect(),
+            rules: settings.rule.clone(),
+            remove_rules: self.remove_rule.clone(),
             threshold: settings.threshold,
             rotation_threshold: settings.rotation_threshold,
             stop_threshold: settings.stop_threshold.map(|it| it.0),
@@ -223,7 +238,10 @@ impl Edits {
 struct CommitteeFile {
     #[serde(default, rename = "version")]
     _version: Version,
-    threshold: Weight,
+    threshold: Option<Weight>,
+    /// The clauses of each, by its name.
+    #[serde(default)]
+    rules: BTreeMap<String, String>,
     rotation_threshold: Option<Weight>,
     stop_threshold: Option<Weight>,
     max_life: Option<String>,
@@ -273,7 +291,12 @@ fn read_config(path: &Path, is_frozen: bool) -> Result<Config> {
     };
     let build = || {
         let members = file.members.iter().map(member).collect::<Result<_>>()?;
-        let defaults = Config::new(members, file.threshold);
+        anyhow::ensure!(
+            file.threshold.is_some() == file.rules.is_empty(),
+            usage("give either `threshold` or `[rules]`")
+        );
+        let defaults = Config::new(members, file.threshold.unwrap_or(0));
+        let rules = file.rules.iter().map(|(name, clauses)| rule(&format!("{name}={clauses}")));
         let guardians = file.guardians.iter().map(|entry| holder(&entry.name, &entry.key));
         let safeguards = SafeguardEdits {
             rotation_delay: span("rotation_delay", &file.rotation_delay, delay)?,
@@ -282,12 +305,16 @@ fn read_config(path: &Path, is_frozen: bool) -> Result<Config> {
             recovery_threshold: file.recovery_threshold,
             recovery_delay: span("recovery_delay", &file.recovery_delay, millis)?,
         };
+        let changes = Changes {
+            rules: rules.collect::<Result<_, _>>().map_err(usage)?,
+            rotation_threshold: file.rotation_threshold,
+            ..safeguards.changes()
+        };
         anyhow::Ok(Config {
-            rotation_threshold: file.rotation_threshold.unwrap_or(defaults.rotation_threshold),
             max_life_ms: span("max_life", &file.max_life, millis)?.unwrap_or(defaults.max_life_ms),
             frozen: file.frozen.unwrap_or(is_frozen),
             stop_threshold: file.stop_threshold,
-            ..safeguards.changes().apply(&defaults).map_err(usage)?
+            ..changes.apply(&defaults).map_err(usage)?
         })
     };
     build().with_context(|| path.display().to_string())

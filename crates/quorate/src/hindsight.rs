@@ -41,7 +41,7 @@ impl Lingering {
         let vote = view.votes.iter().find(|cast| cast.key == key).map(|cast| cast.choice);
         let opened = opener(view, captured).is_some_and(|member| member.key == key);
         let approved = vote == Some(Choice::Approve);
-        let may_vote = vote.is_none() && captured.weight_of(&key) > 0;
+        let may_vote = vote.is_none() && view.jury(captured).is_some_and(|it| it.has(&key));
         (opened || approved || may_vote).then(|| Self {
             id: view.id,
             key,

@@ -53,6 +53,7 @@ impl Witnessed {
             terms,
             payload,
             reference: None,
+            rule: None,
         };
         let proposal =
             Proposal { next: epoch.successor(epoch.config().clone())?.into(), proposer: me, terms };

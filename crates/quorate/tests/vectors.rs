@@ -5,6 +5,8 @@
 
 #[path = "vectors/reports.rs"]
 mod reports;
+#[path = "vectors/rules.rs"]
+mod rules;
 
 use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 use curve25519_dalek::{Scalar, scalar::clamp_integer};
@@ -154,6 +156,7 @@ fn open(opener: &str) -> Signed<Open> {
         terms: TERMS,
         payload: Payload("pay 12 € to Zoë".into()),
         reference: None,
+        rule: None,
     }
     .sign(&key)
 }

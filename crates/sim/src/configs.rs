@@ -3,9 +3,11 @@
 use crate::keys::P256_OPERATORS;
 use crate::{World, operator, pick};
 use quorate_crypto::PublicKey;
-use quorate_protocol::{Config, Guardian, Member, RecoveryQuorum, Safeguards};
+use quorate_protocol::{
+    Clause, Config, Guardian, MAX_RULE_PLACES, Member, Name, RecoveryQuorum, Rule, Safeguards,
+};
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use std::collections::BTreeSet;
 
 /// There are only so many more candidates than seats.
@@ -97,6 +99,9 @@ fn complete(world: &mut World, mut members: Vec<Member>, barred: &Barred) -> Con
     if world.rng.random_bool(world.scenario.safeguarded) {
         config.safeguards = draw_safeguards(world, &config, barred);
     }
+    if has_rules(world) && world.rng.random_bool(0.7) {
+        draw_rules(world, &mut config);
+    }
     config
 }
 
@@ -118,4 +123,45 @@ fn draw_safeguards(world: &mut World, config: &Config, barred: &Barred) -> Optio
 
 fn is_new_to(members: &[Member], candidate: &Member) -> bool {
     members.iter().all(|old| old.key != candidate.key && old.name != candidate.name)
+}
+
+/// In a quarter of all runs, most epochs have rules in place of their threshold.
+fn has_rules(world: &World) -> bool {
+    world.charter.network().0[5].is_multiple_of(4)
+}
+
+fn rule_names() -> impl Iterator<Item = Name> {
+    ["small", "large", "urgent"].into_iter().map(|it| it.parse().expect("it is a name"))
+}
+
+fn draw_rules(world: &mut World, config: &mut Config) {
+    let count = world.rng.random_range(1..=3);
+    for name in rule_names().choose_multiple(&mut world.rng, count) {
+        let mut members = config.members.clone();
+        members.shuffle(&mut world.rng);
+        members.truncate(world.rng.random_range(1..=members.len().min(MAX_RULE_PLACES / count)));
+        let size = members.len().div_ceil(world.rng.random_range(1..=3));
+        let clause = |part: &[Member]| {
+            let need = world.rng.random_range(1..=part.len());
+            let except_opener = need < part.len() && world.rng.random();
+            Clause {
+                need: need as u16,
+                members: part.iter().map(|it| it.name).collect(),
+                except_opener,
+            }
+        };
+        config.rules.push(Rule { name, clauses: members.chunks(size).map(clause).collect() });
+    }
+    config.threshold = 0;
+}
+
+/// One of the rules of `epoch`. Unless it `must_fit`, now and then any, or none.
+pub(crate) fn rule_to_name(world: &mut World, epoch: &Config, must_fit: bool) -> Option<Name> {
+    if !has_rules(world) {
+        None
+    } else if must_fit || world.rng.random_bool(0.9) {
+        epoch.rules.iter().map(|rule| rule.name).choose(&mut world.rng)
+    } else {
+        rule_names().nth(world.rng.random_range(0..4))
+    }
 }

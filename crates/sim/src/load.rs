@@ -369,7 +369,9 @@ impl Load {
         };
         let payload = Payload(vec![7; world.rng.random_range(0..=most_bytes)].into());
         let (reference, payload) = self.references.draw(world, payload, self.is_calm);
-        let open = Open { committee, genesis: epoch.genesis(), opener, terms, payload, reference };
+        let rule = configs::rule_to_name(world, epoch.config(), self.is_calm);
+        let open =
+            Open { committee, genesis: epoch.genesis(), opener, terms, payload, reference, rule };
         let id = open.id();
         self.items.insert(id, (committee, Subject::Decision, terms.generation_id));
         self.signed_at.entry(id).or_insert(world.now());
@@ -478,6 +480,9 @@ impl Load {
             }
             (Request::Vote(vote), Reply::Voted(tally)) => self.note(vote.id, tally.outcome),
             (_, Reply::Decision(view)) => {
+                view.rule
+                    .iter()
+                    .for_each(|_| self.client.summary.note("ruled", view.tally.outcome));
                 view.tally
                     .clearance
                     .iter()

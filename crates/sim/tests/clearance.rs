@@ -94,7 +94,7 @@ impl Story {
         let (terms, live, key) = (self.terms(0), &self.script.epoch, operator(opener).0);
         let (committee, genesis, opener) = (live.committee(), live.genesis(), key.public_key());
         let (payload, reference) = (Payload::default(), Some(reference.parse().unwrap()));
-        Open { committee, genesis, opener, terms, payload, reference }.sign(key).into()
+        Open { committee, genesis, opener, terms, payload, reference, rule: None }.sign(key).into()
     }
 
     fn open(&mut self, opener: usize, approver: usize) -> Decision {

@@ -5,7 +5,7 @@ from .client import Client
 from .cluster import Cluster
 from .committee import Committee
 from .encoding import from_json, shard_of, to_json
-from .epochs import Config, Epoch, Guardian, Member, RecoveryQuorum, Safeguards
+from .epochs import Clause, Config, Epoch, Guardian, Member, RecoveryQuorum, Rule, Safeguards
 from .errors import (
     CursorExpired,
     Failure,
@@ -64,6 +64,7 @@ __all__ = [
     "Audit",
     "Certificate",
     "Chain",
+    "Clause",
     "Client",
     "Cluster",
     "Committee",
@@ -107,6 +108,7 @@ __all__ = [
     "Request",
     "RosterHistory",
     "Rotation",
+    "Rule",
     "Safeguards",
     "SignedOpen",
     "SignedProposal",

@@ -107,13 +107,15 @@ class Committee:
         *,
         life: timedelta | None = None,
         reference: str | None = None,
+        rule: str | None = None,
     ) -> Decision:
         """Opens a decision. This is not a vote.
 
         `reference` is your own id for it. If a decision that is open, approved or interrupted has
-        that, you are given that decision, or `ReferenceTaken` if it has another payload.
+        that, you are given that decision, or `ReferenceTaken` if it has another payload or rule.
+        `rule` names the rule that judges it, if the committee has rules.
         """
-        request = self._sign_open(payload, reference, opener, self._read_live(), life)
+        request = self._sign_open(payload, reference, opener, self._read_live(), life, rule)
         return self._opened(request, cast(Opened, self.client.submit(request)))
 
     def open_many(
@@ -123,6 +125,7 @@ class Committee:
         *,
         life: timedelta | None = None,
         references: Iterable[str] | None = None,
+        rule: str | None = None,
     ) -> list[Decision | Failure]:
         """Opens decisions in batches, and gives each one's result in its place."""
         live = self._read_live()
@@ -132,7 +135,7 @@ class Committee:
             else zip(payloads, references, strict=True)
         )
         # All are signed first, so that a bad payload cannot strand decisions already sent.
-        requests = [self._sign_open(*pair, opener, live, life) for pair in pairs]
+        requests = [self._sign_open(*pair, opener, live, life, rule) for pair in pairs]
         results: list[Decision | Failure] = []
         for request, answer in zip(requests, self.client.batch(requests), strict=True):
             try:
@@ -284,9 +287,12 @@ class Committee:
         opener: Signer,
         live: LiveEpoch,
         life: timedelta | None,
+        rule: str | None,
     ) -> SignedOpen:
         terms = self._terms(live, life, DECISION_LIFE)
-        body = Open(self.name, self.genesis, opener.public_key, terms, payload.hex(), reference)
+        body = Open(
+            self.name, self.genesis, opener.public_key, terms, payload.hex(), reference, rule
+        )
         return unsent(SignedOpen(body, signature_by(opener, body.message)))
 
     def _terms(self, live: LiveEpoch, life: timedelta | None, usual: timedelta) -> Terms:
@@ -308,11 +314,12 @@ class Committee:
 
     def _first_opened(self, again: Open, id: str) -> Decision:
         first = self.decision(id)
-        if first.reference is None or (first.reference, first.payload) != (
+        if first.reference is None or (first.reference, first.rule, first.payload) != (
             again.reference,
+            again.rule,
             again.payload,
         ):
-            raise Invalid("the answer holds a decision with another reference or payload")
+            raise Invalid("the answer holds a decision with another reference, rule or payload")
         return first
 
     def _rotation(self, proposal: Proposal) -> Rotation:

@@ -89,6 +89,27 @@ class Pardon(Signable, frozen=True):
     keys: tuple[Suspect, ...]
 
 
+class Clause(Signable, frozen=True):
+    """So many of the members of these names. Each counts once, whatever its weight."""
+
+    need: int
+    members: tuple[str, ...]
+    except_opener: bool = False
+    """Whether a member has no vote on a decision that it has opened."""
+
+
+class Rule(Signable, frozen=True):
+    """One way to approve a decision. Every clause must hold."""
+
+    name: str
+    clauses: tuple[Clause, ...]
+
+    @classmethod
+    def parse(cls, text: str) -> Rule:
+        """Reads `large=2 of a,b; 1 of c,d except opener`."""
+        return call("parse_rule", Rule, text=text)
+
+
 class Config(Signable, frozen=True, dict=True, omit_defaults=True):
     """Who signs, and how many must."""
 
@@ -105,6 +126,8 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
     reported: Reported | None = None
     pardon: Pardon | None = None
     """The last that it gave. `Epoch.successor` sets this and `reported`."""
+    rules: tuple[Rule, ...] = ()
+    """If there are any, `threshold` is 0 and each decision names one."""
 
     def __post_init__(self) -> None:
         force_setattr(self, "revoked", tuple(sorted(set(map(check_key, self.revoked)))))
@@ -115,18 +138,21 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
         cls,
         members: Iterable[Member],
         *,
-        threshold: int,
+        threshold: int = 0,
+        rules: Iterable[Rule | str] = (),
         rotation_threshold: int | None = None,
         stop_threshold: int | None = None,
         max_life: timedelta = timedelta(days=7),
         frozen: bool | None = None,
     ) -> Config:
-        """The rotation threshold defaults to the least that is allowed.
+        """Give `threshold` or `rules`. The rotation threshold defaults to the least that is safe.
 
         Unless `frozen` is given, `Epoch.successor` leaves a frozen committee frozen.
         """
         config = _changed(
             call("new_config", Raw, members=tuple(members), threshold=threshold),
+            threshold=threshold,
+            rules=_rules(rules),
             rotation_threshold=rotation_threshold,
             stop_threshold=stop_threshold,
             max_life_ms=max_life // MILLISECOND,
@@ -141,6 +167,8 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
         remove: Iterable[str] = (),
         revoke: Iterable[str] = (),
         threshold: int | None = None,
+        rules: Iterable[Rule | str] = (),
+        remove_rules: Iterable[str] = (),
         rotation_threshold: int | None = None,
         stop_threshold: int | None = None,
         max_life: timedelta | None = None,
@@ -151,12 +179,15 @@ class Config(Signable, frozen=True, dict=True, omit_defaults=True):
 
         `revoke` marks keys as stolen, for good, and takes their seats. `routine` says that the
         members who leave in this call were not robbed, which `Epoch.successor` asks in a freeze.
+        Each of `rules` is added, or replaces the rule of its name.
         """
         config = _changed(
             self,
             add=tuple(add),
             remove=set(remove),
             revoke=sorted(map(check_key, revoke)),
+            rules=_rules(rules),
+            remove_rules=tuple(remove_rules),
             threshold=threshold,
             rotation_threshold=rotation_threshold,
             stop_threshold=stop_threshold,
@@ -285,6 +316,10 @@ class Epoch(Signable, frozen=True, dict=True):
     @property
     def founding_message(self) -> bytes:
         return message("founding_message", epoch=self)
+
+
+def _rules(rules: Iterable[Rule | str]) -> list[Rule]:
+    return [Rule.parse(rule) if isinstance(rule, str) else rule for rule in rules]
 
 
 def _changed(config: Config | Raw, **changes: object) -> Config:

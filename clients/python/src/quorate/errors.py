@@ -92,7 +92,7 @@ class Stale(Refused):
 
 
 class ReferenceTaken(Refused):
-    """A decision with another payload has the reference. `details` has its `id`."""
+    """A decision with another payload or rule has the reference. `details` has its `id`."""
 
 
 class Interrupted(Refused):

@@ -104,6 +104,11 @@ class Decision(_Item[Open, Tally]):
     def reference(self) -> str | None:
         return self.request.reference
 
+    @property
+    def rule(self) -> str | None:
+        """Its opener chose this, so check that it is the right one for the payload."""
+        return self.request.rule
+
     def status(self) -> DecisionView:
         """The votes so far, on the server's word."""
         return self._read(DecisionView)

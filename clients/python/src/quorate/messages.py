@@ -81,6 +81,7 @@ class Open(Signable, frozen=True, dict=True, omit_defaults=True):
     terms: Terms
     payload_hex: Hex = field(name="payload")
     reference: str | None = None
+    rule: Name | None = None
 
     def __post_init__(self) -> None:
         if self.reference is not None:

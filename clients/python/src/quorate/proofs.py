@@ -77,6 +77,10 @@ class Certificate(Signable, frozen=True):
         return self.open.body.reference
 
     @property
+    def rule(self) -> str | None:
+        return self.open.body.rule
+
+    @property
     def receipt_message(self) -> bytes:
         return message("receipt_message", certificate=self._bare())
 

@@ -175,7 +175,8 @@ class InboxStream(Stream):
 
     def would_list(self, view: ItemView, judge: Epoch) -> bool:
         has_voted = any(vote.key == self._key for vote in view.votes)
-        return judge.config.weight_of([self._key]) > 0 and not has_voted
+        always_votes = judge.config.weight_of([self._key]) > 0 and not judge.config.rules
+        return always_votes and not has_voted
 
     def open_items(self, committees: Iterable[str]) -> list[ItemView]:
         """An inbox leaves out what its key has voted on, so each committee is asked too."""

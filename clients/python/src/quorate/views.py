@@ -58,6 +58,7 @@ class DecisionView(Struct, frozen=True):
     deadline_ms: int
     votes: tuple[Cast, ...]
     reference: str | None = None
+    rule: Name | None = None
 
     @property
     def outcome(self) -> DecisionOutcome:

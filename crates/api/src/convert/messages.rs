@@ -134,7 +134,7 @@ structs! {
     Cursor { generation, sequence }
     Vote { committee, subject, id, epoch_hash, choice, voter, signature }
     Terms { generation, generation_id, nonce, submit_by_ms, deadline_ms }
-    Open { committee, genesis, opener, terms, payload, reference }
+    Open { committee, genesis, opener, terms, payload, reference, rule }
     SignedOpen { body, signature }
     Proposal { next, proposer, terms }
     SignedProposal { body, signature }
@@ -142,8 +142,10 @@ structs! {
     Member { name, key, weight, may_open }
     Config {
         members, threshold, rotation_threshold, max_life_ms, frozen, safeguards, revoked,
-        stop_threshold, reported, pardon
+        stop_threshold, reported, pardon, rules
     }
+    Rule { name, clauses }
+    Clause { need, members, except_opener }
     Approved { proposal, approvals }
     Report { committee, genesis, since, stolen, reporter, signature }
     Reported { key, by }
@@ -164,7 +166,9 @@ structs! {
     Opened { epoch_hash, tally, id }
     CommitteeView { epoch, generation, generation_id }
     Cast { voter, key, choice }
-    DecisionView { committee, id, epoch_hash, tally, opener, opened_ms, deadline_ms, votes, reference }
+    DecisionView {
+        committee, id, epoch_hash, tally, opener, opened_ms, deadline_ms, votes, reference, rule
+    }
     ProposalView { id, proposal, outcome, tally, votes, lock }
     LockView { recovery, delay_ms, approved_ms, veto_weight, veto_needed }
     Chain { links, receipt, live, time_receipts, births }
@@ -319,6 +323,7 @@ oneofs! {
         Forbidden { reason }
         OnHold { reason }
         Reported { keys }
+        WrongRule { epoch, rules }
         ReferenceTaken { id },
         not Unrecognized
     }

@@ -1,4 +1,4 @@
-//! A short cut for a `Request` that holds a small open with no reference.
+//! A short cut for a `Request` that holds a small open with no reference and no rule.
 //!
 //! It reads the fields if they are in order, as protobuf libraries leave them. Anything else, every
 //! error included, is left to prost.
@@ -19,7 +19,7 @@ pub(crate) fn read(request: &[u8]) -> Option<Box<Signed<Open>>> {
     let terms = read_terms(Fields(open.bytes(4)?))?;
     let payload = open.last(5).filter(|it| it.len() <= MAX_ROW_PAYLOAD_BYTES)?;
     let payload = Payload(Bytes::copy_from_slice(payload));
-    let body = Open { committee, genesis, opener, terms, payload, reference: None };
+    let body = Open { committee, genesis, opener, terms, payload, reference: None, rule: None };
     Some(Box::new(Signed { body, signature }))
 }
 

@@ -81,7 +81,7 @@ impl Fields<'_> {
     }
 
     fn open(&mut self, field: u32, Signed { body, signature }: &Signed<Open>) {
-        let Open { committee, genesis, opener, terms, payload, reference } = body;
+        let Open { committee, genesis, opener, terms, payload, reference, rule } = body;
         let Terms { generation, generation_id, nonce, submit_by_ms, deadline_ms } = *terms;
         self.message(field, |to| {
             to.message(1, |to| {
@@ -97,6 +97,7 @@ impl Fields<'_> {
                 });
                 to.bytes(5, &payload.0);
                 reference.iter().for_each(|it| to.bytes(6, it.as_str().as_bytes()));
+                rule.iter().for_each(|it| to.bytes(7, it.as_str().as_bytes()));
             });
             to.bytes(2, &signature.0);
         });

@@ -34,7 +34,7 @@ fn lasting_terms(committee: &CommitteeView) -> Terms {
 fn open(committee: &CommitteeView, payload: &Payload) -> Signed<Open> {
     let (epoch, terms, payload) = (&committee.epoch, lasting_terms(committee), payload.clone());
     let (committee, genesis, opener) = (epoch.committee(), epoch.genesis(), KEYS[0].public_key());
-    Open { committee, genesis, opener, terms, payload, reference: None }.sign(&KEYS[0])
+    Open { committee, genesis, opener, terms, payload, reference: None, rule: None }.sign(&KEYS[0])
 }
 
 fn propose(committee: &CommitteeView, next: &Arc<Epoch>, by: &SecretKey) -> Signed<Proposal> {

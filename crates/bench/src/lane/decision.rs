@@ -31,6 +31,7 @@ impl Lane<'_> {
             terms: self.terms(committee, pace),
             payload,
             reference,
+            rule: None,
         };
         let (id, signature) = (body.id(), layout.key(opener).sign(&body.message()));
         let request = Request::Open(Box::new(Signed { body, signature }));

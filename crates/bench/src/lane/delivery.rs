@@ -184,6 +184,7 @@ impl Lane<'_> {
                 deadline_ms: proof.open.body.terms.deadline_ms,
                 votes: casts.collect(),
                 reference: None,
+                rule: None,
             }))
         };
         self.observer.answered(self.now, &sent, &Ok(reply));

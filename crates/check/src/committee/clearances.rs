@@ -14,20 +14,19 @@ impl Committee {
     ) -> Checked {
         let shown = shown.ok_or_else(|| breach!(S, "an approval comes with no clearance"))?;
         let Some(decision) = self.decisions.get(&item) else { return Ok(()) };
-        let Some(captured) = &decision.captured else { return Ok(()) };
+        let Some(jury) = &decision.jury else { return Ok(()) };
         // Not every answer lists the votes, so it may not be known just who approved.
         let fits = |live: &Epoch| {
             let ballots = &decision.item.ballots;
             let may_approve = |key| ballots.may_count((key, Choice::Approve));
             let is_short = |approves: &dyn Fn(_) -> bool| {
-                captured.weight_where(|key| approves(key) && !live.has_revoked(key))
-                    < captured.threshold
+                jury.approvals(|key| approves(key) && !live.has_revoked(key)) < jury.threshold
             };
             let is_stolen = live.has_revoked(decision.item.terms.author);
             match shown {
                 Clearance::Revoked => {
                     is_stolen
-                        || captured.keys().any(|key| live.has_revoked(key) && may_approve(key))
+                        || jury.epoch.keys().any(|key| live.has_revoked(key) && may_approve(key))
                             && is_short(&|key| ballots.has_counted((key, Choice::Approve)))
                 }
                 _ => {

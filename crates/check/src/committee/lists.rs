@@ -68,7 +68,7 @@ impl Committee {
     }
 
     fn is_a_voter_on(&self, decision: ItemId, key: Key) -> bool {
-        self.decisions[&decision].captured.iter().any(|epoch| epoch.weight_of(key) > 0)
+        self.decisions[&decision].jury.iter().any(|jury| jury.weight_of(key) > 0)
     }
 
     fn surely_awaits(&self, id: ItemId, item: &Item, key: Key, moment: &Moment) -> bool {

@@ -87,6 +87,9 @@ impl Committee {
             Fact::Referring { item, reference, payload } => {
                 self.note_reference(item, reference, payload)
             }
+            Fact::Ruling { item, rule } => {
+                self.decisions.entry(item).and_modify(|it| it.rule = Some(rule));
+            }
             Fact::Proposing { item, terms, ref next } => {
                 let named = self.parent_of(next);
                 let new = || Proposal::new(Item::new(moment.at, terms), named, (**next).clone());

@@ -82,6 +82,13 @@ impl Committee {
                 require!(is_right, P2, "its opener may open in epoch {epoch}");
                 self.chain.show_live(epoch, moment.sent, moment.at)
             }
+            (Ask::Submit(_), Refusal::WrongRule { epoch }) => {
+                self.check_reachable(epoch)?;
+                let rule = self.decisions.get(&item).and_then(|it| it.rule);
+                let is_right = self.may_be(epoch, |it| it.clauses_of(rule).is_none());
+                require!(is_right, P2, "its rule fits epoch {epoch}");
+                self.chain.show_live(epoch, moment.sent, moment.at)
+            }
             (Ask::Submit(_), Refusal::Frozen { epoch }) => {
                 self.check_reachable(epoch)?;
                 require!(self.may_be(epoch, |it| it.frozen), P2, "epoch {epoch} is not frozen");

@@ -5,7 +5,7 @@ use crate::moment::Moment;
 use crate::proposal::Proposal;
 use crate::record::{
     Answer, Ask, Cast, Choice, Epoch, ItemId, Key, Micros, Outcome, Refusal, Report, Reporting,
-    Upset,
+    Rule, Upset,
 };
 use crate::violation::{Checked, breach, require};
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,15 +56,25 @@ impl Epoch {
         self.reporting.stop_threshold.unwrap_or(blocking.min(self.rotation_threshold))
     }
 
-    /// The most weight that these reports bring against any one key.
-    fn heaviest<'a>(&self, reports: impl IntoIterator<Item = &'a Report>) -> u32 {
-        let mut weights = BTreeMap::<Key, u32>::new();
+    /// Whether those who report any one key have the weight `threshold`, or could block every rule.
+    fn is_stopped_by<'a>(
+        &self,
+        reports: impl IntoIterator<Item = &'a Report>,
+        threshold: u32,
+    ) -> bool {
+        let mut reporters = BTreeMap::<Key, Vec<Key>>::new();
         for report in reports {
             if report.since == self.reports_since() && !self.revokes_either(report) {
-                *weights.entry(report.stolen).or_default() += self.weight_of(report.reporter);
+                reporters.entry(report.stolen).or_default().push(report.reporter);
             }
         }
-        weights.into_values().max().unwrap_or(0)
+        reporters.values().any(|keys| {
+            let reports = |key| keys.contains(&key);
+            let is_blocked =
+                |rule: &Rule| rule.clauses.iter().any(|it| it.is_lost_without(reports));
+            self.weight_where(reports) >= threshold
+                || !self.rules.is_empty() && self.rules.iter().all(is_blocked)
+        })
     }
 }
 
@@ -91,7 +101,7 @@ impl Committee {
     /// The freeze that the reports sent so far may have made of `parent`. Its hash is unknown.
     pub(super) fn possible_stop(&self, parent: &Epoch) -> Option<Epoch> {
         let is_due =
-            !parent.frozen && parent.heaviest(&self.reports.signed) >= parent.stop_threshold();
+            !parent.frozen && parent.is_stopped_by(&self.reports.signed, parent.stop_threshold());
         is_due.then(|| Epoch {
             number: parent.number + 1,
             parent: parent.hash,
@@ -113,7 +123,7 @@ impl Committee {
         let reports = BTreeSet::from_iter(reports);
         require!(reports.is_subset(&self.reports.signed), Justification, "nobody sent its reports");
         require!(
-            parent.heaviest(&reports) >= parent.stop_threshold(),
+            parent.is_stopped_by(&reports, parent.stop_threshold()),
             Justification,
             "too few reported"
         );
@@ -141,11 +151,11 @@ impl Committee {
                     P2,
                     "it has another stop threshold"
                 );
-                let weight = epoch.heaviest(standing.iter().filter(|it| it.1).map(|it| &it.0));
+                let signed = standing.iter().filter(|it| it.1).map(|it| &it.0);
                 // A restored fleet freezes nothing until proving is closed.
                 let is_excused = epoch.frozen || self.chain.is_void();
                 require!(
-                    weight < *stop_threshold || is_excused,
+                    !epoch.is_stopped_by(signed, *stop_threshold) || is_excused,
                     T,
                     "enough have reported, yet it is not frozen"
                 );

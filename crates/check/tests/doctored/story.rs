@@ -21,6 +21,7 @@ pub fn epoch(number: u64, keys: &[Key], threshold: u32, rotation_threshold: u32)
         safeguards: None,
         revoked: Vec::new(),
         reporting: Default::default(),
+        rules: Default::default(),
     }
 }
 

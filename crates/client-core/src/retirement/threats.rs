@@ -7,7 +7,8 @@
 use super::{Retirement, has_voted};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Outcome, ProposalView};
-use quorate_protocol::{Choice, Config, Epoch, Succession};
+use quorate_protocol::{Choice, Config, Epoch, Rule, Succession};
+use std::collections::BTreeSet;
 
 /// What a proposal would do for the key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -124,7 +125,15 @@ fn gains(key: &PublicKey, old: &Epoch, new: &Epoch) -> bool {
         let is_guardian = epoch.guardian(key).is_some();
         [epoch.holds(key).into(), epoch.weight_of(key), may_open.into(), is_guardian.into()]
     };
+    let rules = |epoch: &'_ Epoch| {
+        let name = epoch.name_of(key);
+        let lists_it = |rule: &&Rule| {
+            rule.clauses.iter().flat_map(|it| &it.members).any(|it| Some(*it) == name)
+        };
+        BTreeSet::from_iter(epoch.config().rules.iter().filter(lists_it).map(|rule| rule.name))
+    };
     powers(new).into_iter().zip(powers(old)).any(|(new, old)| new > old)
+        || !rules(new).is_subset(&rules(old))
 }
 
 fn can_cast(choice: Choice, key: &PublicKey, view: &ProposalView, parent: &Epoch) -> bool {

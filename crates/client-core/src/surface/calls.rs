@@ -21,6 +21,7 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
         // It leaves out `reported` and `pardon`, which `successor` sets.
         "change"(config: Config, changes: Changes) =>
             Config { reported: None, pardon: None, ..changes.apply(&config).map_err(invalid)? },
+        "parse_rule"(text: String) => text.parse::<Rule>().map_err(invalid)?,
         "check_config"(config: Config) => in_any_epoch(config).map(|_| true)?,
         "defaults"(config: Config) => json!({
             "veto_threshold": config.default_veto_threshold(),
@@ -102,7 +103,8 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
 /// A configuration is judged as part of an epoch. This one is late enough for any pardon.
 fn in_any_epoch(config: Config) -> Result<Epoch, Error> {
     let any = Hash([1; 32]);
-    Epoch::new(any, Name::fleet(), any, EpochNumber::MAX, any, config).map_err(invalid)
+    let name = "any".parse().expect("it is a name");
+    Epoch::new(any, name, any, EpochNumber::MAX, any, config).map_err(invalid)
 }
 
 fn successor(

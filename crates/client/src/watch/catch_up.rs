@@ -447,7 +447,8 @@ impl Reader {
         {
             let judge = chain.get(item.epoch).await?;
             let has_voted = item.votes.iter().any(|it| it.key == *key);
-            if judge.holds(key) && (has_voted || judge.weight_of(key) == 0) {
+            let always_votes = judge.weight_of(key) > 0 && judge.config().rules.is_empty();
+            if judge.holds(key) && (has_voted || !always_votes) {
                 unlisted.push(item);
             }
         }

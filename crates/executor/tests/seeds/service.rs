@@ -78,6 +78,7 @@ static PROOF: LazyLock<Proof> = LazyLock::new(|| {
         },
         payload: Payload(Default::default()),
         reference: None,
+        rule: None,
     };
     let open = open.sign(&key);
     let receipt = Endorsement { key: key.public_key(), signature: open.signature };

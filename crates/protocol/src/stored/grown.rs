@@ -14,6 +14,8 @@ layouts! {
     crate::Safeguards => Safeguards,
     crate::RecoveryQuorum => RecoveryQuorum,
     crate::Guardian => Guardian,
+    crate::Rule => Rule,
+    crate::Clause => Clause,
     crate::Wait => Wait,
     crate::Reported => Reported,
     crate::Pardon => Pardon,
@@ -47,6 +49,14 @@ enum Rest {
         BTreeSet<PublicKey>,
         Reporting,
     ),
+    /// Since version 6.
+    Ruled(
+        bool,
+        #[serde(with = "V1")] Option<crate::Safeguards>,
+        BTreeSet<PublicKey>,
+        Reporting,
+        #[serde(with = "V1")] Vec<crate::Rule>,
+    ),
 }
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -71,9 +81,13 @@ impl<const N: u8> Write<N> for crate::Config {
             stop_threshold,
             reported,
             pardon,
+            rules,
         } = self.clone();
         let reporting = Reporting { stop_threshold, reported, pardon };
         let rest = match (safeguards, frozen) {
+            (safeguards, _) if !rules.is_empty() => {
+                Rest::Ruled(frozen, safeguards, revoked, reporting, rules)
+            }
             (safeguards, _) if reporting != Reporting::default() => {
                 Rest::Reporting(frozen, safeguards, revoked, reporting)
             }
@@ -90,7 +104,7 @@ impl<const N: u8> Read<N> for crate::Config {
     fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let Config { members, threshold, rotation_threshold, max_life_ms, rest } =
             Config::deserialize(from)?;
-        let mut reporting = Reporting::default();
+        let (mut reporting, mut rules) = (Reporting::default(), Vec::new());
         let (frozen, safeguards, revoked) = match rest {
             Rest::Plain => (false, None, BTreeSet::new()),
             Rest::Frozen => (true, None, BTreeSet::new()),
@@ -98,6 +112,10 @@ impl<const N: u8> Read<N> for crate::Config {
             Rest::Revoking(frozen, safeguards, revoked) => (frozen, safeguards, revoked),
             Rest::Reporting(frozen, safeguards, revoked, stored) => {
                 reporting = stored;
+                (frozen, safeguards, revoked)
+            }
+            Rest::Ruled(frozen, safeguards, revoked, stored, named) => {
+                (reporting, rules) = (stored, named);
                 (frozen, safeguards, revoked)
             }
         };
@@ -113,6 +131,7 @@ impl<const N: u8> Read<N> for crate::Config {
             stop_threshold,
             reported,
             pardon,
+            rules,
         })
     }
 }
@@ -225,6 +244,22 @@ struct RecoveryQuorum {
 struct Guardian {
     name: Name,
     key: PublicKey,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "crate::Rule")]
+struct Rule {
+    name: Name,
+    #[serde(with = "V1")]
+    clauses: Vec<crate::Clause>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "crate::Clause")]
+struct Clause {
+    need: u16,
+    members: Vec<Name>,
+    except_opener: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -63,8 +63,13 @@ pub async fn reports_of(session: &Session, live: &Epoch) -> Result<(Option<Repor
             let lines =
                 reports.keys.iter().map(|it| format!("ALARM: {}\n", describe::report(it, live)));
             let stop = format!(
-                "Reports of weight {} that a key is stolen freeze it.\n",
-                reports.stop_threshold
+                "Reports of weight {} that a key is stolen freeze it{}.\n",
+                reports.stop_threshold,
+                if live.config().rules.is_empty() {
+                    ""
+                } else {
+                    ", as do those of members who could block every rule"
+                }
             );
             let text = stop + &String::from_iter(lines);
             (Some(reports), text)

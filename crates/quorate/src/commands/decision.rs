@@ -15,8 +15,8 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Cast, DecisionView, Gap, Items, Outcome, Tally};
 use quorate_protocol::{
-    Choice, Clearance, Endorsement, Epoch, EpochNumber, Failure, MAX_PAYLOAD_BYTES, Millis, Name,
-    Payload, Reference, Refusal, Subject,
+    Choice, Clearance, Epoch, EpochNumber, Failure, MAX_PAYLOAD_BYTES, Millis, Name, Payload,
+    Reference, Refusal, Subject,
 };
 use serde_json::{Value, json};
 use std::io::Read;
@@ -85,6 +85,9 @@ pub struct Open {
     /// and opening it again with the same payload gives the first
     #[arg(long, value_name = "TEXT", value_parser = Reference::pasted)]
     reference: Option<Reference>,
+    /// The rule that judges it, if the committee has rules
+    #[arg(long, value_name = "NAME", value_parser = edits::name)]
+    rule: Option<Name>,
     /// How long it stays open [default: 1d, or as long as the epoch allows]
     #[arg(long, value_name = "DURATION", value_parser = edits::millis)]
     life: Option<Millis>,
@@ -205,16 +208,23 @@ impl Open {
 async fn open(session: &Session, args: Open) -> Result<()> {
     let payload = args.payload()?;
     let view = session.live(args.committee).await?;
-    // A frozen committee still finds the decision that a reference has.
-    if view.epoch.config().frozen && args.reference.is_none() {
-        return Err(failure(Refusal::Frozen { epoch: view.epoch.number() }).context(args.committee));
+    // A reference still finds its decision after a freeze, or once its rule has ended.
+    if args.reference.is_none() {
+        if view.epoch.config().frozen {
+            let refusal = Refusal::Frozen { epoch: view.epoch.number() };
+            return Err(failure(refusal).context(args.committee));
+        }
+        view.epoch.rule_number(args.rule.as_ref()).map_err(failure).context(args.committee)?;
     }
     let _turn = match args.reference {
         None => Turn::take(session, &view.epoch, &payload).await,
         Some(_) => None,
     };
     let terms = args.offline.terms(session, &view, args.life, USUAL_LIFE_MS).await?;
-    let item = Signable::new(view.epoch, Act::Open { terms, payload, reference: args.reference });
+    let item = Signable::new(
+        view.epoch,
+        Act::Open { terms, payload, reference: args.reference, rule: args.rule },
+    );
     session.refuse_if_unsettled(&item)?;
     print_done(session, session.start(item, "", args.approve, &args.offline).await?)
 }
@@ -223,26 +233,13 @@ async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
     let certificate = fetch(session, &ballot.target).await?;
     let cast = votes(&certificate);
     if certificate.outcome != Outcome::Open && !session.repeats(&cast, choice, &ballot.offline)? {
-        return Err(failure(Refusal::DecisionEnded { tally: tally(&certificate) }));
+        return Err(failure(Refusal::DecisionEnded { tally: certificate.tally() }));
     }
     let Hindsight { live, approvals } = session.hindsight(&certificate).await?;
     let mut item =
         Signable::new(certificate.epoch, Act::VoteOnDecision { choice, open: certificate.open });
     item.learn(&live, &approvals);
     print_done(session, session.carry_out_one(item, "", &ballot.offline).await?)
-}
-
-fn tally(certificate: &Certificate) -> Tally {
-    let epoch = &certificate.epoch;
-    let weight = |votes: &[Endorsement]| epoch.weight_among(votes.iter().map(|by| &by.key));
-    Tally {
-        epoch: epoch.number(),
-        outcome: certificate.outcome,
-        approvals: weight(&certificate.approvals),
-        rejections: weight(&certificate.rejections),
-        threshold: epoch.config().threshold,
-        clearance: None,
-    }
 }
 
 pub fn votes(certificate: &Certificate) -> Vec<Cast> {
@@ -265,7 +262,7 @@ fn request_json(open: &quorate_protocol::Open, epoch: &Epoch, opened_ms: u64) ->
         "opener": holder(&open.opener, [epoch]), "opener_key": open.opener,
         "opened_ms": opened_ms, "deadline_ms": open.terms.deadline_ms,
         "payload": open.payload, "payload_text": str::from_utf8(&open.payload.0).ok(),
-        "reference": open.reference,
+        "reference": open.reference, "rule": open.rule,
     })
 }
 
@@ -276,20 +273,25 @@ pub fn invitation_json(
 ) -> Value {
     let mut json = request_json(&invitation.open.body, captured, invitation.opened_ms);
     (json["epoch"], json["live_epoch"]) = (captured.number().into(), captured.number().into());
-    json["threshold"] = captured.config().threshold.into();
+    json["threshold"] =
+        json!(captured.jury(&invitation.open.body).ok().map(|it| it.quorum().threshold));
     (json["frozen"], json["opener_retired"]) = (false.into(), false.into());
     json
 }
 
 pub fn to_json(certificate: &Certificate) -> Value {
     let mut json = without_votes(certificate);
-    json["votes"] = json!(votes(certificate));
+    let votes = votes(certificate);
+    if let Some(jury) = certificate.jury().ok().filter(|it| it.rule().is_some()) {
+        json["clauses"] = json!(jury.clauses(&votes));
+    }
+    json["votes"] = json!(votes);
     json
 }
 
 pub fn without_votes(certificate: &Certificate) -> Value {
     let mut json = request_json(&certificate.open.body, &certificate.epoch, certificate.opened_ms);
-    if let (Value::Object(json), Value::Object(tally)) = (&mut json, json!(tally(certificate))) {
+    if let (Value::Object(json), Value::Object(tally)) = (&mut json, json!(certificate.tally())) {
         json.extend(tally);
         json.remove("clearance");
     }
@@ -304,7 +306,7 @@ pub fn with_hindsight(certificate: &Certificate, live: &Epoch) -> Value {
     json["clearance"] = json!(certificate.clearance(live));
     json["opener_retired"] = (!hindsight::may_open(live, &certificate.open.body.opener)).into();
     for (place, cast) in votes(certificate).iter().enumerate() {
-        json["votes"][place]["retired"] = (live.weight_of(&cast.key) == 0).into();
+        json["votes"][place]["retired"] = (!live.decides(&cast.key)).into();
     }
     json
 }
@@ -315,7 +317,7 @@ fn headline(certificate: &Certificate, live: &Epoch) -> String {
         "{} decision {} is {}",
         open.committee,
         short(open.id()),
-        describe::tally(&Tally { clearance, ..tally(certificate) })
+        describe::tally(&Tally { clearance, ..certificate.tally() })
     )
 }
 
@@ -329,12 +331,12 @@ pub fn show(certificate: &Certificate, hindsight: &Hindsight) -> String {
         ("votes", describe::votes(&cast, name)),
     ];
     facts.splice(1..1, open.reference.as_ref().map(describe::reference));
-    let mut warnings = String::new();
+    let (jury, mut warnings) = (certificate.jury().ok(), String::new());
+    facts.extend(open.rule.map(|rule| describe::rule(rule, epoch.config())));
     if certificate.outcome == Outcome::Open {
-        let silent = epoch
-            .members()
-            .iter()
-            .filter(|it| it.weight > 0 && cast.iter().all(|cast| cast.key != it.key));
+        facts.extend(jury.iter().flat_map(|it| it.clauses(&cast)).filter_map(describe::unmet));
+        let voters = jury.iter().flat_map(|it| it.members());
+        let silent = voters.filter(|it| cast.iter().all(|cast| cast.key != it.key));
         facts.push(("may vote", describe::list(silent.map(|member| name(&member.key)))));
         facts.push(("expires", moment(open.terms.deadline_ms)));
         warnings = hindsight.warnings(epoch, &open.opener);
@@ -358,7 +360,7 @@ fn table(
                 None => view.tally.outcome.to_string(),
             },
             view.tally.epoch.to_string(),
-            format!("{} of {}", view.tally.approvals, view.tally.threshold),
+            describe::approvals(view),
             describe::time(view.opened_ms),
             hindsight::opener(view, captured).map_or(view.opener.to_string(), |it| name(&it.key)),
             describe::votes(&view.votes, name),

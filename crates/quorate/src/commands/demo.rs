@@ -229,6 +229,7 @@ impl Cast<'_> {
             terms: quorate_client::terms(live, LIFE_MS),
             payload: Payload(text.into()),
             reference: None,
+            rule: None,
         };
         let id = open.id();
         let opened = self.client.open(open.sign(&by.key)).await?;

@@ -8,7 +8,7 @@ use anyhow::Result;
 use quorate_crypto::Hash;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Clearance, Epoch, Id, Name, Seat};
+use quorate_protocol::{Clearance, Epoch, Id, Jury, Name, RuleNumber, Seat};
 use serde::Serialize;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -25,6 +25,7 @@ pub struct Holds {
 struct Approval {
     id: Id,
     opener: Seat,
+    rule: Option<RuleNumber>,
     approvers: Box<[Seat]>,
     /// What the service said when the certificate was fetched, if it said that it was held.
     stated: Option<Clearance>,
@@ -39,10 +40,11 @@ impl Holds {
         let (epoch, open) = (&certificate.epoch, &certificate.open.body);
         let is_approved = certificate.outcome == Outcome::Approved;
         let Some(opener) = epoch.seat_of(&open.opener).filter(|_| is_approved) else { return };
+        let Ok(rule) = epoch.rule_number(open.rule.as_ref()) else { return };
         let approvers =
             certificate.approvals.iter().filter_map(|by| epoch.seat_of(&by.key)).collect();
         let (_, all) = self.approvals.entry(epoch.hash()).or_insert((epoch.clone(), Vec::new()));
-        all.push(Approval { id: open.id(), opener, approvers, stated });
+        all.push(Approval { id: open.id(), opener, rule, approvers, stated });
     }
 
     /// Judges by the last epoch of each committee's chain, or by its pin if that is later.
@@ -63,8 +65,9 @@ impl Holds {
         for (captured, approvals) in self.approvals.values() {
             let live = &newest[&captured.committee()];
             let key = |seat: &Seat| &captured.members()[usize::from(*seat)].key;
-            for Approval { id, opener, approvers, stated } in approvals {
-                let found = Clearance::of(live, captured, key(opener), approvers.iter().map(key));
+            for Approval { id, opener, rule, approvers, stated } in approvals {
+                let jury = Jury::new(captured, *rule, *opener);
+                let found = Clearance::of(live, jury, approvers.iter().map(key));
                 let gravest = stated.map_or(found, |stated| stated.max(found));
                 held.extend((gravest != Clearance::Clear).then_some((*id, gravest)));
             }

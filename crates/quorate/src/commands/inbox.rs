@@ -81,7 +81,7 @@ async fn decision(client: &Client, view: &DecisionView) -> ([String; 6], String)
     };
     let warning = |doubt: &String| format!("WARNING: {committee} {id}: {doubt}\n");
     let warnings = doubts(client, view).await.iter().map(warning).collect();
-    let approvals = format!("{} of {}", view.tally.approvals, view.tally.threshold);
+    let approvals = describe::approvals(view);
     let expires = from_now(view.deadline_ms);
     (["decision".into(), committee.to_string(), id, approvals, expires, about], warnings)
 }

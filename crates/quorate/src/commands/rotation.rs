@@ -241,7 +241,7 @@ async fn veto_all(session: &Session, committee: Name, offline: &Offline) -> Resu
 /// A decision is judged by the epoch that it captured, so a key that leaves keeps its part in those now open.
 async fn lingering_votes(session: &Session, old: &Arc<Epoch>, new: &Epoch) -> Result<String> {
     let loses = |it: &&Member| {
-        (it.weight > 0 && new.weight_of(&it.key) == 0) || (it.may_open && !may_open(new, &it.key))
+        (old.decides(&it.key) && !new.decides(&it.key)) || (it.may_open && !may_open(new, &it.key))
     };
     let leaving: Vec<_> = old.members().iter().filter(loses).collect();
     let keys: Vec<_> = leaving.iter().map(|member| member.key).collect();

@@ -22,7 +22,6 @@ use crate::files::{self, Version};
 use crate::session::Session;
 use crate::{describe, terminal};
 use anyhow::{Context, Result};
-use quorate_crypto::PublicKey;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::reply::{Cast, CommitteeView};
 use quorate_protocol::stream::{Bookmark, FeedQuery, Selection};
@@ -248,11 +247,7 @@ impl Session {
         if !approve {
             return self.carry_out_one(item, warnings, offline).await;
         }
-        let may_approve = |key: &PublicKey| match item.act {
-            Act::Propose { .. } => item.epoch.may_propose(key),
-            _ => item.epoch.weight_of(key) > 0,
-        };
-        if !self.signing_keys()?.iter().any(may_approve) {
+        if !item.may_be_approved_by(&self.signing_keys()?) {
             return Err(foreseen(Refusal::NotAVoter { epoch: item.epoch.number() }, &item));
         }
         let warnings = format!("{warnings}You also APPROVE it.\n");

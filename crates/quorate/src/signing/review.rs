@@ -38,7 +38,8 @@ fn title_and_details(item: &Signable) -> (String, String) {
             facts.push(("network", epoch.network().to_string()));
             (format!("FOUND {committee}"), format!("Epoch 1 would be:\n{}", describe::epoch(epoch)))
         }
-        Act::Open { terms, payload, reference } => {
+        Act::Open { terms, payload, reference, rule } => {
+            facts.extend(rule.map(|name| describe::rule(name, epoch.config())));
             facts.extend(reference.as_ref().map(describe::reference));
             facts.extend(times(terms));
             (format!("OPEN a decision in {committee}"), describe::payload(payload))
@@ -66,7 +67,12 @@ fn title_and_details(item: &Signable) -> (String, String) {
             facts.extend(open.body.reference.as_ref().map(describe::reference));
             facts.extend([
                 ("opened by", format!("{}, {opener}", past_holder(opener, epoch, live))),
-                ("needs", format!("{} in epoch {number}", describe::quorum(epoch.config()))),
+                match open.body.rule {
+                    Some(name) => describe::rule(name, epoch.config()),
+                    None => {
+                        ("needs", format!("{} in epoch {number}", describe::quorum(epoch.config())))
+                    }
+                },
                 ("expires", moment(open.body.terms.deadline_ms)),
             ]);
             let title = format!("{} a decision of {committee}", shout(choice));

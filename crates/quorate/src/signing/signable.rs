@@ -53,6 +53,8 @@ pub enum Act {
         payload: Payload,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         reference: Option<Reference>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        rule: Option<Name>,
     },
     /// The signer becomes the proposer.
     Propose {
@@ -173,6 +175,10 @@ impl Signable {
                 Succession::of(&self.epoch, &proposal.body).has_a_say(key),
                 Refusal::NotAVoter { epoch },
             ),
+            Act::VoteOnDecision { open, .. } => (
+                self.epoch.jury(&open.body).is_ok_and(|it| it.has(key)),
+                Refusal::NotAVoter { epoch },
+            ),
             _ => (self.epoch.weight_of(key) > 0, Refusal::NotAVoter { epoch }),
         };
         if allowed { Ok(()) } else { Err(refusal) }
@@ -198,6 +204,17 @@ impl Signable {
     pub(super) fn may_be_recovery(&self) -> bool {
         let is_marked = |terms: &Terms| terms.nonce.0.starts_with(ANY_PROPOSER);
         matches!(&self.act, Act::Propose { terms, .. } if !self.approve || is_marked(terms))
+    }
+
+    /// Whether any of `keys` could approve this open or proposal, once the first that may has made it.
+    pub fn may_be_approved_by(&self, keys: &[PublicKey]) -> bool {
+        if !matches!(self.act, Act::Open { .. }) {
+            return keys.iter().any(|key| self.epoch.may_propose(key));
+        }
+        match keys.iter().find_map(|opener| self.epoch.jury(&self.open(*opener)).ok()) {
+            Some(jury) => keys.iter().any(|key| jury.has(key)),
+            None => keys.iter().any(|key| self.epoch.decides(key)),
+        }
     }
 
     fn has_one_author(&self) -> bool {
@@ -269,9 +286,7 @@ impl Signable {
     pub fn item(&self) -> Option<(Subject, Id)> {
         let author = self.signatures.first().map(|by| by.key);
         Some(match &self.act {
-            Act::Open { terms, payload, reference } => {
-                (Subject::Decision, self.open(author?, terms, payload, reference).id())
-            }
+            Act::Open { .. } => (Subject::Decision, self.open(author?).id()),
             Act::Propose { terms, next } => {
                 (Subject::Proposal, proposal(author?, terms, next).id())
             }
@@ -289,9 +304,7 @@ impl Signable {
         match &self.act {
             Act::Found => self.epoch.founding_message(),
             Act::Report { stolen } => Report::message_for(&self.epoch, stolen),
-            Act::Open { terms, payload, reference } => {
-                self.open(key, terms, payload, reference).message()
-            }
+            Act::Open { .. } => self.open(key).message(),
             Act::Propose { terms, next } => proposal(key, terms, next).message(),
             Act::VoteOnDecision { choice, open } => {
                 vote(Subject::Decision, open.body.id(), *choice)
@@ -328,8 +341,8 @@ impl Signable {
                 let (epoch, founders) = (self.epoch.clone(), self.signatures.clone());
                 vec![Request::Found(Link::genesis(epoch, founders).into())]
             }
-            Act::Open { terms, payload, reference } => each(&|by| {
-                let body = self.open(by.key, terms, payload, reference);
+            Act::Open { .. } => each(&|by| {
+                let body = self.open(by.key);
                 Request::Open(Signed { body, signature: by.signature }.into())
             }),
             Act::Propose { terms, next } => each(&|by| {
@@ -372,22 +385,12 @@ impl Signable {
             if Succession::of(&self.epoch, &proposal.body).tally(keys).passes())
     }
 
-    fn open(
-        &self,
-        opener: PublicKey,
-        terms: &Terms,
-        payload: &Payload,
-        reference: &Option<Reference>,
-    ) -> Open {
+    fn open(&self, opener: PublicKey) -> Open {
+        let Act::Open { terms, payload, reference, rule } = self.act.clone() else {
+            unreachable!("it is asked only of an open")
+        };
         let (committee, genesis) = (self.epoch.committee(), self.epoch.genesis());
-        Open {
-            committee,
-            genesis,
-            opener,
-            terms: *terms,
-            payload: payload.clone(),
-            reference: reference.clone(),
-        }
+        Open { committee, genesis, opener, terms, payload, reference, rule }
     }
 
     fn order(&self, order: &Order, deadline_ms: Millis, restore: Option<Hash>) -> SignedOrder {

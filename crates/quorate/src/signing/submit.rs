@@ -96,15 +96,15 @@ impl Session {
 
     /// The decision that an open has found under its reference. It is never taken on the server's word.
     pub(super) async fn first_opened(&self, done: &Done) -> Result<Option<Certificate>> {
-        let (Some(id), Act::Open { payload, reference, .. }) =
+        let (Some(id), Act::Open { payload, reference, rule, .. }) =
             (done.first_opened(), &done.item.act)
         else {
             return Ok(None);
         };
         let certificate = self.decision(done.item.epoch.committee(), id).await?;
         let first = &certificate.open.body;
-        let is_same = (&first.payload, &first.reference) == (payload, reference);
-        ensure!(is_same, exit::unverified("it has another payload or reference"));
+        let is_same = (&first.payload, &first.reference, &first.rule) == (payload, reference, rule);
+        ensure!(is_same, exit::unverified("it has another payload, reference or rule"));
         Ok(Some(certificate))
     }
 

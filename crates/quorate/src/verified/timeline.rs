@@ -142,7 +142,8 @@ impl Signers {
             };
             for member in epoch.members() {
                 let (name, key) = (member.name, member.key);
-                let stays = live.member(&key).is_some_and(|it| it.weight > 0 || member.weight == 0);
+                let stays =
+                    live.member(&key).is_some() && (live.decides(&key) || !epoch.decides(&key));
                 if !stays && named.insert(key) {
                     earlier_keys.push(EarlierKey { name, key, epoch: epoch.number(), because });
                 }

@@ -209,6 +209,7 @@ impl Committee {
                 terms: quorate_client::terms(&self.live, LIFE_MS),
                 payload: payload.clone(),
                 reference: None,
+                rule: None,
             };
             let (id, answer) = (open.id(), client.open(open.sign(&self.keys[0])).await);
             if let Some(opened) = self.unless_interrupted(client, answer).await {

@@ -60,6 +60,7 @@ impl Network {
                     terms: quorate_client::terms(view, 3_600_000),
                     payload: Payload(vec![7; payload_bytes].into()),
                     reference: None,
+                    rule: None,
                 };
                 ids.push(open.id().to_string());
                 client.open(open.sign(&key())).await.unwrap();

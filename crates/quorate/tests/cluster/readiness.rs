@@ -165,6 +165,7 @@ fn runs_no_old_request_again(lose: fn(PathBuf)) {
             terms: quorate_client::terms(&live, 3_600_000),
             payload: Payload("pay".into()),
             reference: None,
+            rule: None,
         };
         let terms = Terms { submit_by_ms: open.terms.deadline_ms, ..open.terms };
         let open = Open { terms, ..open }.sign(&key);

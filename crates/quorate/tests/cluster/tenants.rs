@@ -37,6 +37,7 @@ impl Network {
                 terms: terms(),
                 payload: payload.clone(),
                 reference: None,
+                rule: None,
             });
             let next = epoch.successor(config).unwrap().into();
             let proposal = Proposal { next, proposer: author, terms: terms() };
@@ -251,6 +252,7 @@ fn the_fleet_committee_changes_a_limit_and_the_status_shows_who_has_reached_it()
                 terms,
                 payload: Payload("pay".into()),
                 reference: None,
+                rule: None,
             };
             client.open(open.sign(&key())).await.map_err(|why| why.to_string())
         })

@@ -336,6 +336,7 @@ impl Fleet {
             },
             payload: Payload("after the upgrade".into()),
             reference: None,
+            rule: None,
         };
         (open, epoch)
     }

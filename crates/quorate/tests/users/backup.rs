@@ -63,6 +63,7 @@ async fn work(client: Client, number: u8, approvals: Approvals) -> Result<()> {
             terms,
             payload,
             reference: None,
+            rule: None,
         };
         let id = open.id();
         client.open(open.sign(&key)).await?;

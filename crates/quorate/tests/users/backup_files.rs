@@ -33,7 +33,8 @@ fn approve_many(desk: &Desk, count: usize, bytes: usize) {
             let (terms, payload) =
                 (quorate_client::terms(&live, 600_000), Payload(vec![7; bytes].into()));
             let open =
-                Open { committee, genesis, opener, terms, payload, reference: None }.sign(&keys[0]);
+                Open { committee, genesis, opener, terms, payload, reference: None, rule: None }
+                    .sign(&keys[0]);
             client.open(open.clone()).await.unwrap();
             for key in &keys {
                 let vote = Vote::sign(

@@ -86,6 +86,7 @@ impl Desk {
                     terms: quorate_client::terms(&view, 600_000),
                     payload: Payload(payload.clone().into()),
                     reference: None,
+                    rule: None,
                 };
                 let vote =
                     Vote::sign(Subject::Decision, &view.epoch, open.id(), Choice::Approve, &key);
@@ -373,6 +374,7 @@ fn an_order_takes_no_digits_that_fit_two_decisions() {
             terms: quorate_client::terms(&view, 600_000),
             payload: Payload(b"twin".to_vec().into()),
             reference: None,
+            rule: None,
         };
         let twin = std::iter::repeat_with(open).find(|it| it.id().to_string().starts_with(digits));
         client.open(twin.unwrap().sign(&key)).await.unwrap();

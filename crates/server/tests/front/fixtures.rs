@@ -61,6 +61,7 @@ pub fn open(payload_bytes: usize) -> Signed<Open> {
         terms: TERMS,
         payload,
         reference: None,
+        rule: None,
     }
     .sign(&key(1))
 }

@@ -34,8 +34,15 @@ use std::sync::Arc;
 /// mislead nobody but themselves.
 pub type Digest = [u8; 16];
 
-pub(super) fn digest_of(bytes: &[u8]) -> Digest {
+fn digest_of(bytes: &[u8]) -> Digest {
     *Hash::of(bytes).0.first_chunk().expect("a hash is longer")
+}
+
+/// What a second open must share with a decision to be given it: the payload, and any rule. Otherwise
+/// whoever asked under `large` could be given an approval under `small`.
+pub(super) fn digest_of_question(open: &Open) -> Digest {
+    let payload = digest_of(&open.payload.0);
+    open.rule.map_or(payload, |rule| digest_of(&[&payload, rule.as_str().as_bytes()].concat()))
 }
 
 /// Stands for a reference within its shard.
@@ -430,7 +437,7 @@ impl Referenced {
         let answer_rival = |(captured, holder): Found, links: &mut ReadAhead<'_, _>| {
             let captured = captured.map_or_else(|| links.epoch(holder.epoch), Ok)?;
             holder.check_seats(&captured).map_err(|why| archive.unreadable(why))?;
-            holder.answer_rival(&digest_of(&open.body.payload.0), &captured, &lookup.live)
+            holder.answer_rival(&digest_of_question(&open.body), &captured, &lookup.live)
         };
         let (mut met, mut absence) = (self.met, self.otherwise.clone());
         if let (Some(id), None) = (&self.own, met) {

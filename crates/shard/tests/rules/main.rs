@@ -9,6 +9,7 @@ mod generations;
 mod horizons;
 mod lineage;
 mod model;
+mod named_rules;
 mod proofs;
 mod public_bugs;
 mod reconciling;

@@ -35,8 +35,15 @@ fn a_rotation_overtakes_the_large_opens_of_another_committee() {
     for nth in 0..FLOOD {
         let terms = Terms { nonce: Nonce(u128::from(nth).to_be_bytes()), ..sample.body.terms };
         let (committee, genesis, payload) = (hog.committee(), hog.genesis(), payload.clone());
-        let open =
-            Open { committee, genesis, terms, payload, opener: key.public_key(), reference: None };
+        let open = Open {
+            committee,
+            genesis,
+            terms,
+            payload,
+            opener: key.public_key(),
+            reference: None,
+            rule: None,
+        };
         script.world.submit_after(0, 0, nth, Request::Open(open.sign(key).into()));
     }
     script.world.submit_after(1, 0, FLOOD, consent);

@@ -77,7 +77,15 @@ impl Script {
     ) -> Item {
         let (terms, epoch) = (self.terms_for(node, life_ms), self.epoch.clone());
         let (committee, genesis, key) = (self.name, epoch.genesis(), signer(&epoch));
-        let open = Open { committee, genesis, opener: key.public_key(), terms, payload, reference };
+        let open = Open {
+            committee,
+            genesis,
+            opener: key.public_key(),
+            terms,
+            payload,
+            reference,
+            rule: None,
+        };
         let (id, request) = (open.id(), Request::Open(Box::new(open.sign(key))));
         Item { request, id, subject: Subject::Decision, epoch }
     }

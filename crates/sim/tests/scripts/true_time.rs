@@ -135,7 +135,15 @@ impl Play {
         };
         let (committee, genesis, key) = (self.script.name, epoch.genesis(), signer(&epoch));
         let (payload, reference) = Default::default();
-        let open = Open { committee, genesis, opener: key.public_key(), terms, payload, reference };
+        let open = Open {
+            committee,
+            genesis,
+            opener: key.public_key(),
+            terms,
+            payload,
+            reference,
+            rule: None,
+        };
         let (id, sent_ms) = (open.id(), self.script.world.time_of_day());
         if self.script.world.call(node, Request::Open(open.sign(key).into())).is_ok() {
             let uptime_ms = self.leader().and_then(|it| self.script.world.core(it)?.uptime_ms(0));

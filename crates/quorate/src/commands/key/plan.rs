@@ -171,7 +171,8 @@ impl Planner<'_> {
             let found = self.session.decision(plan.live.committee(), opened.id).await?;
             let voted =
                 |key| found.approvals.iter().chain(&found.rejections).any(|by| by.key == key);
-            let can_vote = self.any_of_ours(|key| found.epoch.weight_of(key) > 0 && !voted(*key));
+            let can_vote =
+                self.any_of_ours(|key| found.jury().is_ok_and(|it| it.has(key)) && !voted(*key));
             // The list was only the server's word for who opened it.
             let is_wanted = found.open.body.opener == self.goal.old && can_vote;
             let act = Act::VoteOnDecision { choice: Choice::Reject, open: found.open };
@@ -179,7 +180,7 @@ impl Planner<'_> {
         };
         let mut items = Vec::new();
         for it in plan.lingering.iter().filter(|it| it.opened) {
-            if self.any_of_ours(|key| it.captured.weight_of(key) > 0) {
+            if self.any_of_ours(|key| it.captured.decides(key)) {
                 items.extend(reject(it).await?);
             }
         }

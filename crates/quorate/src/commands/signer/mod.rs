@@ -405,7 +405,8 @@ impl Daemon<'_> {
         let certificate = self.session.decision(committee, id).await?;
         let key = self.signer.public_key();
         let voted = decision::votes(&certificate).iter().any(|cast| cast.key == key);
-        if certificate.outcome != Outcome::Open || voted || certificate.epoch.weight_of(&key) == 0 {
+        let has_vote = certificate.jury().is_ok_and(|jury| jury.has(&key));
+        if certificate.outcome != Outcome::Open || voted || !has_vote {
             return Ok(Some(Verdict::Needless));
         }
         let shown = Hindsight::of(&certificate, self.read_live(committee).await?);

@@ -83,6 +83,7 @@ async fn valid_requests(client: &Client) -> Vec<Request> {
         terms: terms(&live, life_ms),
         payload: Payload(vec![0xff; MAX_PAYLOAD_BYTES].into()),
         reference: Some(reference.clone()),
+        rule: None,
     };
     let (decision, open) = (open.id(), open.sign(&new[0]));
     client.open(open.clone()).await.unwrap();

@@ -49,6 +49,7 @@ async fn serve() {
                     format!(r#"{{"to": "acme", "amount": {}}}"#, 1 + number % 1000).into(),
                 ),
                 reference: Some(format!("w-{number}").parse().unwrap()),
+                rule: None,
             };
             client.open(open.sign(&key))
         };

@@ -100,12 +100,12 @@ impl Docket {
         self.limits(live, by, stolen, is_signed).all(|(_, used, limit)| used < limit)
     }
 
-    /// The signed reports that have weight in `live`, by the key that they are about.
+    /// The signed reports by voters of `live`, by the key that they are about.
     pub fn by_voters_of(&self, live: &Epoch) -> BTreeMap<PublicKey, Vec<Endorsement>> {
         let mut all = BTreeMap::<_, Vec<_>>::new();
         for (&(key, stolen), &signature) in &self.reports {
             if let (Suspect::Key(stolen), Some(signature)) = (stolen, signature)
-                && live.weight_of(&key) > 0
+                && live.is_voter(&key)
             {
                 all.entry(stolen).or_default().push(Endorsement { key, signature });
             }

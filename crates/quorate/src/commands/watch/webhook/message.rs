@@ -173,11 +173,13 @@ impl Writer {
     async fn of_decision(&self, event: &Event, id: Id) -> Result<Value, Failure> {
         let (view, epoch) =
             try_join(self.client.decision(event.committee, id), self.named_by(event)).await?;
-        let voters = epoch.members().iter().filter(|it| it.weight > 0).map(|it| (it.name, &it.key));
+        let jury = view.jury(&epoch).ok_or(Refusal::NoSuchItem)?;
+        let voters = jury.still_needed(&view.votes).map(|it| (it.name, &it.key));
         let yet_to_vote = yet_to_vote(voters, &view.votes, view.tally.outcome == Outcome::Open);
         Ok(json!({
             "reference": view.reference, "opener": view.opener, "deadline_ms": view.deadline_ms,
             "tally": view.tally, "yet_to_vote": yet_to_vote,
+            "rule": view.rule, "clauses": jury.clauses(&view.votes),
         }))
     }
 

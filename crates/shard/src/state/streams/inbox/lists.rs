@@ -4,14 +4,13 @@
 
 use super::{BYTES_PER_WEIGHT, Line, PAGE_WEIGHT, What, Withholding, keys_of};
 use crate::state::decision::Decision;
-use crate::state::votes::SeatVote;
-use crate::state::{Novelty, ProposalState, Serial, ShardState, Slot};
+use crate::state::{ProposalState, Serial, ShardState, Slot};
 use foldhash::{HashMap, HashSet};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::ledger::Record;
 use quorate_protocol::reply::{Change, Outcome};
 use quorate_protocol::stream::{BacklogQuery, Owed, Place};
-use quorate_protocol::{Choice, Cursor, Name, Prefixes, Refusal};
+use quorate_protocol::{Cursor, Name, Prefixes, Refusal};
 use std::ops::ControlFlow::{self, Break, Continue};
 
 /// Looking at this many items or seats weighs 1, whether or not any is told of.
@@ -284,13 +283,12 @@ impl<'a> Lists<'a> {
     }
 
     fn awaits(&mut self, keys: &Keys, decision: &Decision) -> bool {
-        let mut seats = (0..).zip(self.state.captured_by(decision).members());
+        let captured = self.state.captured_by(decision);
+        let mut seats = (0..).zip(captured.members());
         decision.outcome == Outcome::Open
             && seats.any(|(seat, member)| {
                 self.looks += 1;
-                let vote = SeatVote { seat, choice: Choice::Approve };
-                keys.contains(&member.key)
-                    && decision.check_seat_vote(vote, member.weight) == Ok(Novelty::New)
+                keys.contains(&member.key) && decision.awaits(captured, seat)
             })
     }
 }
