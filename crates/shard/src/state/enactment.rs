@@ -2,14 +2,22 @@
 //!
 //! Nothing can come between its submission and its last approval, so nobody can withdraw or reject it.
 //! It needs no room among the open proposals, since the next checkpoint archives one that has executed.
-//! One that has to wait stays in memory, so only a few of those are let in without room.
+//! One that has to wait stays in memory, so a committee pays for a few of those in advance.
 
 use super::{Clocks, ShardState, Slot};
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Approved, Choice, Proposal, Refusal, Succession};
+use quorate_protocol::{Approved, Choice, Epoch, Proposal, Refusal, Safeguards, Succession};
 
 /// Of a committee's rotations, and again of its recoveries. One that was vetoed counts while it is in memory.
-const WAITS_WITHOUT_ROOM: usize = 2;
+pub(super) const WAITS_WITHOUT_ROOM: usize = 2;
+
+/// How many proposals of both kinds can wait so under this epoch.
+pub(super) fn waits_without_room(live: &Epoch) -> usize {
+    let kinds = |it: &Safeguards| {
+        usize::from(it.rotation_delay_ms > 0) + usize::from(it.recovery.is_some())
+    };
+    WAITS_WITHOUT_ROOM * live.config().safeguards.as_ref().map_or(0, |it| kinds(it))
+}
 
 impl ShardState {
     /// Whether it would now execute, or begin its wait.
