@@ -2,22 +2,14 @@
 //!
 //! Nothing can come between its submission and its last approval, so nobody can withdraw or reject it.
 //! It needs no room among the open proposals, since the next checkpoint archives one that has executed.
-//! One that has to wait stays in memory, so a committee pays for a few of those in advance.
+//! One that has to wait stays in memory, so only a few of those are let in without room.
 
 use super::{Clocks, ShardState, Slot};
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Approved, Choice, Epoch, Proposal, Refusal, Safeguards, Succession};
+use quorate_protocol::{Approved, Choice, Proposal, Refusal, Succession};
 
 /// Of a committee's rotations, and again of its recoveries. One that was vetoed counts while it is in memory.
-pub(super) const WAITS_WITHOUT_ROOM: usize = 2;
-
-/// How many proposals of both kinds can wait so under this epoch.
-pub(super) fn waits_without_room(live: &Epoch) -> usize {
-    let kinds = |it: &Safeguards| {
-        usize::from(it.rotation_delay_ms > 0) + usize::from(it.recovery.is_some())
-    };
-    WAITS_WITHOUT_ROOM * live.config().safeguards.as_ref().map_or(0, |it| kinds(it))
-}
+const WAITS_WITHOUT_ROOM: usize = 2;
 
 impl ShardState {
     /// Whether it would now execute, or begin its wait.

@@ -4,7 +4,7 @@
 //! their pool than is still free: one alone stops at half, and the next still finds a quarter.
 //! Only a node with several credentials names a founder, since a lone one has nobody to harm.
 
-use super::usage::Usage;
+use super::usage::{Usage, epoch_bytes};
 use super::{Command, Draft, Rate, ShardState, Slot};
 use quorate_crypto::Hash;
 use quorate_protocol::{Epoch, Name, Refusal, Request, Verified};
@@ -124,7 +124,7 @@ impl ShardState {
         self.check_beside_promised(|promised| {
             let used = self.totals.all.committee_bytes + promised;
             let free = self.committee_pool().saturating_sub(used);
-            if held + self.committee_bytes(genesis) > free {
+            if held + epoch_bytes(genesis) > free {
                 return Err(Refusal::limit("committee_bytes", held.max(free), credential(founder)));
             }
             Ok(())

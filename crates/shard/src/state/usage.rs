@@ -3,7 +3,7 @@
 //! Every replica counts, at a few additions for each decision, so that any can lead. Only a leader
 //! acts on the counts, in [`share`](super::share), so they never change what an entry does.
 
-use super::enactment::{WAITS_WITHOUT_ROOM, waits_without_room};
+use super::committee::Committee;
 use super::founders::Holdings;
 use super::{ProposalState, Serial, ShardState, Slot};
 use quorate_crypto::PublicKey;
@@ -20,8 +20,6 @@ pub(super) const REPORT_BYTES: u64 = 256;
 /// The shipped clients leave a minute to submit. Such ids are soon forgotten, and charged to nobody.
 const SHORT_WINDOW_MS: Millis = 75_000;
 const PERIOD_MS: Millis = 600_000;
-/// To a committee with both a time lock and guardians.
-pub(super) const MOST_EPOCHS_CHARGED: u64 = 1 + 3 * 2 * WAITS_WITHOUT_ROOM as u64;
 
 /// A decision in the arena with its votes, its indexes, and its copy during a checkpoint.
 pub(super) fn decision_bytes(seats: usize) -> u64 {
@@ -53,7 +51,7 @@ pub(super) struct Usage {
     pub decision_bytes: u64,
     pub long_ids: u64,
     pub proposal_bytes: u64,
-    /// Live epochs, which are never freed, and the room that is kept for their waiting proposals.
+    /// Live epochs, which are never freed.
     pub committee_bytes: u64,
     pub report_bytes: u64,
 }
@@ -99,33 +97,14 @@ pub(super) struct Totals {
     next_proposal: Serial,
 }
 
+impl Committee {
+    fn count_epochs(&self) -> (u64, u64) {
+        let Some((live, old)) = self.epochs.split_last() else { return (0, 0) };
+        (epoch_bytes(&live.epoch), old.iter().map(|it| epoch_bytes(&it.epoch)).sum())
+    }
+}
+
 impl ShardState {
-    /// What a committee is charged for as long as this epoch is live.
-    pub(super) fn committee_bytes(&self, live: &Epoch) -> u64 {
-        epoch_bytes(live) * self.epochs_charged(live)
-    }
-
-    /// What a committee needs besides, for `next` to wait and then to be live.
-    pub(super) fn growth(&self, live: &Epoch, next: &Epoch) -> u64 {
-        let epochs = self.epochs_charged(live).max(self.epochs_charged(next));
-        (epoch_bytes(next) * epochs).saturating_sub(self.committee_bytes(live))
-    }
-
-    /// The live one, and three for each proposal that may wait however full the shard is. That room
-    /// cannot be asked of an elder, since those may already fill the pool, and could then revoke nothing.
-    fn epochs_charged(&self, live: &Epoch) -> u64 {
-        let is_elder = || !self.saved.has_v6_entry || self.is_elder(live.committee());
-        match waits_without_room(live) as u64 {
-            waits if waits > 0 && !is_elder() => 1 + 3 * waits,
-            _ => 1,
-        }
-    }
-
-    fn count_epochs(&self, slot: Slot) -> (u64, u64) {
-        let Some((live, old)) = self.committee(slot).epochs.split_last() else { return (0, 0) };
-        (self.committee_bytes(&live.epoch), old.iter().map(|it| epoch_bytes(&it.epoch)).sum())
-    }
-
     /// Roughly the memory that this state holds.
     pub fn bytes(&self) -> u64 {
         const ENDED_BYTES: u64 = 160;
@@ -198,9 +177,9 @@ impl ShardState {
 
     /// Charges for `change` to a committee's epochs.
     pub(super) fn charge_epochs(&mut self, slot: Slot, change: impl FnOnce(&mut Self)) {
-        let (was_live, was_old) = self.count_epochs(slot);
+        let (was_live, was_old) = self.committee(slot).count_epochs();
         change(self);
-        let (live, old) = self.count_epochs(slot);
+        let (live, old) = self.committee(slot).count_epochs();
         // A recovery edits epochs unseen, and counts afresh when it has done.
         self.charge(slot, |it| {
             it.committee_bytes = (it.committee_bytes + live).saturating_sub(was_live);
@@ -237,10 +216,10 @@ impl ShardState {
             let committee = self.committee_mut(slot);
             committee.usage = Usage::default();
             committee.epochs.iter_mut().for_each(|kept| kept.long_ids.clear());
+            let (live, old) = committee.count_epochs();
             let holders = committee.epochs.iter().map(|it| (u64::from(it.holders), it.open.len()));
             let count: u64 = holders.clone().map(|(count, _)| count).sum();
             let bytes: u64 = holders.map(|(count, seats)| count * decision_bytes(seats)).sum();
-            let (live, old) = self.count_epochs(slot);
             self.charge(slot, |it| {
                 it.decisions += count;
                 it.decision_bytes += bytes + old;

@@ -116,56 +116,20 @@ fn only_two_wait_without_room_however_many_are_in_flight_and_whoever_leads() {
     }
 }
 
-/// Founds up to 100 committees in that format, and has each begin two waits. Returns how many there are.
-fn wait_in_many_committees(format: u8, first: &Config, members: &str) -> usize {
+#[test]
+#[should_panic(expected = "open bug H14: ")]
+fn those_that_wait_stay_within_the_memory() {
     const MEMORY: u64 = 512 << 10;
-    let mut shard = Shard::of_format(format, Limits::default(), config("ab", 2));
+    let mut shard = Shard::new("ab", 2);
     shard.state.set_room(Room { share_bytes: MEMORY, ..Room::default() });
-    let mut names = Vec::from_iter((0..100).map(|it| format!("vault-{it}").parse().unwrap()));
-    names.retain(|name| {
-        shard.name = *name;
-        shard.run(shard.founding(first.clone())).is_ok()
-    });
-    shard.format = 6;
-    for name in &names {
-        shard.name = *name;
+    for number in 0..100 {
+        shard.name = format!("vault-{number}").parse().unwrap();
+        shard.run(shard.founding(locked(config("abc", 2)))).unwrap();
         for threshold in [1, 3] {
-            let (whole, _) = approved(&mut shard, members, config(members, threshold));
-            let begun = enact(&mut shard, &whole);
-            assert!(begun == Ok(Open) || members.len() > first.members.len(), "{begun:?}");
+            let (whole, _) = approved(&mut shard, "abc", config("abc", threshold));
+            _ = enact(&mut shard, &whole);
         }
     }
     let held = shard.state.bytes();
     assert!(held < MEMORY, "open bug H14: waiting proposals bring the shard to {held} bytes");
-    names.len()
-}
-
-#[test]
-fn those_that_wait_stay_within_the_memory() {
-    // The second also drop the lock, and so would be charged less although they are larger.
-    for members in ["abc", "abcdefghijklmnopqrstuvwxyz"] {
-        assert!(wait_in_many_committees(6, &locked(config("abc", 2)), members) >= 25);
-    }
-}
-
-#[test]
-#[should_panic(expected = "open bug H14: ")]
-fn those_of_elders_stay_within_it_too() {
-    wait_in_many_committees(5, &locked(config("abc", 2)), "abc");
-}
-
-#[test]
-fn a_shard_of_a_large_fleet_holds_its_part_of_4000_locked_vaults() {
-    let counts = [(600, 1, 1365u64 << 20), (20, 20, 16 << 30)].map(|(shards, held, memory)| {
-        let mut shard = Shard::new("ab", 2);
-        let (share_bytes, witnessed_bytes) = (memory / 4 / held, memory / 4 / shards);
-        shard.state.set_room(Room { share_bytes, witnessed_bytes, ..Room::default() });
-        let founds = |number: &u32| {
-            shard.name = format!("vault-{number}").parse().unwrap();
-            shard.found_as("firm", locked(config("abcdefghijklmnopqr", 12))).is_ok()
-        };
-        (0..4000).take_while(founds).count()
-    });
-    println!("COUNTS {counts:?}");
-    assert!(counts[0] * 600 > 4000 && counts[1] * 20 > 4000);
 }

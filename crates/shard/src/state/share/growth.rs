@@ -3,7 +3,7 @@
 //! A thief can make proposals, so those must not count against a revocation. But then many may each be
 //! allowed the same room. So room is taken only by an approval, and each approval must find it free.
 
-use crate::state::usage::MOST_EPOCHS_CHARGED;
+use crate::state::usage::epoch_bytes;
 use crate::state::{LogIndex, ProposalState, Serial, ShardState, Slot};
 use foldhash::HashMap;
 use quorate_protocol::reply::Outcome;
@@ -17,22 +17,23 @@ pub(super) struct Approving {
     logged: HashMap<Serial, LogIndex>,
 }
 
-impl ShardState {
-    fn growth_by(&self, proposal: &ProposalState) -> u64 {
-        self.growth(&proposal.parent, proposal.next())
+impl ProposalState {
+    fn growth(&self) -> u64 {
+        epoch_bytes(self.next()).saturating_sub(epoch_bytes(&self.parent))
     }
+}
 
+impl ShardState {
     /// The proposal that `vote` brings nearer to taking room, if there is one.
     fn grown_by(&self, vote: &Vote) -> Option<&ProposalState> {
         if (vote.subject, vote.choice) != (Subject::Proposal, Choice::Approve) {
             return None;
         }
-        self.proposal_of(vote.committee, &vote.id)
-            .filter(|it| self.growth_by(it) > 0 && !it.is_waiting())
+        self.proposal_of(vote.committee, &vote.id).filter(|it| it.growth() > 0 && !it.is_waiting())
     }
 
     pub(super) fn check_share_of_vote(&self, vote: &Vote) -> Result<(), Refusal> {
-        self.grown_by(vote).map_or(Ok(()), |it| self.check_ceiling(it.slot, self.growth_by(it)))
+        self.grown_by(vote).map_or(Ok(()), |it| self.check_ceiling(it.slot, it.growth()))
     }
 
     /// For a vote that goes into a draft.
@@ -62,7 +63,7 @@ impl ShardState {
         let mut promised = HashMap::<Slot, u64>::default();
         for proposal in in_flight.chain(may_wait.filter(|it| it.is_waiting())) {
             let most = promised.entry(proposal.slot).or_default();
-            *most = self.growth_by(proposal).max(*most);
+            *most = proposal.growth().max(*most);
         }
         promised
     }
@@ -80,7 +81,7 @@ impl ShardState {
 
     /// Most requests are far from any limit, and this spares them the search.
     fn most_promised(&self) -> u64 {
-        self.totals.all.proposal_bytes / 2 * MOST_EPOCHS_CHARGED
+        self.totals.all.proposal_bytes / 2
     }
 
     /// Whether a committee may grow by `more`, on top of what is promised to others.
