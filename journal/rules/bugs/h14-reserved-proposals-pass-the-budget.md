@@ -48,3 +48,21 @@ A second model, which wrote none of this, checked it. The conclusion holds for l
 
 The last row would shrink all of it to a small constant, which the founding could be charged. It was not built. Every replica applies from memory alone, so the leader would have to read the proposal back and log it again,
 a checkpoint would have to pin that entry, and a replica that is still copying its history could not end a wait. So H14 is open, and is not shown to have no fix.
+
+## A third way: the room is charged in advance
+
+We built the second row too, in the commit "Charge a committee in advance for the proposals that may wait in it", and reverted it in the next. A new committee with a time lock or guardians paid for 7 epochs in place of one, and one with both paid for 13.
+Committees from before 0.8.0 were exempt, since they may already fill the pool.
+
+| | Before | With the charge |
+|---|---|---|
+| 100 locked committees of three ask for two waits each, in 512 KiB | All are founded, and hold 641 KiB | Later foundings are refused, and the shard stays within its memory |
+| Locked vaults of 18 that one founder gets on a shard, among 600 shards on nodes with 1.3 GiB | 106 | 15 |
+| The same among 20 shards, on five nodes with 16 GiB | Over 4,000 | 2,724 |
+
+The middle row is the fleet of 3,000 nodes on 500 small machines. Its 4,000 vaults are 6.7 to a shard on average, so by calculation about one shard would refuse a founding, and with guardians too, about one in five.
+That would fail an honest user at the main job, to stop a tenant who already holds founding rights and a quorum's keys. Most of that price comes from sharing one pool with the witnesses' index, which holds no proposals.
+A pool of its own would avoid it, but each revoked key also makes every wait larger. Either that is charged, and a revocation can be refused seven times sooner, or it is not, and the hole is back.
+Three tests of shares failed as well, one of them because a bystander's growth was refused on a shard whose memory had been lowered.
+
+So H14 stays. Its bound is twelve times what the safeguarded committees hold, and only keeping waiting proposals on disk would remove it at no cost to honest users.
