@@ -51,7 +51,7 @@ a checkpoint would have to pin that entry, and a replica that is still copying i
 
 ## A third way: the room is charged in advance
 
-We built the second row too, in the commit "Charge a committee in advance for the proposals that may wait in it", and reverted it in the next. A new committee with a time lock or guardians paid for 7 epochs in place of one, and one with both paid for 13.
+We built the second row too, in `d0f9b1f0`, and reverted it in the next commit. A new committee with a time lock or guardians paid for 7 epochs in place of one, and one with both paid for 13.
 Committees from before 0.8.0 were exempt, since they may already fill the pool.
 
 | | Before | With the charge |
