@@ -69,16 +69,23 @@ impl Samples {
     }
 
     fn key(&self) -> PublicKey {
-        let prefix = self.one_of(&[&[][..], &[2], &[3]]);
-        PublicKey::from_bytes(&[prefix, &self.hash().0].concat()).unwrap()
+        let bytes = [&[self.one_of(&[2, 3])][..], &self.any::<[u8; 40]>()].concat();
+        PublicKey::from_bytes(&bytes[..self.one_of(&[20, 32, 33, 41])]).unwrap()
+    }
+
+    /// Half have an envelope, whose length may take one byte of protobuf or two.
+    fn signature(&self) -> Signature {
+        let bare = Signature::from(self.any::<[u8; 64]>());
+        let wallet = PublicKey::from_bytes(&[0; 20]).unwrap();
+        self.maybe(bare.with_open(&wallet, || vec![7; self.any::<u8>().into()])).unwrap_or(bare)
     }
 
     fn endorsement(&self) -> Endorsement {
-        Endorsement { key: self.key(), signature: Signature(self.any()) }
+        Endorsement { key: self.key(), signature: self.signature() }
     }
 
     fn signed<T>(&self, body: T) -> Signed<T> {
-        Signed { body, signature: Signature(self.any()) }
+        Signed { body, signature: self.signature() }
     }
 
     fn epoch(&self) -> Arc<Epoch> {
@@ -354,7 +361,7 @@ impl Samples {
             approvals: self.some(Self::endorsement),
             rejections: self.some(Self::endorsement),
             withdrawal: self.maybe(self.endorsement()),
-            receipt,
+            receipt: receipt.clone(),
         };
         let (decisions, proposals) =
             (self.some(Self::decision_view), self.some(Self::proposal_view));
@@ -374,12 +381,12 @@ impl Samples {
             Reply::Chain(
                 Chain {
                     links: self.some(Self::link),
-                    receipt,
+                    receipt: receipt.clone(),
                     live: self.any(),
                     time_receipts: self.some(|it| TimeReceipt {
                         first: it.any(),
                         last: it.any(),
-                        receipt,
+                        receipt: receipt.clone(),
                     }),
                     births: self.some(|_| Birth {
                         parent: GenerationId([1; 16]),

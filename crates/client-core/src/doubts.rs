@@ -80,7 +80,7 @@ mod tests {
         };
         let mut doubts = Doubts::new(1);
         doubts.add(&Request::Vote(vote.clone()));
-        assert!(doubts.holds(&Request::Vote(Vote { signature: Signature([1; 64]), ..vote })));
+        assert!(doubts.holds(&Request::Vote(Vote { signature: Signature::from([1; 64]), ..vote })));
         assert!(!doubts.holds(&Request::Vote(Vote { choice: Choice::Reject, ..vote })));
     }
 }

@@ -23,7 +23,7 @@ pub fn parse<const N: usize>(text: &str) -> Result<[u8; N], WrongLength> {
 }
 
 /// `hex::encode` pushes one character at a time, which takes several times as long.
-fn to_hex(bytes: &[u8]) -> String {
+pub(crate) fn to_hex(bytes: &[u8]) -> String {
     let mut digits = vec![0; 2 * bytes.len()];
     hex::encode_to_slice(bytes, &mut digits).expect("there is room");
     String::from_utf8(digits).expect("hex is ASCII")

@@ -59,14 +59,12 @@ impl ThrowawayKey {
 
     /// A valid signature, made in a way that leaks the key.
     pub fn sign(&self, message: &[u8]) -> Signature {
-        sign_many(&[(self, message)])[0]
+        sign_many(&[(self, message)]).remove(0)
     }
 
     fn finish(&self, nonce: &Nonce, challenge: Scalar) -> Signature {
         let s = nonce.scalar + challenge * self.scalar;
-        let mut signature = Signature::ZERO;
-        signature.0.copy_from_slice([nonce.point, s.to_bytes()].as_flattened());
-        signature
+        Signature::from(bytemuck::cast::<_, [u8; 64]>([nonce.point, s.to_bytes()]))
     }
 }
 

@@ -20,13 +20,26 @@ macro_rules! hex_schema {
 }
 
 hex_schema!(Hash, 32);
-hex_schema!(Signature, 64);
+
+impl schemars::JsonSchema for Signature {
+    fn schema_name() -> Cow<'static, str> {
+        "Signature".into()
+    }
+    fn json_schema(_: &mut schemars::SchemaGenerator) -> schemars::Schema {
+        schemars::json_schema!({"type": "string", "pattern": "^[0-9a-fA-F]{128,}$"})
+    }
+}
+
+impl PublicKey {
+    /// A regular expression for a key as it is printed.
+    pub const PATTERN: &str = "ed25519:[0-9a-f]{64}|p256:0[23][0-9a-f]{64}|passkey:0[23][0-9a-f]{80}|ethereum:[0-9a-f]{40}";
+}
 
 impl schemars::JsonSchema for PublicKey {
     fn schema_name() -> Cow<'static, str> {
         "PublicKey".into()
     }
     fn json_schema(_: &mut schemars::SchemaGenerator) -> schemars::Schema {
-        schemars::json_schema!({"type": "string", "pattern": "^(ed25519:[0-9a-f]{64}|p256:0[23][0-9a-f]{64})$"})
+        schemars::json_schema!({"type": "string", "pattern": format!("^({})$", Self::PATTERN)})
     }
 }

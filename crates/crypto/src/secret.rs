@@ -1,7 +1,8 @@
 //! Signing keys held in memory.
 
 use crate::key::Encoded;
-use crate::{Algorithm, Engine, KeyError, PublicKey, Signature};
+use crate::{Algorithm, Engine, KeyError, Origin, PublicKey, Signature, SignatureError, TypedData};
+use crate::{passkey, wallet};
 use ed25519_dalek::Signer;
 use ed25519_dalek::pkcs8::KeypairBytes;
 use pkcs8::{AssociatedOid, EncodePrivateKey, PrivateKeyInfoRef};
@@ -16,19 +17,31 @@ pub struct SecretKey(Scheme);
 enum Scheme {
     Ed25519(ed25519_dalek::SigningKey),
     P256(p256::ecdsa::SigningKey),
+    Passkey(p256::ecdsa::SigningKey, Origin),
+    Ethereum(k256::ecdsa::SigningKey),
 }
 
 impl SecretKey {
+    /// The origin of a passkey in memory, which stands in for a person's in tests and under load.
+    pub const ORIGIN: &str = "https://approve.example.com";
+
     /// The Ed25519 key with this RFC 8032 seed.
     pub fn from_seed(seed: [u8; 32]) -> Self {
         Self(Scheme::Ed25519(ed25519_dalek::SigningKey::from_bytes(&seed)))
     }
 
-    /// The key with this Ed25519 seed, or this big-endian P-256 scalar.
+    /// The key with this Ed25519 seed, or this big-endian scalar.
     pub fn from_bytes(algorithm: Algorithm, secret: &[u8]) -> Result<Self, KeyError> {
         match algorithm {
             Algorithm::Ed25519 => secret.try_into().map(Scheme::Ed25519),
             Algorithm::P256 => p256::ecdsa::SigningKey::from_slice(secret).map(Scheme::P256),
+            Algorithm::Passkey => {
+                let origin = Self::ORIGIN.parse()?;
+                p256::ecdsa::SigningKey::from_slice(secret).map(|key| Scheme::Passkey(key, origin))
+            }
+            Algorithm::Ethereum => {
+                k256::ecdsa::SigningKey::from_slice(secret).map(Scheme::Ethereum)
+            }
         }
         .map(Self)
         .map_err(|_| KeyError::DamagedSecret)
@@ -67,7 +80,8 @@ impl SecretKey {
             Scheme::Ed25519(key) => {
                 KeypairBytes { secret_key: key.to_bytes(), public_key: None }.to_pkcs8_der()
             }
-            Scheme::P256(key) => key.to_pkcs8_der(),
+            Scheme::P256(key) | Scheme::Passkey(key, _) => key.to_pkcs8_der(),
+            Scheme::Ethereum(key) => key.to_pkcs8_der(),
         }
         .expect("a valid key has an encoding")
         .to_bytes()
@@ -78,16 +92,31 @@ impl SecretKey {
         match &self.0 {
             Scheme::Ed25519(key) => PublicKey(Encoded::Ed25519(key.verifying_key().to_bytes())),
             Scheme::P256(key) => PublicKey::from_p256(key.verifying_key()),
+            Scheme::Passkey(key, origin) => passkey::at_origin(key.verifying_key(), origin),
+            Scheme::Ethereum(key) => wallet::address(key.verifying_key()),
         }
     }
 
     /// Signs deterministically: by RFC 8032, or by RFC 6979.
+    ///
+    /// # Panics
+    ///
+    /// Where [`Self::sign_about`] would fail without an open, which only a wallet's key can.
     pub fn sign(&self, message: &[u8]) -> Signature {
-        Signature(match &self.0 {
-            Scheme::Ed25519(key) => key.sign(message).to_bytes(),
-            Scheme::P256(key) => {
-                Signer::<p256::ecdsa::Signature>::sign(key, message).to_bytes().into()
-            }
+        self.sign_about(message, None).expect("a wallet can display the message")
+    }
+
+    /// The same, given the canonical bytes of the `open` if the message opens a decision or votes on one.
+    pub fn sign_about(
+        &self,
+        message: &[u8],
+        open: Option<&[u8]>,
+    ) -> Result<Signature, SignatureError> {
+        Ok(match &self.0 {
+            Scheme::Ed25519(key) => key.sign(message).to_bytes().into(),
+            Scheme::P256(key) => Signer::<p256::ecdsa::Signature>::sign(key, message).into(),
+            Scheme::Passkey(key, origin) => passkey::sign(key, origin, message),
+            Scheme::Ethereum(key) => TypedData::new(message, open)?.sign(key)?,
         })
     }
 
@@ -95,7 +124,7 @@ impl SecretKey {
     pub fn sign_all(&self, messages: &[&[u8]]) -> Vec<Signature> {
         let together = match &self.0 {
             Scheme::Ed25519(key) => crate::signing::sign_all(Engine::chosen(), key, messages),
-            Scheme::P256(_) => None,
+            _ => None,
         };
         together.unwrap_or_else(|| messages.iter().map(|message| self.sign(message)).collect())
     }

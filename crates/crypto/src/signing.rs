@@ -52,7 +52,7 @@ pub(crate) fn sign_all(
     let challenges = challenges(engine, &Vec::from_iter(transcripts));
     let signatures = points.iter().zip(challenges).zip(&*nonces).map(|((r, k), nonce)| {
         let s = Scalar::from_bytes_mod_order(k) * *secret + nonce;
-        Signature(bytemuck::cast([*r, s.to_bytes()]))
+        Signature::from(bytemuck::cast::<_, [u8; 64]>([*r, s.to_bytes()]))
     });
     let signatures = Vec::from_iter(signatures);
 
@@ -93,7 +93,7 @@ mod tests {
                 let key = SigningKey::from_bytes(&rng.random());
                 let messages = (0..count).map(|_| &bytes[..rng.random_range(0..400)]);
                 let messages = Vec::from_iter(messages);
-                let expected = messages.iter().map(|it| Signature(key.sign(it).to_bytes()));
+                let expected = messages.iter().map(|it| Signature::from(key.sign(it).to_bytes()));
                 let is_ours = engine.name() != "portable" && count >= LEAST_MESSAGES;
                 assert_eq!(sign_all(engine, &key, &messages), is_ours.then(|| expected.collect()));
             }

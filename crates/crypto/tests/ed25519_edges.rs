@@ -102,7 +102,7 @@ fn honest(message: Vec<u8>) -> Case {
 fn assert_verdict(expected: bool, cases: impl IntoIterator<Item = Case>) {
     let cases = cases.into_iter().flat_map(|case| [(case, expected), (honest(vec![1]), true)]);
     let parse = |(case, expected): (Case, bool)| {
-        let signature = Signature([case.r, case.s].as_flattened().try_into().unwrap());
+        let signature = Signature::try_from([case.r, case.s].as_flattened()).unwrap();
         (PublicKey::from_bytes(&case.key).unwrap(), signature, case, expected)
     };
     let cases: Vec<_> = cases.map(parse).collect();

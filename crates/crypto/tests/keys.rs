@@ -37,10 +37,10 @@ fn a_key_must_be_of_the_algorithm_it_names() {
 fn p256_accepts_both_forms_of_s() {
     let secret = key(Algorithm::P256);
     let (r, s) =
-        p256::ecdsa::Signature::from_slice(&secret.sign(b"yes").0).unwrap().split_scalars();
+        p256::ecdsa::Signature::from_slice(secret.sign(b"yes").bare()).unwrap().split_scalars();
     for s in [s, -s] {
         let signature = p256::ecdsa::Signature::from_scalars(r, s).unwrap();
-        assert!(secret.public_key().verify(b"yes", &Signature(signature.to_bytes().into())));
+        assert!(secret.public_key().verify(b"yes", &signature.into()));
     }
 }
 

@@ -67,9 +67,7 @@ impl Signer for Agent {
             let signature: ssh_key::Signature = field(&mut fields(&signature)?)?;
             let raw = match self.key.algorithm() {
                 Algorithm::Ed25519 => signature.as_bytes().try_into().ok(),
-                Algorithm::P256 => p256::ecdsa::Signature::try_from(&signature)
-                    .ok()
-                    .map(|signature| Signature(signature.to_bytes().into())),
+                _ => p256::ecdsa::Signature::try_from(&signature).ok().map(Signature::from),
             };
             verified(self.key, message, raw)
         })

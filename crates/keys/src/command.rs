@@ -3,11 +3,13 @@
 //! The program is run without a shell, with one more argument. Given `public-key`, it prints its
 //! key in any form that we read. Given `sign`, it reads the message from standard input and prints
 //! the signature. It keeps our standard error and terminal, so it can explain itself or ask for a PIN.
+//!
+//! A program whose key is a wallet's is given `sign-typed-data` instead, and reads EIP-712's JSON.
 
 use crate::error::{Problem, Result, about};
 use crate::outside::{PATIENCE, timed_out, verified};
 use crate::{Signer, pem, public, text};
-use quorate_crypto::{PublicKey, Signature};
+use quorate_crypto::{Algorithm, PublicKey, Signature, TypedData};
 use quorate_programs::{Ended, Tree};
 use std::{process::Stdio, thread};
 use tokio::{process::Command, runtime, time::timeout};
@@ -35,7 +37,21 @@ impl Signer for SignerCommand {
     }
 
     fn sign(&self, message: &[u8]) -> Result<Signature> {
-        self.program.ask("sign", message, |output| verified(self.key, message, readings(output)))
+        self.sign_about(message, None)
+    }
+
+    fn sign_about(&self, message: &[u8], open: Option<&[u8]>) -> Result<Signature> {
+        let Self { program, key } = self;
+        if key.algorithm() != Algorithm::Ethereum {
+            return program
+                .ask("sign", message, |output| verified(*key, message, readings(output)));
+        }
+        let typed = about(key, || Ok(TypedData::new(message, open)?))?;
+        program.ask("sign-typed-data", typed.to_json().to_string().as_bytes(), |output| {
+            let answer = hex::decode(text::decode(output)?.trim().trim_start_matches("0x"));
+            let signature = answer.ok().and_then(|answer| typed.signed(&answer).ok());
+            verified(*key, message, [signature.ok_or(Problem::NoWalletSignature)?])
+        })
     }
 }
 
@@ -48,7 +64,7 @@ fn readings(output: &[u8]) -> Vec<Signature> {
         .into_iter()
         .flat_map(|bytes| {
             let der = p256::ecdsa::Signature::from_der(bytes);
-            [bytes.try_into().ok(), der.ok().map(|der| Signature(der.to_bytes().into()))]
+            [bytes.try_into().ok(), der.ok().map(Signature::from)]
         })
         .flatten()
         .collect()

@@ -1,6 +1,6 @@
 //! What went wrong, and with which file or signer.
 
-use quorate_crypto::{KeyError, PublicKey};
+use quorate_crypto::{KeyError, PublicKey, SignatureError};
 use std::{fmt::Display, io, process::ExitStatus};
 
 /// The result of anything in this crate.
@@ -25,6 +25,8 @@ pub enum Problem {
     Io(#[from] io::Error),
     #[error(transparent)]
     Key(#[from] KeyError),
+    #[error(transparent)]
+    Signature(#[from] SignatureError),
     #[error("it is larger than {limit} bytes")]
     TooLarge { limit: u64 },
     #[error("the text is UTF-16; save it as UTF-8")]
@@ -36,7 +38,7 @@ pub enum Problem {
     #[error("the {0} is damaged")]
     Damaged(&'static str),
     #[error(
-        "expected a public key: `ed25519:HEX`, `p256:HEX`, an OpenSSH line, or SPKI in PEM, DER or base64"
+        "expected a public key: `ed25519:HEX`, `p256:HEX`, `passkey:HEX`, `ethereum:ADDRESS`, an OpenSSH line, or SPKI in PEM, DER or base64"
     )]
     NoPublicKey,
     #[error("expected a private key in PKCS#8, OpenSSH or SEC1 form")]
@@ -77,6 +79,8 @@ pub enum Problem {
     TimedOut { seconds: u64 },
     #[error("its output is not a signature: expected 64 bytes or DER, as is or in hex or base64")]
     NoSignature,
+    #[error("its output is not a wallet's signature: expected 65 bytes in hex")]
+    NoWalletSignature,
     #[error("its signature does not verify under {0}")]
     WrongSignature(PublicKey),
 }

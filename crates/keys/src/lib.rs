@@ -5,7 +5,8 @@
 //! and not as a refusal from the cluster.
 //!
 //! Files are read as people save them, and an [`Error`] names the file and the cause without quoting a
-//! secret. Left out: RSA, other curves and FIDO keys. PKCS#11 needs a command, such as the example's.
+//! secret. Left out: RSA, other curves and FIDO keys. PKCS#11 needs a command, such as the example's,
+//! and so does an Ethereum wallet.
 
 #![warn(missing_docs)]
 
@@ -36,6 +37,11 @@ pub trait Signer: Send + Sync {
     fn public_key(&self) -> PublicKey;
     /// Signs the message itself, not a digest of it.
     fn sign(&self, message: &[u8]) -> Result<Signature>;
+    /// The same, given the canonical bytes of the `open` if the message opens a decision or votes on
+    /// one. A wallet displays that open, and cannot sign such a message without it.
+    fn sign_about(&self, message: &[u8], _open: Option<&[u8]>) -> Result<Signature> {
+        self.sign(message)
+    }
 }
 
 impl Signer for SecretKey {
@@ -44,7 +50,11 @@ impl Signer for SecretKey {
     }
 
     fn sign(&self, message: &[u8]) -> Result<Signature> {
-        Ok(self.sign(message))
+        Signer::sign_about(self, message, None)
+    }
+
+    fn sign_about(&self, message: &[u8], open: Option<&[u8]>) -> Result<Signature> {
+        error::about("the key", || Ok(self.sign_about(message, open)?))
     }
 }
 
@@ -52,7 +62,7 @@ impl Signer for SecretKey {
 ///
 /// - the path of a private key file; `passphrase` is called only if it is encrypted;
 /// - `agent:KEY`, a key in the `ssh-agent` at `SSH_AUTH_SOCK`, named as for [`read_public_key`];
-/// - `command:PROGRAM ARGS`, a program that answers `public-key` and `sign`.
+/// - `command:PROGRAM ARGS`, a program that answers `public-key`, and `sign` or a wallet's `sign-typed-data`.
 pub fn open_signer(
     spec: &str,
     passphrase: impl FnOnce() -> io::Result<String>,

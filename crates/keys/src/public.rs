@@ -34,7 +34,7 @@ pub(crate) fn is_der(bytes: &[u8]) -> bool {
 }
 
 fn is_native(text: &str) -> bool {
-    text.split_once(':').is_some_and(|(name, _)| name.parse::<Algorithm>().is_ok())
+    text.split_once(':').is_some_and(|(name, _)| Algorithm::named(name).is_some())
 }
 
 /// Parses the contents of a public key file. A key that could not be enrolled is refused.

@@ -150,8 +150,8 @@ fn canned(dir: &Scratch, key: &SecretKey, signature: &[u8]) -> Box<dyn Signer> {
 fn a_command_may_spell_its_signature_in_any_usual_way() {
     let (dir, key) = (Scratch::new(), key(Algorithm::P256));
     let signature = key.sign(b"yes");
-    let der = p256::ecdsa::Signature::from_slice(&signature.0).unwrap().to_der();
-    for bytes in [&signature.0, der.as_bytes()] {
+    let der = p256::ecdsa::Signature::from_slice(signature.bare()).unwrap().to_der();
+    for bytes in [signature.bare(), der.as_bytes()] {
         let (hex, base64) = (hex::encode(bytes) + "\r\n", Base64::encode_string(bytes) + "\n");
         for output in [bytes, hex.as_bytes(), base64.as_bytes()] {
             assert_eq!(canned(&dir, &key, output).sign(b"yes").unwrap(), signature);
@@ -163,7 +163,7 @@ fn a_command_may_spell_its_signature_in_any_usual_way() {
 fn a_command_is_not_taken_at_its_word() {
     let (dir, key) = (Scratch::new(), key(Algorithm::Ed25519));
     let sign = |output: &[u8]| problem(canned(&dir, &key, output).sign(&[1; 1 << 20]));
-    assert!(matches!(sign(&key.sign(b"another message").0), Problem::WrongSignature(_)));
+    assert!(matches!(sign(key.sign(b"another message").bare()), Problem::WrongSignature(_)));
     assert!(matches!(sign(b"Enter PIN:"), Problem::NoSignature));
     let open = |spec: &str| problem(open_signer(spec, no_passphrase));
     assert!(matches!(open("command:false"), Problem::CommandFailed(_)));

@@ -21,7 +21,7 @@ pub struct Referee {
     /// The upsets that are not over.
     upsets: Vec<(ShardId, Upset)>,
     /// Whether each signature holds. Most requests are sent many times.
-    verdicts: BTreeMap<(PublicKey, Vec<u8>, [u8; 64]), bool>,
+    verdicts: BTreeMap<(PublicKey, Vec<u8>, quorate_crypto::Signature), bool>,
 }
 
 impl Referee {
@@ -112,13 +112,13 @@ impl Referee {
 
     fn is_forged(&mut self, request: &Request) -> bool {
         let (key, message, signature) = match request {
-            Request::Vote(vote) => (vote.voter, vote.message().to_vec(), vote.signature),
-            Request::Open(open) => (open.body.opener, open.body.message(), open.signature),
-            Request::Propose(it) => (it.body.proposer, it.body.message(), it.signature),
-            Request::Report(it) => (it.reporter, it.message(), it.signature),
+            Request::Vote(vote) => (vote.voter, vote.message().to_vec(), &vote.signature),
+            Request::Open(open) => (open.body.opener, open.body.message(), &open.signature),
+            Request::Propose(it) => (it.body.proposer, it.body.message(), &it.signature),
+            Request::Report(it) => (it.reporter, it.message(), &it.signature),
             _ => return false,
         };
-        let verdict = self.verdicts.entry((key, message, signature.0));
-        !*verdict.or_insert_with_key(|(key, message, _)| key.verify(message, &signature))
+        let verdict = self.verdicts.entry((key, message, signature.clone()));
+        !*verdict.or_insert_with_key(|(key, message, _)| key.verify(message, signature))
     }
 }

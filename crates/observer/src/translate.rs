@@ -21,7 +21,7 @@ pub fn text(bytes: impl AsRef<[u8]>) -> Digest {
 }
 
 pub fn key(key: &PublicKey) -> Key {
-    u64::from_be_bytes(*key.as_bytes().last_chunk().expect("a key has 32 bytes or more"))
+    u64::from_be_bytes(*key.identity().last_chunk().expect("a key has 20 bytes or more"))
 }
 
 /// The last bit is the subject, since a decision's id names no proposal.

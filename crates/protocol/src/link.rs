@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
 
 /// One key's signature over a message that the context gives.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Endorsement {
     /// The signer.
@@ -22,6 +22,11 @@ impl Endorsement {
     /// Signs `message`.
     pub fn new(key: &SecretKey, message: &[u8]) -> Self {
         Self { key: key.public_key(), signature: key.sign(message) }
+    }
+
+    /// What these cost to keep or to send, in the seats of [`Epoch::size`]. One with no envelope is one seat.
+    pub fn size_of<'a>(all: impl IntoIterator<Item = &'a Self>) -> usize {
+        all.into_iter().map(|it| 1 + seats_of_envelope(&it.signature)).sum()
     }
 
     /// The first key of `endorsements` that did not sign `message`.
@@ -38,12 +43,21 @@ impl Endorsement {
     }
 }
 
+fn seats_of_envelope(signature: &Signature) -> usize {
+    const SEAT_BYTES: usize = 128;
+    signature.envelope().len().div_ceil(SEAT_BYTES)
+}
+
 /// `activated_ms` is the shard's time, which only a [`TimeReceipt`](crate::proof::TimeReceipt)
 /// vouches for. Release 0.1.0 did not record it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(remote = "Self", rename_all = "snake_case", deny_unknown_fields)]
 #[schemars(rename = "Link")]
 #[allow(missing_docs, reason = "each variant explains its fields")]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "it is always behind an `Arc`, and its signatures are far larger"
+)]
 pub enum Link {
     /// Epoch 1, with each member's and guardian's signature over [`Epoch::founding_message`].
     Genesis {
@@ -194,7 +208,12 @@ impl Link {
 
     /// Its epoch's [size](Epoch::size), and its signatures. What it costs to keep or to send follows this.
     pub fn size(&self) -> usize {
-        self.epoch().size() + self.signers().len() + self.wait().map_or(0, |it| it.vetoes.len())
+        let vetoes = self.wait().into_iter().flat_map(|it| &it.vetoes);
+        let proposer = match self {
+            Self::Rotation { proposal, .. } => seats_of_envelope(&proposal.signature),
+            _ => 0,
+        };
+        self.epoch().size() + proposer + Endorsement::size_of(self.signers().iter().chain(vetoes))
     }
 
     /// The id of the generation that its proposal was signed for, if that names one.

@@ -10,7 +10,7 @@ use crate::{
     Ancestry, Birth, Choice, Endorsement, Epoch, EpochError, EpochNumber, Failure, Jury, Link,
     LinkError, MAX_PAGE_SEATS, Millis, Open, Refusal, Signed, Subject, Vote,
 };
-use quorate_crypto::{BulkVerifier, Claim, Hash, PublicKey};
+use quorate_crypto::{Algorithm, BulkVerifier, Claim, Hash, PublicKey};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -94,7 +94,7 @@ pub(crate) fn check_link(
 }
 
 /// A node's word for the times and vetoes of the links `first..=last`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TimeReceipt {
     /// The first epoch whose times it covers.
@@ -391,13 +391,20 @@ impl Certificate {
         let (open, (&is_signed, verdicts)) =
             (&self.open.body, verdicts.split_last().expect("it has a receipt"));
         let has_receipt = is_signed && trust.accepts(&self.receipt.key);
-        if let Some(forged) = verdicts.iter().position(|is_valid| !is_valid) {
-            return Err(ProofError::BadSignature(*claims[forged].key));
+        // A wallet's vote has left its copy of the open behind, so it is judged again with this one.
+        let holds_with_open = |Claim { key, message, signature }: &Claim<'_>| {
+            key.algorithm() == Algorithm::Ethereum
+                && key.verify(message, &signature.with_open(key, || open.canonical_bytes()))
+        };
+        let mut judged = claims.iter().zip(verdicts);
+        if let Some((forged, _)) = judged.find(|(it, is_valid)| !**is_valid && !holds_with_open(it))
+        {
+            return Err(ProofError::BadSignature(*forged.key));
         }
         let jury = captured.jury(open).map_err(|_| ProofError::WrongRule)?;
         let supported = match (self.counted_by(jury).outcome, self.outcome) {
             (Outcome::Open, Outcome::Withdrawn) => {
-                self.withdrawal.is_some_and(|by| by.key == open.opener)
+                self.withdrawal.as_ref().is_some_and(|by| by.key == open.opener)
             }
             (Outcome::Open, Outcome::Expired | Outcome::Interrupted) => true,
             (counted, claimed) => counted == claimed,

@@ -58,7 +58,7 @@ impl Report {
 
     /// The reporter's key and signature.
     pub fn endorsement(&self) -> Endorsement {
-        Endorsement { key: self.reporter, signature: self.signature }
+        Endorsement { key: self.reporter, signature: self.signature.clone() }
     }
 }
 

@@ -4,8 +4,8 @@ use crate::fleet::SignedOrder;
 use crate::proof::Chain;
 use crate::stream::{Bookmark, FeedQuery, Subscription};
 use crate::{
-    Approved, EpochNumber, Generation, GenerationId, Id, Link, Name, Open, Proposal, Reference,
-    Report, ShardId, Signed, Subject, Vote,
+    Approved, Endorsement, EpochNumber, Generation, GenerationId, Id, Link, Name, Open, Proposal,
+    Reference, Report, ShardId, Signed, Subject, Vote,
 };
 use quorate_crypto::PublicKey;
 use schemars::JsonSchema;
@@ -183,6 +183,21 @@ impl Request {
             Self::Propose(proposal) => Some(proposal),
             Self::Enact(approved) => Some(&approved.proposal),
             _ => None,
+        }
+    }
+
+    /// The bytes that envelopes add to its signatures. A link's are counted in its [size](Link::size) instead.
+    #[inline]
+    pub fn envelope_bytes(&self) -> usize {
+        let of_all = |all: &[Endorsement]| all.iter().map(|by| by.signature.envelope().len()).sum();
+        match self {
+            Self::Vote(vote) => vote.signature.envelope().len(),
+            Self::Open(open) => open.signature.envelope().len(),
+            Self::Propose(proposal) => proposal.signature.envelope().len(),
+            Self::Report(report) => report.signature.envelope().len(),
+            Self::Order(order) => of_all(&order.approvals),
+            Self::Enact(it) => it.proposal.signature.envelope().len() + of_all(&it.approvals),
+            _ => 0,
         }
     }
 

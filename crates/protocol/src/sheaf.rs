@@ -50,9 +50,11 @@ impl Sheaf {
     #[inline]
     pub fn takes(request: &Request) -> bool {
         match request {
-            Request::Vote(vote) => vote.subject == Subject::Decision,
+            Request::Vote(vote) => vote.subject == Subject::Decision && vote.signature.is_bare(),
             Request::Open(open) => {
-                open.body.reference.is_none() && open.body.payload.0.len() <= MAX_ROW_PAYLOAD_BYTES
+                open.signature.is_bare()
+                    && open.body.reference.is_none()
+                    && open.body.payload.0.len() <= MAX_ROW_PAYLOAD_BYTES
             }
             _ => false,
         }

@@ -153,7 +153,18 @@ impl Open {
 
     /// `key` must be the opener's.
     pub fn sign(self, key: &SecretKey) -> Signed<Self> {
-        Signed { signature: key.sign(&self.message()), body: self }
+        Signed { signature: self.sign_about(&self.message(), key), body: self }
+    }
+
+    /// A vote on it, by any kind of key. `epoch` is the one that it captured.
+    pub fn vote(&self, epoch: &Epoch, choice: Choice, key: &SecretKey) -> Vote {
+        let sign = |message: &[u8]| self.sign_about(message, key);
+        Vote::signed_by(Subject::Decision, epoch, self.id(), choice, key.public_key(), sign)
+    }
+
+    /// A wallet cannot sign about an open that is too large, and the service refuses that for its size.
+    fn sign_about(&self, message: &[u8], key: &SecretKey) -> Signature {
+        key.sign_about(message, Some(&self.canonical_bytes())).unwrap_or(Signature::ZERO)
     }
 }
 
@@ -211,7 +222,7 @@ pub struct Signed<T> {
 impl Signed<Proposal> {
     /// The proposer's key and signature.
     pub fn endorsement(&self) -> Endorsement {
-        Endorsement { key: self.body.proposer, signature: self.signature }
+        Endorsement { key: self.body.proposer, signature: self.signature.clone() }
     }
 }
 
@@ -287,21 +298,29 @@ impl Vote {
 
     /// The voter's key and signature.
     pub fn endorsement(&self) -> Endorsement {
-        Endorsement { key: self.voter, signature: self.signature }
+        Endorsement { key: self.voter, signature: self.signature.clone() }
     }
 
     /// `epoch` is the one that the decision captured or the proposal names.
+    ///
+    /// # Panics
+    ///
+    /// If a wallet's key votes on a decision, which takes [`Open::vote`].
     pub fn sign(subject: Subject, epoch: &Epoch, id: Id, choice: Choice, key: &SecretKey) -> Self {
-        let epoch_hash = epoch.hash();
-        let signature = key.sign(&Self::message_for(subject, &epoch_hash, &id, choice));
-        Self {
-            committee: epoch.committee(),
-            subject,
-            id,
-            epoch_hash,
-            choice,
-            voter: key.public_key(),
-            signature,
-        }
+        Self::signed_by(subject, epoch, id, choice, key.public_key(), |message| key.sign(message))
+    }
+
+    /// The same for a `voter` whose signature of the message `sign` gives.
+    pub fn signed_by(
+        subject: Subject,
+        epoch: &Epoch,
+        id: Id,
+        choice: Choice,
+        voter: PublicKey,
+        sign: impl FnOnce(&[u8]) -> Signature,
+    ) -> Self {
+        let (committee, epoch_hash) = (epoch.committee(), epoch.hash());
+        let signature = sign(&Self::message_for(subject, &epoch_hash, &id, choice));
+        Self { committee, subject, id, epoch_hash, choice, voter, signature }
     }
 }

@@ -194,7 +194,7 @@ impl schemars::JsonSchema for Suspect {
         "Suspect".into()
     }
     fn json_schema(_: &mut schemars::SchemaGenerator) -> schemars::Schema {
-        let pattern = "^(ed25519:[0-9a-f]{64}|p256:0[23][0-9a-f]{64}|fingerprint:[0-9a-f]{16})$";
+        let pattern = format!("^({}|fingerprint:[0-9a-f]{{16}})$", PublicKey::PATTERN);
         schemars::json_schema!({"type": "string", "pattern": pattern})
     }
 }

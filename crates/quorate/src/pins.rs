@@ -278,7 +278,7 @@ mod tests {
 
         // Such a release may also have merged a drill's receipt into the live fleet's own history.
         let mut own = history.clone();
-        own.receipts.push(own.receipts[0]);
+        own.receipts.push(own.receipts[0].clone());
         own.receipts[1].receipt.key = founders[0].key;
         share(&own).unwrap();
         assert_eq!(pins.roster(&live).as_ref(), Some(&own));

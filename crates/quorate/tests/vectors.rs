@@ -269,22 +269,22 @@ fn signatures() {
         )
     };
     // Adds the group order to S, as (order - 1) + 1.
-    let (mut unreduced, mut carry) = (alice.sign(message), 1);
-    for (byte, order) in unreduced.0[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
+    let (mut unreduced, mut carry) = (*alice.sign(message).bare(), 1);
+    for (byte, order) in unreduced[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
         carry += u16::from(*byte) + u16::from(order);
         (*byte, carry) = (carry as u8, carry >> 8);
     }
     let ecdsa = carol.sign(message);
-    let s = p256::ecdsa::Signature::from_slice(&ecdsa.0).unwrap().s();
+    let s = p256::ecdsa::Signature::from_slice(ecdsa.bare()).unwrap().s();
     let signatures = [
         ("Ed25519", ed, alice.sign(message), true),
         ("Ed25519 with a nonce that RFC 8032 would not pick", ed, with_nonce(5u8.into(), 0), true),
         ("Ed25519 over another message", ed, alice.sign(b"other"), false),
         ("R is the identity", ed, with_nonce(Scalar::ZERO, 0), false),
         ("R has a part of small order", ed, with_nonce(5u8.into(), 4), false),
-        ("S is not below the group order", ed, unreduced, false),
-        ("P-256", p, ecdsa, true),
-        ("P-256 with the other form of s", p, join(&ecdsa.0[..32], &(-*s).to_bytes()), true),
+        ("S is not below the group order", ed, unreduced.into(), false),
+        ("P-256", p, ecdsa.clone(), true),
+        ("P-256 with the other form of s", p, join(&ecdsa.bare()[..32], &(-*s).to_bytes()), true),
         ("P-256 over another message", p, carol.sign(b"other"), false),
         ("P-256 with r and s zero", p, Signature::ZERO, false),
     ]
@@ -732,7 +732,10 @@ fn chains_with_safeguards() -> Vec<Value> {
     }
     let with_receipts = |places: &[usize]| {
         let chain = dated_chain(&[one, honest], 1, "node");
-        Chain { time_receipts: places.iter().map(|at| chain.time_receipts[*at]).collect(), ..chain }
+        Chain {
+            time_receipts: places.iter().map(|at| chain.time_receipts[*at].clone()).collect(),
+            ..chain
+        }
     };
     let timeless = Arc::new(honest.clone()).dated(None);
     let valid = [

@@ -1,6 +1,6 @@
 //! The committees that a run founds and proposes.
 
-use crate::keys::P256_OPERATORS;
+use crate::keys::RARE_OPERATORS;
 use crate::{World, operator, pick};
 use quorate_crypto::PublicKey;
 use quorate_protocol::{
@@ -17,8 +17,9 @@ type Barred = BTreeSet<PublicKey>;
 
 /// Everyone who may sit on a committee in this run. They are few, so that the removed come back.
 pub(crate) fn candidates(world: &World) -> impl Iterator<Item = Member> + use<> {
-    let p256 = P256_OPERATORS.take(world.scenario.p256_keys);
-    (0..world.scenario.most_members + 2).chain(p256).map(|number| operator(number).1)
+    let first = (world.scenario.most_members + world.scenario.committees) % 3;
+    let rare = RARE_OPERATORS.skip(first).take(world.scenario.rare_keys);
+    (0..world.scenario.most_members + 2).chain(rare).map(|number| operator(number).1)
 }
 
 fn eligible<'a>(world: &World, barred: &'a Barred) -> impl Iterator<Item = Member> + use<'a> {

@@ -7,7 +7,7 @@ mod thefts;
 use crate::client::Client;
 use crate::executor::{Executor, SignedAt};
 use crate::inbox::Inbox;
-use crate::keys::secret;
+use crate::keys::{endorse, secret};
 use crate::orders::Orders;
 use crate::proofs::Proofs;
 use crate::{Losses, World, configs, pick};
@@ -18,7 +18,7 @@ use quorate_protocol::stream::Outcomes;
 use quorate_protocol::{
     Answer, Choice, Config, Cursor, Epoch, Failure, GenerationId, Id, Link, MAX_PAYLOAD_BYTES,
     MAX_SUBMIT_WINDOW_MS, Member, Millis, Name, Nonce, Open, Payload, Proposal, Refusal, Reply,
-    Request, Route, Subject, Terms, Topic, Vote,
+    Request, Route, Signed, Subject, Terms, Topic, Vote,
 };
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -40,6 +40,8 @@ pub(crate) struct Load {
     pub committees: BTreeMap<Name, Committee>,
     /// Decisions and proposals that were signed, whatever became of them.
     pub items: BTreeMap<Id, (Name, Subject, Option<GenerationId>)>,
+    /// What each decision is, which a wallet displays as it votes.
+    opens: BTreeMap<Id, Open>,
     /// The first ending that was reported of each.
     pub outcomes: BTreeMap<Id, Outcome>,
     /// In the end, everyone approves at once and nobody watches.
@@ -86,6 +88,7 @@ impl Load {
             proofs: Proofs::default(),
             committees: BTreeMap::new(),
             items: BTreeMap::new(),
+            opens: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             is_calm: false,
             executors: Vec::new(),
@@ -122,8 +125,8 @@ impl Load {
 
     pub fn found(&mut self, world: &mut World, name: Name, config: Config) {
         let epoch = Epoch::first(world.charter.network(), name, config).expect("a valid epoch");
-        let founders = epoch.keys().map(secret);
-        let founding = Request::Found(Arc::new(Link::found(epoch.clone(), founders)));
+        let founders = epoch.keys().map(|key| endorse(key, &epoch.founding_message())).collect();
+        let founding = Request::Found(Arc::new(Link::genesis(epoch.clone().into(), founders)));
         self.epochs.insert(epoch.hash(), Arc::new(epoch));
         self.client.send(world, 0, founding.clone());
         self.committees.insert(name, Committee { founding, known: None });
@@ -374,6 +377,7 @@ impl Load {
             Open { committee, genesis: epoch.genesis(), opener, terms, payload, reference, rule };
         let id = open.id();
         self.items.insert(id, (committee, Subject::Decision, terms.generation_id));
+        self.opens.insert(id, open.clone());
         self.signed_at.entry(id).or_insert(world.now());
         if let Some(inbox) = self.inboxes.get_mut(committee.shard(world.scenario.shards) as usize) {
             inbox.note_signed(id, committee);
@@ -401,7 +405,8 @@ impl Load {
         let proposal = Proposal { next, proposer, terms };
         let id = proposal.id();
         self.items.insert(id, (committee, Subject::Proposal, terms.generation_id));
-        let request = self.submission(world, &epoch, proposal.sign(secret(&proposer)));
+        let signature = endorse(&proposer, &proposal.message()).signature;
+        let request = self.submission(world, &epoch, Signed { body: proposal, signature });
         self.send_signed(world, 0, request);
         Some(id)
     }
@@ -605,8 +610,13 @@ impl Load {
         if !self.voted.insert((id, epoch.hash())) {
             return;
         }
-        let subject = self.items[&id].1;
-        let sign = |key: &PublicKey, choice| Vote::sign(subject, epoch, id, choice, secret(key));
+        let open = self.opens.get(&id).cloned();
+        let sign = |key: &PublicKey, choice| match &open {
+            Some(open) => open.vote(epoch, choice, secret(key)),
+            None => Vote::signed_by(Subject::Proposal, epoch, id, choice, *key, |it| {
+                endorse(key, it).signature
+            }),
+        };
         let members: BTreeSet<_> = epoch.keys().chain(next.keys()).copied().collect();
         if self.is_calm || self.hurried == Some(id) {
             let approvals = members.iter().map(|key| Request::Vote(sign(key, Choice::Approve)));

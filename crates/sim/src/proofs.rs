@@ -183,7 +183,7 @@ fn padded(world: &mut World, chain: &Chain) -> Option<Chain> {
         return None;
     };
     let stranger = approval(&proposal.body, world.key(0));
-    approvals.push(pick(&mut world.rng, &[stranger, approvals[0]]));
+    approvals.push(pick(&mut world.rng, &[stranger, approvals[0].clone()]));
     Some(chain)
 }
 

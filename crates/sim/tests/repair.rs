@@ -322,10 +322,10 @@ fn an_entry_with_no_good_copy_costs_only_its_own_certificate() {
     let mut aged = Aged::new(1);
     let (open, vote) = aged.script.decision(0);
     let (Request::Open(signed), Request::Vote(cast)) = (&open, &vote) else { panic!() };
-    let (lost, signature) = (signed.body.id(), cast.signature);
+    let (lost, signature) = (signed.body.id(), cast.signature.clone());
     [open, vote].into_iter().for_each(|request| drop(aged.script.insist(0, request).unwrap()));
     aged.script.world.sleep(200_000);
-    ALL.into_iter().for_each(|node| aged.spoil(node, "log", &signature.0));
+    ALL.into_iter().for_each(|node| aged.spoil(node, "log", signature.bare()));
     aged.wait_for_the_scrubber();
     aged.restart_all();
     aged.wait_for_the_scrubber();
@@ -359,14 +359,14 @@ fn hundreds_of_entries_with_no_good_copy_cost_only_their_own_certificates() {
         let (open, vote) = aged.script.decision(0);
         let (Request::Open(signed), Request::Vote(cast)) = (&open, &vote) else { panic!() };
         lost.push(signed.body.id());
-        signatures.extend([signed.signature, cast.signature]);
+        signatures.extend([signed.signature.clone(), cast.signature.clone()]);
         [open, vote].into_iter().for_each(|request| drop(aged.script.insist(0, request).unwrap()));
     }
     aged.decide();
     aged.script.world.sleep(200_000);
     for node in ALL {
         assert_eq!(aged.files(node, "log", ".log").len(), 1);
-        signatures.iter().for_each(|it| aged.spoil(node, "log", &it.0));
+        signatures.iter().for_each(|it| aged.spoil(node, "log", it.bare()));
     }
     aged.restart_all();
     aged.wait_for_the_scrubber();
@@ -383,10 +383,10 @@ fn hundreds_of_entries_with_no_good_copy_cost_only_their_own_certificates() {
 fn spoil_a_vote_on(aged: &mut Aged, holders: &[NodeId], settle_ms: u64) -> Id {
     let (open, vote) = aged.script.decision(holders[0]);
     let (Request::Open(signed), Request::Vote(cast)) = (&open, &vote) else { panic!() };
-    let (id, signature) = (signed.body.id(), cast.signature);
+    let (id, signature) = (signed.body.id(), cast.signature.clone());
     [open, vote].into_iter().for_each(|it| drop(aged.script.insist(holders[0], it).unwrap()));
     aged.script.world.sleep(settle_ms);
-    holders.iter().for_each(|node| aged.spoil(*node, "log", &signature.0));
+    holders.iter().for_each(|node| aged.spoil(*node, "log", signature.bare()));
     id
 }
 
@@ -415,7 +415,7 @@ fn a_damaged_entry_that_was_never_committed_is_given_up_only_by_an_operator() {
     aged.script.world.isolate(&[leader]);
     aged.script.world.call(leader, open).unwrap_err();
     aged.script.cut_power(&[leader]);
-    aged.spoil(leader, "log", &signed.signature.0);
+    aged.spoil(leader, "log", signed.signature.bare());
     aged.script.start(&[leader]);
     aged.script.world.sleep(20_000);
     assert_eq!((aged.damaged()[leader as usize], aged.copies_aside()), (1, vec![]));
@@ -610,7 +610,7 @@ fn a_damaged_entry_that_a_leader_alone_has_logged_waits_only_if_it_was_committed
         aged.script.cut_power(&[&[leader], helpers].concat());
         helpers.iter().for_each(|id| aged.script.world.machine(*id).disk.wipe());
         aged.script.start(&[leader]);
-        aged.spoil(leader, "log", &signed.signature.0);
+        aged.spoil(leader, "log", signed.signature.bare());
         aged.script.start(&others);
         aged.script.world.sleep(20_000);
         if was_committed {
@@ -631,7 +631,7 @@ fn a_damaged_entry_that_the_others_have_trimmed_is_given_up() {
     let mut aged = Aged::new(1);
     let (open, vote) = aged.script.decision(0);
     let (Request::Open(signed), Request::Vote(cast)) = (&open, &vote) else { panic!() };
-    let (old, signature) = (signed.body.id(), cast.signature);
+    let (old, signature) = (signed.body.id(), cast.signature.clone());
     [open, vote].into_iter().for_each(|request| drop(aged.script.insist(0, request).unwrap()));
     aged.script.world.sleep(200_000);
     let leader = aged.script.replicas(0)[0];
@@ -647,7 +647,7 @@ fn a_damaged_entry_that_the_others_have_trimmed_is_given_up() {
     aged.approved.clear();
     (0..60).for_each(|_| aged.decide());
     aged.script.world.sleep(200_000);
-    aged.spoil(leader, "log", &signature.0);
+    aged.spoil(leader, "log", signature.bare());
     aged.wait_for_the_scrubber();
 
     assert_eq!((aged.damaged(), aged.copies_aside()), ([0; 5], vec![leader]));

@@ -35,7 +35,16 @@ macro_rules! fixed_length {
         }
     )*};
 }
-fixed_length!(Hash, Signature, Id, Nonce, GenerationId, Salt);
+fixed_length!(Hash, Id, Nonce, GenerationId, Salt);
+
+impl Wire<Bytes> for Signature {
+    fn to_wire(&self) -> Bytes {
+        Bytes::copy_from_slice(self.as_bytes())
+    }
+    fn from_wire(wire: Bytes) -> Result<Self, Malformed> {
+        Self::try_from(&wire[..]).map_err(Malformed::new)
+    }
+}
 
 impl Wire<u32> for u16 {
     fn to_wire(&self) -> u32 {
@@ -51,8 +60,9 @@ impl Wire<Bytes> for PublicKey {
         Bytes::copy_from_slice(self.as_bytes())
     }
     fn from_wire(wire: Bytes) -> Result<Self, Malformed> {
-        Self::from_bytes(&wire)
-            .map_err(|_| Malformed::new("a key is 32 bytes, or 33 that start with 2 or 3"))
+        Self::from_bytes(&wire).map_err(|_| {
+            Malformed::new("a key is 20 or 32 bytes, or 33 or 41 that start with 2 or 3")
+        })
     }
 }
 

@@ -99,15 +99,16 @@ impl Fields<'_> {
                 reference.iter().for_each(|it| to.bytes(6, it.as_str().as_bytes()));
                 rule.iter().for_each(|it| to.bytes(7, it.as_str().as_bytes()));
             });
-            to.bytes(2, &signature.0);
+            to.bytes(2, signature.as_bytes());
         });
     }
 
     fn endorsements(&mut self, field: u32, all: &[Endorsement]) {
         for Endorsement { key, signature } in all {
-            self.head(field, 2 + key.as_bytes().len() + 2 + signature.0.len());
+            let length = signature.as_bytes().len();
+            self.head(field, 3 + key.as_bytes().len() + encoded_len_varint(length as u64) + length);
             self.bytes(1, key.as_bytes());
-            self.bytes(2, &signature.0);
+            self.bytes(2, signature.as_bytes());
         }
     }
 
@@ -125,7 +126,7 @@ impl Fields<'_> {
                     to.endorsements(2, approvals);
                     to.endorsements(3, rejections);
                     to.endorsements(4, withdrawal.as_slice());
-                    to.endorsements(5, &[*receipt]);
+                    to.endorsements(5, std::slice::from_ref(receipt));
                 });
             }
         });

@@ -5,7 +5,9 @@ use super::{VERIFIER, operations};
 use crate::error::{invalid, require};
 use crate::trust::check_giver;
 use crate::{Changes, Error, VerifiedCertificate, doubts, guards};
-use quorate_crypto::{Claim, Hash, PublicKey, Signature};
+use quorate_crypto::{
+    Assertion, Batch, Claim, Hash, PublicKey, Signature, SignatureError, TypedData,
+};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, Chain, ProofError, Trust};
 use quorate_protocol::*;
@@ -58,10 +60,39 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
             hex::encode(Certificate::receipt_message(&open.body, &epoch, opened_ms, outcome))
         },
 
+        // Passkeys, wallets and batches. A wallet needs the `open` of a message that opens a decision or votes on one.
+        "passkey_key"(public_key: Hex, origin: String) =>
+            origin.parse().and_then(|it| PublicKey::passkey(&public_key.0, &it)).map_err(invalid)?,
+        "passkey_challenge"(message: Hex) => Hash::of(&message.0),
+        "passkey_signature"(
+            key: PublicKey,
+            message: Hex,
+            authenticator_data: Hex,
+            client_data: Hex,
+            signature: Hex,
+        ) => {
+            let assertion = Assertion::new(&authenticator_data.0, &client_data.0);
+            checked(&key, &message.0, assertion.and_then(|it| it.signed(&signature.0)))?
+        },
+        "wallet_typed_data"(message: Hex, open: Option<Open>) => {
+            let open = open.map(|it| it.canonical_bytes());
+            TypedData::new(&message.0, open.as_deref()).map_err(invalid)?.to_json()
+        },
+        "wallet_signature"(key: PublicKey, message: Hex, open: Option<Open>, signature: Hex) => {
+            let open = open.map(|it| it.canonical_bytes());
+            let typed = TypedData::new(&message.0, open.as_deref());
+            checked(&key, &message.0, typed.and_then(|it| it.signed(&signature.0)))?
+        },
+        "batch_message"(messages: Vec<Hex>) => hex::encode(batch_of(&messages)?.message()),
+        "batch_signatures"(messages: Vec<Hex>, signature: Signature) => {
+            let batch = batch_of(&messages)?;
+            Vec::from_iter((0..messages.len()).map(|at| batch.signature_for(at, &signature)))
+        },
+
         // Offline checks. `roster` is the history that a saved proof may carry.
         "check_key"(key: PublicKey) => key.check_enrollable().map(|()| true).map_err(invalid)?,
-        "check_signature"(key: PublicKey, message: String, signature: Signature) => {
-            let message = &hex::decode(message).map_err(invalid)?;
+        "check_signature"(key: PublicKey, message: Hex, signature: Signature) => {
+            let message = &message.0;
             let is_valid = VERIFIER.verify(&[Claim { key: &key, message, signature: &signature }])[0];
             is_valid.then_some(true).ok_or(ProofError::BadSignature(key))?
         },
@@ -98,6 +129,31 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
             (told != failure).then(|| error_body(&told))
         },
     }
+}
+
+/// Bytes in hex. Wallets put `0x` first.
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+struct Hex(Vec<u8>);
+
+impl TryFrom<String> for Hex {
+    type Error = hex::FromHexError;
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        hex::decode(text.strip_prefix("0x").unwrap_or(&text)).map(Self)
+    }
+}
+
+/// The service would say only `bad_signature`, and this says why.
+fn checked(
+    key: &PublicKey,
+    message: &[u8],
+    made: Result<Signature, SignatureError>,
+) -> Result<Signature, Error> {
+    made.and_then(|it| key.check(message, &it).map(|()| it)).map_err(invalid)
+}
+
+fn batch_of(messages: &[Hex]) -> Result<Batch, Error> {
+    Batch::new(messages.iter().map(|it| &it.0)).map_err(invalid)
 }
 
 /// A configuration is judged as part of an epoch. This one is late enough for any pardon.

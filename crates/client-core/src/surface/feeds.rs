@@ -123,7 +123,7 @@ impl Feed {
         let wait_ms = if page.is_caught_up() { LONG_POLL_MS } else { 0 };
         let next = FeedQuery { after: Some(page.bookmark), wait_ms, ..asked.clone() };
         let proofs = page.endings.iter().filter_map(|it| it.proof.as_ref());
-        let givers = BTreeMap::from_iter(proofs.map(|it| (it.receipt.key, it.receipt)));
+        let givers = BTreeMap::from_iter(proofs.map(|it| (it.receipt.key, it.receipt.clone())));
         let checked = CheckedPage::of(reader, &self.committees, page, &too_new).await?;
         for receipt in givers.values() {
             reader.history_for(receipt).await?;

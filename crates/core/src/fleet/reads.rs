@@ -93,7 +93,7 @@ pub(crate) fn roster_history(host: &Host) -> Result<RosterHistory, Stop> {
     for record in ledger.landmarks() {
         match record {
             Record::Roster(order) => orders.push(order.clone()),
-            Record::RosterReceipt(receipt) => receipts.push(*receipt),
+            Record::RosterReceipt(receipt) => receipts.push(receipt.clone()),
             _ => {}
         }
     }

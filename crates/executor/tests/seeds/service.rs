@@ -81,7 +81,7 @@ static PROOF: LazyLock<Proof> = LazyLock::new(|| {
         rule: None,
     };
     let open = open.sign(&key);
-    let receipt = Endorsement { key: key.public_key(), signature: open.signature };
+    let receipt = Endorsement { key: key.public_key(), signature: open.signature.clone() };
     Proof { open, approvals: Vec::new(), rejections: Vec::new(), withdrawal: None, receipt }
 });
 

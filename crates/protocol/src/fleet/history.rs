@@ -31,7 +31,7 @@ pub struct RosterHistory {
 }
 
 /// A node's word that the orders up to `version` ran.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RosterReceipt {
     /// The version of the roster that it vouches for, with all before it.

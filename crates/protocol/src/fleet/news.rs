@@ -29,7 +29,7 @@ impl RosterHistory {
         RosterNews {
             known: known.iter().map(|signed| signed.order.digest()).collect(),
             orders: later.iter().map(|signed| signed.order.clone()).collect(),
-            receipts: self.receipts.iter().filter(|it| it.version > version).copied().collect(),
+            receipts: self.receipts.iter().filter(|it| it.version > version).cloned().collect(),
         }
     }
 }

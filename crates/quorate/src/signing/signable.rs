@@ -45,6 +45,7 @@ pub struct Signable {
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
+#[allow(clippy::large_enum_variant, reason = "the epoch beside each is far larger")]
 pub enum Act {
     Found,
     /// The signer becomes the opener.
@@ -258,7 +259,13 @@ impl Signable {
     pub fn sign(&mut self, signer: &dyn Signer) -> Result<()> {
         let key = signer.public_key();
         if self.takes(&key) {
-            self.signatures.push(Endorsement { key, signature: signer.sign(&self.message(key))? });
+            let open = match &self.act {
+                Act::Open { .. } => Some(self.open(key).canonical_bytes()),
+                Act::VoteOnDecision { open, .. } => Some(open.body.canonical_bytes()),
+                _ => None,
+            };
+            let signature = signer.sign_about(&self.message(key), open.as_deref())?;
+            self.signatures.push(Endorsement { key, signature });
         }
         Ok(())
     }
@@ -276,7 +283,7 @@ impl Signable {
         }
         for by in other.signatures.iter().filter(|_| same) {
             if self.takes(&by.key) {
-                self.signatures.push(*by);
+                self.signatures.push(by.clone());
             }
         }
         same
@@ -332,7 +339,7 @@ impl Signable {
                     epoch_hash: self.epoch.hash(),
                     choice,
                     voter: by.key,
-                    signature: by.signature,
+                    signature: by.signature.clone(),
                 })
             })
         };
@@ -343,17 +350,17 @@ impl Signable {
             }
             Act::Open { .. } => each(&|by| {
                 let body = self.open(by.key);
-                Request::Open(Signed { body, signature: by.signature }.into())
+                Request::Open(Signed { body, signature: by.signature.clone() }.into())
             }),
             Act::Propose { terms, next } => each(&|by| {
                 let body = proposal(by.key, terms, next);
-                Request::Propose(Signed { body, signature: by.signature }.into())
+                Request::Propose(Signed { body, signature: by.signature.clone() }.into())
             }),
             Act::VoteOnDecision { choice, open } => {
                 votes(Subject::Decision, open.body.id(), *choice)
             }
             Act::Report { stolen } => {
-                each(&|by| Request::Report(Report::new(&self.epoch, *stolen, *by).into()))
+                each(&|by| Request::Report(Report::new(&self.epoch, *stolen, by.clone()).into()))
             }
             Act::VoteOnProposal { choice: Choice::Approve, proposal } if self.whole => {
                 let (proposal, approvals) = (proposal.clone(), self.signatures.clone());

@@ -181,7 +181,7 @@ fn reports() {
     });
     let signed = [(first, "alice", "carol"), (&pardoning, "carol", "bob")]
         .map(|(epoch, by, stolen)| Report::sign(epoch, key(stolen).public_key(), &key(by)));
-    let Report { committee, since, stolen, reporter, signature, .. } = signed[0];
+    let Report { committee, since, stolen, reporter, signature, .. } = signed[0].clone();
     let filing =
         Filing { committee, since, stolen: stolen.into(), reporter, signature: Some(signature) };
     let implied = Filing {

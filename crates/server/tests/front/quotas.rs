@@ -104,7 +104,8 @@ async fn waits_that_fill_the_quota_of_memory_keep_out_no_removal() {
 async fn a_proof_is_held_back_by_its_signatures_and_not_by_its_members() {
     let node = two_tenants(ServerLimits::default()).await;
     let mut greedy = node.exchange_as(&token("greedy")).await.unwrap();
-    let padded = Link::rotation(proposal(&genesis()), rotation(&genesis()).signers().repeat(4000));
+    let padded =
+        Link::rotation(proposal(&genesis()), [rotation(&genesis()).signers(); 4000].concat());
     let receipt = proof::Receipt::new(&key(1), b"");
     let links = vec![padded.into()];
     let chain =

@@ -138,7 +138,7 @@ impl ShardState {
 
     pub(super) fn apply_report(&mut self, report: &Report) {
         if let Ok((slot, true)) = self.check_report(report) {
-            let Report { stolen, reporter, signature, .. } = *report;
+            let Report { stolen, reporter, signature, .. } = report.clone();
             self.announce(
                 self.live_in(slot).clone(),
                 None,
@@ -170,7 +170,7 @@ impl ShardState {
         }
         let filing =
             Filing { committee, since: live.reports_since(), stolen, reporter: by, signature };
-        let position = self.saved.ledger.append(Record::Report(Box::new(filing)));
+        let position = self.saved.ledger.append(Record::Report(Box::new(filing.clone())));
         self.edit_docket(slot, |docket| docket.add(&filing, position));
         self.bar(slot, |next| next.must_settle(&live) && !next.settlement().settles(&stolen, &by));
     }
@@ -244,7 +244,7 @@ impl ShardState {
         {
             reports
                 .iter()
-                .for_each(|by| self.file(slot, by.key, (*key).into(), Some(by.signature)));
+                .for_each(|by| self.file(slot, by.key, (*key).into(), Some(by.signature.clone())));
         }
     }
 

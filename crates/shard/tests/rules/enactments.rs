@@ -49,7 +49,7 @@ fn one_that_is_short_padded_forged_or_barred_leaves_nothing_behind() {
     }
     let (thaw, item) = approved(&mut shard, "abc", config("ab", 2));
     let mut forged = thaw.clone();
-    forged.approvals[2].signature = forged.approvals[0].signature;
+    forged.approvals[2].signature = forged.approvals[0].signature.clone();
     assert_eq!(enact(&mut shard, &forged), Err(Refusal::BadSignature));
     let unchecked = shard.run_unchecked(&Request::Enact(forged.into()));
     assert_eq!(unchecked, Some(Err(Refusal::BadSignature.into())));

@@ -46,7 +46,7 @@ fn one_approval_listed_twice_is_not_two() {
     let Link::Rotation { approvals, .. } = Arc::make_mut(&mut chain.links[1]) else {
         panic!("not a rotation")
     };
-    (approvals[1], approvals[2]) = (approvals[0], approvals[0]);
+    (approvals[1], approvals[2]) = (approvals[0].clone(), approvals[0].clone());
     assert_eq!(
         chain.verify(&shard.trust(), None),
         Err(ProofError::Link(2, LinkError::NotApproved))
@@ -102,11 +102,11 @@ fn a_tampered_certificate_fails_and_a_true_one_survives_the_archive() {
         Err(ProofError::BadSignature(_))
     ));
     assert!(matches!(
-        verify(|it| it.approvals[1] = it.rejections[0]),
+        verify(|it| it.approvals[1] = it.rejections[0].clone()),
         Err(ProofError::BadSignature(_))
     ));
     assert_eq!(
-        verify(|it| it.approvals[1] = it.approvals[0]),
+        verify(|it| it.approvals[1] = it.approvals[0].clone()),
         Err(ProofError::Unsupported(Outcome::Approved))
     );
     assert_eq!(

@@ -44,7 +44,11 @@ impl Load {
             let mut reporters = Vec::from_iter(epoch.keys().copied());
             reporters.retain(|_| world.rng.random_bool(share));
             for reporter in reporters.into_iter().chain([anyone(world)]) {
-                let mut report = Report::sign(&epoch, stolen, secret(&reporter));
+                let mut report = Report::new(
+                    &epoch,
+                    stolen,
+                    crate::keys::endorse(&reporter, &Report::message_for(&epoch, &stolen)),
+                );
                 report.since += u64::from(world.rng.random_bool(0.02));
                 self.send_signed(world, within_ms, Request::Report(Box::new(report)));
             }

@@ -275,8 +275,8 @@ fn signatures_that_a_submitter_adds_to_an_order_are_not_kept() {
         let mut signed = SignedOrder::unsigned(order, epoch_hash, MAX_EXACT_NUMBER);
         let [member, stranger] =
             [0, 1].map(|it| Endorsement::new(operator(it).0, &signed.message()));
-        let (wanted, unwanted) = (member.signature.0, stranger.signature.0);
-        signed.approvals = vec![stranger, member, member];
+        let (wanted, unwanted) = (*member.signature.bare(), *stranger.signature.bare());
+        signed.approvals = vec![stranger, member.clone(), member];
         let request = Request::Order(signed.clone().into());
         let reply = script.insist(0, request.clone()).unwrap();
         assert_eq!(script.insist(1, request), Ok(reply));

@@ -42,7 +42,7 @@ fn smash(script: &mut Script, node: NodeId, ending: &str, found: &[u8]) {
 
 fn spoil_approval(script: &mut Script, node: NodeId, item: &Item) {
     let Request::Vote(vote) = item.vote(Choice::Approve) else { unreachable!() };
-    smash(script, node, ".log", &vote.signature.0);
+    smash(script, node, ".log", vote.signature.bare());
 }
 
 fn scrub(script: &mut Script) {

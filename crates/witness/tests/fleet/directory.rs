@@ -43,7 +43,7 @@ fn check(world: &World, node: NodeId) {
                 chains.entry(link.epoch().committee()).or_default().push(link.clone())
             }
             Record::Generation(next) => generation = *next,
-            Record::Report(filing) => reports.push(**filing),
+            Record::Report(filing) => reports.push(*filing.clone()),
             _ => {}
         }
         if head.length % 17 != 1 && head != world.shards[0].head() {

@@ -168,7 +168,7 @@ fn parse(world: &World, client: u16, rest: &mut &[u8], bodies: &mut Vec<u8>) -> 
         committee,
         id,
         key,
-        signature: Signature(field(rest).try_into().unwrap()),
+        signature: Signature::try_from(field(rest)).unwrap(),
         message,
         body,
     }

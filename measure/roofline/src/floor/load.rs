@@ -129,7 +129,7 @@ fn lane(number: usize, world: &World) -> Played {
                 jobs.iter().zip(&messages).map(|(job, it)| (signer(job), &it[..])),
             ));
             for ((pipe, at), signature) in gaps.into_iter().zip(signatures) {
-                out[pipe][at..at + 64].copy_from_slice(&signature.0);
+                out[pipe][at..at + 64].copy_from_slice(signature.bare());
             }
             for (pipe, bytes) in pipes.iter_mut().zip(&mut out) {
                 pipe.seal(&[bytes]);

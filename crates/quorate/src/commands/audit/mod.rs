@@ -136,7 +136,11 @@ impl Export {
             spawn_blocking(move || {
                 let (certificates, mut text) = (certificates?, Vec::new());
                 certificates.iter().try_for_each(|it| append_line(it, &mut text))?;
-                anyhow::Ok((certificates.first().map(|it| it.receipt), certificates.len(), text))
+                anyhow::Ok((
+                    certificates.first().map(|it| it.receipt.clone()),
+                    certificates.len(),
+                    text,
+                ))
             })
         };
         let mut encoded = pages.map(encode).buffer_unordered(PAGES_AHEAD);

@@ -2,7 +2,7 @@
 
 use super::{Daemon, Verdict};
 use anyhow::Result;
-use quorate_protocol::{Choice, Epoch, Failure, Id, Refusal, Request, Subject, Vote};
+use quorate_protocol::{Choice, Epoch, Failure, Open, Refusal, Request, Subject, Vote};
 use std::sync::Arc;
 
 /// After so many refusals by a limit, the failure is logged and the decision is judged anew.
@@ -13,15 +13,17 @@ impl Daemon<'_> {
     pub(super) async fn cast(
         &self,
         captured: &Epoch,
-        id: Id,
+        open: &Open,
         choice: Choice,
         live: Option<Arc<Epoch>>,
     ) -> Result<Option<Verdict>> {
         let (committee, epoch_hash) = (captured.committee(), captured.hash());
         let (subject, voter) = (Subject::Decision, self.signer.public_key());
+        let (id, open) = (open.id(), open.canonical_bytes());
         let message = Vote::message_for(subject, &epoch_hash, &id, choice);
         let (key, job) = (self.signer.clone(), self.jobs.acquire().await?);
-        let signature = tokio::task::spawn_blocking(move || key.sign(&message)).await??;
+        let signature =
+            tokio::task::spawn_blocking(move || key.sign_about(&message, Some(&open))).await??;
         drop(job);
         let vote = Vote { committee, subject, id, epoch_hash, choice, voter, signature };
 

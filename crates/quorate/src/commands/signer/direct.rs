@@ -39,6 +39,6 @@ impl Daemon<'_> {
         if live.as_ref().is_some_and(|live| *live != captured) {
             return Ok(None);
         }
-        self.cast(&captured, id, choice, live).await
+        self.cast(&captured, &invitation.open.body, choice, live).await
     }
 }

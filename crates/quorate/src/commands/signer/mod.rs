@@ -429,7 +429,7 @@ impl Daemon<'_> {
                 return Ok(None);
             }
         }
-        self.cast(captured, id, choice, live).await
+        self.cast(captured, &certificate.open.body, choice, live).await
     }
 
     async fn read_live(&self, committee: Name) -> Result<Arc<Epoch>> {

@@ -156,7 +156,7 @@ fn padded_requests(network: &Network, proof: &Chain) -> Vec<Request> {
         Request::Order(signed.into())
     };
     let Link::Rotation { proposal, approvals, .. } = &*proof.links[0] else { panic!("a genesis") };
-    let most = Vec::from_iter(approvals.iter().copied().cycle().take(4 * MAX_MEMBERS));
+    let most = Vec::from_iter(approvals.iter().cloned().cycle().take(4 * MAX_MEMBERS));
     let padded = Link::Rotation {
         proposal: proposal.clone(),
         approvals: most.clone(),
@@ -165,7 +165,7 @@ fn padded_requests(network: &Network, proof: &Chain) -> Vec<Request> {
     };
     let tiny = Epoch::first(Hash::ZERO, proposal.body.next.committee(), super::alone(&key(0)));
     let tiny = Arc::new(Link::found(tiny.unwrap(), [&key(0)]));
-    let receipt = TimeReceipt { first: 1, last: 1, receipt: proof.receipt };
+    let receipt = TimeReceipt { first: 1, last: 1, receipt: proof.receipt.clone() };
     let prove = |chain: Chain| Request::Prove(chain.into());
     vec![
         order(Order::ChangeRoster {

@@ -45,7 +45,7 @@ impl Docket {
 
     pub fn add(&mut self, filing: &Filing, position: u64) {
         let own = self.reports.entry((filing.reporter, filing.stolen)).or_default();
-        *own = own.or(filing.signature);
+        *own = own.take().or_else(|| filing.signature.clone());
         self.position = position;
     }
 
@@ -103,11 +103,13 @@ impl Docket {
     /// The signed reports by voters of `live`, by the key that they are about.
     pub fn by_voters_of(&self, live: &Epoch) -> BTreeMap<PublicKey, Vec<Endorsement>> {
         let mut all = BTreeMap::<_, Vec<_>>::new();
-        for (&(key, stolen), &signature) in &self.reports {
+        for (&(key, stolen), signature) in &self.reports {
             if let (Suspect::Key(stolen), Some(signature)) = (stolen, signature)
                 && live.is_voter(&key)
             {
-                all.entry(stolen).or_default().push(Endorsement { key, signature });
+                all.entry(stolen)
+                    .or_default()
+                    .push(Endorsement { key, signature: signature.clone() });
             }
         }
         all

@@ -344,7 +344,7 @@ impl Loop<'_> {
                 }
                 approvals
             };
-            shard.evidence.extend_from_slice(&it.signature.0);
+            shard.evidence.extend_from_slice(it.signature.bare());
             shard.answers.push_back(Answer { index, tag: it.tag, client: it.client, approvals });
         }
         let (at, from) = (now(), self.entries.len());
