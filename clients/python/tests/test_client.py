@@ -3,11 +3,13 @@
 import os
 import signal
 import socket
+from dataclasses import replace
 from datetime import timedelta
 from itertools import islice
 
 import pytest
 from conftest import Cli
+from msgspec import structs
 
 import quorate
 from quorate import (
@@ -112,10 +114,11 @@ def test_a_request_is_void_after_submit_within(cluster, committee, alice):
 def test_what_is_missing_or_pinned_otherwise_is_an_error(client, committee, alice):
     with pytest.raises(NotFound):
         client.committee("nobody")
-    # An id ends in its generation, and one of an earlier generation would be `Interrupted`.
-    unknown = "0" * 64 + committee.open(b"pay", alice).id[64:]
+    # Only the terms show that an id is of no lost generation.
+    sent = committee.open(b"pay", alice)
+    unsent = replace(sent, request=structs.replace(sent.request, payload=b"never sent"))
     with pytest.raises(NotFound):
-        committee.decision(unknown)
+        unsent.status()
     with pytest.raises(Invalid, match="another genesis"):
         client.committee(committee.name, genesis="1" * 64)
     with pytest.raises(Invalid, match="not a name"):
