@@ -3,9 +3,11 @@
 
 mod forks;
 mod stopping;
+mod upgrade;
 
 pub use forks::{Fork, Timeline};
 pub use stopping::Obstacle;
+pub use upgrade::Upgrade;
 
 use quorate_protocol::fleet::{Node, fatal_zones, has_enough_zones};
 use quorate_protocol::reply::{FleetView, NetworkView, NodeReport, ReplicaReport, ShardView};
@@ -25,6 +27,10 @@ pub struct Health {
     pub takes_orders: bool,
     /// That of the node that was asked.
     pub roster_version: u64,
+    /// The lowest level that any node is at.
+    pub level: u32,
+    /// A rolling upgrade that is under way.
+    pub upgrade: Option<Upgrade>,
     /// Absent if ended items are kept for ever.
     pub retention_ms: Option<Millis>,
     /// How many replicas a shard should have.
@@ -238,6 +244,8 @@ impl Health {
             fatal_zones: fatal_zones_of(network),
             drained: fleet.drained.clone(),
             unreached: all_reports.iter().flat_map(|it| it.unreached.iter().copied()).collect(),
+            level: reports.iter().map(|it| it.level).min().unwrap_or(0),
+            upgrade: Upgrade::of(&reports),
             healthy: false,
             takes_orders: fleet.order_epoch.is_some() && !would_strand,
             roster_version: network.roster_version,

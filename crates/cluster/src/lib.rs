@@ -39,7 +39,7 @@ pub use authority::authority_faults;
 pub use backup::{BackupSummary, check_fleet_is_off, read_chains, take_backup, verify_backup};
 pub use command::{Args, Numbers, numbers, run};
 pub use founding::LocalOptions;
-pub use health::{Fork, Health, Obstacle, ShardHealth, ShardState, Timeline};
+pub use health::{Fork, Health, Obstacle, ShardHealth, ShardState, Timeline, Upgrade};
 pub use local::{LocalCluster, NodeStatus};
 pub use ports::reserve_ports;
 pub use retention::Retention;

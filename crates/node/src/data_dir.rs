@@ -5,6 +5,7 @@ use anyhow::{Context, Result, ensure};
 use quorate_core::LOG_DIR;
 use quorate_crypto::Hash;
 use quorate_protocol::NodeId;
+use quorate_protocol::fleet::{LEVEL, Level};
 use quorate_store::{FileName, RealDisk, remove_twins};
 use rustix::io::Errno;
 use std::collections::BTreeMap;
@@ -23,10 +24,7 @@ const OPENED: &str = "opened";
 const BLANK: &str = "blank";
 /// Lies in a directory from when its node is made until its first start. No other empty directory has it.
 const NEW: &str = "new";
-/// Recorded before anything else is written, so that an older release refuses the directory. It
-/// would take newer records for damage, and set them aside.
-pub(crate) const FORMAT: u32 = 6;
-const FIRST_FORMAT_WITH_TWINS: u32 = 4;
+const FIRST_FORMAT_WITH_TWINS: Level = 4;
 
 /// Whether no node has claimed the directory.
 pub fn is_unclaimed(dir: &Path) -> bool {
@@ -128,12 +126,40 @@ pub fn mark_opened(dir: &Path) -> Result<()> {
 ///
 /// For a restored fleet, `network` is the id of its restore.
 pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
+    Ok(open_up_to(LEVEL, dir, network, id)?.0)
+}
+
+fn claim(level: Level, network: Hash, id: NodeId) -> String {
+    format!("quorate/{level} node {id} of network {network}")
+}
+
+/// Must come before anything of that level is written, so that an older release refuses the directory. It
+/// would take newer records for damage, and set them aside.
+pub fn raise(dir: &Path, level: Level, network: Hash, id: NodeId) -> Result<()> {
+    let claim = claim(level, network, id);
+    let sealed = format!("{claim}{}", seal(&claim));
+    // A full disk must not keep a node from starting.
+    if fs::read_to_string(dir.join(OWNER)).is_ok_and(|found| found == sealed) {
+        return Ok(());
+    }
+    private::write(&dir.join(OWNER_COPY), &format!("{claim}\n"))?;
+    private::write(&dir.join(OWNER), &sealed)
+}
+
+/// The same as [`open`], for a node that speaks up to the level `newest`. It also gives the directory's.
+pub fn open_up_to(
+    newest: Level,
+    dir: &Path,
+    network: Hash,
+    id: NodeId,
+) -> Result<(RealDisk, Level)> {
     let attempt = || {
         let disk = RealDisk::open(dir)?;
-        let owner = |format| format!("quorate/{format} node {id} of network {network}");
-        let (ours, path) = (owner(FORMAT), dir.join(OWNER));
+        let owner = |format| claim(format, network, id);
+        let path = dir.join(OWNER);
         let text = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).trim().to_owned();
-        let is_own = |claim: &String| (1..=FORMAT).any(|format| *claim == owner(format));
+        let level_in = |claim: &String| (1..=newest).find(|format| *claim == owner(*format));
+        let is_own = |claim: &String| level_in(claim).is_some();
         let copy = fs::read(dir.join(OWNER_COPY)).ok().map(text).filter(is_own);
         let found = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
@@ -142,12 +168,19 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
             }
             found => Some(found?),
         };
+        let claims = [copy.clone(), found.clone().map(text)];
+        let level = claims.iter().flatten().filter_map(level_in).fold(LEVEL, Level::max);
+        let ours = owner(level);
         let has_seal_of =
             |claim: &String| found.as_ref().is_some_and(|it| it.ends_with(seal(claim).as_bytes()));
         let is_sealed = copy.iter().chain([&ours]).any(has_seal_of);
         let seal = seal(&ours);
         let found = found.map(text);
         if let Some(found) = &found {
+            ensure!(
+                is_sealed || (newest..=Level::MAX).skip(1).all(|later| *found != owner(later)),
+                "a later release has raised its level, which cannot be undone. Run that release"
+            );
             let mut is_ours = is_own(found);
             if !is_ours && copy.as_ref().is_some_and(|copy| is_sealed || is_damaged(found, copy)) {
                 tracing::warn!("the file `{OWNER}` is damaged, and is written again from its copy");
@@ -175,7 +208,7 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
             _ = private::write(&path, &(ours + &seal));
         }
         take_over(dir)?;
-        Ok(disk)
+        Ok((disk, level))
     };
     attempt().with_context(|| format!("cannot use the data directory {}", dir.display()))
 }
@@ -268,7 +301,7 @@ mod tests {
     fn no_flipped_bit_in_the_claim_stops_a_node_or_costs_its_twins() {
         let dir = tempfile::tempdir().unwrap();
         let (open, path) = (|| open(dir.path(), Hash::ZERO, 7), dir.path().join(OWNER));
-        let unsealed = format!("quorate/{FORMAT} node 7 of network {}\n", Hash::ZERO);
+        let unsealed = format!("quorate/{LEVEL} node 7 of network {}\n", Hash::ZERO);
         fs::write(&path, &unsealed).unwrap();
         open().unwrap();
         let sound = fs::read_to_string(&path).unwrap();
@@ -313,7 +346,7 @@ mod tests {
 
     #[test]
     fn only_a_directory_of_an_older_format_loses_its_twins() {
-        for (found, keeps_them) in [(3, false), (4, true), (FORMAT, true)] {
+        for (found, keeps_them) in [(3, false), (4, true), (LEVEL, true)] {
             let dir = tempfile::tempdir().unwrap();
             let owner = format!("quorate/{found} node 7 of network {}\n", Hash::ZERO);
             fs::write(dir.path().join(OWNER), owner).unwrap();
@@ -351,7 +384,7 @@ mod tests {
 
     #[test]
     fn an_older_directory_is_claimed_for_this_format_and_a_newer_one_is_left_alone() {
-        for (found, left, opens) in [(1, FORMAT, true), (FORMAT + 1, FORMAT + 1, false)] {
+        for (found, left, opens) in [(1, LEVEL, true), (LEVEL + 1, LEVEL + 1, false)] {
             let dir = tempfile::tempdir().unwrap();
             let owner = |format| format!("quorate/{format} node 7 of network {}\n", Hash::ZERO);
             fs::write(dir.path().join(OWNER), owner(found)).unwrap();

@@ -5,12 +5,12 @@
 //! beside the node's configuration, and outranks whatever older roster the core shows.
 
 use crate::config::read_checked;
-use crate::data_dir::{self, Contents};
+use crate::data_dir::Contents;
 use crate::private;
 use anyhow::{Context, Result, ensure};
 use quorate_core::FleetEpoch;
 use quorate_crypto::{Hash, PublicKey};
-use quorate_protocol::fleet::Node;
+use quorate_protocol::fleet::{LEVEL, Level, Node};
 use quorate_protocol::reply::NetworkView;
 use quorate_protocol::{NodeId, checked};
 use serde::{Deserialize, Serialize};
@@ -100,9 +100,9 @@ pub struct KnownPeers {
     /// It has lost its data, and has not caught up since.
     #[serde(default)]
     pub is_blank: bool,
-    /// The newest format that its data directory has had.
+    /// The highest level that its data directory has had.
     #[serde(default)]
-    data_format: u32,
+    pub data_format: Level,
     /// The number of its highest start.
     #[serde(default)]
     pub last_start: u64,
@@ -159,16 +159,16 @@ impl KnownPeers {
     ///
     /// Only this file and the directory together show a first start. The file may be a fresh copy of the
     /// founding's, and the directory's mark may lie under a disk that is not mounted.
-    pub fn note_start(&mut self, path: &Path, found: Contents) -> Result<()> {
+    pub fn note_start(&mut self, path: &Path, found: Contents, newest: Level) -> Result<()> {
         // A later release's directory is refused by itself, so this is a copy from before the upgrade.
         ensure!(
-            self.data_format <= data_dir::FORMAT,
+            self.data_format <= newest,
             "{} says that a later release has run this node. Going back on older data would undo \
              what the fleet has acknowledged since, so run that release, or restore a backup",
             path.display()
         );
         let before = self.clone();
-        self.data_format = data_dir::FORMAT;
+        self.data_format = self.data_format.max(LEVEL);
         self.is_blank = match found {
             Contents::New => self.has_started || self.is_blank,
             Contents::Lost => true,
@@ -298,9 +298,9 @@ fn a_start_is_refused_if_it_would_hide_a_loss_that_cannot_be_saved() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("missing/node.peers.json");
     let mut known = KnownPeers::none(Hash::ZERO, 3);
-    known.note_start(&path, Contents::New).expect("a first start has lost nothing");
-    known.note_start(&path, Contents::Ledgers).expect("nor has one that finds its data");
-    assert!(known.note_start(&path, Contents::Lost).is_err());
+    known.note_start(&path, Contents::New, LEVEL).expect("a first start has lost nothing");
+    known.note_start(&path, Contents::Ledgers, LEVEL).expect("nor has one that finds its data");
+    assert!(known.note_start(&path, Contents::Lost, LEVEL).is_err());
 }
 
 #[test]
@@ -309,7 +309,7 @@ fn a_start_is_the_first_only_if_the_list_and_the_directory_both_say_so() {
     let (config, path) = (dir.path().join("node.toml"), dir.path().join("node.peers.json"));
     let is_blank = |found| {
         let mut known = KnownPeers::load(&path, Hash::ZERO, 3);
-        known.note_start(&path, found).unwrap();
+        known.note_start(&path, found, LEVEL).unwrap();
         known.is_blank
     };
     assert!(is_blank(Contents::New), "it has no list");
@@ -338,10 +338,10 @@ fn a_node_waits_for_later_ones_only_until_it_knows_their_roster() {
 fn no_node_starts_on_data_from_before_a_later_release_ran_it() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("node.peers.json");
-    KnownPeers::none(Hash::ZERO, 0).note_start(&path, Contents::Ledgers).unwrap();
+    KnownPeers::none(Hash::ZERO, 0).note_start(&path, Contents::Ledgers, LEVEL).unwrap();
     let mut known = KnownPeers::load(&path, Hash::ZERO, 0);
-    assert_eq!(known.data_format, data_dir::FORMAT);
+    assert_eq!(known.data_format, LEVEL);
     known.data_format += 1;
-    let refusal = known.note_start(&path, Contents::Ledgers).unwrap_err();
+    let refusal = known.note_start(&path, Contents::Ledgers, LEVEL).unwrap_err();
     assert!(refusal.to_string().contains("restore a backup"), "{refusal}");
 }

@@ -513,6 +513,12 @@ pub struct NodeReport {
     /// Some of the nodes that it has lately called in vain. They may be down, or cut off from it.
     #[serde(default)]
     pub unreached: Vec<NodeId>,
+    /// The level at which it sends and stores.
+    #[serde(default)]
+    pub level: u32,
+    /// The highest level that its release speaks.
+    #[serde(default)]
+    pub newest_level: u32,
 }
 
 /// A committee, or a member of it, that has lately used four fifths or more of a limit.

@@ -53,6 +53,12 @@ impl FleetCommittee {
         }
     }
 
+    /// Sends an order once, whatever comes of it.
+    pub fn offer(&self, world: &mut World, client: &mut Client, order: Order) {
+        let (signed, asked) = (signed_by(world, self.live(), order), client.any_node(world));
+        client.probe(world, asked, signed);
+    }
+
     /// Begins a rotation, unless it would make an order stale that is on its way.
     pub fn rotate(&mut self, world: &mut World, client: &mut Client) {
         let is_ordering = client.awaits(|request| matches!(request, Request::Order(_)));

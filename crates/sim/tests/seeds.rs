@@ -19,6 +19,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("given_up", "contradicted forked"),
     ("clearances", "Clear Frozen Revoked"),
     ("modes", "paced dozing spaced_syncs stand_ins"),
+    ("upgrades", "open finished"),
     ("proofs", "taken"),
     ("unknowns", "Unsettled NotAdmitted"),
     ("orders", "ChangeRoster SetRetention WriteOff Rebuild Resume Revive"),

@@ -199,7 +199,8 @@ structs! {
     }
     NodeReport {
         node, version, disk_low, witness_sure, lacks, damaged, replicas, near_limits, access,
-        not_in_roster, stopping, prepared, bad_certificate, blank, branches, held_back, unreached
+        not_in_roster, stopping, prepared, bad_certificate, blank, branches, held_back, unreached,
+        level, newest_level
     }
     Branch { shard, timeline, witnessed, rival, epochs }
     BranchEpoch { committee, number, hash }
@@ -275,6 +276,7 @@ oneofs! {
         Revive { nodes, replaces }
         AllowFatalZone { from_version, change }
         Drain { nodes, made_ms, until_ms }
+        RaiseLevel { level }
     }
     Reply in reply {
         Voted, Opened, Committee, Decision, Proposal, Chain, Certificate, Items, Events, Committees,

@@ -75,6 +75,7 @@ impl Core {
     }
 
     pub(super) fn obey_orders(&mut self) -> Result<(), Stop> {
+        self.host.follow_ordered_levels();
         if self.host.witness.written_off().contains(&self.host.id()) {
             return Err(Stop::WrittenOff);
         }

@@ -241,7 +241,7 @@ impl BackedUp {
     fn command(&mut self, store: &mut Store, command: Command) -> Result<(), Stop> {
         // It carries no time, which would expire what the lost history may have approved.
         let draft = Draft::new(Clocks::default(), vec![command]);
-        self.append(store, Payload::Data(draft.encode().into()))
+        self.append(store, Payload::Data(draft.encode_in(self.replay.reached().0.level()).into()))
     }
 
     fn append(&mut self, store: &mut Store, payload: Payload) -> Result<(), Stop> {

@@ -41,6 +41,8 @@ pub enum Order {
     /// Until then these nodes lead nothing, and their replicas are not replaced. Of two orders for
     /// one node, the one that was made later stands.
     Drain { nodes: Vec<NodeId>, made_ms: Millis, until_ms: Millis },
+    /// Ends a rolling upgrade: every node goes on at this [level](super::Level), and none can go back.
+    RaiseLevel { level: u32 },
 }
 
 impl Order {
@@ -61,6 +63,7 @@ impl Order {
             | Self::Revive { .. }
             | Self::AllowFatalZone { .. }
             | Self::Drain { .. }
+            | Self::RaiseLevel { .. }
             | Self::CloseProving {} => None,
         }
     }
@@ -103,7 +106,9 @@ impl Order {
             Self::Revive { .. } => return Err(FleetError::KeysOfRevival),
             Self::SetRetention { retention_ms, .. } => return check_retention(*retention_ms),
             Self::SetLimits { limits, .. } => return check_limits(limits),
-            Self::CloseProving {} | Self::AllowFatalZone { .. } => return Ok(()),
+            Self::CloseProving {} | Self::AllowFatalZone { .. } | Self::RaiseLevel { .. } => {
+                return Ok(());
+            }
         };
         if (1..=MAX_NODES).contains(&named) { Ok(()) } else { Err(FleetError::OrderSize) }
     }
@@ -145,6 +150,7 @@ impl Order {
             Self::Drain { nodes, made_ms, until_ms } => {
                 to.number(10u8).list(nodes, id).number(*made_ms).number(*until_ms)
             }
+            Self::RaiseLevel { level } => to.number(11u8).number(*level),
         }
     }
 }

@@ -146,6 +146,7 @@ pub fn order(order: &Order) -> String {
         Order::Drain { nodes, until_ms, .. } => {
             format!("drain {} until {}", numbered("node", nodes), moment(*until_ms))
         }
+        Order::RaiseLevel { level } => format!("finish the upgrade to level {level}"),
         Order::CloseProving {} => "close proving".into(),
         Order::SetLimits { from_version, .. } => {
             format!("set the limits, from roster version {from_version}")
@@ -185,6 +186,7 @@ fn consequences(order: &Order) -> String {
             "Every node deletes what is older, with its signatures, for good.".into()
         }
         Order::SetLimits { limits, .. } => table(limits.named().into_iter().map(|(name, it)| [name.into(), it.to_string()])),
+        Order::RaiseLevel { .. } => "This is final. No node can run the earlier release again.".into(),
         Order::CloseProving {} => "This is final. An epoch that the restore lost, and that nobody has proved, stays lost.".into(),
         Order::SetRetention { .. } => "Nothing more is deleted.".into(),
     })

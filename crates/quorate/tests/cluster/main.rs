@@ -20,6 +20,7 @@ mod sizes;
 mod starts;
 mod sweeps;
 mod tenants;
+mod upgrades;
 mod zones;
 
 use harness::{Network, run, until};

@@ -91,6 +91,7 @@ impl InternalCommands {
         let probe = Probe { ledger: shard.group.shard, takes_round: true };
         let served_ms = self.lock_clock.advance(cx, shard, gate, probe, lengths_ms);
         commands.extend(served_ms.map(|span_ms| Command::Served { span_ms }));
+        commands.extend((shard.state.level() < cx.level).then_some(Command::Tick));
         if self.has_time_been_ahead(cx, shard) {
             commands.push(Command::SetTimeBack);
         }

@@ -73,6 +73,7 @@ fn describe(health: &Health) -> String {
     if health.replicas == 1 {
         facts.push(("replicas", "1, so a lost disk loses its decisions".into()));
     }
+    facts.extend(health.upgrade.iter().map(|it| ("upgrade", super::upgrade::describe(it))));
     facts.extend(ailing.map(|(label, nodes)| (label, numbered("node", nodes))));
     facts.extend(health.bad_authorities.iter().map(|it| ("authority", it.clone())));
     facts.extend(health.near_limits.iter().map(|near| {

@@ -8,6 +8,7 @@ mod limits;
 mod rebuild;
 mod retention;
 mod trust;
+mod upgrade;
 
 use crate::clock::now_ms;
 use crate::describe::numbered;
@@ -68,6 +69,11 @@ pub enum Command {
         /// For how long, counted from now; 0s ends a drain
         #[arg(long = "for", value_name = "DURATION", value_parser = edits::delay)]
         span_ms: Millis,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Once every node runs a new release, order them to use its formats; there is then no way back
+    FinishUpgrade {
         #[command(flatten)]
         how: How,
     },
@@ -214,6 +220,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             let epoch = order_epoch(session, &client.fleet().await?)?;
             give(session, epoch, vec![Order::CloseProving {}], "", &how).await
         }
+        Command::FinishUpgrade { how } => upgrade::finish(session, &how).await,
         Command::Trust { prune } => trust::run(session, prune).await,
     }
 }
