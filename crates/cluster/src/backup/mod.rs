@@ -10,7 +10,6 @@ mod contents;
 mod earlier;
 mod folder;
 mod manifest;
-mod old_fleet;
 mod restore;
 mod take;
 
@@ -27,7 +26,7 @@ use std::path::Path;
 use std::sync::Mutex;
 
 pub use chains::read_chains;
-pub use old_fleet::check_fleet_is_off;
+pub use quorate_node::check_fleet_is_off;
 pub(crate) use restore::restore;
 pub use take::take_backup;
 

@@ -1,6 +1,28 @@
 //! A backup that is restored beside the fleet which it came from.
 
-use crate::desk::{ONE_NODE, treasury};
+use crate::desk::{Desk, ONE_NODE, treasury};
+use quorate_client::{Client, ClusterFile, Options};
+use quorate_protocol::fleet::{Order, SignedOrder};
+use quorate_protocol::{Endorsement, Failure, MAX_EXACT_NUMBER, Name};
+use std::time::Duration;
+
+/// With none of the command line's checks.
+#[tokio::main(flavor = "current_thread")]
+async fn close_by_the_api(desk: &Desk) -> Result<u64, Failure> {
+    let file = ClusterFile::load(desk.path("restored/cluster.toml")).unwrap();
+    let options = Options { deadline: Duration::from_secs(90), ..Options::default() };
+    let client = Client::new(&file, options).unwrap();
+    let fleet = client.committee(Name::fleet()).await.unwrap().epoch;
+    let key = quorate_keys::read_secret_key(
+        &desk.path("net/fleet/operator.key"),
+        quorate_keys::no_passphrase,
+    )
+    .unwrap();
+    let mut signed = SignedOrder::unsigned(Order::CloseProving {}, fleet.hash(), MAX_EXACT_NUMBER);
+    signed.restore = file.id_in_orders();
+    signed.approvals.push(Endorsement::new(&key, &signed.message()));
+    client.order(signed).await
+}
 
 #[test]
 fn a_drill_cannot_close_proving_while_the_live_fleet_answers() {
@@ -18,6 +40,8 @@ fn a_drill_cannot_close_proving_while_the_live_fleet_answers() {
     desk.ok(&format!("{close} --out order.json"));
     desk.ok("quorate sign order.json -k net/fleet/operator.key -c restored/cluster.toml -y");
     desk.exits(3, &format!("quorate submit order.json {drill}"), "still answers");
+    let refusal = close_by_the_api(&desk).unwrap_err().to_string();
+    assert!(refusal.contains("of the old fleet still answers"), "{refusal}");
     let open = format!("quorate decision open treasury pay {drill}");
     desk.exits(3, &open, "takes nothing new");
 
