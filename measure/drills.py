@@ -133,8 +133,26 @@ def power(fleet: Fleet, _history_s: int) -> None:
     print("200 committees' exports are complete", flush=True)
 
 
+def upgrade(fleet: Fleet, _history_s: int) -> None:
+    """With the trial level, the same binary stands in for the next release."""
+    fleet.cluster("up", "--nodes 5 --threads 2")
+    fleet.under_load("founding", 20, lambda: None)
+
+    def roll() -> None:
+        for is_next in ("true", "false", "true"):
+            fleet.environment["QUORATE_TRIAL_LEVEL"] = is_next
+            for id in range(5):
+                fleet.run(f"fleet can-stop {id} --wait 10min")
+                fleet.cluster("stop", [id])
+                fleet.cluster("start", [id])
+        fleet.heal()
+        fleet.order("finish-upgrade")
+
+    fleet.under_load("roll forward, back and forward, and finish", 45, roll)
+
+
 def main() -> None:
-    drills = {drill.__name__: drill for drill in (zones, shrink, power)}
+    drills = {drill.__name__: drill for drill in (zones, shrink, power, upgrade)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary")
     parser.add_argument("--only", choices=drills)

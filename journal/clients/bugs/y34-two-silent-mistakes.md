@@ -14,8 +14,11 @@ Both fleets then took rotations, and a committee had two chains that verified. O
 | Ask the client port for its network | A restore replaces the authority and every token, so the operator may have neither |
 | Begin the peers' TLS handshake with a throwaway key | Chosen. A node proves its key to any caller, and no stand-in has an old key |
 
-The check is in the command line. In the service it would be a refusal that depends on the moment, while a retry of an order must get the first answer.
-It does not see a fleet behind a firewall. If the backup is of a restored fleet, the order knows only the roster's nodes and not that fleet's stand-ins, which `cluster restore --close-proving` does know.
+At first only the command line checked, so an order that was sent by the API passed. We had thought that the service could give no refusal that depends on the moment. That was wrong: a write-off is refused while its node answers, and such a refusal can clear.
+Now the node where the order enters calls the old nodes too, before its core sees the order. It does not once it holds the order, so a retry gets the first answer.
+The command line keeps its own call, with the same function. A drill often runs on a network from which only the operator's machine reaches the live fleet.
+
+Neither sees a fleet that a firewall hides from both. If the backup is of a restored fleet, the order knows only the roster's nodes and not that fleet's stand-ins, which `cluster restore --close-proving` does know.
 
 ## An executor with no genesis was healthy
 
