@@ -14,7 +14,7 @@ async fn close_by_the_api(desk: &Desk) -> Result<u64, Failure> {
     let client = Client::new(&file, options).unwrap();
     let fleet = client.committee(Name::fleet()).await.unwrap().epoch;
     let key = quorate_keys::read_secret_key(
-        &desk.path("net/fleet/operator.key"),
+        desk.path("net/fleet/operator.key"),
         quorate_keys::no_passphrase,
     )
     .unwrap();
