@@ -45,6 +45,8 @@ class Shape:
     """Whether nodes have a credentials file, and limits of the front that are quickly reached."""
     references: bool = False
     """Whether the load includes opens with references."""
+    rules: bool = False
+    """Whether most epochs of the load have named rules."""
 
 
 class CommandFailed(Exception):

@@ -32,6 +32,7 @@ CODES = {
     "decision_ended": _CONFLICT,
     "already_voted": _CONFLICT,
     "already_approved": _CONFLICT,
+    "wrong_rule": Code(409, "FAILED_PRECONDITION", can_clear=True),
     "reference_taken": _CONFLICT,
     "wrong_epoch": _CONFLICT,
     "too_late": _CONFLICT,

@@ -7,7 +7,7 @@ import asyncio
 from dataclasses import dataclass, replace
 from random import Random
 
-from . import configs, proofs, wire
+from . import configs, jury, proofs, wire
 from .client import Client, Request
 from .record import Call, now
 from .signing import LONG_LIFE_MS, Keyring
@@ -35,21 +35,26 @@ class Pending:
     @property
     def voters(self) -> list[str]:
         if self.subject == "decision":
-            return wire.voters(self.judge)
+            return jury.Jury(self.judge, self.request.content["body"]).voters
         return sorted(proofs.proposal_voters(self.judge, self.request.content["body"]))
 
 
 class Committee:
-    def __init__(self, network: str, name: str, client: Client, rng: Random, guarded: bool) -> None:
-        """If `guarded`, most of its epochs have safeguards."""
+    def __init__(
+        self, network: str, name: str, client: Client, rng: Random, guarded: bool, ruled: bool
+    ) -> None:
+        """If `guarded`, most of its epochs have safeguards, and if `ruled`, named rules."""
         self.name = name
         self._guarded = guarded
+        self._ruled = ruled
         self._client = client
         self._rng = rng
         self._keys = Keyring(rng)
         self.live = configs.genesis(network, name, self._keys, rng)
         if guarded:
             self.live = configs.guarded(self.live, self._keys, rng, [])
+        if ruled:
+            self.live = configs.ruled(self.live, rng)
         self._genesis = self.live
         self._generation: Json = {"generation": 0}
         self._epochs = {wire.epoch_hash(self.live): self.live}
@@ -105,7 +110,11 @@ class Committee:
         self, opener: str | None = None, life_ms: int = LONG_LIFE_MS, window_ms: int = 0
     ) -> Request:
         opener = opener or self._rng.choice(wire.voters(self.live))
-        signed = self._keys.open(self.live, opener, self._generation, life_ms, window_ms)
+        names = list(jury.rules(self.live))
+        if self._ruled and self._rng.random() < 0.1:
+            names = [None, *configs.RULE_NAMES]
+        named = wire.without_nulls({"rule": self._rng.choice(names)}) if names else None
+        signed = self._keys.open(self.live, opener, self._generation, life_ms, window_ms, named)
         return Request("open", self.name, wire.decision_id(signed["body"]), signed)
 
     def sign_proposal(
@@ -114,6 +123,8 @@ class Committee:
         frozen = self._rng.random() < self.freeze_share
         gone, are_stolen = self._gone_after(parent), self._rng.random() < self.revoke_share
         proposed = configs.successor(parent, self._keys, self._rng, frozen, gone, are_stolen)
+        if self._ruled:
+            proposed = configs.ruled(proposed, self._rng)
         if self._client.is_restored:
             proposed = configs.after_restore(parent, proposed)
         self._suspects.update(wire.revoked(proposed))
@@ -285,16 +296,17 @@ class Committee:
         request, judge = await self._open(opener, life_ms)
         if judge is None:
             return
-        await self._intrude(judge, request.item)
+        pending = Pending(request, judge)
+        await self._intrude(pending)
         if rng.random() < 0.1:
             await self._forge(judge, request.item)
-        voters = wire.voters(judge)
+        voters = pending.voters
         rng.shuffle(voters)
         lingers_before = rng.choice(voters) if rng.random() < 0.4 else None
         for voter in voters:
             if voter == lingers_before:
                 await asyncio.sleep(rng.expovariate(1 / 1.5))
-                await self._intrude(judge, request.item)
+                await self._intrude(pending)
             if rng.random() < 0.05 and not self.only_votes:
                 await self._vote(
                     judge, "decision", request.item, rng.choice([opener, voter]), "withdraw"
@@ -311,10 +323,11 @@ class Committee:
         votes = (self._vote(judge, "decision", item, voter, choice) for choice in choices)
         return max(await asyncio.gather(*votes), key=lambda call: call.done)
 
-    async def _intrude(self, judge: Json, item: str) -> None:
-        """Votes as a removed member or a newcomer, signing for the judge or for the live epoch."""
+    async def _intrude(self, pending: Pending) -> None:
+        """Votes as one who has no vote on it, signing for the judge or for the live epoch."""
+        judge, item = pending.judge, pending.request.item
         recent = [*self._removed[-2:], *wire.holders(self.live)]
-        if outsiders := [key for key in recent if key not in wire.voters(judge)]:
+        if outsiders := [key for key in recent if key not in pending.voters]:
             named = self._rng.choice([judge, self.live])
             await self._vote(named, "decision", item, self._rng.choice(outsiders), "approve")
 

@@ -9,6 +9,7 @@ from .wire import Json
 
 WEEK_MS = 604_800_000
 DELAYS_MS = (100, 600)
+RULE_NAMES = ("small", "large", "urgent")
 LOST = "fingerprint:" + "0" * 16
 
 
@@ -85,6 +86,24 @@ def guarded(epoch: Json, keys: Keyring, rng: Random, guardians: list[Json]) -> J
         recovery = {"guardians": guardians, "threshold": threshold, "delay_ms": delay_ms}
         safeguards |= {"recovery": recovery}
     return epoch | {"config": epoch["config"] | {"safeguards": safeguards}}
+
+
+def ruled(epoch: Json, rng: Random) -> Json:
+    """Mostly puts one or two rules in place of its threshold."""
+
+    def clause(names: list[str]) -> Json:
+        need = rng.randint(1, len(names))
+        except_opener = need < len(names) and rng.random() < 0.5
+        return {"need": need, "members": names, "except_opener": except_opener}
+
+    def rule(name: str) -> Json:
+        names = [member["name"] for member in epoch["config"]["members"]]
+        names = rng.sample(names, len(names) - rng.randint(0, 1))
+        cut = rng.randint(1, len(names))
+        return {"name": name, "clauses": [clause(it) for it in (names[:cut], names[cut:]) if it]}
+
+    rules = list(map(rule, rng.sample(RULE_NAMES, rng.choice([0, 1, 2, 2]))))
+    return epoch | {"config": epoch["config"] | ({"threshold": 0, "rules": rules} if rules else {})}
 
 
 def frozen(parent: Json) -> Json:

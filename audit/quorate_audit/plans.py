@@ -134,6 +134,12 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         reports.report_amid_crashes,
         late_watches.watch_too_late,
     ],
+    Shape("rules", nodes=5, rules=True): [
+        faults.kill_minority,
+        faults.shifting_cuts,
+        faults.kill_all,
+        thefts.revoke_amid_crashes,
+    ],
     Shape("wide-thefts", nodes=15): [
         thefts.revoke_beside_lost_shards,
         reports.report_beside_lost_shards,

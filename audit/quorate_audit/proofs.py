@@ -1,6 +1,6 @@
 """Verifies links, receipts and certificates by the steps in docs/signed-bytes.md."""
 
-from . import wire
+from . import jury, wire
 from .record import Trust
 from .signing import is_valid
 from .wire import Json
@@ -30,15 +30,6 @@ def delay_ms(parent: Json, proposal: Json) -> int:
     return (
         0 if only_freezes or not old.get("safeguards") else old["safeguards"]["rotation_delay_ms"]
     )
-
-
-def supported_outcomes(judge: Json, approvals: int, rejections: int) -> set[str]:
-    threshold = judge["config"]["threshold"]
-    if approvals >= threshold:
-        return {"approved"}
-    if sum(wire.weights(judge).values()) - rejections < threshold:
-        return {"rejected"}
-    return {"open", "expired", "withdrawn", "interrupted"}
 
 
 def proposal_voters(parent: Json, proposal: Json) -> set[str]:
@@ -124,9 +115,12 @@ def _is_stop(epoch: Json, reports: list[Json], parent: Json) -> bool:
         and new == old | {"frozen": True, "reported": reported}
         and not _is_revoked(parent, reported["key"])
         and sorted(each["key"] for each in reports) == sorted(set(reported["by"]))
-        and signers(reports) <= set(wire.voters(parent))
+        and signers(reports) <= {*wire.voters(parent), *jury.deciders(parent)}
         and _all_sign(reports, wire.report_message(parent, reported["key"]))
-        and wire.weight(parent, signers(reports)) >= needed
+        and (
+            wire.weight(parent, signers(reports)) >= needed
+            or jury.could_block_every_rule(parent, signers(reports))
+        )
     )
 
 
@@ -188,20 +182,20 @@ def certificate_is_valid(certificate: Json, captured: Json, trust: Trust) -> boo
         "reject": certificate["rejections"],
         "withdraw": [certificate["withdrawal"]] if certificate.get("withdrawal") else [],
     }
-    approvals = wire.weight(captured, signers(votes["approve"]))
-    rejections = wire.weight(captured, signers(votes["reject"]))
+    approvers, rejecters = signers(votes["approve"]), signers(votes["reject"])
     receipt = wire.decision_receipt_message(judge, item, certificate["opened_ms"], outcome)
     return (
         wire.epoch_hash(certificate["epoch"]) == judge
         and body["committee"] == captured["committee"]
         and body["genesis"] == wire.genesis_hash(captured)
         and may_open(captured, body["opener"])
+        and jury.fits(captured, body.get("rule"))
         and is_valid(body["opener"], certificate["open"]["signature"], wire.message("open", item))
         and all(
             _all_sign(cast, wire.vote_message("decision", judge, item, choice))
             for choice, cast in votes.items()
         )
-        and outcome in supported_outcomes(captured, approvals, rejections)
+        and outcome in jury.Jury(captured, body).outcomes(approvers, rejecters)
         and (outcome != "withdrawn" or signers(votes["withdraw"]) == {body["opener"]})
         and _is_receipt(certificate["receipt"], receipt, trust)
     )

@@ -153,8 +153,8 @@ def _json(message: Message) -> Json:
             result[name] = [_out(field, each) for each in value]
         elif not field.has_presence or message.HasField(name):
             result[name] = _out(field, value)
-    if result.get("revoked") == []:
-        del result["revoked"]
+    if message.DESCRIPTOR.name == "Config":
+        result = {name: value for name, value in result.items() if value != []}
     # JSON has no such field. A wrong one stays, so that the epoch equals none that was signed.
     if message.DESCRIPTOR.name == "Epoch" and result.get("hash") == wire.epoch_hash(result):
         del result["hash"]

@@ -29,7 +29,14 @@ _CAUSES = (
     "restore",
 )
 _CONFIG_NUMBERS = ("threshold", "rotation_threshold", "max_life_ms", "frozen")
-_CONFIG_FLAGS = {"safeguards": 2, "revoked": 4, "stop_threshold": 8, "reported": 16, "pardon": 32}
+_CONFIG_FLAGS = {
+    "safeguards": 2,
+    "revoked": 4,
+    "stop_threshold": 8,
+    "reported": 16,
+    "pardon": 32,
+    "rules": 64,
+}
 _CONFIG_FIELDS = ("members", *_CONFIG_NUMBERS, *_CONFIG_FLAGS)
 
 
@@ -72,6 +79,15 @@ def _safeguards(safeguards: Json) -> bytes:
         recoveries = [_list(named) + _u64(recovery["threshold"]) + _u64(recovery["delay_ms"])]
     lock = _u64(safeguards["rotation_delay_ms"]) + _u64(safeguards["veto_threshold"])
     return lock + _list(recoveries)
+
+
+def _clause(clause: Json) -> bytes:
+    names = _list([_sized(name.encode()) for name in clause["members"]])
+    return _u64(clause["need"]) + names + _u64(clause.get("except_opener", False))
+
+
+def _rule(rule: Json) -> bytes:
+    return _sized(rule["name"].encode()) + _list(list(map(_clause, rule["clauses"])))
 
 
 def _terms(terms: Json) -> bytes:
@@ -120,6 +136,7 @@ def epoch_hash(epoch: Json) -> str:
         _u64(config["stop_threshold"]) if config.get("stop_threshold") else b"",
         _key(reported["key"]) + _key_set(reported["by"]) if reported else b"",
         _u64(pardon["epoch"]) + _key_set(pardon["keys"]) if pardon else b"",
+        _list(list(map(_rule, config["rules"]))) if config.get("rules") else b"",
     ]
     return sha256(b"".join(fields)).hexdigest()
 
@@ -196,8 +213,9 @@ def author(body: Json) -> str:
 
 
 def decision_id(body: Json) -> str:
+    rule = body.get("rule")
     fields = [
-        _tag("decision"),
+        _tag("ruled-decision") + _sized(rule.encode()) if rule else _tag("decision"),
         _sized(body["committee"].encode()),
         bytes.fromhex(body["genesis"]),
         _key(body["opener"]),

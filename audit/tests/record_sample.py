@@ -36,6 +36,7 @@ SAMPLES = [
     (Shape("safeguards", nodes=5), 2, [faults.kill_minority, faults.shifting_cuts] * 2),
     (Shape("thefts", nodes=5), 3, [thefts.revoke_amid_crashes, late_watches.watch_too_late]),
     (Shape("reports", nodes=5), 1, [reports.report_amid_crashes]),
+    (Shape("rules", nodes=5, rules=True), 2, [faults.kill_minority]),
     (Shape("backups", nodes=5), 3, [programs.kill_the_executor, backups.restore_a_backup]),
     (
         Shape("operations", nodes=6, references=True),
@@ -52,7 +53,8 @@ SAMPLES = [
     ),
 ]
 BULKY = dict.fromkeys(
-    ["backups", "reports", "tenants", "thefts"], r"pending|inbox|\w*events|epochs|notices|alarms"
+    ["backups", "reports", "rules", "tenants", "thefts"],
+    r"pending|inbox|\w*events|epochs|notices|alarms",
 )
 """By sample, the reads of the load that its lies do not need."""
 BULKY["operations"] = r"inbox\w*|epochs|certificate"

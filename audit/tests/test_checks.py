@@ -9,6 +9,7 @@ from lies import (  # noqa: F401
     alarms,
     backups,
     core,
+    named_rules,
     operations,
     references,
     reports,

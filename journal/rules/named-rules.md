@@ -38,3 +38,14 @@ The two wishes can contradict each other. In `2 of a,b; 1 of c`, a threshold of 
 ## A trap
 
 The API refuses a protobuf message whose lists take over four times its size in memory. Every item used to hold a key. A name of one letter takes 3 bytes on the wire and 32 in memory, so a valid epoch with large rules would have been refused. The parts of a rule now get three times the room.
+
+The digest that tells one payload from another was made in two places, and the first version taught only one of them about rules. A retry of a sound open was then refused as `reference_taken`, when its answer took the path that reads the archive. The test of references under rules found it.
+
+## How it is checked
+
+| By | What |
+|---|---|
+| `shard/tests/rules/named_rules.rs` | All 729 ways for six voters to approve, reject or stay silent, under five pairs of a rule and an opener. Between each two votes the rules rotate and the shard restarts. The evaluator reads the rule's text, and finds a rejection by trying every way to finish |
+| The simulator | A quarter of the seeds draw rules, and a tenth of their opens name any rule or none. The checker has its own count |
+| `audit/` | A third count, in Python, against real nodes under faults. The author of the service's count wrote it too, so it guards against slips, and not against a misreading |
+| The command line and Python client of 0.7.0 | They refuse the epoch, since its threshold is 0, and say that it needs a newer release. They cast no vote and pay nothing |

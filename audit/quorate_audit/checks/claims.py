@@ -16,6 +16,7 @@ _REFUSALS_NAMING_LIVE = {
     "stale": "live",
     "wrong_parent": "live",
     "not_an_opener": "epoch",
+    "wrong_rule": "epoch",
     "frozen": "epoch",
 }
 

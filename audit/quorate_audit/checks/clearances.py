@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from math import inf
 
 from .. import wire
+from ..jury import Jury
 from ..record import HELD, Call, Gate
 from ..wire import Json
 from .history import History, Item
@@ -91,7 +92,7 @@ class Clearances:
         captured, approvers, complete = approval
         shown = history.shown_before(item.committee, max(start, complete))[0]
         return [
-            (live, _clearance(captured, item.body["opener"], approvers, live))
+            (live, _clearance(captured, item.body, approvers, live))
             for live in self._live_by(item.committee, max(shown, captured["number"]), end)
         ]
 
@@ -137,9 +138,8 @@ def _first_vote(item: Item) -> float:
     return min(vote.sent for vote in item.votes)
 
 
-def _clearance(captured: Json, opener: str, approvers: set[str], live: Json) -> str:
+def _clearance(captured: Json, body: Json, approvers: set[str], live: Json) -> str:
     revoked = set(wire.revoked(live))
-    short = wire.weight(captured, approvers - revoked) < captured["config"]["threshold"]
-    if opener in revoked or short:
+    if body["opener"] in revoked or not Jury(captured, body).approves(approvers - revoked):
         return "revoked"
     return "frozen" if live["config"]["frozen"] else "clear"

@@ -1,16 +1,23 @@
 """P4 and P5: which epoch a decision captures, and that it alone judges."""
 
 from .. import proofs, wire
+from ..jury import Jury, fits
 from ..record import Call
 from ..wire import Json
 from .claims import ItemClaim
 from .history import History, Item
 from .rules import Findings, Rule
 
+_SIDES = ("approve", "reject")
 _NOT_ABOUT_THE_VOTER = ("decision_ended", "interrupted", "no_such_item", "past_retention")
 
 
 def check(history: History, findings: Findings) -> None:
+    for call in history.record.calls:
+        if call.refusal == "wrong_rule" and (
+            live := history.epoch(call.committee, call.reply["details"]["epoch"])
+        ):
+            findings.expect(Rule.RULE_NAMED, not fits(live, call.request["body"].get("rule")), call)
     for item in history.items.values():
         judged = [claim for claim in item.claims if claim.judge_number is not None]
         if not item.is_decision or not judged:
@@ -26,6 +33,7 @@ def check(history: History, findings: Findings) -> None:
         findings.expect(Rule.FRESH_CAPTURE, judge["number"] >= shown, first.call, proof)
         allowed = proofs.may_open(judge, item.body["opener"]) and not judge["config"]["frozen"]
         findings.expect(Rule.OPENER, allowed, first.call)
+        findings.expect(Rule.RULE_NAMED, fits(judge, item.body.get("rule")), first.call)
         for claim in judged:
             findings.expect(Rule.TALLY, _adds_up(history, item, judge, claim), claim.call)
         for vote in item.votes:
@@ -41,35 +49,31 @@ def _adds_up(history: History, item: Item, judge: Json, claim: ItemClaim) -> boo
         item.body["opener"], "withdraw", call
     ):
         return False
+    jury = Jury(judge, item.body)
     if claim.votes is not None:
-        if not all(wire.weight(judge, {key}) for key, _ in claim.votes):
+        if not {key for key, _ in claim.votes} <= set(jury.voters):
             return False
-        approvals, rejections = (
-            wire.weight(judge, claim.voters(choice)) for choice in ("approve", "reject")
-        )
+        approvals, rejections = (jury.count(choice, claim.voters(choice)) for choice in _SIDES)
+        supported = jury.outcomes(*map(claim.voters, _SIDES))
     elif tally is not None:
         approvals, rejections = tally["approvals"], tally["rejections"]
+        supported = jury.outcomes_of_tally(tally, item.voted("reject", call))
     else:
         return True
-    most_approvals, most_rejections = (
-        wire.weight(judge, item.voted(choice, call)) for choice in ("approve", "reject")
-    )
-    counted = {
-        "approvals": approvals,
-        "rejections": rejections,
-        "threshold": judge["config"]["threshold"],
-    }
+    most_approvals, most_rejections = (jury.count(side, item.voted(side, call)) for side in _SIDES)
+    counted = {"approvals": approvals, "rejections": rejections, "threshold": jury.threshold}
     return (
         (tally is None or counted.items() <= tally.items())
         and approvals <= most_approvals
         and rejections <= most_rejections
-        and claim.outcome in proofs.supported_outcomes(judge, approvals, rejections)
+        and claim.outcome in supported
     )
 
 
 def _check_vote(history: History, findings: Findings, item: Item, judge: Json, vote: Call) -> None:
     voter, choice = vote.request["voter"], vote.request["choice"]
-    if not wire.weight(judge, {voter}) or vote.request["epoch_hash"] != wire.epoch_hash(judge):
+    has_vote = voter in Jury(judge, item.body).voters
+    if not has_vote or vote.request["epoch_hash"] != wire.epoch_hash(judge):
         earlier = (history.epoch(item.committee, n) for n in range(judge["number"] - 1, 0, -1))
         was_removed = voter not in wire.weights(judge) and any(
             epoch and voter in wire.weights(epoch) for epoch in earlier

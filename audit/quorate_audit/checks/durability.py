@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from .. import wire
+from ..jury import Jury
 from ..record import Call
 from .claims import ItemClaim
 from .history import History, Item, precedes
@@ -82,7 +82,7 @@ def _check_votes_kept(
     elif claim.tally and (judge := history.epoch(item.committee, claim.judge_number)):
         for choice, total in (("approve", "approvals"), ("reject", "rejections")):
             if keys := {key for key, cast in due if cast == choice}:
-                kept = claim.tally[total] >= wire.weight(judge, keys)
+                kept = claim.tally[total] >= Jury(judge, item.body).count(choice, keys)
                 findings.expect(Rule.VOTE_KEPT, kept, call, *due.values())
 
 

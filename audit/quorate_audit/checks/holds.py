@@ -7,6 +7,7 @@ from collections import defaultdict
 from math import inf
 
 from .. import wire
+from ..jury import Jury, deciders
 from ..record import Execution
 from ..wire import Json
 from .history import History, Item
@@ -90,7 +91,7 @@ class _Approval:
         if epoch is None:
             return set()
         openers = {member["key"] for member in epoch["config"]["members"] if member["may_open"]}
-        return (self._approvers - set(wire.voters(epoch))) | ({self.item.body["opener"]} - openers)
+        return (self._approvers - deciders(epoch)) | ({self.item.body["opener"]} - openers)
 
     def must_be_held(self, live: int, excused: int = 0) -> bool:
         """It rests on revoked keys, and the epoch `excused` had yet to revoke one of them."""
@@ -98,8 +99,8 @@ class _Approval:
         stolen = self._revoked(live) & {opener, *self._approvers}
         if captured is None or stolen <= self._revoked(excused):
             return False
-        weight = sum(wire.weights(captured)[key] for key in self._approvers - stolen)
-        return opener in stolen or weight < captured["config"]["threshold"]
+        stands = Jury(captured, self.item.body).approves(self._approvers - stolen)
+        return opener in stolen or not stands
 
     def _epoch(self, number: int) -> Json | None:
         return self.history.epoch(self.item.committee, number)

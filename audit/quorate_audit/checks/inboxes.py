@@ -3,6 +3,7 @@
 from collections import defaultdict
 
 from .. import proofs, wire
+from ..jury import Jury
 from ..record import Call
 from ..wire import Json
 from .durability import listed_ids, open_throughout
@@ -27,7 +28,7 @@ def check(history: History, findings: Findings) -> None:
 def has_a_vote(history: History, item: Item, key: str) -> bool:
     if item.is_decision:
         judge = item.acknowledged and history.epoch(item.committee, item.acknowledged.judge_number)
-        return bool(judge and wire.weight(judge, {key}))
+        return bool(judge and key in Jury(judge, item.body).voters)
     return key in proofs.proposal_voters(history.parent(item), item.body)
 
 

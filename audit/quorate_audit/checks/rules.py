@@ -31,6 +31,7 @@ class Rule(Enum):
     WINNER_RETRIED = "P3", "A retried winner says executed"
     ONE_JUDGE = "P4", "A decision keeps the epoch that it captured"
     TALLY = "P4", "Its weights, threshold and outcome follow from that epoch and the votes sent"
+    RULE_NAMED = "P4", "An open is taken only with a rule of that epoch, and never refused for one"
     REMOVED_COUNTS = "P4", "A member who was removed since still votes on it"
     MEMBER_COUNTS = "P4", "So does every other voter of that epoch"
     NEWCOMER_REFUSED = "P4", "No newcomer does, and no vote signed for another epoch"
