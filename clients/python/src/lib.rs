@@ -2,7 +2,7 @@
 
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
-use quorate_client_core::surface::{self, Resume, Step};
+use quorate_client_core::surface::{self, Step};
 use std::sync::Mutex;
 
 pyo3::create_exception!(_core, CoreError, PyException, "Its one argument is the core's JSON.");
@@ -40,22 +40,19 @@ struct Task(Mutex<surface::Task>);
 
 #[pymethods]
 impl Task {
-    /// Gives whether it is done, and then its result or else the next read.
-    #[pyo3(signature = (*, body = None, failure = None))]
+    /// Takes the answer to the ask `id`, except at first. Gives the name and the JSON of a `Step`.
+    #[pyo3(signature = (id = None, body = &b""[..], has_failed = false))]
     fn step(
         &self,
         py: Python<'_>,
-        body: Option<&[u8]>,
-        failure: Option<&[u8]>,
-    ) -> PyResult<(bool, Vec<u8>)> {
-        let resume = body.map(Resume::Body).or(failure.map(Resume::Failure));
-        let run =
-            || self.0.lock().expect("it has not panicked").step(resume.unwrap_or(Resume::Start));
-        let is_long = body.is_some_and(|it| it.len() >= LONG_CALL_BYTES);
-        Ok(match if is_long { py.detach(run) } else { run() }.map_err(raise)? {
-            Step::Get(read) => (false, read),
-            Step::Done(result) => (true, result),
-        })
+        id: Option<u32>,
+        body: &[u8],
+        has_failed: bool,
+    ) -> PyResult<(&'static str, Vec<u8>)> {
+        let answer = id.zip(Some(if has_failed { Err(body) } else { Ok(body) }));
+        let run = || self.0.lock().expect("it has not panicked").step(answer);
+        let step = if body.len() < LONG_CALL_BYTES { run() } else { py.detach(run) };
+        step.map(Step::into_parts).map_err(raise)
     }
 }
 

@@ -50,16 +50,13 @@ def test_a_committee_that_does_not_answer_keeps_no_other_waiting(
 
 def test_a_feed_takes_a_pin_from_another_client(cluster, committee, alice, carol):
     approve(committee, b"pay", alice, carol)
-    with Client(cluster, timeout=30) as other:
-        # Both are the first that their clients hold.
-        fleet = other.committee("fleet")
-        assert fleet._handle == committee._handle
-        with other.feed(committee=committee.name, pinned=[committee]) as feed:
-            assert next(it for page in feed for it in page.certificates).payload == b"pay"
+    other = Client(cluster, timeout=30)
+    with other, other.feed(committee=committee.name, pinned=[committee]) as feed:
+        assert next(it for page in feed for it in page.certificates).payload == b"pay"
 
 
 def test_the_core_forgets_a_committee_that_python_has_dropped(client):
     handle = client.committee("fleet")._handle
     gc.collect()
-    with pytest.raises(Invalid, match="no such committee is held"):
+    with pytest.raises(Invalid, match="no such value is held"):
         client.core.run("head", object, committee=handle)

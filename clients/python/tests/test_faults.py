@@ -42,15 +42,15 @@ def test_a_lockout_alone_is_a_refusal_that_is_safe_to_print(proxy, proxied):
 def test_a_batch_resends_only_what_is_unknown(proxy, proxied, alice):
     sizes = []
 
-    def last_is_busy(answers):
+    def two_are_busy(answers):
         sizes.append(len(answers))
-        return [*answers[:-1], BUSY]
+        return [*answers[:-2], BUSY, BUSY]
 
-    script(proxy, "/batch", last_is_busy, last_is_busy, LOCKED_OUT)
-    first, second, third = proxied.open_many([b"1", b"2", b"3"], alice)
-    assert sizes == [3, 1]
+    script(proxy, "/batch", two_are_busy, two_are_busy, LOCKED_OUT)
+    first, second, *rest = proxied.open_many([b"1", b"2", b"3", b"4"], alice)
+    assert sizes == [4, 2]
     assert isinstance(first, Decision) and isinstance(second, Decision)
-    assert isinstance(third, Unknown) and third.request.body.payload == b"3"
+    assert [it.request.body.payload for it in rest if isinstance(it, Unknown)] == [b"3", b"4"]
 
 
 def test_a_list_is_partial_only_on_request(proxy, alice):
@@ -132,16 +132,16 @@ def test_a_try_that_was_not_admitted_puts_no_refusal_in_doubt(proxy, proxied, al
     script(proxy, "/decisions", NOT_ADMITTED, frozen)
     with pytest.raises(Refused):
         proxied.open(b"alone", alice)
-    script(proxy, "/batch", [NOT_ADMITTED], [frozen])
-    [answer] = proxied.open_many([b"in a batch"], alice)
+    script(proxy, "/batch", [NOT_ADMITTED] * 2, [frozen] * 2)
+    answer, _ = proxied.open_many([b"in a batch"] * 2, alice)
     assert isinstance(answer, Refused)
 
 
 def test_a_caller_hears_not_admitted_only_if_no_try_was(proxy, proxied, alice):
     for first, heard in [(NOT_ADMITTED, "not_admitted"), (None, "busy")]:
-        script(proxy, "/batch", first and [first], [NOT_ADMITTED])
+        script(proxy, "/batch", first and [first] * 2, [NOT_ADMITTED] * 2)
         with hurried(proxy):
-            [answer] = proxied.open_many([heard.encode()], alice)
+            answer, _ = proxied.open_many([heard.encode()] * 2, alice)
         assert answer.code == heard
 
 

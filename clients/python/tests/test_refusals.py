@@ -14,7 +14,6 @@ from proxy import LOCKED_OUT, honest, hurried, script
 
 import quorate
 from quorate import Client, Cluster, Failure, Member, PrivateKey, Refused, SignedOpen, Unknown
-from quorate.writes import with_copy_in_flight
 
 
 def open_alone(committee, opener):
@@ -97,7 +96,7 @@ def test_a_stranger_who_is_admitted_meanwhile_opens_once(proxy, proxied, committ
     assert [view.id for view in committee.pending().decisions] == [decision.id]
 
 
-def test_the_refusals_that_can_clear_are_those_of_the_api_page(committee, config, alice):
+def test_the_refusals_that_can_clear_are_those_of_the_api_page(proxy, committee, config, alice):
     on_decision = committee.open(b"pay", alice).sign_vote("approve", alice)
     rotation = committee.propose(committee.epoch.successor(config), alice)
     on_proposal = rotation.sign_vote("approve", alice)
@@ -121,7 +120,8 @@ def test_the_refusals_that_can_clear_are_those_of_the_api_page(committee, config
     details |= {"choice": "reject", "outcome": "expired"}
 
     def can_clear(code, vote):
-        return isinstance(with_copy_in_flight(Refused(code, "no", details), vote), Unknown)
+        script(proxy, "/votes", None, Refused(code, "no", details).body(), honest)
+        return not isinstance(proxy.client.batch([vote])[0], Refused)
 
     for row in rows:
         for code in re.findall(r"\w+", row[1]):

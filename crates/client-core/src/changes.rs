@@ -8,7 +8,7 @@ use quorate_protocol::{
 const USUAL_RECOVERY_DELAY_MS: Millis = 30 * 24 * 60 * 60 * 1000;
 
 /// What is left out stays as it was. But a rotation, veto or recovery threshold that was at its default follows the default.
-#[derive(Debug, Clone, Default, serde::Deserialize)]
+#[derive(Debug, Clone, Default, serde::Deserialize, schemars::JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 #[allow(missing_docs, reason = "the rest set the field of that name")]
 pub struct Changes {

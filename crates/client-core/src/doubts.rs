@@ -48,7 +48,7 @@ impl Doubts {
 
 /// Equal for all copies of a write. A vote, a report or a founding has no nonce, so one that is signed
 /// again is a copy too, although a P-256 key may give it another signature.
-pub(crate) fn identity(request: &Request) -> Hash {
+fn identity(request: &Request) -> Hash {
     let bytes = match request {
         Request::Vote(it) => postcard::to_stdvec(&("vote", &it.message()[..], it.voter)),
         Request::Report(it) => postcard::to_stdvec(&("report", it.message(), it.reporter)),

@@ -114,14 +114,23 @@ impl<S: Service> Reader<S> {
 
 /// Fails unless an opener of the epoch `captured` signed the request that an inbox shows.
 pub fn check_open(
-    Signed { body, signature }: &Signed<Open>,
+    open: &Signed<Open>,
     captured: &Epoch,
     verifier: &BulkVerifier,
 ) -> Result<(), Error> {
-    let claim = Claim { key: &body.opener, message: &body.message(), signature };
-    let is_sound = (body.committee, body.genesis) == (captured.committee(), captured.genesis())
-        && captured.jury(body).is_ok()
-        && verifier.verify(&[claim]) == [true];
+    check_opens(&[(open, captured)], verifier)
+}
+
+/// [`check_open`] for each. Together they cost less.
+pub fn check_opens(all: &[(&Signed<Open>, &Epoch)], verifier: &BulkVerifier) -> Result<(), Error> {
+    let messages = Vec::from_iter(all.iter().map(|(open, _)| open.body.message()));
+    let claims = all.iter().zip(&messages).map(|((Signed { body, signature }, _), message)| {
+        Claim { key: &body.opener, message, signature }
+    });
+    let is_sound = all.iter().all(|(Signed { body, .. }, captured)| {
+        (body.committee, body.genesis) == (captured.committee(), captured.genesis())
+            && captured.jury(body).is_ok()
+    }) && verifier.verify(&Vec::from_iter(claims)).iter().all(|it| *it);
     require!(is_sound, "the inbox shows a request that no opener of its epoch signed");
     Ok(())
 }

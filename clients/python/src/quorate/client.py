@@ -91,7 +91,7 @@ class Client:
         """
         pin = {"genesis": genesis, "trusted": trusted}
         handle = self.core.run("committee", int, name=check_name(name), **pin)
-        return Committee(self, self.core.run("head", Epoch, committee=handle), handle)
+        return Committee._held(self, handle)
 
     def committees(self, key: str | None = None, *, partial: bool = False) -> Listing:
         """All committees, or those that hold `key`. Unless `partial`, every shard must answer."""
@@ -193,11 +193,14 @@ class Client:
 
     def submit(self, request: Request) -> Reply:
         """Sends a signed request. Sending it again is always safe."""
-        return writes.submit(self.transport, request)
+        [result] = self.batch([request])
+        if isinstance(result, Failure):
+            raise result
+        return result
 
     def batch(self, requests: Iterable[Request]) -> list[Reply | Failure]:
         """Sends any number of signed requests, and gives each one's reply or failure in its place.
 
         They run in any order, so send a vote only after its open or proposal was answered.
         """
-        return writes.submit_all(self.transport, requests)
+        return writes.submit_all(self.core, requests)

@@ -5,12 +5,13 @@ The chain only grows, so no answer can move a `Committee` to a fork or back to a
 
 from __future__ import annotations
 
+import secrets
+import time
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from datetime import timedelta
 from itertools import repeat
 from typing import TYPE_CHECKING, Any, Generic, TypeVar, cast
-from urllib.parse import quote
 
 from msgspec import UNSET, Raw, Struct
 from msgspec.structs import replace
@@ -19,7 +20,7 @@ from .core import call, decode
 from .encoding import check_id
 from .epochs import MAX_REVOKED, MILLISECOND, Epoch
 from .errors import CursorExpired, Failure, Invalid, Unknown
-from .items import Decision, Rotation
+from .items import Decision, DecisionItem, ProposalItem, Rotation
 from .keys import Signer, signature_by
 from .lists import History
 from .messages import (
@@ -30,8 +31,8 @@ from .messages import (
     Report,
     SignedOpen,
     SignedProposal,
+    Subject,
     Terms,
-    check_reference,
     unsent,
 )
 from .position import Position
@@ -39,14 +40,11 @@ from .proofs import Certificate, Chain
 from .roster import RosterHistory
 from .streams import Stream
 from .transport import attempts
-from .views import DecisionView, LiveEpoch, Opened, ProposalView, Reports
+from .views import DecisionView, Opened, ProposalView, Reports
 from .watch import Pending, Watch
 
 if TYPE_CHECKING:
     from .client import Client
-
-DECISION_LIFE = timedelta(days=1)
-PROPOSAL_LIFE = timedelta(days=3)
 
 T = TypeVar("T")
 
@@ -54,6 +52,10 @@ T = TypeVar("T")
 class _Portable(Struct, Generic[T]):
     proof: T
     roster: RosterHistory | None
+
+
+def _with_nonce(terms: Terms) -> Terms:
+    return replace(terms, nonce=secrets.token_hex(16))
 
 
 class Committee:
@@ -69,6 +71,10 @@ class Committee:
             _handle or client.core.run("trusting", int, epoch=trusted), self
         )
 
+    @classmethod
+    def _held(cls, client: Client, handle: int) -> Committee:
+        return cls(client, client.core.run("head", Epoch, committee=handle), handle)
+
     def __repr__(self) -> str:
         return f"<Committee {self.name} at epoch {self.epoch.number}>"
 
@@ -82,7 +88,7 @@ class Committee:
 
     def refresh(self) -> Epoch:
         """Verifies any newer epochs, and returns the live one."""
-        self._read_live()
+        self._run("live", Raw)
         return self.epoch
 
     def epoch_at(self, number: int) -> Epoch:
@@ -115,7 +121,7 @@ class Committee:
         that, you are given that decision, or `ReferenceTaken` if it has another payload or rule.
         `rule` names the rule that judges it, if the committee has rules.
         """
-        request = self._sign_open(payload, reference, opener, self._read_live(), life, rule)
+        request = self._sign_open(payload, reference, opener, self._terms("decision", life), rule)
         return self._opened(request, cast(Opened, self.client.submit(request)))
 
     def open_many(
@@ -128,14 +134,14 @@ class Committee:
         rule: str | None = None,
     ) -> list[Decision | Failure]:
         """Opens decisions in batches, and gives each one's result in its place."""
-        live = self._read_live()
+        terms = self._terms("decision", life)
         pairs: Iterable[tuple[bytes, str | None]] = (
             zip(payloads, repeat(None))
             if references is None
             else zip(payloads, references, strict=True)
         )
         # All are signed first, so that a bad payload cannot strand decisions already sent.
-        requests = [self._sign_open(*pair, opener, live, life, rule) for pair in pairs]
+        requests = [self._sign_open(*pair, opener, terms, rule) for pair in pairs]
         results: list[Decision | Failure] = []
         for request, answer in zip(requests, self.client.batch(requests), strict=True):
             try:
@@ -150,25 +156,19 @@ class Committee:
 
     def decision(self, id: str) -> Decision:
         """Fetches and verifies a decision, to review and vote on."""
-        certificate = self._certificate(id, portable=False)
-        return Decision(self, certificate.open.body, certificate.epoch.hash)
+        return self._run("decision", DecisionItem, id=check_id(id)).of(self)
 
     def find(self, reference: str) -> Decision:
         """Fetches and verifies the latest decision that has this reference."""
-        # With its dots escaped too, no library takes it for a step up the path.
-        escaped = quote(check_reference(reference), safe="").replace(".", "%2E")
-        view = self.client.transport.get(f"{self._path}/references/{escaped}", DecisionView)
-        decision = self.decision(view.id)
-        if decision.reference != reference:
-            raise Invalid("the answer holds a decision with another reference")
-        return decision
+        return self._run("find", DecisionItem, reference=reference).of(self)
 
     def certificate(self, id: str) -> Certificate:
         """The verified proof of where a decision stands, to hand to an offline verifier.
 
         It does not say whether an approval may be acted on. `Decision.wait` does.
         """
-        return self._certificate(id, portable=True)
+        it = self._run("certificate", _Portable[Certificate], id=check_id(id), portable=True)
+        return replace(it.proof, roster=it.roster or UNSET)
 
     def verify(self, certificate: Certificate) -> None:
         """Raises `Invalid` unless it is a sound certificate of this committee."""
@@ -191,7 +191,7 @@ class Committee:
         """Signs without sending, so that approvals can be gathered for an `Approved`."""
         call("check_new", bool, epoch=next)
         self.check_added_keys(next)
-        terms = self._terms(self._read_live(), life, PROPOSAL_LIFE)
+        terms = _with_nonce(self._terms("proposal", life))
         body = self._rotation(Proposal(next, proposer.public_key, terms)).request
         return unsent(SignedProposal(body, signature_by(proposer, body.message)))
 
@@ -239,11 +239,8 @@ class Committee:
 
     def rotation(self, id: str) -> Rotation:
         """Fetches and verifies a proposal, to review and vote on."""
-        path = f"{self._path}/proposals/{check_id(id)}"
-        signed = self.client.transport.get(path, ProposalView).proposal
-        if signed.body.id != id:
-            raise Invalid("the answer holds another proposal")
-        return self.rotation_of(signed)
+        body = self._run("rotation", ProposalItem, item={"id": check_id(id)}).seen.proposal.body
+        return Rotation(self, body, body.next.parent)
 
     def rotation_of(self, signed: SignedProposal) -> Rotation:
         """Verifies a proposal that came some other way."""
@@ -276,58 +273,40 @@ class Committee:
         """Events from now on."""
         return self.client.watch(self.pending().position)
 
-    def _certificate(self, id: str, portable: bool) -> Certificate:
-        it = self._run("certificate", _Portable[Certificate], id=check_id(id), portable=portable)
-        return replace(it.proof, roster=it.roster or UNSET)
-
     def _sign_open(
         self,
         payload: bytes,
         reference: str | None,
         opener: Signer,
-        live: LiveEpoch,
-        life: timedelta | None,
+        terms: Terms,
         rule: str | None,
     ) -> SignedOpen:
-        terms = self._terms(live, life, DECISION_LIFE)
+        terms = _with_nonce(terms)
         body = Open(
             self.name, self.genesis, opener.public_key, terms, payload.hex(), reference, rule
         )
         return unsent(SignedOpen(body, signature_by(opener, body.message)))
 
-    def _terms(self, live: LiveEpoch, life: timedelta | None, usual: timedelta) -> Terms:
-        if life is None:
-            longest = min(self.epoch.config.max_life_ms, self.client.network.limits.max_life_ms)
-            # A tenth is left over, in case this clock is ahead of the service's.
-            life = min(usual // MILLISECOND, longest * 9 // 10) * MILLISECOND
-        return Terms.fresh(live.generation, life, self.client.submit_within, live.generation_id)
+    def _terms(self, subject: Subject, life: timedelta | None) -> Terms:
+        timing = {
+            "subject": subject,
+            "max_life_ms": self.client.network.limits.max_life_ms,
+            "now_ms": time.time_ns() // 1_000_000,
+            "life_ms": None if life is None else life // MILLISECOND,
+            "submit_within_ms": self.client.submit_within // MILLISECOND,
+        }
+        return self._run("terms", Terms, timing=timing)
 
     def _opened(self, request: SignedOpen, reply: Opened) -> Decision:
         try:
-            if reply.id not in (None, request.body.id):
-                return self._first_opened(request.body, reply.id)
-            self.check_activated(reply.tally.epoch, reply.epoch_hash)
+            return self._run("opened", DecisionItem, open=request.body, reply=reply).of(self)
         except Failure as failure:
             # The decision did open, so a failure to read its epoch must not pass for a refusal.
             raise Unknown.about(request, failure) from None
-        return Decision(self, request.body, reply.epoch_hash)
-
-    def _first_opened(self, again: Open, id: str) -> Decision:
-        first = self.decision(id)
-        if first.reference is None or (first.reference, first.rule, first.payload) != (
-            again.reference,
-            again.rule,
-            again.payload,
-        ):
-            raise Invalid("the answer holds a decision with another reference, rule or payload")
-        return first
 
     def _rotation(self, proposal: Proposal) -> Rotation:
         self._run("check_next", bool, next=proposal.next)
         return Rotation(self, proposal, proposal.next.parent)
-
-    def _read_live(self) -> LiveEpoch:
-        return self._run("live", LiveEpoch)
 
     def _run(self, operation: str, kind: type[T], **arguments: Any) -> T:
         return self.client.core.run(operation, kind, committee=self._handle, **arguments)

@@ -1,17 +1,20 @@
 """Calls into the Rust core, which hashes and verifies everything, and has the rules of safe use.
 
-`crates/client-core/src/surface/` lists its operations. It does no I/O: a session sends its reads.
+`crates/client-core/src/surface/` lists its operations. It does no I/O: a task sends its requests.
 """
 
 from __future__ import annotations
 
+import queue
+import threading
 import weakref
+from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from msgspec import Raw, Struct, json
 
 from . import _core
-from .errors import CursorExpired, Failure, Invalid, QuorateError, Unrecognized
+from .errors import CursorExpired, ErrorBody, Failure, Invalid, QuorateError, Unrecognized
 
 if TYPE_CHECKING:
     from .transport import Transport
@@ -28,12 +31,13 @@ class _Error(Struct):
     details: dict[str, Any]
 
 
-class _Get(Struct):
+class _Ask(Struct):
     path: str
     query: dict[str, Any]
     wait_ms: int
     elsewhere: bool
     is_glance: bool
+    body: str | None
 
 
 def _encode(arguments: object) -> bytes:
@@ -43,12 +47,10 @@ def _encode(arguments: object) -> bytes:
         raise Invalid(f"that is not text: {error.args[-1]}") from None
 
 
-def _raised(error: _core.CoreError, last: Failure | None = None) -> QuorateError:
+def _raised(error: _core.CoreError) -> QuorateError:
     it = json.decode(error.args[0], type=_Error)
     if it.kind == "gap":
         return CursorExpired("cursor_expired", f"{it.message}; allow_gaps=True goes on", it.details)
-    if it.kind == "failure" and last:
-        return last
     return (Unrecognized if it.kind == "unrecognized" else Invalid)(it.message)
 
 
@@ -83,28 +85,76 @@ class Session:
             raise _raised(error) from None
 
     def run(self, operation: str, kind: type[T], /, **arguments: object) -> T:
-        task, last = self._session.start(operation, _encode(arguments)), None
-        try:
-            is_done, output = task.step()
-            while not is_done:
-                try:
-                    body = self._get(json.decode(output, type=_Get))
-                except Failure as failure:
-                    last = failure
-                    is_done, output = task.step(failure=_encode(failure.body()))
-                else:
-                    is_done, output = task.step(body=body)
-        except _core.CoreError as error:
-            raise _raised(error, last) from None
-        return decode(output, kind)
+        return decode(Task(self, operation, arguments).finish(), kind)
 
     def tie(self, handle: int, owner: object) -> int:
-        """The core keeps a committee or a feed for as long as its owner lives."""
-        weakref.finalize(owner, self.run, "release", int, handles=[handle])
+        """The core keeps a committee, a feed or an inbox for as long as its owner lives."""
+        weakref.finalize(owner, self.run, "release", bool, handle=handle)
         return handle
 
-    def _get(self, it: _Get) -> bytes:
-        if it.elsewhere:
-            self._transport.move_on()
+
+class Task:
+    """An operation under way. If it has several requests at once, each gets a thread."""
+
+    def __init__(self, session: Session, operation: str, arguments: object) -> None:
+        self._transport = session._transport
+        self._task = session._session.start(operation, _encode(arguments))
+        self._answers: queue.SimpleQueue[tuple[int, bytes | Exception]] = queue.SimpleQueue()
+        self._under_way = 0
+        self._posts: Iterator[float] | None = None
+
+    def finish(self) -> bytes:
+        result = self._step()
+        while result is None:
+            result = self._resume(*self._answers.get())
+        return result
+
+    def _resume(self, id: int, answer: bytes | Exception) -> bytes | None:
+        self._under_way -= 1
+        if isinstance(answer, Failure):
+            return self._step(id, _encode(answer.body()), True)
+        if isinstance(answer, Exception):
+            raise answer
+        return self._step(id, answer)
+
+    def _step(self, *answer: Any) -> bytes | None:
+        try:
+            kind, output = self._task.step(*answer)
+        except _core.CoreError as error:
+            raise _raised(error) from None
+        if kind == "failed":
+            raise decode(output, ErrorBody).failure()
+        if kind == "done":
+            return output
+        asks = decode(output, list[tuple[int, _Ask]])
+        self._under_way += len(asks)
+        for ask in asks:
+            if self._under_way == 1:
+                self._answer(*ask)
+            else:
+                threading.Thread(target=self._answer, args=ask, daemon=True).start()
+        return None
+
+    def _answer(self, id: int, ask: _Ask) -> None:
+        try:
+            if ask.elsewhere:
+                self._transport.move_on()
+            self._answers.put((id, self._post(ask.path, ask.body) if ask.body else self._get(ask)))
+        except Exception as error:  # `_resume` deals with it, on the caller's thread.
+            self._answers.put((id, error))
+
+    def _get(self, it: _Ask) -> bytes:
         wait, within = it.wait_ms / 1000, GLANCE_S if it.is_glance else None
         return bytes(self._transport.get(it.path, Raw, wait, within=within, **it.query))
+
+    def _post(self, path: str, body: str) -> bytes:
+        self._posts = self._posts or self._transport.attempts()
+        if (left_s := next(self._posts, None)) is None:
+            return b"null"
+        posted: dict[str, object] = {"has_doubt": False}
+        try:
+            reply = self._transport.post(path, body, left_s, lambda: posted.update(has_doubt=True))
+            posted["reply"] = reply.decode(errors="replace")
+        except Failure as failure:
+            posted["failure"] = failure.body()
+        return _encode(posted)

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal
+
+from msgspec import Struct
 
 if TYPE_CHECKING:
     from .messages import Request
@@ -113,3 +115,29 @@ class CursorExpired(Refused):
     and the `ids` of items whose outcome is gone. A feed stays where it is, and `details` has the
     `shard` and the `gap`.
     """
+
+
+_REFUSALS = {
+    "no_such_committee": NotFound,
+    "no_such_item": NotFound,
+    "stale": Stale,
+    "reference_taken": ReferenceTaken,
+    "cursor_expired": CursorExpired,
+    "interrupted": Interrupted,
+    "past_retention": PastRetention,
+}
+
+
+class ErrorBody(Struct):
+    error: Literal["refused", "unknown"]
+    code: str
+    message: str
+    details: dict[str, Any]
+
+    def failure(self) -> Failure:
+        kind: type[Failure] = _REFUSALS.get(self.code, Refused)
+        if self.error == "unknown":
+            kind = Unknown
+        elif self.code == "proposal_ended" and self.details.get("outcome") == "stale":
+            kind = Stale
+        return kind(self.code, self.message, self.details)

@@ -2,22 +2,18 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Generator, Iterable
 from contextlib import closing
-from dataclasses import replace
-from functools import cache
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
 from .committee import Committee
-from .encoding import Name, check_key
-from .errors import Invalid, Unrecognized
+from .encoding import check_key
+from .errors import Invalid
 from .guard import Guard
-from .items import Decision, Rotation
-from .messages import SignedOpen
-from .novel import read, warn_of
-from .views import ProposalView
+from .items import Decision, DecisionItem, ProposalItem, Rotation
+from .novel import warn_of
 
 if TYPE_CHECKING:
     from .client import Client
@@ -26,27 +22,38 @@ MAX_KEYS = 200
 """They stand in the request's address, which a node limits."""
 
 
-class _Invitation(Struct):
-    open: SignedOpen
-    epoch: int
+class _Heard(Struct):
+    items: list[DecisionItem | ProposalItem]
+    unrecognized: list[str]
 
 
-class _Rotated(Struct):
-    committee: Name
-    number: int
+class Inbox:
+    """What the core keeps of one stream."""
 
+    def __init__(self, client: Client, pinned: Iterable[Committee]) -> None:
+        self._client, self._committees = client, {it.name: it for it in pinned}
+        handles = [it._handle for it in self._committees.values()] or None
+        self.handle = client.core.tie(client.core.run("inbox", int, pinned=handles), self)
 
-class _Notice(Struct):
-    epoch: _Rotated | None = None
-    decision: _Invitation | None = None
-    proposal: ProposalView | None = None
+    def hear(self, events: list[bytes]) -> list[Decision | Rotation]:
+        texts = [it.decode(errors="replace") for it in events]
+        heard = self._client.core.run("notices", _Heard, inbox=self.handle, events=texts)
+        for why in heard.unrecognized:
+            warn_of("a notice", why)
+        return [self._item(it) for it in heard.items]
 
-    @property
-    def committee(self) -> str | None:
-        if self.decision:
-            return self.decision.open.body.committee
-        about = self.proposal or self.epoch
-        return about.committee if about else None
+    def _item(self, it: DecisionItem | ProposalItem) -> Decision | Rotation:
+        if isinstance(it, ProposalItem):
+            body = it.seen.proposal.body
+            return Rotation(self._committee(it.seen.committee), body, body.next.parent, it.seen)
+        owner = self._committee(it.request.committee)
+        return it.of(owner, Guard(self, owner, it.epoch))
+
+    def _committee(self, name: str) -> Committee:
+        if name not in self._committees:
+            handle = self._client.core.run("inbox_committee", int, inbox=self.handle, name=name)
+            self._committees[name] = Committee._held(self._client, handle)
+        return self._committees[name]
 
 
 def follow_inbox(
@@ -55,39 +62,5 @@ def follow_inbox(
     checked = [check_key(key) for key in keys]
     if not 1 <= len(checked) <= MAX_KEYS:
         raise Invalid(f"give from 1 to {MAX_KEYS} keys")
-    trusted = {committee.name: committee for committee in pinned}
-    guard = Guard()
-
-    @cache
-    def committee(name: str) -> Committee:
-        """One that was not given is pinned to the genesis first shown."""
-        return trusted.get(name) or client.committee(name)
-
-    stream = client.transport.events("/inbox", keys=",".join(checked), references="true")
-    with closing(stream) as batches:
-        for events in batches:
-            items = []
-            for event in events:
-                try:
-                    notice = read(event, _Notice)
-                    # Anyone can invite a key, and so choose how many chains there are to read.
-                    if not trusted or notice.committee in trusted:
-                        items.append(_item(notice, committee, guard))
-                except Unrecognized as why:
-                    warn_of("a notice", why)
-            yield [*guard.take_thawed(), *filter(None, items)]
-
-
-def _item(
-    notice: _Notice, committee: Callable[[str], Committee], guard: Guard
-) -> Decision | Rotation | None:
-    if notice.epoch:
-        guard.hear_of(notice.epoch.committee, notice.epoch.number)
-    if view := notice.proposal:
-        return replace(committee(view.committee).rotation_of(view.proposal), seen=view)
-    if not (invitation := notice.decision):
-        return None
-    request, captured = invitation.open.body, invitation.epoch
-    owner = committee(request.committee)
-    epoch_hash = owner._run("check_open", str, epoch=captured, open=invitation.open)
-    return Decision(owner, request, epoch_hash, guard, captured)
+    with closing(client.transport.events("/inbox", keys=",".join(checked))) as batches:
+        yield from map(Inbox(client, pinned).hear, batches)

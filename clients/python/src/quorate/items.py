@@ -7,15 +7,20 @@ verified chain. So a vote binds exactly what the object shows, whatever the serv
 from __future__ import annotations
 
 import time
-from collections.abc import Callable
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, ClassVar, Generic, TypeVar, cast
 
+from msgspec import UNSET, Raw, Struct
+from msgspec.structs import replace
+
+from .core import decode
 from .epochs import Epoch
-from .errors import Held, Invalid, StillOpen
+from .errors import Held, StillOpen
 from .keys import Signer, signature_by
 from .messages import Choice, Open, Proposal, Subject, Vote, unsent, vote_message
 from .proofs import Certificate
+from .roster import RosterHistory
 from .transport import LONG_POLL_S
 from .views import DecisionView, ProposalView, Tally
 
@@ -67,19 +72,44 @@ class _Item(Generic[Body, Count]):
     def _vote(self, choice: Choice, signer: Signer) -> Count:
         return cast(Count, self.committee.client.submit(self.sign_vote(choice, signer)))
 
-    def _read(self, kind: type[View], wait: float = 0) -> View:
+    def _read(self, kind: type[View]) -> View:
         path = f"/committees/{self.committee.name}/{self.subject}s/{self.id}"
-        signed_for = self.request.terms.generation_id
-        return self.committee.client.transport.get(path, kind, wait, generation_id=signed_for)
+        return self.committee.client.transport.get(path, kind, generation_id=self._signed_for)
 
-    def _wait(self, kind: type[View], ended: Callable[[View], bool], timeout: float | None) -> View:
+    @property
+    def _signed_for(self) -> str | None:
+        return self.request.terms.generation_id
+
+    def _await(self, operation: str, kind: type[View], wait_ms: int) -> View:
+        item = {"id": self.id, "generation_id": self._signed_for, "wait_ms": wait_ms}
+        return self.committee._run(operation, kind, item=item)
+
+    def _waits_ms(self, timeout: float | None) -> Iterator[int]:
         deadline = float("inf") if timeout is None else time.monotonic() + timeout
         while True:
-            view = self._read(kind, max(min(deadline - time.monotonic(), LONG_POLL_S), 0))
-            if ended(view):
-                return view
+            yield round(1000 * max(min(deadline - time.monotonic(), LONG_POLL_S), 0))
             if time.monotonic() >= deadline:
                 raise StillOpen(f"{self.subject} {self.id} is still open")
+
+
+class DecisionItem(Struct, tag_field="subject", tag="decision"):
+    id: str
+    epoch: int
+    epoch_hash: str
+    request: Open
+
+    def of(self, committee: Committee, guard: Guard | None = None) -> Decision:
+        return Decision(committee, self.request, self.epoch_hash, guard)
+
+
+class ProposalItem(Struct, tag_field="subject", tag="proposal"):
+    seen: ProposalView
+
+
+class _Ending(Struct):
+    proof: Certificate
+    roster: RosterHistory | None
+    clearance: str | None
 
 
 @dataclass(frozen=True)
@@ -88,12 +118,11 @@ class Decision(_Item[Open, Tally]):
 
     guard: Guard | None = field(default=None, compare=False, repr=False)
     """Present if an inbox stream gave it."""
-    _captured: int = field(default=0, compare=False, repr=False)
 
     def sign_vote(self, choice: Choice, signer: Signer) -> Vote:
         vote = super().sign_vote(choice, signer)
         if self.guard and choice == "approve":
-            self.guard.cover(vote, self)
+            self.guard.cover(vote)
         return vote
 
     @property
@@ -118,14 +147,13 @@ class Decision(_Item[Open, Tally]):
 
         Raises `Held` for an approval that must not be acted on now.
         """
-        self._wait(DecisionView, lambda view: view.tally.outcome != "open", timeout)
-        certificate = self.committee.certificate(self.id)
-        if certificate.outcome == "open":
-            raise Invalid("the decision is said to have ended, but its certificate is open")
-        if certificate.outcome == "approved":
-            clearance = certificate.clearance(self.committee.refresh())
-            if clearance in ("frozen", "revoked"):
-                raise Held(certificate, clearance)
+        waits_ms, given = self._waits_ms(timeout), Raw(b"null")
+        while bytes(given) == b"null":
+            given = self._await("ending", Raw, next(waits_ms))
+        ending = decode(given, _Ending)
+        certificate = replace(ending.proof, roster=ending.roster or UNSET)
+        if ending.clearance in ("frozen", "revoked"):
+            raise Held(certificate, ending.clearance)
         return certificate
 
 
@@ -160,7 +188,8 @@ class Rotation(_Item[Proposal, ProposalView]):
 
     def wait(self, timeout: float | None = None) -> ProposalView:
         """Waits for the end. If it is `executed`, `next` was found in the verified chain."""
-        view = self._wait(ProposalView, lambda view: view.outcome != "open", timeout)
-        if view.outcome == "executed":
-            self.committee.check_activated(self.next.number, self.next.hash)
-        return view
+        waits_ms = self._waits_ms(timeout)
+        while True:
+            it = self._await("rotation", ProposalItem, next(waits_ms))
+            if it.seen.outcome != "open":
+                return it.seen

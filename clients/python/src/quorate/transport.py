@@ -2,7 +2,7 @@
 
 Every request is safe to repeat and any node takes any request, so the whole policy is: stay with
 one node while it answers, and on anything but a result or a refusal send the same bytes to the
-next. Whether the refusal of a write holds for its earlier copies too is for `writes` to judge.
+next. Whether the refusal of a write holds for its earlier copies too is for the core to judge.
 """
 
 from __future__ import annotations
@@ -12,24 +12,19 @@ import time
 from collections.abc import Callable, Generator, Iterator
 from contextlib import suppress
 from contextvars import ContextVar
-from typing import Any, Literal, TypeVar
+from typing import Any, TypeVar
 from urllib.parse import urlencode
 
 import urllib3
-from msgspec import Struct
+from msgspec import Raw
 
 from .cluster import Cluster
 from .encoding import from_json
 from .errors import (
-    CursorExpired,
+    ErrorBody,
     Failure,
-    Interrupted,
     Invalid,
-    NotFound,
-    PastRetention,
-    ReferenceTaken,
     Refused,
-    Stale,
     Unknown,
     Unrecognized,
 )
@@ -53,15 +48,6 @@ patience_with_limits_s = ContextVar("patience_with_limits_s", default=0.0)
 """How long this thread asks again for a read that is refused as `limit_reached`, if that is
 longer than the client's timeout."""
 
-_REFUSALS = {
-    "no_such_committee": NotFound,
-    "no_such_item": NotFound,
-    "stale": Stale,
-    "reference_taken": ReferenceTaken,
-    "cursor_expired": CursorExpired,
-    "interrupted": Interrupted,
-    "past_retention": PastRetention,
-}
 # HTTP's own refusals come before the service sees a request, so another node may differ.
 TURNED_AWAY = {
     "unauthenticated",
@@ -80,21 +66,6 @@ NOT_ADMITTED = "not_admitted"
 
 class Unreached(Unknown):
     """No connection opened, so nothing was sent."""
-
-
-class ErrorBody(Struct):
-    error: Literal["refused", "unknown"]
-    code: str
-    message: str
-    details: dict[str, Any]
-
-    def failure(self) -> Failure:
-        kind: type[Failure] = _REFUSALS.get(self.code, Refused)
-        if self.error == "unknown":
-            kind = Unknown
-        elif self.code == "proposal_ended" and self.details.get("outcome") == "stale":
-            kind = Stale
-        return kind(self.code, self.message, self.details)
 
 
 def most_telling(earlier: Unknown | None, later: Unknown) -> Unknown:
@@ -150,11 +121,12 @@ class Transport:
                 last = refusal
         raise last
 
-    def post(
-        self, path: str, body: bytes, kind: type[T], deadline: float, on_doubt: Callable[[], None]
-    ) -> T:
+    def attempts(self) -> Iterator[float]:
+        return attempts(self.deadline())
+
+    def post(self, path: str, body: str, within: float, on_doubt: Callable[[], None]) -> bytes:
         """Calls `on_doubt` for each attempt that may yet take effect."""
-        return self._call(path, body, kind, deadline, 0, on_doubt)
+        return bytes(self._call(path, body.encode(), Raw, time.monotonic() + within, 0, on_doubt))
 
     def events(self, path: str, **query: str) -> Generator[list[bytes], None, None]:
         """The data of server-sent events, as many at a time as have come, from node after node.

@@ -1,10 +1,9 @@
 //! The operations that need no read.
 
-use super::http::ErrorBody;
-use super::{VERIFIER, operations};
+use super::{VERIFIER, operations, saved};
 use crate::error::{invalid, require};
 use crate::trust::check_giver;
-use crate::{Changes, Error, VerifiedCertificate, doubts, guards};
+use crate::{Changes, Error, VerifiedCertificate, guards};
 use quorate_crypto::{
     Assertion, Batch, Claim, Hash, PublicKey, Signature, SignatureError, TypedData,
 };
@@ -12,8 +11,7 @@ use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, Chain, ProofError, Trust};
 use quorate_protocol::*;
 use serde::Deserialize;
-use serde_json::{Value, json};
-use std::sync::Arc;
+use serde_json::json;
 
 /// Runs the operation `name` on an object of arguments.
 pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
@@ -118,16 +116,14 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
         // `held_as` is the `clearance` that a saved certificate may carry.
         "clearance"(certificate: Certificate, live: Epoch, held_as: Option<Clearance>) =>
             certificate.clearance(&live).map(|it| it.max(held_as.unwrap_or(it))),
-
-        // Writes, each as an element of a batch. Keep the identity of one while a copy has no answer.
-        "identities"(writes: Vec<Write>) =>
-            Vec::from_iter(writes.into_iter().map(|it| doubts::identity(&it.into()))),
-        // What to report in place of `failure` while another copy has no answer, if that differs.
-        "with_copy_in_flight"(write: Write, failure: ErrorBody) => {
-            let failure = Failure::from(failure);
-            let told = failure.clone().with_copy_in_flight(&write.into());
-            (told != failure).then(|| error_body(&told))
-        },
+        // All of those at once, on the text of files, so that the host rounds no number in them.
+        "verify_saved"(
+            chain: String,
+            certificate: Option<String>,
+            trust: Trust,
+            trusted: Option<Epoch>,
+            genesis: Option<Hash>,
+        ) => saved::verify(&chain, certificate.as_deref(), trust, trusted.as_ref(), genesis)?,
     }
 }
 
@@ -184,11 +180,11 @@ fn successor(
     }
 }
 
-fn extended(trust: Trust, roster: Option<RosterHistory>) -> Result<Trust, ProofError> {
+pub(super) fn extended(trust: Trust, roster: Option<RosterHistory>) -> Result<Trust, ProofError> {
     roster.iter().try_fold(trust, |trust, roster| trust.extended(roster))
 }
 
-fn verify_chain(
+pub(super) fn verify_chain(
     chain: &Chain,
     trust: &Trust,
     trusted: Option<&Epoch>,
@@ -203,40 +199,4 @@ fn verify_chain(
         .chain(chain.links.iter().map(|it| &**it.epoch()))
         .map(Epoch::hash)
         .collect())
-}
-
-fn error_body(failure: &Failure) -> Value {
-    let (error, tagged) = match failure {
-        Failure::Refused(refusal) => ("refused", json!(refusal)),
-        Failure::Unknown(unknown) => ("unknown", json!(unknown)),
-    };
-    let (code, details) = match tagged.as_object().and_then(|it| it.iter().next()) {
-        Some((code, details)) => (json!(code), details.clone()),
-        None => (tagged, json!({})),
-    };
-    json!({"error": error, "code": code, "message": failure.to_string(), "details": details})
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Write {
-    Vote(Box<Vote>),
-    Open(Box<Signed<Open>>),
-    Propose(Box<Signed<Proposal>>),
-    Found(Arc<Link>),
-    Report(Box<Report>),
-    Enact(Box<Approved>),
-}
-
-impl From<Write> for Request {
-    fn from(write: Write) -> Self {
-        match write {
-            Write::Vote(it) => Self::Vote(*it),
-            Write::Open(it) => Self::Open(it),
-            Write::Propose(it) => Self::Propose(it),
-            Write::Found(it) => Self::Found(it),
-            Write::Report(it) => Self::Report(it),
-            Write::Enact(it) => Self::Enact(it),
-        }
-    }
 }

@@ -6,7 +6,7 @@
 //! 3. Run `next_page` until it gives null. Then wait a second at most for a fetch to end, pass its
 //!    shard as `take`, and start that shard's next fetch.
 
-use super::http::Host;
+use super::task::Host;
 use crate::error::{invalid, require};
 use crate::feed::{CheckedPage, FeedOptions, Notes, Payer, PayerOptions, Place};
 use crate::{Committee, Committees, Error, Reader, lock};

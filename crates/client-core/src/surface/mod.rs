@@ -4,10 +4,11 @@
 //!
 //! ```text
 //! task = session.start("certificate", {"committee": 1, "id": "…"})
-//! step = task.step(Resume::Start)
-//! while step is Get({path, query, wait_ms, elsewhere, is_glance}):
-//!     step = task.step(Resume::Body(body of a 200) or Resume::Failure(the API's error body))
-//! step is Done(result)
+//! step = task.step(None)
+//! while step is Asks(asks):
+//!     start each of them, and wait until any that is under way has ended
+//!     step = task.step((its id, Ok(body of a 200) or Err(the API's error body)))
+//! step is Done(result) or Failed(the API's error body)
 //! ```
 //!
 //! The tables in `calls.rs` and `session.rs` list each operation with its arguments. Values have the
@@ -16,11 +17,18 @@
 mod calls;
 mod feeds;
 mod http;
+mod inboxes;
+mod items;
+mod newer;
+mod saved;
 mod session;
+mod task;
+mod writes;
 
 pub use calls::call;
-pub use http::{Resume, Step, Task};
 pub use session::Session;
+pub use task::{Step, Task};
+pub use writes::Write;
 
 use crate::Error;
 use crate::error::invalid;
@@ -30,19 +38,20 @@ use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 use std::sync::{Arc, LazyLock};
 
+/// Of one task. A host may need a thread or a connection for each.
+const READS_AT_ONCE: usize = 8;
+
 /// Its tables grow with the keys that it meets. These hold 10,000.
 static VERIFIER: LazyLock<Arc<BulkVerifier>> = LazyLock::new(|| BulkVerifier::new(64 << 20).into());
 
 impl Error {
-    /// `{"kind", "message", "details"}`. The kind is `invalid`, `unrecognized` or `gap`, or else
-    /// `failure`, which stands for the last failure that the host gave to the task.
+    /// `{"kind", "message", "details"}`. The kind is `invalid`, `unrecognized` or `gap`.
     pub fn to_json(&self) -> String {
         let (kind, details) = match self {
             Self::Failure(Failure::Refused(Refusal::Unrecognized { .. })) => {
                 ("unrecognized", json!({}))
             }
-            Self::Failure(_) => ("failure", json!({})),
-            Self::Proof(_) | Self::Invalid(_) => ("invalid", json!({})),
+            Self::Failure(_) | Self::Proof(_) | Self::Invalid(_) => ("invalid", json!({})),
             Self::Gap { shard, cause } => ("gap", json!({"shard": shard, "gap": cause})),
         };
         json!({"kind": kind, "message": self.to_string(), "details": details}).to_string()

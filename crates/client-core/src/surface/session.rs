@@ -1,16 +1,23 @@
-//! The operations that read from a network. The host knows a committee or a feed by a number.
+//! The operations that read from a network. The host knows a committee, a feed or an inbox by a number.
 
 use super::feeds::{Feed, FeedArguments};
-use super::http::{Host, Task};
+use super::inboxes::Inbox;
+use super::items::{Sought, Timing};
+use super::task::{Host, Task};
+use super::writes::{self, Outgoing};
 use super::{VERIFIER, operations, parse};
 use crate::error::invalid;
 use crate::{Committee, Error, Reader, Roster, lock};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::proof::Certificate;
-use quorate_protocol::{Epoch, EpochNumber, Id, Millis, Name, Open, Proposal, ShardId, Signed};
+use quorate_protocol::reply::Opened;
+use quorate_protocol::{
+    Epoch, EpochNumber, Id, Millis, Name, Open, Proposal, Reference, ShardId, Signed,
+};
 use serde_json::json;
+use std::any::Any;
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 
 pub(super) type Handle = u64;
 
@@ -18,20 +25,21 @@ pub(super) type Handle = u64;
 #[derive(Clone)]
 pub struct Session {
     roster: Arc<Roster>,
-    held: Arc<Mutex<Held>>,
 }
+
+/// Those of all sessions, so that a handle means the same to each.
+static HELD: LazyLock<Mutex<Held>> = LazyLock::new(Mutex::default);
 
 #[derive(Default)]
 struct Held {
     last: Handle,
-    committees: BTreeMap<Handle, Committee>,
-    feeds: BTreeMap<Handle, Arc<Feed>>,
+    values: BTreeMap<Handle, Arc<dyn Any + Send + Sync>>,
 }
 
 impl Session {
     /// `trust` is `{"network", "nodes", "fleet_genesis", "distrusted"}`, from the cluster file.
     pub fn new(trust: &[u8]) -> Result<Self, Error> {
-        Ok(Self { roster: Roster::new(parse(trust)?).into(), held: Arc::default() })
+        Ok(Self { roster: Roster::new(parse(trust)?).into() })
     }
 
     /// The operation `name` on an object of arguments. Nothing happens before its first step.
@@ -39,7 +47,7 @@ impl Session {
         let host = Host::default();
         let reader = Reader::new(host.clone(), self.roster.clone(), VERIFIER.clone());
         let work = self.clone().run(reader, name.into(), arguments.into());
-        Task { host, work: Some(Box::pin(work)) }
+        Task::new(host, Box::pin(work))
     }
 
     async fn run(
@@ -48,26 +56,18 @@ impl Session {
         name: String,
         json: Vec<u8>,
     ) -> Result<Vec<u8>, Error> {
-        let pin = |handle: Handle| self.committee(handle);
         operations! { name.as_str(), &json;
             // These read nothing. Release each handle once its owner is gone.
             "trust"() => self.roster.learned().trust,
-            "trusting"(epoch: Arc<Epoch>) => self.hold(Committee::trusting(epoch)),
-            "release"(handles: Vec<Handle>) => {
-                let mut held = lock(&self.held);
-                for handle in &handles {
-                    held.committees.remove(handle);
-                    held.feeds.remove(handle);
-                }
-                handles.len()
-            },
+            "trusting"(epoch: Arc<Epoch>) => hold(Committee::trusting(epoch)),
+            "release"(handle: Handle) => lock(&HELD).values.remove(&handle).is_some(),
             // The last verified epoch, or null if that has the hash `unless`.
             "head"(committee: Handle, unless: Option<Hash>) =>
                 Some(pin(committee)?.head()).filter(|it| Some(it.hash()) != unless),
 
             // The methods of `Reader`.
             "committee"(name: Name, genesis: Option<Hash>, trusted: Option<Arc<Epoch>>) =>
-                self.hold(reader.committee(name, genesis, trusted).await?),
+                hold(reader.committee(name, genesis, trusted).await?),
             "live"(committee: Handle) => reader.live(&pin(committee)?).await?,
             "epoch"(committee: Handle, number: EpochNumber) =>
                 reader.epoch(&pin(committee)?, number).await?,
@@ -94,51 +94,62 @@ impl Session {
                 reader.check_next(&pin(committee)?, &next).await.map(|()| true)?,
             "check_proposal"(committee: Handle, proposal: Signed<Proposal>) =>
                 reader.check_proposal(&pin(committee)?, &proposal).await.map(|()| true)?,
-            // Gives the hash of the epoch, which votes must name.
-            "check_open"(committee: Handle, epoch: EpochNumber, open: Signed<Open>) =>
-                reader.check_open(&pin(committee)?, epoch, &open).await?.hash(),
+
+            // Decisions and proposals, as `items.rs` gives them.
+            "terms"(committee: Handle, timing: Timing) =>
+                timing.terms(&reader, &pin(committee)?).await?,
+            "opened"(committee: Handle, open: Open, reply: Opened) =>
+                reader.opened(&pin(committee)?, open, reply).await?,
+            "decision"(committee: Handle, id: Id) => reader.decision(&pin(committee)?, id).await?,
+            "find"(committee: Handle, reference: Reference) =>
+                reader.find(&pin(committee)?, reference).await?,
+            "rotation"(committee: Handle, item: Sought) =>
+                reader.rotation(&pin(committee)?, item).await?,
+            // It gives null if the decision is still open after the wait.
+            "ending"(committee: Handle, item: Sought) =>
+                reader.ending(&pin(committee)?, item).await?,
+            // Why a person should think twice about approving, as of the last `live`.
             "objection"(committee: Handle, epoch: EpochNumber, id: Id, voter: PublicKey) =>
                 reader.objection(&pin(committee)?, epoch, id, &voter).await?,
+            // At most one batch. `writes.rs` says how to answer its asks.
+            "submit"(writes: Vec<Outgoing>) => writes::submit(&reader, writes).await?,
+
+            // The host follows `/inbox`, and passes on the data of its events.
+            "inbox"(pinned: Option<Vec<Handle>>) => hold(Inbox::new(pins(pinned)?)),
+            "notices"(inbox: Handle, events: Vec<String>) =>
+                held::<Inbox>(inbox)?.hear(&reader, &events).await?,
+            "inbox_committee"(inbox: Handle, name: Name) =>
+                hold(held::<Inbox>(inbox)?.committees.get(&reader, name).await?),
 
             // A feed. `feeds.rs` says how to drive it.
             "feed"(options: FeedArguments, pinned: Option<Vec<Handle>>) => {
-                let pinned = pinned.map(|all| all.into_iter().map(pin).collect()).transpose()?;
-                let feed = Arc::new(Feed::new(options, pinned)?);
-                let mut held = lock(&self.held);
-                let handle = held.next();
-                held.feeds.insert(handle, feed.clone());
-                json!({"feed": handle, "shards": feed.shards(), "unmarked": feed.unmarked()})
+                let feed = Feed::new(options, pins(pinned)?)?;
+                json!({"shards": feed.shards(), "unmarked": feed.unmarked(), "feed": hold(feed)})
             },
             "fetch_page"(feed: Handle, shard: ShardId) =>
-                self.feed(feed)?.fetch(&reader, shard).await.map(|()| true)?,
+                held::<Feed>(feed)?.fetch(&reader, shard).await.map(|()| true)?,
             "next_page"(feed: Handle, now_ms: Millis, take: Option<ShardId>) =>
-                self.feed(feed)?.next(&reader, now_ms, take).await?,
+                held::<Feed>(feed)?.next(&reader, now_ms, take).await?,
         }
-    }
-
-    fn hold(&self, committee: Committee) -> Handle {
-        let mut held = lock(&self.held);
-        let handle = held.next();
-        held.committees.insert(handle, committee);
-        handle
-    }
-
-    fn committee(&self, handle: Handle) -> Result<Committee, Error> {
-        lock(&self.held)
-            .committees
-            .get(&handle)
-            .cloned()
-            .ok_or(invalid("no such committee is held"))
-    }
-
-    fn feed(&self, handle: Handle) -> Result<Arc<Feed>, Error> {
-        lock(&self.held).feeds.get(&handle).cloned().ok_or(invalid("the feed is closed"))
     }
 }
 
-impl Held {
-    fn next(&mut self) -> Handle {
-        self.last += 1;
-        self.last
-    }
+fn hold(value: impl Any + Send + Sync) -> Handle {
+    let Held { last, values } = &mut *lock(&HELD);
+    *last += 1;
+    values.insert(*last, Arc::new(value));
+    *last
+}
+
+pub(super) fn held<T: Any + Send + Sync>(handle: Handle) -> Result<Arc<T>, Error> {
+    let value = lock(&HELD).values.get(&handle).cloned();
+    value.and_then(|it| it.downcast().ok()).ok_or_else(|| invalid("no such value is held"))
+}
+
+pub(super) fn pin(handle: Handle) -> Result<Committee, Error> {
+    held(handle).map(Arc::unwrap_or_clone)
+}
+
+fn pins(handles: Option<Vec<Handle>>) -> Result<Option<Vec<Committee>>, Error> {
+    handles.map(|all| all.into_iter().map(pin).collect()).transpose()
 }

@@ -1,0 +1,23 @@
+import type { Connector } from "../connector.js";
+
+export const compiled = await WebAssembly.compileStreaming(
+  fetch(new URL("../core.wasm", import.meta.url)),
+);
+
+export function connector(): Connector {
+  return {
+    async send({ origin, path, ...rest }) {
+      const answer = await fetch(origin + path, { ...rest, redirect: "error", cache: "no-store" });
+      return { status: answer.status, body: chunksOf(answer) };
+    },
+    // A browser does not say how far a request came.
+    isUnreached: () => false,
+    close: () => Promise.resolve(),
+  };
+}
+
+/** Safari cannot iterate over a stream. */
+async function* chunksOf({ body }: Response): AsyncGenerator<Uint8Array> {
+  const reader = body?.getReader();
+  for (let read = await reader?.read(); read?.value; read = await reader?.read()) yield read.value;
+}

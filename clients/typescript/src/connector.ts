@@ -1,0 +1,22 @@
+/** What the client needs of its host's HTTP. `#host` is `node/host.ts` or `browser/host.ts`. */
+export interface Connector {
+  /** It follows no redirect, and uses no cache. */
+  send(request: HttpRequest): Promise<HttpAnswer>;
+  /** Whether this failure of `send` is sure to have sent nothing. */
+  isUnreached(error: unknown): boolean;
+  close(): Promise<void>;
+}
+
+export interface HttpRequest {
+  origin: string;
+  path: string;
+  method: "GET" | "POST";
+  headers: Record<string, string>;
+  body: string | null;
+  signal: AbortSignal;
+}
+
+export interface HttpAnswer {
+  status: number;
+  body: AsyncIterable<Uint8Array>;
+}

@@ -1,0 +1,153 @@
+/**
+ * Calls into the Rust core, which hashes and verifies everything, and has the rules of safe use.
+ *
+ * `crates/client-core/src/surface/` lists its operations. It does no I/O: a session sends its requests.
+ */
+
+import { compiled } from "#host";
+import { type ErrorBody, Failure, Invalid, Refused, Unrecognized, failureOf } from "./errors.js";
+import { PATIENCE_MS, type Transport } from "./transport.js";
+import { type Abortable, Attempts, Mailbox } from "./waiting.js";
+
+/** The exports of `binding/lib.rs`. */
+interface Binding {
+  memory: WebAssembly.Memory;
+  reserve: (length: number) => number;
+  output: () => number;
+  call: Entry;
+  open_session: Entry;
+  start_task: Entry;
+  resume_task: Entry;
+  release: (number: number) => void;
+}
+
+type Entry = (length: number, ...rest: number[]) => number;
+
+interface Ask {
+  path: string;
+  query: Record<string, string>;
+  wait_ms: number;
+  elsewhere: boolean;
+  is_glance: boolean;
+  body: string | null;
+}
+
+type Step = { word: "asks"; value: [number, Ask][] } | { word: "done"; value: unknown };
+type Answer = { id: number; body: string } | { id: number; error: unknown };
+
+const binding = new WebAssembly.Instance(compiled).exports as unknown as Binding;
+const [encoder, decoder] = [new TextEncoder(), new TextDecoder()];
+const unreachable = new FinalizationRegistry((release: () => void) => release());
+let lastNumber = 0;
+
+const view = (at: number, length: number) =>
+  new Uint8Array(binding.memory.buffer, at >>> 0, length);
+
+function enter(entry: Entry, input: string, ...numbers: number[]): Step {
+  // A unit of UTF-16 takes three bytes at most.
+  const room = view(binding.reserve(3 * input.length), 3 * input.length);
+  const length = entry(encoder.encodeInto(input, room).written, ...numbers);
+  const output = decoder.decode(view(binding.output(), length));
+  const word = output.slice(0, output.indexOf(" "));
+  const value: unknown = JSON.parse(output.slice(word.length));
+  if (word === "failed") throw failureOf(value as ErrorBody);
+  if (word !== "error") return { word, value } as Step;
+  const { kind, message, details } = value as ErrorBody & { kind: string };
+  if (kind === "gap") throw new Refused("cursor_expired", `${message}; allowGaps goes on`, details);
+  throw new (kind === "unrecognized" ? Unrecognized : Invalid)(message);
+}
+
+/** An operation that needs no read. A check throws `Invalid`. */
+export function call<T>(operation: string, fields: object): T {
+  return enter(binding.call, `${operation} ${JSON.stringify(fields)}`).value as T;
+}
+
+/** Names a committee, a feed or an inbox, which the core keeps while this lives. */
+export interface Handle {
+  toJSON(): number;
+}
+
+/** What one client has verified of its network. */
+export class Session {
+  readonly #number = ++lastNumber;
+
+  constructor(
+    readonly transport: Transport,
+    trust: object,
+  ) {
+    enter(binding.open_session, JSON.stringify(trust), this.#number);
+    unreachable.register(this, binding.release.bind(null, this.#number));
+  }
+
+  tie(number: number): Handle {
+    const handle = { toJSON: () => number };
+    unreachable.register(handle, () => this.now("release", { handle: number }));
+    return handle;
+  }
+
+  /** An operation that reads nothing. */
+  now<T>(operation: string, fields: object): T {
+    const task = ++lastNumber;
+    try {
+      return this.#start(task, operation, fields).value as T;
+    } finally {
+      binding.release(task);
+    }
+  }
+
+  async run<T>(operation: string, fields: object, { signal }: Abortable = {}): Promise<T> {
+    const [task, answers, ending] = [++lastNumber, new Mailbox<Answer>(), new AbortController()];
+    let [underWay, posts]: [number, Attempts?] = [0];
+    try {
+      signal?.throwIfAborted();
+      let step = this.#start(task, operation, fields);
+      while (step.word === "asks") {
+        for (const [id, ask] of step.value) {
+          if (ask.elsewhere) this.transport.moveOn();
+          const sent = ask.body
+            ? this.#post(ask, (posts ??= new Attempts(this.transport.timeoutMs)), ending.signal)
+            : this.#get(ask, ending.signal);
+          sent.then(
+            (body) => answers.put({ id, body }),
+            (error: unknown) => answers.put({ id, error }),
+          );
+          underWay += 1;
+        }
+        const answer = (await answers.take(signal)) as Answer;
+        underWay -= 1;
+        if ("body" in answer) step = enter(binding.resume_task, answer.body, task, answer.id, 0);
+        else if (!(answer.error instanceof Failure)) throw answer.error;
+        else step = enter(binding.resume_task, JSON.stringify(answer.error), task, answer.id, 1);
+      }
+      return step.value as T;
+    } finally {
+      binding.release(task);
+      if (underWay > 0) ending.abort();
+    }
+  }
+
+  #start(task: number, operation: string, fields: object): Step {
+    return enter(binding.start_task, `${operation} ${JSON.stringify(fields)}`, this.#number, task);
+  }
+
+  #get({ path, query, wait_ms, is_glance }: Ask, signal: AbortSignal): Promise<string> {
+    const search = new URLSearchParams(wait_ms ? { ...query, wait_ms: `${wait_ms}` } : query);
+    const target = search.size ? `${path}?${search.toString()}` : path;
+    const attempts = is_glance ? new Attempts(PATIENCE_MS) : undefined;
+    return this.transport.send(target, { waitMs: wait_ms, attempts, signal });
+  }
+
+  async #post(ask: Ask, attempts: Attempts, signal: AbortSignal): Promise<string> {
+    if (ask.elsewhere && !(await attempts.again(signal))) return "null";
+    const posted: { has_doubt: boolean; reply?: string; failure?: Failure } = { has_doubt: false };
+    const onDoubt = () => (posted.has_doubt = true);
+    try {
+      const body = ask.body ?? "";
+      posted.reply = await this.transport.send(ask.path, { body, attempts, signal, onDoubt });
+    } catch (error) {
+      if (!(error instanceof Failure)) throw error;
+      posted.failure = error;
+    }
+    return JSON.stringify(posted);
+  }
+}

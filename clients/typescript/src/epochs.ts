@@ -1,0 +1,46 @@
+/** Members, configurations and epochs. */
+
+import { call } from "./core.js";
+import type { Changes, Config, Epoch, Hash, Member, PublicKey, Suspect } from "./wire.js";
+
+const ZERO_HASH = "0".repeat(64);
+
+export function voter(name: string, key: PublicKey, weight = 1): Member {
+  return { name, key, weight, may_open: true };
+}
+
+/** A member who opens decisions and has no vote. */
+export function opener(name: string, key: PublicKey): Member {
+  return voter(name, key, 0);
+}
+
+/** Who founds a committee, and whatever else should differ from the defaults. */
+export interface Founding extends Changes {
+  members: readonly Member[];
+}
+
+export function firstEpoch(network: Hash, committee: string, founding: Founding): Epoch {
+  const { members, ...changes } = founding;
+  const plain = call<Config>("new_config", { members, threshold: changes.threshold ?? 0 });
+  const config = call<Config>("change", { config: plain, changes });
+  return { network, committee, genesis: ZERO_HASH, number: 1, parent: ZERO_HASH, config };
+}
+
+/** What is left out stays as it was, a freeze too. A threshold at its default follows the default. */
+export interface Succession extends Changes {
+  /** Reported keys that were not stolen. */
+  pardon?: readonly Suspect[];
+  /** Keys that leave with or during a freeze, and were not stolen. Any other must be revoked. */
+  routine?: readonly PublicKey[];
+}
+
+/** The epoch that these changes make of `epoch`. */
+export function successor(epoch: Epoch, succession: Succession): Epoch {
+  const { pardon = [], routine = [], ...changes } = succession;
+  const config = call<Config>("change", { config: epoch.config, changes });
+  return call("successor", { epoch, config, pardon, routine });
+}
+
+export function hashOf(epoch: Epoch): Hash {
+  return call("epoch_hash", { epoch });
+}

@@ -1,0 +1,150 @@
+/**
+ * Decisions and rotations that are ready to be voted on.
+ *
+ * The core has recomputed each one's id, and found its epoch in the verified chain. So a vote binds
+ * exactly what the object shows, whatever the server said.
+ */
+
+import type { Committee } from "./committee.js";
+import { type Handle, call } from "./core.js";
+import { type Signer, signatureBy } from "./keys.js";
+import { Question, VerifiedCertificate, type WithRoster, portable } from "./proofs.js";
+import { type Abortable, type Persistent, persistently } from "./waiting.js";
+import type * as wire from "./wire.js";
+import { unsent } from "./writes.js";
+
+const LONG_POLL_MS = 10_000;
+
+export interface DecisionItem {
+  subject: "decision";
+  id: wire.Id;
+  epoch: number;
+  epoch_hash: wire.Hash;
+  request: wire.Open;
+}
+
+export interface ProposalItem {
+  subject: "proposal";
+  seen: wire.ProposalView;
+}
+
+export type Ballot = Omit<wire.Vote, "voter" | "signature">;
+
+export async function signed(ballot: Ballot, signer: Signer, open?: wire.Open): Promise<wire.Vote> {
+  const message = call<string>("vote_message", { ...ballot, committee: undefined });
+  const signature = await signatureBy(signer, message, open);
+  return { ...ballot, voter: signer.publicKey, signature };
+}
+
+function awaited(id: wire.Id, { generation_id }: wire.Terms): object {
+  return { item: { id, generation_id, wait_ms: LONG_POLL_MS } };
+}
+
+export class Decision extends Question {
+  readonly subject = "decision" as const;
+  readonly id: wire.Id;
+  /** The number of the epoch that judges it. */
+  readonly epoch: number;
+  readonly committee: Committee;
+  readonly #epochHash: wire.Hash;
+  readonly #inbox: Handle | undefined;
+
+  /** @internal */
+  constructor(committee: Committee, item: DecisionItem, inbox?: Handle) {
+    super(item.request);
+    [this.committee, this.#inbox] = [committee, inbox];
+    [this.id, this.epoch, this.#epochHash] = [item.id, item.epoch, item.epoch_hash];
+  }
+
+  /** Signs without sending, for `Client.batch`. */
+  async signVote(choice: Exclude<wire.Choice, "veto">, signer: Signer) {
+    const [{ subject, id, epoch, committee }, inbox] = [this, this.#inbox];
+    const ballot = { committee: committee.name, subject, id, epoch_hash: this.#epochHash, choice };
+    const vote = await signed(ballot, signer, this.request);
+    const isGuarded = inbox && choice === "approve";
+    return unsent({ vote }, isGuarded ? { inbox, committee: committee.handle, epoch } : undefined);
+  }
+
+  async vote(choice: Exclude<wire.Choice, "veto">, signer: Signer, options?: Abortable) {
+    const request = await this.signVote(choice, signer);
+    return (await this.committee.client.submit(request, options)) as wire.Tally;
+  }
+
+  /** Why `voter` should think twice: a freeze, or a signer of this who has since lost that power. */
+  async doubts(voter: wire.PublicKey, options?: Abortable): Promise<string[]> {
+    const { committee, id, epoch } = this;
+    await committee.refresh(options);
+    type Objection = { doubts: string[] } | null;
+    const objection = await committee.run<Objection>("objection", { id, epoch, voter }, options);
+    return objection?.doubts ?? [];
+  }
+
+  /** The votes so far, on the server's word. */
+  status(options?: Abortable): Promise<wire.DecisionView> {
+    const { name, client } = this.committee;
+    const signedFor = this.request.terms.generation_id;
+    const query = signedFor ? `?generation_id=${signedFor}` : "";
+    return client.session.transport.get(
+      `/committees/${name}/decisions/${this.id}${query}`,
+      options,
+    );
+  }
+
+  /**
+   * Waits for the end, through any outage, and gives its certificate. Check the `outcome`. It throws
+   * `Held` for an approval that must not be acted on now.
+   */
+  async wait(options: Persistent = {}): Promise<VerifiedCertificate> {
+    type Ending = (WithRoster<wire.Certificate> & { clearance: wire.Clearance | null }) | null;
+    const fields = awaited(this.id, this.request.terms);
+    const read = () => this.committee.run<Ending>("ending", fields, options);
+    for (;;) {
+      const ending = await persistently(options, read);
+      if (ending) return new VerifiedCertificate(portable(ending)).unlessHeld(ending.clearance);
+    }
+  }
+}
+
+export class Rotation {
+  readonly subject = "proposal" as const;
+  readonly id: wire.Id;
+  /** The epoch that it would activate. */
+  readonly next: wire.Epoch;
+  readonly committee: Committee;
+  /** How it stood when it was read. Its votes and its lock are the server's word. */
+  readonly seen: wire.ProposalView;
+
+  /** @internal */
+  constructor(committee: Committee, seen: wire.ProposalView) {
+    [this.committee, this.seen] = [committee, seen];
+    [this.id, this.next] = [seen.id, seen.proposal.body.next];
+  }
+
+  /** Signs without sending, for `Client.batch`. */
+  async signVote(choice: wire.Choice, signer: Signer) {
+    const { subject, id, next } = this;
+    const ballot = { committee: next.committee, subject, id, epoch_hash: next.parent, choice };
+    return unsent({ vote: await signed(ballot, signer) });
+  }
+
+  /** From a key that the rotation adds, `approve` is its consent. A `veto` stops one that waits. */
+  async vote(choice: wire.Choice, signer: Signer, options?: Abortable) {
+    const request = await this.signVote(choice, signer);
+    return (await this.committee.client.submit(request, options)) as wire.ProposalView;
+  }
+
+  /** The epoch that it would replace, to compare with `next`. */
+  parent(options?: Abortable): Promise<wire.Epoch> {
+    return this.committee.epochAt(this.next.number - 1, options);
+  }
+
+  /** Waits for the end, through any outage. If it is `executed`, `next` is in the verified chain. */
+  async wait(options: Persistent = {}): Promise<wire.ProposalView> {
+    const fields = awaited(this.id, this.seen.proposal.body.terms);
+    const read = () => this.committee.run<ProposalItem>("rotation", fields, options);
+    for (;;) {
+      const { seen } = await persistently(options, read);
+      if (seen.outcome !== "open") return seen;
+    }
+  }
+}

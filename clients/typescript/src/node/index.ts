@@ -1,0 +1,40 @@
+/** What needs files, and so Node.js. */
+
+import { createPrivateKey } from "node:crypto";
+import { readFile } from "node:fs/promises";
+import { dirname, resolve } from "node:path";
+import { type Cluster, parseCluster } from "../cluster.js";
+import { Invalid, messageOf } from "../errors.js";
+import { PrivateKey } from "../keys.js";
+
+/** Reads `cluster.toml`, and the authorities and the token that it names. */
+export async function loadCluster(path: string): Promise<Cluster> {
+  const { ca_file, token_file, ...cluster } = parseCluster(await readFile(path, "utf8"));
+  const beside = (name: string) => readFile(resolve(dirname(path), name), "utf8");
+  if (ca_file) cluster.ca = await beside(ca_file);
+  if (token_file) {
+    // A node's file has several while its token is being changed, and may have comments.
+    const lines = (await beside(token_file))
+      .split("\n")
+      .map((it) => it.replace(/\s#.*/, "").trim());
+    cluster.token = lines.find((it) => /[a-z\d]/i.test(it) && !/^(#|;|\/\/)/.test(it));
+    if (!cluster.token) throw new Invalid(`${token_file} holds no token`);
+  }
+  return cluster;
+}
+
+/** Reads a PKCS#8 or SEC1 file in PEM, such as `quorate key generate` writes. */
+export async function loadKey(path: string, passphrase = ""): Promise<PrivateKey> {
+  // The error of a missing file would print it.
+  if (path.includes("PRIVATE KEY")) throw new Invalid("give the path of the key, not its text");
+  const key = (await readFile(path, "utf8")).trim();
+  try {
+    if (key.includes("OPENSSH")) throw new Error("this client does not read OpenSSH's format");
+    if (!key.includes("PRIVATE KEY")) throw new Error("it holds no private key in PEM");
+    if (key.includes("ENCRYPTED") && !passphrase) throw new Error("it needs a passphrase");
+    const der = createPrivateKey({ key, passphrase }).export({ type: "pkcs8", format: "der" });
+    return await PrivateKey.fromPkcs8(der);
+  } catch (cause) {
+    throw new Invalid(`cannot read a private key from ${path}: ${messageOf(cause)}`, { cause });
+  }
+}

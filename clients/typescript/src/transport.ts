@@ -1,0 +1,225 @@
+/**
+ * HTTP with failover.
+ *
+ * Every request is safe to repeat and any node takes any request. So it stays with one node while that
+ * answers, and on anything but a result or a refusal sends the same bytes to the next. The core judges
+ * whether the refusal of a write holds for its earlier copies too.
+ */
+
+import { connector } from "#host";
+import { createParser } from "eventsource-parser";
+import type { Cluster } from "./cluster.js";
+import type { Connector } from "./connector.js";
+import { type ErrorBody, Failure, Invalid, Refused, Unknown } from "./errors.js";
+import { failureOf, messageOf } from "./errors.js";
+import { Nodes } from "./nodes.js";
+import { type Abortable, Attempts, LONGEST_PAUSE_MS, onAbort } from "./waiting.js";
+import type { NetworkView } from "./wire.js";
+
+/** A node answers within about 2 s, plus any wait, and sends something on a stream each second. */
+export const PATIENCE_MS = 3000;
+const FOLLOW_NODES_EVERY_MS = 20_000;
+const MAX_ANSWER_BYTES = 256 << 20;
+
+/** HTTP's own refusals come before the service sees a request, so another node may differ. */
+const TURNED_AWAY = [
+  ...["unauthenticated", "foreign_origin", "no_such_route", "wrong_method"],
+  ...["too_slow", "too_large", "not_json", "wrong_network"],
+];
+
+/** No connection opened, so nothing was sent. */
+class Unreached extends Unknown {}
+
+interface Sending extends Abortable {
+  /** It makes the request a POST. */
+  body?: string;
+  /** How long the node may hold its answer back. */
+  waitMs?: number;
+  attempts?: Attempts;
+  /** Hears of each attempt that may yet take effect. */
+  onDoubt?: () => void;
+}
+
+export class Transport {
+  readonly #nodes: Nodes;
+  readonly #connector: Connector;
+  readonly #headers: Record<string, string>;
+  readonly #closing = new AbortController();
+  readonly #followsRoster: boolean;
+  #followAt = 0;
+  #lastTookMs = 0;
+
+  constructor(
+    cluster: Cluster,
+    readonly timeoutMs: number,
+    gateway?: string,
+  ) {
+    const token = cluster.token?.trim();
+    if (cluster.ca_file ?? cluster.token_file) {
+      throw new Invalid("the cluster file names other files, so read it with loadCluster");
+    }
+    if (token !== undefined && !/^[ -~]+$/.test(token)) {
+      throw new Invalid("the token is not ASCII text");
+    }
+    this.#headers = {
+      "content-type": "application/json",
+      "quorate-network": cluster.restore ?? cluster.network,
+      ...(token && { authorization: `Bearer ${token}` }),
+    };
+    this.#nodes = new Nodes(cluster, gateway);
+    this.#followsRoster = !gateway;
+    this.#connector = connector(cluster.ca);
+  }
+
+  close(): Promise<void> {
+    this.#closing.abort(new Error("the client is closed"));
+    return this.#connector.close();
+  }
+
+  moveOn(): void {
+    this.#nodes.leave(this.#nodes.current);
+  }
+
+  /** A read that is the server's word. */
+  async get<T>(path: string, { signal }: Abortable = {}): Promise<T> {
+    return JSON.parse(await this.send(path, { signal })) as T;
+  }
+
+  /** The body of the answer to `/v1` and the path. */
+  async send(path: string, sending: Sending): Promise<string> {
+    const { body, signal, waitMs = 0, attempts = new Attempts(this.timeoutMs + waitMs) } = sending;
+    const turnedAway = new Set<string>();
+    let unknown: Unknown | undefined, refusal: Refused | undefined;
+    // A slow shard answers slowly, so an attempt that ran out of time gives the next one more.
+    let patienceMs = Math.max(PATIENCE_MS, 2 * this.#lastTookMs);
+    for (;;) {
+      const [node, began] = [this.#nodes.current, performance.now()];
+      try {
+        const limitMs = waitMs + Math.min(attempts.leftMs, patienceMs);
+        const answer = await this.#attempt(node, path, limitMs, sending);
+        if (!waitMs) this.#lastTookMs = performance.now() - began;
+        this.#followNodes(node);
+        return answer;
+      } catch (error) {
+        if (error instanceof Unknown) {
+          if (!(error instanceof Unreached)) {
+            patienceMs = Math.max(patienceMs, 2 * (performance.now() - began - waitMs));
+            if (error.code !== "not_admitted") sending.onDoubt?.();
+          }
+          // A node's own account of the trouble says more than a later timeout.
+          if (!unknown || error.code !== "disconnected") unknown = error;
+          // It may have left the roster, so the next node to answer is asked for that.
+          if (error.code === "disconnected") this.#followAt = 0;
+        } else if (error instanceof Refused && TURNED_AWAY.includes(error.code)) {
+          turnedAway.add(node);
+          refusal = error;
+        } else throw error;
+        this.#nodes.leave(node);
+        if (turnedAway.size >= this.#nodes.count || !(await attempts.again(signal))) {
+          throw (body ? unknown : refusal) ?? unknown ?? error;
+        }
+      }
+    }
+  }
+
+  /**
+   * The data of server-sent events, as many at a time as have come, from node after node. It throws
+   * only if no node has served it for the timeout, or for a refusal that lasts.
+   */
+  async *events(path: string, signal?: AbortSignal): AsyncGenerator<string[], never> {
+    for (let attempts = new Attempts(this.timeoutMs); ;) {
+      const [node, events] = [this.#nodes.current, [] as string[]];
+      const parser = createParser({ onEvent: ({ event, data }) => event ?? events.push(data) });
+      try {
+        for await (const text of this.#exchange(node, path, PATIENCE_MS, { signal })) {
+          parser.feed(text);
+          this.#followNodes(node);
+          yield events.splice(0);
+          attempts = new Attempts(this.timeoutMs);
+        }
+        throw new Unknown("disconnected", `${node}: the stream ended`);
+      } catch (error) {
+        const mayPass = error instanceof Refused && TURNED_AWAY.includes(error.code);
+        this.#nodes.leave(node);
+        if (!(mayPass || error instanceof Unknown) || !(await attempts.again(signal))) throw error;
+      }
+    }
+  }
+
+  #followNodes(node: string): void {
+    if (!this.#followsRoster || performance.now() < this.#followAt) return;
+    this.#followAt = performance.now() + FOLLOW_NODES_EVERY_MS;
+    this.#attempt(node, "/network", LONGEST_PAUSE_MS, {})
+      .then((view) => this.#nodes.follow(JSON.parse(view) as NetworkView))
+      // The list is only a hint.
+      .catch(() => undefined);
+  }
+
+  async #attempt(node: string, path: string, limitMs: number, sending: Sending): Promise<string> {
+    const answer = await whole(this.#exchange(node, path, limitMs, sending));
+    if (!/^[[{]/.test(answer)) throw new Unknown("bad_answer", `${node}: the answer is not JSON`);
+    return answer;
+  }
+
+  /** The parts of a successful answer, of which each must come within `limitMs`. */
+  async *#exchange(origin: string, path: string, limitMs: number, { body, signal }: Sending) {
+    const ending = new AbortController();
+    const end = () => ending.abort(new Error("no answer in time"));
+    signal?.throwIfAborted();
+    const forget = [onAbort(this.#closing.signal, end), onAbort(signal, end)];
+    let [timer, isWhole] = [setTimeout(end, limitMs), false];
+    try {
+      const answer = await this.#connector.send({
+        origin,
+        path: `/v1${path}`,
+        method: body ? "POST" : "GET",
+        headers: this.#headers,
+        body: body ?? null,
+        signal: ending.signal,
+      });
+      const parts = decoded(answer.body);
+      if (answer.status !== 200) throw failureIn(await whole(parts), origin, answer.status);
+      for await (const part of parts) {
+        clearTimeout(timer);
+        yield part;
+        timer = setTimeout(end, limitMs);
+      }
+      isWhole = true;
+    } catch (error) {
+      signal?.throwIfAborted();
+      this.#closing.signal.throwIfAborted();
+      if (error instanceof Failure) throw error;
+      const kind = this.#connector.isUnreached(error) ? Unreached : Unknown;
+      throw new kind("disconnected", `${origin}: ${messageOf(error)}`);
+    } finally {
+      clearTimeout(timer);
+      forget.forEach((each) => each());
+      if (!isWhole) end();
+    }
+  }
+}
+
+async function* decoded(chunks: AsyncIterable<Uint8Array>): AsyncGenerator<string> {
+  const decoder = new TextDecoder();
+  for await (const chunk of chunks) yield decoder.decode(chunk, { stream: true });
+}
+
+async function whole(parts: AsyncIterable<string>): Promise<string> {
+  let text = "";
+  for await (const part of parts) {
+    text += part;
+    if (text.length > MAX_ANSWER_BYTES) throw new Unknown("bad_answer", "the answer is too large");
+  }
+  return text;
+}
+
+/** What is not the API's own may be a proxy's page, and the request may have run all the same. */
+function failureIn(text: string, origin: string, status: number): Failure {
+  try {
+    const body = JSON.parse(text) as ErrorBody;
+    if (typeof body.code === "string") return failureOf(body);
+  } catch {
+    // It is told below.
+  }
+  return new Unknown("bad_answer", `${origin} answered with the status ${status}`);
+}

@@ -1,0 +1,102 @@
+/** Pauses, retries and their cancellation. */
+
+import { Failure, Unknown } from "./errors.js";
+
+const FIRST_PAUSE_MS = 20;
+export const LONGEST_PAUSE_MS = 1000;
+
+export interface Abortable {
+  signal?: AbortSignal | undefined;
+}
+
+export interface Persistent extends Abortable {
+  /** Hears of each outage or limit that is being waited out. The default prints a warning. */
+  onOutage?: ((failure: Failure) => void) | undefined;
+}
+
+const listeners = new WeakMap<AbortSignal, Set<() => void>>();
+
+/**
+ * Returns a function that takes the listener off again. All share one of the signal's own, since
+ * Node.js 20 warns of an eleventh.
+ */
+export function onAbort(signal: AbortSignal | undefined, listener: () => void): () => void {
+  signal?.throwIfAborted();
+  const all = (signal && listeners.get(signal)) ?? new Set();
+  if (signal && !listeners.has(signal)) {
+    listeners.set(signal, all);
+    signal.addEventListener("abort", () => all.forEach((each) => each()));
+  }
+  all.add(listener);
+  return () => all.delete(listener);
+}
+
+/** Values that several tasks put, for one that takes them. */
+export class Mailbox<T> {
+  readonly #values: T[] = [];
+  #wake?: () => void;
+
+  put(value: T): void {
+    this.#values.push(value);
+    this.#wake?.();
+  }
+
+  /** Gives nothing if `ms` pass first. */
+  async take(signal?: AbortSignal, ms?: number): Promise<T | undefined> {
+    if (this.#values.length === 0) {
+      const forget = onAbort(signal, () => this.#wake?.());
+      const timer = ms === undefined ? undefined : setTimeout(() => this.#wake?.(), ms);
+      await new Promise<void>((wake) => (this.#wake = wake));
+      clearTimeout(timer);
+      forget();
+    }
+    signal?.throwIfAborted();
+    return this.#values.shift();
+  }
+}
+
+export async function sleep(ms: number, signal?: AbortSignal): Promise<void> {
+  await new Mailbox().take(signal, ms);
+}
+
+/** The attempts at one request, with a longer pause before each. */
+export class Attempts {
+  readonly #deadline: number;
+  #pause = FIRST_PAUSE_MS;
+
+  constructor(withinMs: number) {
+    this.#deadline = performance.now() + withinMs;
+  }
+
+  get leftMs(): number {
+    return Math.max(this.#deadline - performance.now(), FIRST_PAUSE_MS);
+  }
+
+  /** Pauses, unless there is no time for another. */
+  async again(signal?: AbortSignal): Promise<boolean> {
+    const ms = (this.#pause * (1 + Math.random())) / 2;
+    if (performance.now() + ms >= this.#deadline) return false;
+    this.#pause = Math.min(2 * this.#pause, LONGEST_PAUSE_MS);
+    await sleep(ms, signal);
+    return true;
+  }
+}
+
+/** Throws `error` again, unless it may pass. Then it tells of it, and pauses. */
+export async function waitOut(error: unknown, { signal, onOutage }: Persistent): Promise<void> {
+  const mayPass = error instanceof Unknown || (error as Failure).code === "limit_reached";
+  if (!(error instanceof Failure && mayPass)) throw error;
+  if (onOutage) onOutage(error);
+  else console.warn(`quorate: still trying, after ${error.code}: ${error.message}`);
+  await sleep(LONGEST_PAUSE_MS, signal);
+}
+
+export async function persistently<T>(options: Persistent, read: () => Promise<T>): Promise<T> {
+  for (;;) {
+    try {
+      return await read();
+    } catch (error) {
+      await waitOut(error, options);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+// Lost answers and lies.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Unknown, successor } from "quorate";
+import { alice, approved, bob, carol, first, foundOn, startCluster } from "./cluster.js";
+import { failure, honest, lost, startProxy } from "./proxy.js";
+
+const { client: direct, cluster } = await startCluster();
+const BUSY = failure("unknown", "busy");
+const NOT_ADMITTED = failure("unknown", "not_admitted", { try_another_node: false });
+const FROZEN = failure("refused", "frozen", { epoch: 1 });
+
+async function proxied(t) {
+  const proxy = await startProxy(t, cluster);
+  const committee = await foundOn(proxy.client);
+  const read = (path) => direct.session.transport.get(`/committees/${committee.name}${path}`);
+  const history = async () => (await read("/history")).decisions.map((it) => it.id);
+  return { ...proxy, committee, read, history };
+}
+
+test("a write whose answers are lost runs once", async (t) => {
+  const { script, committee, history } = await proxied(t);
+  script("/decisions", lost, BUSY, "<html>", "{ cut", { nonsense: 1 }, honest);
+  const { id } = await committee.open({ payload: "once" }, alice);
+  assert.deepEqual(await history(), [id]);
+});
+
+test("a refusal that can clear stands only if no copy may yet arrive", async (t) => {
+  const { script, committee, client } = await proxied(t);
+  script("/decisions", NOT_ADMITTED, FROZEN, honest);
+  await assert.rejects(committee.open({ payload: "refused" }, alice), { code: "frozen" });
+  script("/decisions", null, FROZEN, honest);
+  const decision = await committee.open({ payload: "in doubt" }, alice);
+
+  script("/votes", FROZEN, honest);
+  const saved = JSON.stringify(await decision.signVote("approve", bob));
+  assert.equal((await client.submit(JSON.parse(saved))).approvals, 1);
+});
+
+test("an aborted write is unknown, carries its request, and stays in doubt", async (t) => {
+  const { script, committee, history } = await proxied(t);
+  const abortedAt = (route) => {
+    const controller = new AbortController();
+    script(route, async () => controller.abort());
+    return { signal: controller.signal };
+  };
+  const opening = committee.open({ payload: "once" }, alice, abortedAt("/decisions"));
+  const unknown = await opening.catch((error) => error);
+  assert.ok(unknown instanceof Unknown);
+  await direct.submit(unknown.request);
+  const decision = await committee.decision(...(await history()));
+
+  // A P-256 key gives another signature each time, and yet it is the same vote.
+  await assert.rejects(decision.vote("approve", bob, abortedAt("/votes")), Unknown);
+  script("/votes", FROZEN, honest);
+  assert.equal((await decision.vote("approve", bob)).approvals, 1);
+});
+
+test("a batch sends again only what is unknown, until its time is up", async (t) => {
+  const { script, committee, client } = await proxied(t);
+  const decision = await committee.open({ payload: "pay" }, alice);
+  const votes = await Promise.all(
+    [alice, bob, carol].map((it) => decision.signVote("approve", it)),
+  );
+  const { tally } = await decision.status();
+  script("/batch", [BUSY, { reply: tally }, NOT_ADMITTED], [FROZEN, FROZEN]);
+  const results = await client.batch(votes);
+  assert.deepEqual(
+    results.map((it) => it.code ?? it.approvals),
+    [1, 0, "frozen"],
+  );
+
+  script("/votes", BUSY);
+  client.session.transport.timeoutMs = 200;
+  await assert.rejects(client.submit(votes[2]), { name: "Unknown", request: votes[2] });
+});
+
+test("a server cannot swap what is voted on", async (t) => {
+  const { script, committee, read, client } = await proxied(t);
+  const openings = ["shown", "meant"].map((it) => ({ payload: it, reference: it }));
+  const [shown, meant] = await committee.openMany(openings, alice);
+  const certificate = await read(`/decisions/${shown.id}/certificate`);
+  script("%74", await read(`/decisions/${shown.id}`));
+  await assert.rejects(committee.find("meant"), /another reference/);
+  script("/certificate", certificate);
+  await assert.rejects(committee.decision(meant.id), /another decision/);
+
+  const forged = { decision: { epoch: 1, open: { ...certificate.open, body: meant.request } } };
+  script("/inbox", `data: ${JSON.stringify(forged)}\n\n`);
+  const inbox = client.inbox([bob.publicKey], { pinned: [committee] });
+  await assert.rejects(inbox.next(), /no opener of its epoch signed/);
+
+  const propose = (threshold) =>
+    committee.propose(successor(committee.epoch, { threshold }), alice);
+  const [strict, loose] = [await propose(3), await propose(1)];
+  script(loose.id, { ...strict.seen, id: loose.id });
+  await assert.rejects(committee.rotation(loose.id), /another proposal/);
+});
+
+test("a server cannot invent or rewind epochs", async (t) => {
+  const { script, committee, read } = await proxied(t);
+  script("/decisions", async (send) => ({ ...(await send()), epoch_hash: "1".repeat(64) }));
+  await assert.rejects(committee.open({ payload: "pay" }, alice), /verified chain/);
+  const old = await read("");
+  await committee.enact(successor(committee.epoch, {}), [alice, bob]);
+  assert.equal((await committee.refresh()).number, 2);
+  script(committee.name, old);
+  await assert.rejects(committee.refresh(), /reached 2/);
+});
+
+test("a feed stops at a gap, and waits out a limit", async (t) => {
+  const { script, committee, client } = await proxied(t);
+  await approved(committee, "pay", alice, bob);
+  const [options, outages] = [{ committee: committee.name, pinned: [committee] }, []];
+  const pay = async (more) => {
+    const feed = await client.feed({ ...options, ...more });
+    return first(feed, (page) => page.certificates.length).finally(() => feed.return());
+  };
+  const route = `/outcomes/${(await pay()).shard}`;
+  script(route, async (send) => ({ ...(await send()), gap: "of_a_newer_release" }));
+  await assert.rejects(pay(), { code: "cursor_expired" });
+  assert.equal((await pay({ allowGaps: true })).certificates[0].text, "pay");
+  script(route, failure("refused", "limit_reached"), honest);
+  await pay({ onOutage: ({ code }) => outages.push(code) });
+  assert.equal(outages[0], "limit_reached");
+});

@@ -1,0 +1,126 @@
+//! What an inbox stream tells, verified, and the approvals that its signer has had to hold back.
+
+use super::items::Item;
+use super::task::Host;
+use super::{READS_AT_ONCE, VERIFIER, newer};
+use crate::guards::{self, Objection};
+use crate::{Committee, Committees, Error, Reader, lock};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use quorate_protocol::reply::{Outcome, ProposalView};
+use quorate_protocol::{EpochNumber, Failure, Id, Name, Open, Refusal, Signed};
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
+
+pub(super) struct Inbox {
+    pub committees: Committees,
+    /// The latest epoch that the stream has told of.
+    told: Mutex<BTreeMap<Name, EpochNumber>>,
+    /// Each comes again once its committee has left that epoch, which may have been the thaw.
+    held_back: Mutex<BTreeMap<Id, (Name, EpochNumber)>>,
+}
+
+/// It ignores what a newer release may add, but for that which a member would sign.
+#[derive(Deserialize)]
+struct Notice {
+    epoch: Option<Rotated>,
+    decision: Option<Invitation>,
+    proposal: Option<ProposalView>,
+    caught_up: Option<IgnoredAny>,
+}
+
+#[derive(Deserialize)]
+struct Rotated {
+    committee: Name,
+    number: EpochNumber,
+}
+
+#[derive(Deserialize)]
+struct Invitation {
+    open: Signed<Open>,
+    epoch: EpochNumber,
+}
+
+impl Notice {
+    fn item_of(&self) -> Option<Name> {
+        let proposed = self.proposal.as_ref().map(|it| it.proposal.body.next.committee());
+        self.decision.as_ref().map(|it| it.open.body.committee).or(proposed)
+    }
+}
+
+#[derive(Default, Serialize)]
+pub(super) struct Heard {
+    items: Vec<Item>,
+    /// Why some notices are left out.
+    unrecognized: Vec<String>,
+    /// Whether all that was waiting when the stream began has now come.
+    caught_up: bool,
+}
+
+impl Inbox {
+    pub fn new(pinned: Option<Vec<Committee>>) -> Self {
+        let committees = pinned.map(Committees::only).unwrap_or_default();
+        Self { committees, told: Mutex::default(), held_back: Mutex::default() }
+    }
+
+    pub fn hold_back(&self, committee: Name, id: Id, objection: &Objection) {
+        if !objection.is_final {
+            lock(&self.held_back).insert(id, (committee, objection.live));
+        }
+    }
+
+    pub async fn hear(&self, reader: &Reader<Host>, events: &[String]) -> Result<Heard, Error> {
+        let (mut heard, mut notices) = (Heard::default(), Vec::new());
+        for event in events {
+            match newer::read::<Notice>(event.as_bytes()) {
+                Err(Error::Failure(Failure::Refused(Refusal::Unrecognized { reason }))) => {
+                    heard.unrecognized.push(reason);
+                }
+                notice => notices.push(notice?),
+            }
+        }
+        heard.caught_up = notices.iter().any(|it| it.caught_up.is_some());
+        // Anyone can invite a key, and so choose how many chains there are to read.
+        let covered = |name: &Name| self.committees.covers(name);
+        let rotated = notices.iter().flat_map(|it| &it.epoch).filter(|it| covered(&it.committee));
+        lock(&self.told).extend(rotated.map(|it| (it.committee, it.number)));
+        let names = BTreeSet::from_iter(notices.iter().filter_map(Notice::item_of).filter(covered));
+        let pins = Vec::from_iter(names.into_iter().map(|it| self.committees.get(reader, it)));
+        let pins: Vec<_> = stream::iter(pins).buffered(READS_AT_ONCE).try_collect().await?;
+        let pins = BTreeMap::from_iter(pins.into_iter().map(|it| (it.name(), it)));
+
+        let (thawed, mut opens) = (self.thawed(), Vec::new());
+        for (id, name) in &thawed {
+            let now = reader.certificate(&self.committees.get(reader, *name).await?, *id).await;
+            match now {
+                // It has ended so long ago that it was dropped, or has been lost.
+                Err(Error::Failure(Failure::Refused(
+                    Refusal::PastRetention | Refusal::Interrupted | Refusal::NoSuchItem,
+                ))) => {}
+                Ok(now) if now.outcome != Outcome::Open => {}
+                now => heard.items.push(now?.into()),
+            }
+        }
+        for notice in notices {
+            let Some(committee) = notice.item_of().and_then(|it| pins.get(&it)) else { continue };
+            if let Some(Invitation { open, epoch }) = notice.decision {
+                let captured = reader.epoch(committee, epoch).await?;
+                heard.items.push(Item::decision(open.body.clone(), epoch, captured.hash()));
+                opens.push((open, captured));
+            } else if let Some(seen) = notice.proposal {
+                heard.items.push(reader.proposal_seen(committee, seen).await?);
+            }
+        }
+        let opens = Vec::from_iter(opens.iter().map(|(open, captured)| (open, &**captured)));
+        guards::check_opens(&opens, &VERIFIER)?;
+        lock(&self.held_back).retain(|id, _| !thawed.contains_key(id));
+        Ok(heard)
+    }
+
+    fn thawed(&self) -> BTreeMap<Id, Name> {
+        let (told, held_back) = (lock(&self.told), lock(&self.held_back));
+        let due = held_back.iter().filter(|(_, (name, epoch))| told.get(name) > Some(epoch));
+        due.map(|(id, (name, _))| (*id, *name)).collect()
+    }
+}

@@ -1,0 +1,172 @@
+//! Decisions and proposals that are ready to be voted on, and their ends.
+
+use super::task::{Ask, Host};
+use crate::error::require;
+use crate::{Committee, Error, Live, Reader, VerifiedCertificate};
+use quorate_crypto::Hash;
+use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::proof::Certificate;
+use quorate_protocol::reply::{DecisionView, Opened, Outcome, ProposalView};
+use quorate_protocol::*;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use std::sync::Arc;
+
+const DAY_MS: Millis = 24 * 60 * 60 * 1000;
+
+/// A whole request whose id was recomputed, and whose epoch is in the verified chain. So a vote on it
+/// binds exactly what it shows, whatever the server said.
+#[derive(Clone, Serialize)]
+#[serde(tag = "subject", rename_all = "snake_case")]
+pub(super) enum Item {
+    Decision {
+        id: Id,
+        epoch: EpochNumber,
+        epoch_hash: Hash,
+        request: Open,
+    },
+    /// Of `seen`, only the proposal and an outcome of `executed` are verified.
+    Proposal {
+        seen: ProposalView,
+    },
+}
+
+impl Item {
+    pub fn decision(request: Open, epoch: EpochNumber, epoch_hash: Hash) -> Self {
+        Self::Decision { id: request.id(), epoch, epoch_hash, request }
+    }
+}
+
+impl From<VerifiedCertificate> for Item {
+    fn from(certificate: VerifiedCertificate) -> Self {
+        let Certificate { open, epoch, .. } = certificate.into_inner();
+        Self::decision(open.body, epoch.number(), epoch.hash())
+    }
+}
+
+#[derive(Serialize)]
+pub(super) struct Ending {
+    proof: VerifiedCertificate,
+    roster: Option<Arc<RosterHistory>>,
+    /// That of an approval, by a read of the committee that followed all else.
+    clearance: Option<Clearance>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Timing {
+    subject: Subject,
+    now_ms: Millis,
+    life_ms: Option<Millis>,
+    submit_within_ms: i64,
+    /// The network's limit.
+    max_life_ms: Millis,
+}
+
+impl Timing {
+    /// Reads the committee's generation. The host gives each request a nonce of its own.
+    pub async fn terms(&self, reader: &Reader<Host>, of: &Committee) -> Result<Terms, Error> {
+        let Live { generation, generation_id, .. } = reader.live(of).await?;
+        let usual_ms = if self.subject == Subject::Decision { DAY_MS } else { 3 * DAY_MS };
+        // A tenth is left over, in case the host's clock is ahead of the service's.
+        let longest_ms = self.max_life_ms.min(of.head().config().max_life_ms) / 10 * 9;
+        let life_ms = self.life_ms.unwrap_or(usual_ms.min(longest_ms));
+        let deadline_ms = self.now_ms.saturating_add(life_ms);
+        let submit_by_ms =
+            self.now_ms.saturating_add_signed(self.submit_within_ms).min(deadline_ms);
+        Ok(Terms { generation, generation_id, nonce: Nonce::ZERO, submit_by_ms, deadline_ms })
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Sought {
+    id: Id,
+    /// That of its terms. Without it, a shard cannot say that the item never ran.
+    generation_id: Option<GenerationId>,
+    /// How long to wait for its end.
+    #[serde(default)]
+    wait_ms: u32,
+}
+
+impl Sought {
+    fn ask(&self, of: &Committee, list: &str) -> Ask {
+        let Self { id, generation_id, wait_ms } = *self;
+        let path = format!("/committees/{}/{list}/{id}", of.name());
+        Ask { wait_ms, ..Ask::get(path, json!({"generation_id": generation_id})) }
+    }
+}
+
+impl Reader<Host> {
+    pub(super) async fn decision(&self, of: &Committee, id: Id) -> Result<Item, Error> {
+        Ok(self.certificate(of, id).await?.into())
+    }
+
+    /// The decision that an open has led to, which is an earlier one if that has its reference.
+    pub(super) async fn opened(
+        &self,
+        of: &Committee,
+        open: Open,
+        Opened { epoch_hash, tally, id }: Opened,
+    ) -> Result<Item, Error> {
+        let Some(id) = id.filter(|it| **it != open.id()) else {
+            self.check_activated(of, tally.epoch, epoch_hash).await?;
+            return Ok(Item::decision(open, tally.epoch, epoch_hash));
+        };
+        let first = self.certificate(of, *id).await?;
+        let Open { opener, terms, .. } = first.open.body;
+        let is_same = open.reference.is_some() && first.open.body == Open { opener, terms, ..open };
+        require!(is_same, "the answer holds a decision with another reference, rule or payload");
+        Ok(first.into())
+    }
+
+    /// The latest decision that has this reference.
+    pub(super) async fn find(&self, of: &Committee, reference: Reference) -> Result<Item, Error> {
+        // With its dots escaped too, no library takes it for a step up the path.
+        let escaped = String::from_iter(reference.as_str().bytes().map(|it| format!("%{it:02X}")));
+        let path = format!("/committees/{}/references/{escaped}", of.name());
+        let view: DecisionView = self.service.get(Ask::get(path, Value::Null)).await?;
+        let found = self.certificate(of, view.id).await?;
+        let has_it = found.open.body.reference == Some(reference);
+        require!(has_it, "the answer holds a decision with another reference");
+        Ok(found.into())
+    }
+
+    pub(super) async fn ending(
+        &self,
+        of: &Committee,
+        sought: Sought,
+    ) -> Result<Option<Ending>, Error> {
+        let view: DecisionView = self.service.get(sought.ask(of, "decisions")).await?;
+        if view.tally.outcome == Outcome::Open {
+            return Ok(None);
+        }
+        let proof = self.certificate(of, sought.id).await?;
+        let has_ended = proof.outcome != Outcome::Open;
+        require!(has_ended, "the decision is said to have ended, but its certificate is open");
+        let roster = self.history_for(&proof.receipt).await?;
+        if proof.outcome == Outcome::Approved {
+            self.live(of).await?;
+        }
+        Ok(Some(Ending { clearance: proof.clearance(&of.head()), proof, roster }))
+    }
+
+    pub(super) async fn rotation(&self, of: &Committee, sought: Sought) -> Result<Item, Error> {
+        let seen: ProposalView = self.service.get(sought.ask(of, "proposals")).await?;
+        require!(seen.proposal.body.id() == sought.id, "the answer holds another proposal");
+        self.proposal_seen(of, seen).await
+    }
+
+    pub(super) async fn proposal_seen(
+        &self,
+        of: &Committee,
+        seen: ProposalView,
+    ) -> Result<Item, Error> {
+        self.check_proposal(of, &seen.proposal).await?;
+        let body @ Proposal { next, .. } = &seen.proposal.body;
+        if seen.outcome == Outcome::Executed {
+            self.check_activated(of, next.number(), next.hash()).await?;
+        }
+        Ok(Item::Proposal { seen: ProposalView { id: body.id(), ..seen } })
+    }
+}

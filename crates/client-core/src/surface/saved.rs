@@ -1,0 +1,55 @@
+//! Verifying a chain and a certificate as `quorate` saves them.
+
+use super::calls::{extended, verify_chain};
+use super::{VERIFIER, parse, without_place};
+use crate::error::invalid;
+use crate::{Error, VerifiedCertificate};
+use quorate_crypto::Hash;
+use quorate_protocol::proof::{Certificate, Chain, Trust};
+use quorate_protocol::{Clearance, Epoch};
+use serde::de::DeserializeOwned;
+use serde_json::{Map, Value, json};
+
+/// A proof's fields, some of which are not signed.
+struct Fields(Map<String, Value>);
+
+impl Fields {
+    fn of(text: &str) -> Result<Self, Error> {
+        parse(text.as_bytes()).map(Self)
+    }
+
+    fn take<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>, Error> {
+        typed(self.0.remove(name).unwrap_or_default())
+    }
+}
+
+fn typed<T: DeserializeOwned>(value: Value) -> Result<T, Error> {
+    T::deserialize(value).map_err(|why| invalid(without_place(&why)))
+}
+
+/// Gives the chain's last epoch as `head`, and the `clearance` that an approval has there.
+pub(super) fn verify(
+    chain: &str,
+    certificate: Option<&str>,
+    trust: Trust,
+    trusted: Option<&Epoch>,
+    genesis: Option<Hash>,
+) -> Result<Value, Error> {
+    let mut fields = Fields::of(chain)?;
+    let for_chain = extended(trust.clone(), fields.take("roster")?)?;
+    let chain: Chain = typed(fields.0.into())?;
+    let hashes = verify_chain(&chain, &for_chain, trusted, genesis)?;
+    let head = chain.links.last().expect("it verified").epoch();
+    let Some(certificate) = certificate else { return Ok(json!({"head": head})) };
+
+    let mut fields = Fields::of(certificate)?;
+    let trust = extended(trust, fields.take("roster")?)?;
+    let held_as: Option<Clearance> = fields.take("clearance")?;
+    let certificate: Certificate = typed(fields.0.into())?;
+    let age = head.number().checked_sub(certificate.epoch.number());
+    let activated = age.and_then(|age| hashes.iter().rev().nth(age.try_into().ok()?)).copied();
+    let checked =
+        VerifiedCertificate::check_all(vec![(certificate, activated)], &trust, &VERIFIER)?;
+    let clearance = checked[0].clearance(head).map(|it| it.max(held_as.unwrap_or(it)));
+    Ok(json!({"head": head, "clearance": clearance}))
+}
