@@ -2,7 +2,7 @@
 //!
 //! Multipliers silently drop or round what does not fit, so the types carry the bounds.
 //! Only a [`Tight`] can be multiplied, which gives a [`Loose`]. Adding or subtracting two of those
-//! carries once, which gives a [`Tight`] again. No sequence of calls can overflow.
+//! gives a [`Tight`] again, with a carry if the engine needs one. No sequence of calls can overflow.
 
 use super::lanes::{Lanes, Mask, Word};
 
@@ -46,6 +46,12 @@ pub trait Field: Lanes {
     /// Tight limbs from a sum or difference of up to three loose ones.
     fn carry(self, limbs: Self::Limbs) -> Self::Limbs;
 
+    /// Loose limbs from tight ones. That is work only where a product is the smaller.
+    #[inline(always)]
+    fn loosen(self, limbs: Self::Limbs) -> Self::Limbs {
+        limbs
+    }
+
     /// Loose limbs from tight ones.
     fn mul(self, a: &Self::Limbs, b: &Self::Limbs) -> Self::Limbs;
 
@@ -80,7 +86,7 @@ impl<F: Field> Tight<F> {
 
     #[inline(always)]
     pub fn loose(&self) -> Loose<F> {
-        Loose(self.0, self.1)
+        Loose(self.0, self.0.loosen(self.1))
     }
 
     /// The one representative below p.

@@ -110,5 +110,5 @@ fn fold(columns: [u128; 5]) -> [u64; 5] {
 #[test]
 fn arithmetic_matches_big_integers_at_the_limb_bounds() {
     use super::field::tests::{Limbs, check};
-    check(Portable, Limbs::of_51_bits(191 << 52));
+    check(Portable, Limbs::of_51_bits(&[191 << 52; 5]));
 }

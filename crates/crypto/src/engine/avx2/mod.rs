@@ -5,8 +5,8 @@
 //! deliberate, and what it drops is recovered: see `registers::product`. It is rounding to nearest, the
 //! only mode in which Rust code may run. No value is subnormal, and -0 acts as 0 throughout.
 //!
-//! In magnitude, a tight limb of width w is at most 2^w, and a loose one is below 2^50. An `f64` holds
-//! every integer within 2^53, so a sum of three loose limbs is exact.
+//! A product comes out carried, so sums need no carry. In magnitude, a loose limb of width w is below
+//! 2^(w - 1) + 2^11, and a tight one below three times that.
 
 #[allow(unsafe_code)]
 mod registers;
@@ -53,7 +53,7 @@ impl Field for Avx2 {
     fn join(self, limbs: [Ymm; 6]) -> [Ymm; 5] {
         let mut joined = [self.splat(0); 5];
         unrolled!(6, |i| {
-            // The limbs of 2p make it positive, and it stays below 3 * 2^w. Shifted, the last is
+            // The limbs of 2p make it positive, and it stays below 4 * 2^w. Shifted, the last is
             // below 2^53. Of the others only the low 51 bits are kept, so none is lost past bit 63.
             let bias = (2 << width(i)) - if i == 0 { 38 } else { 2 };
             let limb = limbs[i].plus(self.float(ROUNDER)) - self.splat(ROUNDER.to_bits() - bias);
@@ -84,18 +84,23 @@ impl Field for Avx2 {
         unrolled!(6, |i| a[i] ^ sign)
     }
 
-    /// A limb comes within 3 * 2^50. Its carry is the nearest integer to limb / 2^w, so within 2^10, and
-    /// taking that off is exact. It keeps at most half of 2^w and gains at most 19 * 2^10, so it is tight.
     #[inline(always)]
     fn carry(self, limbs: [Ymm; 6]) -> [Ymm; 6] {
-        let rounder = self.float(ROUNDER);
+        limbs
+    }
+
+    /// A limb's carry is the nearest multiple of 2^w, and taking that off is exact. It keeps at most
+    /// half of 2^w, and gains at most 19 * 2.
+    #[inline(always)]
+    fn loosen(self, limbs: [Ymm; 6]) -> [Ymm; 6] {
         let carries = unrolled!(6, |i| {
-            limbs[i].mul_add(self.float(1.0 / two_to(width(i))), rounder).minus(rounder)
+            let rounder = self.float(ROUNDER * two_to(width(i)));
+            limbs[i].plus(rounder).minus(rounder)
         });
         unrolled!(6, |i| {
-            let kept = carries[i].mul_add(self.float(-two_to(width(i))), limbs[i]);
-            let carried = carries[(i + 5) % 6];
-            if i == 0 { carried.mul_add(self.float(19.0), kept) } else { kept.plus(carried) }
+            let below = (i + 5) % 6;
+            let scale = if i == 0 { 19.0 } else { 1.0 } / two_to(width(below));
+            carries[below].mul_add(self.float(scale), limbs[i].minus(carries[i]))
         })
     }
 
@@ -106,17 +111,18 @@ impl Field for Avx2 {
 
     #[inline(always)]
     fn square(self, a: &[Ymm; 6]) -> [Ymm; 6] {
-        self.mul(a, a)
+        registers::square(a)
     }
 }
 
 #[test]
 fn arithmetic_matches_big_integers_at_the_limb_bounds() {
     use super::field::tests::{Limbs, check};
+    let loose = unrolled!(6, |i| (1 << (width(i) - 1)) + (1 << 11));
     let limbs = Limbs {
         widths: &unrolled!(6, |i| width(i)),
-        tight: &unrolled!(6, |i| (1 << width(i)) + 1),
-        loose: 1 << 50,
+        tight: &loose.map(|bound| 3 * bound),
+        loose: &loose,
         are_floats: true,
     };
     match Avx2::detect() {

@@ -6,7 +6,7 @@
 
 mod product;
 
-pub use product::product;
+pub use product::{product, square};
 
 use crate::engine::Bytes;
 use crate::engine::lanes::{Lanes, MAX_LANES, Mask, Word};

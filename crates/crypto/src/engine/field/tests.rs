@@ -9,20 +9,20 @@ pub struct Limbs<'a> {
     pub widths: &'a [usize],
     /// The bounds that magnitudes stay below.
     pub tight: &'a [i64],
-    pub loose: i64,
+    pub loose: &'a [i64],
     /// Then they are signed too.
     pub are_floats: bool,
 }
 
-impl Limbs<'_> {
-    pub fn of_51_bits(loose: i64) -> Self {
+impl<'a> Limbs<'a> {
+    pub fn of_51_bits(loose: &'a [i64; 5]) -> Self {
         const TIGHT: [i64; 5] = unrolled!(5, |i| 2 * P[i] as i64 + 1);
         Self { widths: &[51; 5], tight: &TIGHT, loose, are_floats: false }
     }
 }
 
 pub fn check<F: Field>(cpu: F, Limbs { widths, tight, loose, are_floats }: Limbs<'_>) {
-    let checker = Checker { cpu, widths, tight, loose: &vec![loose; widths.len()], are_floats };
+    let checker = Checker { cpu, widths, tight, loose, are_floats };
     for seed in crate::bulk::tests::seeds() {
         let mut rng = StdRng::seed_from_u64(seed);
         (0..2_000).for_each(|_| checker.round(&mut rng));
@@ -46,6 +46,8 @@ impl<F: Field> Checker<'_, F> {
         let ((x, a), (y, b)) = (self.draw(rng, self.tight), self.draw(rng, self.tight));
         let (x, y) = (Tight(self.cpu, x), Tight(self.cpu, y));
         self.expect(x, a.clone());
+        self.expect(x.loose().tight(), a.clone());
+        assert!(self.within(x.loose().1, self.loose));
         self.expect(x.negate(0), a.clone());
         self.expect(x.negate(1), -&a);
         self.expect(x.times(&y), &a * b);

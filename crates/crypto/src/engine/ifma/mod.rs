@@ -68,7 +68,7 @@ fn fold(cpu: Ifma, columns: &[Zmm; 10]) -> [Zmm; 5] {
 fn arithmetic_matches_big_integers_at_the_limb_bounds() {
     use super::field::tests::{Limbs, check};
     match Ifma::detect() {
-        Some(cpu) => check(cpu, Limbs::of_51_bits(267 << 52)),
+        Some(cpu) => check(cpu, Limbs::of_51_bits(&[267 << 52; 5])),
         None => eprintln!("skipped: this CPU has no AVX-512 IFMA"),
     }
 }
