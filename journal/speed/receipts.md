@@ -35,5 +35,26 @@ In a profile, the threads that collect and sign certificates had 8% of the machi
 
 ## The price
 
-The node's key now signs through arithmetic of our own. Its constant time is argued from the source, and no tool has checked the compiled code. The `portable` engine leaves signing to dalek,
-since a compiler may turn scalar masks into branches.
+The node's key now signs through arithmetic of our own. The `portable` engine leaves signing to dalek, since a compiler may turn scalar masks into branches.
+
+## A review
+
+A model that had not written the signer read it, and then checked the compiled code. The signer stays, with one mend.
+
+**The check before release had a hole.** The signer made its challenge with the verifier's own SHA-512 and its own reduction modulo L. So a fault in either would have been made twice, and the check would have passed it.
+That hash works in lanes, where a fault could depend on a message's neighbours. Two signatures with one nonce and two challenges give the key away. We found no such fault, but the check exists for faults that nobody has found.
+The signer now uses `sha2` and dalek's reduction, so the two sides share only the curve's arithmetic. That runs on other scalars and other tables on each side.
+
+| Question | Finding |
+|---|---|
+| Are nonces those of RFC 8032? | Yes, and the bytes equal dalek's. The public key in the challenge comes from the secret one, never from the caller |
+| Does a branch or an address depend on a secret? | No, in the tests' build and in the release build, on both vector engines |
+| Does a division, or a subnormal number? | No. The same numbers are divided with any key, and the processor's flags for subnormal numbers stay clear |
+| Are nonces wiped? | The scalars are. Their digits on the stack and the projective points on the heap are not. We left that, since the key itself is in the same memory for as long as the node runs |
+
+Valgrind cannot run AVX-512, so `signing/steps.rs` sets the processor's trap flag, and compares every instruction's address and every address that it uses between two keys. Five signatures in the release build took 165,360 steps with IFMA and
+392,980 with AVX2, the same for three keys. It is an ordinary test, so it judges each new compiler too. It notices the verifier's choice of rows, and two planted bugs: a direct read of the row, and a branch on the nonce's parity.
+
+The test's first form forbade divisions outright and failed, and it then hung because the traced processes held their own pipe open. It now compares what is divided.
+
+Not shown: the build with profile-guided optimisation, which is compiled apart from any test. Nor does any maker promise that floating-point instructions take a constant time, as the AVX2 engine needs. Power and clock speed were not looked at.

@@ -1,12 +1,17 @@
 //! Many Ed25519 signatures by one key, the same bytes as `ed25519-dalek` gives.
 //!
 //! Only the nonces' points are computed here, several at a time and in constant time, by
-//! `engine::blind`. The arithmetic on secret scalars is dalek's.
+//! `engine::blind`. The hashes and the arithmetic on secret scalars are the libraries'.
 //!
-//! Nonces are deterministic. So a wrong point, beside the right signature of the same message, would
-//! give the key away. Therefore each signature is verified before it is returned.
+//! Nonces are deterministic. So a wrong point or challenge, beside the right signature of the same
+//! message, would give the key away. Therefore each signature is verified before it is returned. The
+//! verifier hashes and reduces with code of its own, so it cannot repeat a mistake in the challenge.
 
-use crate::challenge::{L, challenges};
+#[cfg(all(test, target_os = "linux", target_arch = "x86_64"))]
+#[allow(unsafe_code)]
+mod steps;
+
+use crate::challenge::L;
 use crate::engine::{Bytes, Row, Shape, Transcript};
 use crate::key::Encoded;
 use crate::{BulkVerifier, Claim, Engine, PublicKey, Signature};
@@ -37,6 +42,17 @@ pub(crate) fn sign_all(
     if engine.0.lanes() == 1 || messages.len() < LEAST_MESSAGES {
         return None;
     }
+    let signatures = sign_unchecked(engine, key, messages);
+    let key = &PublicKey(Encoded::Ed25519(key.verifying_key().to_bytes()));
+    let claims = signatures.iter().zip(messages);
+    let claims = claims.map(|(signature, message)| Claim { key, message, signature });
+    let is_right = !CHECKER.verify(&Vec::from_iter(claims)).contains(&false);
+    assert!(is_right, "a signature came out wrong, and would give the key away");
+    Some(signatures)
+}
+
+/// All that sees a secret. `steps` tests that its compiled code takes one path, whatever the key.
+fn sign_unchecked(engine: Engine, key: &SigningKey, messages: &[&[u8]]) -> Vec<Signature> {
     let expanded = Zeroizing::new(<[u8; 64]>::from(Sha512::digest(key.as_bytes())));
     let (secret, public) = (Zeroizing::new(key.to_scalar()), key.verifying_key().to_bytes());
     let nonce = |message: &&[u8]| {
@@ -47,21 +63,12 @@ pub(crate) fn sign_all(
     let odd_nonces = Zeroizing::new(Vec::from_iter(nonces.iter().map(made_odd)));
     let points = engine.0.multiply_blindly(&BASE, &odd_nonces);
 
-    let transcripts = points.iter().zip(messages);
-    let transcripts = transcripts.map(|(r, message)| Transcript { r, key: &public, message });
-    let challenges = challenges(engine, &Vec::from_iter(transcripts));
-    let signatures = points.iter().zip(challenges).zip(&*nonces).map(|((r, k), nonce)| {
-        let s = Scalar::from_bytes_mod_order(k) * *secret + nonce;
+    let signatures = points.iter().zip(messages).zip(&*nonces).map(|((r, message), nonce)| {
+        let digest = Transcript { r, key: &public, message }.digest();
+        let s = Scalar::from_bytes_mod_order_wide(&digest) * *secret + nonce;
         Signature::from(bytemuck::cast::<_, [u8; 64]>([*r, s.to_bytes()]))
     });
-    let signatures = Vec::from_iter(signatures);
-
-    let key = &PublicKey(Encoded::Ed25519(public));
-    let claims = signatures.iter().zip(messages);
-    let claims = claims.map(|(signature, message)| Claim { key, message, signature });
-    let is_right = !CHECKER.verify(&Vec::from_iter(claims)).contains(&false);
-    assert!(is_right, "a signature came out wrong, and would give the key away");
-    Some(signatures)
+    signatures.collect()
 }
 
 /// The scalar, plus L if it is even. The base point's order is L, so both give the same point.
