@@ -1,6 +1,7 @@
 // Builds dist/. It needs a Rust toolchain with the target wasm32-unknown-unknown.
 import { execFileSync } from "node:child_process";
 import { copyFile, readFile, rm, writeFile } from "node:fs/promises";
+import { build } from "esbuild";
 import typesOf, { astToString } from "openapi-typescript";
 
 const TARGET = "wasm32-unknown-unknown";
@@ -36,3 +37,12 @@ run(
 await writeFile("src/wire.ts", await wireTypes());
 run("tsc");
 await copyFile(`${BUILT}/quorate_wasm.wasm`, "dist/core.wasm");
+await build({
+  entryPoints: ["dist/page/main.js"],
+  outfile: "dist/page.js",
+  bundle: true,
+  format: "esm",
+});
+await rm("dist/page", { recursive: true });
+await copyFile("src/page/page.html", "dist/page.html");
+await copyFile("src/page/page.css", "dist/page.css");

@@ -15,7 +15,10 @@ export default typescript.config(
     rules: {
       "no-restricted-properties": ["error", ...markup.map((property) => ({ property }))],
       "@typescript-eslint/restrict-template-expressions": ["error", { allowNumber: true }],
-      "@typescript-eslint/no-confusing-void-expression": ["error", { ignoreArrowShorthand: true }],
+      "@typescript-eslint/no-confusing-void-expression": [
+        "error",
+        { ignoreArrowShorthand: true, ignoreVoidReturningFunctions: true },
+      ],
       // The core's results are JSON, whose type only the caller knows.
       "@typescript-eslint/no-unnecessary-type-parameters": "off",
     },

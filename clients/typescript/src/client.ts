@@ -7,10 +7,11 @@ import { type FeedOptions, type FeedPage, startFeed } from "./feed.js";
 import { type InboxBatch, followInbox } from "./inbox.js";
 import { type Signer, signatureBy } from "./keys.js";
 import { type Pin, fieldsOf } from "./proofs.js";
+import { reportAll } from "./reports.js";
 import type { StreamOptions } from "./streams.js";
 import { Transport } from "./transport.js";
 import type { Abortable } from "./waiting.js";
-import type { Hash, NetworkView, PublicKey, Write } from "./wire.js";
+import type { Committees, Hash, NetworkView, PublicKey, Write } from "./wire.js";
 import { type Reply, orThrow, submitAll, unsent } from "./writes.js";
 
 export interface ClientOptions {
@@ -79,6 +80,25 @@ export class Client {
   /** The certificates of decisions as they end, through any outage. */
   feed(options: FeedOptions): Promise<AsyncGenerator<FeedPage, void>> {
     return startFeed(this, options);
+  }
+
+  /** Reports a stolen key in many committees, with one signature. Each result stands in its place. */
+  report(stolen: PublicKey, committees: readonly Committee[], by: Signer, options?: Abortable) {
+    return reportAll(this, stolen, committees, by, options);
+  }
+
+  /** Pages of live epochs, or of those that hold `key`, on the server's word. Check `unreachable`. */
+  async *committees(
+    options: Abortable & { key?: PublicKey } = {},
+  ): AsyncGenerator<Committees, void> {
+    const query = new URLSearchParams({ limit: "1000", ...(options.key && { key: options.key }) });
+    for (;;) {
+      const path = `/committees?${query.toString()}`;
+      const page = await this.session.transport.get<Committees>(path, options);
+      yield page;
+      if (!page.next) return;
+      query.set("after", page.next);
+    }
   }
 
   /** Sends a signed request. Sending it again is always safe. */

@@ -43,13 +43,7 @@ const FIELDS: Record<keyof Cluster, (value: unknown) => boolean> = {
 /** It does not open the files that the text names, which an offline verifier may lack. */
 export function parseCluster(toml: string): Cluster {
   const flawed = (why: string) => new Invalid(`the cluster file ${why}`);
-  let fields;
-  try {
-    fields = parse(toml.replace(/^\uFEFF/, ""));
-  } catch (error) {
-    // The parser's own message quotes the file, which may hold a token.
-    throw error instanceof TomlError ? flawed(`is not TOML at line ${error.line}`) : error;
-  }
+  const fields = parseToml(toml, "the cluster file");
   for (const name of ["version", "network", "fleet_genesis", "nodes", ...Object.keys(fields)]) {
     if (!Object.hasOwn(FIELDS, name)) throw flawed(`has an unknown field, ${name}`);
     if (!FIELDS[name as keyof Cluster](fields[name])) throw flawed(`has no valid ${name}`);
@@ -63,4 +57,15 @@ export function trustOf(cluster: Cluster): object {
   const { network, fleet_genesis, retired_keys = [], distrusted_keys = [] } = cluster;
   const nodes = [...cluster.nodes.map((it) => it.key), ...retired_keys];
   return { network, fleet_genesis, nodes, distrusted: distrusted_keys };
+}
+
+export function parseToml(toml: string, what: string): Record<string, unknown> {
+  try {
+    return parse(toml.replace(/^\uFEFF/, ""));
+  } catch (error) {
+    // The parser's own message quotes the file, which may hold a token.
+    throw error instanceof TomlError
+      ? new Invalid(`${what} is not TOML at line ${error.line}`)
+      : error;
+  }
 }

@@ -6,6 +6,7 @@ import { Failure, Invalid } from "./errors.js";
 import { Decision, type DecisionItem, type ProposalItem, Rotation, signed } from "./items.js";
 import { type Signer, signatureBy } from "./keys.js";
 import { type Portable, VerifiedCertificate, type WithRoster, portable } from "./proofs.js";
+import { checked } from "./reports.js";
 import type { Abortable } from "./waiting.js";
 import type * as wire from "./wire.js";
 import { after, orThrow, unsent } from "./writes.js";
@@ -155,33 +156,18 @@ export class Committee {
 
   /** Reports that a key is stolen. If there are now enough, the reply's epoch is frozen. */
   async report(stolen: wire.PublicKey, by: Signer, options?: Abortable): Promise<wire.Reports> {
-    const epoch = await this.refresh(options);
-    const { since, message } = call<{ since: number; message: string }>("report", {
-      epoch,
-      stolen,
-    });
-    const about = { committee: this.name, genesis: this.genesis, since, stolen };
-    const signature = await signatureBy(by, message);
-    const request = unsent({ report: { ...about, reporter: by.publicKey, signature } });
-    const reports = await this.client.submit(request, options);
-    return orThrow<wire.Reports>(await after(request, this.#checked(reports, options)));
+    return orThrow((await this.client.report(stolen, [this], by, options))[0]);
   }
 
   /** What a thaw must settle. Its epoch is verified, and the rest is the server's word. */
   async reports(options?: Abortable): Promise<wire.Reports> {
     const path = `/committees/${this.name}/reports`;
-    return this.#checked(await this.client.session.transport.get(path, options), options);
+    return checked(this, await this.client.session.transport.get(path, options), options);
   }
 
   /** @internal */
   run<T>(operation: string, fields: object, options?: Abortable): Promise<T> {
     return this.client.session.run(operation, { committee: this.handle, ...fields }, options);
-  }
-
-  async #checked(reports: wire.Reports, options?: Abortable): Promise<wire.Reports> {
-    const { epoch } = reports;
-    await this.run("check_activated", { number: epoch.number, hash: hashOf(epoch) }, options);
-    return reports;
   }
 
   async #signProposal(next: wire.Epoch, proposer: Signer, options: Timed) {

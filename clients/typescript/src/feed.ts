@@ -8,7 +8,7 @@ import type { Client } from "./client.js";
 import type { Handle, Session } from "./core.js";
 import { Held } from "./errors.js";
 import { VerifiedCertificate, portable } from "./proofs.js";
-import { type StreamOptions, handlesOf } from "./streams.js";
+import { type StreamOptions, pinsOf } from "./streams.js";
 import { Mailbox, type Persistent, persistently, waitOut } from "./waiting.js";
 import type * as wire from "./wire.js";
 
@@ -78,7 +78,7 @@ export async function startFeed(client: Client, given: FeedOptions) {
     allow_gaps: given.allowGaps ?? false,
   };
   type Started = { feed: number; shards: number[]; unmarked: number[] };
-  const started = session.now<Started>("feed", { options, pinned: handlesOf(given) });
+  const started = session.now<Started>("feed", { options, ...pinsOf(given) });
   const [feed, { shards, unmarked }] = [session.tie(started.feed), started];
   await Promise.all(unmarked.map((shard) => session.run("fetch_page", { feed, shard }, given)));
   return pages(session, feed, shards, new Set(unmarked), given);

@@ -5,7 +5,7 @@ import { Committee } from "./committee.js";
 import { call } from "./core.js";
 import { Invalid } from "./errors.js";
 import { Decision, type DecisionItem, type ProposalItem, Rotation } from "./items.js";
-import { type StreamOptions, handlesOf } from "./streams.js";
+import { type StreamOptions, pinsOf } from "./streams.js";
 import { persistently, waitOut } from "./waiting.js";
 import type { PublicKey } from "./wire.js";
 
@@ -34,7 +34,7 @@ export async function* followInbox(
   if (!keys.length || keys.length > MAX_KEYS) throw new Invalid(`give from 1 to ${MAX_KEYS} keys`);
   for (const key of keys) call("check_key", { key });
   const { session } = client;
-  const inbox = session.tie(session.now("inbox", { pinned: handlesOf(options) }));
+  const inbox = session.tie(session.now("inbox", pinsOf(options)));
   const committees = new Map<string, Committee>();
   const committee = (name: string) => {
     const known = committees.get(name);

@@ -57,7 +57,7 @@ export class Decision extends Question {
   }
 
   /** Signs without sending, for `Client.batch`. */
-  async signVote(choice: Exclude<wire.Choice, "veto">, signer: Signer) {
+  async signVote(choice: wire.Choice, signer: Signer) {
     const [{ subject, id, epoch, committee }, inbox] = [this, this.#inbox];
     const ballot = { committee: committee.name, subject, id, epoch_hash: this.#epochHash, choice };
     const vote = await signed(ballot, signer, this.request);
@@ -65,18 +65,18 @@ export class Decision extends Question {
     return unsent({ vote }, isGuarded ? { inbox, committee: committee.handle, epoch } : undefined);
   }
 
-  async vote(choice: Exclude<wire.Choice, "veto">, signer: Signer, options?: Abortable) {
+  async vote(choice: wire.Choice, signer: Signer, options?: Abortable) {
     const request = await this.signVote(choice, signer);
     return (await this.committee.client.submit(request, options)) as wire.Tally;
   }
 
-  /** Why `voter` should think twice: a freeze, or a signer of this who has since lost that power. */
-  async doubts(voter: wire.PublicKey, options?: Abortable): Promise<string[]> {
-    const { committee, id, epoch } = this;
-    await committee.refresh(options);
-    type Objection = { doubts: string[] } | null;
-    const objection = await committee.run<Objection>("objection", { id, epoch, voter }, options);
-    return objection?.doubts ?? [];
+  /** All that a person should see before `voter` votes, as it stands now. */
+  review(voter: wire.PublicKey, options?: Abortable): Promise<wire.Review> {
+    return this.committee.run(
+      "review",
+      { subject: this.subject, item: { id: this.id }, voter },
+      options,
+    );
   }
 
   /** The votes so far, on the server's word. */
@@ -131,6 +131,15 @@ export class Rotation {
   async vote(choice: wire.Choice, signer: Signer, options?: Abortable) {
     const request = await this.signVote(choice, signer);
     return (await this.committee.client.submit(request, options)) as wire.ProposalView;
+  }
+
+  /** All that a person should see before `voter` votes, as it stands now. */
+  review(voter: wire.PublicKey, options?: Abortable): Promise<wire.Review> {
+    return this.committee.run(
+      "review",
+      { subject: this.subject, item: { id: this.id }, voter },
+      options,
+    );
   }
 
   /** The epoch that it would replace, to compare with `next`. */

@@ -80,3 +80,10 @@ export async function signatureBy(
   }
   return signature;
 }
+
+/** One signature stands for all. The service allows that only in governance. */
+export async function signaturesBy(signer: Signer, messages: string[]): Promise<Signature[]> {
+  if (messages.length < 2) return Promise.all(messages.map((it) => signatureBy(signer, it)));
+  const signature = await signatureBy(signer, call("batch_message", { messages }));
+  return call("batch_signatures", { messages, signature });
+}

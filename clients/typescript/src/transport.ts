@@ -38,6 +38,8 @@ interface Sending extends Abortable {
   attempts?: Attempts;
   /** Hears of each attempt that may yet take effect. */
   onDoubt?: () => void;
+  /** In place of those of the cluster file. */
+  headers?: Record<string, string>;
 }
 
 export class Transport {
@@ -146,10 +148,26 @@ export class Transport {
     }
   }
 
-  #followNodes(node: string): void {
+  /** One attempt for a gateway's caller, who retries. The next goes elsewhere unless this was answered. */
+  async *relay(path: string, sending: Sending): AsyncGenerator<string> {
+    const node = this.#nodes.current;
+    let isAnswered = false;
+    try {
+      for await (const part of this.#exchange(node, path, this.timeoutMs, sending)) {
+        isAnswered = true;
+        this.#followNodes(node, sending);
+        yield part;
+      }
+    } catch (error) {
+      if (!isAnswered && !(error instanceof Refused)) this.#nodes.leave(node);
+      throw error;
+    }
+  }
+
+  #followNodes(node: string, { headers }: Sending = {}): void {
     if (!this.#followsRoster || performance.now() < this.#followAt) return;
     this.#followAt = performance.now() + FOLLOW_NODES_EVERY_MS;
-    this.#attempt(node, "/network", LONGEST_PAUSE_MS, {})
+    this.#attempt(node, "/network", LONGEST_PAUSE_MS, { headers })
       .then((view) => this.#nodes.follow(JSON.parse(view) as NetworkView))
       // The list is only a hint.
       .catch(() => undefined);
@@ -162,7 +180,8 @@ export class Transport {
   }
 
   /** The parts of a successful answer, of which each must come within `limitMs`. */
-  async *#exchange(origin: string, path: string, limitMs: number, { body, signal }: Sending) {
+  async *#exchange(origin: string, path: string, limitMs: number, sending: Sending) {
+    const { body, signal, headers } = sending;
     const ending = new AbortController();
     const end = () => ending.abort(new Error("no answer in time"));
     signal?.throwIfAborted();
@@ -173,7 +192,7 @@ export class Transport {
         origin,
         path: `/v1${path}`,
         method: body ? "POST" : "GET",
-        headers: this.#headers,
+        headers: { ...this.#headers, ...headers },
         body: body ?? null,
         signal: ending.signal,
       });

@@ -1,7 +1,9 @@
 /** Pauses, retries and their cancellation. */
 
+import pLimit from "p-limit";
 import { Failure, Unknown } from "./errors.js";
 
+const READS_AT_ONCE = 8;
 const FIRST_PAUSE_MS = 20;
 export const LONGEST_PAUSE_MS = 1000;
 
@@ -99,4 +101,12 @@ export async function persistently<T>(options: Persistent, read: () => Promise<T
       await waitOut(error, options);
     }
   }
+}
+
+/** Like `Promise.all` of a `map`, with a few under way at a time. */
+export function inTurns<T, U>(
+  all: Iterable<T>,
+  work: (one: T, at: number) => Promise<U>,
+): Promise<U[]> {
+  return pLimit(READS_AT_ONCE).map(all, work);
 }

@@ -123,7 +123,7 @@ test("a signer holds back what a departed key opened, until that returns", async
   };
   const held = { code: "held_back", message: /RETIRED/ };
   await assert.rejects((await offer()).vote("approve", carol), held);
-  assert.match((await opened.doubts(carol.publicKey)).join(), /RETIRED/);
+  assert.match((await opened.review(carol.publicKey)).warnings.join(), /RETIRED/);
   assert.equal((await opened.status()).tally.approvals, 0);
   await enact(committee, { add: [voter("bob", bob.publicKey)] }, bob);
   assert.equal((await (await offer()).vote("approve", carol)).approvals, 1);

@@ -22,7 +22,7 @@ async function isFree(port) {
 }
 
 /** The first of enough free ports, below the ephemeral range. */
-async function freePorts() {
+export async function freePorts() {
   const first = randomInt(3_000, 9_900);
   const free = await Promise.all(Array.from({ length: 2 * NODES }, (_, at) => isFree(first + at)));
   return free.every(Boolean) ? first : freePorts();

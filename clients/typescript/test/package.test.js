@@ -2,11 +2,12 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { before, test } from "node:test";
-import { startCluster } from "./cluster.js";
+import { freePorts, startCluster } from "./cluster.js";
 
 const { folder, run, save, nodes } = await startCluster();
 const own = (path) => join(import.meta.dirname, "..", path);
@@ -26,6 +27,16 @@ test("the examples of its page compile strictly, and run", async () => {
     await run("node", "page.js"),
     /^paying w-17\nexecuted\nHeld: .* a key is revoked\n$/,
   );
+});
+
+test("it serves the page", async (t) => {
+  const port = await freePorts();
+  await save("pins.toml", `vault = "${"1".repeat(64)}"`);
+  const options = `--cluster demo/cluster.toml --pins pins.toml --origin http://localhost:${port} --port ${port}`;
+  const server = spawn("node_modules/.bin/quorate-page", options.split(" "), { cwd: folder });
+  t.after(() => server.kill());
+  await once(server.stdout, "readable");
+  assert.match(await (await fetch(`http://localhost:${port}`)).text(), /page\.js/);
 });
 
 test("the withdrawal pipeline pays each once, while every node is killed in turn", async (t) => {

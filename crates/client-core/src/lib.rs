@@ -9,6 +9,7 @@
 //! - [`guards`] say when a signer abstains, and what a rotation must explain.
 //! - [`Doubts`] are the writes of which a copy may still take effect.
 //! - [`Changes`] spell a committee's next configuration, and [`retirement`] plans the votes that drop a key.
+//! - [`visible`] and [`words`] show a person all that a signature would cover.
 //!
 //! Left to each host: choosing nodes, timeouts, keys and storage. `journal/clients/client-core.md` says why.
 
@@ -23,6 +24,8 @@ pub mod retirement;
 mod service;
 pub mod surface;
 mod trust;
+pub mod visible;
+pub mod words;
 
 pub use changes::{ChangeError, Changes};
 pub use doubts::Doubts;

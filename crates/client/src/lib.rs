@@ -54,6 +54,7 @@ pub use options::Options;
 pub use quorate_client_core::feed::{Bookmarks, FeedOptions};
 pub use quorate_client_core::{
     ChangeError, Changes, Committee, Error, Reader, VerifiedCertificate, guards, retirement,
+    visible, words,
 };
 pub use tray::Finished;
 pub use watch::{Missing, Position, Progress, Watch};

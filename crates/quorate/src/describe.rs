@@ -2,13 +2,14 @@
 
 use crate::clock::now_ms;
 use crate::terminal::{indent, table};
-use crate::visible;
+pub use quorate_client::words::{changes, life, suspect};
+use quorate_client::{visible, words::seats};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{
     Cast, DecisionView, Gap, GapCause, LockView, Outcome, ProposalView, Tally,
 };
 use quorate_protocol::{
-    Choice, ClauseCount, Clearance, Config, Epoch, Id, JointTally, Member, Millis, Name, Payload,
+    Choice, ClauseCount, Clearance, Config, Epoch, Id, JointTally, Millis, Name, Payload,
     ReportedKey, Rule, Succession, Suspect, Terms, Weight,
 };
 use std::fmt::Display;
@@ -20,7 +21,6 @@ pub const SHOWN_DIGITS: usize = 12;
 /// Narrow enough that a terminal does not wrap a payload out from behind its margin.
 const PAYLOAD_COLUMNS: usize = 72;
 const PREVIEW_COLUMNS: usize = 40;
-const DAY_MS: Millis = 86_400_000;
 /// The last moment of the year 9999.
 const LATEST_TIME_MS: Millis = 253_402_300_799_999;
 
@@ -69,17 +69,6 @@ pub fn from_now(at: Millis) -> String {
 
 pub fn moment(at: Millis) -> String {
     format!("{} ({})", time(at), from_now(at))
-}
-
-/// Exactly, and in no unit above a day, since months and years have no one length.
-pub fn life(ms: Millis) -> String {
-    let rest = quorate_node::duration::show(Duration::from_millis(ms % DAY_MS));
-    let days = count((ms / DAY_MS) as usize, "day").replace(' ', "");
-    match ms {
-        ..DAY_MS => rest,
-        _ if ms.is_multiple_of(DAY_MS) => days,
-        _ => format!("{days} {rest}"),
-    }
 }
 
 /// A time to the millisecond, for one that may be typed back.
@@ -161,15 +150,6 @@ pub fn past_holder(key: &PublicKey, then: &Epoch, live: &Epoch) -> String {
     }
 }
 
-/// A reported or pardoned key, by its holder's name if `config` seats it.
-pub fn suspect(suspect: &Suspect, config: &Config) -> String {
-    if *suspect == Suspect::LOST {
-        return "any key whose report was lost".into();
-    }
-    let seat = config.holders().find(|(_, key)| suspect.is(key));
-    seat.map_or("a key with no seat".into(), |(name, _)| format!("{name}'s key"))
-}
-
 pub fn report(reported: &ReportedKey, live: &Epoch) -> String {
     if reported.key == Suspect::LOST {
         return "REPORTS MAY BE LOST with part of the history, as in a restore. Ask the members which keys \
@@ -188,22 +168,6 @@ pub fn report(reported: &ReportedKey, live: &Epoch) -> String {
 pub fn accusation(terms: &Terms, parent: &Epoch) -> Option<(&'static str, String)> {
     let whose = suspect(&Suspect::Fingerprint(terms.accused()?), parent.config());
     Some(("accuses", format!("{whose}, so a thaw must revoke or pardon that")))
-}
-
-fn role(member: &Member, config: &Config) -> String {
-    match (member.weight, member.may_open) {
-        (0, _) if config.clauses().all(|it| !it.members.contains(&member.name)) => {
-            "opens only".into()
-        }
-        (weight, true) => format!("weight {weight}"),
-        (weight, false) => format!("weight {weight}, cannot open"),
-    }
-}
-
-/// The name, role and key of each member and guardian.
-fn seats(config: &Config) -> Vec<(Name, String, PublicKey)> {
-    let guardians = config.guardians().iter().map(|it| (it.name, "guardian".into(), it.key));
-    config.members.iter().map(|it| (it.name, role(it, config), it.key)).chain(guardians).collect()
 }
 
 pub fn quorum(config: &Config) -> String {
@@ -334,77 +298,6 @@ fn resilience(config: &Config) -> String {
     }
 }
 
-/// Every difference between two configurations, as a mark, a subject and a detail.
-pub fn changes(old: &Config, new: &Config) -> Vec<[String; 3]> {
-    let mut rows = Vec::new();
-    let mut row = |mark: &str, what: &dyn Display, detail| {
-        rows.push([mark.into(), what.to_string(), detail]);
-    };
-    let (before, after) = (seats(old), seats(new));
-    for (name, _, key) in before.iter().filter(|was| after.iter().all(|is| is.0 != was.0)) {
-        row("-", name, key.to_string());
-    }
-    for (name, role, key) in &after {
-        let Some((_, old_role, old_key)) = before.iter().find(|was| was.0 == *name) else {
-            row("+", name, format!("{key}, {role}"));
-            continue;
-        };
-        if old_key != key {
-            row("~", name, format!("new key {key}, in place of {old_key}"));
-        }
-        if old_role != role {
-            row("~", name, format!("{old_role} -> {role}"));
-        }
-    }
-    for rule in old.rules.iter().filter(|was| new.rules.iter().all(|is| is.name != was.name)) {
-        row("-", &format!("rule {}", rule.name), rule.condition());
-    }
-    for rule in new.rules.iter().filter(|is| !old.rules.contains(is)) {
-        let what = format!("rule {}", rule.name);
-        match old.rules.iter().find(|was| was.name == rule.name) {
-            Some(was) => row("~", &what, format!("{} -> {}", was.condition(), rule.condition())),
-            None => row("+", &what, rule.condition()),
-        }
-    }
-    for key in new.revoked.difference(&old.revoked) {
-        let holder = before.iter().find(|was| was.2 == *key);
-        let whose = holder.map_or("a key with no seat".into(), |was| format!("{}'s key", was.0));
-        row("!", &format!("revoke {whose}"), format!("{key}; what rests on it is held for good"));
-    }
-    if let (None, Some(reported)) = (&old.reported, &new.reported) {
-        let what = format!("{} is reported", suspect(&reported.key.into(), old));
-        row("!", &what, reported.key.to_string());
-    }
-    for key in new.pardon.iter().filter(|_| new.pardon != old.pardon).flat_map(|it| &it.keys) {
-        let what = format!("PARDON {}", suspect(key, old));
-        row("!", &what, format!("{key}; it was not stolen, so what it signed may be paid"));
-    }
-    let settings = |config: &Config| {
-        let (safeguards, recovery) = (config.safeguards.as_ref(), config.recovery());
-        let or_none = |value: Option<String>| value.unwrap_or("none".into());
-        [
-            ("threshold", or_none(config.rules.is_empty().then(|| config.threshold.to_string()))),
-            ("rotation threshold", config.rotation_threshold.to_string()),
-            ("stop threshold", config.stop_threshold.map_or("default".into(), |it| it.to_string())),
-            ("longest life", life(config.max_life_ms)),
-            ("frozen", config.frozen.to_string()),
-            (
-                "rotation delay",
-                or_none(safeguards.map(|it| it.rotation_delay_ms).filter(|ms| *ms > 0).map(life)),
-            ),
-            ("veto threshold", or_none(safeguards.map(|it| it.veto_threshold.to_string()))),
-            ("recovery threshold", or_none(recovery.map(|it| it.threshold.to_string()))),
-            ("recovery delay", or_none(recovery.map(|it| life(it.delay_ms)))),
-        ]
-    };
-    for ((what, was), (_, is)) in settings(old).into_iter().zip(settings(new)) {
-        if was != is {
-            row("~", &what, format!("{was} -> {is}"));
-        }
-    }
-    rows
-}
-
 /// The changes on one line, without their keys.
 pub fn change_summary(old: &Config, new: &Config) -> String {
     let brief = |[mark, what, detail]: [String; 3]| match mark.as_str() {
@@ -497,25 +390,19 @@ pub fn payload(payload: &Payload) -> String {
     };
     let size = count(payload.0.len(), "byte");
     let mut shown = format!("Payload ({size}, as {form}, SHA-256 {}):\n", Hash::of(&payload.0));
-    // No line follows the last break to show it, so it stays in the text as an escape.
-    let (lines, last_break) = text.split_at(text.strip_suffix('\n').unwrap_or(&text).len());
-    let mut lines = lines.split('\n').peekable();
-    while let Some(line) = lines.next() {
-        let line = line.to_owned() + if lines.peek().is_none() { last_break } else { "" };
+    for line in visible::lines(&text) {
         let margins = std::iter::once('|').chain(std::iter::repeat(':'));
-        for (margin, row) in margins.zip(wrap(&line, PAYLOAD_COLUMNS)) {
+        for (margin, row) in margins.zip(wrap(line, PAYLOAD_COLUMNS)) {
             shown += &format!("  {margin} {row}\n");
         }
     }
     shown
 }
 
-/// At least one row. Spaces at the end of `line` are shown as escapes.
+/// At least one row.
 fn wrap(line: &str, columns: usize) -> Vec<String> {
-    let words = line.trim_end_matches(' ');
-    let spaces = std::iter::repeat_n("\\u{20}".into(), line.len() - words.len());
     let (mut rows, mut row, mut used) = (Vec::new(), String::new(), 0);
-    for piece in visible::pieces(words, |_| false).chain(spaces) {
+    for piece in visible::line(line) {
         // The most that a terminal may give it: not all of them join emoji or draw Greek narrow.
         let width: usize = piece.chars().filter_map(UnicodeWidthChar::width_cjk).sum();
         if used + width > columns && used > 0 {
@@ -547,6 +434,7 @@ pub fn preview(payload: &Payload) -> String {
 mod tests {
     use super::*;
     use quorate_crypto::SecretKey;
+    use quorate_protocol::Member;
 
     #[test]
     fn the_heaviest_keys_are_assumed_lost_first() {
@@ -563,6 +451,7 @@ mod tests {
 
     #[test]
     fn a_duration_is_exact_and_reads_back() {
+        const DAY_MS: Millis = 86_400_000;
         let hour = DAY_MS / 24;
         for (ms, text) in [
             (1500, "1s 500ms"),

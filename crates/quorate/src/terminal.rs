@@ -13,7 +13,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 use unicode_width::UnicodeWidthStr;
 
-pub use crate::visible::escape;
+pub use quorate_client::visible::escape;
 
 /// Each is set once that stream may no longer block.
 static STDOUT: OnceLock<Outlet> = OnceLock::new();

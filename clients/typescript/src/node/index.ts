@@ -3,9 +3,10 @@
 import { createPrivateKey } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import { dirname, resolve } from "node:path";
-import { type Cluster, parseCluster } from "../cluster.js";
+import { type Cluster, parseCluster, parseToml } from "../cluster.js";
 import { Invalid, messageOf } from "../errors.js";
 import { PrivateKey } from "../keys.js";
+import type { Geneses } from "../streams.js";
 
 /** Reads `cluster.toml`, and the authorities and the token that it names. */
 export async function loadCluster(path: string): Promise<Cluster> {
@@ -21,6 +22,17 @@ export async function loadCluster(path: string): Promise<Cluster> {
     if (!cluster.token) throw new Invalid(`${token_file} holds no token`);
   }
   return cluster;
+}
+
+/** Reads a file with a line `"NAME" = "GENESIS"` for each committee. */
+export async function loadPins(path: string): Promise<Geneses> {
+  const pins = parseToml(await readFile(path, "utf8"), path);
+  if (Object.keys(pins).length === 0) throw new Invalid(`${path} pins no committee`);
+  for (const [name, genesis] of Object.entries(pins)) {
+    if (typeof genesis === "string" && /^[\da-f]{64}$/i.test(genesis)) continue;
+    throw new Invalid(`${path} has no genesis hash for ${name}; a name with a dot needs quotes`);
+  }
+  return pins as Geneses;
 }
 
 /** Reads a PKCS#8 or SEC1 file in PEM, such as `quorate key generate` writes. */

@@ -9,7 +9,7 @@
 use super::task::Host;
 use crate::error::{invalid, require};
 use crate::feed::{CheckedPage, FeedOptions, Notes, Payer, PayerOptions, Place};
-use crate::{Committee, Committees, Error, Reader, lock};
+use crate::{Committees, Error, Reader, lock};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{GapCause, Outcome};
@@ -73,13 +73,11 @@ struct Lean {
 }
 
 impl Feed {
-    pub fn new(given: FeedArguments, pinned: Option<Vec<Committee>>) -> Result<Self, Error> {
+    pub fn new(given: FeedArguments, committees: Arc<Committees>) -> Result<Self, Error> {
         let FeedArguments { committee, prefix, from_now, approvals_per_page, allow_gaps, .. } =
             given;
-        let has_none = pinned.as_ref().is_some_and(Vec::is_empty);
-        let committees = Arc::new(pinned.map(Committees::only).unwrap_or_default());
         require!(
-            !has_none && committee.is_none_or(|it| committees.covers(&it)),
+            !committees.covers_none() && committee.is_none_or(|it| committees.covers(&it)),
             "`pinned` has no committee of this feed, so it would give nothing"
         );
         let mut places = BTreeMap::new();

@@ -4,7 +4,7 @@ use super::items::Item;
 use super::task::Host;
 use super::{READS_AT_ONCE, VERIFIER, newer};
 use crate::guards::{self, Objection};
-use crate::{Committee, Committees, Error, Reader, lock};
+use crate::{Committees, Error, Reader, lock};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use quorate_protocol::reply::{Outcome, ProposalView};
 use quorate_protocol::{EpochNumber, Failure, Id, Name, Open, Refusal, Signed};
@@ -59,8 +59,7 @@ pub(super) struct Heard {
 }
 
 impl Inbox {
-    pub fn new(pinned: Option<Vec<Committee>>) -> Self {
-        let committees = pinned.map(Committees::only).unwrap_or_default();
+    pub fn new(committees: Committees) -> Self {
         Self { committees, told: Mutex::default(), held_back: Mutex::default() }
     }
 
@@ -109,7 +108,9 @@ impl Inbox {
                 heard.items.push(Item::decision(open.body.clone(), epoch, captured.hash()));
                 opens.push((open, captured));
             } else if let Some(seen) = notice.proposal {
-                heard.items.push(reader.proposal_seen(committee, seen).await?);
+                heard
+                    .items
+                    .push(Item::Proposal { seen: reader.proposal_seen(committee, seen).await? });
             }
         }
         let opens = Vec::from_iter(opens.iter().map(|(open, captured)| (open, &**captured)));

@@ -81,7 +81,7 @@ impl Timing {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Sought {
-    id: Id,
+    pub id: Id,
     /// That of its terms. Without it, a shard cannot say that the item never ran.
     generation_id: Option<GenerationId>,
     /// How long to wait for its end.
@@ -151,7 +151,11 @@ impl Reader<Host> {
         Ok(Some(Ending { clearance: proof.clearance(&of.head()), proof, roster }))
     }
 
-    pub(super) async fn rotation(&self, of: &Committee, sought: Sought) -> Result<Item, Error> {
+    pub(super) async fn rotation(
+        &self,
+        of: &Committee,
+        sought: Sought,
+    ) -> Result<ProposalView, Error> {
         let seen: ProposalView = self.service.get(sought.ask(of, "proposals")).await?;
         require!(seen.proposal.body.id() == sought.id, "the answer holds another proposal");
         self.proposal_seen(of, seen).await
@@ -161,12 +165,12 @@ impl Reader<Host> {
         &self,
         of: &Committee,
         seen: ProposalView,
-    ) -> Result<Item, Error> {
+    ) -> Result<ProposalView, Error> {
         self.check_proposal(of, &seen.proposal).await?;
         let body @ Proposal { next, .. } = &seen.proposal.body;
         if seen.outcome == Outcome::Executed {
             self.check_activated(of, next.number(), next.hash()).await?;
         }
-        Ok(Item::Proposal { seen: ProposalView { id: body.id(), ..seen } })
+        Ok(ProposalView { id: body.id(), ..seen })
     }
 }

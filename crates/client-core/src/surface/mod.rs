@@ -20,12 +20,14 @@ mod http;
 mod inboxes;
 mod items;
 mod newer;
+mod review;
 mod saved;
 mod session;
 mod task;
 mod writes;
 
 pub use calls::call;
+pub use review::Review;
 pub use session::Session;
 pub use task::{Step, Task};
 pub use writes::Write;

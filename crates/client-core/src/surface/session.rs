@@ -2,17 +2,17 @@
 
 use super::feeds::{Feed, FeedArguments};
 use super::inboxes::Inbox;
-use super::items::{Sought, Timing};
+use super::items::{Item, Sought, Timing};
 use super::task::{Host, Task};
 use super::writes::{self, Outgoing};
 use super::{VERIFIER, operations, parse};
 use crate::error::invalid;
-use crate::{Committee, Error, Reader, Roster, lock};
+use crate::{Committee, Committees, Error, Reader, Roster, lock};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Opened;
 use quorate_protocol::{
-    Epoch, EpochNumber, Id, Millis, Name, Open, Proposal, Reference, ShardId, Signed,
+    Epoch, EpochNumber, Id, Millis, Name, Open, Proposal, Reference, ShardId, Signed, Subject,
 };
 use serde_json::json;
 use std::any::Any;
@@ -104,26 +104,25 @@ impl Session {
             "find"(committee: Handle, reference: Reference) =>
                 reader.find(&pin(committee)?, reference).await?,
             "rotation"(committee: Handle, item: Sought) =>
-                reader.rotation(&pin(committee)?, item).await?,
+                Item::Proposal { seen: reader.rotation(&pin(committee)?, item).await? },
             // It gives null if the decision is still open after the wait.
             "ending"(committee: Handle, item: Sought) =>
                 reader.ending(&pin(committee)?, item).await?,
-            // Why a person should think twice about approving, as of the last `live`.
-            "objection"(committee: Handle, epoch: EpochNumber, id: Id, voter: PublicKey) =>
-                reader.objection(&pin(committee)?, epoch, id, &voter).await?,
+            "review"(committee: Handle, subject: Subject, item: Sought, voter: PublicKey) =>
+                reader.review(&pin(committee)?, subject, item, &voter).await?,
             // At most one batch. `writes.rs` says how to answer its asks.
             "submit"(writes: Vec<Outgoing>) => writes::submit(&reader, writes).await?,
 
             // The host follows `/inbox`, and passes on the data of its events.
-            "inbox"(pinned: Option<Vec<Handle>>) => hold(Inbox::new(pins(pinned)?)),
+            "inbox"(pinned: Option<Vec<Handle>>, geneses: Option<Geneses>) => hold(Inbox::new(pins(pinned, geneses)?)),
             "notices"(inbox: Handle, events: Vec<String>) =>
                 held::<Inbox>(inbox)?.hear(&reader, &events).await?,
             "inbox_committee"(inbox: Handle, name: Name) =>
                 hold(held::<Inbox>(inbox)?.committees.get(&reader, name).await?),
 
             // A feed. `feeds.rs` says how to drive it.
-            "feed"(options: FeedArguments, pinned: Option<Vec<Handle>>) => {
-                let feed = Feed::new(options, pins(pinned)?)?;
+            "feed"(options: FeedArguments, pinned: Option<Vec<Handle>>, geneses: Option<Geneses>) => {
+                let feed = Feed::new(options, pins(pinned, geneses)?.into())?;
                 json!({"shards": feed.shards(), "unmarked": feed.unmarked(), "feed": hold(feed)})
             },
             "fetch_page"(feed: Handle, shard: ShardId) =>
@@ -150,6 +149,12 @@ pub(super) fn pin(handle: Handle) -> Result<Committee, Error> {
     held(handle).map(Arc::unwrap_or_clone)
 }
 
-fn pins(handles: Option<Vec<Handle>>) -> Result<Option<Vec<Committee>>, Error> {
-    handles.map(|all| all.into_iter().map(pin).collect()).transpose()
+type Geneses = BTreeMap<Name, Hash>;
+
+/// With neither, a stream gives the items of any committee.
+fn pins(handles: Option<Vec<Handle>>, geneses: Option<Geneses>) -> Result<Committees, Error> {
+    Ok(match handles {
+        Some(all) => Committees::only(all.into_iter().map(pin).collect::<Result<Vec<_>, _>>()?),
+        None => geneses.map(Committees::by_genesis).unwrap_or_default(),
+    })
 }

@@ -95,6 +95,8 @@ impl Committee {
 #[derive(Debug, Default)]
 pub struct Committees {
     known: Mutex<BTreeMap<Name, Committee>>,
+    /// Of those whose chains are read only once the stream meets them.
+    geneses: BTreeMap<Name, Hash>,
     is_closed: bool,
 }
 
@@ -102,12 +104,21 @@ impl Committees {
     /// These and no others.
     pub fn only(pinned: impl IntoIterator<Item = Committee>) -> Self {
         let known = pinned.into_iter().map(|it| (it.name(), it)).collect();
-        Self { known: Mutex::new(known), is_closed: true }
+        Self { known: Mutex::new(known), is_closed: true, ..Self::default() }
+    }
+
+    /// Those with these geneses, and no others.
+    pub fn by_genesis(geneses: BTreeMap<Name, Hash>) -> Self {
+        Self { geneses, is_closed: true, ..Self::default() }
     }
 
     /// Whether the stream gives the items of this committee.
     pub fn covers(&self, name: &Name) -> bool {
-        !self.is_closed || lock(&self.known).contains_key(name)
+        !self.is_closed || self.geneses.contains_key(name) || lock(&self.known).contains_key(name)
+    }
+
+    pub(crate) fn covers_none(&self) -> bool {
+        self.is_closed && self.geneses.is_empty() && lock(&self.known).is_empty()
     }
 
     /// The pin of a committee that it covers.
@@ -115,8 +126,8 @@ impl Committees {
         if let Some(known) = lock(&self.known).get(&name) {
             return Ok(known.clone());
         }
-        require!(!self.is_closed, "{name} is not pinned");
-        let met = reader.committee(name, None, None).await?;
+        require!(self.covers(&name), "{name} is not pinned");
+        let met = reader.committee(name, self.geneses.get(&name).copied(), None).await?;
         Ok(lock(&self.known).entry(name).or_insert(met).clone())
     }
 }

@@ -44,6 +44,21 @@ pub fn pieces(text: &str, keep: impl Fn(char) -> bool) -> impl Iterator<Item = C
     })
 }
 
+/// At least one. No line follows the last break to show it, so that stays in the text.
+pub fn lines(text: &str) -> Vec<&str> {
+    let mut lines = Vec::from_iter(text.strip_suffix('\n').unwrap_or(text).split('\n'));
+    if let Some(last) = lines.last_mut().filter(|_| text.ends_with('\n')) {
+        *last = &text[text.len() - last.len() - 1..];
+    }
+    lines
+}
+
+/// The [`pieces`] of one of the [`lines`]. Spaces at its end are escapes too.
+pub fn line(line: &str) -> impl Iterator<Item = Cow<'_, str>> {
+    let words = line.trim_end_matches(' ');
+    pieces(words, |_| false).chain(std::iter::repeat_n("\\u{20}".into(), line.len() - words.len()))
+}
+
 /// How many bytes of `cluster`, with which `text` starts, stand for themselves.
 fn visible_length(cluster: &str, text: &str) -> usize {
     if emojis::get(cluster).is_some_and(|emoji| emoji.as_str() == cluster) {

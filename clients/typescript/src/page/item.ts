@@ -1,0 +1,164 @@
+/** One decision or proposal, with the buttons that vote on it. */
+
+import type { Decision, Rotation, wire } from "../index.js";
+import { persistently, sleep } from "../waiting.js";
+import { type Content, Desk, type Tone, buttons, card, code, el, facts, fill } from "./dom.js";
+import { folded, heading, notice, sentence, small, time, trouble } from "./dom.js";
+import { changesCard, payloadCard } from "./matter.js";
+import type { MemberVisit } from "./visit.js";
+
+const REFRESH_EVERY_MS = 4000;
+
+const DEEDS = { approve: "approved", reject: "rejected", veto: "vetoed", withdraw: "withdrew" };
+const ENDINGS: Partial<Record<wire.Outcome | wire.Clearance, [Tone, string]>> = {
+  clear: ["good", "It is approved."],
+  frozen: ["warn", "It is approved, but held until the committee thaws."],
+  revoked: ["bad", "It was approved with a stolen key, and is held for good."],
+  executed: ["good", "It has taken effect."],
+  expired: ["warn", "It has expired."],
+  stale: ["warn", "Another change took effect first."],
+};
+
+function meter({ of, has, needs }: wire.Condition): Content {
+  const bar = el("progress", { max: needs, value: has, ariaLabel: of });
+  return el(
+    "div",
+    { className: "condition" },
+    el("span", {}, of),
+    el("span", {}, has > needs ? `${has}, and needs ${needs}` : `${has} of ${needs}`),
+    bar,
+  );
+}
+
+function standing(review: wire.Review): Content {
+  const who = (choice: wire.Choice) =>
+    review.votes.flatMap((it) => (it.choice === choice ? [it.voter] : [])).join(", ");
+  const delay = review.subject === "proposal" && review.delay;
+  const canExpire = review.outcome === "open" && !(delay && delay.ends_ms);
+  return card(
+    "Votes",
+    review.conditions.map(meter),
+    delay && meter(delay.vetoes),
+    facts({
+      Approved: who("approve"),
+      Rejected: who("reject"),
+      Vetoed: who("veto"),
+      Expires: canExpire && time(review.deadline_ms),
+    }),
+    delay &&
+      small(
+        `Once approved it waits ${delay.length}. Then only vetoes stop it, and no rejection does.`,
+      ),
+  );
+}
+
+function news(review: wire.Review, own: wire.PublicKey): Content {
+  const deeds = review.votes.flatMap((it) => (it.key === own ? [DEEDS[it.choice]] : []));
+  const yours = deeds.length > 0 && `You ${deeds.join(" and ")} this. `;
+  if (review.outcome !== "open") {
+    const ending = (review.subject === "decision" && review.clearance) || review.outcome;
+    const [tone, text] = ENDINGS[ending] ?? ["warn", `It was ${review.outcome}.`];
+    return notice(tone, yours, text);
+  }
+  const due = review.subject === "proposal" && review.delay?.ends_ms;
+  return [
+    yours && notice("good", yours),
+    due
+      ? notice("bad", `It is approved, and takes effect ${time(due)} unless it is vetoed.`)
+      : null,
+    review.warnings.map((it) => notice("bad", sentence(it))),
+  ];
+}
+
+export async function itemView(
+  visit: MemberVisit,
+  name: string,
+  kind: "decision" | "rotation",
+  id: string,
+) {
+  visit.show(heading("Verifying…"));
+  return follow(visit, await (await visit.committee(name))[kind](id, visit));
+}
+
+async function follow({ signer, signal, show }: MemberVisit, item: Decision | Rotation) {
+  const [own, desk] = [signer.publicKey, new Desk()];
+  const [votes, controls] = [el("div", {}), el("div", {})];
+  const [said, outage] = [el("div", { role: "status" }), el("div", { role: "status" })];
+  const drawn = new Map<Element, string>();
+  let review = await item.review(own, { signal });
+
+  /** A part that has not changed keeps its focus and its tick. */
+  function redraw(part: Element, basis: unknown, content: () => Content) {
+    if (drawn.get(part) !== JSON.stringify(basis)) fill(part, content());
+    drawn.set(part, JSON.stringify(basis));
+  }
+
+  function draw(latest: wire.Review) {
+    review = latest;
+    fill(outage);
+    redraw(votes, review, () => standing(review));
+    redraw(said, review, () => news(review, own));
+    redraw(controls, [review.choices, review.warnings], ballot);
+  }
+
+  async function vote(choice: wire.Choice, warned: readonly string[]) {
+    if (choice === "approve") {
+      // The person may have read for minutes.
+      draw(await item.review(own, { signal }));
+      if (review.outcome !== "open" || review.warnings.some((it) => !warned.includes(it))) {
+        desk.tell(notice("warn", "Nothing was signed, because this has just changed."));
+        return;
+      }
+    }
+    await item.vote(choice, signer);
+    draw(await latest());
+    desk.tell();
+  }
+
+  function ballot(): Content {
+    const { choices, warnings } = review;
+    const button = (choice: wire.Choice, label: string, look: string) =>
+      choices.includes(choice) && desk.button(label, look, () => vote(choice, warnings));
+    const isConsent = review.subject === "proposal" && review.is_consent;
+    const approve = button("approve", isConsent ? "Consent and join" : "Approve", "main");
+    const all = buttons(approve, button("reject", "Reject", "bad"), button("veto", "Veto", "bad"));
+    if (!approve || warnings.length === 0) return all;
+    const tick = el("input", {
+      type: "checkbox",
+      onchange: () => void (approve.disabled = !tick.checked),
+    });
+    approve.disabled = true;
+    return [el("label", {}, tick, "I have read the warnings"), all];
+  }
+
+  function latest() {
+    const onOutage = (failure: Error) => fill(outage, trouble(failure));
+    return persistently({ signal, onOutage }, () => item.review(own, { signal }));
+  }
+
+  const { name, genesis } = item.committee;
+  const decision = item.subject === "decision" ? item : undefined;
+  draw(review);
+  show(
+    heading(decision ? "Decision in " : "Change of ", el("span", { translate: false }, name)),
+    facts({
+      Reference: review.subject === "decision" && review.reference,
+      Rule: decision?.rule,
+      [decision ? "Opened by" : "Proposed by"]: review.author ?? "a key with no seat",
+    }),
+    review.subject === "proposal"
+      ? changesCard(review, own)
+      : decision && payloadCard(review, decision),
+    votes,
+    said,
+    controls,
+    desk.status,
+    outage,
+    folded("Identifiers", facts({ Id: code(item.id), Genesis: code(genesis) })),
+  );
+  // A freeze can hold even an approval that has ended.
+  for (;;) {
+    await sleep(REFRESH_EVERY_MS, signal);
+    draw(await latest());
+  }
+}

@@ -1,0 +1,104 @@
+/** The page to approve on. It shows only what the core has verified against the pins of its own host. */
+
+import { type ErrorBody, failureOf } from "../errors.js";
+import { Client, type Committee, type Geneses, Invalid, Refused } from "../index.js";
+import type { Settings } from "../node/site.js";
+import { type Content, Desk, buttons, el, fill, heading, para, trouble } from "./dom.js";
+import { itemView } from "./item.js";
+import { enrolView, keyView, savedSigner } from "./key.js";
+import { theftView } from "./theft.js";
+import type { Visit } from "./visit.js";
+import { waitingView } from "./waiting.js";
+
+const part = (tag: string) => document.querySelector(tag) as HTMLElement;
+
+function show(...content: Content[]): void {
+  fill(part("main"), el("div", {}, content));
+  document.title = part("h1").textContent;
+  part("h1").focus();
+}
+
+function showFailure(error: unknown): void {
+  const again = el("button", { onclick: () => location.reload() }, "Try again");
+  show(heading("This cannot be shown"), trouble(error), buttons(again));
+}
+
+async function read<T>(path: string, token?: string): Promise<T> {
+  const answer = await fetch(path, { headers: token ? { authorization: `Bearer ${token}` } : {} });
+  const body: unknown = await answer.json();
+  if (!answer.ok) throw failureOf(body as ErrorBody);
+  return body as T;
+}
+
+/** The pins, and the token that was needed for them. */
+async function signIn(): Promise<[Geneses, string?]> {
+  const saved = localStorage.getItem("token") ?? undefined;
+  try {
+    return [await read("/pins.json", saved), saved];
+  } catch (error) {
+    if (!(error instanceof Refused && error.code === "unauthenticated")) throw error;
+  }
+  return new Promise((resolve) => {
+    const [desk, input] = [new Desk(), el("input", { type: "password", required: true })];
+    const form = desk.form("Access token", input, "Continue", async () => {
+      const token = input.value.trim();
+      if (!/^[ -~]+$/.test(token))
+        throw new Invalid("a token has only plain letters, digits and signs");
+      resolve([await read("/pins.json", token), token]);
+      localStorage.setItem("token", token);
+    });
+    const about = para(
+      "Enter the token that your firm gave you. It lets you read, and signs nothing.",
+    );
+    show(heading("Sign in"), about, form, desk.status);
+  });
+}
+
+function route(visit: Visit): Promise<void> | void {
+  const signer = savedSigner();
+  if (!signer) return enrolView(visit);
+  const [place, name, kind, id] = location.hash.slice(2).split("/").map(decodeURIComponent);
+  const member = { ...visit, signer };
+  if (place === "key") return keyView(member);
+  if (place === "theft") return theftView(member);
+  if (place !== "committees" || !name || !id) return waitingView(member);
+  return itemView(member, name, kind === "proposals" ? "rotation" : "decision", id);
+}
+
+async function start(): Promise<void> {
+  const { origin, cluster } = await read<Settings>("/settings.json");
+  // A passkey that was made under another name would be lost with that name.
+  if (origin !== location.origin) throw new Invalid(`open this page as ${origin}`);
+  const [pins, token] = await signIn();
+  const client = new Client({ ...cluster, token }, { gateway: origin, timeoutMs: 30_000 });
+  const verified = new Map<string, Committee>();
+  const committee = async (name: string) => {
+    if (!Object.hasOwn(pins, name)) throw new Invalid("that committee is not one of this firm's");
+    const it = verified.get(name) ?? (await client.committee(name, { genesis: pins[name] ?? "" }));
+    verified.set(name, it);
+    return it;
+  };
+
+  let leaving = new AbortController();
+  const go = (address?: string) => {
+    if (address) history.pushState(null, "", address);
+    leaving.abort();
+    const { signal } = (leaving = new AbortController());
+    part("nav").hidden = !savedSigner();
+    for (const link of part("nav").querySelectorAll("a")) {
+      link.ariaCurrent = link.hash === (location.hash || "#/") ? "page" : null;
+    }
+    const showHere = (...content: Content[]) => {
+      if (!signal.aborted) show(content);
+    };
+    Promise.resolve({ client, pins, committee, signal, show: showHere, go })
+      .then(route)
+      .catch((error: unknown) => {
+        if (!signal.aborted) showFailure(error);
+      });
+  };
+  addEventListener("hashchange", () => go());
+  go();
+}
+
+start().catch(showFailure);

@@ -1,0 +1,68 @@
+/** What a vote would sign. It is drawn once, since nothing in it can change. */
+
+import type { Decision, wire } from "../index.js";
+import {
+  type Content,
+  card,
+  code,
+  count,
+  el,
+  facts,
+  folded,
+  list,
+  notice,
+  para,
+  small,
+} from "./dom.js";
+
+type Of<Subject> = Extract<wire.Review, { subject: Subject }>;
+
+const ESCAPE = /(\\u\{[\da-f]+\}|\\.)/;
+const RIGHT_TO_LEFT =
+  /[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]/u;
+
+const MARKS: Record<string, [verb: string, tone: string]> = {
+  "+": ["Adds ", "good"],
+  "-": ["Removes ", "bad"],
+  "~": ["Changes ", "warn"],
+};
+
+export function payloadCard({ lines, is_text }: Of<"decision">, { payload }: Decision): Content {
+  const marked = (line: string) =>
+    code(line.split(ESCAPE).map((part, at) => (at % 2 ? el("mark", {}, part) : part)));
+  const block = (className: string) => el("div", { className }, lines.map(marked));
+  return card(
+    `What you sign: ${count(payload.length, "byte")}${is_text ? "" : ", in hex"}`,
+    block("payload"),
+    lines.some((it) => ESCAPE.test(it)) &&
+      small("A marked escape stands for a backslash, or for what cannot be seen."),
+    lines.some((it) => RIGHT_TO_LEFT.test(it)) && [
+      notice(
+        "warn",
+        "Right-to-left text can change the order of numbers. Here it is in the order of its bytes.",
+      ),
+      block("payload ordered"),
+    ],
+  );
+}
+
+export function changesCard({ changes, seats }: Of<"proposal">, own: wire.PublicKey): Content {
+  const change = ([mark, what, detail]: readonly [string, string, string]) => {
+    const [verb, className] = MARKS[mark] ?? ["", "bad"];
+    const [from, to] = detail.split(" -> ");
+    const whose = detail.includes(own) && " (your key)";
+    return [
+      el("strong", { className }, verb, what, whose),
+      to ? facts({ From: from, To: to }) : small(code(detail)),
+    ];
+  };
+  const seat = ([name, role, key]: readonly [string, string, string]) => [
+    el("strong", {}, name, key === own && " (you)"),
+    `, ${role}`,
+    small(code(key)),
+  ];
+  return [
+    card("What it changes", changes.length > 0 ? list(changes.map(change)) : para("No change.")),
+    folded(`Afterwards it has ${count(seats.length, "key")}`, list(seats.map(seat))),
+  ];
+}

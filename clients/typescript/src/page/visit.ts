@@ -1,0 +1,19 @@
+import type { Client, Committee, Geneses, Signer } from "../index.js";
+import type { Content } from "./dom.js";
+
+/** What a view is given. */
+export interface Visit {
+  client: Client;
+  pins: Geneses;
+  /** It is verified against its pin. One that has none is refused. */
+  committee: (name: string) => Promise<Committee>;
+  /** It aborts when the person leaves the view. */
+  signal: AbortSignal;
+  show: (...content: Content[]) => void;
+  /** Draws the view afresh, at another address if one is given. */
+  go: (address?: string) => void;
+}
+
+export interface MemberVisit extends Visit {
+  signer: Signer;
+}

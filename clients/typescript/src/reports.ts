@@ -1,0 +1,60 @@
+import type { Client } from "./client.js";
+import type { Committee } from "./committee.js";
+import { call } from "./core.js";
+import { hashOf } from "./epochs.js";
+import { Failure } from "./errors.js";
+import { type Signer, signaturesBy } from "./keys.js";
+import { type Abortable, inTurns } from "./waiting.js";
+import type { PublicKey, Reports } from "./wire.js";
+import { after, unsent } from "./writes.js";
+
+/** A committee that cannot be read holds up no other's report. */
+export async function reportAll(
+  client: Client,
+  stolen: PublicKey,
+  committees: readonly Committee[],
+  by: Signer,
+  options?: Abortable,
+): Promise<(Reports | Failure)[]> {
+  const results = new Map<Committee, Reports | Failure>();
+  const draft = async (committee: Committee) => {
+    try {
+      const epoch = await committee.refresh(options);
+      return [
+        { committee, ...call<{ since: number; message: string }>("report", { epoch, stolen }) },
+      ];
+    } catch (error) {
+      if (!(error instanceof Failure)) throw error;
+      results.set(committee, error);
+      return [];
+    }
+  };
+  const drafts = (await inTurns(committees, draft)).flat();
+  const signatures = await signaturesBy(
+    by,
+    drafts.map((it) => it.message),
+  );
+  const signed = drafts.map(({ committee, since }, at) => {
+    const about = { committee: committee.name, genesis: committee.genesis, since, stolen };
+    const report = { ...about, reporter: by.publicKey, signature: signatures[at] ?? "" };
+    return { committee, request: unsent({ report }) };
+  });
+  const replies = await client.batch(
+    signed.map((it) => it.request),
+    options,
+  );
+  await inTurns(signed, async ({ committee, request }, at) => {
+    const reply = replies[at] as Reports | Failure;
+    const result =
+      reply instanceof Failure ? reply : after(request, checked(committee, reply, options));
+    results.set(committee, await result);
+  });
+  return committees.map((it) => results.get(it) as Reports | Failure);
+}
+
+/** Only the epoch can be checked. The rest is the server's word. */
+export async function checked(of: Committee, reports: Reports, options?: Abortable) {
+  const { epoch } = reports;
+  await of.run("check_activated", { number: epoch.number, hash: hashOf(epoch) }, options);
+  return reports;
+}

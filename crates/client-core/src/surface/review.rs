@@ -1,0 +1,201 @@
+//! What a person reads before voting.
+
+use super::items::Sought;
+use super::task::Host;
+use crate::error::invalid;
+use crate::guards::Hindsight;
+use crate::{Committee, Error, Reader, visible, words};
+use quorate_crypto::PublicKey;
+use quorate_protocol::proof::Certificate;
+use quorate_protocol::reply::{Cast, Outcome, ProposalView};
+use quorate_protocol::*;
+use schemars::JsonSchema;
+use serde::Serialize;
+use std::sync::Arc;
+
+/// An item as one key should see it. All is verified, but for a proposal's votes and their effect.
+#[derive(Serialize, JsonSchema)]
+pub struct Review {
+    outcome: Outcome,
+    /// Who opened or proposed it.
+    author: Option<Name>,
+    /// When it expires, unless it is approved by then.
+    deadline_ms: Millis,
+    /// Why to think twice about approving.
+    warnings: Vec<String>,
+    /// All that its approval takes.
+    conditions: Vec<Condition>,
+    votes: Vec<Cast>,
+    /// The votes of this key that would count now.
+    choices: Vec<Choice>,
+    #[serde(flatten)]
+    matter: Matter,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct Condition {
+    /// Whose votes count.
+    of: String,
+    has: Weight,
+    needs: Weight,
+}
+
+#[derive(Serialize, JsonSchema)]
+#[serde(tag = "subject", rename_all = "snake_case")]
+enum Matter {
+    Decision {
+        /// Every byte of the payload. In text, each backslash begins an escape for what cannot be seen.
+        lines: Vec<String>,
+        /// Otherwise the payload is in hex.
+        is_text: bool,
+        /// It has such escapes too.
+        reference: Option<String>,
+        clearance: Option<Clearance>,
+    },
+    Proposal {
+        /// Each is a mark, which is one of `+-~!`, a subject and a detail.
+        changes: Vec<(String, String, String)>,
+        /// The name, role and key of each member and guardian that it would leave.
+        seats: Vec<(Name, String, PublicKey)>,
+        /// Whether this key's approval is its consent to join.
+        is_consent: bool,
+        delay: Option<Delay>,
+    },
+}
+
+/// What an approved proposal must sit out.
+#[derive(Serialize, JsonSchema)]
+struct Delay {
+    /// Such as `1day 12h`.
+    length: String,
+    /// Present while it waits.
+    ends_ms: Option<Millis>,
+    vetoes: Condition,
+}
+
+impl Reader<Host> {
+    pub(super) async fn review(
+        &self,
+        of: &Committee,
+        subject: Subject,
+        item: Sought,
+        voter: &PublicKey,
+    ) -> Result<Review, Error> {
+        let mut review = if subject == Subject::Decision {
+            let certificate = self.certificate(of, item.id).await?;
+            self.live(of).await?;
+            of_decision(&certificate, of.head(), voter)?
+        } else {
+            let seen = self.rotation(of, item).await?;
+            let parent = self.epoch(of, seen.proposal.body.next.number() - 1).await?;
+            of_proposal(seen, &parent, voter)
+        };
+        let is_veto = |choice: &Choice| *choice == Choice::Veto;
+        for cast in review.votes.iter().filter(|it| it.key == *voter) {
+            review.choices.retain(|it| is_veto(it) != is_veto(&cast.choice));
+        }
+        review.choices.retain(|_| review.outcome == Outcome::Open);
+        Ok(review)
+    }
+}
+
+fn condition(of: impl ToString, has: impl Into<Weight>, needs: impl Into<Weight>) -> Condition {
+    Condition { of: of.to_string(), has: has.into(), needs: needs.into() }
+}
+
+fn verdicts(may_vote: bool) -> Vec<Choice> {
+    if may_vote { vec![Choice::Approve, Choice::Reject] } else { Vec::new() }
+}
+
+fn of_decision(it: &Certificate, live: Arc<Epoch>, voter: &PublicKey) -> Result<Review, Error> {
+    let (open, jury) = (&it.open.body, it.jury().map_err(invalid)?);
+    let cast = |by: &Endorsement, choice| {
+        Some(Cast { voter: it.epoch.name_of(&by.key)?, key: by.key, choice })
+    };
+    let approvals = it.approvals.iter().filter_map(|by| cast(by, Choice::Approve));
+    let rejections = it.rejections.iter().filter_map(|by| cast(by, Choice::Reject));
+    let votes = Vec::from_iter(approvals.chain(rejections));
+    let conditions = match jury.rule() {
+        Some(rule) => Vec::from_iter(rule.clauses.iter().zip(jury.clauses(&votes)).map(of_clause)),
+        None => {
+            let tally = jury.count(it.approvals.iter().map(|by| &by.key), []);
+            vec![condition("Approvals", tally.approvals, tally.threshold)]
+        }
+    };
+    let text = str::from_utf8(&open.payload.0);
+    let lines = match text {
+        Ok(text) => visible::lines(text).iter().map(|it| visible::line(it).collect()).collect(),
+        Err(_) => vec![hex::encode(&open.payload.0)],
+    };
+    let reference = open.reference.as_ref().map(|it| visible::line(it.as_str()).collect());
+    let matter = Matter::Decision {
+        reference,
+        lines,
+        is_text: text.is_ok(),
+        clearance: it.clearance(&live),
+    };
+    let objection = Hindsight::of(it, live).objection(&it.epoch, &open.opener, voter);
+    Ok(Review {
+        outcome: it.outcome,
+        author: Some(jury.opener().name),
+        deadline_ms: open.terms.deadline_ms,
+        warnings: objection.map(|it| it.doubts).unwrap_or_default(),
+        conditions,
+        votes,
+        choices: verdicts(jury.has(voter)),
+        matter,
+    })
+}
+
+/// It leaves out an opener who has no vote.
+fn of_clause((clause, count): (&Clause, ClauseCount)) -> Condition {
+    let voters = [&count.approved[..], &count.rejected, &count.waiting].concat();
+    let names = clause.members.iter().filter(|it| voters.contains(it)).map(Name::as_str);
+    condition(Vec::from_iter(names).join(", "), count.approved.len() as Weight, count.need)
+}
+
+fn of_proposal(seen: ProposalView, parent: &Epoch, voter: &PublicKey) -> Review {
+    let body @ Proposal { next, proposer, terms } = &seen.proposal.body;
+    let succession = Succession::of(parent, body);
+    let (tally, whole) = (seen.tally, succession.tally([]));
+    let deciders = if succession.is_recovery() { "Guardians" } else { "Present members" };
+    let consents = whole.consents_missing.saturating_sub(tally.consents_missing);
+    let mut conditions = vec![
+        condition(deciders, tally.old_weight, whole.old_needed),
+        condition("Future members", tally.new_weight, whole.new_needed),
+        condition("Consents of new keys", consents, whole.consents_missing),
+    ];
+    conditions.retain(|it| it.needs > 0);
+
+    let recovery = "it is a RECOVERY, in which the guardians replace the members".to_owned();
+    let accusation = terms.accused().map(|it| {
+        let whose = words::suspect(&Suspect::Fingerprint(it), parent.config());
+        format!("it accuses {whose}, so a thaw must revoke or pardon that")
+    });
+    let warnings = succession.is_recovery().then_some(recovery).into_iter().chain(accusation);
+
+    let vetoes = seen.lock.map_or(0, |it| it.veto_weight);
+    let delay = succession.delay_ms().map(|ms| Delay {
+        length: words::life(ms),
+        ends_ms: seen.executes_ms(),
+        vetoes: condition("Vetoes", vetoes, succession.veto_threshold()),
+    });
+    let mut choices = verdicts(succession.has_a_say(voter) && !seen.is_waiting());
+    choices.extend((delay.is_some() && parent.weight_of(voter) > 0).then_some(Choice::Veto));
+    let changes = words::changes(parent.config(), next.config());
+    Review {
+        outcome: seen.outcome,
+        author: parent.name_of(proposer),
+        deadline_ms: terms.deadline_ms,
+        warnings: warnings.collect(),
+        conditions,
+        choices,
+        matter: Matter::Proposal {
+            changes: changes.into_iter().map(Into::into).collect(),
+            seats: words::seats(next.config()),
+            is_consent: succession.say(voter).is_added,
+            delay,
+        },
+        votes: seen.votes,
+    }
+}
