@@ -9,6 +9,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Alarms, and revoking a seat that is yet to come](rules/alarms.md): A wait that begins is an alarm, in a list of its own.
 - [A true signature behind a forged one](rules/forged-votes.md): A true signature behind a forged one.
 - [A loss stands as a report](rules/lost-reports.md): After a restore, the service refuses each committee's next thaw until a quorum signs a pardon of `lost`.
+- [Named rules: clauses in the epoch, chosen at the open](rules/named-rules.md): An epoch has a threshold or named rules. A decision names one, a single `Jury` counts it everywhere, and a decision without a rule has no more bytes than before.
 - [References](rules/references.md): A caller's own id is kept unique by sorted tables that are derived from the archive.
 - [Reports: the service stops a stolen key](rules/reports.md): Members sign reports that add up to a freeze, the shard refuses a thaw that leaves one unsettled, and a proposal may bring all its approvals.
 - [Revoked keys, and the clearance of an approval](rules/revocation.md): Every epoch lists all revoked keys, and old clients cannot pay past one.
@@ -97,6 +98,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A refilled replica votes before it has the history](fleet/refill.md): A wiped replica votes before it has copied the history.
 - [The relay: a hypercube, with waves out and questions in](fleet/relay.md): Waves and questions travel over a hypercube.
 - [Reviving a dead node](fleet/revival.md): A detached order gives a node's number to a new key. To the protocols that is a restart on an empty disk, so they did not change.
+- [Rolling upgrades](fleet/rolling-upgrades.md): A release speaks two levels, and keeps to the lower until the fleet committee orders the higher. The level then spreads with every frame, so no node stores what its data directory does not declare.
 - [A storm of rotations, as a group commit](fleet/storms.md): In a storm every wave goes by one node, which sends them down one tree every 24 ms.
 - [Whom a sweep waits for](fleet/sweep.md): A sweep ends on a sure majority, or on every node that is not written off.
 - [Two dead ends: a frozen fleet committee, and a node that knows nobody](fleet/ways-back.md): A frozen fleet committee, and a node that knows nobody.
@@ -314,6 +316,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A signer's fresh epoch](clients/fresh-epochs.md): A signer makes one read for many approvals.
 - [Readers resume by lineage, and not by dates](clients/lineage.md): A bookmark names its generation by id, with its ancestors' ends and its reader's start, and one function on the node locates it.
 - [Clients that outlive new values](clients/new-values.md): A client is lenient about what it is told, and strict about what it signs.
+- [What old programs still cost](clients/old-programs.md): A node cannot tell a client of 0.3.0 from one of 0.7.0, so the fence that keeps the first from paying a thief stays.
 - [One runner for every program of a user's](clients/one-runner-of-programs.md)
 - [References and durations, as people type them](clients/pasted-text.md): References and durations as people paste them.
 - [Long chains in the Python client](clients/python-long-chains.md): How the Python client verifies a chain of 10,000 epochs.

@@ -7,7 +7,7 @@ this on all of them within a few seconds, with the same arguments but for `--hos
         --generators f g h --generator NEW  OLD NEW OLD NEW  'NAME=VALUE NEW rivals --scale 0.5'
 
 A run is variables for the nodes, a build, and then perhaps a file of `workloads/` and flags for the
-bench. Give 0.3.0 `--no-clearances` if a later generator plays it. A run can also be `floor` or
+bench. A run can also be `floor` or
 `units` of `measure/roofline`, by its path and with its flags. With `--budget`, the builds are
 profiled, and a table of where a decision's CPU goes follows the runs:
 

@@ -106,11 +106,6 @@ pub struct Args {
     /// Shards will lose most of their disks, so allow acknowledged votes and decisions to be lost
     #[arg(long)]
     expect_rebuilds: bool,
-    /// The nodes are of 0.3.0 or older, so allow approvals that come with no clearance
-    // It lets one generator compare releases. It is off because it would also excuse a node that lost
-    // its clearances; pass it only against old nodes (journal/speed/roofline.md).
-    #[arg(long)]
-    no_clearances: bool,
     /// Run a tenant beside the workload that abuses the cluster in these ways [default: all at once]
     #[arg(long, conflicts_with = "merge", num_args = 0.., require_equals = true, value_delimiter = ',', value_name = "ABUSE,...", value_parser = ABUSES)]
     abuser: Option<Vec<String>>,
@@ -237,7 +232,6 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
         shards: network.shards.len() as u32,
         parts: part.1,
         signers: args.signers,
-        no_clearances: args.no_clearances,
     };
     let read_back = if injector.is_some() { READ_BACK_UNDER_FAULTS } else { READ_BACK };
     let expected = workload.mean_rate() * workload.duration_s;
@@ -293,7 +287,6 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
         target: &target,
         clock: &clock,
         header,
-        no_clearances: args.no_clearances,
         lanes,
         start_unix_us,
         settle: u64::from(args.settle) * SECOND,

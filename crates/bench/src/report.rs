@@ -30,8 +30,6 @@ pub struct Setting {
     pub shards: u32,
     pub parts: u32,
     pub signers: Option<u32>,
-    #[serde(default)]
-    pub no_clearances: bool,
 }
 
 /// Everything measured, in a form that adds up.
@@ -337,9 +335,6 @@ impl fmt::Display for Report<'_> {
         self.elections.iter().try_for_each(|count| writeln!(f, "elections   {count}"))?;
         self.abuses.iter().try_for_each(|(name, it)| writeln!(f, "abuser      {name} {it:?}"))?;
         writeln!(f, "faults      {}\nunanswered  {}", self.faults_injected, self.unanswered)?;
-        if self.setting.no_clearances {
-            writeln!(f, "excused     approvals with no clearance")?;
-        }
         write!(f, "check       {}", self.verdict)
     }
 }

@@ -30,7 +30,6 @@ pub struct Session<'a> {
     pub target: &'a Target,
     pub clock: &'a Clock,
     pub header: Header,
-    pub no_clearances: bool,
     pub lanes: Vec<Hand>,
     pub start_unix_us: Option<u64>,
     /// How long the nodes rest before the last sample.
@@ -51,9 +50,8 @@ impl Session<'_> {
         let cues = &self.plan.cues;
         let (chunks, backlog) = sync_channel(HISTORY_BACKLOG);
         let chunks = history.is_some().then_some(chunks);
-        let recorder = |lane, chunks: &Option<_>| {
-            Recorder::new(lane, self.header.clone(), self.no_clearances, chunks.clone())
-        };
+        let recorder =
+            |lane, chunks: &Option<_>| Recorder::new(lane, self.header.clone(), chunks.clone());
         thread::scope(|scope| {
             let writer = history.map(|file| scope.spawn(|| self.guard(self.write(file, backlog))));
             let lanes: Vec<_> = (0..)

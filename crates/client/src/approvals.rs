@@ -97,7 +97,7 @@ impl Client {
         selection: Selection,
         owing: Owing,
     ) -> Result<Approvals, Failure> {
-        let selection = Selection { proofs: true, omits_references: false, ..selection };
+        let selection = Selection { proofs: true, ..selection };
         let options = FeedOptions { after: owing.after.clone(), ..FeedOptions::new(selection) };
         let places = owing.places(self.network().await?.shards.len() as u32);
         let limits = PayerOptions { approvals_per_page: 1, allow_gaps: true };

@@ -78,13 +78,9 @@ impl Source {
         accepted(self.ask(node, &Asked::Done { done: true })?).map(drop)
     }
 
-    /// A node of release 0.6.0 or earlier does not know the question.
+    /// The keys whose receipts prove an epoch to a fleet that is on hold.
     pub fn provers(&self, node: &Node) -> Result<Vec<PublicKey>> {
-        let response = self.ask(node, &Asked::Provers { provers: true })?;
-        if response.status() == StatusCode::BAD_REQUEST {
-            return Ok(Vec::new());
-        }
-        json(response)
+        json(self.ask(node, &Asked::Provers { provers: true })?)
     }
 
     pub fn access(&self, node: &Node) -> Result<AccessList> {

@@ -372,17 +372,12 @@ nested!(Epoch, Epoch);
 impl Wire<pb::Selection> for Selection {
     fn to_wire(&self) -> pb::Selection {
         let (committee, prefix) = (self.committee.to_wire(), self.prefix.to_wire());
-        pb::Selection { committee, prefix, proofs: self.proofs, references: !self.omits_references }
+        pb::Selection { committee, prefix, proofs: self.proofs, references: true }
     }
 
     fn from_wire(wire: pb::Selection) -> Result<Self, Malformed> {
-        let pb::Selection { committee, prefix, proofs, references } = wire;
-        Ok(Self {
-            committee: field!(committee),
-            prefix: field!(prefix),
-            proofs,
-            omits_references: !references,
-        })
+        let pb::Selection { committee, prefix, proofs, references: _ } = wire;
+        Ok(Self { committee: field!(committee), prefix: field!(prefix), proofs })
     }
 }
 nested!(Selection, Selection);

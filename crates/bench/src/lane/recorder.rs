@@ -1,7 +1,7 @@
 //! Hands a lane's records to a thread of their own, which checks them and encodes them for the file.
 
 use quorate_check::file::Chunk;
-use quorate_check::record::{Fact, Header, Record};
+use quorate_check::record::{Header, Record};
 use quorate_check::{Checker, Findings};
 use std::mem;
 use std::sync::mpsc::{SyncSender, sync_channel};
@@ -20,14 +20,9 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    /// With `no_clearances`, it is not recorded that an approval came without one.
-    pub fn new(lane: u16, header: Header, no_clearances: bool, file: Option<ToFile>) -> Self {
+    pub fn new(lane: u16, header: Header, file: Option<ToFile>) -> Self {
         let (batches, queue) = sync_channel(BACKLOG);
-        let excuse = move |mut batch: Vec<Record>| {
-            batch.retain(|record| !(no_clearances && lacks_clearance(record)));
-            batch
-        };
-        let checker = thread::spawn(move || check(lane, header, queue.iter().map(excuse), file));
+        let checker = thread::spawn(move || check(lane, header, queue.iter(), file));
         Self { batches, checker }
     }
 
@@ -47,10 +42,6 @@ impl Recorder {
         drop(self.batches);
         self.checker.join().expect("the checker does not panic")
     }
-}
-
-fn lacks_clearance(record: &Record) -> bool {
-    matches!(record, Record::About { fact: Fact::Cleared { clearance: None, .. }, .. })
 }
 
 fn check(

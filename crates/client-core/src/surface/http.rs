@@ -39,7 +39,6 @@ impl Host {
             "committee": selection.committee,
             "prefix": selection.prefix,
             "proofs": selection.proofs,
-            "references": true,
             "after": after,
             "from_now": from_now && after.is_none(),
         });

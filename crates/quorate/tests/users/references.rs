@@ -73,7 +73,7 @@ fn no_text_names_another_reference_than_it_does_in_the_api() {
 }
 
 #[test]
-fn an_inbox_leaves_out_no_reference_and_a_feed_gives_its_proof_to_a_reader_that_asks() {
+fn an_inbox_leaves_out_no_reference_and_a_feed_gives_its_proof() {
     let desk = treasury(ONE_NODE);
     let (referring, plain) = (desk.id(OPEN), desk.id("quorate decision open treasury plain"));
     let key = read(&desk, "/committees/treasury")["members"][1]["key"].clone();
@@ -90,7 +90,7 @@ fn an_inbox_leaves_out_no_reference_and_a_feed_gives_its_proof_to_a_reader_that_
         let endings = read(&desk, path)["endings"].as_array().unwrap().clone();
         Vec::from_iter(endings.iter().map(|it| it["proof"].is_object()))
     };
-    assert_eq!(has_proofs(feed), [false, true]);
+    assert_eq!(has_proofs(feed), [true, true]);
     assert_eq!(has_proofs(&format!("{feed}&references=true")), [true, true]);
 }
 

@@ -169,13 +169,13 @@ fn streams(table: Table) -> Table {
             committee,
             prefix,
             proofs,
-            references,
+            _references,
             after,
             from_now,
             wait_ms,
             may_lag,
         } = page;
-        let selection = Selection { committee, prefix, proofs, omits_references: !references };
+        let selection = Selection { committee, prefix, proofs };
         Request::Outcomes(
             FeedQuery { shard, selection, after, from_now, wait_ms: wait_ms.0, may_lag }.into(),
         )
@@ -319,8 +319,8 @@ parameters! {
         /// Only committees whose names start with this.
         prefix: Option<Name>,
         #[serde(default)] proofs: bool,
-        /// The reader can verify an open that has a reference. Otherwise such an ending has no proof.
-        #[serde(default)] references: bool,
+        /// It has no effect: a decision that has a reference comes like any other.
+        #[serde(default, rename = "references")] _references: bool,
         /// If absent, it starts with the oldest that is kept, or with `from_now` after the newest.
         after: Option<Bookmark>,
         #[serde(default)] from_now: bool,

@@ -53,9 +53,9 @@ pub(super) struct FeedParameters {
     shards: Option<String>,
     #[serde(default)]
     proofs: bool,
-    /// The reader can verify an open that has a reference. Otherwise such an ending has no proof.
-    #[serde(default)]
-    references: bool,
+    /// It has no effect: a decision that has a reference comes like any other.
+    #[serde(default, rename = "references")]
+    _references: bool,
     /// The id of the last event that was dealt with. The header `Last-Event-ID` replaces it.
     after: Option<String>,
     /// With no id, start after the newest outcomes, and not with the oldest.
@@ -160,14 +160,11 @@ pub(super) async fn feed(
     headers: HeaderMap,
     RawQuery(query): RawQuery,
 ) -> Result<Response, Problem> {
-    let FeedParameters { committee, prefix, shards, proofs, references, after, from_now } =
+    let FeedParameters { committee, prefix, shards, proofs, _references, after, from_now } =
         parse_parameters([], &query.unwrap_or_default()).map_err(Problem::of)?;
     let bookmarks = resumed_at(&headers, after)?;
     let only = shards.map(|list| parse_list("shards", &list, |shard| Ok(shard.parse()?)));
-    let (intake, selection) = (
-        app.intake.clone(),
-        Selection { committee, prefix, proofs, omits_references: !references },
-    );
+    let (intake, selection) = (app.intake.clone(), Selection { committee, prefix, proofs });
     let Some(evicted) = app.gauges.streams.take_for(&grant.account, 1) else {
         return Ok(turn_away_at(&headers, Some(&id_of(&bookmarks)), Unknown::Busy.into()));
     };

@@ -24,7 +24,6 @@ pub(super) struct Page {
     reply: Outcomes,
     source: Source,
     proofs: bool,
-    omits_references: bool,
     /// It was made behind a barrier, so its live epochs are fresh.
     gives_clearances: bool,
     /// Its reader had no bookmark, so it has missed nothing that the retention took.
@@ -153,7 +152,6 @@ impl ShardState {
                     reply,
                     source,
                     proofs,
-                    omits_references: query.selection.omits_references,
                     gives_clearances,
                     is_first: query.after.is_none(),
                     hole_end: gap.and(self.saved.recovery.continuity.end_of_last_hole()),
@@ -338,10 +336,7 @@ impl Page {
             // An epoch that may be stale clears nothing, but is enough to keep a proof back.
             let is_fenced = tally.clearance.is_some_and(|it| it.is_fenced(&each.live));
             tally.clearance.take_if(|_| !self.gives_clearances);
-            if self.proofs
-                && !is_fenced
-                && !(self.omits_references && each.decision.claim.is_some())
-            {
+            if self.proofs && !is_fenced {
                 let captured = cache.epoch(each.epoch(), each.decision.epoch, archive)?;
                 found = match cache.evidence.signed_by_members(&each.decision, &captured, archive) {
                     Err(Failure::Refused(Refusal::PastRetention | Refusal::Interrupted)) => None,
