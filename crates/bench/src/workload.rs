@@ -265,7 +265,8 @@ mod tests {
     #[test]
     fn every_shipped_workload_loads() {
         let files = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap();
-        let loaded: Vec<_> = files.map(|file| Workload::load(&file.unwrap().path())).collect();
+        let paths = files.map(|file| file.unwrap().path()).filter(|it| !it.ends_with("README.md"));
+        let loaded: Vec<_> = paths.map(|path| Workload::load(&path)).collect();
         assert!(loaded.len() >= 4 && loaded.iter().all(Result::is_ok), "{loaded:?}");
     }
 
