@@ -52,12 +52,7 @@ impl<'a> Executor<'a> {
     }
 
     fn selection(&self, proofs: bool) -> Selection {
-        Selection {
-            committee: None,
-            prefix: self.plan.layout.prefix.parse().ok(),
-            proofs,
-            ..Selection::default()
-        }
+        Selection { committee: None, prefix: self.plan.layout.prefix.parse().ok(), proofs }
     }
 
     fn record(&self, record: impl FnOnce(&mut Observer, u64)) {

@@ -36,12 +36,7 @@ pub async fn read(
     committee: Name,
     period: Range<Millis>,
 ) -> Result<BoxStream<'static, Result<Vec<Ending>, Failure>>, Failure> {
-    let selection = Selection {
-        committee: Some(committee),
-        prefix: None,
-        proofs: false,
-        ..Selection::default()
-    };
+    let selection = Selection { committee: Some(committee), prefix: None, proofs: false };
     let query = FeedQuery { selection, may_lag: true, ..FeedQuery::default() };
     let oldest = client.outcomes(query.clone()).await?;
     let reader = Reader { client: client.clone(), query, pattern: oldest.bookmark };
