@@ -10,6 +10,7 @@
 //! - [`Doubts`] are the writes of which a copy may still take effect.
 //! - [`Changes`] spell a committee's next configuration, and [`retirement`] plans the votes that drop a key.
 //! - [`visible`] and [`words`] show a person all that a signature would cover.
+//! - [`written`] reads configurations as people write them. A [`plan`] changes thousands at once.
 //!
 //! Left to each host: choosing nodes, timeouts, keys and storage. `journal/clients/client-core.md` says why.
 
@@ -20,12 +21,14 @@ mod doubts;
 mod error;
 pub mod feed;
 pub mod guards;
+pub mod plan;
 pub mod retirement;
 mod service;
 pub mod surface;
 mod trust;
 pub mod visible;
 pub mod words;
+pub mod written;
 
 pub use changes::{ChangeError, Changes};
 pub use doubts::Doubts;

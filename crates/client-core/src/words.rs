@@ -1,20 +1,34 @@
-//! What a rotation changes, in the same words for the command line and the page.
+//! Configurations and their changes, in words. Names and keys are plain ASCII, so none of it needs escaping.
 
 use quorate_crypto::PublicKey;
-use quorate_protocol::{Config, Member, Millis, Name, Suspect};
-use std::fmt::Display;
+use quorate_protocol::{Clause, Config, Member, Millis, Name, Rule, Suspect, Weight};
+use std::{collections::BTreeSet, fmt::Display, time::Duration};
+
+const DAY_MS: Millis = 86_400_000;
+
+/// A mark, a subject and a detail.
+pub type Row = [String; 3];
+
+/// Joined by commas, or `none`.
+pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {
+    let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
+    if items.is_empty() { "none".into() } else { items.join(", ") }
+}
+
+/// Such as `1 key` or `2 keys`.
+pub fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
 
 /// Exactly, and in no unit above a day, since months and years have no one length.
-pub fn life(mut ms: Millis) -> String {
-    let mut parts = Vec::new();
-    for (unit, size) in
-        [("day", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)]
-    {
-        let plural = if unit == "day" && ms / size > 1 { "s" } else { "" };
-        parts.extend((ms >= size).then(|| format!("{}{unit}{plural}", ms / size)));
-        ms %= size;
+pub fn life(ms: Millis) -> String {
+    let rest = quorate_protocol::duration::show(Duration::from_millis(ms % DAY_MS));
+    let days = count((ms / DAY_MS) as usize, "day").replace(' ', "");
+    match ms {
+        ..DAY_MS => rest,
+        _ if ms.is_multiple_of(DAY_MS) => days,
+        _ => format!("{days} {rest}"),
     }
-    if parts.is_empty() { "0s".into() } else { parts.join(" ") }
 }
 
 /// A reported or pardoned key, by its holder's name if `config` seats it.
@@ -42,8 +56,106 @@ pub fn seats(config: &Config) -> Vec<(Name, String, PublicKey)> {
     config.members.iter().map(|it| (it.name, role(it, config), it.key)).chain(guardians).collect()
 }
 
+/// What a decision needs.
+pub fn quorum(config: &Config) -> String {
+    match config.rules.len() {
+        0 => format!("{} of {}", config.threshold, config.total_weight()),
+        _ => format!(
+            "rule {}",
+            Vec::from_iter(config.rules.iter().map(|it| it.name.as_str())).join(" or ")
+        ),
+    }
+}
+
+/// One of the [`facts`].
+pub fn rule(name: Name, config: &Config) -> (&'static str, String) {
+    let found = config.rules.iter().find(|rule| rule.name == name);
+    ("rule", format!("{name}: {}", found.map_or("no such rule now".into(), Rule::condition)))
+}
+
+/// All that it says besides who has a seat, as labels and values.
+pub fn facts(config: &Config) -> Vec<(&'static str, String)> {
+    let frozen = if config.frozen { ", but it is FROZEN and opens none" } else { "" };
+    let is_weak = config.rotation_threshold <= config.weight_of_a_faction();
+    let weak = if is_weak { "; WARNING: one clause can rotate another away" } else { "" };
+    let rules = [
+        (
+            "decisions",
+            format!("need {}, within {}{frozen}", quorum(config), life(config.max_life_ms)),
+        ),
+        (
+            "rotations",
+            format!("need {} of {}{weak}", config.rotation_threshold, config.total_weight()),
+        ),
+        ("survives", resilience(config)),
+    ];
+    let revoked =
+        (!config.revoked.is_empty()).then(|| ("revoked", count(config.revoked.len(), "key")));
+    let stop = config.stop_threshold.map(|it| ("stops", format!("at reports of weight {it}")));
+    let named = config.rules.iter().map(|it| rule(it.name, config));
+    named.chain(rules).chain(stop).chain(safeguards(config)).chain(revoked).collect()
+}
+
+fn safeguards(config: &Config) -> Vec<(&'static str, String)> {
+    let Some(safeguards) = &config.safeguards else { return Vec::new() };
+    let (delay_ms, veto) = (safeguards.rotation_delay_ms, safeguards.veto_threshold);
+    let lock =
+        (delay_ms > 0).then(|| ("time lock", format!("{}, except for a freeze", life(delay_ms))));
+    let recovery = safeguards.recovery.as_ref().map(|it| {
+        let guardians = count(it.guardians.len(), "guardian");
+        (
+            "recovery",
+            format!("needs {} of {guardians}, and waits {}", it.threshold, life(it.delay_ms)),
+        )
+    });
+    let mut veto_rule = format!("needs {veto} of {}", config.total_weight());
+    if veto < config.default_veto_threshold() {
+        veto_rule += "; WARNING: one stolen key can veto its own removal";
+    }
+    if delay_ms > 0 && !can_minority_veto(config, veto) {
+        veto_rule += "; WARNING: the members whom a majority outvotes are too few to veto";
+    }
+    lock.into_iter().chain(recovery).chain([("veto", veto_rule)]).collect()
+}
+
+/// Whether some members have the weight `veto` while the rest can rotate, or nobody can be outvoted.
+/// It tries the lightest members and the heaviest, so with odd weights it may wrongly say no.
+fn can_minority_veto(config: &Config, veto: Weight) -> bool {
+    let spare = config.total_weight() - config.rotation_threshold;
+    let mut weights: Vec<_> = config.members.iter().map(|it| Weight::from(it.weight)).collect();
+    weights.sort_unstable();
+    let add = |sum, weight: &Weight| if sum + weight <= spare { sum + weight } else { sum };
+    let outvoted = weights.iter().fold(0, add).max(weights.iter().rev().fold(0, add));
+    outvoted == 0 || outvoted >= veto
+}
+
+/// How many keys can be lost, whichever they are, before `needed` is out of reach.
+pub fn losses_survived(config: &Config, needed: Weight) -> usize {
+    let mut weights: Vec<_> = config.members.iter().map(|it| Weight::from(it.weight)).collect();
+    weights.sort_unstable_by(|a, b| b.cmp(a));
+    let left = weights.iter().scan(config.total_weight(), |left, weight| {
+        *left -= weight;
+        Some(*left)
+    });
+    left.take_while(|left| *left >= needed).count()
+}
+
+fn resilience(config: &Config) -> String {
+    let deciding = losses_survived(config, config.threshold);
+    match losses_survived(config, config.rotation_threshold) {
+        0 if config.recovery().is_some() => {
+            "0 lost keys; one loss can leave it to the guardians".into()
+        }
+        0 => "WARNING: 0 lost keys; one loss can stop it from ever rotating again".into(),
+        rotating if rotating == deciding || !config.rules.is_empty() => count(rotating, "lost key"),
+        rotating => {
+            format!("{} (it could still decide with {deciding} lost)", count(rotating, "lost key"))
+        }
+    }
+}
+
 /// Every difference between two configurations, as a mark, a subject and a detail.
-pub fn changes(old: &Config, new: &Config) -> Vec<[String; 3]> {
+pub fn changes(old: &Config, new: &Config) -> Vec<Row> {
     let mut rows = Vec::new();
     let mut row = |mark: &str, what: &dyn Display, detail| {
         rows.push([mark.into(), what.to_string(), detail]);
@@ -70,7 +182,7 @@ pub fn changes(old: &Config, new: &Config) -> Vec<[String; 3]> {
     for rule in new.rules.iter().filter(|is| !old.rules.contains(is)) {
         let what = format!("rule {}", rule.name);
         match old.rules.iter().find(|was| was.name == rule.name) {
-            Some(was) => row("~", &what, format!("{} -> {}", was.condition(), rule.condition())),
+            Some(was) => row("~", &what, change_of_rule(was, rule)),
             None => row("+", &what, rule.condition()),
         }
     }
@@ -111,4 +223,65 @@ pub fn changes(old: &Config, new: &Config) -> Vec<[String; 3]> {
         }
     }
     rows
+}
+
+/// The changes on one line, without their keys.
+pub fn change_summary(old: &Config, new: &Config) -> String {
+    let brief = |[mark, what, detail]: Row| match mark.as_str() {
+        "~" if detail.starts_with("new key") => format!("{what} new key"),
+        "~" => format!("{what} {detail}"),
+        "!" => what,
+        _ => mark + &what,
+    };
+    let changes = changes(old, new);
+    if changes.is_empty() { "no change".into() } else { list(changes.into_iter().map(brief)) }
+}
+
+/// If only people come and go, it names just those, so that it reads the same in every committee.
+fn change_of_rule(old: &Rule, new: &Rule) -> String {
+    let needs =
+        |rule: &Rule| Vec::from_iter(rule.clauses.iter().map(|it| (it.need, it.except_opener)));
+    if needs(old) != needs(new) {
+        return format!("{} -> {}", old.condition(), new.condition());
+    }
+    let moves = |(nth, (old, new)): (usize, (&Clause, &Clause))| {
+        let [was, is] = [old, new].map(|clause| BTreeSet::from_iter(&clause.members));
+        let gone = was.difference(&is).map(|name| format!("-{name}"));
+        let moves = list(gone.chain(is.difference(&was).map(|name| format!("+{name}"))));
+        (was != is).then(|| format!("{moves} in clause {nth}"))
+    };
+    let moves = Vec::from_iter((1..).zip(old.clauses.iter().zip(&new.clauses)).filter_map(moves));
+    if moves.is_empty() { "in another order".into() } else { moves.join("; ") }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quorate_crypto::SecretKey;
+
+    #[test]
+    fn the_heaviest_keys_are_assumed_lost_first() {
+        let member = |(seat, weight)| Member {
+            weight,
+            ..Member::voter(
+                format!("m{seat}").parse().unwrap(),
+                SecretKey::from_seed([seat; 32]).public_key(),
+            )
+        };
+        let config = Config::new((0..).zip([1, 0, 3, 1, 1]).map(member).collect(), 2);
+        assert_eq!([1, 2, 3, 4, 6].map(|needed| losses_survived(&config, needed)), [3, 2, 1, 0, 0]);
+    }
+
+    #[test]
+    fn a_duration_is_exact_and_reads_back() {
+        let hour = DAY_MS / 24;
+        for (ms, text) in [
+            (1500, "1s 500ms"),
+            (167 * hour, "6days 23h"),
+            (DAY_MS, "1day"),
+            (400 * DAY_MS + 1, "400days 1ms"),
+        ] {
+            assert_eq!((life(ms).as_str(), crate::written::millis(text)), (text, Ok(ms)));
+        }
+    }
 }

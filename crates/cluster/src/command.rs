@@ -160,7 +160,7 @@ struct Up {
     #[arg(long, value_name = "DIR")]
     data_root: Option<PathBuf>,
     /// How long to wait for the cluster to serve [default: 2 minutes, and more for many nodes]
-    #[arg(long, value_parser = quorate_node::duration::parse)]
+    #[arg(long, value_parser = quorate_protocol::duration::parse)]
     timeout: Option<Duration>,
 }
 

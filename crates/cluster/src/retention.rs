@@ -30,7 +30,7 @@ impl FromStr for Retention {
         if text.replace(' ', "") == "forever" {
             return Ok(Self(None));
         }
-        let span = quorate_node::duration::parse(&text)
+        let span = quorate_protocol::duration::parse(&text)
             .map_err(|why| format!("{why}; a retention may also be `forever`"))?;
         match Millis::try_from(span.as_millis()) {
             Ok(span @ MIN_RETENTION_MS..=MAX_EXACT_NUMBER) => Ok(Self(Some(span))),

@@ -2,19 +2,21 @@
 
 use crate::clock::now_ms;
 use crate::terminal::{indent, table};
-pub use quorate_client::words::{changes, life, suspect};
-use quorate_client::{visible, words::seats};
+use quorate_client::{visible, words};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{
     Cast, DecisionView, Gap, GapCause, LockView, Outcome, ProposalView, Tally,
 };
 use quorate_protocol::{
-    Choice, ClauseCount, Clearance, Config, Epoch, Id, JointTally, Millis, Name, Payload,
-    ReportedKey, Rule, Succession, Suspect, Terms, Weight,
+    Choice, ClauseCount, Clearance, Epoch, Id, JointTally, Millis, Name, Payload, ReportedKey,
+    Succession, Suspect, Terms,
 };
-use std::fmt::Display;
 use std::time::{Duration, SystemTime};
 use unicode_width::UnicodeWidthChar;
+
+pub use words::{
+    change_summary, changes, count, life, list, losses_survived, quorum, rule, suspect,
+};
 
 /// Enough of an id that two in one committee do not share them by chance.
 pub const SHOWN_DIGITS: usize = 12;
@@ -26,15 +28,6 @@ const LATEST_TIME_MS: Millis = 253_402_300_799_999;
 
 pub fn short(id: Id) -> String {
     format!("{id:.SHOWN_DIGITS$}")
-}
-
-pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {
-    let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
-    if items.is_empty() { "none".into() } else { items.join(", ") }
-}
-
-pub fn count(number: usize, noun: &str) -> String {
-    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
 
 /// Such as `node 3` or `nodes 0,1,5-9`, which the fleet's commands also read.
@@ -170,22 +163,6 @@ pub fn accusation(terms: &Terms, parent: &Epoch) -> Option<(&'static str, String
     Some(("accuses", format!("{whose}, so a thaw must revoke or pardon that")))
 }
 
-pub fn quorum(config: &Config) -> String {
-    match config.rules.len() {
-        0 => format!("{} of {}", config.threshold, config.total_weight()),
-        _ => format!(
-            "rule {}",
-            Vec::from_iter(config.rules.iter().map(|it| it.name.as_str())).join(" or ")
-        ),
-    }
-}
-
-/// One of the [`fields`].
-pub fn rule(name: Name, config: &Config) -> (&'static str, String) {
-    let found = config.rules.iter().find(|rule| rule.name == name);
-    ("rule", format!("{name}: {}", found.map_or("no such rule now".into(), Rule::condition)))
-}
-
 /// One of the [`fields`], unless the clause is met.
 pub fn unmet(clause: ClauseCount) -> Option<(&'static str, String)> {
     let lacks = usize::from(clause.need).saturating_sub(clause.approved.len());
@@ -198,63 +175,9 @@ pub fn approvals(view: &DecisionView) -> String {
 }
 
 pub fn epoch(epoch: &Epoch) -> String {
-    let config = epoch.config();
-    let members = seats(config)
-        .into_iter()
-        .map(|(name, role, key)| [name.to_string(), role, key.to_string()]);
-    let frozen = if config.frozen { ", but it is FROZEN and opens none" } else { "" };
-    let is_weak = config.rotation_threshold <= config.weight_of_a_faction();
-    let weak = if is_weak { "; WARNING: one clause can rotate another away" } else { "" };
-    let rules = [
-        (
-            "decisions",
-            format!("need {}, within {}{frozen}", quorum(config), life(config.max_life_ms)),
-        ),
-        (
-            "rotations",
-            format!("need {} of {}{weak}", config.rotation_threshold, config.total_weight()),
-        ),
-        ("survives", resilience(config)),
-    ];
-    let revoked =
-        (!config.revoked.is_empty()).then(|| ("revoked", count(config.revoked.len(), "key")));
-    let stop = config.stop_threshold.map(|it| ("stops", format!("at reports of weight {it}")));
-    let named = config.rules.iter().map(|it| rule(it.name, config));
-    let rules = named.chain(rules).chain(stop).chain(safeguards(config)).chain(revoked);
-    indent(&table(members)) + &fields(rules)
-}
-
-fn safeguards(config: &Config) -> Vec<(&'static str, String)> {
-    let Some(safeguards) = &config.safeguards else { return Vec::new() };
-    let (delay_ms, veto) = (safeguards.rotation_delay_ms, safeguards.veto_threshold);
-    let lock =
-        (delay_ms > 0).then(|| ("time lock", format!("{}, except for a freeze", life(delay_ms))));
-    let recovery = safeguards.recovery.as_ref().map(|it| {
-        let guardians = count(it.guardians.len(), "guardian");
-        (
-            "recovery",
-            format!("needs {} of {guardians}, and waits {}", it.threshold, life(it.delay_ms)),
-        )
-    });
-    let mut veto_rule = format!("needs {veto} of {}", config.total_weight());
-    if veto < config.default_veto_threshold() {
-        veto_rule += "; WARNING: one stolen key can veto its own removal";
-    }
-    if delay_ms > 0 && !can_minority_veto(config, veto) {
-        veto_rule += "; WARNING: the members whom a majority outvotes are too few to veto";
-    }
-    lock.into_iter().chain(recovery).chain([("veto", veto_rule)]).collect()
-}
-
-/// Whether some members have the weight `veto` while the rest can rotate, or nobody can be outvoted.
-/// It tries the lightest members and the heaviest, so with odd weights it may wrongly say no.
-fn can_minority_veto(config: &Config, veto: Weight) -> bool {
-    let spare = config.total_weight() - config.rotation_threshold;
-    let mut weights: Vec<_> = config.members.iter().map(|it| Weight::from(it.weight)).collect();
-    weights.sort_unstable();
-    let add = |sum, weight: &Weight| if sum + weight <= spare { sum + weight } else { sum };
-    let outvoted = weights.iter().fold(0, add).max(weights.iter().rev().fold(0, add));
-    outvoted == 0 || outvoted >= veto
+    let seats = words::seats(epoch.config()).into_iter();
+    let members = seats.map(|(name, role, key)| [name.to_string(), role, key.to_string()]);
+    indent(&table(members)) + &fields(words::facts(epoch.config()))
 }
 
 /// What follows the approval of a proposal, if anything does. `approved_ms` is when its wait began.
@@ -271,43 +194,6 @@ pub fn wait(succession: Succession<'_>, approved_ms: Option<Millis>) -> String {
             life(delay_ms)
         ),
     }
-}
-
-/// How many keys can be lost, whichever they are, before `needed` is out of reach.
-pub fn losses_survived(config: &Config, needed: Weight) -> usize {
-    let mut weights: Vec<_> = config.members.iter().map(|it| Weight::from(it.weight)).collect();
-    weights.sort_unstable_by(|a, b| b.cmp(a));
-    let left = weights.iter().scan(config.total_weight(), |left, weight| {
-        *left -= weight;
-        Some(*left)
-    });
-    left.take_while(|left| *left >= needed).count()
-}
-
-fn resilience(config: &Config) -> String {
-    let deciding = losses_survived(config, config.threshold);
-    match losses_survived(config, config.rotation_threshold) {
-        0 if config.recovery().is_some() => {
-            "0 lost keys; one loss can leave it to the guardians".into()
-        }
-        0 => "WARNING: 0 lost keys; one loss can stop it from ever rotating again".into(),
-        rotating if rotating == deciding || !config.rules.is_empty() => count(rotating, "lost key"),
-        rotating => {
-            format!("{} (it could still decide with {deciding} lost)", count(rotating, "lost key"))
-        }
-    }
-}
-
-/// The changes on one line, without their keys.
-pub fn change_summary(old: &Config, new: &Config) -> String {
-    let brief = |[mark, what, detail]: [String; 3]| match mark.as_str() {
-        "~" if detail.starts_with("new key") => format!("{what} new key"),
-        "~" => format!("{what} {detail}"),
-        "!" => what,
-        _ => mark + &what,
-    };
-    let changes = changes(old, new);
-    if changes.is_empty() { "no change".into() } else { list(changes.into_iter().map(brief)) }
 }
 
 /// The changes, and then the whole of the epoch that results.
@@ -390,19 +276,25 @@ pub fn payload(payload: &Payload) -> String {
     };
     let size = count(payload.0.len(), "byte");
     let mut shown = format!("Payload ({size}, as {form}, SHA-256 {}):\n", Hash::of(&payload.0));
-    for line in visible::lines(&text) {
+    // No line follows the last break to show it, so it stays in the text as an escape.
+    let (lines, last_break) = text.split_at(text.strip_suffix('\n').unwrap_or(&text).len());
+    let mut lines = lines.split('\n').peekable();
+    while let Some(line) = lines.next() {
+        let line = line.to_owned() + if lines.peek().is_none() { last_break } else { "" };
         let margins = std::iter::once('|').chain(std::iter::repeat(':'));
-        for (margin, row) in margins.zip(wrap(line, PAYLOAD_COLUMNS)) {
+        for (margin, row) in margins.zip(wrap(&line, PAYLOAD_COLUMNS)) {
             shown += &format!("  {margin} {row}\n");
         }
     }
     shown
 }
 
-/// At least one row.
+/// At least one row. Spaces at the end of `line` are shown as escapes.
 fn wrap(line: &str, columns: usize) -> Vec<String> {
+    let words = line.trim_end_matches(' ');
+    let spaces = std::iter::repeat_n("\\u{20}".into(), line.len() - words.len());
     let (mut rows, mut row, mut used) = (Vec::new(), String::new(), 0);
-    for piece in visible::line(line) {
+    for piece in visible::pieces(words, |_| false).chain(spaces) {
         // The most that a terminal may give it: not all of them join emoji or draw Greek narrow.
         let width: usize = piece.chars().filter_map(UnicodeWidthChar::width_cjk).sum();
         if used + width > columns && used > 0 {
@@ -433,35 +325,6 @@ pub fn preview(payload: &Payload) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use quorate_crypto::SecretKey;
-    use quorate_protocol::Member;
-
-    #[test]
-    fn the_heaviest_keys_are_assumed_lost_first() {
-        let member = |(seat, weight)| Member {
-            weight,
-            ..Member::voter(
-                format!("m{seat}").parse().unwrap(),
-                SecretKey::from_seed([seat; 32]).public_key(),
-            )
-        };
-        let config = Config::new((0..).zip([1, 0, 3, 1, 1]).map(member).collect(), 2);
-        assert_eq!([1, 2, 3, 4, 6].map(|needed| losses_survived(&config, needed)), [3, 2, 1, 0, 0]);
-    }
-
-    #[test]
-    fn a_duration_is_exact_and_reads_back() {
-        const DAY_MS: Millis = 86_400_000;
-        let hour = DAY_MS / 24;
-        for (ms, text) in [
-            (1500, "1s 500ms"),
-            (167 * hour, "6days 23h"),
-            (DAY_MS, "1day"),
-            (400 * DAY_MS + 1, "400days 1ms"),
-        ] {
-            assert_eq!((life(ms).as_str(), crate::edits::millis(text)), (text, Ok(ms)));
-        }
-    }
 
     #[test]
     fn blanks_at_the_end_of_a_line_are_seen() {

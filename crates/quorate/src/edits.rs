@@ -1,43 +1,23 @@
 //! How people spell a committee's configuration: as changes on the command line, or whole in a file.
 
 use crate::exit::usage;
-use crate::files::{self, Version};
-use crate::signing::MINUTE_MS;
+use crate::files;
 use anyhow::{Context, Result};
 use quorate_client::Changes;
+use quorate_client::written::{Layout, People, next_config, rule};
 use quorate_crypto::PublicKey;
-use quorate_protocol::{
-    Config, Guardian, Member, Millis, Name, NameError, Rule, RuleError, Suspect, Weight,
-};
-use serde::Deserialize;
-use std::collections::BTreeMap;
+use quorate_protocol::{Config, Guardian, Member, Millis, Name, Rule, Suspect, Weight};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-/// Far above any network's limit, and far below where sums of times could overflow.
-const LONGEST_DURATION: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
+pub use quorate_client::written::{delay, duration, millis, name};
 
-/// Names have one case, so `Alice` is `alice`.
-pub fn name(text: &str) -> Result<Name, NameError> {
-    text.trim().to_ascii_lowercase().parse()
-}
-
-pub fn duration(text: &str) -> Result<Duration, String> {
-    Some(quorate_node::duration::parse(text)?)
-        .filter(|it| (Duration::from_millis(1)..=LONGEST_DURATION).contains(it))
-        .ok_or_else(|| format!("{text:?} is not a duration from 1ms to 100y"))
-}
-
-pub fn millis(text: &str) -> Result<Millis, String> {
-    duration(text).map(|duration| duration.as_millis() as Millis)
-}
-
-/// A duration, or `none`.
-pub fn delay(text: &str) -> Result<Millis, String> {
-    if ["none", "0", "0s"].contains(&&*text.trim().to_ascii_lowercase()) {
-        Ok(0)
-    } else {
-        millis(text)
+/// Reads the keys of the file at `path`. Each is the key itself, or a file beside that one.
+pub fn keys_beside(path: &Path) -> impl Fn(&str) -> Result<PublicKey, String> {
+    move |key| {
+        let beside = path.with_file_name(key.trim());
+        let source = beside.to_str().filter(|_| beside.is_file()).unwrap_or(key);
+        quorate_keys::read_public_key(source)
+            .map_err(|why| format!("{:#}", anyhow::Error::from(why)))
     }
 }
 
@@ -51,10 +31,6 @@ pub fn named_key(text: &str) -> Result<(Name, PublicKey)> {
         None => anyhow::bail!("expected NAME=KEY, or a public key file such as dana.pub"),
     };
     Ok((name(owner)?, quorate_keys::read_public_key(source)?))
-}
-
-fn rule(text: &str) -> Result<Rule, RuleError> {
-    text.to_ascii_lowercase().parse()
 }
 
 fn named_weight(text: &str) -> Result<(Name, u16)> {
@@ -156,61 +132,56 @@ pub struct Edits {
     /// Give a member or a guardian a new key
     #[arg(long, value_name = "NAME=KEY", value_parser = named_key)]
     pub rekey: Vec<(Name, PublicKey)>,
-    /// Mark a public key as stolen, for good: it loses any seat, and the approvals that rest on it are held
-    #[arg(long, value_name = "KEY", value_parser = quorate_keys::read_public_key)]
-    pub revoke: Vec<PublicKey>,
-    /// The keys that leave unrevoked were not stolen. It must be said if any leaves with or during a freeze
-    #[arg(long)]
-    pub routine: bool,
     /// End a rule; after the last, give --threshold
     #[arg(long, value_name = "NAME", value_parser = name)]
     pub remove_rule: Vec<Name>,
     /// Let a member open decisions again
     #[arg(long, value_name = "NAME", value_parser = name)]
     pub allow_open: Vec<Name>,
-    /// Open no decisions until a later rotation unfreezes
-    #[arg(long, conflicts_with = "unfreeze")]
-    pub freeze: bool,
-    /// Open decisions again
-    #[arg(long)]
-    pub unfreeze: bool,
+    #[command(flatten)]
+    pub incident: Incident,
     #[command(flatten)]
     pub settings: Settings,
+}
+
+/// What no file can say, since it is true only on the day.
+#[derive(clap::Args, Default)]
+pub struct Incident {
+    /// Mark a public key as stolen, for good: it loses any seat, and the approvals that rest on it are held
+    #[arg(long, value_name = "KEY", value_parser = quorate_keys::read_public_key)]
+    revoke: Vec<PublicKey>,
+    /// The keys that leave unrevoked were not stolen. It must be said if any leaves with or during a freeze
+    #[arg(long)]
+    pub routine: bool,
+    /// Open no decisions until a later rotation unfreezes
+    #[arg(long, conflicts_with = "unfreeze")]
+    freeze: bool,
+    /// Open decisions again
+    #[arg(long)]
+    unfreeze: bool,
+}
+
+impl Incident {
+    pub fn changes(&self) -> Changes {
+        let frozen = (self.freeze || self.unfreeze).then_some(self.freeze);
+        Changes { revoke: self.revoke.clone(), frozen, ..Changes::default() }
+    }
 }
 
 impl Edits {
     /// The result is not yet checked: only the finished change is judged, when it becomes an epoch.
     pub fn apply(&self, to: &Config) -> Result<Config> {
-        let settings = &self.settings;
-        let read = |path| read_config(path, to.frozen);
-        let mut base = settings.file.as_deref().map_or_else(|| Ok(to.clone()), read)?;
-        // A file is kept for years, so it cannot speak for whoever proposes it today.
-        if to.frozen && !(base.frozen || self.freeze || self.unfreeze) {
-            return Err(usage(
-                "the committee is frozen, and the file says `frozen = false`; pass --unfreeze to thaw it, or --freeze to keep it frozen",
-            ));
-        }
-        base.revoked.extend(&to.revoked);
-        let config = self.changes().apply(&base).map_err(usage)?;
-        // A committee that already has a shorter one must still be able to freeze.
-        if config.max_life_ms < MINUTE_MS && config.max_life_ms != to.max_life_ms {
-            return Err(usage(
-                "the longest life must be at least a minute, since it also bounds the proposal that would raise it",
-            ));
-        }
-        let is_explained = |key: &PublicKey| self.routine || self.revoke.contains(key);
-        if let Some((name, key)) =
-            quorate_client::guards::unexplained_leaver(to, &config, is_explained)
-        {
-            return Err(usage(format!(
-                "{name}'s key leaves in a freeze, so say whether it was stolen: pass --revoke {key}, or --routine"
-            )));
-        }
-        Ok(config)
+        let read = |path: &PathBuf| {
+            let layout: Layout = files::read_toml(path)?;
+            let config = layout.config(&People::default(), &keys_beside(path), to.frozen);
+            config.map_err(usage).with_context(|| path.display().to_string())
+        };
+        let file = self.settings.file.as_ref().map(read).transpose()?;
+        next_config(to, file, &self.changes(), self.incident.routine).map_err(usage)
     }
 
     fn changes(&self) -> Changes {
-        let settings = &self.settings;
+        let (settings, Changes { revoke, frozen, .. }) = (&self.settings, self.incident.changes());
         let voter = |&(name, key): &(Name, PublicKey)| Member::voter(name, key);
         let openers = settings.opener.iter().map(|it| Member { weight: 0, ..voter(it) });
         let allowed = self.allow_open.iter().map(|name| (*name, true));
@@ -218,7 +189,7 @@ impl Edits {
             add: self.add.iter().map(voter).chain(openers).collect(),
             remove: self.remove.clone(),
             rekey: self.rekey.clone(),
-            revoke: self.revoke.clone(),
+            revoke,
             weights: settings.weight.clone(),
             may_open: allowed.chain(settings.deny_open.iter().map(|it| (*it, false))).collect(),
             rules: settings.rule.clone(),
@@ -227,95 +198,8 @@ impl Edits {
             rotation_threshold: settings.rotation_threshold,
             stop_threshold: settings.stop_threshold.map(|it| it.0),
             max_life_ms: settings.max_life,
-            frozen: (self.freeze || self.unfreeze).then_some(self.freeze),
+            frozen,
             ..settings.safeguards.changes()
         }
     }
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct CommitteeFile {
-    #[serde(default, rename = "version")]
-    _version: Version,
-    threshold: Option<Weight>,
-    /// The clauses of each, by its name.
-    #[serde(default)]
-    rules: BTreeMap<String, String>,
-    rotation_threshold: Option<Weight>,
-    stop_threshold: Option<Weight>,
-    max_life: Option<String>,
-    frozen: Option<bool>,
-    rotation_delay: Option<String>,
-    veto_threshold: Option<Weight>,
-    recovery_threshold: Option<Weight>,
-    recovery_delay: Option<String>,
-    members: Vec<MemberEntry>,
-    #[serde(default)]
-    guardians: Vec<GuardianEntry>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct GuardianEntry {
-    name: String,
-    key: String,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct MemberEntry {
-    name: String,
-    /// The key itself, or a file beside the committee's.
-    key: String,
-    weight: Option<u16>,
-    may_open: Option<bool>,
-}
-
-fn read_config(path: &Path, is_frozen: bool) -> Result<Config> {
-    let file: CommitteeFile = files::read_toml(path)?;
-    let holder = |owner: &str, key: &str| {
-        let beside = path.with_file_name(key.trim());
-        let source = beside.to_str().filter(|_| beside.is_file()).unwrap_or(key);
-        let name = name(owner)?;
-        let key = quorate_keys::read_public_key(source).with_context(|| format!("{name}'s key"))?;
-        anyhow::Ok((name, key))
-    };
-    let member = |entry: &MemberEntry| {
-        let (name, key) = holder(&entry.name, &entry.key)?;
-        let (weight, may_open) = (entry.weight.unwrap_or(1), entry.may_open.unwrap_or(true));
-        anyhow::Ok(Member { name, key, weight, may_open })
-    };
-    let span = |field: &'static str, text: &Option<String>, parse: fn(&str) -> _| {
-        text.as_deref().map(parse).transpose().map_err(|why: String| usage(why)).context(field)
-    };
-    let build = || {
-        let members = file.members.iter().map(member).collect::<Result<_>>()?;
-        anyhow::ensure!(
-            file.threshold.is_some() == file.rules.is_empty(),
-            usage("give either `threshold` or `[rules]`")
-        );
-        let defaults = Config::new(members, file.threshold.unwrap_or(0));
-        let rules = file.rules.iter().map(|(name, clauses)| rule(&format!("{name}={clauses}")));
-        let guardians = file.guardians.iter().map(|entry| holder(&entry.name, &entry.key));
-        let safeguards = SafeguardEdits {
-            rotation_delay: span("rotation_delay", &file.rotation_delay, delay)?,
-            veto_threshold: file.veto_threshold,
-            guardian: guardians.collect::<Result<_>>()?,
-            recovery_threshold: file.recovery_threshold,
-            recovery_delay: span("recovery_delay", &file.recovery_delay, millis)?,
-        };
-        let changes = Changes {
-            rules: rules.collect::<Result<_, _>>().map_err(usage)?,
-            rotation_threshold: file.rotation_threshold,
-            ..safeguards.changes()
-        };
-        anyhow::Ok(Config {
-            max_life_ms: span("max_life", &file.max_life, millis)?.unwrap_or(defaults.max_life_ms),
-            frozen: file.frozen.unwrap_or(is_frozen),
-            stop_threshold: file.stop_threshold,
-            ..changes.apply(&defaults).map_err(usage)?
-        })
-    };
-    build().with_context(|| path.display().to_string())
 }

@@ -38,12 +38,17 @@ pub fn read_json<T: de::DeserializeOwned>(path: &Path) -> Result<T> {
 
 /// Reads a file with a checksum, or one from before release 0.3.0 that has none.
 pub fn read_checked<T: de::DeserializeOwned>(path: &Path) -> Result<T> {
+    parse_checked(path, &quorate_keys::read_text(path)?)
+}
+
+/// The same, for a caller that has the file's text.
+pub fn parse_checked<T: de::DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
     // Straight to a value, so that an error can still name the field at fault.
-    let read = |text: &str| {
+    let read = || {
         let json: serde_json::Value = checked::open(text)?.value;
         serde_path_to_error::deserialize(json).map_err(|why| anyhow!("{why}"))
     };
-    read(&quorate_keys::read_text(path)?).with_context(|| path.display().to_string())
+    read().with_context(|| path.display().to_string())
 }
 
 pub fn write_checked(path: &Path, value: &impl Serialize) -> Result<()> {

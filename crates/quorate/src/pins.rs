@@ -18,6 +18,7 @@ use quorate_protocol::{Epoch, Name, checked};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use std::collections::BTreeSet;
 use std::{fs::File, path::PathBuf, sync::Arc};
+use tokio::sync::Semaphore;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -77,6 +78,17 @@ impl Pins {
 
     pub fn pin_verified(&self, epoch: &Arc<Epoch>) -> Result<()> {
         self.save(epoch, Some(epoch.clone()), false)
+    }
+
+    /// Pins on another thread.
+    pub async fn write(
+        &self,
+        work: impl FnOnce(Self) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        // Writers that sync together share a commit of the file system.
+        static WRITERS: Semaphore = Semaphore::const_new(16);
+        let (pins, _turn) = (self.clone(), WRITERS.acquire().await?);
+        tokio::task::spawn_blocking(move || work(pins)).await?
     }
 
     /// Pins share a few locks, since a pin's own file is replaced at each write.

@@ -7,6 +7,7 @@ use crate::profiles::{Profile, Profiles};
 use crate::signing::Unsettled;
 use crate::{edits, terminal};
 use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, stream};
 use quorate_client::{Client, ClusterFile};
 use quorate_crypto::{BulkVerifier, Hash, PublicKey};
 use quorate_keys::{Problem, Signer};
@@ -206,6 +207,17 @@ impl Session {
     pub fn print(&self, json: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
         if self.options.json { terminal::print_json(json) } else { terminal::print(text()) }
     }
+}
+
+/// Works on many committees at once, with progress, and keeps their order.
+pub async fn each<T, F: Future>(
+    what: &str,
+    items: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>,
+    work: impl FnMut(T) -> F,
+) -> Vec<F::Output> {
+    let items = items.into_iter();
+    let progress = terminal::progress(what, Some(items.len()));
+    stream::iter(items).map(work).buffered(IN_FLIGHT).inspect(|_| progress.inc(1)).collect().await
 }
 
 fn once<T>(cell: &OnceLock<T>, make: impl FnOnce() -> Result<T>) -> Result<&T> {

@@ -16,7 +16,6 @@ use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::{CommitteeView, GapCause, Items, ProposalView};
 use quorate_protocol::{Epoch, EpochNumber, Id, MAX_PAGE, Name, Refusal, Subject, Topic};
 use std::{str::FromStr, sync::Arc};
-use tokio::sync::Semaphore;
 
 /// Verifying more links than this takes long enough to show a spinner.
 const LONG_CHAIN: EpochNumber = 500;
@@ -105,10 +104,7 @@ impl Session {
         if !was_pinned && !self.in_cluster_file(epoch)? {
             terminal::note(first_use(epoch));
         }
-        // Writers that sync together share a commit of the file system.
-        static WRITERS: Semaphore = Semaphore::const_new(16);
-        let (pins, _turn) = (self.pins.clone(), WRITERS.acquire().await?);
-        tokio::task::spawn_blocking(move || pins.pin_chain(&chain)).await?
+        self.pins.write(move |pins| pins.pin_chain(&chain)).await
     }
 
     /// A past epoch, or the live one. Parent hashes tie it to a verified epoch, so no signature is checked again.

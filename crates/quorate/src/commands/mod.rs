@@ -11,6 +11,7 @@ mod holds;
 pub mod inbox;
 pub mod key;
 pub mod offline;
+pub mod plan;
 pub mod profile;
 mod prove;
 pub mod rotation;

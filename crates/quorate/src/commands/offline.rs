@@ -1,14 +1,15 @@
 //! `quorate sign` and `quorate submit`: the two halves of signing by file.
 
+use super::plan;
 use crate::describe::{count, holder, list};
-use crate::exit::{self, Stop, failure, usage};
-use crate::pins::Pin;
+use crate::exit::{self, Stop, failure, unverified, usage};
 use crate::session::Session;
 use crate::signing::{Act, Bundle, Done, Signable, review};
 use crate::thaws::Suspicions;
 use crate::{files, terminal, verified};
-use anyhow::{Result, ensure};
-use quorate_protocol::{Choice, Failure, Succession, Unknown};
+use anyhow::{Context, Result, ensure};
+use quorate_client::plan::Plan;
+use quorate_protocol::{Choice, Epoch, Failure, Succession, Unknown};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -29,31 +30,51 @@ pub struct Submit {
     files: Vec<PathBuf>,
 }
 
+pub enum Contents {
+    Plan(Plan),
+    Items(Vec<Signable>),
+}
+
+pub fn read(path: &Path) -> Result<Contents> {
+    let text = quorate_keys::read_text(path)?;
+    match Plan::from_json(&text).map_err(unverified).with_context(|| files::shown(path))? {
+        Some(plan) => Ok(Contents::Plan(plan)),
+        None => Bundle::parse(path, &text).map(Contents::Items),
+    }
+}
+
+/// Fails if the pin is of another committee. Says whether there is one, and what a signer must be told.
+pub fn check_pin(
+    session: &Session,
+    epoch: &Epoch,
+    is_founding: bool,
+) -> Result<(bool, Option<String>)> {
+    let mut pin = session.pins.get(epoch.network(), epoch.committee())?;
+    // A founder may be handed a second draft. Only a committee that was seen to exist is fixed.
+    let draft = pin.take_if(|it| is_founding && it.verified.is_none()).map(|it| it.genesis);
+    let known = session.pins.check(epoch, pin.as_ref())? | session.in_cluster_file(epoch)?;
+    let warning = match draft.filter(|it| *it != epoch.genesis()) {
+        Some(other) => Some(format!("replaces your pin of another {}, {other}", epoch.committee())),
+        None if known || is_founding => None,
+        None => Some("is new to this machine. Compare its genesis, or pass --genesis".into()),
+    };
+    Ok((pin.is_some(), warning))
+}
+
 pub async fn sign(session: &Session, args: Sign) -> Result<()> {
-    let mut items = Bundle::read(&args.file)?;
+    let mut items = match read(&args.file)? {
+        Contents::Plan(it) => return plan::sign(session, it, &args.file, args.review).await,
+        Contents::Items(items) => items,
+    };
     let (mut shown, count_read) = (String::new(), items.len());
     let mut unpinned = BTreeMap::new();
     for item in &mut items {
-        let mut pin = session.pins.get(item.epoch.network(), item.epoch.committee())?;
+        let pin = session.pins.get(item.epoch.network(), item.epoch.committee())?;
         pin.iter().flat_map(|pin| &pin.verified).for_each(|known| item.learn(known, &[]));
         let Signable { act, epoch, .. } = &*item;
-        // A founder may be handed a second draft. Only a committee that was seen to exist is fixed.
-        let is_draft = |pin: &mut Pin| *act == Act::Found && pin.verified.is_none();
-        if let Some(Pin { genesis, .. }) = pin.take_if(is_draft)
-            && genesis != epoch.genesis()
-        {
-            shown += &format!(
-                "WARNING: this replaces your pin of another {}, {genesis}.\n",
-                epoch.committee()
-            );
-        }
-        let known = session.pins.check(epoch, pin.as_ref())? | session.in_cluster_file(epoch)?;
-        let is_new = pin.is_none() && unpinned.insert(epoch.genesis(), epoch.clone()).is_none();
-        if is_new && !known && *act != Act::Found {
-            shown += &format!(
-                "WARNING: {} is new to this machine. Compare its genesis, or pass --genesis.\n",
-                epoch.committee()
-            );
+        let (is_pinned, warning) = check_pin(session, epoch, *act == Act::Found)?;
+        if !is_pinned && unpinned.insert(epoch.genesis(), epoch.clone()).is_none() {
+            shown.extend(warning.map(|it| format!("WARNING: {} {it}.\n", epoch.committee())));
         }
     }
     let shown = review(&items) + &shown;
@@ -117,7 +138,14 @@ pub async fn submit(session: &Session, args: Submit) -> Result<()> {
     let mut items: Vec<Signable> = Vec::new();
     let mut places = BTreeMap::<_, Vec<usize>>::new();
     for path in &args.files {
-        for item in Bundle::read(path)? {
+        let held = match read(path)? {
+            Contents::Items(held) => held,
+            Contents::Plan(it) if items.is_empty() => {
+                return plan::submit(session, it, &args.files[1..]).await;
+            }
+            Contents::Plan(_) => return Err(usage("submit a plan apart from other files")),
+        };
+        for item in held {
             let alike = places.entry(item.epoch.hash()).or_default();
             ensure!(
                 !alike.iter().any(|at| is_rival_open(&items[*at], &item)),

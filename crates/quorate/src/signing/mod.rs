@@ -81,7 +81,11 @@ pub struct Bundle {
 
 impl Bundle {
     pub fn read(path: &Path) -> Result<Vec<Signable>> {
-        let Self { items, .. } = files::read_checked(path)?;
+        Self::parse(path, &quorate_keys::read_text(path)?)
+    }
+
+    pub fn parse(path: &Path, text: &str) -> Result<Vec<Signable>> {
+        let Self { items, .. } = files::parse_checked(path, text)?;
         anyhow::ensure!(!items.is_empty(), "{} holds nothing to sign", path.display());
         items.iter().try_for_each(Signable::check).with_context(|| path.display().to_string())?;
         // The review shows this of a proposal alone.

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, stream};
 use quorate_protocol::fleet::Order;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Failure, Refusal, Reply, Request};
+use quorate_protocol::{Failure, Name, Refusal, Reply, Request};
 use serde_json::json;
 
 impl Session {
@@ -78,7 +78,7 @@ impl Session {
                 self.await_limits(from_version + 1).await
             }
             _ if done.outcome() == Some(Outcome::Executed) || done.has_stopped() == Some(true) => {
-                self.pin_executed(item).await
+                self.pin_executed(item.epoch.committee()).await
             }
             _ => Ok(()),
         };
@@ -163,8 +163,8 @@ impl Session {
     }
 
     /// `verify` and `sign` judge by the pin, and so does this machine of a restored fleet.
-    async fn pin_executed(&self, item: &Signable) -> Result<()> {
-        match self.live(item.epoch.committee()).await {
+    pub async fn pin_executed(&self, committee: Name) -> Result<()> {
+        match self.live(committee).await {
             // A credential that may only write carries files, and can verify nothing.
             Err(why)
                 if matches!(

@@ -63,7 +63,7 @@ fn a_rotation_shows_its_rules_and_takes_no_unsafe_threshold_by_default() {
     desk.exits(2, &format!("{propose} --remove b"), "a clause of the rule large");
     desk.exits(2, &format!("{propose} --threshold 2"), "has no threshold");
     let review = desk.ok(&format!("{propose} --remove d --rotation-threshold 2"));
-    for words in ["1 of c,d -> 1 of bot;", "one clause can rotate another away", "is executed"] {
+    for words in ["-d in clause 3", "one clause can rotate another away", "is executed"] {
         assert!(review.contains(words), "{words} is not in {review}");
     }
     let plain = "--remove-rule small --remove-rule large --remove bot -k a.key -k b.key";

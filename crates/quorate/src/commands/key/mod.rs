@@ -12,10 +12,8 @@ mod signed;
 mod steps;
 
 use crate::exit::usage;
-use crate::session::{self, IN_FLIGHT, Session};
-use crate::terminal;
+use crate::session::{self, Session, each};
 use anyhow::Result;
-use futures_util::{StreamExt, stream};
 use quorate_crypto::{Algorithm, SecretKey};
 use serde_json::json;
 use std::path::PathBuf;
@@ -80,17 +78,6 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         Command::Revoke(args) => retire::revoke(session, args).await,
         Command::Signed(args) => signed::run(session, args).await,
     }
-}
-
-/// Works on many committees at once, with progress, and keeps their order.
-async fn each<T, F: Future>(
-    what: &str,
-    items: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>,
-    work: impl FnMut(T) -> F,
-) -> Vec<F::Output> {
-    let items = items.into_iter();
-    let progress = terminal::progress(what, Some(items.len()));
-    stream::iter(items).map(work).buffered(IN_FLIGHT).inspect(|_| progress.inc(1)).collect().await
 }
 
 fn new_passphrase() -> Result<String> {

@@ -1,0 +1,134 @@
+//! What a person reads before signing for thousands of committees: like changes once, and the exceptions apart.
+
+use super::Step;
+use crate::words::{self, Row};
+use quorate_crypto::PublicKey;
+use quorate_protocol::{Config, Millis, Name, Succession};
+use serde::Serialize;
+use std::{cmp::Reverse, collections::BTreeMap};
+
+/// All that some steps would do.
+#[derive(Debug, Default, Serialize)]
+pub struct Review {
+    /// Each key that sits in a new committee, under each name that it has, and in how many.
+    pub founders: Vec<(Name, PublicKey, usize)>,
+    /// The largest first, so that the exceptions are read last.
+    pub groups: Vec<Group>,
+    /// The last moment at which any of its rotations can be submitted.
+    pub submit_by_ms: Option<Millis>,
+}
+
+/// Committees that get the same changes.
+#[derive(Debug, Serialize)]
+pub struct Group {
+    /// Whether they are founded.
+    pub is_new: bool,
+    /// Those of a founding are the settings that differ from their defaults.
+    pub changes: Vec<Row>,
+    /// A new one comes with who decides there.
+    pub committees: Vec<(Name, String)>,
+}
+
+impl Review {
+    /// It is drawn only from what a signature binds.
+    pub fn of<'a>(steps: impl IntoIterator<Item = &'a Step>) -> Self {
+        let (mut founders, mut groups) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        let mut submit_by_ms = None;
+        for step in steps {
+            let (committee, new) = (step.next().committee(), step.next().config());
+            let (changes, seats) = match step {
+                Step::Found(_) => {
+                    new.holders()
+                        .for_each(|(name, key)| *founders.entry((name, *key)).or_insert(0) += 1);
+                    (founding(new), who_decides(new))
+                }
+                Step::Rotate { parent, proposal } => {
+                    submit_by_ms = submit_by_ms.max(Some(proposal.terms.submit_by_ms));
+                    (rotation(Succession::of(parent, proposal)), String::new())
+                }
+            };
+            groups.entry((step.parent().is_none(), changes)).or_default().push((committee, seats));
+        }
+        let group = |((is_new, changes), committees)| Group { is_new, changes, committees };
+        let mut groups = Vec::from_iter(groups.into_iter().map(group));
+        groups.sort_by_key(|it| Reverse(it.committees.len()));
+        let founders =
+            founders.into_iter().map(|((name, key), seats)| (name, key, seats)).collect();
+        Self { founders, groups, submit_by_ms }
+    }
+}
+
+fn who_decides(config: &Config) -> String {
+    let seat = |(name, role, _): (Name, String, _)| match role.as_str() {
+        "weight 1" => name.to_string(),
+        _ => format!("{name} ({role})"),
+    };
+    let rules = String::from_iter(config.rules.iter().map(|rule| format!(" [{rule}]")));
+    format!(
+        "{}: {}{rules}",
+        words::quorum(config),
+        words::list(words::seats(config).into_iter().map(seat))
+    )
+}
+
+/// Leaves out the thresholds that only follow a committee's size, which would split every group.
+fn unforced_changes(old: &Config, new: &Config) -> Vec<Row> {
+    let has_default = |config: &Config, what: &str| match what {
+        "rotation threshold" => {
+            config.default_rotation_threshold() == Some(config.rotation_threshold)
+        }
+        "veto threshold" => config
+            .safeguards
+            .as_ref()
+            .is_none_or(|it| it.veto_threshold == config.default_veto_threshold()),
+        _ => false,
+    };
+    let mut rows = words::changes(old, new);
+    rows.retain(|[_, what, _]| !(has_default(old, what) && has_default(new, what)));
+    rows
+}
+
+fn founding(config: &Config) -> Vec<Row> {
+    let mut plain = Config {
+        rules: config.rules.clone(),
+        ..Config::new(config.members.clone(), config.threshold)
+    };
+    plain.rotation_threshold = plain.default_rotation_threshold().unwrap_or(0);
+    unforced_changes(&plain, config).into_iter().chain(weaknesses(config)).collect()
+}
+
+fn rotation(succession: Succession<'_>) -> Vec<Row> {
+    let (old, new) = (succession.old.config(), succession.new.config());
+    let mut rows = unforced_changes(old, new);
+    rows.extend(weaknesses(new).filter(|row| !weaknesses(old).any(|had| had == *row)));
+    rows.extend(succession.delay_ms().map(|ms| [String::new(), "waits".into(), words::life(ms)]));
+    // Members are listed in another order in each committee.
+    rows.sort_by(|a, b| b[0].cmp(&a[0]).then_with(|| a.cmp(b)));
+    rows
+}
+
+/// What puts a committee among the exceptions, however like the others it is.
+fn weaknesses(config: &Config) -> impl Iterator<Item = Row> + use<> {
+    let heaviest = config.members.iter().map(|it| it.weight.into()).max().unwrap_or(0);
+    let needs_one =
+        |rule: &quorate_protocol::Rule| matches!(&rule.clauses[..], [only] if only.need == 1);
+    let weaknesses = [
+        (
+            (1..=heaviest).contains(&config.threshold) || config.rules.iter().any(needs_one),
+            "one key can approve alone",
+        ),
+        (config.rotation_threshold <= heaviest, "one key can rotate alone"),
+        (
+            config.rotation_threshold <= config.weight_of_a_faction(),
+            "one clause can rotate another away",
+        ),
+        (
+            words::losses_survived(config, config.rotation_threshold) == 0,
+            "one lost key stops its rotations",
+        ),
+    ];
+    weaknesses
+        .into_iter()
+        .filter(|it| it.0)
+        .map(|(_, what)| ["!".into(), "WARNING".into(), what.into()])
+}

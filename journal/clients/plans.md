@@ -1,0 +1,38 @@
+# Plans: thousands of committees, and one signature from each person
+
+> `quorate plan` compares a list with the live epochs. Its file holds one signature for each person, over a tree of that person's own part, and `submit` makes the paths.
+
+## The problem
+
+In a trial of 0.7.0, founding 200 vaults took 1,400 commands, and pinning them 200 more. A departure took each person 200 to 400 signatures, which nobody can give by touching a key. A thaw took 600 commands.
+The protocol now takes a signature over the root of a Merkle tree in place of each act of governance. This entry is about the commands on top of that.
+
+## The choices
+
+| Question | Choice | What lost, and why |
+|---|---|---|
+| What the user writes | The committees as they should be | A list of changes cannot be run twice. With the state, the cure for a stale vault is to run `plan` again |
+| Whose tree | Each key's own, over the steps in which it has a say | Under one shared root, everybody would sign for committees that they were not shown, or read all 4,000 |
+| What the file holds | The steps once, and one signature for each key | The existing file of items has a signature in each. With paths, 72,000 seats would add about 60 MB of hex, and every `sign` would verify them all |
+| Merging copies | Their steps are compared as text, and parsed only if that differs | 200 copies would mean hashing 800,000 epochs |
+| Where the logic lives | `client-core`, which has no I/O | A passkey signs only in a browser, which could not use code in the command line |
+| The list's entries | The same layout as `--file`, whose parser moved to the library | A second format would need every setting twice |
+
+## The proposer is chosen beforehand
+
+An approval signs a proposal's id, and that covers the proposer. So the plan must name one for each committee, who must then sign. It takes the first listed voter who stays, and `--away` passes over people who cannot.
+
+We designed the alternative, and did not build it: everybody approves one proposal for each possible proposer, so that any quorum will do. It multiplies the leaves by up to 16. Worse, whoever holds the file could answer a veto by enacting the same change under the next proposer, and a second `submit` could do that by accident.
+
+## A review that can be read
+
+Committees are grouped by their whole list of changes, and the largest group comes first, so the exceptions stand just above the question. Two things would have split one departure into hundreds of groups:
+
+- A changed rule was shown whole, with all its other members. It is now shown as `-carol, +erin in clause 2` if only people move.
+- A default threshold moves with each committee's size. It is left out if it was the default before and is so afterwards.
+
+Foundings with random members are all unlike. So their review lists each key once, and groups by the settings that are not defaults. A committee in which one key can approve or rotate alone always lands in a group of its own kind.
+
+## What it does not replace
+
+`key replace` stays. With `--revoke` it races a thief, whose proposals can make any plan stale, and it needs no list. Without that flag it is about 20 lines, and a command of 0.7.0's manual.
