@@ -1,8 +1,8 @@
 // Proposals that wait, are recoveries, or have a veto. They stand above every page.
 
 import { committeeAddress } from "./addresses.js";
-import { Committees, REFRESH_MS, executesAt, openProposals } from "./api.js";
-import { badge, div, keyed, link, muted, notKnown, reason, title } from "./dom.js";
+import { Committees, REFRESH_MS, executesAt, failedWith, get, openProposals } from "./api.js";
+import { badge, div, el, keyed, link, muted, notKnown, reason, title } from "./dom.js";
 import { number, numbered, time } from "./format.js";
 import { proposalList } from "./lists.js";
 import { patch } from "./patch.js";
@@ -25,10 +25,39 @@ function summary(view) {
   ];
 }
 
+/** Why an approved proposal has ended, if that was by nobody's vote on it. */
+const CANCELLED = new Map([
+  ["interrupted", "most of its shard restarted"],
+  ["barred", "a key was reported as stolen"],
+  ["stale", "another epoch came first"],
+]);
+
+/**
+ * @param {ProposalView} view As it was while it waited.
+ * @param {AbortSignal} signal
+ */
+async function whyCancelled(view, signal) {
+  try {
+    /** @type {ProposalView} */
+    const { outcome } = await get(
+      `committees/${committeeOf(view)}/proposals/${view.id}`,
+      {},
+      signal,
+    );
+    return CANCELLED.get(outcome);
+  } catch (error) {
+    if (failedWith(error, "interrupted", "no_such_item")) return "its shard has lost it";
+    if (failedWith(error, "past_retention", "forbidden", "no_such_committee")) return undefined;
+    throw error;
+  }
+}
+
 /** It reads by itself, so a page that is slow or fails cannot hold an alarm back. */
 export class Banner {
   /** @type {Map<string, {view: ProposalView, seenMs: number}>} */
   #known = new Map();
+  /** @type {Map<string, {view: ProposalView, why: string}>} Until the reader dismisses them. */
+  #cancelled = new Map();
   /** @type {string | undefined} */
   #committee;
   #reading = new AbortController();
@@ -61,8 +90,16 @@ export class Banner {
     // An alarm is over only when a read that could have found it does not.
     if (doubt === null) this.#known.clear();
     for (const view of proposals) this.#known.set(view.id, { view, seenMs: startedMs });
-    patch(this.element, div("", this.#lines(startedMs, isCut), doubt && notKnown(doubt, "Alarms")));
-    noteAlarms([...this.#known.keys()]);
+    patch(
+      this.element,
+      div(
+        "",
+        this.#lines(startedMs, isCut),
+        this.#cancellations(),
+        doubt && notKnown(doubt, "Alarms"),
+      ),
+    );
+    noteAlarms([...this.#known.keys(), ...[...this.#cancelled.keys()].map((id) => `ended ${id}`)]);
     this.element.ariaBusy = null;
     if (!document.hidden) this.#timer = setTimeout(() => void this.#refresh(signal), REFRESH_MS);
   }
@@ -86,11 +123,42 @@ export class Banner {
         proposals.push(...own.proposals);
         own.unreachable.forEach((shard) => unreachable.add(shard));
       }
+      if (unreachable.size === 0) await this.#noteEndings(proposals, signal);
       const doubt = `this node cannot read ${numbered("shard", [...unreachable])} now`;
       return { proposals, isCut, doubt: unreachable.size > 0 ? doubt : null };
     } catch (error) {
       return { proposals, isCut: false, doubt: reason(error) };
     }
+  }
+
+  /**
+   * Asks what has become of each wait that is no longer listed.
+   * @param {ProposalView[]} listed
+   * @param {AbortSignal} signal
+   */
+  async #noteEndings(listed, signal) {
+    const gone = [...this.#known.values()].filter(
+      ({ view }) => executesAt(view) && !listed.some(({ id }) => id === view.id),
+    );
+    for (const { view } of gone) {
+      const why = await whyCancelled(view, signal);
+      if (why) this.#cancelled.set(view.id, { view, why });
+      this.#known.delete(view.id);
+    }
+  }
+
+  #cancellations() {
+    return [...this.#cancelled.values()].slice(0, SHOWN).map(({ view, why }) => {
+      const onclick = () => {
+        this.#cancelled.delete(view.id);
+        void this.follow(this.#committee);
+      };
+      const address = committeeAddress(committeeOf(view), "proposals", view.id);
+      const what = link(address, `${committeeOf(view)}: an approved proposal`);
+      const dismiss = el("button", { className: "button", onclick }, "Dismiss");
+      const words = div("", what, ` will not execute, since ${why}. `, dismiss);
+      return keyed(`ended ${view.id}`, div("alarm warn", badge("warn", "Cancelled"), words));
+    });
   }
 
   /**

@@ -6,8 +6,14 @@ export const REFRESH_MS = 4000;
 const PATIENCE_MS = 6000;
 /** The node's own words ask for a retry, which the console does by itself. */
 const BUSY = "this node is overloaded, or too few of the others answer it";
+const RATE = "requests_per_s";
+/** Each refusal adds another, so the turns slow down to any rate. */
+const TURN_MS = 100;
 const PROPOSAL_PAGE = 200;
 const PROPOSAL_PAGES = 25;
+
+/** @type {(ms: number) => Promise<void>} */
+export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** A read that gave no reply. */
 export class Failure extends Error {
@@ -33,6 +39,33 @@ export const failedWith = (error, ...codes) =>
  * @returns {Promise<T>}
  */
 export async function get(path, parameters, signal) {
+  for (;;) {
+    if (nextTurnMs > Date.now()) await takeTurn();
+    try {
+      return await getOnce(path, parameters, signal);
+    } catch (error) {
+      if (!failedWith(error, RATE)) throw error;
+      nextTurnMs = Math.max(nextTurnMs, Date.now()) + TURN_MS;
+    }
+  }
+}
+
+/** Once the credential's rate has refused a read, reads take turns until none is left waiting. */
+let nextTurnMs = 0;
+
+function takeTurn() {
+  nextTurnMs += TURN_MS;
+  return pause(nextTurnMs - TURN_MS - Date.now());
+}
+
+/**
+ * @template T
+ * @param {string} path
+ * @param {Query} parameters
+ * @param {AbortSignal} signal
+ * @returns {Promise<T>}
+ */
+async function getOnce(path, parameters, signal) {
   // The origin leaves out any password in the page's address, which `fetch` would reject.
   const url = new URL(`/v1/${path}`, location.origin);
   for (const [name, value] of Object.entries(parameters)) {
@@ -51,7 +84,9 @@ export async function get(path, parameters, signal) {
     throw new Failure(`this node does not answer${status}`, "no_answer");
   }
   if (response.ok) return /** @type {T} */ (body);
-  const { message, code } = /** @type {{message: string, code: string}} */ (body);
+  const { message, code, details } =
+    /** @type {{message: string, code: string, details?: {name?: string}}} */ (body);
+  if (details?.name === RATE) throw new Failure(message, RATE);
   throw new Failure(["busy", "not_admitted"].includes(code) ? BUSY : message, code);
 }
 

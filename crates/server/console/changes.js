@@ -3,6 +3,7 @@
 import { badge, div, muted } from "./dom.js";
 import { duration } from "./format.js";
 import { seatOf, seats, weightOf, wholeKey, whoseKey } from "./members.js";
+import { condition, ruleNamed } from "./rules.js";
 import { unknownBadge, unknownRules } from "./unknown.js";
 
 /** @type {(tone: Tone, what: string, ...keys: Content[]) => HTMLElement} */
@@ -56,6 +57,24 @@ function safeguardChanges(before, after) {
     ([what, of]) =>
       of(before) !== of(after) && change("warn", `${what} ${of(before)} → ${of(after)}`),
   );
+}
+
+/** @type {(before: Config, after: Config) => Content} */
+function ruleChanges(before, after) {
+  const names = new Set([before, after].flatMap(({ rules = [] }) => rules.map((it) => it.name)));
+  return [...names].map((name) => {
+    const [from, to] = [before, after]
+      .map((it) => ruleNamed(it, name))
+      .map((it) => it && condition(it));
+    const detail = div(
+      "swap",
+      muted("from"),
+      muted(from ?? "none"),
+      muted("to"),
+      muted(to ?? "none"),
+    );
+    return from !== to && change("warn", `rule ${name}`, detail);
+  });
 }
 
 /** @type {(before: Config, after: Config) => Content} */
@@ -132,7 +151,8 @@ export function changes(before, after, others = null) {
     [...leaving.values()].map(({ name, key }) => change("bad", `− ${name}`, wholeKey(key))),
     revocations(before, after),
     reportsAndPardons(before, after),
-    compare("to sign", before.threshold, after.threshold),
+    compare("to sign", before.threshold || "by rule", after.threshold || "by rule"),
+    ruleChanges(before, after),
     compare("to rotate", before.rotation_threshold, after.rotation_threshold),
     compare("to freeze", before.stop_threshold ?? "default", after.stop_threshold ?? "default"),
     lifeChange(before.max_life_ms, after.max_life_ms),

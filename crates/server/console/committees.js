@@ -25,7 +25,7 @@ import { number, numbered } from "./format.js";
 import { HEADING, inboxCard, readInbox } from "./inbox.js";
 import { publicKey } from "./keys.js";
 import { proposalList } from "./lists.js";
-import { seatOf, votingWeight } from "./members.js";
+import { quorum, seatOf, votingWeight } from "./members.js";
 
 const PAGE = 25;
 const NAMES_SHOWN = 5;
@@ -35,7 +35,8 @@ const LONGEST_NAME = 63;
 const START_OF_NAME = /^([a-z0-9][a-z0-9._@-]{0,62})?$/i;
 const NOT_SEARCHED =
   "Nothing was searched for: this is neither the start of a name nor one public key. Give an " +
-  "Ed25519 or P-256 key as ed25519:HEX or p256:HEX, as an OpenSSH line, or in PEM or base64.";
+  "Ed25519 or P-256 key as ed25519:HEX or p256:HEX, as an OpenSSH line, or in PEM or base64. " +
+  "A passkey is passkey:HEX, and a wallet ethereum:ADDRESS.";
 
 /** @typedef {{key: string | null, prefix: string}} Search */
 
@@ -77,7 +78,7 @@ function row({ committee, number: epoch, config }, key) {
       Boolean(config.safeguards?.rotation_delay_ms) && [" ", badge("plain", "time lock")],
     ],
     number(epoch),
-    `${config.threshold} of ${votingWeight(config)}`,
+    quorum(config),
     `${config.rotation_threshold} of ${votingWeight(config)}`,
     seat
       ? `${seat.name}, ${seat.isGuardian ? "guardian" : `weight ${seat.weight}${seat.may_open ? "" : ", may not open"}`}`

@@ -20,6 +20,7 @@ import { count, number, time } from "./format.js";
 import { interruption, itemLink, outcomeBadge, titleWithin, voteCell, whoChose } from "./items.js";
 import { membersSince, nameCell, roll, who, wholeKey } from "./members.js";
 import { isReordered, textOf, visible } from "./payload.js";
+import { clauseMeters, hasVoteOn } from "./rules.js";
 import { unknownBadge, unknownFields, unknownInOpen, unknownVotes } from "./unknown.js";
 
 /** @typedef {import("./api.js").Committee} Committee */
@@ -31,12 +32,15 @@ const PREVIEW_CHARS = 120;
  * @param {DecisionView} view
  * @param {LiveEpoch} live
  */
-async function signersOf(committee, { tally, opener }, live) {
-  const members = membersSince(await committee.epoch(tally.epoch), live);
+async function signersOf(committee, view, live) {
+  const { tally, opener } = view;
+  const captured = await committee.epoch(tally.epoch);
+  const members = membersSince(captured, live);
   // Names are distinct within an epoch, and this one is of the captured epoch.
   /** @type {Signer} */
   const author = members.find(({ name }) => name === opener) ?? { name: opener, key: "" };
-  return { author, voters: members.filter(({ weight }) => weight > 0) };
+  const voters = members.filter((member) => hasVoteOn(captured.config, view, member));
+  return { author, voters, clauses: clauseMeters(captured.config, view) };
 }
 
 /**
@@ -129,11 +133,13 @@ export async function decisionRow(committee, view, live, { isAway = false } = {}
       itemLink(committee.name, "Decision", id, isAway),
       verdict(view),
       badge("plain", `${tally.epoch < live.epoch ? "captured " : ""}epoch ${number(tally.epoch)}`),
+      view.rule !== undefined && badge("plain", `rule ${view.rule}`),
       meter("Approvals", tally.approvals, tally.threshold),
     ),
     hold(view),
     payload,
     referenceOf(view),
+    isOpen && signers.clauses,
     muted(
       ["Opened by ", who(signers.author), `, ${time(opened_ms)}`],
       isOpen && `; expires ${time(deadline_ms)}`,
@@ -187,7 +193,7 @@ export async function wholeDecision(committee, view, live, { query }) {
   const cautions = warnings(view, signers, live);
   const rows = signers.voters.map((voter) => [
     nameCell(voter),
-    voter.weight,
+    view.rule === undefined ? voter.weight : 1,
     voteCell(voter, votes, muted(isOpen ? "may still vote" : "no vote")),
     wholeKey(voter.key),
   ]);
@@ -214,6 +220,7 @@ export async function wholeDecision(committee, view, live, { query }) {
         ["To vote", isOpen && code(`quorate decision approve ${name} ${id}`)],
       ]),
     ),
+    view.rule !== undefined && card(`Rule ${view.rule}`, null, div("item stack", signers.clauses)),
     card(
       "Votes",
       meter("Approvals", tally.approvals, tally.threshold),

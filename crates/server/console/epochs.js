@@ -25,6 +25,7 @@ import {
   nameCell,
   parties,
   partyWith,
+  quorum,
   revokedCard,
   roll,
   seats,
@@ -32,6 +33,7 @@ import {
   who,
   wholeKey,
 } from "./members.js";
+import { condition } from "./rules.js";
 import { unknownFields, unknownRules } from "./unknown.js";
 
 /** @typedef {import("./api.js").Committee} Committee */
@@ -61,11 +63,12 @@ export async function ruleTiles(committee, config) {
   return [
     tile(
       "To sign",
-      `${config.threshold} of ${total}`,
+      quorum(config),
       config.frozen
         ? "Frozen: opens no decisions"
         : `Decisions live up to ${life}${limits.max_life_ms < config.max_life_ms ? ", the network's limit" : ""}`,
     ),
+    config.rules?.map((rule) => tile("Rule", rule.name, condition(rule))),
     tile(
       "To rotate",
       `${config.rotation_threshold} of ${total}`,
@@ -168,9 +171,7 @@ function entry(made, parent, live) {
     "row",
     link(address, el("strong", {}, `Epoch ${number(epoch)}`)),
     epoch === live && badge("good", "live"),
-    muted(
-      `${config.threshold} of ${votingWeight(config)}, ${count(config.members.length, "member")}`,
-    ),
+    muted(`${quorum(config)}, ${count(config.members.length, "member")}`),
   );
   const signed = roll(epoch === 1 ? "Founded by" : "Signed by", "plain", signers, address);
   return keyed(

@@ -27,6 +27,21 @@ function gapNotice({ from_ms, until_ms, cause }) {
   return notice(tone, `Items opened ${span} may be missing: ${why}.`);
 }
 
+/**
+ * Gaps are the shard's, so some may have ended before the committee was founded.
+ * @param {Committee} committee
+ * @param {Gap[]} gaps
+ */
+async function ownGaps(committee, gaps) {
+  const [first] = gaps.length > 0 ? await committee.links(1, 1) : [];
+  const foundedMs = (first && "genesis" in first ? first.genesis.activated_ms : 0) ?? 0;
+  const own = gaps.filter((gap) => gap.until_ms >= foundedMs || !Object.hasOwn(CAUSES, gap.cause));
+  // A fast clock may have dated the founding too late, so a loss is never passed over in silence.
+  const hadLoss = gaps.some((gap) => gap.cause === "loss" && !own.includes(gap));
+  const earlier = hadLoss && empty("By its clock, the shard last lost data before the founding.");
+  return { own, notices: [own.map(gapNotice), earlier] };
+}
+
 /** @type {(gaps: Gap[]) => HTMLElement} */
 const nothingFound = (gaps) => empty(gaps.length > 0 ? "None that is still kept." : "None.");
 
@@ -36,13 +51,14 @@ const nothingFound = (gaps) => empty(gaps.length > 0 ? "None that is still kept.
  */
 export async function endedRows(endings, live) {
   const { latest, earlier, more, gaps } = await endings.read(live.epoch);
+  const { own, notices } = await ownGaps(endings.committee, gaps);
   const isEmpty = latest.length + earlier.length === 0;
   return [
     await itemRows(endings.committee, latest, live),
     earlier.length > 0 && el("h3", {}, "The order in which these ended is no longer known"),
     await itemRows(endings.committee, earlier, live),
-    isEmpty && (more ? empty("None among the newest items.") : nothingFound(gaps)),
-    gaps.map(gapNotice),
+    isEmpty && (more ? empty("None among the newest items.") : nothingFound(own)),
+    notices,
   ];
 }
 
@@ -61,12 +77,13 @@ export function historyPage(committee, { query }) {
     if (last?.under !== under || atMs - last.atMs >= SEARCH_EVERY_MS)
       last = { under, atMs, found: await latestItems(committee, "/history", before, PAGE) };
     const { items, more, gaps } = last.found;
+    const { own, notices } = await ownGaps(committee, gaps);
     return [
       titleWithin(committee.name, "history"),
       div(
         "card",
-        gaps.map(gapNotice),
-        items.length > 0 ? await itemRows(committee, items, live) : nothingFound(gaps),
+        notices,
+        items.length > 0 ? await itemRows(committee, items, live) : nothingFound(own),
         olderPager(before, more && items.at(-1)?.id),
       ),
     ];

@@ -23,12 +23,16 @@ function hexOf(base64) {
 }
 
 /**
- * Null unless `text` holds exactly one Ed25519 or P-256 public key.
+ * Null unless `text` holds exactly one public key.
  * @param {string} text
  */
 export function publicKey(text) {
-  const native = /^(ed25519:[0-9a-f]{64}|p256:0[23][0-9a-f]{64})$/i.exec(text);
+  const native = /^(ed25519:[0-9a-f]{64}|p256:0[23][0-9a-f]{64}|passkey:0[23][0-9a-f]{80})$/i.exec(
+    text,
+  );
   if (native) return native[0].toLowerCase();
+  const wallet = /^(?:ethereum:(?:0x)?|0x)([0-9a-f]{40})$/i.exec(text)?.[1];
+  if (wallet) return `ethereum:${wallet.toLowerCase()}`;
   const pem = /^-----BEGIN PUBLIC KEY-----([^-]*)-----END PUBLIC KEY-----$/.exec(text);
   const [openssh, another] = text.match(/(?<=^|\s)AAAA\S+/g) ?? [];
   if (!pem && another) return null;

@@ -2,7 +2,7 @@
 
 import { presentAddress } from "./addresses.js";
 import { Banner, alarmsPage } from "./alarms.js";
-import { Committees, REFRESH_MS, failedWith } from "./api.js";
+import { Committees, REFRESH_MS, failedWith, pause } from "./api.js";
 import { committeePage } from "./committee.js";
 import { committeesPage } from "./committees.js";
 import { div, link, notice, part, reason, title } from "./dom.js";
@@ -22,9 +22,6 @@ const VERDICTS = ["invalid", "no_such_committee", "no_such_item", "interrupted",
 
 const [main, readAt, outdated] = [part("main"), part("#read-at"), part("#outdated")];
 const banner = new Banner(part("#alarms"));
-
-/** @type {(ms: number) => Promise<void>} */
-const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /**
  * @param {string} path

@@ -2,12 +2,22 @@
 
 import { searchAddress } from "./addresses.js";
 import { badge, card, code, div, el, link, muted, pager, table } from "./dom.js";
-import { number } from "./format.js";
+import { count, number } from "./format.js";
+import { hasAnyVote } from "./rules.js";
 
 const NAMES_SHOWN = 12;
 
 /** @type {(config: Config) => number} */
 export const votingWeight = (config) => config.members.reduce((sum, { weight }) => sum + weight, 0);
+
+/**
+ * What a decision needs.
+ * @type {(config: Config) => string}
+ */
+export const quorum = (config) =>
+  config.rules
+    ? count(config.rules.length, "rule")
+    : `${config.threshold} of ${votingWeight(config)}`;
 
 /**
  * The members, and then the guardians.
@@ -66,7 +76,7 @@ export function membersSince({ number, config }, live) {
   return seats(config).map((member) => {
     const now = seatOf(live, member.key);
     if (now) {
-      const lostVote = member.weight > 0 && now.weight === 0;
+      const lostVote = hasAnyVote(config, member) && !hasAnyVote(live, now);
       const lostOpening = member.may_open && !now.may_open;
       const lost = [lostVote && "vote", lostOpening && "open"].filter(Boolean).join(" or ");
       const notes = [

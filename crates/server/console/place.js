@@ -10,11 +10,13 @@ import { part } from "./dom.js";
  */
 
 const [header, banner, main] = [part("header"), part("#alarms"), part("main")];
+const outdated = part("#outdated");
 
 history.scrollRestoration = "manual";
 
 /** Whether the page on show is the one that the address names. */
 let arrived = false;
+let address = "";
 
 /** @type {string[]} The ids of the alarms that stand now. */
 let alarms = [];
@@ -29,10 +31,14 @@ function pinAlarms() {
     "pinned",
     alarms.some((id) => !seen.includes(id)),
   );
-  document.documentElement.style.scrollPaddingTop = isPinned ? `${banner.offsetHeight}px` : "";
+  // Both stick to the top, and neither may cover the other.
+  banner.style.top = `${outdated.offsetHeight}px`;
+  const covered = outdated.offsetHeight + (isPinned ? banner.offsetHeight : 0);
+  document.documentElement.style.scrollPaddingTop = `${covered}px`;
 }
 
 addEventListener("scroll", pinAlarms);
+new ResizeObserver(pinAlarms).observe(outdated);
 
 /** @param {string[]} ids */
 export function noteAlarms(ids) {
@@ -85,14 +91,18 @@ function remember() {
 for (const event of ["click", "scrollend", "beforeunload"]) addEventListener(event, remember);
 
 // This comes before "hashchange", so a scroll that ends in between is not taken for the new place.
-addEventListener("popstate", () => (arrived = false));
+// After a link to the page itself there is no "hashchange", and the browser has dropped the place.
+addEventListener("popstate", () => {
+  arrived &&= location.href === address;
+  remember();
+});
 
 /**
  * Call this once the page is shown.
  * @param {boolean} isAnotherPage False for another part of the same page.
  */
 export function arrive(isAnotherPage) {
-  arrived = true;
+  [arrived, address] = [true, location.href];
   /** @type {unknown} */
   const state = history.state;
   const place = /** @type {Place | null} */ (state);

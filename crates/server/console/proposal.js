@@ -31,12 +31,17 @@ import {
   seats,
   weightOf,
   who,
+  whoseKey,
   wholeKey,
 } from "./members.js";
 import { newestFirst } from "./past.js";
+import { hasAnyVote } from "./rules.js";
 import { unknownFields, unknownInProposal, unknownVotes } from "./unknown.js";
 
 /** @typedef {import("./api.js").Committee} Committee */
+
+/** "accuses:", in hex. */
+const ACCUSES = "616363757365733a";
 
 /** @type {(view: ProposalView) => string} */
 export const committeeOf = (view) => view.proposal.body.next.committee;
@@ -69,6 +74,30 @@ export async function touches(committee, view, key) {
 }
 
 /**
+ * A nonce may say that a key is stolen, by the start of the hash of its text.
+ * @type {(nonce: string, config: Config) => Promise<Content>}
+ */
+async function accusation(nonce, config) {
+  if (!nonce.startsWith(ACCUSES)) return null;
+  const fingerprint = nonce.slice(ACCUSES.length);
+  let whose = `the key with fingerprint ${fingerprint}`;
+  // A browser hashes nothing for a page that came by plain HTTP from another machine.
+  for (const { key } of isSecureContext ? seats(config) : []) {
+    const hash = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(key));
+    if (new DataView(hash).getBigUint64(0) === BigInt(`0x${fingerprint}`))
+      whose = whoseKey(config, key);
+  }
+  const remark = div("remark muted", "A thaw must revoke or pardon an accused key.");
+  return [div("change", badge("bad", `ACCUSES ${whose}`)), remark];
+}
+
+/** @type {(view: ProposalView) => Content} */
+const cancellation = ({ lock, outcome }) =>
+  lock &&
+  outcome === "interrupted" &&
+  notice("warn", "Most of its shard restarted, which may have lost vetoes. Propose it again.");
+
+/**
  * @param {Committee} committee
  * @param {ProposalView} view
  */
@@ -88,7 +117,10 @@ async function sidesOf(committee, view) {
   return {
     parent,
     author: partyWith(everyone, body.proposer),
-    changed: changes(parent.config, body.next.config, unknownFields(unknownInProposal(view))),
+    changed: changes(parent.config, body.next.config, [
+      await accusation(body.terms.nonce, parent.config),
+      unknownFields(unknownInProposal(view)),
+    ]),
     vetoers,
     // An approval or a rejection does not use up a veto.
     canVeto: everyone.filter(
@@ -143,11 +175,15 @@ const progress = ({ tally, lock }) =>
 function stakes(key, view, { parent, voters, canVeto }) {
   const { config } = view.proposal.body.next;
   const [old, next] = [seatOf(parent.config, key), seatOf(config, key)];
+  /** @type {(old: Member, next: Member) => boolean} */
+  const losesVote = (old, next) =>
+    (old.weight > 0 && next.weight === 0) ||
+    (hasAnyVote(parent.config, old) && !hasAnyVote(config, next));
   const isAsked = whoChose(voters, view.votes, null).some((it) => it.key === key);
   return [
     old && !next && badge("bad", "removes this key"),
     newlyRevoked(parent.config, config).includes(key) && badge("bad", "revokes this key"),
-    next?.weight === 0 && Number(old?.weight) > 0 && badge("bad", "takes this key's vote"),
+    old && next && losesVote(old, next) && badge("bad", "takes this key's vote"),
     isAsked && !old && badge("warn", "lacks this key's consent"),
     isAsked && old && !executesAt(view) && badge("info", "this key has yet to vote"),
     canVeto.some((it) => it.key === key) && badge("info", "this key can veto"),
@@ -182,6 +218,7 @@ export async function proposalRow(committee, view, { key, isAway = false } = {})
       ["By ", who(author), `, against epoch ${number(parent.number)}`],
       end && [`; ${end[0].toLowerCase()} `, end[1]],
     ),
+    cancellation(view),
     changed,
     isOpen && progress(view),
     roll("Approved", "good", whoChose(voters, votes, "approve"), address),
@@ -224,9 +261,7 @@ export async function wholeProposal(committee, view) {
   const winner = async () => div("item stack", (await madeEpoch(committee, next.number)).story);
   return [
     titleWithin(name, "proposal", badges(view)),
-    lock && outcome === "interrupted"
-      ? notice("warn", "Most of its shard restarted, which may have lost vetoes. Propose it again.")
-      : interruption(outcome),
+    lock ? cancellation(view) : interruption(outcome),
     card("Changes", null, div("item", changed)),
     outcome === "stale" &&
       card("What executed in its place", epochLink(name, next.number), await attempt(winner)),

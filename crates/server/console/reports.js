@@ -32,7 +32,14 @@ export async function reportsCard(committee, live) {
     card(
       "Reported as stolen",
       muted(number(keys.length)),
-      div("item stack", muted("Enough reports freeze it. A thaw must revoke or pardon each key.")),
+      div(
+        "item stack",
+        muted(
+          "Enough reports freeze it",
+          live.rules && ", as do those of members who could block every rule",
+          ". A thaw must revoke or pardon each key.",
+        ),
+      ),
       rows,
     )
   );

@@ -41,6 +41,17 @@ interface LockView {
   veto_needed: number;
 }
 
+interface Clause {
+  need: number;
+  members: string[];
+  except_opener: boolean;
+}
+
+interface Rule {
+  name: string;
+  clauses: Clause[];
+}
+
 interface Config {
   members: Member[];
   threshold: number;
@@ -52,6 +63,7 @@ interface Config {
   stop_threshold?: number;
   reported?: { key: string; by: string[] };
   pardon?: { epoch: number; keys: string[] };
+  rules?: Rule[];
 }
 
 interface Reports {
@@ -82,7 +94,11 @@ interface CommitteeList {
 }
 
 interface SignedProposal {
-  body: { next: Epoch; proposer: string; terms: { submit_by_ms: number; deadline_ms: number } };
+  body: {
+    next: Epoch;
+    proposer: string;
+    terms: { nonce: string; submit_by_ms: number; deadline_ms: number };
+  };
 }
 
 type Link =
@@ -120,6 +136,7 @@ interface DecisionView {
   };
   opener: string;
   reference?: string;
+  rule?: string;
   opened_ms: number;
   deadline_ms: number;
   votes: Cast[];

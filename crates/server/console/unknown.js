@@ -6,7 +6,7 @@ import { visible } from "./payload.js";
 /** @typedef {[path: string, json: string]} Field */
 
 const CONFIG =
-  "members threshold rotation_threshold max_life_ms frozen safeguards revoked stop_threshold reported pardon";
+  "members threshold rotation_threshold max_life_ms frozen safeguards revoked stop_threshold reported pardon rules";
 /** An epoch's place in its chain. A live epoch has these beside its rules. */
 const PLACE = "network committee genesis number epoch parent hash generation generation_id config";
 const TERMS = "generation generation_id nonce submit_by_ms deadline_ms";
@@ -29,6 +29,12 @@ export function unknownRules(config) {
   return [
     ...beyond("", config, `${CONFIG} ${PLACE}`),
     ...members.flatMap((it) => beyond(`${it.name}: `, it, "name key weight may_open")),
+    ...(config.rules ?? []).flatMap((rule) => [
+      ...beyond(`rule ${rule.name}: `, rule, "name clauses"),
+      ...rule.clauses.flatMap((it, at) =>
+        beyond(`rule ${rule.name}, clause ${at + 1}: `, it, "need members except_opener"),
+      ),
+    ]),
     ...beyond("reported.", config.reported, "key by"),
     ...beyond("pardon.", config.pardon, "epoch keys"),
     ...beyond("safeguards.", safeguards, "rotation_delay_ms veto_threshold recovery"),
@@ -39,7 +45,7 @@ export function unknownRules(config) {
 
 /** @type {(open: Open) => Field[]} */
 export const unknownInOpen = (open) => [
-  ...beyond("", open, "committee genesis opener terms payload reference"),
+  ...beyond("", open, "committee genesis opener terms payload reference rule"),
   ...beyond("terms.", open.terms, TERMS),
 ];
 

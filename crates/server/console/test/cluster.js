@@ -13,6 +13,8 @@ const NODES = 5;
 const MACHINE = "net/machines/127.0.0.1";
 /** It may read `treasury`, and nothing else. */
 export const SCOPED_TOKEN = randomUUID();
+/** It may read everything, five times a second. */
+export const SLOW_TOKEN = randomUUID();
 
 const directory = await mkdtemp(join(tmpdir(), "quorate-console-"));
 const env = {
@@ -69,7 +71,11 @@ export async function start() {
   await writeFile(join(directory, "fleet.toml"), `threads = 1\n[[machine]]\n${machine}\n`);
   await run("quorate", "cluster", "found", "fleet.toml", "--out", "net");
   const credentials = join(directory, "credentials.toml");
-  await writeFile(credentials, `[auditor]\ntokens = ["${SCOPED_TOKEN}"]\nread = ["treasury"]\n`);
+  const slow = `[slow]\ntokens = ["${SLOW_TOKEN}"]\nread = ["*"]\nquota = { requests_per_s = 5 }\n`;
+  await writeFile(
+    credentials,
+    `[auditor]\ntokens = ["${SCOPED_TOKEN}"]\nread = ["treasury"]\n${slow}`,
+  );
   for (let node = 0; node < NODES; node++) {
     const file = `${MACHINE}/nodes/${node}/node.toml`;
     await writeFile(

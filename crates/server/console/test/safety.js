@@ -1,12 +1,14 @@
 // What a member must not miss: alarms, lost rights, and values from a later release.
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { test } from "node:test";
-import { as, read, run } from "./cluster.js";
+import { SLOW_TOKEN, as, read, run } from "./cluster.js";
 import {
   DESK,
   PHONE,
   banner,
+  browser,
   card,
   find,
   fitsAPhone,
@@ -19,6 +21,7 @@ import {
   moveBy,
   page,
   screenshot,
+  stranger,
   textOf,
   visit,
   visitAltered,
@@ -502,4 +505,101 @@ void test("reports, their freeze, a barred thaw and a pardon are shown", async (
   await propose("alice bob", "burgled", ...thaw, "--pardon", "bob.pub");
   await visit("committees/burgled");
   assert.doesNotMatch(await textOf(main), /Reported as stolen|unknown to this console/);
+});
+
+void test("rules, their clauses' counts and their changes are shown", async () => {
+  const members = "alice.pub bob.pub carol.pub dana.pub --opener erin.pub".split(" ");
+  const rule = "--rule=large=1 of erin; 1 of alice,bob except opener; 1 of carol,dana";
+  await as("alice bob carol dana erin", "committee", "found", "ruled", ...members, rule);
+  const id = await as("alice", "decision", "open", "ruled", "Pay Zed", "--rule", "large");
+  await as("erin carol", "decision", "approve", "ruled", id);
+  await propose("alice", "ruled", "--rule", "small=1 of erin");
+  await visit("committees/ruled");
+  await fitsAPhone("ruled");
+  assert.match(await textOf(main), /Rule large 1 of erin; and 1 of alice, bob except the opener/i);
+  assert.match(await textOf(item("Pay Zed")), /rule large.*Clause 1 1\/1.*Clause 2 0\/1/);
+  assert.match(await textOf(card("Pending proposals")), /rule small from none to 1 of erin/);
+  assert.doesNotMatch(await textOf(main), /unknown to this console/);
+  await visit(`committees/ruled/decisions/${id}`);
+  assert.match(await textOf(card("Votes")), /Key bob 1 may still vote.*erin 1 ✓ approved/i);
+});
+
+void test("a passkey and a wallet's address can be searched for", async () => {
+  for (const [typed, key] of Object.entries({
+    [`0x${"Ab".repeat(20)}`]: `ethereum:${"ab".repeat(20)}`,
+    [`passkey:02${"CD".repeat(40)}`]: `passkey:02${"cd".repeat(40)}`,
+  })) {
+    const asked = page.waitForRequest((it) => it.url().includes(`key=${encodeURIComponent(key)}`));
+    await visit(`?q=${typed}`);
+    await asked;
+  }
+});
+
+void test("a proposal's accusation is shown", async () => {
+  const id = await propose("alice", "ruled", "--freeze");
+  const hash = createHash("sha256")
+    .update(await keyIn("bob.pub"))
+    .digest("hex");
+  await visitAltered(
+    `committees/ruled/proposals/${id}`,
+    /v1.*proposals\/\w+/,
+    (/** @type {ProposalView} */ view) => {
+      view.proposal.body.terms.nonce = Buffer.from("accuses:").toString("hex") + hash.slice(0, 16);
+    },
+  );
+  assert.match(await textOf(card("Changes")), /ACCUSES bob's key/);
+});
+
+void test("after a link to the page itself an alarm sticks, covers no warning, and ends aloud", async () => {
+  await found("halted", "--rotation-delay", "30d");
+  await visit("committees/treasury/history");
+  await page.setViewportSize({ ...DESK, height: 400 });
+  await main.locator(".item").last().scrollIntoViewIfNeeded();
+  await page.evaluate(() => {
+    Object.assign(document.createElement("a"), { href: location.hash }).click();
+  });
+  await propose("carol dana erin", "halted", "--remove", "alice");
+  const alarm = banner.getByRole("link", { name: /halted/ });
+  await alarm.waitFor();
+  assert.ok(await isOnScreen(alarm));
+  assert.notEqual(await page.evaluate(() => JSON.stringify(history.state)), "null");
+
+  await page.route(/v1\/committees\/treasury/, (request) => request.abort());
+  await page.getByText("Out of date").waitFor();
+  await page.evaluate(() => new Promise((done) => requestAnimationFrame(() => setTimeout(done))));
+  assert.ok((await isOnScreen(page.getByText("Out of date"))) && (await isOnScreen(alarm)));
+  await page.unrouteAll({ behavior: "wait" });
+  await page.setViewportSize(DESK);
+
+  await propose("alice bob carol", "halted", "--freeze");
+  await banner.getByText("will not execute, since another epoch came first").waitFor();
+  await fitsAPhone("cancelled");
+  await banner.getByRole("button", { name: "Dismiss" }).click();
+  await alarm.waitFor({ state: "detached" });
+});
+
+void test("a gap that ended before the founding is not shown as the committee's", async () => {
+  for (const until_ms of [1000, Date.now()]) {
+    const text = await visitAltered(
+      "committees/halted/history",
+      /v1.*history/,
+      (/** @type {Items} */ list) => {
+        list.gaps = ["restart", "retention", "loss"].map((cause) => ({
+          from_ms: 0,
+          until_ms,
+          cause,
+        }));
+      },
+    );
+    assert.equal(text.split("may be missing").length - 1, until_ms === 1000 ? 0 : 3);
+  }
+});
+
+void test("a token of five requests a second loads a busy page", async () => {
+  const httpCredentials = { username: "anyone", password: SLOW_TOKEN };
+  const slow = await browser.newPage({ ...stranger, httpCredentials });
+  await slow.goto("/#/committees/flooded");
+  await slow.locator("#read-at", { hasText: /^Read / }).waitFor({ timeout: 180_000 });
+  assert.match(await textOf(slow.locator("main")), /The newest/);
+  await slow.close();
 });

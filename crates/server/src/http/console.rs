@@ -49,6 +49,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("place.js", SCRIPT),
     asset!("proposal.js", SCRIPT),
     asset!("reports.js", SCRIPT),
+    asset!("rules.js", SCRIPT),
     asset!("unknown.js", SCRIPT),
 ];
 
