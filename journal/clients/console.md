@@ -38,3 +38,14 @@ held approval as plain "approved" on any page that was open before the freeze. T
 One field takes both, and an opener chooses its reference, so it could copy another decision's id. Hex of 12 or 80 digits,
 as we print ids, is tried as an id first. Other hex is tried as a reference first, since a hash is a likely
 reference, and finding the start of an id may take hundreds of reads.
+
+## Seven small faults (Y35)
+
+| Fault | Cause | Now |
+|---|---|---|
+| A link to the page itself stopped alarms from sticking | The browser fires `popstate` and no `hashchange`, so the page never arrived again | It compares the address |
+| A slow token never loaded a busy page | Every refresh sent all its reads at once, and any refusal failed their card | A read that the rate refuses waits for a turn, and each refusal spaces the turns further |
+| A cancelled wait vanished | The banner lists only what is open | It asks what became of each wait that has left the list, and says so until that is dismissed |
+| A gap from before the founding was shown | Gaps are the shard's | They are left out. A loss still gets a quiet line, since a fast clock may have dated the founding too late |
+| An accusation was not shown | It is part of the nonce | It is named. Over plain HTTP from another machine a browser has no SHA-256, so there only its fingerprint is |
+| A pinned alarm covered "Out of date" | Both stuck to the top | The alarm sticks below it |

@@ -13,7 +13,7 @@ The protocol now takes a signature over the root of a Merkle tree in place of ea
 |---|---|---|
 | What the user writes | The committees as they should be | A list of changes cannot be run twice. With the state, the cure for a stale vault is to run `plan` again |
 | Whose tree | Each key's own, over the steps in which it has a say | Under one shared root, everybody would sign for committees that they were not shown, or read all 4,000 |
-| What the file holds | The steps once, and one signature for each key | The existing file of items has a signature in each. With paths, 72,000 seats would add about 60 MB of hex, and every `sign` would verify them all |
+| What the file holds | The steps once, and one signature for each key | The existing file of items has a signature in each. With paths, 72,000 seats would add about 55 MB of hex, and every `sign` would verify them all |
 | Merging copies | Their steps are compared as text, and parsed only if that differs | 200 copies would mean hashing 800,000 epochs |
 | Where the logic lives | `client-core`, which has no I/O | A passkey signs only in a browser, which could not use code in the command line |
 | The list's entries | The same layout as `--file`, whose parser moved to the library | A second format would need every setting twice |

@@ -476,10 +476,10 @@ void test("a history says what it may lack", async () => {
     "committees/vault-20",
     /v1.*history/,
     (/** @type {Items} */ page) => {
-      page.gaps = [{ from_ms: 0, until_ms: Date.UTC(2020, 0, 2), cause: "retention" }];
+      page.gaps = [{ from_ms: 0, until_ms: Date.UTC(2120, 0, 2), cause: "retention" }];
     },
   );
-  assert.match(text, /None that is still kept.*until 2 Jan 2020.* may be missing.*retention/);
+  assert.match(text, /None that is still kept.*until 2 Jan 2120.* may be missing.*retention/);
 });
 
 void test("the fleet page counts nodes and shards, and shows what a node lacks", async () => {
