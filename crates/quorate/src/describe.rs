@@ -276,25 +276,19 @@ pub fn payload(payload: &Payload) -> String {
     };
     let size = count(payload.0.len(), "byte");
     let mut shown = format!("Payload ({size}, as {form}, SHA-256 {}):\n", Hash::of(&payload.0));
-    // No line follows the last break to show it, so it stays in the text as an escape.
-    let (lines, last_break) = text.split_at(text.strip_suffix('\n').unwrap_or(&text).len());
-    let mut lines = lines.split('\n').peekable();
-    while let Some(line) = lines.next() {
-        let line = line.to_owned() + if lines.peek().is_none() { last_break } else { "" };
+    for line in visible::lines(&text) {
         let margins = std::iter::once('|').chain(std::iter::repeat(':'));
-        for (margin, row) in margins.zip(wrap(&line, PAYLOAD_COLUMNS)) {
+        for (margin, row) in margins.zip(wrap(line, PAYLOAD_COLUMNS)) {
             shown += &format!("  {margin} {row}\n");
         }
     }
     shown
 }
 
-/// At least one row. Spaces at the end of `line` are shown as escapes.
+/// At least one row.
 fn wrap(line: &str, columns: usize) -> Vec<String> {
-    let words = line.trim_end_matches(' ');
-    let spaces = std::iter::repeat_n("\\u{20}".into(), line.len() - words.len());
     let (mut rows, mut row, mut used) = (Vec::new(), String::new(), 0);
-    for piece in visible::pieces(words, |_| false).chain(spaces) {
+    for piece in visible::line(line) {
         // The most that a terminal may give it: not all of them join emoji or draw Greek narrow.
         let width: usize = piece.chars().filter_map(UnicodeWidthChar::width_cjk).sum();
         if used + width > columns && used > 0 {
