@@ -56,3 +56,25 @@ fn a_row_that_waits_for_the_witnesses_is_not_told_and_holds_up_no_other() {
         assert!(voted.is_ok() && took_ms < 500, "{voted:?} after {took_ms} ms");
     }
 }
+
+/// The open is logged behind the last vote of a rotation, and skipped. Its refusal reveals the new epoch.
+#[test]
+fn an_open_that_a_rotation_overtakes_is_refused_with_no_doubt() {
+    let mut script = Script::new(Scenario { latency_ms: 5, ..Scenario::calm(7, 5, 3) });
+    let mut refusals = 0;
+    for (node, later_ms) in script.world.ids().flat_map(|node| [0, 4, 8].map(|ms| (node, ms))) {
+        let opens = [(); 2].map(|()| script.decision(node).0);
+        let (_, consent) = script.prepare_rotation(node);
+        script.world.submit(node, 2, consent.clone());
+        script.world.sleep(later_ms);
+        (0..).zip(opens).for_each(|(ticket, open)| script.world.submit(node, ticket, open));
+        script.world.sleep(3000);
+        for (_, answer) in script.world.advance(0) {
+            let Err(failure) = answer else { continue };
+            assert!(matches!(failure, Failure::Refused(Refusal::NotAnOpener { .. })), "{failure}");
+            refusals += 1;
+        }
+        script.execute(node, consent);
+    }
+    assert!(refusals > 0);
+}
