@@ -72,6 +72,8 @@ fn a_storm_passes_although_its_collector_is_dead_or_deaf_or_mute() {
             let is_cut = [from == collector || to == collector, to == collector, from == collector];
             if is_cut[fault] { Link::Cut } else { Link::Open }
         });
+        world.rotate(1);
+        world.expect_within(200, "the first rotation", |it| it.shards[1].is_at_rest());
         assert!(storm(&mut world, 500) < 500, "fault {fault}");
     }
 }
