@@ -76,3 +76,67 @@ fn a_leader_whose_link_slows_in_a_doze_is_replaced_although_a_request_wakes_it()
         assert!(replicas[1..].iter().any(leads), "seed {seed}");
     }
 }
+
+#[test]
+fn a_shard_under_a_retention_dozes_and_its_history_still_ages() {
+    for latency_ms in [1, 40] {
+        let retention_ms = Some(3_600_000);
+        let mut script =
+            Script::new(Scenario { retention_ms, latency_ms, ..Scenario::calm(5, 5, 1) });
+        script.world.sleep(12_000);
+        let mut dozed_s = 0;
+        for _ in 0..600 {
+            script.world.sleep(1000);
+            dozed_s += u32::from(script.world.metrics(0).unwrap().dozing);
+        }
+        let age_ms = script.world.core(0).unwrap().age_ms(0).unwrap();
+        println!("it dozed for {dozed_s} s of 600, and aged by {age_ms} ms");
+        assert!(dozed_s > 540 && (540_000..=script.world.now()).contains(&age_ms));
+    }
+}
+
+/// Forty nodes around one shard, and those of them that only witness.
+fn with_witnesses() -> (Script, Vec<NodeId>, Vec<NodeId>) {
+    let mut script = Script::new(Scenario::calm(40, 5, 1));
+    let replicas = script.replicas(0);
+    script.world.sleep(12_000);
+    let witnesses = script.others(&replicas);
+    (script, replicas, witnesses)
+}
+
+fn ready(script: &Script, nodes: &[NodeId]) -> usize {
+    nodes.iter().filter(|id| script.world.metrics(**id).unwrap().ready).count()
+}
+
+#[test]
+fn a_node_that_only_witnesses_dozes_and_costs_three_frames_a_second() {
+    let (mut script, _, witnesses) = with_witnesses();
+    let before = script.world.frames_sent;
+    script.world.sleep(100_000);
+    let each = (script.world.frames_sent - before) as f32 / 100.0 / 40.0;
+    assert!(each < 3.5, "{each} frames");
+    assert!(witnesses.iter().all(|id| script.world.core(*id).unwrap().is_dozing()));
+}
+
+#[test]
+fn such_a_node_stays_ready_while_two_replicas_fall_silent() {
+    for first in 0..4 {
+        let (mut script, replicas, witnesses) = with_witnesses();
+        replicas[first..first + 2].iter().for_each(|id| script.world.isolate(&[*id]));
+        for _ in 0..100 {
+            script.world.sleep(50);
+            assert_eq!(ready(&script, &witnesses), witnesses.len());
+        }
+    }
+}
+
+#[test]
+fn such_a_node_is_unready_once_it_is_cut_off_with_a_minority_of_the_replicas() {
+    for first in 0..4 {
+        let (mut script, replicas, witnesses) = with_witnesses();
+        let (apart, rest) = witnesses.split_at(10);
+        script.world.isolate(&[apart, &replicas[first..first + 2]].concat());
+        script.world.sleep(4000);
+        assert_eq!([ready(&script, apart), ready(&script, rest)], [0, rest.len()]);
+    }
+}

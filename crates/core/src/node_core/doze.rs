@@ -1,4 +1,5 @@
 //! A node whose shards all [doze](quorate_consensus::Raft::set_idle) keeps house only at their heartbeats.
+//! So does one that has no shard.
 //!
 //! An idle node pays for waking, with cold caches, and not for what it then does. Whatever ends the doze
 //! comes as an input, and the step that takes it brings the next tick forward.
@@ -15,8 +16,7 @@ const LATE_MS: u64 = 5 * HOUSEKEEPING_MS;
 impl Core {
     /// Whether nothing here waits for a tick.
     pub fn is_dozing(&self) -> bool {
-        !self.shards.is_empty()
-            && self.shards.values().all(|shard| shard.raft().is_dozing())
+        self.shards.values().all(|shard| shard.raft().is_dozing())
             && self.router.len() + self.jobs_out == 0
             && self.fleet.is_idle()
             && !self.host.handing_over

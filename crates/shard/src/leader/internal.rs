@@ -13,6 +13,9 @@ use quorate_protocol::{Millis, Name, ShardId};
 /// witnesses at most 20 marks a second for expiries, and 1,000 for everything else.
 const LEASE_MS_PER_SHARD: u64 = 50;
 const MARK_GAP_MS_PER_SHARD: u64 = 1;
+/// A mark costs each node a sync. So a lease also grows with the fleet, whose 3,000 nodes would otherwise
+/// spend more on the expiries of 50 shards than on their decisions.
+const LEASE_MS_PER_NODE: u64 = 10;
 /// The longest between two entries that make a shard with a retention older.
 const MAX_AGE_STEP_MS: u64 = 60_000;
 /// The shortest, unless the retention is so short that it needs more.
@@ -67,7 +70,8 @@ impl InternalCommands {
             commands.push(Command::WitnessBy { roster_version });
         }
         if self.mark_at(shard, gate) <= cx.clock() {
-            let lease_ms = LEASE_MS_PER_SHARD * u64::from(cx.settings.charter.shards);
+            let lease_ms = (LEASE_MS_PER_SHARD * u64::from(cx.settings.charter.shards))
+                .max(LEASE_MS_PER_NODE * cx.roster.nodes().len() as u64);
             commands.push(Command::Mark { lease_ms });
         }
         let begins_hold = cx.is_restored && state.lacks_hold();
@@ -120,9 +124,10 @@ impl InternalCommands {
         }
     }
 
-    /// Whether a time lock or the retention counts the time served. A doze would look like an outage.
-    pub fn is_measuring(&self) -> bool {
-        [&self.lock_clock, &self.age_clock].iter().any(|it| it.probes_since().is_some())
+    /// Whether a time lock runs, whose probes each take a round. Those of the retention only need the
+    /// followers' clocks, which come with the answers to a dozing leader's heartbeats.
+    pub fn takes_rounds(&self) -> bool {
+        self.lock_clock.probes_since().is_some()
     }
 
     /// The reads of the fleet that its clocks wait for.
