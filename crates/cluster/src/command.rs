@@ -2,7 +2,7 @@
 
 use crate::files::{CERTIFICATE, CERTIFICATE_KEY, CLUSTER_FILE, JOINING, MACHINES, REVIVING};
 use crate::founding::found_local;
-use crate::{LocalCluster, LocalOptions, Retention, layout, machines, revival};
+use crate::{Expected, LocalCluster, LocalOptions, Retention, layout, machines, revival};
 use anyhow::{Context, Result, ensure};
 use quorate_protocol::NodeId;
 use quorate_protocol::fleet::{MAX_NODES, Node};
@@ -144,9 +144,11 @@ struct Up {
     /// Replicas of each shard: 1, 3 or 5 [default: as many as the nodes allow]
     #[arg(long)]
     replicas: Option<u32>,
-    /// Shards, fixed for good [default: one for each cell of nodes, and at least 20]
+    /// Shards, fixed for good [default: by what is expected, so 20 to 50]
     #[arg(long)]
     shards: Option<u32>,
+    #[command(flatten)]
+    expected: Expected,
     /// Pretended failure zones, which the nodes of a new cluster take in turn
     #[arg(long, default_value_t = 1)]
     zones: u32,
@@ -321,6 +323,7 @@ impl Up {
             nodes,
             replicas: self.replicas.unwrap_or(most),
             shards: self.shards,
+            expected: self.expected,
             zones: self.zones,
             retention: self.retention.unwrap_or_default().duration(),
             threads: self.threads.map(usize::from),

@@ -1,7 +1,7 @@
 //! The file that lists a fleet's machines.
 
-use crate::Retention;
 use crate::founding::Newcomer;
+use crate::{Expected, Retention};
 use anyhow::{Context, Result, ensure};
 use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::MAX_NODES;
@@ -19,6 +19,7 @@ const DEFAULT_BASE_PORT: u16 = 7400;
 pub struct FleetFile {
     pub replicas: Option<u32>,
     pub shards: Option<u32>,
+    pub expected: Option<Expected>,
     pub limits: Option<Limits>,
     pub committee: Option<Committee>,
     pub retention: Option<Retention>,
@@ -71,9 +72,17 @@ impl FleetFile {
     /// Reads one that lists machines for a network that has been founded.
     pub fn of_later_machines(path: &Path) -> Result<Self> {
         let fleet: Self = quorate_node::config::read_toml(path)?;
-        let Self { replicas: None, shards: None, limits: None, committee: None, .. } = fleet else {
+        let Self {
+            replicas: None,
+            shards: None,
+            expected: None,
+            limits: None,
+            committee: None,
+            ..
+        } = fleet
+        else {
             anyhow::bail!(
-                "replicas, shards, limits and committee can be given only at the founding"
+                "replicas, shards, expected, limits and committee can be given only at the founding"
             );
         };
         Ok(fleet)

@@ -1,7 +1,7 @@
 //! Writing the files of a new network, and of a new node.
 
 use crate::files::{self, *};
-use crate::reserve_ports;
+use crate::{Expected, reserve_ports};
 use anyhow::{Context, Result, bail, ensure};
 use quorate_client::ClusterFile;
 use quorate_crypto::{Algorithm, PublicKey, SecretKey};
@@ -19,8 +19,10 @@ pub struct LocalOptions {
     pub nodes: u32,
     /// Replicas of each shard: 1, 3 or 5.
     pub replicas: u32,
-    /// By default, [`Charter::default_shards`](quorate_protocol::fleet::Charter::default_shards).
+    /// By default they follow from `expected`.
     pub shards: Option<u32>,
+    /// The load and the size that it should be able to grow to.
+    pub expected: Expected,
     /// Pretended failure zones, which the nodes take in turn.
     pub zones: u32,
     /// With none, ended items are kept for ever.
@@ -38,6 +40,7 @@ impl Default for LocalOptions {
             nodes: 5,
             replicas: 5,
             shards: None,
+            expected: Expected::default(),
             zones: 1,
             retention: None,
             threads: None,
@@ -110,6 +113,7 @@ impl Founding {
         nodes: Vec<Node>,
         replicas: u32,
         shards: Option<u32>,
+        expected: Expected,
         limits: Limits,
         retention: Option<Duration>,
         committee: Option<quorate_protocol::Config>,
@@ -122,7 +126,7 @@ impl Founding {
                 (quorate_protocol::Config::new(members, 1), Some(key))
             }
         };
-        let shards = shards.unwrap_or(Charter::default_shards(&nodes, replicas));
+        let shards = expected.shards(shards, &nodes, replicas)?;
         let retention_ms = retention.map(|it| it.as_millis().try_into()).transpose()?;
         let nonce = Nonce(rand::random());
         let charter = Charter { nonce, shards, replicas, limits, fleet, nodes, retention_ms };
@@ -159,12 +163,13 @@ impl Founding {
 }
 
 pub fn found_local(dir: &Path, options: &LocalOptions) -> Result<()> {
-    let LocalOptions { nodes, replicas, shards, zones, retention, threads, limits } = *options;
+    let LocalOptions { nodes, replicas, shards, expected, zones, retention, threads, limits } =
+        *options;
     let zones = zones.clamp(1, MAX_NODES as u32);
     let zones: Vec<_> = (0..zones).map(|zone| format!("zone-{zone}")).collect();
     let founders = Newcomer::local(0, nodes, &zones)?;
     let nodes = founders.iter().map(|founder| founder.node.clone()).collect();
-    let founding = Founding::new(nodes, replicas, shards, limits, retention, None)?;
+    let founding = Founding::new(nodes, replicas, shards, expected, limits, retention, None)?;
     founding.write(dir, &ClusterFile::new(&founding.charter))?;
     let threads = threads.and_then(NonZeroUsize::new);
     let template = Config { threads, ..Config::default() };

@@ -1,6 +1,6 @@
 //! Which losses a network can survive, by where its charter puts the replicas.
 
-use crate::Retention;
+use crate::{Retention, sizing};
 use anyhow::{Result, bail, ensure};
 use quorate_protocol::fleet::{Charter, Domain, Node, Roster, half_or_more, has_enough_zones};
 use std::collections::{BTreeMap, BTreeSet};
@@ -91,6 +91,7 @@ pub fn describe(charter: &Charter) -> String {
     let facts = [
         ("zones", Vec::from_iter(zones).join(", ")),
         ("shards", format!("{shards}, with {} each", count(*replicas as usize, "replica"))),
+        ("room to grow", sizing::describe(*shards, *replicas)),
         ("retention", Retention(*retention_ms).to_string()),
         ("fleet committee", format!("{} of {}", fleet.threshold, members.join(", "))),
         ("limits", Vec::from_iter(limits.lines()).join(", ")),

@@ -33,6 +33,7 @@ mod ports;
 mod process;
 mod retention;
 mod revival;
+mod sizing;
 mod source;
 
 pub use authority::authority_faults;
@@ -43,3 +44,4 @@ pub use health::{Fork, Health, Obstacle, ShardHealth, ShardState, Timeline, Upgr
 pub use local::{LocalCluster, NodeStatus};
 pub use ports::reserve_ports;
 pub use retention::Retention;
+pub use sizing::Expected;

@@ -27,6 +27,7 @@ pub fn found(path: &Path, out: &Path) -> Result<Charter> {
         nodes(&machines, &[])?,
         fleet.replicas.unwrap_or(DEFAULT_REPLICAS),
         fleet.shards,
+        fleet.expected.unwrap_or_default(),
         fleet.limits.unwrap_or_default(),
         fleet.retention.unwrap_or_default().duration(),
         committee,
@@ -229,10 +230,13 @@ mod tests {
     fn a_founding_says_what_it_understood_and_which_losses_it_survives() {
         let machine = |(host, zone)| format!("{{ host = '{host}', zone = '{zone}' }}");
         let machines = [("a", "east"), ("b", "east"), ("c", "west")].map(machine).join(", ");
-        let text = format!("replicas = 3\nretention = '90d'\nmachine = [{machines}]");
+        let text = format!(
+            "replicas = 3\nretention = '90d'\nexpected.decisions_per_s = 8000\nmachine = [{machines}]"
+        );
         let described = layout::describe(&found_from(&text).1.unwrap());
         for fact in [
             "east (2 nodes on 2 machines), west (1 node on 1 machine)",
+            "shards            8, with 3 replicas each",
             "retention         90 days",
             "losing a machine  survived",
             "losing a zone     NOT survived: east would take 2 of the 3 replicas of shard 0",

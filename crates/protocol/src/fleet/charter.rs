@@ -8,12 +8,8 @@ use crate::{Config, Epoch, EpochError, Limits, MAX_EXACT_NUMBER, Millis, Name, N
 use quorate_crypto::Hash;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 
 const MAX_SHARDS: u32 = 4096;
-const DEFAULT_LEAST_SHARDS: u32 = 20;
-/// A node that starts must hear from every shard.
-const DEFAULT_MOST_LEADERS: u32 = 1000;
 
 /// Every node holds the same charter for ever. Its hash is the network's id.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -37,15 +33,6 @@ pub struct Charter {
 }
 
 impl Charter {
-    /// As many for each cell as give no machine a second leader, and enough for a small cluster to
-    /// grow twentyfold.
-    pub fn default_shards(nodes: &[Node], replicas: u32) -> u32 {
-        let machines = BTreeSet::from_iter(nodes.iter().map(Node::machine)).len() as u32;
-        let cells = (nodes.len() as u32 / replicas.max(1)).max(1);
-        let each = (machines.min(DEFAULT_MOST_LEADERS) / cells).max(1);
-        (cells * each).clamp(DEFAULT_LEAST_SHARDS, MAX_SHARDS)
-    }
-
     /// Must pass before the other methods are used.
     pub fn check(&self) -> Result<(), FleetError> {
         if ![1, 3, 5].contains(&self.replicas) {

@@ -69,21 +69,13 @@ fn leaders_are_spread_evenly() {
 
 #[test]
 fn no_machine_of_a_large_fleet_leads_twice_and_every_zone_leads() {
-    for nodes in [300, 3000] {
-        let shards = Charter::default_shards(&Vec::from_iter((0..nodes).map(node)), 5);
+    for (nodes, shards) in [(300, 60), (3000, 50), (3000, 600)] {
         let roster = found(nodes, shards);
         let machines = BTreeSet::from_iter((0..shards).map(|it| roster.preferred_leader(it) / 3));
-        assert_eq!((shards, machines.len()), (nodes / 5, shards as usize));
+        assert_eq!(machines.len(), shards as usize);
         let in_zone = |zone| machines.iter().filter(|it| *it % 5 == zone).count() as u32;
         assert!((0..5).all(|zone| in_zone(zone) >= shards / 6));
     }
-}
-
-#[test]
-fn machines_of_one_node_have_a_shard_each_to_lead() {
-    let alone = |count: u32| Vec::from_iter((0..count).map(|id| node(3 * id)));
-    let shards = [5, 20, 203, 3000].map(|count| Charter::default_shards(&alone(count), 5));
-    assert_eq!(shards, [20, 20, 200, 600]);
 }
 
 #[test]
