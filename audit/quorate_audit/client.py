@@ -14,6 +14,7 @@ from .wire import Json
 HEDGE_AFTER_S = 0.7
 RETRY_PAUSE_S = 0.25
 LATE_COPY_MEAN_S = 3.0
+_READS_BY_ID = ("decision", "proposal", "certificate")
 
 T = TypeVar("T")
 
@@ -48,6 +49,7 @@ class Client:
         """Whether the fleet may have come from a backup, so that a thaw must pardon the loss."""
         self._recorder = recorder
         self._rng = rng
+        self._generation_ids: dict[str, str | None] = {}
         self._troubled: set[int] = set()
         self._tasks: set[asyncio.Task[Any]] = set()
         self._crash: BaseException | None = None
@@ -112,7 +114,13 @@ class Client:
         return reply
 
     def _call(self, request: Request, node: int, surface: str | None) -> Call:
-        call = Call(request.kind, request.committee, request.item, request.content, node, now())
+        content = request.content
+        if request.kind in ("open", "propose"):
+            self._generation_ids[request.item] = content["body"]["terms"].get("generation_id")
+        elif request.kind in _READS_BY_ID and (named := self._generation_ids.get(request.item)):
+            # Without it, a shard may be unable to say that the item never ran.
+            content = (content or {}) | {"generation_id": named}
+        call = Call(request.kind, request.committee, request.item, content, node, now())
         call.surface = surface or self._rng.choice(surfaces_for(request.kind))
         call.token, call.credential, call.reader = request.token, request.credential, request.reader
         return call
