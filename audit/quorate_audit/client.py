@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 
 from .record import WRITES, Call, Recorder, now
 from .surfaces import Surfaces, surfaces_for
-from .wire import Json
+from .wire import Json, submit_by_ms_of
 
 HEDGE_AFTER_S = 0.7
 RETRY_PAUSE_S = 0.25
@@ -137,11 +137,11 @@ class Client:
             node = self.pick_node()
             attempt = self.spawn(self.attempt(request, node))
             await asyncio.wait([attempt], timeout=HEDGE_AFTER_S)
-            if attempt.done() and attempt.result().settled:
+            if attempt.done() and _is_answered(attempt.result()):
                 return attempt.result()
             self._troubled.add(node)
             await asyncio.sleep(RETRY_PAUSE_S)
-            if attempt.done() and attempt.result().settled:
+            if attempt.done() and _is_answered(attempt.result()):
                 return attempt.result()
 
     async def _send_late(self, request: Request) -> None:
@@ -154,3 +154,11 @@ class Client:
         if answering and self._rng.random() < 0.95:
             return self._rng.choice(answering)
         return self._rng.choice(list(self.urls))
+
+
+def _is_answered(call: Call) -> bool:
+    """A read that names no generation is rightly unsettled for as long as its item may yet come."""
+    if call.kind not in _READS_BY_ID or "generation_id" in (call.request or {}):
+        return call.settled
+    is_unsettled = isinstance(call.reply, dict) and call.reply.get("code") == "unsettled"
+    return call.settled or (is_unsettled and call.sent * 1000 < submit_by_ms_of(call.item))

@@ -117,6 +117,10 @@ def generation_of(item_id: str) -> int:
     return int(item_id[-4:], 16)
 
 
+def submit_by_ms_of(item_id: str) -> int:
+    return int(item_id[-16:-4], 16)
+
+
 def epoch_hash(epoch: Json) -> str:
     config, safeguards = epoch["config"], epoch["config"].get("safeguards")
     reported, pardon = config.get("reported"), config.get("pardon")
