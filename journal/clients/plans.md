@@ -33,6 +33,10 @@ Committees are grouped by their whole list of changes, and the largest group com
 
 Foundings with random members are all unlike. So their review lists each key once, and groups by the settings that are not defaults. A committee in which one key can approve or rotate alone always lands in a group of its own kind.
 
+## On the page
+
+The page takes the file from the person's own device, and gives back a signed copy. Keeping plans on its server would save those two steps, but that server stores nothing and has no token. The page refuses to rotate a committee that it has no pin of, or to found another under a pinned name.
+
 ## What it does not replace
 
 `key replace` stays. With `--revoke` it races a thief, whose proposals can make any plan stale, and it needs no list. Without that flag it is about 20 lines, and a command of 0.7.0's manual.

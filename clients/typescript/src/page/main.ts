@@ -6,6 +6,7 @@ import type { Settings } from "../node/site.js";
 import { type Content, Desk, buttons, el, fill, heading, para, trouble } from "./dom.js";
 import { itemView } from "./item.js";
 import { enrolView, keyView, savedSigner } from "./key.js";
+import { planView } from "./plan.js";
 import { theftView } from "./theft.js";
 import type { Visit } from "./visit.js";
 import { waitingView } from "./waiting.js";
@@ -60,6 +61,7 @@ function route(visit: Visit): Promise<void> | void {
   const [place, name, kind, id] = location.hash.slice(2).split("/").map(decodeURIComponent);
   const member = { ...visit, signer };
   if (place === "key") return keyView(member);
+  if (place === "plan") return planView(member);
   if (place === "theft") return theftView(member);
   if (place !== "committees" || !name || !id) return waitingView(member);
   return itemView(member, name, kind === "proposals" ? "rotation" : "decision", id);
@@ -91,7 +93,15 @@ async function start(): Promise<void> {
     const showHere = (...content: Content[]) => {
       if (!signal.aborted) show(content);
     };
-    Promise.resolve({ client, pins, committee, signal, show: showHere, go })
+    Promise.resolve({
+      client,
+      network: cluster.network,
+      pins,
+      committee,
+      signal,
+      show: showHere,
+      go,
+    })
       .then(route)
       .catch((error: unknown) => {
         if (!signal.aborted) showFailure(error);

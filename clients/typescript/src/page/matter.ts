@@ -46,7 +46,7 @@ export function payloadCard({ lines, is_text }: Of<"decision">, { payload }: Dec
   );
 }
 
-export function changesCard({ changes, seats }: Of<"proposal">, own: wire.PublicKey): Content {
+export function changeList(changes: Of<"proposal">["changes"], own: wire.PublicKey): Content {
   const change = ([mark, what, detail]: readonly [string, string, string]) => {
     const [verb, className] = MARKS[mark] ?? ["", "bad"];
     const [from, to] = detail.split(" -> ");
@@ -56,13 +56,17 @@ export function changesCard({ changes, seats }: Of<"proposal">, own: wire.Public
       to ? facts({ From: from, To: to }) : small(code(detail)),
     ];
   };
+  return list(changes.map(change));
+}
+
+export function changesCard({ changes, seats }: Of<"proposal">, own: wire.PublicKey): Content {
   const seat = ([name, role, key]: readonly [string, string, string]) => [
     el("strong", {}, name, key === own && " (you)"),
     `, ${role}`,
     small(code(key)),
   ];
   return [
-    card("What it changes", changes.length > 0 ? list(changes.map(change)) : para("No change.")),
+    card("What it changes", changes.length > 0 ? changeList(changes, own) : para("No change.")),
     folded(`Afterwards it has ${count(seats.length, "key")}`, list(seats.map(seat))),
   ];
 }

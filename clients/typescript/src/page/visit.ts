@@ -4,6 +4,7 @@ import type { Content } from "./dom.js";
 /** What a view is given. */
 export interface Visit {
   client: Client;
+  network: string;
   pins: Geneses;
   /** It is verified against its pin. One that has none is refused. */
   committee: (name: string) => Promise<Committee>;

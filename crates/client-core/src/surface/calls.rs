@@ -2,6 +2,7 @@
 
 use super::{VERIFIER, operations, saved};
 use crate::error::{invalid, require};
+use crate::plan::{self, Plan};
 use crate::trust::check_giver;
 use crate::{Changes, Error, VerifiedCertificate, guards};
 use quorate_crypto::{
@@ -12,6 +13,7 @@ use quorate_protocol::proof::{Certificate, Chain, ProofError, Trust};
 use quorate_protocol::*;
 use serde::Deserialize;
 use serde_json::json;
+use std::collections::BTreeMap;
 
 /// Runs the operation `name` on an object of arguments.
 pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
@@ -87,6 +89,25 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
             Vec::from_iter((0..messages.len()).map(|at| batch.signature_for(at, &signature)))
         },
 
+        // The text of a file of `quorate plan`, and the part of it that `key` signs.
+        "plan_review"(plan: String, key: PublicKey, network: Hash, pins: BTreeMap<String, Hash>) => {
+            let plan = plan_of(&plan)?;
+            let message = plan.message(&key).ok_or_else(|| invalid("your key has no say in it"))?;
+            let steps = plan.steps_of(&[key]);
+            for step in &steps {
+                let (next, name) = (step.next(), step.next().committee());
+                require!(next.network() == network, "it is for another network");
+                let pin = pins.get(&name.to_string());
+                let fits = pin.map_or(step.parent().is_none(), |it| *it == next.genesis());
+                require!(fits, "its {name} is not a committee that is pinned here");
+            }
+            json!({"review": plan::Review::of(steps), "message": hex::encode(message)})
+        },
+        "plan_signed"(plan: String, key: PublicKey, signature: Signature) => {
+            let mut plan = plan_of(&plan)?;
+            plan.add(Endorsement { key, signature }).map(|()| plan.to_json())?
+        },
+
         // Offline checks. `roster` is the history that a saved proof may carry.
         "check_key"(key: PublicKey) => key.check_enrollable().map(|()| true).map_err(invalid)?,
         "check_signature"(key: PublicKey, message: Hex, signature: Signature) => {
@@ -146,6 +167,10 @@ fn checked(
     made: Result<Signature, SignatureError>,
 ) -> Result<Signature, Error> {
     made.and_then(|it| key.check(message, &it).map(|()| it)).map_err(invalid)
+}
+
+fn plan_of(text: &str) -> Result<Plan, Error> {
+    Plan::from_json(text)?.ok_or_else(|| invalid("it is not a file of `quorate plan`"))
 }
 
 fn batch_of(messages: &[Hex]) -> Result<Batch, Error> {
