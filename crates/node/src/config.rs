@@ -29,42 +29,43 @@ pub struct Config {
     /// Holds the node's state, and nothing else.
     pub data_dir: PathBuf,
     /// Where the node notes who is in the fleet, to know it after losing `data_dir`. By default,
-    /// `node.peers.json` beside `node.toml`.
+    /// `node.peers.json` beside `node.toml`. If you set it, move that file there before the first start.
     pub peers_file: Option<PathBuf>,
     /// Where to listen for other nodes: `host:port`, or `*:port` for every address. By default, at
     /// the node's address in the charter or contacts.
     pub peer_listen: Option<String>,
     /// Where to listen for clients, with the same default.
     pub client_listen: Option<String>,
-    /// Ignored, with a warning. In release 0.1.0 each node had its own; now the network has one.
+    /// Ignored with a warning, since the whole network has one retention.
     pub retention: Option<String>,
-    /// How many cores the node may keep busy. By default, its part of the machine.
+    /// How many cores the node may keep busy. By default, its part of the machine, up to 16.
     pub threads: Option<NonZeroUsize>,
     /// All that the node may use. By default, what the machine or its cgroup allows.
     pub memory_mib: Option<u32>,
-    /// Memory for the tables that speed up the signatures of busy keys.
+    /// Memory for the tables that speed up the signatures of busy keys, 512 by default.
     pub verifier_cache_mib: Option<u32>,
-    /// Under load, the time between a node's syncs and between its packets to each peer.
+    /// The group-commit interval. A longer one saves CPU and adds delay. By default it follows the
+    /// machine and the load.
     #[serde(default, with = "crate::duration")]
     pub pace: Option<Duration>,
-    /// How long a replica may be silent before its shard replaces it.
+    /// How long a replica may be silent before its shard replaces it, `60s` by default.
     #[serde(default, with = "crate::duration")]
     pub heal_after: Option<Duration>,
-    /// With less free space than this, the node refuses new decisions.
+    /// With less free space than this, the node refuses new decisions. It is 256 by default.
     pub disk_reserve_mib: Option<u32>,
-    /// `info` by default.
+    /// `error`, `warn`, `debug`, or by default `info`. Logs go to standard error.
     pub log_level: Option<LogLevel>,
-    /// `text` by default.
+    /// `json`, or by default `text`.
     pub log_format: Option<LogFormat>,
     /// A file with the bearer token that has every scope. Off loopback, this or `credentials_file` is needed.
     pub token_file: Option<PathBuf>,
     /// A TOML file of named credentials, with their scopes and quotas.
     pub credentials_file: Option<PathBuf>,
-    /// Needed off loopback.
+    /// A table with the PEM files `certificate` and `key`. It is needed off loopback.
     pub tls: Option<Tls>,
-    /// Ceilings on what clients may hold open.
+    /// A table of ceilings on what clients may hold open.
     pub limits: Option<ServerLimits>,
-    /// Peers to reach at another address than the roster's.
+    /// A table of peers to reach at another address than the roster's, such as `7 = "gateway:17400"`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub dial: BTreeMap<NodeId, String>,
 }
@@ -240,5 +241,20 @@ mod tests {
             let error = format!("{:#}", load(&format!("{LEAST}{line}")).1.unwrap_err());
             assert!(error.contains(field) && error.contains("node.toml"), "{error}");
         }
+    }
+
+    #[test]
+    fn the_manuals_table_is_made_from_the_fields_comments() {
+        let source = include_str!("config.rs").lines();
+        let fields = source.skip_while(|it| *it != "pub struct Config {").skip(1);
+        let (mut table, mut meaning) = (String::new(), String::new());
+        for line in fields.take_while(|it| *it != "}").map(str::trim) {
+            meaning.extend(line.strip_prefix("///"));
+            if let Some((name, _)) = line.strip_prefix("pub ").and_then(|it| it.split_once(':')) {
+                table += &format!("| `{name}` |{} |\n", std::mem::take(&mut meaning));
+            }
+        }
+        let page = include_str!("../../../docs/operations.md");
+        assert!(page.contains(&format!("-|\n{table}\n")), "put this in operations.md:\n{table}");
     }
 }
