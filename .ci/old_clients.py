@@ -231,6 +231,31 @@ def rules_stop_them_aloud(client: quorate.Client) -> None:
     assert paid("ruled-paid") == [] and not ask(NEW, f"decision show ruled {waiting}")["votes"]
 
 
+def passkeys_stop_them_aloud(client: quorate.Client) -> None:
+    """The passkey joins once they know the committee, and its vote is needed."""
+    ask(OLD, "committee found people alice.pub --threshold 1 -k alice.key")
+    committee, executor = client.committee("people"), "executor --committee people --once"
+    pay = f"--state people.json --genesis {committee.genesis} -- tee -a people-paid"
+    signer = Path(__file__).with_name("passkey_signer.py")
+    Path("pia").write_text(f"#!/bin/sh\nexec '{sys.executable}' '{signer}' $1")
+    Path("pia").chmod(0o700)
+    pia, both = run("./pia", "public-key").strip(), "-k alice.key -k command:./pia"
+    ask(NEW, f"rotation propose people --add pia={pia} --threshold 2 --approve {both}")
+    approved = open_decision(NEW, "people", f"first {both}")
+    for line in (
+        "committee show people",
+        "decision open people second -k alice.key --yes",
+        f"decision wait people {approved}",
+        f"{executor} --allow-gaps {pay}",
+    ):
+        assert attempt(OLD, line).returncode, line
+    with suppress(quorate.Unrecognized, quorate.Invalid):
+        raise AssertionError(committee.decision(approved).wait(30))
+    assert paid("people-paid") == []
+    run(NEW, f"{executor} {pay}")
+    assert paid("people-paid") == [approved]
+
+
 def going_back_is_a_restore() -> None:
     """The steps of "Going back" in docs/operations.md, on a fleet that the old release founded."""
     os.environ.update(QUORATE_CLUSTER=f"{DESK}/upgraded/cluster.toml")
@@ -269,6 +294,7 @@ def main() -> None:
     check(client, "frozen", "--freeze")
     new_requests_stop_them_aloud(client)
     rules_stop_them_aloud(client)
+    passkeys_stop_them_aloud(client)
 
     # They still serve the other committees.
     ask(OLD, "committee found other alice.pub --threshold 1 -k alice.key")

@@ -192,7 +192,9 @@ def certificate_is_valid(certificate: Json, captured: Json, trust: Trust) -> boo
         and jury.fits(captured, body.get("rule"))
         and is_valid(body["opener"], certificate["open"]["signature"], wire.message("open", item))
         and all(
-            _all_sign(cast, wire.vote_message("decision", judge, item, choice))
+            _all_sign(
+                cast, wire.vote_message("decision", judge, item, choice), wire.open_bytes(body)
+            )
             for choice, cast in votes.items()
         )
         and outcome in jury.Jury(captured, body).outcomes(approvers, rejecters)
@@ -205,8 +207,8 @@ def may_open(epoch: Json, key: str) -> bool:
     return any(each["key"] == key and each["may_open"] for each in epoch["config"]["members"])
 
 
-def _all_sign(endorsements: list[Json], message: bytes) -> bool:
-    return all(is_valid(each["key"], each["signature"], message) for each in endorsements)
+def _all_sign(endorsements: list[Json], message: bytes, opened: bytes | None = None) -> bool:
+    return all(is_valid(each["key"], each["signature"], message, opened) for each in endorsements)
 
 
 def _is_receipt(receipt: Json, message: bytes, trust: Trust) -> bool:

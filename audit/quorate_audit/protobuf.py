@@ -31,7 +31,7 @@ _KEY_FIELDS = (
     "keys",
 )
 _MESSAGES = ("Request", "RequestBatch", "Response", "ResponseBatch", "InboxQuery", "NoticeBatch")
-_ALGORITHMS = {8: "fingerprint:", 32: "ed25519:", 33: "p256:"}
+_ALGORITHMS = {8: "fingerprint:", 20: "ethereum:", 32: "ed25519:", 33: "p256:", 41: "passkey:"}
 
 
 class Messages:

@@ -7,7 +7,13 @@ Json = Any
 """A parsed JSON value. The record keeps requests and replies exactly as they travelled."""
 
 ZERO_HASH = "00" * 32
-_ALGORITHMS = {"fingerprint": b"\x00", "ed25519": b"\x01", "p256": b"\x02"}
+_ALGORITHMS = {
+    "fingerprint": b"\x00",
+    "ed25519": b"\x01",
+    "p256": b"\x02",
+    "passkey": b"\x03",
+    "ethereum": b"\x04",
+}
 _SUBJECTS = {"decision": 1, "proposal": 2}
 _CHOICES = {"approve": 1, "reject": 2, "withdraw": 3, "veto": 4}
 _OUTCOMES = {
@@ -217,6 +223,10 @@ def author(body: Json) -> str:
 
 
 def decision_id(body: Json) -> str:
+    return _id(open_bytes(body), body["terms"])
+
+
+def open_bytes(body: Json) -> bytes:
     rule = body.get("rule")
     fields = [
         _tag("ruled-decision") + _sized(rule.encode()) if rule else _tag("decision"),
@@ -227,7 +237,7 @@ def decision_id(body: Json) -> str:
         _sized(bytes.fromhex(body["payload"])),
         _sized(body["reference"].encode()) if body.get("reference") else b"",
     ]
-    return _id(b"".join(fields), body["terms"])
+    return b"".join(fields)
 
 
 def proposal_id(body: Json) -> str:

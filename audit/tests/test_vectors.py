@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from quorate_audit import proofs, wire
+from quorate_audit import proofs, signing, wire
 from quorate_audit.record import Trust
 from quorate_audit.wire import Json
 
@@ -13,6 +13,7 @@ VECTORS, RULES = (
     json.loads((Path(__file__).parents[2] / "vectors" / name).read_text())
     for name in ("reports.json", "rules.json")
 )
+ENVELOPES = json.loads((Path(__file__).parents[2] / "vectors" / "envelopes.json").read_text())
 
 
 def test_epochs_have_their_hashes() -> None:
@@ -33,3 +34,19 @@ def test_a_certificate_under_a_rule_gets_its_verdict(case: Json) -> None:
     trust = Trust(RULES["trust"]["network"], RULES["trust"]["nodes"], 1)
     verdict = proofs.certificate_is_valid(case["certificate"], RULES["captured"], trust)
     assert verdict == case["valid"]
+
+
+@pytest.mark.parametrize("case", ENVELOPES["signatures"], ids=lambda case: case["what"])
+def test_an_envelope_gets_its_verdict(case: Json) -> None:
+    message = bytes.fromhex(case["message"])
+    assert signing.is_valid(case["key"], case["signature"], message) == case["valid"]
+
+
+def test_proofs_with_envelopes_get_their_verdicts() -> None:
+    trust = Trust(ENVELOPES["trust"]["network"], ENVELOPES["trust"]["nodes"], 1)
+    genesis, rotation = ENVELOPES["chains"][0]["chain"]["links"]
+    assert proofs.link_is_valid(genesis, None, trust)
+    assert proofs.link_is_valid(rotation, ENVELOPES["captured"], trust)
+    for case in ENVELOPES["certificates"]:
+        verdict = proofs.certificate_is_valid(case["certificate"], ENVELOPES["captured"], trust)
+        assert verdict == case["valid"], case["what"]

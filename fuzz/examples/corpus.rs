@@ -37,6 +37,27 @@ fn save_request(request: &Request) {
     save("json", &serde_json::to_vec(&signed).unwrap());
 }
 
+/// In the four shapes that the target `envelope` reads.
+fn save_envelopes() {
+    let save = |kind: u8, fields: [&[u8]; 3]| save_postcard("envelope", &(kind, fields));
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../vectors/envelopes.json")).unwrap();
+    for case in vectors["signatures"].as_array().unwrap() {
+        let bytes = |field: &str| {
+            hex::decode(case[field].as_str().unwrap().rsplit(':').next().unwrap()).unwrap()
+        };
+        let (message, signature) = (bytes("message"), bytes("signature"));
+        save(0, [&message, &bytes("key"), &signature]);
+        match &signature[64..] {
+            [1, assertion @ ..] => save(1, [&message, &assertion[8..45], &assertion[53..]]),
+            [2, open @ ..] => save(2, [&[], &open[8..], &[]]),
+            _ => {
+                save(3, [&[], case["key"].as_str().unwrap().as_bytes(), b"http://a.localhost:80/"])
+            }
+        }
+    }
+}
+
 fn save_shard() {
     let mut shard = Shard::after_story();
     for request in &STORY.next {
@@ -79,6 +100,7 @@ fn save_frames() {
 }
 
 fn main() {
+    save_envelopes();
     save_shard();
     save_frames();
 }

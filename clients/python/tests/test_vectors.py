@@ -36,7 +36,7 @@ MESSAGES, SIGNATURES = load("messages"), load("signatures")
 CHAINS, CERTIFICATES, ROSTERS = load("chains"), load("certificates"), load("rosters")
 SAFEGUARDS, REVOCATIONS = load("safeguards"), load("revocations")
 REPORTS, RULES = load("reports"), load("rules")
-GENERATIONS = load("generations")
+GENERATIONS, ENVELOPES = load("generations"), load("envelopes")
 
 
 def each(cases):
@@ -117,7 +117,7 @@ def test_enrolment(case):
         check_enrollable(case["key"])
 
 
-@each(SIGNATURES["signatures"])
+@each(SIGNATURES["signatures"] + ENVELOPES["signatures"])
 def test_signature(case):
     with verdict(case["valid"]):
         check_signature(case["key"], bytes.fromhex(case["message"]), case["signature"])
@@ -129,6 +129,7 @@ def test_signature(case):
     + REVOCATIONS["invalid_epochs"]
     + REPORTS["invalid_epochs"]
     + RULES["invalid_epochs"]
+    + ENVELOPES["invalid_epochs"]
 )
 def test_invalid_epoch(case):
     with pytest.raises(Invalid):
@@ -141,6 +142,7 @@ def test_invalid_epoch(case):
     + REVOCATIONS["cases"]
     + REPORTS["cases"]
     + RULES["chains"]
+    + ENVELOPES["chains"]
     + GENERATIONS["chains"]
 )
 def test_chain(case):
@@ -157,6 +159,14 @@ def test_certificate(case):
     certificate = parse(case["certificate"], Certificate)
     with verdict(case["valid"]):
         quorate.verify_certificate(certificate, chain, trust)
+
+
+@each(ENVELOPES["certificates"])
+def test_certificate_with_envelopes(case):
+    chain = quorate.VerifiedChain.trusting(parse(ENVELOPES["captured"], Epoch))
+    certificate = parse(case["certificate"], Certificate)
+    with verdict(case["valid"]):
+        quorate.verify_certificate(certificate, chain, parse(ENVELOPES["trust"], Trust))
 
 
 @each(RULES["cases"])

@@ -3,6 +3,8 @@
 //! Every verdict is stated here and then put to the real verifier, so a vector cannot drift along
 //! with a bug. `QUORATE_UPDATE_VECTORS=1` rewrites the files.
 
+#[path = "vectors/envelopes.rs"]
+mod envelopes;
 #[path = "vectors/reports.rs"]
 mod reports;
 #[path = "vectors/rules.rs"]
@@ -52,7 +54,12 @@ fn secret(who: &str) -> Hash {
 }
 
 fn key(who: &str) -> SecretKey {
-    let algorithm = if who == "carol" { Algorithm::P256 } else { Algorithm::Ed25519 };
+    let algorithm = match who {
+        "carol" => Algorithm::P256,
+        "pia" => Algorithm::Passkey,
+        "walt" => Algorithm::Ethereum,
+        _ => Algorithm::Ed25519,
+    };
     SecretKey::from_bytes(algorithm, &secret(who).0).unwrap()
 }
 

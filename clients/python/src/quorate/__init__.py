@@ -5,6 +5,7 @@ from .client import Client
 from .cluster import Cluster
 from .committee import Committee
 from .encoding import from_json, shard_of, to_json
+from .envelopes import Batch, Passkey, Wallet
 from .epochs import Clause, Config, Epoch, Guardian, Member, RecoveryQuorum, Rule, Safeguards
 from .errors import (
     CursorExpired,
@@ -62,6 +63,7 @@ __all__ = [
     "Alarm",
     "Approved",
     "Audit",
+    "Batch",
     "Certificate",
     "Chain",
     "Clause",
@@ -92,6 +94,7 @@ __all__ = [
     "NotFound",
     "Open",
     "Opened",
+    "Passkey",
     "PastRetention",
     "Pending",
     "Position",
@@ -123,6 +126,7 @@ __all__ = [
     "UnrecognizedWarning",
     "VerifiedChain",
     "Vote",
+    "Wallet",
     "Watch",
     "from_json",
     "load_public_key",

@@ -285,7 +285,7 @@ class Committee:
         body = Open(
             self.name, self.genesis, opener.public_key, terms, payload.hex(), reference, rule
         )
-        return unsent(SignedOpen(body, signature_by(opener, body.message)))
+        return unsent(SignedOpen(body, signature_by(opener, body.message, body)))
 
     def _terms(self, subject: Subject, life: timedelta | None) -> Terms:
         timing = {

@@ -17,7 +17,9 @@ from .misplaced import quoted
 T = TypeVar("T")
 
 _NAME = re.compile(r"[a-z0-9][a-z0-9._@-]{0,62}")
-_KEY = re.compile(r"ed25519:[0-9a-f]{64}|p256:0[23][0-9a-f]{64}")
+_KEY = re.compile(
+    r"ed25519:[0-9a-f]{64}|p256:0[23][0-9a-f]{64}|passkey:0[23][0-9a-f]{80}|ethereum:[0-9a-f]{40}"
+)
 _SUSPECT = re.compile(_KEY.pattern + "|fingerprint:[0-9a-f]{16}")
 _ID = re.compile(r"[0-9a-f]{80}")
 
@@ -30,7 +32,7 @@ Address = Annotated[str, Meta(pattern=r"\A(\[[0-9a-fA-F:.]+\]|[\w.-]+):[0-9]{1,5
 Hash = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 Nonce = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 GenerationId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
-Signature = Annotated[str, Meta(pattern=r"\A[0-9a-f]{128}\Z")]
+Signature = Annotated[str, Meta(pattern=r"\A[0-9a-f]{128,}\Z")]
 Hex = Annotated[str, Meta(pattern=r"\A[0-9a-f]*\Z")]
 
 ZERO_HASH = "00" * 32
@@ -56,7 +58,9 @@ def check_name(name: str) -> str:
 
 
 def check_key(key: str) -> str:
-    return _check(_KEY, key, "a public key (ed25519:HEX or p256:HEX)")
+    return _check(
+        _KEY, key, "a public key (ed25519:, p256:, passkey: or ethereum:, and lower-case hex)"
+    )
 
 
 def check_id(id: str) -> str:

@@ -48,6 +48,7 @@ class _Item(Generic[Body, Count]):
     def sign_vote(self, choice: Choice, signer: Signer) -> Vote:
         """Signs without sending, for `Client.batch`."""
         message = vote_message(self.subject, self.epoch_hash, self.id, choice)
+        shown = self.request if isinstance(self.request, Open) else None
         vote = Vote(
             committee=self.committee.name,
             subject=self.subject,
@@ -55,7 +56,7 @@ class _Item(Generic[Body, Count]):
             epoch_hash=self.epoch_hash,
             choice=choice,
             voter=signer.public_key,
-            signature=signature_by(signer, message),
+            signature=signature_by(signer, message, shown),
         )
         return unsent(vote)
 

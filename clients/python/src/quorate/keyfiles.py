@@ -9,6 +9,7 @@ import re
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 
+from .core import call
 from .encoding import BOM
 from .errors import Invalid
 from .misplaced import secret_file
@@ -17,7 +18,9 @@ MAX_KEY_FILE_BYTES = 64 * 1024
 UNREADABLE = (ValueError, TypeError, UnsupportedAlgorithm)
 
 _PLAIN_PEM = re.compile(rb"-----BEGIN (?:EC )?PRIVATE KEY-----([^:-]*)-----END")
-_PUBLIC_TEXT = re.compile(rb"-----BEGIN PUBLIC KEY|^(?:ssh-|ecdsa-|ed25519:|p256:)")
+_PUBLIC_TEXT = re.compile(
+    rb"-----BEGIN PUBLIC KEY|^(?:ssh-|ecdsa-|ed25519:|p256:|passkey:|ethereum:)"
+)
 _SEQUENCE, _INTEGER, _OCTETS = 0x30, 0x02, 0x04
 _SCALAR_BYTES = 32
 
@@ -62,7 +65,7 @@ def public_key(data: bytes) -> object:
         elif len(lines) > 1:
             raise Invalid("the file holds more than one key")
         elif b":" in lines[0].split()[0]:
-            return lines[0].decode().lower()
+            return call("key_text", str, key=lines[0].decode())
         else:
             return serialization.load_ssh_public_key(lines[0])
     return serialization.load_der_public_key(data)

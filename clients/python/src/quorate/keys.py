@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 from functools import lru_cache
-from typing import Literal, Protocol
+from typing import TYPE_CHECKING, Literal, Protocol
 
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, utils
@@ -14,17 +14,21 @@ from .core import call
 from .encoding import check_key
 from .errors import Invalid
 
+if TYPE_CHECKING:
+    from .messages import Open
+
 MAX_CACHED_KEYS = 16_384
 
+_MAX_DER_BYTES = 72
 _ECDSA = ec.ECDSA(hashes.SHA256())
 
 
 class Signer(Protocol):
-    """Anything that holds a key: a `PrivateKey`, or your own front for an HSM or a KMS."""
+    """Anything that holds a key: a `PrivateKey`, `Passkey` or `Wallet`, or a front for an HSM."""
 
     @property
     def public_key(self) -> str:
-        """`ed25519:HEX` or `p256:HEX`."""
+        """In its text form, such as `ed25519:HEX` or `p256:HEX`."""
 
     def sign(self, message: bytes, /) -> bytes:
         """Returns 64 bytes. P-256 hashes `message` with SHA-256, and may return DER instead."""
@@ -95,12 +99,16 @@ def load_public_key(path: str | os.PathLike[str]) -> str:
     return key
 
 
-def signature_by(signer: Signer, message: bytes) -> str:
-    """Signs, and checks what an outside signer returned before anything relies on it."""
-    signature = signer.sign(message)
+def signature_by(signer: Signer, message: bytes, open: Open | None = None) -> str:
+    """Signs, and checks what an outside signer returned before anything relies on it.
+
+    `open` is the decision that the message opens or votes on, for a signer that displays it.
+    """
+    sign_about = getattr(signer, "sign_about", None)
+    signature: bytes = sign_about(message, open) if sign_about else signer.sign(message)
     if isinstance(signer, PrivateKey):
         return signature.hex()
-    if signer.public_key.startswith("p256:") and len(signature) != 64:
+    if signer.public_key.startswith("p256:") and 64 != len(signature) <= _MAX_DER_BYTES:
         signature = _from_der(signature)
     check_signature(signer.public_key, message, signature.hex())
     return signature.hex()

@@ -109,6 +109,7 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
         },
 
         // Offline checks. `roster` is the history that a saved proof may carry.
+        "key_text"(key: PublicKey) => key,
         "check_key"(key: PublicKey) => key.check_enrollable().map(|()| true).map_err(invalid)?,
         "check_signature"(key: PublicKey, message: Hex, signature: Signature) => {
             let message = &message.0;
