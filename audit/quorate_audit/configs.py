@@ -67,7 +67,7 @@ def successor(
     if rng.random() < 0.3:
         members[0] |= rng.choice([{"weight": 0}, {"may_open": False}])
     is_incident = frozen or parent["config"]["frozen"] or are_stolen
-    revoked = sorted({*wire.revoked(parent), *(gone if is_incident else ())})
+    revoked = wire.in_order({*wire.revoked(parent), *(gone if is_incident else ())})
     return _child(parent, _config(members, rng, frozen) | ({"revoked": revoked} if revoked else {}))
 
 
@@ -80,7 +80,7 @@ def guarded(epoch: Json, keys: Keyring, rng: Random, guardians: list[Json]) -> J
     safeguards: Json = {"rotation_delay_ms": delay_ms, "veto_threshold": rng.randint(1, total)}
     if rng.random() < 0.8:
         key = keys.new_key()
-        guardians = [*guardians[-2:], {"name": "g" + key[-10:], "key": key}]
+        guardians = [*guardians[-2:], {"name": "g" + key[-30:-20], "key": key}]
         safeguards["rotation_delay_ms"] = rng.choice([0, delay_ms, delay_ms // 2, delay_ms // 2])
         threshold = rng.randint(1, len(guardians))
         recovery = {"guardians": guardians, "threshold": threshold, "delay_ms": delay_ms}
@@ -128,9 +128,9 @@ def settled(parent: Json, revoked: list[str], pardoned: list[str]) -> Json:
     config = {field: value for field, value in parent["config"].items() if field != "reported"}
     config["members"] = [each for each in config["members"] if each["key"] not in revoked]
     if revoked:
-        config["revoked"] = sorted(revoked)
+        config["revoked"] = wire.in_order(revoked)
     if pardoned:
-        config["pardon"] = {"epoch": parent["number"] + 1, "keys": sorted(pardoned)}
+        config["pardon"] = {"epoch": parent["number"] + 1, "keys": wire.in_order(pardoned)}
     return _child(parent, config | {"frozen": False})
 
 
@@ -150,7 +150,7 @@ def _child(parent: Json, config: Json) -> Json:
 
 def _newcomer(keys: Keyring, rng: Random) -> Json:
     key = keys.new_key()
-    return {"name": "m" + key[-10:], "key": key, "weight": rng.randint(1, 3), "may_open": True}
+    return {"name": "m" + key[-30:-20], "key": key, "weight": rng.randint(1, 3), "may_open": True}
 
 
 def _config(members: list[Json], rng: Random, frozen: bool) -> Json:

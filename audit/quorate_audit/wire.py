@@ -1,5 +1,6 @@
 """The bytes that are hashed and signed, as docs/signed-bytes.md gives them."""
 
+from collections.abc import Iterable
 from hashlib import sha256
 from typing import Any
 
@@ -70,6 +71,11 @@ def _member(member: Json) -> bytes:
 
 def _list(items: list[bytes]) -> bytes:
     return _u64(len(items)) + b"".join(items)
+
+
+def in_order(keys: Iterable[str]) -> list[str]:
+    """As an epoch lists a set of keys."""
+    return sorted(keys, key=_key)
 
 
 def _key_set(keys: list[str]) -> bytes:

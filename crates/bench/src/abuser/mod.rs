@@ -28,7 +28,7 @@ const MEMORY_MIB: u32 = 2048;
 /// Beside local nodes. Otherwise it takes half the machine.
 const THREADS: usize = 2;
 
-pub const ABUSES: [&str; 17] = [
+pub const ABUSES: [&str; 20] = [
     "withdrawn_opens",
     "lasting_opens",
     "large_payloads",
@@ -43,6 +43,9 @@ pub const ABUSES: [&str; 17] = [
     "inboxes",
     "feeds",
     "forgeries",
+    "passkey_votes",
+    "wallet_votes",
+    "batch_votes",
     "trespasses",
     "idle_connections",
     "slow_bodies",

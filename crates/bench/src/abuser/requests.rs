@@ -4,7 +4,7 @@ use super::{ABUSES, Abuser, sockets, word_for};
 use anyhow::Result;
 use futures_util::future::join_all;
 use quorate_client::{Client, Submission};
-use quorate_crypto::{Algorithm, SecretKey};
+use quorate_crypto::{Algorithm, Batch, SecretKey};
 use quorate_protocol::reply::CommitteeView;
 use quorate_protocol::stream::{FeedQuery, MAX_INBOX_KEYS, Notice, Selection};
 use quorate_protocol::*;
@@ -56,9 +56,9 @@ struct Abuse {
 pub(super) fn start(abuser: &Arc<Abuser>) -> Result<()> {
     for name in ABUSES.into_iter().filter(|name| abuser.commits(name)) {
         let copies = match name {
-            "withdrawn_opens" | "lasting_opens" | "large_proposals" => 4,
+            "withdrawn_opens" | "lasting_opens" | "large_proposals" | "batch_votes" => 4,
             "inboxes" => 8,
-            "small_rotations" => 2,
+            "small_rotations" | "wallet_votes" => 2,
             _ => 1,
         };
         for copy in 0..copies {
@@ -77,6 +77,14 @@ pub(super) fn start(abuser: &Arc<Abuser>) -> Result<()> {
                 "inboxes" => tokio::spawn(abuse.follow_inboxes()),
                 "feeds" => tokio::spawn(abuse.read_feeds()),
                 "forgeries" => tokio::spawn(abuse.forge()),
+                "passkey_votes" => tokio::spawn(abuse.repeat_votes(Algorithm::Passkey, 32)),
+                "wallet_votes" => {
+                    let payload_bytes = [32, MAX_PAYLOAD_BYTES][copy as usize];
+                    tokio::spawn(abuse.repeat_votes(Algorithm::Ethereum, payload_bytes))
+                }
+                "batch_votes" => {
+                    tokio::spawn(abuse.rotate_in_batches(Algorithm::ALL[copy as usize]))
+                }
                 "trespasses" => tokio::spawn(abuse.trespass()),
                 _ => continue,
             };
@@ -308,6 +316,74 @@ impl Abuse {
             let forged =
                 KEYS[1..].iter().map(|key| Vote { voter: key.public_key(), ..sound.clone() });
             self.flood(forged.cycle().take(10_000).map(Request::Vote)).await;
+        }
+    }
+
+    /// A node checks each copy of a vote, so the abuser need not sign as fast as it sends.
+    async fn repeat_votes(self, algorithm: Algorithm, payload_bytes: usize) {
+        let people = (0..30).map(|_| SecretKey::generate(algorithm));
+        let keys = Vec::from_iter([KEYS[0].clone()].into_iter().chain(people));
+        let name = self.abuser.name(format!("{algorithm}{payload_bytes}"));
+        let committee = self.insist(self.genesis(name, &keys)).await;
+        loop {
+            let open = open(&committee, &Payload(vec![7; payload_bytes].into()));
+            let approve =
+                |key| Request::Vote(open.body.vote(&committee.epoch, Choice::Approve, key));
+            let votes = Vec::from_iter(keys[1..].iter().map(approve));
+            self.flood([Request::Open(open.into())]).await;
+            self.flood(votes.into_iter().cycle().take(10_000)).await;
+        }
+    }
+
+    /// Nine signatures rotate a thousand committees, and every replica checks each vote by itself.
+    async fn rotate_in_batches(self, algorithm: Algorithm) {
+        let keys = [(); 8].map(|()| SecretKey::generate(algorithm));
+        let sign_all = |key: &SecretKey, batch: &Batch, count| {
+            let over_root = key.sign(&batch.message());
+            Vec::from_iter((0..count).map(|at| batch.signature_for(at, &over_root)))
+        };
+        let found = |number| {
+            self.insist(self.genesis(self.abuser.name(format!("{algorithm}-{number}")), &keys))
+        };
+        let mut committees = join_all((0..1000).map(found)).await;
+        loop {
+            let proposals = Vec::from_iter(committees.iter().map(|it| Proposal {
+                next: successor(it, it.epoch.config().clone()),
+                proposer: keys[0].public_key(),
+                terms: lasting_terms(it),
+            }));
+            let approval = |it: &Proposal| Vote {
+                committee: it.next.committee(),
+                subject: Subject::Proposal,
+                id: it.id(),
+                epoch_hash: it.next.parent(),
+                choice: Choice::Approve,
+                voter: it.proposer,
+                signature: quorate_crypto::Signature::ZERO,
+            };
+            let unsigned = Vec::from_iter(proposals.iter().map(approval));
+            let batch = Batch::new(proposals.iter().map(Proposal::message)).expect("they govern");
+            let signed = sign_all(&keys[0], &batch, proposals.len()).into_iter().zip(proposals);
+            self.flood(
+                signed.map(|(signature, body)| Request::Propose(Signed { body, signature }.into())),
+            )
+            .await;
+            let (batch, mut votes) =
+                (Batch::new(unsigned.iter().map(Vote::message)).expect("they govern"), Vec::new());
+            for key in &keys {
+                let (voter, signed) = (
+                    key.public_key(),
+                    sign_all(key, &batch, unsigned.len()).into_iter().zip(&unsigned),
+                );
+                votes.extend(
+                    signed.map(|(signature, it)| Request::Vote(Vote { voter, signature, ..*it })),
+                );
+            }
+            self.flood(votes).await;
+            let read = async |it: CommitteeView| {
+                self.client.committee(it.epoch.committee()).await.unwrap_or(it)
+            };
+            committees = join_all(committees.into_iter().map(read)).await;
         }
     }
 

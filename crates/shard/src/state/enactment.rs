@@ -62,7 +62,10 @@ impl ShardState {
         let serial = earlier.unwrap_or_else(|| self.open_proposal(slot, proposal, true));
         let state = self.proposal_mut(serial);
         let succession = Succession::of(&state.parent, &state.proposal.body);
+        let before = state.votes.envelope_bytes;
         state.votes.count_checked(succession, &approvals);
+        self.charge_envelopes(serial, before);
+        let state = self.proposal_mut(serial);
         if state.delay_ms.is_none() {
             return self.execute(serial);
         }

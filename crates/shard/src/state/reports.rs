@@ -67,6 +67,10 @@ impl ShardState {
         self.docket(committee).len()
     }
 
+    pub(super) fn bytes_of_reports(&self, committee: Name) -> u64 {
+        self.docket(committee).bytes()
+    }
+
     /// The ledger position of a committee's last report, unless a rotation has settled them all.
     pub(super) fn gate_of_reports(&self, committee: Name) -> u64 {
         self.docket(committee).position
@@ -193,9 +197,9 @@ impl ShardState {
         let committee = self.live_in(slot).committee();
         let dockets = &mut self.saved.v6.reporting.dockets;
         let mut docket = dockets.remove(&committee).unwrap_or(Docket::new());
-        let before = docket.len();
+        let before = docket.bytes();
         edit(&mut docket);
-        let after = docket.len();
+        let after = docket.bytes();
         dockets.extend((after > 0).then_some((committee, docket)));
         self.charge_reports(slot, before, after);
     }

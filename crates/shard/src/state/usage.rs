@@ -30,14 +30,15 @@ pub(super) fn epoch_bytes(epoch: &Epoch) -> u64 {
     512 + SEAT_BYTES * epoch.size() as u64
 }
 
-/// With all the votes that it may come to hold.
+/// With all the votes that it may come to hold. Their envelopes are charged as they come.
 pub(super) fn proposal_bytes(parent: &Epoch, next: &Epoch) -> u64 {
     epoch_bytes(parent) + 2 * epoch_bytes(next)
 }
 
 impl ProposalState {
     pub(super) fn bytes(&self) -> u64 {
-        proposal_bytes(&self.parent, self.next())
+        let envelopes = self.proposal.signature.envelope().len() + self.votes.envelope_bytes;
+        proposal_bytes(&self.parent, self.next()) + envelopes as u64
     }
 }
 
@@ -187,9 +188,8 @@ impl ShardState {
         });
     }
 
-    /// For a change in the number of a committee's reports.
-    pub(super) fn charge_reports(&mut self, slot: Slot, before: usize, after: usize) {
-        let [before, after] = [before, after].map(|count| REPORT_BYTES * count as u64);
+    /// For a change in the bytes of a committee's reports.
+    pub(super) fn charge_reports(&mut self, slot: Slot, before: u64, after: u64) {
         self.charge(slot, |it| it.report_bytes = (it.report_bytes + after).saturating_sub(before));
     }
 
@@ -206,6 +206,16 @@ impl ShardState {
         for (slot, proposer, bytes) in Vec::from_iter(new) {
             *self.totals.by_proposer.entry(proposer).or_default() += bytes;
             self.charge(slot, |it| it.proposal_bytes += bytes);
+        }
+    }
+
+    /// For votes that a proposal has just counted. Its earlier ones had envelopes of so many bytes.
+    pub(super) fn charge_envelopes(&mut self, serial: Serial, before: usize) {
+        let state = &self.saved.proposals[&serial];
+        let bytes = state.votes.envelope_bytes.saturating_sub(before) as u64;
+        if bytes > 0 && serial < self.totals.next_proposal {
+            *self.totals.by_proposer.entry(state.proposal.body.proposer).or_default() += bytes;
+            self.charge(state.slot, |it| it.proposal_bytes += bytes);
         }
     }
 
@@ -226,7 +236,7 @@ impl ShardState {
                 it.committee_bytes += live;
             });
             let name = self.committee(slot).epochs.last().map(|it| it.epoch.committee());
-            self.charge_reports(slot, 0, name.map_or(0, |name| self.count_reports(name)));
+            self.charge_reports(slot, 0, name.map_or(0, |name| self.bytes_of_reports(name)));
         }
         for (key, count) in self.saved.long_ids.0.clone() {
             self.charge_long_ids(key, count.into());

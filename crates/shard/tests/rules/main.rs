@@ -4,6 +4,7 @@ mod audits;
 mod bounds;
 mod effects;
 mod enactments;
+mod envelopes;
 mod feed;
 mod generations;
 mod horizons;

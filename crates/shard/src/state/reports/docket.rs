@@ -3,6 +3,7 @@
 //! Every limit is a reporter's own, so nobody's reports crowd out another's. A thief shares the limits of
 //! the key that he has copied, so that key's report of itself counts towards none.
 
+use crate::state::usage::REPORT_BYTES;
 use quorate_crypto::{PublicKey, Signature};
 use quorate_protocol::ledger::Filing;
 use quorate_protocol::{
@@ -18,15 +19,21 @@ pub(super) struct Docket {
     reports: BTreeMap<(PublicKey, Suspect), Option<Signature>>,
     /// That of the last, in the ledger.
     pub position: u64,
+    envelope_bytes: u64,
 }
 
 impl Docket {
     pub const fn new() -> Self {
-        Self { reports: BTreeMap::new(), position: 0 }
+        Self { reports: BTreeMap::new(), position: 0, envelope_bytes: 0 }
     }
 
     pub fn len(&self) -> usize {
         self.reports.len()
+    }
+
+    /// Roughly the memory that it holds.
+    pub fn bytes(&self) -> u64 {
+        REPORT_BYTES * self.len() as u64 + self.envelope_bytes
     }
 
     /// Each reporter, with the key that it reported.
@@ -45,12 +52,17 @@ impl Docket {
 
     pub fn add(&mut self, filing: &Filing, position: u64) {
         let own = self.reports.entry((filing.reporter, filing.stolen)).or_default();
-        *own = own.take().or_else(|| filing.signature.clone());
+        if let (None, Some(signature)) = (&own, &filing.signature) {
+            self.envelope_bytes += signature.envelope().len() as u64;
+            *own = Some(signature.clone());
+        }
         self.position = position;
     }
 
     pub fn retain(&mut self, stands: impl Fn(&PublicKey, &Suspect) -> bool) {
         self.reports.retain(|(by, stolen), _| stands(by, stolen));
+        self.envelope_bytes =
+            self.reports.values().flatten().map(|it| it.envelope().len() as u64).sum();
     }
 
     /// Signed reports and implied ones are counted apart, so that no approval uses up the former.
