@@ -98,6 +98,14 @@ impl Raft {
         log.has_committed() && !log.is_in_memory(log.applied() + 1)
     }
 
+    /// The data of its last entry, if that has any and is in memory.
+    pub fn last_data(&self) -> Option<&[u8]> {
+        match &self.local.log.last_entry()?.payload {
+            crate::Payload::Data(data) => Some(data),
+            _ => None,
+        }
+    }
+
     /// The end of its log.
     pub fn last_index(&self) -> Index {
         self.local.log.last().index

@@ -415,7 +415,7 @@ impl ShardState {
         now: Clocks,
     ) -> Result<Answering, Refusal> {
         let Err(refusal) = self.check_enactment(approved, now) else {
-            let forged = approved.first_forged(&self.verifier);
+            let forged = approved.first_forged(&self.auditor.verifier);
             return forged.map_or(Ok(Answering::NotYet), |_| Err(Refusal::BadSignature));
         };
         let proposal = &approved.proposal.body;

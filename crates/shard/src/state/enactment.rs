@@ -54,7 +54,7 @@ impl ShardState {
         }
         let Ok(slot) = self.check_enactment(&approved, self.no_earlier(clocks)) else { return };
         if !(has_room || self.needs_no_room(slot, &approved.proposal.body))
-            || approved.first_forged(&self.verifier).is_some()
+            || !self.auditor.is_true(&approved)
         {
             return;
         }
