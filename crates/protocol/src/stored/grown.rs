@@ -24,7 +24,7 @@ layouts! {
     crate::ledger::Filing => Filing,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct Config {
     #[serde(with = "V1")]
     members: Vec<Member>,
@@ -32,6 +32,14 @@ struct Config {
     rotation_threshold: u32,
     max_life_ms: u64,
     rest: Rest,
+}
+
+/// The first field of a [`Config`], written without a copy.
+#[derive(Serialize)]
+struct Members<'a>(#[serde(serialize_with = "write_members")] &'a Vec<Member>);
+
+fn write_members<S: Serializer>(members: &&Vec<Member>, to: S) -> Result<S::Ok, S::Error> {
+    V1::serialize(*members, to)
 }
 
 /// Version 1 had the flag `frozen` here, whose bytes are those of the first two cases.
@@ -82,11 +90,14 @@ impl<const N: u8> Write<N> for crate::Config {
             reported,
             pardon,
             rules,
-        } = self.clone();
+        } = self;
+        let (frozen, safeguards, revoked) = (*frozen, safeguards.clone(), revoked.clone());
+        let (stop_threshold, reported, pardon) =
+            (*stop_threshold, reported.clone(), pardon.clone());
         let reporting = Reporting { stop_threshold, reported, pardon };
         let rest = match (safeguards, frozen) {
             (safeguards, _) if !rules.is_empty() => {
-                Rest::Ruled(frozen, safeguards, revoked, reporting, rules)
+                Rest::Ruled(frozen, safeguards, revoked, reporting, rules.clone())
             }
             (safeguards, _) if reporting != Reporting::default() => {
                 Rest::Reporting(frozen, safeguards, revoked, reporting)
@@ -96,7 +107,7 @@ impl<const N: u8> Write<N> for crate::Config {
             (None, true) => Rest::Frozen,
             (Some(safeguards), _) => Rest::Safeguarded(frozen, safeguards),
         };
-        Config { members, threshold, rotation_threshold, max_life_ms, rest }.serialize(to)
+        (Members(members), threshold, rotation_threshold, max_life_ms, rest).serialize(to)
     }
 }
 
