@@ -23,7 +23,9 @@ const LONG_SEARCH_MS: u64 = 100;
 const LEAST_REST_MS: u64 = 5000;
 const LONGEST_REST_MS: u64 = 320_000;
 /// A busy node's sync counts as hung once it has taken this much longer than is sound. A handover takes less.
-const HUNG_MS: u64 = 120;
+const HUNG_MS: u64 = 100;
+/// A busy node steps more often than this. A longer gap may be a pause, which is not the disk's fault.
+const LONGEST_STEP_MS: u64 = 25;
 /// With fewer requests a second than this, a node builds no backlog, and has time to be sure.
 const BUSY_RATE: u32 = 150;
 
@@ -60,13 +62,13 @@ pub struct Fitness {
     /// When each search of the index that is under way began.
     searches: VecDeque<u64>,
     excess_ms: u64,
-    /// The sync that was under way at the last tick. One that a single tick has seen may only span a pause.
-    seen_syncing_since: Option<u64>,
+    /// For how long it has seen the present sync under way, and when it last looked.
+    watched_ms: u64,
+    watched_at: u64,
     is_starved: bool,
     slow_until: u64,
     rest_ms: u64,
-    /// The worst, once it has written anything.
-    pub delay_ms: Option<u32>,
+    worst_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -90,11 +92,12 @@ impl Window {
 impl Fitness {
     /// Notes that a write of the log has begun.
     pub fn begin_sync(&mut self, now: u64) {
-        self.syncing_since = Some(now);
+        (self.syncing_since, self.watched_ms, self.watched_at) = (Some(now), 0, now);
     }
 
     /// Notes that it has ended.
     pub fn finish_sync(&mut self, now: u64) {
+        self.watched_ms = 0;
         if let Some(since) = self.syncing_since.take() {
             (self.last_sync_ms, self.has_synced) = (now.saturating_sub(since), true);
         }
@@ -125,13 +128,29 @@ impl Fitness {
         peers.is_denied_cpu && (self.is_slow(now) || peers.calls_for_haste())
     }
 
+    /// Call this at every step. It says whether it is time to ask [`Self::hangs`].
+    pub fn watch(&mut self, now: u64) -> bool {
+        let since = now.saturating_sub(std::mem::replace(&mut self.watched_at, now));
+        self.watched_ms += self.syncing_since.map_or(0, |_| since.min(LONGEST_STEP_MS));
+        self.watched_ms > HUNG_MS && !self.is_slow(now)
+    }
+
+    /// Whether a tick would find that its sync hangs.
+    pub fn hangs(&self, peers: Comparison) -> bool {
+        peers.calls_for_haste()
+            && peers.sound_delay_ms.is_some_and(|sound| self.watched_ms > sound + HUNG_MS)
+    }
+
+    /// The worst that a sync and a round trip have lately taken, once it has written anything. The sync that is
+    /// under way counts, so that when all disks hang at once, each node has heard so before it blames its own.
+    pub fn delay_ms(&self, now: u64) -> Option<u32> {
+        let syncing_ms = now.saturating_sub(self.syncing_since.unwrap_or(now));
+        Some(self.worst_ms?.max(syncing_ms).try_into().unwrap_or(u32::MAX))
+    }
+
     /// Call this ten times a second.
     pub fn tick(&mut self, now: u64, peers: Comparison) {
-        let starves = self.starves(now, peers);
-        let hangs = std::mem::replace(&mut self.seen_syncing_since, self.syncing_since)
-            .filter(|since| Some(*since) == self.syncing_since && peers.calls_for_haste())
-            .zip(peers.sound_delay_ms)
-            .is_some_and(|(since, sound)| now > since + sound + HUNG_MS);
+        let (starves, hangs) = (self.starves(now, peers), self.hangs(peers));
         self.is_starved = starves || self.is_starved && self.is_slow(now);
         let sync_ms = (std::mem::take(&mut self.has_synced) || self.syncing_since.is_some())
             .then(|| self.last_sync_ms.max(now - self.syncing_since.unwrap_or(now)));
@@ -141,7 +160,7 @@ impl Fitness {
         }
         self.round_trips.push(peers.round_trip_ms);
         let worst = self.syncs.worst().zip(self.round_trips.worst());
-        self.delay_ms = worst.map(|(sync, trip)| (sync + trip).try_into().unwrap_or(u32::MAX));
+        self.worst_ms = worst.map(|(sync, trip)| sync + trip);
         let best = self.syncs.best() + self.round_trips.best();
         let excess_ms = peers.sound_delay_ms.map_or(0, |sound| best.saturating_sub(sound));
         self.excess_ms = if excess_ms > 0 { self.excess_ms + excess_ms } else { 0 };
