@@ -112,6 +112,9 @@ pub struct Args {
     /// With --cluster: the token of a credential for `abuser-` alone. What the abuser founds stays for ever
     #[arg(long, value_name = "FILE", requires = "abuser", conflicts_with = "nodes")]
     abuser_token_file: Option<PathBuf>,
+    /// With --abuser: the memory budget of each local node
+    #[arg(long, default_value_t = 2048, requires = "abuser", conflicts_with = "cluster")]
+    memory_mib: u32,
     /// Drop an open that a node turns away as busy, as a client in an overload would
     #[arg(long)]
     shed: bool,
@@ -198,7 +201,7 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
     let mut target = args.target()?;
     let abuser = args.abuser.as_ref().map(|chosen| match &args.abuser_token_file {
         Some(token_file) => Abuser::invited(&target, token_file, chosen),
-        None => Abuser::admit(&mut target, chosen),
+        None => Abuser::admit(&mut target, chosen, args.memory_mib),
     });
     let abuser = abuser.transpose()?;
     let (rotations, hints) = sync_channel(ROTATION_HINTS);

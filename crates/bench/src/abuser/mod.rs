@@ -23,8 +23,6 @@ use std::{fs, path::Path};
 use tokio_rustls::TlsConnector;
 
 const PREFIX: &str = "abuser-";
-/// The budget of each node.
-const MEMORY_MIB: u32 = 2048;
 /// Beside local nodes. Otherwise it takes half the machine.
 const THREADS: usize = 2;
 
@@ -66,8 +64,8 @@ pub struct Abuser {
 }
 
 impl Abuser {
-    /// Gives the workload and the abuser a credential each. The nodes must not have started.
-    pub fn admit(target: &mut Target, chosen: &[String]) -> Result<Arc<Self>> {
+    /// Gives the workload and the abuser a credential each, and each node its budget. The nodes must not have started.
+    pub fn admit(target: &mut Target, chosen: &[String], memory_mib: u32) -> Result<Arc<Self>> {
         let local = target.local.as_ref().filter(|_| target.is_scratch());
         let local = local.context("with --cluster, --abuser needs --abuser-token-file")?;
         let [own, workload] = [(); 2].map(|()| format!("{:032x}", rand::random::<u128>()));
@@ -81,7 +79,7 @@ impl Abuser {
             fs::write(node.config.with_file_name("credentials.toml"), &credentials)?;
             let rest = fs::read_to_string(&node.config)?;
             let settings =
-                format!("credentials_file = 'credentials.toml'\nmemory_mib = {MEMORY_MIB}\n");
+                format!("credentials_file = 'credentials.toml'\nmemory_mib = {memory_mib}\n");
             fs::write(&node.config, settings + &rest)?;
         }
         let mut file = target.file.clone();
