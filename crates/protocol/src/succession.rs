@@ -82,7 +82,7 @@ impl<'a> Succession<'a> {
 
     /// Whether `key` may approve or reject.
     pub fn has_a_say(&self, key: &PublicKey) -> bool {
-        self.say(key) != Say::default()
+        !self.is_recovery() && self.old.weight_of(key) > 0 || self.say(key) != Say::default()
     }
 
     /// The count if these keys approve, each once however often it appears.

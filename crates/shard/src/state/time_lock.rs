@@ -8,6 +8,7 @@
 use super::{Serial, ShardState};
 use quorate_protocol::reply::{Change, Outcome};
 use quorate_protocol::{Alarm, AlarmCause, Millis, Name, Subject};
+use std::sync::Arc;
 
 /// A delay is logged in at least this many steps.
 const STEPS: u64 = 16;
@@ -82,6 +83,7 @@ impl ShardState {
         let (mut due, mut next_step_ms) = (Vec::new(), None::<Millis>);
         for (serial, proposal) in self.saved.proposals.iter_mut().filter(|(_, it)| it.is_waiting())
         {
+            let proposal = Arc::make_mut(proposal);
             let (Some(delay_ms), Some(timer)) = (proposal.delay_ms, &mut proposal.timer) else {
                 unreachable!("what waits has a delay")
             };
@@ -104,7 +106,7 @@ impl ShardState {
     /// A wait that began while the time was a year ahead must not last that year.
     pub(super) fn set_waits_back(&mut self) {
         let waiting = self.saved.proposals.values_mut().filter(|it| it.is_waiting());
-        for timer in waiting.filter_map(|it| it.timer.as_mut()) {
+        for timer in waiting.filter_map(|it| Arc::make_mut(it).timer.as_mut()) {
             timer.approved_ms = timer.approved_ms.min(self.saved.time_ms);
             timer.counted_from_ms = timer.counted_from_ms.min(self.saved.time_ms);
         }
