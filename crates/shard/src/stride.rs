@@ -13,6 +13,12 @@ pub(crate) const STRIDE_ENTRIES: Index = 64;
 /// It applies at least this often, so a quiet follower applies each entry as it comes.
 const STRIDE_MS: u64 = 200;
 
+/// What a node applies of its strides in one step. That takes up to a third of a millisecond, for which
+/// every frame and sync that comes meanwhile waits. A commit has about six such waits.
+pub(crate) const SIP_BYTES: usize = 32 << 10;
+/// A follower that is further behind than this applies at full speed.
+pub(crate) const SIPPING_ENTRIES: Index = STRIDE_ENTRIES * 3 / 2;
+
 pub(crate) struct Stride {
     offset: Index,
     ends_at: u64,
