@@ -11,3 +11,6 @@ const LONGEST_GAP_MS: u32 = 8;
 pub fn batch_gap_ms(percent: u32) -> u64 {
     (percent.saturating_sub(USUAL_WAITING) / PERCENT_PER_MS).min(LONGEST_GAP_MS).into()
 }
+
+/// The crowding that a node reports while it is short of CPU and its peers are not. It then leads nothing.
+pub const STARVED_PERCENT: u8 = 100;

@@ -20,6 +20,10 @@ impl Crowding {
         Self(rand::random_range(25..45))
     }
 
+    pub fn is_starved(self) -> bool {
+        self.0 >= quorate_protocol::STARVED_PERCENT.into()
+    }
+
     pub fn can_help(self, leader: Self) -> bool {
         self.0.saturating_mul(3) < leader.0.saturating_mul(2)
     }
