@@ -258,8 +258,11 @@ impl Twin {
         let bytes = file.read_what_is_left(0, file.file.size()?)?;
         let (mut records, mut at) = (VecDeque::new(), 0);
         while at < bytes.len() {
-            let Some(payload) = payload_at(&bytes, segment, at) else {
-                at += 1;
+            let sound_at = |at: usize| payload_of(&bytes[at..], segment, at);
+            let next = (at..bytes.len()).find(|at| sound_at(*at).is_some()).unwrap_or(bytes.len());
+            let corrected = correct_record(&bytes[at..next], segment, at);
+            let Some(payload) = corrected.as_deref().or_else(|| sound_at(at)) else {
+                at = next;
                 continue;
             };
             let record: Record = file.parse(at as u64, payload)?;
@@ -333,9 +336,17 @@ impl Twin {
     }
 }
 
-/// The payload of the record at `at`, if a sound one begins there.
-fn payload_at(twin: &[u8], segment: u64, at: usize) -> Option<&[u8]> {
-    let frame = twin[at..].strip_prefix(MAGIC)?;
+/// The payload of `damaged`, if it is a small record with one wrong byte. The segment may have lost its copy.
+fn correct_record(damaged: &[u8], segment: u64, at: usize) -> Option<Vec<u8>> {
+    const MOST_BYTES: usize = 2048;
+    let mut record = (1..=MOST_BYTES).contains(&damaged.len()).then(|| damaged.to_vec())?;
+    crate::correct::one_byte(&mut record, |it| payload_of(it, segment, at).is_some())?;
+    payload_of(&record, segment, at).map(<[u8]>::to_vec)
+}
+
+/// The payload of the record that `rest` begins with, if it is sound. It lies at `at` in the twin.
+fn payload_of(rest: &[u8], segment: u64, at: usize) -> Option<&[u8]> {
+    let frame = rest.strip_prefix(MAGIC)?;
     let (header, rest) = frame.split_at_checked(FRAME_HEADER_BYTES as usize)?;
     let payload = rest.get(..u32_at(header, 0) as usize)?;
     (checksum(payload, (segment, (at + MAGIC.len()) as u64)) == u64_at(header, 4))
