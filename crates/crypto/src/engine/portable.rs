@@ -5,6 +5,7 @@
 use super::field::{Field, LIMB, carry_51, limbs_of_51_bits};
 use super::lanes::{Lanes, MAX_LANES, Mask, Word};
 use crate::engine::Bytes;
+use std::ops::{AddAssign, Mul};
 
 #[derive(Clone, Copy)]
 pub struct Portable;
@@ -67,34 +68,54 @@ impl Field for Portable {
         carry_51(self, limbs)
     }
 
-    #[inline(always)]
+    #[cfg_attr(target_family = "wasm", inline(never))]
+    #[cfg_attr(not(target_family = "wasm"), inline(always))]
     fn mul(self, a: &[u64; 5], b: &[u64; 5]) -> [u64; 5] {
-        let mut columns = [0; 5];
-        unrolled!(5, |k| unrolled!(5, |i| {
-            let j = (k + 5 - i) % 5;
-            columns[k] += product(a[i], if i > k { 19 * b[j] } else { b[j] });
-        }));
-        fold(columns)
+        fold(cfg_select! {
+            target_family = "wasm" => super::halves::columns(a, b, #[inline(always)] |a, b| of_product(a, b)),
+            _ => of_product(a, b),
+        })
     }
 
-    #[inline(always)]
+    #[cfg_attr(target_family = "wasm", inline(never))]
+    #[cfg_attr(not(target_family = "wasm"), inline(always))]
     fn square(self, a: &[u64; 5]) -> [u64; 5] {
-        // As `mul`, with each product of two different limbs taken once and doubled.
-        let mut columns = [0; 5];
-        unrolled!(5, |k| unrolled!(5, |i| {
-            let j = (k + 5 - i) % 5;
-            if i <= j {
-                columns[k] +=
-                    product(a[i] << u8::from(i < j), if i > k { 19 * a[j] } else { a[j] });
-            }
-        }));
-        fold(columns)
+        fold(cfg_select! {
+            target_family = "wasm" => super::halves::columns(a, a, #[inline(always)] |a, _| of_square(a)),
+            _ => of_square(a),
+        })
     }
 }
 
 #[inline(always)]
-fn product(a: u64, b: u64) -> u128 {
-    u128::from(a) * u128::from(b)
+pub(super) fn of_product<T: Copy + From<u64> + Mul<Output = T> + AddAssign>(
+    a: &[u64; 5],
+    b: &[u64; 5],
+) -> [T; 5] {
+    let mut columns = [T::from(0); 5];
+    unrolled!(5, |k| unrolled!(5, |i| {
+        let j = (k + 5 - i) % 5;
+        columns[k] += product(a[i], if i > k { 19 * b[j] } else { b[j] });
+    }));
+    columns
+}
+
+#[inline(always)]
+pub(super) fn of_square<T: Copy + From<u64> + Mul<Output = T> + AddAssign>(a: &[u64; 5]) -> [T; 5] {
+    // As a product, with each product of two different limbs taken once and doubled.
+    let mut columns = [T::from(0); 5];
+    unrolled!(5, |k| unrolled!(5, |i| {
+        let j = (k + 5 - i) % 5;
+        if i <= j {
+            columns[k] += product(a[i] << u8::from(i < j), if i > k { 19 * a[j] } else { a[j] });
+        }
+    }));
+    columns
+}
+
+#[inline(always)]
+fn product<T: From<u64> + Mul<Output = T>>(a: u64, b: u64) -> T {
+    T::from(a) * T::from(b)
 }
 
 /// In units of 2^104 the columns are below 77, 59, 41, 23 and 5. The last carries 19 times, so the
