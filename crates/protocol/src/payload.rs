@@ -17,7 +17,8 @@ impl Serialize for Payload {
 impl<'de> Deserialize<'de> for Payload {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         if from.is_human_readable() {
-            let bytes = hex::decode(String::deserialize(from)?);
+            // `hex` branches on each digit, which was most of the cost of a large payload.
+            let bytes = const_hex::decode(String::deserialize(from)?);
             bytes
                 .map(|bytes| Self(bytes.into()))
                 .map_err(|why| D::Error::custom(format!("a payload is hex: {why}")))
