@@ -19,6 +19,7 @@ mod prover;
 pub mod record;
 mod shell;
 pub mod store;
+mod tables;
 
 pub use past::Past;
 pub use shell::{Executor, Host, Options, Progress};

@@ -153,6 +153,7 @@ impl Executor {
             let ended = tokio::select! {
                 ended = shell.work(feed, stopped) => ended,
                 _ = guardian.wait() => Err(anyhow!("the programs' guard has gone")),
+                never = crate::tables::tend(host.verifier()) => match never {},
             };
             let finished = shell.finish().await;
             ended.and_then(|left| finished.map(|()| left))

@@ -7,6 +7,7 @@
 
 mod choices;
 mod lineage;
+mod parsed;
 
 use crate::exit::unverified;
 use crate::files::{self, Version};
@@ -20,7 +21,7 @@ use std::collections::BTreeSet;
 use std::{fs::File, path::PathBuf, sync::Arc};
 use tokio::sync::Semaphore;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Pin {
     version: Version,
@@ -50,7 +51,7 @@ impl Pins {
 
     pub fn get(&self, network: Hash, committee: Name) -> Result<Option<Pin>> {
         let read = |path: PathBuf| {
-            files::read_checked(&path).with_context(|| {
+            parsed::read(&path).with_context(|| {
                 format!("the pin is unreadable; `quorate committee forget {committee}` drops it")
             })
         };

@@ -22,9 +22,6 @@ use quorate_protocol::reply::CommitteeView;
 use quorate_protocol::{Epoch, EpochNumber, Millis, Name, Reply, Request};
 use std::{cell::Cell, ffi::OsString, net::SocketAddr, path::PathBuf, sync::Arc};
 
-/// Tables for 40,000 keys, each taken when its key first signs. Any other key costs four times as much.
-const VERIFIER_BYTES: usize = 256 << 20;
-
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Args {
@@ -201,7 +198,7 @@ impl Host for Chains<'_> {
     }
 
     fn verifier(&self) -> Arc<BulkVerifier> {
-        self.session.verifier.get_or_init(|| BulkVerifier::new(VERIFIER_BYTES).into()).clone()
+        self.session.verifier.get_or_init(|| BulkVerifier::default().growing().into()).clone()
     }
 
     fn is_chosen(&self, committee: Name) -> Result<bool> {
