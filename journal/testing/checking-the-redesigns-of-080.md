@@ -31,7 +31,7 @@ A doze is not assumed: the audit holds back its load until every node's metrics 
 | Z | The audit's loss of a zone, twice. Only the simulator and the Rust tests judge the refusal of a fatal change |
 | 50,000 decisions a second, and 3,000 replicas | Nothing here |
 
-The bench ran at a fiftieth of the peak, so load control was hardly pressed. It missed about 50,000 notices in each of the first two runs, which outages may cause, and none in the last. We did not trace them.
+The bench ran at a fiftieth of the peak, so load control was hardly pressed. It missed about 50,000 notices in each of the first two runs, which outages may cause, and none in the last. [They were late, and not lost](../serving/missed-notices.md).
 The Python client ran only in the audit's errands and as its payer.
 
 ## Finds

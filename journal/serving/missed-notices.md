@@ -1,0 +1,28 @@
+# Notices that faulted runs missed
+
+> Why two faulted runs of the bench each missed about 50,000 notices.
+
+## The problem
+
+Two runs of `bench workloads/peak.toml --scale 0.02 --faults all --signers 20` reported 52,191 and 46,978 missed, and a later one none. An inbox must miss nothing while its item is open, so this could have been a fault.
+
+## The trace
+
+We had the bench print each miss, each new connection with the reason for the last one's end, and each `caught_up`. The same faults then ran with more or less CPU, on a shared 32-core machine.
+
+| The machine | Missed | From a connection to its `caught_up` |
+|---|---:|---|
+| A load average of about 90 | 6 | Mostly 0.4 to 5 s, and 8.7 at most |
+| About 160 | 141,513 | Not printed |
+| About 100, with the whole run under `nice -n 8` | 366,104 | No stream got there in 74 s |
+
+**Of the 366,110 misses in the first and last rows, none was by a stream that caught up while the decision was open.** Each stream was then broken, or still being told what was waiting.
+So no notice was lost. They came later than the workload's deadline of 10 s. In the two first runs the generator itself had been up to 26 and 13 s late, and thousands of decisions were interrupted.
+
+## What it does show
+
+A stream of 3,000 keys sits in about 2,400 committees. It begins anew, on all 20 shards, whenever its node dies, loses touch with one shard or misses one shard's news. In the first row, 52 faults caused 318 such breaks, and half of those
+were for one shard alone. Catching up takes several reads of each shard, one after another. If that takes longer than the time between two faults, it never ends.
+
+Not built: letting one shard begin anew inside a stream. A stream ends so that its reader knows that it may have missed an epoch, and today's clients know no other sign of that.
+Meanwhile a signer can limit the harm by following its shards on separate streams, with `shards`.
