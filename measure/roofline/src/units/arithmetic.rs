@@ -99,7 +99,6 @@ pub fn measure(keys: &Keys) -> Processor {
         new_key,
         enrol_key,
         reference,
-        rule: None,
         receipt,
         aes,
         aes_call,
