@@ -101,7 +101,11 @@ impl Inlet {
         {
             frames += 1;
             match frame.transpose() {
-                Ok(Some(data)) => self.bytes.extend_from_slice(&data),
+                Ok(Some(data)) => {
+                    // That counts the frames that are still to be moved too.
+                    self.bytes.reserve(self.flow.used_capacity().saturating_sub(self.bytes.len()));
+                    self.bytes.extend_from_slice(&data)
+                }
                 end => self.end = Some(end.map(drop)),
             }
         }

@@ -13,15 +13,22 @@ use bytes::Bytes;
 use futures_util::{FutureExt, Stream, future::BoxFuture};
 use prost::Message;
 use quorate_api::MAX_BATCH_REQUESTS;
-use quorate_api::batch::{Requests, Responses};
+use quorate_api::batch::{Requests, Responses, Tagged};
 use std::task::{Context, Poll, ready};
-use std::{collections::VecDeque, pin::Pin, sync::Arc};
+use std::{cell::Cell, collections::VecDeque, pin::Pin, sync::Arc};
 use tonic::Status;
 
 /// Batches that have come together are entered together, up to about this many requests or batches.
 const ENTERED_TOGETHER: usize = 128;
 /// Or up to about this many bytes.
 const BYTES_TOGETHER: usize = 64 << 10;
+/// A thread keeps room for no more requests than this.
+const MOST_SPARE: usize = 4 * ENTERED_TOGETHER;
+
+thread_local! {
+    /// Where the last batches were decoded. It is still in the cache, as a fresh buffer would not be.
+    static SPARE: Cell<Vec<Tagged>> = const { Cell::new(Vec::new()) };
+}
 
 pub(super) struct Exchange {
     intake: Arc<Intake>,
@@ -66,7 +73,8 @@ impl Exchange {
 
     /// Enters the next few batches as one, and returns whether there may be more.
     fn read(&mut self, cx: &mut Context<'_>) -> Result<bool, Status> {
-        let (mut batches, mut length, mut bytes, mut has_more) = (Vec::new(), 0, 0, false);
+        let (mut batches, mut length, mut bytes, mut has_more) = (0, 0, 0, false);
+        let mut all = Requests { decoded: SPARE.take(), count: 0 };
         while !has_more
             && let Some(requests) = &mut self.requests
             && let Poll::Ready(next) = requests.poll_next(cx)?
@@ -76,16 +84,17 @@ impl Exchange {
                 break;
             };
             bytes += framing::HEAD_BYTES + message.len();
-            let decoded =
-                decode(message).inspect_err(|_| self.session.grant.account.waste(bytes))?;
+            decode(message, &mut all).inspect_err(|_| self.session.grant.account.waste(bytes))?;
             // An empty batch asks for a sign of life.
-            self.is_probed |= decoded.count == 0;
-            length += decoded.count;
-            batches.push(decoded.decoded);
-            has_more = length.max(batches.len()) >= ENTERED_TOGETHER || bytes >= BYTES_TOGETHER;
+            self.is_probed |= all.count == 0;
+            (batches, length) = (batches + 1, length + all.count);
+            has_more = length.max(batches) >= ENTERED_TOGETHER || bytes >= BYTES_TOGETHER;
         }
-        if !batches.is_empty() {
-            self.intake.enter(&self.session, bytes, length, batches.into_iter().flatten());
+        if batches > 0 {
+            self.intake.enter(&self.session, bytes, length, all.decoded.drain(..));
+        }
+        if all.decoded.capacity() <= MOST_SPARE {
+            SPARE.set(all.decoded);
         }
         self.unanswered += length;
         Ok(has_more)
@@ -103,12 +112,15 @@ impl Exchange {
     }
 }
 
-fn decode(message: Bytes) -> Result<Requests, Status> {
-    match Requests::decode(message).map_err(|why| Status::internal(why.to_string()))? {
-        Requests { count, .. } if count > MAX_BATCH_REQUESTS => Err(Status::invalid_argument(
-            format!("the batch has {count} requests, and the limit is {MAX_BATCH_REQUESTS}"),
-        )),
-        requests => Ok(requests),
+/// Appends the requests of one batch, and counts them.
+fn decode(message: Bytes, to: &mut Requests) -> Result<(), Status> {
+    to.count = 0;
+    to.merge(message).map_err(|why| Status::internal(why.to_string()))?;
+    match to.count {
+        ..=MAX_BATCH_REQUESTS => Ok(()),
+        count => Err(Status::invalid_argument(format!(
+            "the batch has {count} requests, and the limit is {MAX_BATCH_REQUESTS}"
+        ))),
     }
 }
 
