@@ -92,6 +92,9 @@ impl Garbage {
     }
 
     pub fn take_due(&mut self, durable: u64) -> Vec<FileName> {
+        if self.released.is_empty() && self.overdue.is_empty() {
+            return std::mem::take(&mut self.unnamed);
+        }
         // A reader holds back later releases too, since it began before them.
         let is_due = |it: &&Release| it.batch <= durable && Arc::strong_count(&it.pin.0) == 1;
         let due = self.released.iter().take_while(is_due).count();

@@ -59,6 +59,10 @@ impl Disk for RealDisk {
         Ok(Arc::new(RealFile::open(&self.root.join(path))?))
     }
 
+    fn open_cached(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(RealFile::open_cached(&self.root.join(path))?))
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.root.join(from), self.root.join(to))
     }

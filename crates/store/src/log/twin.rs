@@ -178,7 +178,7 @@ impl Records {
     /// Each write opens the twin by its name, so that none goes to a file that has been deleted.
     fn open(&self, dir: &Dir) -> io::Result<Arc<dyn File>> {
         let name = FileName::Twin(self.segment);
-        match dir.disk.open(&dir.path_of(name)) {
+        match dir.disk.open_cached(&dir.path_of(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 let file = dir.create(name)?;
                 dir.sync().map(|()| file)
