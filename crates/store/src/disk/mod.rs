@@ -9,7 +9,7 @@ pub use bulk::{BulkReader, write_bulk};
 pub use real::RealDisk;
 pub use sim::{SimDisk, SimImage, Unsynced};
 
-use real_file::BLOCK;
+pub(crate) use real_file::BLOCK;
 use rustix::io::Errno;
 use std::{io, sync::Arc};
 

@@ -9,7 +9,8 @@
 
 use super::twin::Record;
 use crate::catalog::Change;
-use crate::files::{FileName, OpenFile, checksum, u32_at, u64_at};
+use crate::disk::BLOCK;
+use crate::files::{FRAME_HEADER_BYTES, FileName, OpenFile, checksum, u32_at, u64_at};
 use crate::{Error, GroupId, MAX_ENTRY_BYTES, correct, unless_damaged};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,8 @@ use serde::{Deserialize, Serialize};
 const MAGIC: &[u8; 4] = b"QRTB";
 const HEADER_BYTES: usize = 16;
 const USUAL_CHANGE_BYTES: usize = 32;
+/// A smaller buffer is not worth a block more.
+const LEAST_SKEWED_BYTES: usize = 8 * BLOCK;
 const SEARCH_BYTES: u64 = 1 << 20;
 
 pub type Changes = Vec<(GroupId, Change)>;
@@ -62,23 +65,38 @@ impl Location {
 pub struct Batch {
     pub segment: u64,
     pub offset: u64,
-    pub bytes: Vec<u8>,
+    buffer: Vec<u8>,
+    /// Where it starts in the buffer. That puts it at the same place within a block of memory as within
+    /// one of the file, so that the disk can take it from there without a copy.
+    skew: usize,
 }
 
 impl Batch {
     /// Starts a batch in `buffer`, whose contents are discarded.
     pub fn new(segment: u64, offset: u64, mut buffer: Vec<u8>) -> Self {
+        let skew = match buffer.capacity() {
+            ..LEAST_SKEWED_BYTES => 0,
+            _ => (offset as usize).wrapping_sub(buffer.as_ptr().addr()) % BLOCK,
+        };
         buffer.clear();
-        buffer.resize(HEADER_BYTES, 0);
-        Self { segment, offset, bytes: buffer }
+        buffer.resize(skew + HEADER_BYTES, 0);
+        Self { segment, offset, buffer, skew }
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.buffer[self.skew..]
+    }
+
+    pub fn into_buffer(self) -> Vec<u8> {
+        self.buffer
     }
 
     pub fn end(&self) -> u64 {
-        self.offset + self.bytes.len() as u64
+        self.offset + self.bytes().len() as u64
     }
 
     pub fn entry_bytes(&self) -> usize {
-        self.bytes.len() - HEADER_BYTES
+        self.bytes().len() - HEADER_BYTES
     }
 
     pub fn push_entry(
@@ -87,9 +105,9 @@ impl Batch {
         index: u64,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> Location {
-        let (offset, start) = (self.end(), self.bytes.len());
-        write(&mut self.bytes);
-        let entry = &self.bytes[start..];
+        let (offset, start) = (self.end(), self.buffer.len());
+        write(&mut self.buffer);
+        let entry = &self.buffer[start..];
         assert!(entry.len() <= MAX_ENTRY_BYTES, "an entry of {} bytes is too large", entry.len());
         Location::of(group, index, entry, offset)
     }
@@ -97,19 +115,20 @@ impl Batch {
     /// The entry at `location`, if it lies in this batch.
     pub fn entry(&self, segment: u64, location: Location) -> Option<&[u8]> {
         let start = location.offset.checked_sub(self.offset).filter(|_| segment == self.segment)?;
-        self.bytes.get(start as usize..)?.get(..location.len as usize)
+        self.bytes().get(start as usize..)?.get(..location.len as usize)
     }
 
     /// Returns its record for the twin.
     pub fn close(&mut self, changes: &Changes) -> Record {
         let size = self.entry_bytes() as u64;
         let header = header(self.segment, self.offset, size);
-        self.bytes[..HEADER_BYTES].copy_from_slice(&header);
+        self.buffer[self.skew..][..HEADER_BYTES].copy_from_slice(&header);
         let room = Vec::with_capacity(USUAL_CHANGE_BYTES * changes.len());
         let changes = postcard::to_extend(changes, room).expect("changes always encode");
-        FileName::Segment(self.segment).put_frame(&mut self.bytes, self.offset, &changes);
-        let frame = Bytes::copy_from_slice(&self.bytes[HEADER_BYTES + size as usize..]);
-        record(self.segment, self.offset, size, frame)
+        let mut frame = Vec::with_capacity(FRAME_HEADER_BYTES as usize + changes.len());
+        FileName::Segment(self.segment).put_frame(&mut frame, self.end(), &changes);
+        self.buffer.extend_from_slice(&frame);
+        record(self.segment, self.offset, size, frame.into())
     }
 }
 
@@ -162,7 +181,7 @@ pub fn read(file: &OpenFile, offset: u64) -> Result<Found, Error> {
     let whole = unless_damaged(file.read(start, size))?;
     let is_readable = whole.is_some();
     let bytes = whole.map_or_else(|| file.read_what_is_left(start, size), Ok)?;
-    let entries = Batch { segment: 0, offset: start, bytes };
+    let entries = Batch { segment: 0, offset: start, buffer: bytes, skew: 0 };
     let (payload, end) = file.frame(entries.end())?;
     let (changes, mut frame): (Changes, _) = (file.parse(entries.end(), &payload)?, Vec::new());
     file.name.put_frame(&mut frame, entries.end(), &payload);
@@ -218,4 +237,17 @@ pub fn any_after(file: &OpenFile, offset: u64) -> Result<bool, Error> {
         }
     }
     Ok(false)
+}
+
+#[test]
+fn a_batch_in_a_large_buffer_is_aligned_with_its_file_and_has_the_same_bytes() {
+    let closed = |room| {
+        let mut batch = Batch::new(1, 777, Vec::with_capacity(room));
+        let location = batch.push_entry(2, 3, |to| to.extend([9; 100]));
+        assert_eq!(batch.entry(1, location), Some(&[9; 100][..]));
+        batch.close(&vec![(2, Change::Append { index: 3, location })]);
+        batch
+    };
+    let large = closed(LEAST_SKEWED_BYTES);
+    assert_eq!((large.bytes().as_ptr().addr() % BLOCK, large.bytes()), (777, closed(0).bytes()));
 }

@@ -234,7 +234,8 @@ impl Log {
         let name = FileName::Segment(self.staged.segment);
         self.tail = Some(OpenFile { dir: self.dir.clone(), name, file });
         self.durable += 1;
-        let buffer = self.writing.take().and_then(Arc::into_inner).map(|write| write.batch.bytes);
+        let buffer =
+            self.writing.take().and_then(Arc::into_inner).map(|write| write.batch.into_buffer());
         let is_kept = |bytes: &Vec<u8>| bytes.capacity() <= MAX_SPARE_BYTES && !self.is_capped;
         self.spare = buffer.filter(is_kept).unwrap_or_default();
     }

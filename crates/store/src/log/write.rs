@@ -57,7 +57,7 @@ pub struct Rollover {
 impl Write {
     /// Returns the file of the tail segment.
     pub fn run(&self, dir: &Dir) -> io::Result<Arc<dyn File>> {
-        let Batch { segment, offset, ref bytes } = self.batch;
+        let (&Batch { segment, offset, .. }, bytes) = (&self.batch, self.batch.bytes());
         let tail = match &self.tail {
             Some(tail) => tail.clone(),
             None => create_segment(dir, segment, &encode_head(segment, &Catalog::default()))?,
