@@ -42,8 +42,6 @@ impl Waits {
     }
 
     pub(crate) fn write(&self, page: &mut String) {
-        let [a, b] = quorate_protocol::QX.each_ref().map(|it| it.load(std::sync::atomic::Ordering::Relaxed));
-        *page += &format!("quorate_wait_seconds_sum{{stage=\"sig\"}} {}\nquorate_wait_seconds_count{{stage=\"sig\"}} {b}\n", a as f64 / 1e9);
         let mut registry = Registry::default();
         let help = "Waits that all of the node's shards share, by stage";
         registry.register("quorate_wait_seconds", help, self.of_node.clone());
