@@ -184,6 +184,8 @@ def certificate_is_valid(certificate: Json, captured: Json, trust: Trust) -> boo
     }
     approvers, rejecters = signers(votes["approve"]), signers(votes["reject"])
     receipt = wire.decision_receipt_message(judge, item, certificate["opened_ms"], outcome)
+    if times := certificate.get("voted_ms"):
+        receipt += wire.vote_times([each["key"] for cast in votes.values() for each in cast], times)
     return (
         wire.epoch_hash(certificate["epoch"]) == judge
         and body["committee"] == captured["committee"]

@@ -275,6 +275,11 @@ def decision_receipt_message(judge_hash: str, item_id: str, opened_ms: int, outc
     return named + _u64(opened_ms) + _u64(_OUTCOMES[outcome])
 
 
+def vote_times(keys: list[str], times: list[int]) -> bytes:
+    voters = _list(list(map(_key, keys)))
+    return sha256(_tag("vote-times") + voters + _list(list(map(_u64, times)))).digest()
+
+
 def time_receipt_message(links: list[Json]) -> bytes:
     times = []
     for link in links:

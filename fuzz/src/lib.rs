@@ -155,7 +155,7 @@ impl Story {
                 wait_ms: 1,
                 generation_id: None,
             },
-            Request::Certificate { committee, id: approved, generation_id: None },
+            Request::Certificate { committee, id: approved, generation_id: None, times: true },
             Request::Pending {
                 topic: Topic::Inbox { key, shard: 0 },
                 after: Some(approved),

@@ -141,3 +141,17 @@ def test_audit_exports(story, cli, name):
         with pytest.raises(Invalid):
             quorate.verify_audit(path, story.trust)
         cli("verify", path, code=DOES_NOT_VERIFY)
+
+
+def test_one_committee_is_verified_in_an_export_of_many(client, cli, committee, alice, bob):
+    decision = committee.open(b"pay", alice)
+    for key in (alice, bob):
+        decision.approve(key)
+    cli("audit", "export", committee.name, "fleet", "--out", "both.jsonl")
+    path, found = cli.directory / "both.jsonl", []
+    quorate.verify_audit(path, client.trust, committee=committee.name, on_certificate=found.append)
+    assert [len(it.voted_ms) for it in found] == [2]
+    assert not quorate.verify_audit(path, client.trust, committee="fleet").outcomes
+    for name, words in ((None, "name one `committee`"), ("absent", "does not hold absent")):
+        with pytest.raises(quorate.Invalid, match=words):
+            quorate.verify_audit(path, client.trust, committee=name)

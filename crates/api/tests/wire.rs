@@ -221,6 +221,7 @@ impl Samples {
                 committee,
                 id,
                 generation_id: self.maybe(GenerationId([7; 16])),
+                times: self.any(),
             },
             Request::Pending { topic, after: self.maybe(id), limit },
             Request::History { committee, after: self.maybe(id), limit },
@@ -363,6 +364,7 @@ impl Samples {
             rejections: self.some(Self::endorsement),
             withdrawal: self.maybe(self.endorsement()),
             receipt: receipt.clone(),
+            voted_ms: self.some(Self::any),
         };
         let (decisions, proposals) =
             (self.some(Self::decision_view), self.some(Self::proposal_view));
@@ -612,6 +614,7 @@ fn notices_and_endings_are_written_as_prost_reads_them_at_every_width_of_a_lengt
                 rejections: it.some(Samples::endorsement),
                 withdrawal: it.maybe(it.endorsement()),
                 receipt: it.endorsement(),
+                voted_ms: it.some(Samples::any),
             }),
         };
         let page = Outcomes {

@@ -1,7 +1,7 @@
 //! Configurations and their changes, in words. Names and keys are plain ASCII, so none of it needs escaping.
 
 use quorate_crypto::PublicKey;
-use quorate_protocol::{Clause, Config, Member, Millis, Name, Rule, Suspect, Weight};
+use quorate_protocol::{Choice, Clause, Config, Member, Millis, Name, Rule, Suspect, Weight};
 use std::{collections::BTreeSet, fmt::Display, time::Duration};
 
 const DAY_MS: Millis = 86_400_000;
@@ -235,6 +235,16 @@ pub fn change_summary(old: &Config, new: &Config) -> String {
     };
     let changes = changes(old, new);
     if changes.is_empty() { "no change".into() } else { list(changes.into_iter().map(brief)) }
+}
+
+/// What a vote does.
+pub fn verb(choice: Choice) -> &'static str {
+    match choice {
+        Choice::Approve => "approve",
+        Choice::Reject => "reject",
+        Choice::Withdraw => "withdraw",
+        Choice::Veto => "veto",
+    }
 }
 
 /// If only people come and go, it names just those, so that it reads the same in every committee.

@@ -283,7 +283,25 @@ impl Client {
     /// Not verified: check it against [`Client::trust_for`] and the epoch that the chain holds.
     /// It proves an outcome. Whether to act on one is for [`Certificate::clearance`] to say.
     pub async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Failure> {
-        ask!(self, Request::Certificate { committee, id, generation_id: None }, Reply::Certificate(it) | Reply::HeldCertificate { certificate: it, .. } => *it)
+        self.read_certificate(committee, id, false).await
+    }
+
+    /// The same, with the time of each vote.
+    pub async fn certificate_with_times(
+        &self,
+        committee: Name,
+        id: Id,
+    ) -> Result<Certificate, Failure> {
+        self.read_certificate(committee, id, true).await
+    }
+
+    async fn read_certificate(
+        &self,
+        committee: Name,
+        id: Id,
+        times: bool,
+    ) -> Result<Certificate, Failure> {
+        ask!(self, Request::Certificate { committee, id, generation_id: None, times }, Reply::Certificate(it) | Reply::HeldCertificate { certificate: it, .. } => *it)
     }
 
     /// Submits a proposal. Proposing is not a vote.

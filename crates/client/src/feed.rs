@@ -76,7 +76,14 @@ impl Client {
     async fn add_proof(&self, ending: &mut Ending) -> Result<(), Failure> {
         match self.outlasting_limits().certificate(ending.committee, ending.id).await {
             Ok(Certificate { open, approvals, rejections, withdrawal, receipt, .. }) => {
-                ending.proof = Some(Proof { open, approvals, rejections, withdrawal, receipt });
+                ending.proof = Some(Proof {
+                    open,
+                    approvals,
+                    rejections,
+                    withdrawal,
+                    receipt,
+                    voted_ms: Vec::new(),
+                });
                 Ok(())
             }
             Err(Failure::Refused(

@@ -6,8 +6,10 @@
 #![warn(missing_docs)]
 
 mod owner;
+mod reading;
 
 pub use owner::copy_access;
+pub use reading::{Version, open_text};
 
 use anyhow::{Context, Result, ensure};
 use std::fs::{self, DirBuilder, File, Permissions};

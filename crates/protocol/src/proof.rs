@@ -216,7 +216,17 @@ impl Chain {
     ///
     /// It must reach its own `live`, since the pages that it lacks may hold a freeze or a revocation.
     pub fn verify(&self, trust: &Trust, trusted: Option<&Epoch>) -> Result<Arc<Epoch>, ProofError> {
-        let epoch = self.verify_page(trust, trusted, &BulkVerifier::default())?;
+        self.verify_with(trust, trusted, &BulkVerifier::default())
+    }
+
+    /// The same with a verifier that may have met its keys, as in the chains of one firm.
+    pub fn verify_with(
+        &self,
+        trust: &Trust,
+        trusted: Option<&Epoch>,
+        verifier: &BulkVerifier,
+    ) -> Result<Arc<Epoch>, ProofError> {
+        let epoch = self.verify_page(trust, trusted, verifier)?;
         let (last, live) = (epoch.number(), self.live);
         if last < live { Err(ProofError::CutShort { last, live }) } else { Ok(epoch) }
     }
@@ -260,7 +270,8 @@ impl Chain {
 
 /// A decision's request, its signed votes and its outcome.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
+#[schemars(rename = "Certificate")]
 pub struct Certificate {
     /// The request, with its payload.
     pub open: Signed<Open>,
@@ -278,9 +289,45 @@ pub struct Certificate {
     pub withdrawal: Option<Endorsement>,
     /// A node's word that the service ran it, in this epoch and with this outcome.
     pub receipt: Receipt,
+    /// Only if times were asked for: when the shard logged each approval, each rejection and then the
+    /// withdrawal. The receipt covers them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub voted_ms: Vec<Millis>,
 }
+crate::stored::in_json_or_as_fields!(Certificate {
+    open,
+    epoch,
+    opened_ms,
+    outcome,
+    approvals,
+    rejections,
+    withdrawal,
+    receipt,
+    voted_ms
+});
 
 impl Certificate {
+    /// Its approvals, its rejections and then its withdrawal.
+    pub fn votes(&self) -> impl Iterator<Item = (Choice, &Endorsement)> {
+        let approvals = self.approvals.iter().map(|by| (Choice::Approve, by));
+        let rejections = self.rejections.iter().map(|by| (Choice::Reject, by));
+        approvals.chain(rejections).chain(self.withdrawal.iter().map(|by| (Choice::Withdraw, by)))
+    }
+
+    /// A [receipt's message](Self::receipt_message), extended to cover the times of these votes if there are any.
+    pub fn dated<'a>(
+        mut message: Vec<u8>,
+        votes: impl Iterator<Item = &'a Endorsement>,
+        voted_ms: &[Millis],
+    ) -> Vec<u8> {
+        if !voted_ms.is_empty() {
+            let voters = Canonical::new("quorate/1/vote-times")
+                .list(&Vec::from_iter(votes), |to, by| to.key(&by.key));
+            message.extend(voters.list(voted_ms, |to, at| to.number(*at)).hash().0);
+        }
+        message
+    }
+
     /// What a node signs for a certificate.
     pub fn receipt_message(
         open: &Open,
@@ -359,7 +406,11 @@ impl Certificate {
             vote(Choice::Approve),
             vote(Choice::Reject),
             vote(Choice::Withdraw),
-            Self::receipt_message(open, captured, self.opened_ms, self.outcome),
+            Self::dated(
+                Self::receipt_message(open, captured, self.opened_ms, self.outcome),
+                self.votes().map(|(_, by)| by),
+                &self.voted_ms,
+            ),
         ])
     }
 

@@ -39,8 +39,8 @@ pub enum Request {
         wait_ms: u32,
         generation_id: Option<GenerationId>,
     },
-    /// `Certificate`: a decision's request and signed votes so far, with a receipt.
-    Certificate { committee: Name, id: Id, generation_id: Option<GenerationId> },
+    /// `Certificate`: a decision's request and signed votes so far, with a receipt, and their `times` if wanted.
+    Certificate { committee: Name, id: Id, generation_id: Option<GenerationId>, times: bool },
     /// `Decision`: the latest that has this reference.
     Referenced { committee: Name, reference: Reference },
     /// `Items`: the open decisions and pending proposals of a topic.

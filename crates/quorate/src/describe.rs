@@ -4,18 +4,16 @@ use crate::clock::now_ms;
 use crate::terminal::{indent, table};
 use quorate_client::{visible, words};
 use quorate_crypto::{Hash, PublicKey};
-use quorate_protocol::reply::{
-    Cast, DecisionView, Gap, GapCause, LockView, Outcome, ProposalView, Tally,
-};
+use quorate_protocol::reply::{Cast, DecisionView, LockView, Outcome, ProposalView, Tally};
 use quorate_protocol::{
     Choice, ClauseCount, Clearance, Epoch, Id, JointTally, Millis, Name, Payload, ReportedKey,
     Succession, Suspect, Terms,
 };
-use std::time::{Duration, SystemTime};
 use unicode_width::UnicodeWidthChar;
 
+pub use quorate_export::dates::{exact_time, gap, is_certain, time};
 pub use words::{
-    change_summary, changes, count, life, list, losses_survived, quorum, rule, suspect,
+    change_summary, changes, count, life, list, losses_survived, quorum, rule, suspect, verb,
 };
 
 /// Enough of an id that two in one committee do not share them by chance.
@@ -23,8 +21,6 @@ pub const SHOWN_DIGITS: usize = 12;
 /// Narrow enough that a terminal does not wrap a payload out from behind its margin.
 const PAYLOAD_COLUMNS: usize = 72;
 const PREVIEW_COLUMNS: usize = 40;
-/// The last moment of the year 9999.
-const LATEST_TIME_MS: Millis = 253_402_300_799_999;
 
 pub fn short(id: Id) -> String {
     format!("{id:.SHOWN_DIGITS$}")
@@ -44,10 +40,6 @@ pub fn ranges(numbers: &[u32]) -> String {
     runs.join(",")
 }
 
-pub fn time(at: Millis) -> String {
-    humantime::format_rfc3339_seconds(system_time(at)).to_string()
-}
-
 /// Such as `in 3h` or `5min ago`.
 pub fn from_now(at: Millis) -> String {
     let now = now_ms();
@@ -64,35 +56,6 @@ pub fn moment(at: Millis) -> String {
     format!("{} ({})", time(at), from_now(at))
 }
 
-/// A time to the millisecond, for one that may be typed back.
-pub fn exact_time(at: Millis) -> String {
-    humantime::format_rfc3339_millis(system_time(at)).to_string()
-}
-
-fn system_time(at: Millis) -> SystemTime {
-    SystemTime::UNIX_EPOCH + Duration::from_millis(at.min(LATEST_TIME_MS))
-}
-
-/// Whether items of that time are known to be gone, as they are not after a mere restart.
-pub fn is_certain(gap: &Gap) -> bool {
-    gap.cause != GapCause::Restart
-}
-
-pub fn gap(gap: &Gap) -> String {
-    let (from, until) = (exact_time(gap.from_ms), exact_time(gap.until_ms));
-    match gap.cause {
-        GapCause::Retention => format!("what opened up to {until} is past the retention"),
-        GapCause::Loss if gap.until_ms == Gap::END_UNKNOWN_MS => {
-            "this fleet was restored, and all is a gap until its committee runs `quorate fleet close-proving`".into()
-        }
-        GapCause::Loss if gap.from_ms == 0 => format!("the shard lost data on what opened up to {until}"),
-        GapCause::Loss => format!("the shard lost data on what opened from {from} to {until}"),
-        GapCause::Restart => format!(
-            "most of the shard restarted from {from} to {until}, which loses nothing unless most of its disks were rolled back"
-        ),
-    }
-}
-
 /// Aligned pairs of a label and a value.
 pub fn fields<'a>(pairs: impl IntoIterator<Item = (&'a str, String)>) -> String {
     indent(&table(pairs.into_iter().map(|(label, value)| [label.into(), value])))
@@ -101,15 +64,6 @@ pub fn fields<'a>(pairs: impl IntoIterator<Item = (&'a str, String)>) -> String 
 /// One of the [`fields`].
 pub fn reference(reference: &quorate_protocol::Reference) -> (&'static str, String) {
     ("reference", visible::escape(reference.as_str(), |_| false))
-}
-
-pub fn verb(choice: Choice) -> &'static str {
-    match choice {
-        Choice::Approve => "approve",
-        Choice::Reject => "reject",
-        Choice::Withdraw => "withdraw",
-        Choice::Veto => "veto",
-    }
 }
 
 pub fn votes(cast: &[Cast], name: impl Fn(&PublicKey) -> String) -> String {

@@ -6,6 +6,7 @@ pub use votes::{KeyVote, Votes};
 
 use crate::terminal;
 use quorate_api::ErrorBody;
+use quorate_export::Refused;
 use quorate_keys::conceal;
 use quorate_protocol::{Failure, Refusal};
 use serde_json::{Value, json};
@@ -46,9 +47,6 @@ pub enum Stop {
         "it MAY HAVE TAKEN EFFECT if a copy was sent before, and a retry will not tell; find out before you sign it anew ({0})"
     )]
     Untraceable(Refusal),
-    /// A command that must be complete found a gap, and did nothing.
-    #[error("{0}")]
-    Incomplete(Refusal),
     #[error("no vote is known to have counted:\n{0}")]
     NoVoteCounted(Votes),
     /// A result that lists this failure has been printed.
@@ -75,14 +73,17 @@ fn classify(error: &anyhow::Error) -> (u8, &'static str) {
     match error.downcast_ref() {
         Some(Stop::Usage(_)) => (USAGE, "usage"),
         Some(Stop::Untraceable(why)) => (UNKNOWN, quorate_api::code(&why.clone().into())),
-        Some(Stop::Incomplete(why)) => (REFUSED, quorate_api::code(&why.clone().into())),
         Some(Stop::NoVoteCounted(votes)) => classify(votes.gravest()),
         Some(Stop::Unverified(_)) => (7, "unverified"),
         Some(Stop::NotApproved(_)) => (8, "not_approved"),
         Some(Stop::Undecided(_)) => (UNKNOWN, "undecided"),
         Some(Stop::Declined) => (9, "declined"),
         Some(Stop::Partly { code, .. }) => (*code, "partly_done"),
-        None => (1, "local"),
+        None => match error.downcast_ref() {
+            Some(Refused::Usage(_)) => (USAGE, "usage"),
+            Some(Refused::Incomplete(why)) => (REFUSED, quorate_api::code(&why.clone().into())),
+            None => (1, "local"),
+        },
     }
 }
 
@@ -128,7 +129,7 @@ pub fn to_json(error: &anyhow::Error) -> Value {
     let mut body = match (error.downcast_ref::<Failure>(), error.downcast_ref()) {
         (Some(failure), _) => json!(ErrorBody::from(failure)),
         (_, Some(Stop::Untraceable(_))) => bare("unknown"),
-        (_, Some(Stop::Incomplete(_))) => bare("refused"),
+        _ if matches!(error.downcast_ref(), Some(Refused::Incomplete(_))) => bare("refused"),
         (_, Some(Stop::NoVoteCounted(votes))) => {
             let mut body = to_json(votes.gravest());
             body["keys"] = votes.json();

@@ -5,32 +5,11 @@
 use anyhow::{Context, Result, anyhow};
 use quorate_files::For;
 use quorate_protocol::checked;
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use std::fs;
-use std::io::{BufRead, BufReader};
+use serde::{Serialize, de};
 use std::path::{Path, PathBuf};
 
-pub use quorate_files::{Draft, lock};
+pub use quorate_files::{Draft, Version, lock, open_text};
 pub use quorate_node::config::read_toml;
-
-/// The `version` field of each of our files. Reading any other version fails.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Version;
-
-impl Serialize for Version {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_u32(1)
-    }
-}
-
-impl<'de> Deserialize<'de> for Version {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        match u32::deserialize(from)? {
-            1 => Ok(Self),
-            other => Err(de::Error::custom(format!("this program reads version 1, not {other}"))),
-        }
-    }
-}
 
 pub fn read_json<T: de::DeserializeOwned>(path: &Path) -> Result<T> {
     parse_json(&quorate_keys::read_text(path)?).with_context(|| path.display().to_string())
@@ -58,16 +37,6 @@ pub fn write_checked(path: &Path, value: &impl Serialize) -> Result<()> {
 /// A path that somebody typed, as an error may quote it.
 pub fn shown(path: &Path) -> String {
     quorate_keys::shown(&path.to_string_lossy())
-}
-
-/// For a file too large to hold in memory.
-pub fn open_text(path: &Path) -> Result<BufReader<fs::File>> {
-    const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
-    let mut file = BufReader::new(fs::File::open(path)?);
-    if file.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
-        file.consume(BYTE_ORDER_MARK.len());
-    }
-    Ok(file)
 }
 
 /// An error names the field at fault.

@@ -179,7 +179,8 @@ fn what_release_0_1_0_dropped_behind_an_open_decision_is_past_the_retention() {
     let (count, mut node) = gaps(&desk);
     assert_eq!(count, 1);
     let (committee, id) = (name("treasury"), desk.read("dropped").trim().parse().unwrap());
-    let answer = node.answer(Request::Certificate { committee, id, generation_id: None });
+    let answer =
+        node.answer(Request::Certificate { committee, id, generation_id: None, times: false });
     assert_eq!(answer, Err(Refusal::PastRetention.into()));
 }
 
@@ -200,7 +201,8 @@ fn the_log_and_the_archive_hold_the_same_decisions_and_proposals() {
     assert_eq!(outcomes, [Outcome::Approved, Outcome::Open, Outcome::Rejected, Outcome::Withdrawn]);
     for certificate in certificates {
         let id = certificate.open.body.id();
-        let read = node.ask(Request::Certificate { committee, id, generation_id: None });
+        let read =
+            node.ask(Request::Certificate { committee, id, generation_id: None, times: false });
         assert_eq!(read, Reply::Certificate(certificate.into()));
     }
 }
@@ -217,7 +219,12 @@ fn the_open_decision_is_still_judged_by_the_epoch_that_it_captured() {
     let Reply::Voted(tally) = node.ask(Request::Vote(vote)) else { panic!() };
     assert_eq!((tally.epoch, tally.outcome), (1, Outcome::Approved));
 
-    let read = node.restart(&desk).ask(Request::Certificate { committee, id, generation_id: None });
+    let read = node.restart(&desk).ask(Request::Certificate {
+        committee,
+        id,
+        generation_id: None,
+        times: false,
+    });
     assert!(matches!(read, Reply::Certificate(it) if it.outcome == Outcome::Approved));
 }
 

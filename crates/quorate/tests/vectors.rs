@@ -188,6 +188,7 @@ fn certificate(
         epoch: epoch.clone().into(),
         opened_ms: OPENED_MS,
         outcome,
+        voted_ms: Vec::new(),
     }
 }
 
@@ -451,11 +452,24 @@ fn certificates() {
         certificate
     };
     let receipt = Certificate::receipt_message(&open("bot").body, first, OPENED_MS, Approved);
+    let dated = |claimed_ms| {
+        altered(&|it| {
+            let message = Certificate::dated(
+                receipt.clone(),
+                it.approvals.iter(),
+                &[OPENED_MS, OPENED_MS + 9],
+            );
+            it.receipt = Endorsement::new(&key("node"), &message);
+            it.voted_ms = vec![OPENED_MS, claimed_ms];
+        })
+    };
     let cases = [
         ("approved", of(Approved, [quorum, &["bob"], &[]]), true),
         ("rejected", of(Rejected, [&[], quorum, &[]]), true),
         ("withdrawn", of(Withdrawn, [alone, &[], &["bot"]]), true),
         ("expired", of(Expired, [alone, &[], &[]]), true),
+        ("with the times of its votes", dated(OPENED_MS + 9), true),
+        ("another time of a vote", dated(OPENED_MS + 8), false),
         ("still open", of(Open, [alone, &[], &[]]), true),
         ("too few approvals", of(Approved, [alone, &[], &[]]), false),
         ("one approval twice", of(Approved, [&["alice", "alice"], &[], &[]]), false),

@@ -272,7 +272,7 @@ impl Load {
             (3, _) => Request::Pending { topic: Topic::Committee(committee), after: None, limit },
             (4, _) => Request::Pending { topic: inbox(world, committee), after: None, limit },
             (5, Some((id, (committee, Subject::Decision, generation_id)))) => {
-                Request::Certificate { committee, id, generation_id }
+                Request::Certificate { committee, id, generation_id, times: id.0[0] % 2 == 0 }
             }
             (kind @ 5..8, Some((id, (committee, subject, signed_for)))) => {
                 // Some readers were given only the id.

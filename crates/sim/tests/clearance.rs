@@ -169,7 +169,7 @@ impl Story {
         }
         let certificate = match self
             .script
-            .insist(0, Request::Certificate { committee, id, generation_id: None })
+            .insist(0, Request::Certificate { committee, id, generation_id: None, times: false })
         {
             Ok(Reply::Certificate(certificate)) if !is_fenced => certificate,
             Ok(Reply::HeldCertificate { certificate, clearance })

@@ -85,7 +85,7 @@ impl Aged {
     }
 
     fn certificate(&self, id: Id) -> Request {
-        Request::Certificate { committee: self.script.name, id, generation_id: None }
+        Request::Certificate { committee: self.script.name, id, generation_id: None, times: false }
     }
 
     fn damaged(&mut self) -> [u32; 5] {

@@ -10,7 +10,7 @@ from typing import Literal
 
 from msgspec import Raw, Struct
 
-from .encoding import from_json
+from .encoding import BOM, from_json
 from .errors import Invalid
 from .proofs import Certificate, Chain
 from .roster import RosterHistory
@@ -61,10 +61,11 @@ def verify_audit(
     path: str | os.PathLike[str],
     trust: Trust,
     *,
+    committee: str | None = None,
     genesis: str | None = None,
     on_certificate: Callable[[Certificate], object] = lambda _: None,
 ) -> Audit:
-    """Checks the chain and every certificate.
+    """Checks the chain and every certificate. In an export of many, name the `committee`.
 
     Whoever holds the file can cut a decision out of it, so the result's `coverage` is only a claim.
     """
@@ -72,11 +73,17 @@ def verify_audit(
 
     def lines() -> Iterator[bytes]:
         nonlocal number
+        is_wanted = was_found = committee is None
         with open(path, "rb") as file:
             for line in file:
                 number += 1
-                if line.strip():
+                if committee and line.removeprefix(BOM).startswith(b'{"export"'):
+                    is_wanted = from_json(line, Header).export.committee == committee
+                    was_found |= is_wanted
+                if is_wanted and line.strip():
                     yield line
+        if not was_found:
+            raise Invalid(f"the export does not hold {committee}")
 
     try:
         return _verify(lines(), trust, genesis, on_certificate)
@@ -103,7 +110,9 @@ def _verify(
                 raise Invalid("the chain is not that of the committee in the header")
         elif fields == ["end"]:
             end = from_json(line, Trailer).end
-            if end.lines != count or next(lines, None):
+            if (more := next(lines, b"")).startswith(b'{"export"'):
+                raise Invalid("another export follows; name one `committee`")
+            if end.lines != count or more:
                 raise Invalid("lines were added or removed")
             audit.coverage = end.coverage
             return audit

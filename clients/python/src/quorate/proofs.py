@@ -54,6 +54,8 @@ class Certificate(Signable, frozen=True):
     rejections: tuple[Endorsement, ...]
     receipt: Endorsement
     withdrawal: Endorsement | None = None
+    voted_ms: tuple[int, ...] | UnsetType = UNSET
+    """In an audit export: when each approval, each rejection and the withdrawal was logged."""
     roster: RosterHistory | UnsetType = UNSET
     """Shows that the receipt is a node's, if that node is not a founder."""
     held_as: Literal["frozen", "revoked"] | UnsetType = field(default=UNSET, name="clearance")

@@ -174,7 +174,7 @@ structs! {
     Chain { links, receipt, live, time_receipts, births }
     Birth { parent, cause, salt }
     TimeReceipt { first, last, receipt }
-    Certificate { open, epoch, opened_ms, outcome, approvals, rejections, withdrawal, receipt }
+    Certificate { open, epoch, opened_ms, outcome, approvals, rejections, withdrawal, receipt, voted_ms }
     Items { decisions, proposals, next, cursor, gaps, dating }
     Dating { now_ms, uptime_ms, offsets, trusted_until_ms }
     DateOffset { uptime_ms, offset_ms }
@@ -207,7 +207,7 @@ structs! {
     NearLimit { name, committee, whose, used, limit }
     FeedQuery { shard, selection, after, from_now, wait_ms, may_lag }
     Ending { number, committee, id, tally, opened_ms, proof }
-    Proof { open, approvals, rejections, withdrawal, receipt }
+    Proof { open, approvals, rejections, withdrawal, receipt, voted_ms }
     Invitation { id, open, epoch, epoch_hash, opened_ms }
     OlderRoster { version, nodes }
     FleetView { network, reports, down, order_epoch, older_rosters, drained }
@@ -243,7 +243,7 @@ oneofs! {
         Committee { committee }
         Chain { committee, from, limit, times }
         Item { committee, subject, id, wait_ms, generation_id }
-        Certificate { committee, id, generation_id }
+        Certificate { committee, id, generation_id, times }
         Referenced { committee, reference }
         Pending { topic, after, limit }
         History { committee, after, limit }
@@ -372,12 +372,18 @@ nested!(Epoch, Epoch);
 impl Wire<pb::Selection> for Selection {
     fn to_wire(&self) -> pb::Selection {
         let (committee, prefix) = (self.committee.to_wire(), self.prefix.to_wire());
-        pb::Selection { committee, prefix, proofs: self.proofs, references: true }
+        pb::Selection {
+            committee,
+            prefix,
+            proofs: self.proofs,
+            times: self.times,
+            references: true,
+        }
     }
 
     fn from_wire(wire: pb::Selection) -> Result<Self, Malformed> {
-        let pb::Selection { committee, prefix, proofs, references: _ } = wire;
-        Ok(Self { committee: field!(committee), prefix: field!(prefix), proofs })
+        let pb::Selection { committee, prefix, proofs, times, references: _ } = wire;
+        Ok(Self { committee: field!(committee), prefix: field!(prefix), proofs, times })
     }
 }
 nested!(Selection, Selection);

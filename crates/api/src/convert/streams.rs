@@ -120,13 +120,16 @@ impl Fields<'_> {
             to.bytes(3, &id.0);
             prost::encoding::message::encode(4, &Wire::<pb::Tally>::to_wire(tally), to.0);
             to.number(5, *opened_ms);
-            if let Some(Proof { open, approvals, rejections, withdrawal, receipt }) = proof {
+            if let Some(Proof { open, approvals, rejections, withdrawal, receipt, voted_ms }) =
+                proof
+            {
                 to.message(6, |to| {
                     to.open(1, open);
                     to.endorsements(2, approvals);
                     to.endorsements(3, rejections);
                     to.endorsements(4, withdrawal.as_slice());
                     to.endorsements(5, std::slice::from_ref(receipt));
+                    prost::encoding::uint64::encode_packed(6, voted_ms, to.0);
                 });
             }
         });

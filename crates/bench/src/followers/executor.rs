@@ -52,7 +52,12 @@ impl<'a> Executor<'a> {
     }
 
     fn selection(&self, proofs: bool) -> Selection {
-        Selection { committee: None, prefix: self.plan.layout.prefix.parse().ok(), proofs }
+        Selection {
+            committee: None,
+            prefix: self.plan.layout.prefix.parse().ok(),
+            proofs,
+            times: false,
+        }
     }
 
     fn record(&self, record: impl FnOnce(&mut Observer, u64)) {

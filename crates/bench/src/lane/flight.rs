@@ -210,6 +210,7 @@ impl Lane<'_> {
                     committee,
                     id,
                     generation_id: self.items[slot].generation_id,
+                    times: false,
                 }
             }
             Task::Referenced(slot) => {

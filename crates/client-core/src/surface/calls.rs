@@ -56,8 +56,9 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
         }),
         "epoch_receipt_message"(epoch: Epoch) => hex::encode(Chain::receipt_message(&epoch)),
         "receipt_message"(certificate: Certificate) => {
-            let Certificate { open, epoch, opened_ms, outcome, .. } = certificate;
-            hex::encode(Certificate::receipt_message(&open.body, &epoch, opened_ms, outcome))
+            let Certificate { open, epoch, opened_ms, outcome, voted_ms, .. } = &certificate;
+            let plain = Certificate::receipt_message(&open.body, epoch, *opened_ms, *outcome);
+            hex::encode(Certificate::dated(plain, certificate.votes().map(|(_, by)| by), voted_ms))
         },
 
         // Passkeys, wallets and batches. A wallet needs the `open` of a message that opens a decision or votes on one.

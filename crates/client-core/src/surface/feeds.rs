@@ -89,7 +89,7 @@ impl Feed {
             let flawed = |why| invalid(format!("the bookmark of shard {shard}: {why}"));
             places.insert(shard, text.parse::<Place>().map_err(flawed)?);
         }
-        let selection = Selection { committee, prefix, proofs: true };
+        let selection = Selection { committee, prefix, proofs: true, times: false };
         let after = places.iter().map(|(shard, it)| (*shard, it.bookmark)).collect();
         let options = FeedOptions { selection, after, from_now, shards: given.shards };
         let begin =
@@ -150,6 +150,7 @@ impl Feed {
         let held = page.held.into_iter().map(|(it, clearance)| (it, Some(clearance)));
         for (it, held) in page.certificates.into_iter().map(|it| (it, None)).chain(held) {
             let Certificate {
+                voted_ms,
                 open,
                 epoch,
                 opened_ms,
@@ -163,7 +164,7 @@ impl Feed {
             let history = reader.known_history_for(&receipt);
             let (epoch, roster) =
                 (place_in(&mut epochs, epoch), history.map(|it| place_in(&mut rosters, it)));
-            let proof = Proof { open, approvals, rejections, withdrawal, receipt };
+            let proof = Proof { open, approvals, rejections, withdrawal, receipt, voted_ms };
             certificates.push(Lean { proof, opened_ms, outcome, epoch, roster, held });
         }
         let (shard, caught_up, notes) = (page.shard, page.is_caught_up, page.notes);

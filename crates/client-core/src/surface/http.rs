@@ -10,7 +10,7 @@ use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{FeedQuery, Outcomes};
 use quorate_protocol::{EpochNumber, Id, Name};
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 use serde_json::{Map, Value, json};
 
 /// Nodes that are asked for the roster's history. One may lag, or have no receipt that counts here.

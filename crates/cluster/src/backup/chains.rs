@@ -4,20 +4,13 @@ use anyhow::{Context, Result, bail, ensure};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, ProofError, Trust};
 use serde_json::Value;
-use std::fs::File;
-use std::io::{BufRead, BufReader};
 use std::path::Path;
-
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// The verified chains in a saved chain or an audit export. Each starts at its genesis.
 pub fn read_chains(path: &Path, trust: &Trust) -> Result<Vec<Chain>> {
     let read = || {
         let (mut trust, mut chains) = (trust.clone(), Vec::new());
-        let mut text = BufReader::new(File::open(path)?);
-        if text.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
-            text.consume(BYTE_ORDER_MARK.len());
-        }
+        let text = quorate_files::open_text(path)?;
         for value in serde_json::Deserializer::from_reader(text).into_iter() {
             let mut value: serde_json::Map<String, Value> = value?;
             // A saved chain has the roster's history within it, and an export on a line of its own.

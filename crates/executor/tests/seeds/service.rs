@@ -82,7 +82,14 @@ static PROOF: LazyLock<Proof> = LazyLock::new(|| {
     };
     let open = open.sign(&key);
     let receipt = Endorsement { key: key.public_key(), signature: open.signature.clone() };
-    Proof { open, approvals: Vec::new(), rejections: Vec::new(), withdrawal: None, receipt }
+    Proof {
+        open,
+        approvals: Vec::new(),
+        rejections: Vec::new(),
+        withdrawal: None,
+        receipt,
+        voted_ms: Vec::new(),
+    }
 });
 
 impl Service {

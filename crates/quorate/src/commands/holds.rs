@@ -32,7 +32,14 @@ struct Approval {
 }
 
 #[derive(Serialize)]
-pub struct Held(BTreeMap<Id, Clearance>);
+pub struct Held(pub BTreeMap<Id, Clearance>);
+
+/// The last epoch of a chain, or its committee's pin if that is later.
+pub fn newest(session: &Session, last: &Arc<Epoch>) -> Result<Arc<Epoch>> {
+    let pinned = session.pins.get(last.network(), last.committee())?.and_then(|it| it.verified);
+    let later = pinned.filter(|it| it.genesis() == last.genesis() && it.number() > last.number());
+    Ok(later.unwrap_or(last.clone()))
+}
 
 impl Holds {
     /// The caller verifies it.
@@ -47,20 +54,14 @@ impl Holds {
         all.push(Approval { id: open.id(), opener, rule, approvers, stated });
     }
 
-    /// Judges by the last epoch of each committee's chain, or by its pin if that is later.
+    /// Judges by the [`newest`] epoch of each committee.
     pub fn judge<'a>(
         self,
         session: &Session,
         lasts: impl Iterator<Item = &'a Arc<Epoch>>,
     ) -> Result<Held> {
-        let mut newest = HashMap::<Name, Arc<Epoch>>::new();
-        for last in lasts {
-            let pinned =
-                session.pins.get(last.network(), last.committee())?.and_then(|it| it.verified);
-            let later =
-                pinned.filter(|it| it.genesis() == last.genesis() && it.number() > last.number());
-            newest.insert(last.committee(), later.unwrap_or(last.clone()));
-        }
+        let lives = lasts.map(|last| Ok((last.committee(), newest(session, last)?)));
+        let newest = lives.collect::<Result<HashMap<Name, _>>>()?;
         let mut held = BTreeMap::new();
         for (captured, approvals) in self.approvals.values() {
             let live = &newest[&captured.committee()];

@@ -3,8 +3,7 @@
 //! Every file is a sequence of JSON values, so a chain, a certificate and an audit export all take
 //! one path, and an export of any size is read a value at a time.
 
-use super::audit::{Coverage, Entry};
-use super::holds::Holds;
+use super::holds::{Held, Holds, newest};
 use super::{decision, not_held, succeeded};
 use crate::describe::{self, count, fields};
 use crate::exit::{Stop, unverified, usage};
@@ -17,6 +16,7 @@ use crate::verified::timeline::{self, Past, Signers, When};
 use crate::verified::{contradiction, epoch_in, proof_error};
 use anyhow::{Context, Result, bail};
 use quorate_crypto::{BulkVerifier, Hash, PublicKey};
+use quorate_export::{Coverage, Entry, Report};
 use quorate_protocol::proof::{Certificate, Chain, Trust};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Clearance, Epoch, EpochNumber, Id, Link, Millis, Name};
@@ -43,6 +43,9 @@ pub struct Args {
     /// With --at, answer although the shard may have lost part of that time
     #[arg(long, requires = "at")]
     allow_gaps: bool,
+    /// Also write a row for each signature to this spreadsheet
+    #[arg(long, value_name = "FILE", value_parser = files::new_path)]
+    csv: Option<PathBuf>,
 }
 
 /// Tells the kinds of value apart.
@@ -113,26 +116,8 @@ struct Verifier<'a> {
 }
 
 pub async fn run(session: &Session, args: Args) -> Result<()> {
-    let mut verifier = Verifier {
-        session,
-        trust: session.offline_trust()?,
-        departed: if args.approved { session.departed_keys()? } else { BTreeSet::new() },
-        signatures: BulkVerifier::default(),
-        committees: BTreeMap::new(),
-        seen: HashMap::new(),
-        latest: None,
-        not_approved: None,
-        holds: Holds::default(),
-        unproven: 0,
-    };
-    for path in &args.files {
-        verifier.read(path).with_context(|| files::shown(path))?;
-    }
+    let verifier = Verifier::of(session, &args.files, args.approved)?;
     let Verifier { mut committees, seen, latest, unproven, not_approved, holds, .. } = verifier;
-    if committees.is_empty() {
-        return Err(unverified("these files hold no proof"));
-    }
-    committees.values().try_for_each(|it| session.pins.check_descent(it.last()))?;
     if args.approved && seen.is_empty() {
         return Err(usage("--approved needs a certificate, and these files hold none"));
     }
@@ -164,6 +149,9 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     }
     let only = latest.filter(|_| seen.len() == 1);
     let held = holds.judge(session, committees.values().map(Findings::last))?;
+    if let Some(csv) = &args.csv {
+        report(session, &committees, &seen, &held)?.write(&args.files, csv)?;
+    }
     let json = json!({
         "committees": committees.values().collect::<Vec<_>>(),
         "decision": only.as_ref().map(decision::to_json),
@@ -191,7 +179,50 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     not_approved.map_or(Ok(()), succeeded).and(not_held(held.gravest()))
 }
 
-impl Verifier<'_> {
+/// Verifies an export, and makes a spreadsheet of it.
+pub fn write_report(session: &Session, export: &Path, csv: &Path) -> Result<()> {
+    let files = [export.into()];
+    let Verifier { committees, seen, holds, .. } = Verifier::of(session, &files, false)?;
+    let held = holds.judge(session, committees.values().map(Findings::last))?;
+    report(session, &committees, &seen, &held)?.write(&files, csv)
+}
+
+fn report<'a>(
+    session: &Session,
+    committees: &'a BTreeMap<Name, Findings>,
+    seen: &HashMap<Id, (Name, Outcome)>,
+    held: &'a Held,
+) -> Result<Report<'a>> {
+    let known = |it: &'a Findings| Ok((it.committee, (&it.chain, newest(session, it.last())?)));
+    let committees = committees.values().map(known).collect::<Result<_>>()?;
+    let outcomes = seen.iter().map(|(id, (_, outcome))| (*id, *outcome)).collect();
+    Ok(Report { committees, outcomes, held: &held.0 })
+}
+
+impl<'a> Verifier<'a> {
+    fn of(session: &'a Session, paths: &[PathBuf], is_for_paying: bool) -> Result<Self> {
+        let mut verifier = Verifier {
+            session,
+            trust: session.offline_trust()?,
+            departed: if is_for_paying { session.departed_keys()? } else { BTreeSet::new() },
+            signatures: BulkVerifier::default(),
+            committees: BTreeMap::new(),
+            seen: HashMap::new(),
+            latest: None,
+            not_approved: None,
+            holds: Holds::default(),
+            unproven: 0,
+        };
+        for path in paths {
+            verifier.read(path).with_context(|| files::shown(path))?;
+        }
+        if verifier.committees.is_empty() {
+            return Err(unverified("these files hold no proof"));
+        }
+        verifier.committees.values().try_for_each(|it| session.pins.check_descent(it.last()))?;
+        Ok(verifier)
+    }
+
     fn read(&mut self, path: &Path) -> Result<()> {
         let progress = terminal::progress("verifying", None);
         let values = serde_json::Deserializer::from_reader(files::open_text(path)?)
@@ -264,7 +295,7 @@ impl Verifier<'_> {
     }
 
     fn take_chain(&mut self, chain: Chain) -> Result<()> {
-        let last = chain.verify(&self.trust, None).map_err(proof_error)?;
+        let last = chain.verify_with(&self.trust, None, &self.signatures).map_err(proof_error)?;
         let (committee, genesis) = (last.committee(), last.genesis());
         let pin = self.session.pins.get(last.network(), committee)?;
         let is_given = self.session.pins.demanded.is_some() || genesis == self.trust.fleet_genesis;

@@ -8,15 +8,15 @@
 //! Release 0.1.0 did not record when it activated an epoch. Such a time is still bounded: a proposal
 //! is accepted at most a day before its `submit_by_ms`, and executes by its deadline, unless it has to wait.
 
-use crate::commands::audit::time;
 use crate::describe::{self, exact_time};
 use crate::exit::{Stop, failure};
 use crate::terminal::{indent, table};
 use anyhow::Result;
 use quorate_crypto::PublicKey;
+use quorate_export::dates::{bounds, parse as time};
 use quorate_protocol::dating::Dating;
 use quorate_protocol::reply::{Gap, GapCause};
-use quorate_protocol::{EpochNumber, Link, MAX_SUBMIT_WINDOW_MS, Millis, Name, Refusal};
+use quorate_protocol::{EpochNumber, Link, Millis, Name, Refusal};
 use serde::Serialize;
 use std::{collections::HashSet, ops::RangeInclusive, sync::Arc};
 
@@ -195,19 +195,6 @@ fn overlaps(gap: &Gap, times: &RangeInclusive<Millis>) -> bool {
     gap.from_ms <= *times.end() && *times.start() <= gap.until_ms
 }
 
-/// The earliest and the latest time at which it can have been activated.
-pub fn bounds(link: &Link) -> RangeInclusive<Millis> {
-    match (link.activated_ms(), link) {
-        (Some(at), _) => at..=at,
-        (None, Link::Genesis { .. } | Link::Stop { .. }) => 0..=Millis::MAX,
-        (None, Link::Rotation { wait: Some(wait), .. }) => wait.approved_ms..=Millis::MAX,
-        (None, Link::Rotation { proposal, .. }) => {
-            let terms = &proposal.body.terms;
-            terms.submit_by_ms.saturating_sub(MAX_SUBMIT_WINDOW_MS)..=terms.deadline_ms
-        }
-    }
-}
-
 /// The place of the epoch that was live `at` that time.
 fn live_at(
     links: &[Arc<Link>],
@@ -251,7 +238,7 @@ pub fn activation(link: &Link) -> String {
 fn the_last_undated_epoch_is_live_from_when_it_was_seen_to_be() {
     let chain = include_str!("../../tests/fixtures/v1/chain.json");
     let links = serde_json::from_str::<quorate_protocol::proof::Chain>(chain).unwrap().links;
-    let upgraded_ms = bounds(&links[2]).start() + MAX_SUBMIT_WINDOW_MS;
+    let upgraded_ms = bounds(&links[2]).start() + quorate_protocol::MAX_SUBMIT_WINDOW_MS;
     assert_eq!(live_at(&links, upgraded_ms, |_| Some(upgraded_ms)).unwrap(), 2);
     assert!(live_at(&links, upgraded_ms - 1, |_| Some(upgraded_ms)).is_err());
     assert_eq!(live_at(&links[..1], 5, |_| Some(5)).unwrap(), 0);

@@ -89,6 +89,7 @@ impl Fleet {
             committee: captured.committee(),
             id,
             generation_id: None,
+            times: false,
         });
         let Reply::Certificate(certificate) = reply else { panic!() };
         certificate.verify(&self.trust(), captured, &BulkVerifier::default()).unwrap();
@@ -155,7 +156,8 @@ impl Fleet {
         let (decisions, _) = self.history(committee);
         let ended = decisions.iter().filter(|it| it.tally.outcome != Outcome::Open);
         let mut due = std::collections::BTreeMap::from_iter(ended.map(|it| (it.id, it.tally)));
-        let selection = Selection { committee: Some(committee), prefix: None, proofs: true };
+        let selection =
+            Selection { committee: Some(committee), prefix: None, proofs: true, times: false };
         let (mut query, mut inherited) = (FeedQuery { selection, ..FeedQuery::default() }, 0);
         for _ in 0..1000 {
             let Reply::Outcomes(page) = self.ask(Request::Outcomes(query.clone().into())) else {

@@ -39,6 +39,7 @@ fn every_item_is_as_release_0_7_0_left_it() {
                     committee,
                     id: certificate.open.body.id(),
                     generation_id: None,
+                    times: false,
                 });
                 assert_eq!(read, Reply::Certificate(certificate.clone().into()));
                 let again = node.ask(Request::Open(certificate.open.clone().into()));
@@ -91,6 +92,7 @@ fn what_was_open_ends_beside_a_decision_that_signs_the_generations_id() {
                 committee,
                 id: open.body.id(),
                 generation_id: None,
+                times: false,
             });
             let Reply::Certificate(certificate) = read else { panic!() };
             assert_eq!((&certificate.open, certificate.outcome), (open, Outcome::Approved));

@@ -44,7 +44,12 @@ fn check_node(desk: Desk) {
     for certificate in &certificates {
         let id = certificate.open.body.id();
         let is_by_carol = certificate.open.body.opener == key(&desk, "carol.key").public_key();
-        let read = match node.ask(Request::Certificate { committee, id, generation_id: None }) {
+        let read = match node.ask(Request::Certificate {
+            committee,
+            id,
+            generation_id: None,
+            times: false,
+        }) {
             Reply::Certificate(read) if !is_by_carol => read,
             Reply::HeldCertificate { certificate, .. } if is_by_carol => certificate,
             other => panic!("only her key is revoked: {other:?}"),

@@ -2,6 +2,7 @@
 
 #[cfg(feature = "outside-tools")]
 mod clocks;
+mod spreadsheets;
 
 use crate::backup::{Stopper, UNPINNED};
 use crate::desk::{Desk, ONE_NODE, treasury};

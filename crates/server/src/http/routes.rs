@@ -70,8 +70,8 @@ fn decisions(table: Table) -> Table {
         .get::<_, DecisionView>(referenced, |Referenced { committee, reference }| {
             Request::Referenced { committee, reference }
         })
-        .get::<_, Certificate>(certificate, |Decision { committee, id, generation_id }| {
-            Request::Certificate { committee, id, generation_id }
+        .get::<_, Certificate>(certificate, |Decision { committee, id, generation_id, times }| {
+            Request::Certificate { committee, id, generation_id, times }
         })
 }
 
@@ -169,13 +169,14 @@ fn streams(table: Table) -> Table {
             committee,
             prefix,
             proofs,
+            times,
             _references,
             after,
             from_now,
             wait_ms,
             may_lag,
         } = page;
-        let selection = Selection { committee, prefix, proofs };
+        let selection = Selection { committee, prefix, proofs, times };
         Request::Outcomes(
             FeedQuery { shard, selection, after, from_now, wait_ms: wait_ms.0, may_lag }.into(),
         )
@@ -280,6 +281,8 @@ parameters! {
         id: Id,
         /// That of the item's terms. It tells an item that has not come from one that was lost.
         generation_id: Option<GenerationId>,
+        /// Also say when each vote was logged, under the receipt.
+        #[serde(default)] times: bool,
     }
     Referenced { committee: Name, reference: Reference }
     Item {
@@ -319,6 +322,8 @@ parameters! {
         /// Only committees whose names start with this.
         prefix: Option<Name>,
         #[serde(default)] proofs: bool,
+        /// Each proof also says when its votes were logged.
+        #[serde(default)] times: bool,
         /// It has no effect: a decision that has a reference comes like any other.
         #[serde(default, rename = "references")] _references: bool,
         /// If absent, it starts with the oldest that is kept, or with `from_now` after the newest.

@@ -164,7 +164,8 @@ pub(super) async fn feed(
         parse_parameters([], &query.unwrap_or_default()).map_err(Problem::of)?;
     let bookmarks = resumed_at(&headers, after)?;
     let only = shards.map(|list| parse_list("shards", &list, |shard| Ok(shard.parse()?)));
-    let (intake, selection) = (app.intake.clone(), Selection { committee, prefix, proofs });
+    let (intake, selection) =
+        (app.intake.clone(), Selection { committee, prefix, proofs, times: false });
     let Some(evicted) = app.gauges.streams.take_for(&grant.account, 1) else {
         return Ok(turn_away_at(&headers, Some(&id_of(&bookmarks)), Unknown::Busy.into()));
     };

@@ -74,7 +74,7 @@ async fn each_scope_opens_its_own_requests_and_no_others() {
         read(),
         wait(),
         Request::Chain { committee, from: 1, limit: 1, times: false },
-        Request::Certificate { committee, id, generation_id: None },
+        Request::Certificate { committee, id, generation_id: None, times: false },
         Request::Pending { topic, after: None, limit: 1 },
         Request::History { committee, after: None, limit: 1 },
         Request::Events { topic, after: None, wait_ms: 0 },

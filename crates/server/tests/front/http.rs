@@ -56,11 +56,11 @@ async fn each_route_makes_its_request() {
         (format!("committees/treasury/proposals/{id}"), item(Subject::Proposal, 0)),
         (
             format!("committees/treasury/decisions/{id}/certificate"),
-            Request::Certificate { committee, id, generation_id: None },
+            Request::Certificate { committee, id, generation_id: None, times: false },
         ),
         (
             format!("committees/treasury/decisions/{id}/certificate?generation_id={wide}"),
-            Request::Certificate { committee, id, generation_id },
+            Request::Certificate { committee, id, generation_id, times: false },
         ),
         (
             format!("committees/treasury/proposals/{id}?generation_id={wide}"),

@@ -368,8 +368,8 @@ impl Lookup {
     ) -> Answer {
         let captured = captured.map_or_else(|| links.epoch(decision.epoch), Ok)?;
         decision.check_seats(&captured).map_err(|why| links.archive.unreadable(why))?;
-        if let Request::Certificate { .. } = request {
-            let certificate = Box::new(decision.certificate(&captured, links.archive)?);
+        if let Request::Certificate { times, .. } = *request {
+            let certificate = Box::new(decision.certificate(&captured, times, links.archive)?);
             return Ok(
                 match certificate.clearance(&self.live).filter(|it| it.is_fenced(&self.live)) {
                     Some(clearance) => Reply::HeldCertificate { certificate, clearance },

@@ -78,7 +78,8 @@ fn reads(
 ) -> [Request; 3] {
     let item =
         |subject, id| Request::Item { committee: name, subject, id, wait_ms: 0, generation_id };
-    let certificate = Request::Certificate { committee: name, id: decision, generation_id };
+    let certificate =
+        Request::Certificate { committee: name, id: decision, generation_id, times: false };
     [certificate, item(Subject::Decision, decision), item(Subject::Proposal, proposal)]
 }
 

@@ -134,6 +134,36 @@ fn a_retired_quorum_cannot_certify_a_decision_of_its_own() {
         rejections: Vec::new(),
         withdrawal: None,
         receipt: Receipt::new(key('a'), &receipt),
+        voted_ms: Vec::new(),
     };
     assert_eq!(forged.verify(&shard.trust(), &retired, &VERIFIER), Err(ProofError::Receipt));
+}
+
+#[test]
+fn a_certificate_says_when_each_vote_was_logged_under_its_receipt() {
+    let mut shard = Shard::new("abcd", 3);
+    let (item, mut due) = (shard.open('a').unwrap(), Vec::new());
+    for (by, choice) in [
+        ('b', Choice::Reject),
+        ('c', Choice::Approve),
+        ('d', Choice::Approve),
+        ('a', Choice::Withdraw),
+    ] {
+        shard.wait(1000);
+        shard.vote(&item, by, choice).unwrap();
+        due.push(shard.state.time_ms());
+    }
+    assert_eq!(shard.certificate(&item).voted_ms, [0; 0]);
+    let (committee, id) = (shard.name, item.id);
+    let read = shard.run(Request::Certificate { committee, id, generation_id: None, times: true });
+    let Ok(Reply::Certificate(dated)) = read else { panic!("{read:?}") };
+    assert_eq!(dated.voted_ms, [due[1], due[2], due[0], due[3]]);
+    let verifies = |change: fn(&mut Certificate)| {
+        let mut changed = dated.clone();
+        change(&mut changed);
+        changed.verify(&shard.trust(), &dated.epoch, &Default::default()).is_ok()
+    };
+    assert!(verifies(|_| {}));
+    assert!(!verifies(|it| it.voted_ms[0] += 1) && !verifies(|it| it.voted_ms.clear()));
+    assert!(!verifies(|it| it.approvals.swap(0, 1)));
 }

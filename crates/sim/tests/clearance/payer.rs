@@ -66,7 +66,10 @@ impl Service for &Network {
     }
 
     async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Error> {
-        match self.ask(Request::Certificate { committee, id, generation_id: None }).await? {
+        match self
+            .ask(Request::Certificate { committee, id, generation_id: None, times: false })
+            .await?
+        {
             Reply::Certificate(it) | Reply::HeldCertificate { certificate: it, .. } => Ok(*it),
             other => panic!("{other:?}"),
         }

@@ -29,8 +29,12 @@ impl Script {
     }
 
     fn is_denied(&mut self, node: NodeId, item: &Item) -> bool {
-        let request =
-            Request::Certificate { committee: self.name, id: item.id, generation_id: None };
+        let request = Request::Certificate {
+            committee: self.name,
+            id: item.id,
+            generation_id: None,
+            times: false,
+        };
         matches!(self.world.call(node, request), Err(Failure::Refused(_)))
     }
 

@@ -255,7 +255,12 @@ fn a_leader_that_loses_the_segment_of_an_entry_with_no_good_copy_serves_the_rest
     copied.for_each(|(path, _)| disk.remove(&path).unwrap());
     script.world.start(leader);
     scrub(&mut script);
-    let request = Request::Certificate { committee: script.name, id: kept.id, generation_id: None };
+    let request = Request::Certificate {
+        committee: script.name,
+        id: kept.id,
+        generation_id: None,
+        times: false,
+    };
     let is_served = (0..20).any(|_| {
         script.world.sleep(1000);
         script.world.call(leader, request.clone()).is_ok()

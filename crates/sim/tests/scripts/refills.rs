@@ -49,7 +49,12 @@ impl Script {
     pub fn certify(&mut self, node: NodeId, item: &Item) -> Result<Outcome, Refusal> {
         let reply = self.insist(
             node,
-            Request::Certificate { committee: self.name, id: item.id, generation_id: None },
+            Request::Certificate {
+                committee: self.name,
+                id: item.id,
+                generation_id: None,
+                times: false,
+            },
         )?;
         let Reply::Certificate(certificate) = reply else { panic!("{reply:?}") };
         Ok(certificate.outcome)
@@ -116,7 +121,9 @@ fn a_leader_that_lacks_the_history_serves_but_denies_none_of_it() {
     script.approved(1);
     let (committee, id) = (script.name, oldest.id);
     let history = Request::History { committee, after: None, limit: 1 };
-    for request in [Request::Certificate { committee, id, generation_id: None }, history] {
+    for request in
+        [Request::Certificate { committee, id, generation_id: None, times: false }, history]
+    {
         assert!(matches!(script.world.call(1, request), Err(Failure::Unknown(_))));
     }
     assert_eq!(script.world.metrics(1).unwrap().unready, Some("copying_history"));

@@ -127,7 +127,7 @@ async fn valid_requests(client: &Client) -> Vec<Request> {
             wait_ms,
             generation_id: None,
         },
-        Request::Certificate { committee, id: decision, generation_id: None },
+        Request::Certificate { committee, id: decision, generation_id: None, times: false },
         Request::Referenced { committee, reference },
         Request::Pending { topic: Topic::Committee(committee), after, limit },
         Request::Pending { topic: inbox, after, limit: 1 },

@@ -24,6 +24,7 @@ pub(super) struct Page {
     reply: Outcomes,
     source: Source,
     proofs: bool,
+    times: bool,
     /// It was made behind a barrier, so its live epochs are fresh.
     gives_clearances: bool,
     /// Its reader had no bookmark, so it has missed nothing that the retention took.
@@ -152,6 +153,7 @@ impl ShardState {
                     reply,
                     source,
                     proofs,
+                    times: query.selection.times,
                     gives_clearances,
                     is_first: query.after.is_none(),
                     hole_end: gap.and(self.saved.recovery.continuity.end_of_last_hole()),
@@ -338,7 +340,12 @@ impl Page {
             tally.clearance.take_if(|_| !self.gives_clearances);
             if self.proofs && !is_fenced {
                 let captured = cache.epoch(each.epoch(), each.decision.epoch, archive)?;
-                found = match cache.evidence.signed_by_members(&each.decision, &captured, archive) {
+                found = match cache.evidence.signed_by_members(
+                    &each.decision,
+                    &captured,
+                    self.times,
+                    archive,
+                ) {
                     Err(Failure::Refused(Refusal::PastRetention | Refusal::Interrupted)) => None,
                     signed => Some((signed?, captured)),
                 };

@@ -1,6 +1,6 @@
 //! Reads a committee's history in several stretches at once, since each page waits for a round.
 
-use crate::verified::timeline::bounds;
+use crate::dates::bounds;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use quorate_client::Client;
 use quorate_crypto::Hash;
@@ -22,10 +22,20 @@ pub async fn end(client: &Client, committee: Name) -> Result<Items, Failure> {
     client.history(committee, Some(Id::from_parts(Hash::ZERO, u64::MAX)), 1).await
 }
 
+/// Whether so few items may have opened since then that each is best fetched by itself.
+pub(crate) async fn is_short(
+    client: &Client,
+    committee: Name,
+    since: Millis,
+) -> Result<bool, Failure> {
+    let page = client.history(committee, Some(before(since.saturating_sub(1))), MAX_PAGE).await?;
+    Ok(page.next.is_none())
+}
+
 /// No proposal that was open at `time` or later opened before this.
 ///
 /// It ends with the epoch that it names, or else at its deadline. But one that waits has no such end.
-pub fn start_of_proposals(links: &[Arc<Link>], time: Millis) -> Millis {
+pub(crate) fn start_of_proposals(links: &[Arc<Link>], time: Millis) -> Millis {
     let live = links.iter().rposition(|link| *bounds(link).end() < time).unwrap_or(0);
     let start_under = |link: &Arc<Link>| {
         let config = link.epoch().config();
@@ -36,7 +46,7 @@ pub fn start_of_proposals(links: &[Arc<Link>], time: Millis) -> Millis {
 }
 
 /// Visits each item that may have opened at or after `since`, once, with the pages in any order.
-pub async fn read<E: From<Failure>>(
+pub(crate) async fn read<E: From<Failure>>(
     client: &Client,
     committee: Name,
     since: Millis,

@@ -1,11 +1,8 @@
 //! Of which time an export holds every decision.
 
-use super::Entry;
-use crate::clock::now_ms;
-use crate::describe::{self, exact_time, is_certain};
-use crate::exit::{Stop, usage};
-use crate::files::{self, parse_json};
-use anyhow::Result;
+use crate::dates::{self, exact_time, is_certain, now_ms};
+use crate::{Entry, Refused};
+use anyhow::{Result, bail};
 use quorate_client::Client;
 use quorate_protocol::dating::Dating;
 use quorate_protocol::reply::{Gap, GapCause, Items};
@@ -13,7 +10,7 @@ use quorate_protocol::stream::Bookmark;
 use quorate_protocol::{Millis, Name, Refusal, Topic};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range, path::Path};
 
 /// What an export is asked for.
 pub(super) struct Period {
@@ -42,7 +39,7 @@ impl Period {
     ) -> Result<Self> {
         let Some(bookmark) = previous.bookmark else {
             let since = exact_time(asked.start);
-            return Err(usage(format!(
+            bail!(Refused::Usage(format!(
                 "an export by a release before 0.8.0 has no bookmark; pass --since {since}"
             )));
         };
@@ -84,6 +81,7 @@ pub struct Coverage {
     /// Those outside it. This and the dating are for `verify --at`. Releases before 0.8.0 wrote nothing from here on.
     #[serde(default)]
     pub other_gaps: Vec<Gap>,
+    /// How early the shard's dates may be.
     pub dating: Option<Dating>,
     /// Where the shard was when the export began, for `--after`.
     pub(super) bookmark: Option<Box<Bookmark>>,
@@ -114,17 +112,38 @@ impl Coverage {
         }
     }
 
-    /// That of an export of `committee`, which is taken at its word.
-    pub(super) fn read(path: &std::path::Path, committee: Name) -> Result<Self> {
-        let values = serde_json::Deserializer::from_reader(files::open_text(path)?).into_iter();
-        let mut values = values.map_while(Result::ok);
-        let entry = |value: Option<Box<RawValue>>| parse_json(value?.get()).ok();
-        match (entry(values.next()), entry(values.last())) {
-            (Some(Entry::Export { committee: other, .. }), _) if other != committee => {
-                Err(usage(format!("it is an export of {other}")))
+    /// That of each section of an export, which is taken at its word. It must have one of `committees`.
+    pub fn read(path: &Path, committees: &[Name]) -> Result<BTreeMap<Name, Self>> {
+        let (mut all, mut open) = (BTreeMap::new(), None);
+        let broken = || Refused::Usage("it is not a whole audit export".into());
+        let values = serde_json::Deserializer::from_reader(quorate_files::open_text(path)?);
+        for value in values.into_iter::<Box<RawValue>>() {
+            match (serde_json::from_str(value.map_err(|_| broken())?.get()), open) {
+                (Ok(Entry::Export { committee, .. }), None) => open = Some(committee),
+                (Ok(Entry::End { coverage: Some(it), .. }), Some(committee)) => {
+                    all.insert(committee, it);
+                    open = None;
+                }
+                (Ok(Entry::Export { .. } | Entry::End { .. }), _) | (_, None) => bail!(broken()),
+                _ => {}
             }
-            (Some(Entry::Export { .. }), Some(Entry::End { coverage: Some(it), .. })) => Ok(it),
-            _ => Err(usage("it is not a whole audit export")),
+        }
+        let first = all.keys().next().filter(|_| open.is_none()).ok_or_else(broken)?;
+        if !committees.iter().any(|it| all.contains_key(it)) {
+            bail!(Refused::Usage(format!("it is an export of {first}")));
+        }
+        Ok(all)
+    }
+
+    /// The period for which all of them are complete, in words.
+    pub(super) fn shared_period<'a>(all: impl IntoIterator<Item = &'a Self>) -> String {
+        let narrow = |(from, until), it: &Self| {
+            (it.complete_from_ms.max(from), it.complete_until_ms.min(until))
+        };
+        match all.into_iter().fold((0, Millis::MAX), narrow) {
+            (from, until) if from >= until => "for NO period".into(),
+            (0, until) => format!("from the founding until {}", exact_time(until)),
+            (from, until) => format!("from {} until {}", exact_time(from), exact_time(until)),
         }
     }
 
@@ -140,19 +159,14 @@ impl Coverage {
             // The gap's end moves by whatever time the shard fails to count before the next try.
             _ => format!("--since {}, or ", exact_time(self.complete_from_ms + Dating::SLACK_MS)),
         };
-        let (stop, why) = (anyhow::Error::from(Stop::Incomplete(refusal)), describe::gap(gap));
+        let (stop, why) = (anyhow::Error::from(Refused::Incomplete(refusal)), dates::gap(gap));
         Err(stop.context(format!("nothing is written, because {why}; pass {since}--allow-gaps")))
     }
 
     /// Pairs of a label and a value. `label` is that of the period, and says whose word it is.
     pub fn facts(&self, label: &'static str) -> Vec<(&'static str, String)> {
-        let (from_ms, until) = (self.complete_from_ms, exact_time(self.complete_until_ms));
-        let complete = match from_ms {
-            from if from >= self.complete_until_ms => "for NO period".into(),
-            0 => format!("from the founding until {until}"),
-            from => format!("from {} until {until}", exact_time(from)),
-        };
-        let gap = |gap: &Gap| (if is_certain(gap) { "GAP" } else { "restart" }, describe::gap(gap));
+        let (from_ms, complete) = (self.complete_from_ms, Self::shared_period([self]));
+        let gap = |gap: &Gap| (if is_certain(gap) { "GAP" } else { "restart" }, dates::gap(gap));
         let trusted = self.dating.iter().filter(|it| from_ms > 0 && it.trusts_dates_at(from_ms));
         let trusted = trusted.map(|it| {
             let until = exact_time(it.trusted_until_ms);

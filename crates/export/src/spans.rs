@@ -36,7 +36,8 @@ pub async fn read(
     committee: Name,
     period: Range<Millis>,
 ) -> Result<BoxStream<'static, Result<Vec<Ending>, Failure>>, Failure> {
-    let selection = Selection { committee: Some(committee), prefix: None, proofs: false };
+    let selection =
+        Selection { committee: Some(committee), prefix: None, proofs: false, times: false };
     let query = FeedQuery { selection, may_lag: true, ..FeedQuery::default() };
     let oldest = client.outcomes(query.clone()).await?;
     let reader = Reader { client: client.clone(), query, pattern: oldest.bookmark };
@@ -117,7 +118,7 @@ impl Reader {
 
     async fn page_after(&self, number: u64) -> Result<(u64, Outcomes), Failure> {
         let mut query = self.after(number);
-        (query.selection.proofs, query.wait_ms) = (true, WAIT_MS);
+        (query.selection.proofs, query.selection.times, query.wait_ms) = (true, true, WAIT_MS);
         Ok((number, self.client.outcomes(query).await?))
     }
 }

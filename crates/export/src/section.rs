@@ -1,0 +1,353 @@
+//! One committee's part of an export: its chain, and every decision's certificate.
+//!
+//! An export holds every decision of its period, though no signature proves that. If the service has
+//! dropped or lost part of that period, none is written unless the user asks for one with gaps.
+//!
+//! The history says what belongs in it. Most certificates are taken from the feed meanwhile, which reads
+//! the disk in order; those that the feed did not give are then fetched one by one.
+
+use crate::coverage::Period;
+use crate::dates::{self, now_ms};
+use crate::{Coverage, Export, Host, Refused, listing, spans};
+use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, stream};
+use quorate_client::Client;
+use quorate_client::words::count;
+use quorate_crypto::PublicKey;
+use quorate_files::Version;
+use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::proof::{Chain, Receipt};
+use quorate_protocol::reply::{DecisionView, Items, Outcome, ProposalView};
+use quorate_protocol::stream::{Ending, FeedQuery, Selection};
+use quorate_protocol::{EpochNumber, Failure, Id, Millis, Name, Refusal};
+use serde::{Deserialize, Serialize};
+use std::{collections::HashSet, ops::Range, sync::Arc};
+use tokio::task::spawn_blocking;
+
+/// Certificates that are asked for at once.
+const IN_FLIGHT: usize = 128;
+/// Pages that are being turned into JSON, or wait to be written.
+const PAGES_AHEAD: usize = 4;
+
+/// The lines of an export that are not a bare chain, certificate or history of the roster. No receipt vouches for them.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+#[allow(missing_docs, reason = "the names say it, where no comment does")]
+pub enum Entry {
+    Export {
+        version: Version,
+        committee: Name,
+        since_ms: Option<Millis>,
+        until_ms: Option<Millis>,
+    },
+    Proposal(Box<ProposalView>),
+    /// A decision whose signatures are past the retention period.
+    Unproven(Box<DecisionView>),
+    /// Counts the values before it, so that a file cut short is noticed.
+    End {
+        lines: u64,
+        /// Absent from an export by version 0.1.0.
+        coverage: Option<Coverage>,
+    },
+}
+
+struct Section<'a, H> {
+    host: &'a H,
+    append: &'a mut dyn FnMut(&[u8]) -> Result<()>,
+    lines: u64,
+    /// The keys of the receipts so far, and the last history written for them.
+    shown: HashSet<PublicKey>,
+    history: Option<Arc<RosterHistory>>,
+}
+
+impl<H: Host> Section<'_, H> {
+    /// The roster's history goes before the first proof that needs it.
+    async fn introduce(&mut self, receipt: &Receipt) -> Result<()> {
+        if self.shown.insert(receipt.key)
+            && let Some(history) = self.host.history_for(receipt).await?
+            && self.history.replace(history.clone()).as_ref() != Some(&history)
+        {
+            self.add(&history)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the decisions that it wrote.
+    async fn add_from_feed(
+        &mut self,
+        (committee, chain): (Name, &Chain),
+        period: &Range<Millis>,
+    ) -> Result<HashSet<Id>> {
+        let mut written = HashSet::new();
+        let pages = spans::read(self.host.client(), committee, period.clone()).await?;
+        let encode = |page: Result<Vec<Ending>, Failure>| {
+            let certify = |ending: Ending| {
+                let (id, epoch) = (
+                    ending.id,
+                    chain.links.get(ending.tally.epoch.checked_sub(1)? as usize)?.epoch(),
+                );
+                ending.into_certificate(epoch.clone()).filter(|_| written.insert(id))
+            };
+            let certificates = page.map(|it| Vec::from_iter(it.into_iter().filter_map(certify)));
+            spawn_blocking(move || {
+                let (certificates, mut text) = (certificates?, Vec::new());
+                certificates.iter().try_for_each(|it| append_line(it, &mut text))?;
+                anyhow::Ok((
+                    certificates.first().map(|it| it.receipt.clone()),
+                    certificates.len(),
+                    text,
+                ))
+            })
+        };
+        let mut encoded = pages.map(encode).buffer_unordered(PAGES_AHEAD);
+        while let Some(page) = encoded.next().await {
+            // One node gives a whole page.
+            if let (Some(receipt), lines, text) = page?? {
+                self.introduce(&receipt).await?;
+                self.lines += lines as u64;
+                (self.append)(&text)?;
+                self.host.note_progress(lines);
+            }
+        }
+        drop(encoded);
+        Ok(written)
+    }
+
+    fn add(&mut self, value: &impl Serialize) -> Result<()> {
+        let mut line = Vec::new();
+        append_line(value, &mut line)?;
+        self.lines += 1;
+        (self.append)(&line)
+    }
+}
+
+fn append_line(value: &impl Serialize, to: &mut Vec<u8>) -> Result<()> {
+    serde_json::to_writer(&mut *to, value)?;
+    to.push(b'\n');
+    Ok(())
+}
+
+/// What belongs in an export.
+struct Contents {
+    client: Client,
+    committee: Name,
+    period: Period,
+    /// The history is listed from here, for the proposals that were open as the period began.
+    listed_from_ms: Millis,
+    /// The chain may have lacked a later epoch that was already in use as the export began.
+    last_epoch: EpochNumber,
+    allow_gaps: bool,
+}
+
+/// The decisions of an export's period.
+#[derive(Default)]
+struct Listed {
+    ids: Vec<Id>,
+    /// When the first opened of those whose epoch the export lacks. They are left to the next one.
+    first_left_out_ms: Option<Millis>,
+}
+
+impl Listed {
+    fn add(&mut self, id: Id, opened_ms: Millis, has_epoch: bool) {
+        if has_epoch {
+            self.ids.push(id);
+        } else if self.first_left_out_ms.is_none_or(|first| opened_ms < first) {
+            self.first_left_out_ms = Some(opened_ms);
+        }
+    }
+}
+
+impl Contents {
+    fn check(&self, page: &Items) -> Result<Coverage> {
+        let coverage = Coverage::of(&self.period, page);
+        if self.allow_gaps { Ok(coverage) } else { coverage.check().map(|()| coverage) }
+    }
+
+    async fn list(&self) -> Result<(Listed, Vec<ProposalView>)> {
+        let (mut decisions, mut proposals) = (Listed::default(), Vec::new());
+        let visit = |page: Items| {
+            for view in page.decisions.iter().filter(|it| self.period.dates.contains(&it.opened_ms))
+            {
+                decisions.add(view.id, view.opened_ms, view.tally.epoch <= self.last_epoch);
+            }
+            self.check(&page).map(|_| proposals.extend(page.proposals))
+        };
+        listing::read(&self.client, self.committee, self.listed_from_ms, visit).await?;
+        proposals.sort_by_key(|view| view.id.stamp());
+        Ok((decisions, proposals))
+    }
+
+    /// Gaps only grow, so those at the end cover all that was read before.
+    async fn coverage(&self) -> Result<Coverage> {
+        self.check(&listing::end(&self.client, self.committee).await?)
+    }
+}
+
+/// What a section holds.
+#[derive(Serialize)]
+pub struct Summary {
+    committee: Name,
+    epochs: usize,
+    certificates: usize,
+    proposals: usize,
+    unproven: usize,
+    coverage: Coverage,
+}
+
+impl Summary {
+    /// What they hold together, in words.
+    pub fn of_all(all: &[Self]) -> String {
+        let sum = |field: fn(&Self) -> usize| all.iter().map(field).sum();
+        let mut parts = Vec::from_iter((all.len() > 1).then(|| count(all.len(), "committee")));
+        parts.extend([
+            count(sum(|it| it.epochs), "epoch"),
+            count(sum(|it| it.certificates), "certificate"),
+            count(sum(|it| it.proposals), "proposal"),
+        ]);
+        let unproven = sum(|it| it.unproven);
+        parts.extend((unproven > 0).then(|| count(unproven, "decision") + " without proof"));
+        parts.join(", ")
+    }
+
+    /// The [facts](Coverage::facts) of one section. Of several: the period that all cover, and which have gaps.
+    pub fn facts(all: &[Self]) -> Vec<(&'static str, String)> {
+        if let [only] = all {
+            return only.coverage.facts("complete");
+        }
+        let gaps = all.iter().filter_map(|it| {
+            let last = it.coverage.gaps.iter().rfind(|gap| dates::is_certain(gap))?;
+            Some(("GAP", format!("{}: {}", it.committee, dates::gap(last))))
+        });
+        let period = Coverage::shared_period(all.iter().map(|it| &it.coverage));
+        [("all complete", period)].into_iter().chain(gaps).collect()
+    }
+}
+
+impl Export {
+    pub(crate) async fn section(
+        &self,
+        host: &impl Host,
+        committee: Name,
+        append: &mut dyn FnMut(&[u8]) -> Result<()>,
+    ) -> Result<Summary> {
+        let Self { since_ms: since, until_ms: until, allow_gaps, .. } = *self;
+        let previous = self.after.get(&committee).cloned();
+        let since = previous.as_ref().map(|it| it.complete_until_ms).or(since);
+        let asked = since.unwrap_or(0)..until.unwrap_or(Millis::MAX);
+        if asked.is_empty() {
+            let start =
+                if previous.is_some() { "the end of the earlier export" } else { "--since" };
+            bail!(Refused::Usage(format!("{start} must be before --until")));
+        }
+        let (client, selection) =
+            (host.client(), Selection { committee: Some(committee), ..Selection::default() });
+        let began = client
+            .outcomes(FeedQuery { selection, from_now: true, ..FeedQuery::default() })
+            .await?
+            .bookmark;
+        // Our own clock counts in case the shard's time is ahead, and is then set back.
+        let began_ms = began.time_ms.min(now_ms());
+        let chain = host.chain(committee).await?;
+        let epochs = chain.links.len();
+        let period = match previous {
+            Some(previous) => Period::after(asked, previous, client, committee).await?,
+            None => Period::of(asked, &listing::end(client, committee).await?),
+        };
+        let dates = period.dates.clone();
+        let mut export = Section { host, append, lines: 0, shown: HashSet::new(), history: None };
+        export.add(&Entry::Export {
+            version: Version,
+            committee,
+            since_ms: since,
+            until_ms: until,
+        })?;
+        for receipt in chain.time_receipts.iter().map(|it| &it.receipt).chain([&chain.receipt]) {
+            export.introduce(receipt).await?;
+        }
+        export.add(&chain)?;
+
+        let contents = Arc::new(Contents {
+            client: client.clone(),
+            committee,
+            period,
+            listed_from_ms: listing::start_of_proposals(&chain.links, dates.start),
+            last_epoch: epochs as u64,
+            allow_gaps,
+        });
+        let lister = contents.clone();
+        let listing = tokio::spawn(async move { lister.list().await });
+        let from_feed = async {
+            // The feed passes over the whole shard, which is too much to do for each of many quiet committees.
+            if self.committees.len() > 1
+                && listing::is_short(client, committee, dates.start).await?
+            {
+                return Ok(HashSet::new());
+            }
+            export.add_from_feed((committee, &chain), &dates).await
+        };
+        let (written, (listed, views)) = tokio::try_join!(from_feed, async { listing.await? })?;
+
+        let (mut certificates, mut unproven, proposals) = (written.len(), 0, views.len());
+        let mut first_lacking_ms = listed.first_left_out_ms.unwrap_or(Millis::MAX);
+        let mut fetched = stream::iter(listed.ids.into_iter().filter(|id| !written.contains(id)))
+            .map(async |id| match client.certificate_with_times(committee, id).await {
+                Err(Failure::Refused(why))
+                    if why == Refusal::PastRetention
+                        || why == Refusal::Interrupted && allow_gaps =>
+                {
+                    (id, client.decision(committee, id).await.map(Err))
+                }
+                certificate => (id, certificate.map(Ok)),
+            })
+            .buffered(IN_FLIGHT);
+        while let Some((id, found)) = fetched.next().await {
+            match found {
+                Ok(Ok(certificate)) => {
+                    certificates += 1;
+                    if certificate.outcome == Outcome::Open {
+                        first_lacking_ms = first_lacking_ms.min(certificate.opened_ms);
+                    }
+                    export.introduce(&certificate.receipt).await?;
+                    export.add(&certificate)?;
+                    host.note_progress(1);
+                }
+                Ok(Err(view)) => {
+                    unproven += 1;
+                    if view.tally.outcome == Outcome::Open {
+                        first_lacking_ms = first_lacking_ms.min(view.opened_ms);
+                    }
+                    export.add(&Entry::Unproven(view.into()))?;
+                }
+                // It has been dropped since it was listed, and the coverage says so.
+                Err(Failure::Refused(Refusal::PastRetention)) => {}
+                Err(why @ Failure::Refused(Refusal::Interrupted)) => {
+                    return Err(why).context(format!(
+                        "decision {id} has lost its signatures; --allow-gaps lists it without them"
+                    ));
+                }
+                Err(why) => return Err(why.into()),
+            }
+        }
+        views.into_iter().try_for_each(|view| export.add(&Entry::Proposal(view.into())))?;
+        let mut coverage = contents.coverage().await?;
+        coverage.complete_until_ms = coverage.complete_until_ms.min(began_ms).min(first_lacking_ms);
+        coverage.bookmark = Some(began.into());
+        export.add(&Entry::End { lines: export.lines, coverage: Some(coverage.clone()) })?;
+        Ok(Summary { committee, epochs, certificates, proposals, unproven, coverage })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quorate_crypto::Hash;
+
+    #[test]
+    fn a_decision_whose_epoch_an_export_lacks_is_left_to_the_next() {
+        let (mut listed, id) = (Listed::default(), |at| Id::from_parts(Hash::ZERO, at));
+        for (opened_ms, has_epoch) in [(10, true), (40, false), (20, false), (30, false)] {
+            listed.add(id(opened_ms), opened_ms, has_epoch);
+        }
+        assert_eq!((listed.ids, listed.first_left_out_ms), (vec![id(10)], Some(20)));
+    }
+}
