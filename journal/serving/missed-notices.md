@@ -14,9 +14,10 @@ We had the bench print each miss, each new connection with the reason for the la
 |---|---:|---|
 | A load average of about 90 | 6 | Mostly 0.4 to 5 s, and 8.7 at most |
 | About 160 | 141,513 | Not printed |
-| About 100, with the whole run under `nice -n 8` | 366,104 | No stream got there in 74 s |
+| About 100, with the whole run under `nice -n 8`, for 90 s | 366,104 | No stream got there in 74 s |
+| Another machine that was quiet, for 80 s and 33 faults | 0 | 0.1 to 0.2 s if one node's streams moved, and up to 6.7 s in an outage |
 
-**Of the 366,110 misses in the first and last rows, none was by a stream that caught up while the decision was open.** Each stream was then broken, or still being told what was waiting.
+**Of the 366,110 misses in the first and third rows, none was by a stream that caught up while the decision was open.** Each stream was then broken, or still being told what was waiting.
 So no notice was lost. They came later than the workload's deadline of 10 s. In the two first runs the generator itself had been up to 26 and 13 s late, and thousands of decisions were interrupted.
 
 ## What it does show

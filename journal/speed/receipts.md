@@ -57,4 +57,12 @@ Valgrind cannot run AVX-512, so `signing/steps.rs` sets the processor's trap fla
 
 The test's first form forbade divisions outright and failed, and it then hung because the traced processes held their own pipe open. It now compares what is divided.
 
-Not shown: the build with profile-guided optimisation, which is compiled apart from any test. Nor does any maker promise that floating-point instructions take a constant time, as the AVX2 engine needs. Power and clock speed were not looked at.
+Stepping samples two keys, so it could miss a rare branch. Three more checks ran once each, outside the test suite.
+
+| Check | Result |
+|---|---|
+| Valgrind's memcheck with the key marked undefined, on AVX2. That follows every value that depends on the key | No report. With the check before release, which is not constant-time, it made 4,863 |
+| Stepping and memcheck in a build of this crate's tests with profile-guided optimisation | The same |
+| 60,000 timings of four nonces on a quiet Zen 3, where they were all 1, or random, or random again | 17,840.1, 17,840.4 and 17,840.3 ns, each ± 0.4, without the slowest tenth |
+
+The last matters because no maker promises that floating-point instructions take a constant time. Not shown: the shipped optimised binary itself, any Intel processor, and leaks through power or clock speed.

@@ -259,7 +259,8 @@ impl Claim {
     fn prove<H: Host>(&self, with_certificate: bool, upgraded_ms: Option<Millis>) -> Proven {
         let (captured, Self { certificate, past, .. }) = (self.captured(), self);
         let (live, mut line) = (&**past.live(), H::describe(certificate));
-        let is_retired = |(deed, key): &(Deed, _)| live != captured && !deed.is_allowed(live, key);
+        let has_rotated = live.hash() != captured.hash();
+        let is_retired = |(deed, key): &(Deed, _)| has_rotated && !deed.is_allowed(live, key);
         let retired = Vec::from_iter(Deed::all_in(certificate).filter(is_retired));
         line["live_epoch"] = live.number().into();
         line["opener_retired"] = retired.iter().any(|(deed, _)| *deed == Deed::Opened).into();
