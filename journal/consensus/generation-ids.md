@@ -78,6 +78,7 @@ Clients of every release are safe without a change. The Python client's items an
 | `unsettled` for a vote that is in time | Votes follow their opens without waiting. Each vote for a refused open would be retried for a minute, just when the shard is full. The refusal of a vote says that it had no effect and may yet have one, which is true in both cases |
 
 The price is that a mistyped id no longer gets 404 once its shard has restarted as a whole. That was already so for every id from before the restart.
+Clients at first asked again until their deadline, as after any unknown outcome. They now report a read's `unsettled` at once.
 
 ## Evidence
 

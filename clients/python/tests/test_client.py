@@ -116,7 +116,7 @@ def test_what_is_missing_or_pinned_otherwise_is_an_error(client, committee, alic
         client.committee("nobody")
     # Only the terms show that an id is of no lost generation.
     sent = committee.open(b"pay", alice)
-    unsent = replace(sent, request=structs.replace(sent.request, payload=b"never sent"))
+    unsent = replace(sent, request=structs.replace(sent.request, payload_hex="00"))
     with pytest.raises(NotFound):
         unsent.status()
     with pytest.raises(Invalid, match="another genesis"):

@@ -104,6 +104,8 @@ export class Transport {
         return answer;
       } catch (error) {
         if (error instanceof Unknown) {
+          // An id that is not on record is most likely mistyped.
+          if (error.code === "unsettled" && !body) throw error;
           if (!(error instanceof Unreached)) {
             patienceMs = Math.max(patienceMs, 2 * (performance.now() - began - waitMs));
             if (error.code !== "not_admitted") sending.onDoubt?.();

@@ -54,7 +54,7 @@ pub enum Refusal {
     #[error("the proposal has ended: {outcome}")]
     ProposalEnded { outcome: Outcome },
     #[error(
-        "interrupted: this was signed for another generation of the shard, which has no record of it; it may have run then, and will never be judged or opened again"
+        "interrupted: the shard has no record of this id; it may have run in another generation, and will never be judged or opened again"
     )]
     Interrupted,
     #[error("epoch {epoch} is frozen and opens no decisions")]

@@ -193,6 +193,8 @@ class Transport:
             try:
                 answer = self._attempt(node, path, body, kind, wait + min(left, patience))
             except Unknown as failure:
+                if failure.code == "unsettled" and body is None:
+                    raise  # An id that is not on record is most likely mistyped.
                 if not isinstance(failure, Unreached):
                     patience = max(patience, 2 * (time.monotonic() - began - wait))
                     if failure.code != NOT_ADMITTED:

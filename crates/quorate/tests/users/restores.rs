@@ -435,6 +435,7 @@ fn an_order_that_closes_the_proving_of_one_restore_leaves_another_on_hold() {
     let desk = treasury(ONE_NODE);
     desk.ok(BACK_UP);
     let _stoppers = ["drill", "restored"].map(|dir| restore_beside(&desk, "backup", dir));
+    desk.ok("quorate cluster down --dir net");
     let order = signed_for(&desk, "drill", Order::CloseProving {});
     let close = async { connect(&desk, "drill").order(order.clone()).await.unwrap() };
     Runtime::new().unwrap().block_on(close);

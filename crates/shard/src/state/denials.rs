@@ -7,7 +7,7 @@
 use super::{Gated, ShardState};
 use quorate_protocol::{Failure, Id, Millis, Refusal, Request, Unknown};
 
-const MAY_BE_EITHER: &str = "this id is not on record, and only its `generation_id` can tell an item that has not come from one that was lost";
+const MAY_BE_EITHER: &str = "this id is not on record; it may be mistyped, on its way, or lost";
 
 impl ShardState {
     /// Whether a read of this id alone stays unsettled only because the log's time is behind.
