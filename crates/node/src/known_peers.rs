@@ -16,6 +16,7 @@ use quorate_protocol::{NodeId, checked};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
 use tracing::warn;
@@ -29,9 +30,9 @@ pub struct Peer {
     pub address: Box<str>,
 }
 
-/// In order of their numbers.
+/// In order of their numbers. Copies share them, since a node keeps several.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct PeerList(Vec<Peer>);
+pub struct PeerList(Arc<[Peer]>);
 
 impl PeerList {
     pub fn new(nodes: Vec<Node>) -> Self {
@@ -39,8 +40,7 @@ impl PeerList {
             |node: Node| Peer { id: node.id, key: node.key, address: node.peer_address.into() };
         let mut peers: Vec<_> = nodes.into_iter().map(peer).collect();
         peers.sort_unstable_by_key(|peer| peer.id);
-        peers.shrink_to_fit();
-        Self(peers)
+        Self(peers.into())
     }
 
     pub fn get(&self, id: NodeId) -> Option<&Peer> {
@@ -206,7 +206,8 @@ impl KnownPeers {
             return false;
         }
         // A core that is catching up takes removed nodes to be needed until it sees the shards move.
-        news.peers.0.retain(|peer| !self.admitted.is_out(peer.id));
+        let kept = news.peers.0.iter().filter(|peer| !self.admitted.is_out(peer.id));
+        news.peers.0 = kept.cloned().collect();
         self.removed |= news.is_out(self.node);
         self.later.retain(|id| *id >= news.next_node);
         std::mem::replace(&mut self.admitted, news) != self.admitted
@@ -324,7 +325,7 @@ fn a_start_is_the_first_only_if_the_list_and_the_directory_both_say_so() {
 #[test]
 fn a_node_waits_for_later_ones_only_until_it_knows_their_roster() {
     let key = quorate_crypto::SecretKey::generate(quorate_crypto::Algorithm::Ed25519).public_key();
-    let shown = PeerList(vec![Peer { id: 3, key, address: "".into() }]);
+    let shown = PeerList([Peer { id: 3, key, address: "".into() }].into());
     let mut known = KnownPeers::none(Hash::ZERO, 3);
     assert!(!known.has_heard_of(&shown));
     known.hear_of(&shown);

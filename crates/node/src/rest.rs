@@ -1,9 +1,10 @@
-//! Lets the loop rest between its turns, on a machine that is crowded with nodes and short of cores.
+//! Lets the loop rest between its turns while it boots, on a machine that is crowded with nodes and short of cores.
 //!
 //! The kernel runs a loop as soon as it can after each packet. Among thousands of nodes every such turn
 //! begins with cold caches, and sends tiny frames that wake others in turn. A loop that rests takes many
 //! frames in a turn, and sends one to each peer. Its rest follows its own wait for a core, so the rests
-//! end as soon as the machine has room.
+//! end as soon as the machine has room. They also end for good once the node has been ready: one
+//! rotation makes every loop wait, and a leader that then rests keeps its clients waiting for seconds.
 
 use crate::load::Account;
 use std::cell::RefCell;
@@ -48,6 +49,10 @@ pub fn allow(nodes_per_core: usize) {
     RESTS.set((factor > 0).then(rests));
 }
 
+pub fn forbid() {
+    RESTS.set(None);
+}
+
 /// Call it when the thread has nothing left to do, before it waits for its sockets.
 pub fn take() {
     RESTS.with_borrow_mut(|rests| {
@@ -78,4 +83,6 @@ fn only_a_loop_that_waits_among_many_nodes_rests_and_only_while_it_waits() {
     allow(94);
     assert!((400..=480).contains(&rest_after(1000)));
     assert_eq!(rest_after(1), 0);
+    forbid();
+    assert_eq!(rest_after(1000), 0);
 }
