@@ -31,6 +31,8 @@ pub(super) struct Marks {
     pub first_of_term: Option<u64>,
     /// An ending waits for a mark, which must therefore be the next record.
     pub is_owed: bool,
+    /// From version 6 on, a term's later marks are ticks. Each entry sets this, so it is not stored.
+    pub has_ticks: bool,
 }
 
 impl Ledger {
@@ -151,10 +153,10 @@ impl Ledger {
     }
 
     /// Must come before each entry is applied.
-    pub(super) fn enter(&mut self, entry: EntryId) {
-        if let Some(marks) = &mut self.marks
-            && std::mem::replace(&mut marks.entry, entry).term != entry.term
-        {
+    pub(super) fn enter(&mut self, entry: EntryId, has_ticks: bool) {
+        let Some(marks) = &mut self.marks else { return };
+        marks.has_ticks = has_ticks;
+        if std::mem::replace(&mut marks.entry, entry).term != entry.term {
             marks.first_of_term = None;
         }
     }
@@ -165,8 +167,9 @@ impl Ledger {
 
     /// Returns the mark's position.
     pub(super) fn mark(&mut self) -> u64 {
-        let entry = self.marks_mut().entry;
-        let position = self.push(Record::Mark(entry));
+        let Marks { entry, first_of_term, has_ticks, .. } = *self.marks_mut();
+        let is_tick = has_ticks && first_of_term.is_some();
+        let position = self.push(if is_tick { Record::Ticks(1) } else { Record::Mark(entry) });
         let marks = self.marks_mut();
         marks.first_of_term.get_or_insert(position);
         marks.is_owed = false;
@@ -201,7 +204,10 @@ impl Ledger {
 
     /// A position that reveals every record but the marks.
     pub(super) fn last_change(&self) -> u64 {
-        let last = self.tail.iter().rfind(|(_, record)| !matches!(record, Record::Mark(_)));
+        let last = self
+            .tail
+            .iter()
+            .rfind(|(_, record)| !matches!(record, Record::Mark(_) | Record::Ticks(_)));
         last.map_or(0, |(head, _)| head.length)
     }
 

@@ -272,7 +272,6 @@ fn full_disks_free_themselves_without_an_index() {
 }
 
 #[test]
-#[should_panic(expected = "open bug G10: ")]
 fn a_witness_keeps_nothing_of_decisions_that_are_past_the_retention() {
     let (mut script, nodes) = keeping(5000);
     // On a new disk, which has only what it needs.
@@ -291,7 +290,33 @@ fn a_witness_keeps_nothing_of_decisions_that_are_past_the_retention() {
         assert_eq!(script.send(nodes[0], item.vote(Choice::Withdraw)), Ok(Outcome::Withdrawn));
     }
     let grown = witness_bytes(&mut script).saturating_sub(before);
-    assert!(grown < 8 << 10, "open bug G10: the witness has {grown} bytes more");
+    assert!(grown < 8 << 10, "the witness has {grown} bytes more");
+}
+
+/// A rotation in each of its segments keeps them all from being deleted.
+#[test]
+fn nor_does_a_witness_that_keeps_its_disk() {
+    let mut scenario = Scenario::calm(3, 3, 1);
+    scenario.tuning.witness_segment_bytes = 32 << 10;
+    let mut script = Script::new(scenario);
+    let leader = script.replicas(0)[0];
+    for _ in 0..25 {
+        script.rotate(leader);
+        for _ in 0..120 {
+            let item = script.open(leader, 2000);
+            assert_eq!(script.send(leader, item.vote(Choice::Withdraw)), Ok(Outcome::Withdrawn));
+        }
+    }
+    script.world.sleep(90_000);
+    let files = script.world.machine(leader).disk.files().into_iter();
+    let held: u64 = files.filter(|it| it.0.starts_with("witness/")).map(|it| it.1).sum();
+    // The last two segments are never rewritten, and each has a twin.
+    assert!(held < (4 * 32 + 25 * 2) << 10, "the witness holds {held} bytes");
+    script.cut_power(&[0, 1, 2]);
+    script.world.machine(leader).disk.wipe();
+    script.start(&[0, 1, 2]);
+    script.rotate(leader);
+    assert_eq!(script.read(leader).0, 27);
 }
 
 const RESERVE: u64 = 16 << 10;

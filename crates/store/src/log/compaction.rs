@@ -1,7 +1,8 @@
-//! Rewrites a sealed segment without the entries that have been trimmed, if they are most of it.
+//! Rewrites a sealed segment without its old states and the entries that have been trimmed, if they are most of it.
 
 use super::Rewrite;
 use super::sealed::Sealed;
+use super::write::encode_empty_head;
 use crate::files::{Dir, FileName};
 use crate::{Error, GroupId};
 use std::ops::Range;
@@ -10,12 +11,14 @@ pub struct Compaction {
     pub segment: u64,
     /// For each group, a range that includes all the entries that it keeps there.
     kept: Vec<(GroupId, Range<u64>)>,
+    /// It is worth rewriting although no group has let it go.
+    sheds_states: bool,
     rewrite: Option<Rewrite>,
 }
 
 impl Compaction {
-    pub fn new(segment: u64, kept: Vec<(GroupId, Range<u64>)>) -> Self {
-        Self { segment, kept, rewrite: None }
+    pub fn new(segment: u64, kept: Vec<(GroupId, Range<u64>)>, sheds_states: bool) -> Self {
+        Self { segment, kept, sheds_states, rewrite: None }
     }
 
     /// Whether the next step puts the new file in place of the old.
@@ -49,7 +52,8 @@ impl Compaction {
             }
             ranges.push((group, start..end));
         }
-        let is_worth_it = ranges.len() < sealed.ranges().count() && 2 * bytes < sealed.start();
+        let is_worth_it = (self.sheds_states || ranges.len() < sealed.ranges().count())
+            && 2 * bytes + (encode_empty_head(self.segment).len() as u64) < sealed.start();
         Ok(is_worth_it.then(|| Rewrite::new(self.segment, ranges.into_iter())))
     }
 }

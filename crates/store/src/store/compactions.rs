@@ -24,6 +24,8 @@ pub(super) struct Compactions {
     held_back: BTreeSet<GroupId>,
     /// Segments that may be left to those groups alone.
     candidates: BTreeSet<u64>,
+    /// For a store that [sheds states](super::Options::sheds_states): all before this one have been candidates.
+    shed_before: u64,
     /// The new file lacks what was trimmed before the fence, so it waits for that to be final.
     under_way: Option<(Compaction, Fence)>,
 }
@@ -67,23 +69,30 @@ impl Store {
     }
 
     fn next_compaction(&mut self) -> Option<Compaction> {
+        let (sheds_states, tail) = (self.options.sheds_states, self.log.tail()?.0.number());
+        let Compactions { candidates, shed_before, .. } = &mut self.compactions;
+        if sheds_states && *shed_before < tail {
+            let sealed = std::mem::replace(shed_before, tail)..tail;
+            let spans = self.log.catalog.groups.values().flat_map(|it| it.spans.iter());
+            candidates
+                .extend(spans.flat_map(|it| it.segments.clone()).filter(|it| sealed.contains(it)));
+        }
         for _ in 0..CANDIDATES_PER_CALL {
             let oldest = *self.compactions.candidates.first()?;
             // Recovery may step back into the segment before the tail.
-            let segment = self
-                .log
-                .tail()
-                .and_then(|(tail, ..)| (oldest + 1 < tail.number()).then_some(oldest))?;
+            let segment = (oldest + 1 < tail).then_some(oldest)?;
             self.compactions.candidates.remove(&segment);
             let needing =
                 self.log.catalog.groups.iter().filter(|(_, it)| it.span_with(segment).is_some());
             let kept: Vec<_> =
                 needing.map(|(id, _)| (*id, self.log.kept_in(segment, *id))).collect();
             if !kept.is_empty()
-                && kept.iter().all(|(id, _)| self.compactions.held_back.contains(id))
+                && kept
+                    .iter()
+                    .all(|(id, _)| sheds_states || self.compactions.held_back.contains(id))
                 && !self.is_suspect(FileName::Segment(segment))
             {
-                return Some(Compaction::new(segment, kept));
+                return Some(Compaction::new(segment, kept, sheds_states));
             }
         }
         None

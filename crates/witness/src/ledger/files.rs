@@ -7,12 +7,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use quorate_protocol::ShardId;
-use quorate_protocol::ledger::{Ballot, Head, Record};
+use quorate_protocol::ledger::{Head, Record};
 use quorate_store::{Disk, GroupId, Options, Store, Want, unless_damaged};
 use serde::{Deserialize, Serialize};
 
-use super::Stamp;
-use super::format::{Entry, Header, State, encode};
+use super::format::{Entry, State};
+use super::prefix::Prefix;
 use crate::{Error, STORE_DIR};
 
 /// Opens a witness's store. Each shard's ledger is the group of that number, and the detached
@@ -29,62 +29,75 @@ pub fn open_as(
     opening: u64,
 ) -> Result<Store, Error> {
     // Recent records are read on the node's loop, to pass them on and to link new ones to them.
-    let options =
-        Options { segment_bytes, reserve_bytes, opening, is_cached: true, ..Options::default() };
+    let options = Options {
+        segment_bytes,
+        reserve_bytes,
+        opening,
+        is_cached: true,
+        sheds_states: true,
+        ..Options::default()
+    };
     Ok(Store::open(disk, STORE_DIR, options)?.0)
 }
 
 /// Names a prefix of a ledger to a lender.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Voucher {
+    /// It ends in an entry.
     head: Head,
-    /// The prefix's last record, since no other node may have that one.
+    entries: u64,
+    /// That entry's record, since no other node may have that one.
     last: Option<Record>,
 }
 
 impl Voucher {
-    /// Names a prefix that includes the first of these records. Others are surest to have a witnessed one.
-    pub fn over(store: &Store, shard: ShardId, records: Range<u64>) -> Result<Option<Self>, Error> {
-        let State { accepted, witnessed, .. } = State::read(store, shard)?;
-        let next = head(store, shard, records.end)?;
-        let nearer = next.filter(|next| next.length < witnessed.head.length);
-        let end = head(store, shard, store.last_index(shard.into()))?;
-        let heads = [nearer, Some(witnessed.head), next, Some(accepted.head), end];
-        let Some(head) = heads.into_iter().flatten().find(|it| it.length >= records.start) else {
+    /// Names a prefix that includes the first of these entries. Others are surest to have a witnessed one.
+    pub fn over(store: &Store, shard: ShardId, indexes: Range<u64>) -> Result<Option<Self>, Error> {
+        let [accepted, witnessed] = State::read(store, shard)?.prefixes();
+        let next = up_to_entry(store, shard, indexes.end)?;
+        let nearer = next.filter(|next| next.entries() < witnessed.entries());
+        let end = up_to_entry(store, shard, store.last_index(shard.into()))?;
+        let mut prefixes =
+            [nearer, Some(witnessed), next, Some(accepted), end].into_iter().flatten();
+        let Some(prefix) = prefixes.find(|it| it.entries() >= indexes.start) else {
             return Ok(None);
         };
-        let last = unless_damaged(Entry::read(store, shard, head.length))?;
-        Ok(Some(Self { head, last: last.map(|entry| entry.record) }))
+        let (head, entries) = (prefix.without_run().head, prefix.entries());
+        let last = unless_damaged(Entry::read(store, shard, entries))?;
+        Ok(Some(Self { head, entries, last: last.map(|entry| entry.record) }))
     }
 
-    /// How many of a lender's records are known to be those of the voucher's maker.
+    /// How many of a lender's entries are known to be those of the voucher's maker.
     pub fn shared_with(&self, lender: &Store, shard: ShardId) -> Result<u64, Error> {
-        if head(lender, shard, self.head.length)? == Some(self.head) {
-            return Ok(self.head.length);
+        if up_to_entry(lender, shard, self.entries)?.is_some_and(|it| it.head == self.head) {
+            return Ok(self.entries);
         }
-        let parent = head(lender, shard, self.head.length.saturating_sub(1))?;
-        let leads_there =
-            |it: &Head| self.last.as_ref().is_some_and(|last| it.after(last) == self.head);
-        Ok(parent.filter(leads_there).map_or(0, |it| it.length))
+        let parent = up_to_entry(lender, shard, self.entries.saturating_sub(1))?;
+        let leads_there = |it: &Prefix| {
+            let last = self.last.as_ref().filter(|_| it.head.length < self.head.length);
+            last.is_some_and(|last| {
+                it.ticking_to(self.head.length - 1).head.after(last) == self.head
+            })
+        };
+        Ok(parent.filter(leads_there).map_or(0, Prefix::entries))
     }
 }
 
-/// The stored prefix of that length, if its last record can be read.
-fn head(store: &Store, shard: ShardId, length: u64) -> Result<Option<Head>, Error> {
-    if !(1..=store.last_index(shard.into())).contains(&length) {
+/// The prefix that ends in that entry, if it can be read.
+fn up_to_entry(store: &Store, shard: ShardId, index: u64) -> Result<Option<Prefix>, Error> {
+    if !(1..=store.last_index(shard.into())).contains(&index) {
         return Ok(None);
     }
-    let header = unless_damaged(Header::read(store, shard, length))?;
-    Ok(header.map(|header| Head { length, digest: header.digest }))
+    unless_damaged(Prefix::up_to_entry(store, shard, index))
 }
 
-/// The position of the first damaged record without which the shard's ledger does not load.
+/// The index of the first damaged entry without which the shard's ledger does not load.
 pub fn obstacle(store: &mut Store, shard: ShardId) -> Result<Option<u64>, Error> {
     let group = shard.into();
     let checkpoint = unless_damaged(store.recover(group))?.and_then(|it| it.checkpoint);
-    for position in checkpoint.map_or(0, |it| it.index) + 1..=store.last_index(group) {
-        if unless_damaged(store.entry(group, position))?.is_none() {
-            return Ok(Some(position));
+    for index in checkpoint.map_or(0, |it| it.index) + 1..=store.last_index(group) {
+        if unless_damaged(store.entry(group, index))?.is_none() {
+            return Ok(Some(index));
         }
     }
     Ok(None)
@@ -128,19 +141,23 @@ pub(crate) fn shed_damaged_orders(store: &mut Store, shards: u32) -> Result<(), 
 /// The part before the damage goes too. It would count as witnessed, though it has no ballot of its
 /// own, and so any peer that lags would contradict it.
 pub fn give_up(store: &mut Store, shard: ShardId) -> Result<(), Error> {
-    let (group, mut state) = (GroupId::from(shard), State::read(store, shard)?);
-    state.promised = state.promised.max(state.accepted.ballot);
-    state.witnessed = Stamp { ballot: Ballot::default(), head: Head::EMPTY };
-    state.accepted = state.witnessed;
+    let (group, state) = (GroupId::from(shard), State::read(store, shard)?);
+    let state = State { promised: state.promised.max(state.accepted.ballot), ..State::default() };
     store.set_aside(group)?;
     store.drop_group(group);
-    store.set_state(group, &encode(&state));
+    state.write(store, shard);
     store.flush()
 }
 
 /// Whether the stored ledger is known to have that prefix.
 pub fn holds(store: &Store, shard: ShardId, prefix: Head) -> Result<bool, Error> {
-    Ok(prefix.length == 0 || head(store, shard, prefix.length)? == Some(prefix))
+    let mut known = Vec::from(State::read(store, shard)?.prefixes());
+    known.extend(up_to_entry(store, shard, store.last_index(shard.into()))?);
+    if known.iter().all(|it| it.head.length < prefix.length) {
+        return Ok(false);
+    }
+    let found = unless_damaged(Prefix::find(store, shard, &known, prefix.length))?;
+    Ok(found.is_some_and(|it| it.head == prefix))
 }
 
 /// Sets aside the ledgers of `shards`, out of `count`, and the detached orders. Their promises go too,

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 /// The part of a [`Directory`] that concerns reports.
 #[derive(Default, Serialize)]
 pub(super) struct Reports {
-    /// The position of each committee's last.
+    /// The index of each committee's last.
     newest: BTreeMap<Name, u64>,
     /// That of the first [`Record::EndOfElders`].
     end_of_elders: Option<u64>,
@@ -33,23 +33,23 @@ impl Reports {
         self.newest.get(committee).copied().unwrap_or(0)
     }
 
-    pub fn add(&mut self, position: u64, filing: &Filing) {
-        self.newest.insert(filing.committee, position);
+    pub fn add(&mut self, index: u64, filing: &Filing) {
+        self.newest.insert(filing.committee, index);
     }
 
-    pub fn end_elders(&mut self, position: u64) {
-        self.end_of_elders.get_or_insert(position);
+    pub fn end_elders(&mut self, index: u64) {
+        self.end_of_elders.get_or_insert(index);
     }
 
-    /// What it was after the first `length` records.
+    /// What it was after the first `length` entries.
     pub fn within(&self, store: &Store, shard: ShardId, length: u64) -> Result<Self, Error> {
         let mut newest = self.newest.clone();
-        for position in newest.values_mut() {
-            while *position > length {
-                *position = Header::read(store, shard, *position)?.earlier.parent;
+        for index in newest.values_mut() {
+            while *index > length {
+                *index = Header::read(store, shard, *index)?.earlier.parent;
             }
         }
-        newest.retain(|_, position| *position > 0);
+        newest.retain(|_, index| *index > 0);
         Ok(Self { newest, end_of_elders: self.end_of_elders.filter(|it| *it <= length) })
     }
 }
@@ -58,24 +58,23 @@ impl<'a> View<'a> {
     /// The committees that were founded before there were reports.
     pub fn elders(&self) -> impl Iterator<Item = Name> + 'a {
         let Directory { reports, .. } = self.directory;
-        self.directory.committees(self.head.length.min(reports.end_of_elders.unwrap_or(u64::MAX)))
+        self.directory.committees(self.entries().min(reports.end_of_elders.unwrap_or(u64::MAX)))
     }
 
     /// A committee's reports since the last pardon that `live` shows, the newest first.
     pub fn reports(&self, live: &Epoch) -> Result<Vec<Filing>, Error> {
-        let (mut position, mut all) =
-            (self.directory.reports.newest(&live.committee()), Vec::new());
-        while position > 0 {
+        let (mut index, mut all) = (self.directory.reports.newest(&live.committee()), Vec::new());
+        while index > 0 {
             let Entry { header, record: Record::Report(filing) } =
-                Entry::read(self.store, self.shard, position)?
+                Entry::read(self.store, self.shard, index)?
             else {
-                return Err(unreadable(format!("record {position} should be a report")));
+                return Err(unreadable(format!("record {index} should be a report")));
             };
             if filing.since < live.reports_since() {
                 break;
             }
-            all.extend((position <= self.head.length).then_some(*filing));
-            position = header.earlier.parent;
+            all.extend((index <= self.entries()).then_some(*filing));
+            index = header.earlier.parent;
         }
         Ok(all)
     }

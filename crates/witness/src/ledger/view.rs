@@ -10,7 +10,8 @@ use quorate_protocol::{Birth, Epoch, EpochNumber, Generation, GenerationId, Link
 use quorate_store::{Snapshot, Store};
 
 use super::directory::{Directory, Place};
-use super::format::{Entry, Header, Stored, decode};
+use super::format::{Entry, Stored};
+use super::prefix::Prefix;
 use crate::Error;
 
 /// A shard's ledger as of one head. It reveals nothing that came later.
@@ -21,29 +22,52 @@ pub struct View<'a> {
     pub(super) store: &'a Store,
     pub(super) directory: &'a Directory,
     pub(super) shard: ShardId,
-    pub(super) head: Head,
+    pub(super) prefix: Prefix,
 }
 
 impl<'a> View<'a> {
     /// The end of what it shows.
     pub fn head(&self) -> Head {
-        self.head
+        self.prefix.head
     }
 
     /// The records that follow the first `after`: about `max_bytes` of them, and at least one
-    /// unless there are none.
+    /// unless there are none. A run of ticks is one.
     pub fn records(&self, after: u64, max_bytes: usize) -> Result<Vec<Record>, Error> {
-        if after >= self.head.length {
+        if after >= self.head().length {
             return Ok(Vec::new());
         }
-        let entries = self.store.read(self.shard.into(), after + 1, max_bytes)?;
-        let within = entries.iter().take((self.head.length - after) as usize);
-        within.map(|bytes| Ok(decode::<Entry>(bytes)?.record)).collect()
+        self.records_after(Prefix::find(self.store, self.shard, &[self.prefix], after)?, max_bytes)
+    }
+
+    pub(super) fn records_after(
+        &self,
+        mut base: Prefix,
+        max_bytes: usize,
+    ) -> Result<Vec<Record>, Error> {
+        let run = |from, to| (from < to).then(|| Record::Ticks(to - from));
+        let (mut records, indexes) = (Vec::new(), base.entries() + 1..=self.entries());
+        if !indexes.is_empty() {
+            let entries = self.store.read(self.shard.into(), *indexes.start(), max_bytes)?;
+            for (index, bytes) in indexes.zip(entries) {
+                let Entry { header, record } = Entry::decode(&bytes)?;
+                records.extend(run(base.ticks.all, header.ticks.all).into_iter().chain([record]));
+                base = header.prefix(index);
+            }
+        }
+        if base.entries() == self.entries() {
+            records.extend(run(base.ticks.all, self.prefix.ticks.all));
+        }
+        Ok(records)
+    }
+
+    pub(super) fn entries(&self) -> u64 {
+        self.prefix.entries()
     }
 
     /// The shard's committees, in order of name.
     pub fn committees(&self) -> impl Iterator<Item = Name> + 'a {
-        self.directory.committees(self.head.length)
+        self.directory.committees(self.entries())
     }
 
     /// Those from `start` on that may hold `key`, in order of name. This reads no disk.
@@ -52,7 +76,7 @@ impl<'a> View<'a> {
         key: Option<&PublicKey>,
         start: Bound<Name>,
     ) -> impl Iterator<Item = Name> + use<'a> {
-        self.directory.names_from(key, start, self.head.length)
+        self.directory.names_from(key, start, self.entries())
     }
 
     /// The number of a committee's newest epoch. This seldom reads the disk.
@@ -63,25 +87,21 @@ impl<'a> View<'a> {
     /// A committee's newest epoch.
     pub fn epoch(&self, committee: &Name) -> Result<Option<Arc<Epoch>>, Error> {
         let Some(place) = self.newest(committee)? else { return Ok(None) };
-        Ok(Some(Entry::read_link(self.store, self.shard, place.position)?.0.epoch().clone()))
+        Ok(Some(Entry::read_link(self.store, self.shard, place.index)?.0.epoch().clone()))
     }
 
     /// The newest epochs of the last `count` committees to change, the latest first. It walks them all.
     pub fn latest_epochs(&self, count: usize) -> Result<Vec<Arc<Epoch>>, Error> {
-        let within = self.directory.newest_links().filter(|at| *at <= self.head.length);
-        let mut positions = BinaryHeap::from_iter(within);
+        let within = self.directory.newest_links().filter(|at| *at <= self.entries());
+        let mut indexes = BinaryHeap::from_iter(within);
         let read = |at| Ok(Entry::read_link(self.store, self.shard, at)?.0.epoch().clone());
-        std::iter::from_fn(|| positions.pop()).take(count).map(read).collect()
+        std::iter::from_fn(|| indexes.pop()).take(count).map(read).collect()
     }
 
     /// The prefix up to its last generation, or else up to its first record.
     pub fn beginning(&self) -> Result<Head, Error> {
-        match self.directory.last_generation(self.head.length).unwrap_or(self.head.length.min(1)) {
-            0 => Ok(Head::EMPTY),
-            length => {
-                Ok(Head { length, digest: Header::read(self.store, self.shard, length)?.digest })
-            }
-        }
+        let index = self.directory.last_generation(self.entries()).unwrap_or(self.entries().min(1));
+        Ok(Prefix::up_to_entry(self.store, self.shard, index)?.head)
     }
 
     /// The link that made this epoch, if the view reaches it.
@@ -104,19 +124,19 @@ impl<'a> View<'a> {
         Chain {
             stored: self.store.snapshot(self.shard.into()),
             shard: self.shard,
-            length: self.head.length,
+            length: self.entries(),
             newest: self.directory.newest(committee),
         }
     }
 
     /// The records that are not links, in order.
     pub fn landmarks(&self) -> impl Iterator<Item = &'a Record> + 'a {
-        self.directory.landmarks(0, self.head.length)
+        self.directory.landmarks(0, self.entries())
     }
 
     /// The newest placement, or `None` while the charter's plan holds.
     pub fn placement(&self) -> Option<&'a Placement> {
-        self.directory.placements(self.head.length).next()
+        self.directory.placements(self.entries()).next()
     }
 
     /// The shard's latest, as far as the view reaches.
@@ -126,7 +146,7 @@ impl<'a> View<'a> {
 
     /// The id of that generation, unless an older release began it.
     pub fn generation_id(&self) -> Option<GenerationId> {
-        self.directory.landmarks(0, self.head.length).rev().find_map(|record| match record {
+        self.directory.landmarks(0, self.entries()).rev().find_map(|record| match record {
             Record::Birth(birth) => Some(birth.id()),
             _ => None,
         })
@@ -143,17 +163,17 @@ impl<'a> View<'a> {
             Record::Generation(generation) => Some(*generation),
             _ => None,
         };
-        self.directory.landmarks(0, self.head.length).filter_map(generation)
+        self.directory.landmarks(0, self.entries()).filter_map(generation)
     }
 
     /// The version of the roster that witnesses the shard.
     pub fn witnesses(&self) -> u64 {
-        self.directory.witnesses(self.head.length)
+        self.directory.witnesses(self.entries())
     }
 
     fn newest(&self, committee: &Name) -> Result<Option<Place>, Error> {
         match self.directory.newest(committee) {
-            Some(newest) => newest.within(self.store, self.shard, self.head.length),
+            Some(newest) => newest.within(self.store, self.shard, self.entries()),
             None => Ok(None),
         }
     }
@@ -188,11 +208,11 @@ fn links(
     let mut links = Vec::new();
     let Some(newest) = newest else { return Ok(links) };
     let Some(end) = newest.numbered(stored, shard, last)? else { return Ok(links) };
-    let mut position = end.position;
+    let mut index = end.index;
     for _ in first.max(1)..=end.number {
-        let (link, earlier) = Entry::read_link(stored, shard, position)?;
+        let (link, earlier) = Entry::read_link(stored, shard, index)?;
         links.push(link);
-        position = earlier.parent;
+        index = earlier.parent;
     }
     links.reverse();
     Ok(links)

@@ -24,6 +24,10 @@ fn grow(world: &mut World, records: usize) {
             world.append(0, Record::Report(filing.into()));
         }
         world.run(5);
+        while world.rng.random_bool(0.5) {
+            world.append(0, Record::Ticks(1));
+            world.run(3);
+        }
     }
 }
 
@@ -46,10 +50,12 @@ fn check(world: &World, node: NodeId) {
             Record::Report(filing) => reports.push(*filing.clone()),
             _ => {}
         }
+        let view = world.witness(node).view(0, head).unwrap().expect("the prefix is held");
+        let rest = world.witness(node).accepted(0).records(head.length, usize::MAX).unwrap();
+        assert_eq!(rest.iter().fold(head, Head::after), world.shards[0].head());
         if head.length % 17 != 1 && head != world.shards[0].head() {
             continue;
         }
-        let view = world.witness(node).view(0, head).unwrap().expect("the prefix is held");
         assert_eq!(view.generation(), generation);
         assert!(view.committees().eq(chains.keys().copied()));
         for (name, chain) in &chains {
@@ -122,6 +128,36 @@ fn views_agree_with_a_scan_through_checkpoints_restarts_and_orphans() {
     [0, 3].into_iter().for_each(|node| world.restart(node));
     check(&world, 0);
     check(&world, 3);
+}
+
+/// Two witnesses hold more or fewer ticks of the run than the ledger that wins, and then an orphan.
+#[test]
+fn ledgers_may_part_anywhere_in_a_run_of_ticks_that_is_partly_witnessed() {
+    for (orphaned, kept) in (0..3).flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        let mut world = World::founded(1, 5, 1);
+        let tick = |world: &mut World, count| {
+            (0..count).for_each(|_| _ = world.append(0, Record::Ticks(1)))
+        };
+        world.elect(0, 0);
+        world.rotate(0);
+        tick(&mut world, 3);
+        world.expect_within(10_000, "gossip", World::has_converged);
+        let witnessed = world.shards[0].head();
+        world.isolate([0, 1]);
+        tick(&mut world, orphaned);
+        world.rotate_to(0, fixtures::name("orphan"), 0);
+        world.run(100);
+        world.restart(1);
+        world.lose_records(0, witnessed.length);
+        world.elect_unanimously(0, 2);
+        world.expect_within(5_000, "the sweep", |world| world.shards[0].is_serving());
+        tick(&mut world, kept);
+        world.rotate(0);
+        tick(&mut world, 2);
+        world.heal();
+        world.expect_within(10_000, "gossip", World::has_converged);
+        (0..5).for_each(|node| check(&world, node));
+    }
 }
 
 #[test]

@@ -59,7 +59,10 @@ impl Run {
         let shard = world.rng.random_range(0..world.shards.len() as ShardId);
         let is_serving = world.shards[shard as usize].is_serving();
         match world.rng.random_range(0..100) {
-            0..25 if is_serving => _ = world.rotate(shard),
+            0..25 if is_serving => {
+                world.rotate(shard);
+                (0..world.now % 4).for_each(|_| _ = world.append(shard, Record::Ticks(1)));
+            }
             0..25 if world.shards[shard as usize].leader.is_none() => self.elect(shard),
             25..35 if world.is_up(node) => _ = world.start_refresh(node, &[shard]),
             35..39 => self.elect(shard),

@@ -71,6 +71,9 @@ impl Shard {
     }
 
     fn push(&mut self, record: Record) {
+        if let Record::Ticks(count @ 2..) = record {
+            return (0..count).for_each(|_| self.push(Record::Ticks(1)));
+        }
         let head = self.head().after(&record);
         self.parents.insert(head.digest, self.head());
         self.log.push((record, head));
