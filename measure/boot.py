@@ -39,10 +39,11 @@ COUNTS = {
     "writes": "peer_writes_total",
     "sent_bytes": "peer_sent_bytes_total",
     "steps": "core_steps_total",
+    "witness_frames": "witness_frames",
     "witness_syncs": 'wait_seconds_count{stage="disk-witness"}',
     "witness_disk_s": 'wait_seconds_sum{stage="disk-witness"}',
 }
-REPORTED = ["void", "p99_ms", "node_cores", "elections", "violations", "unanswered"]
+REPORTED = ["void", "p50_ms", "p99_ms", "node_cores", "elections", "violations", "unanswered"]
 
 
 class Miss(Exception):
