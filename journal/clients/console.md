@@ -49,3 +49,4 @@ reference, and finding the start of an id may take hundreds of reads.
 | A gap from before the founding was shown | Gaps are the shard's | They are left out. A loss still gets a quiet line, since a fast clock may have dated the founding too late |
 | An accusation was not shown | It is part of the nonce | It is named. Over plain HTTP from another machine a browser has no SHA-256, so there only its fingerprint is |
 | A pinned alarm covered "Out of date" | Both stuck to the top | The alarm sticks below it |
+| An approval showed no time | No view has one | It asks for the certificate with the times of its votes |

@@ -225,6 +225,18 @@ export class Committee {
   }
 
   /**
+   * When the shard logged the last vote on a decision that has ended.
+   * @param {string} id
+   */
+  lastVoteMs(id) {
+    return this.once(`last vote ${id}`, async () => {
+      /** @type {{voted_ms?: number[]}} */
+      const { voted_ms } = await this.get(`/decisions/${id}/certificate`, { times: "true" });
+      return voted_ms && Math.max(...voted_ms);
+    });
+  }
+
+  /**
    * Returns at the committee's next event, or when the time is up.
    * @param {number} waitMs
    */

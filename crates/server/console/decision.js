@@ -200,6 +200,12 @@ export async function wholeDecision(committee, view, live, { query }) {
   const payload = await attempt(async () =>
     wholePayload(await committee.request(id), query.get("as") === "hex"),
   );
+  const approved =
+    tally.outcome === "approved" &&
+    (await attempt(async () => {
+      const ms = await committee.lastVoteMs(id);
+      return ms !== undefined && time(ms);
+    }));
   const epoch = link(committeeAddress(name, "epochs", tally.epoch), `Epoch ${tally.epoch}`);
   return [
     titleWithin(name, "decision", verdict(view)),
@@ -214,6 +220,7 @@ export async function wholeDecision(committee, view, live, { query }) {
         ["Id", code(id)],
         ["Opened by", [nameCell(signers.author), " ", wholeKey(signers.author.key)]],
         ["Opened", time(view.opened_ms)],
+        ["Approved", approved],
         ["Expires", isOpen && time(view.deadline_ms)],
         ["Expired", tally.outcome === "expired" && time(view.deadline_ms)],
         ["Judged by", [epoch, tally.epoch < live.epoch && `; epoch ${live.epoch} is live`]],

@@ -256,6 +256,7 @@ void test("a held approval says so and why, wherever it shows, and an open page 
   await follow(item("Loot").getByRole("link", { name: "Decision" }));
   await fitsAPhone("held-decision");
   assert.match(await textOf(card("Votes")), /bob revoked since 1 ✓ approved/);
+  assert.match(await textOf(card("Request")), /Opened \d+.* Approved \d+/);
 });
 
 void test("only the service's word clears an approval", async () => {
