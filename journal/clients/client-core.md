@@ -67,7 +67,7 @@ A page names its epochs by place, so Python decodes each once. Each shard's thre
 
 | Rule | Why |
 |---|---|
-| Resuming a watch | Neither copy contains the other. Python's position is exact after each event, and its lookout lets committees take turns. Rust reads committees side by side, and tells of what it cannot read. The two saved forms differ too |
+| Resuming a watch, which [moved later](one-watch.md) | Neither copy contains the other. Python's position is exact after each event, and its lookout lets committees take turns. Rust reads committees side by side, and tells of what it cannot read. The two saved forms differ too |
 | The executor's queue | It keeps approvals in a database and pays many at once. It shares only `Clearance` and `Bookmark` |
 | The command line's pins on disk, and its walk along a chain | They record the lineage and the user's choice under file locks. I put its certificates through the core, and took that out again: both call the same `Certificate::verify`, and its hint about `fleet trust` was lost |
 | Choosing nodes, and pacing retries | gRPC batches by shard, and HTTP stays with one node. Only the judgment of doubt is common |

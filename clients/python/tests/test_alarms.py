@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from proxy import BUSY, script
 
 from quorate import Config, Guardian, Member, PrivateKey, RecoveryQuorum, Unknown
-from quorate.lookout import Lookout
 
 
 @pytest.fixture
@@ -155,33 +154,28 @@ def test_the_alarms_of_one_of_the_keys_committees_keep_none_of_another_waiting(
 
 
 def test_a_slow_look_gives_no_alarm_of_a_proposal_that_has_ended_meanwhile(
-    client, vault, eviction, notary, alice, bob, carol, monkeypatch
+    proxy, vault, eviction, notary, alice, bob, carol
 ):
     has_read, may_end = threading.Event(), threading.Event()
-    tend, alarming = Lookout.tend, Lookout._alarming
 
-    def slowly(lookout):
-        if views := alarming(lookout):
+    def slowly(path, answer):
+        if "/proposals?" in path:
             has_read.set()
             may_end.wait(60)
-        return views
+        # That keeps the watch behind until its first look.
+        return BUSY if "/events" in path and not has_read.is_set() else answer
 
-    # A shard that is down keeps the watch behind, and each look waiting.
-    monkeypatch.setattr(Lookout, "tend", lambda lookout, is_behind: tend(lookout, True))
-    monkeypatch.setattr(Lookout, "_alarming", slowly)
-    watch = client.watch(vault.pending().position)
+    watch = proxy.client.watch(vault.pending().position)
     takeover = vault.propose(eviction, notary)
+    proxy.alter = slowly
     assert next_alarm(watch) == "recovery"
-    while not has_read.is_set():
-        assert watch.poll(0.1) is None
     for member in (alice, bob, carol):
         if takeover.veto(member).outcome == "vetoed":
             break
     while next(watch).item.outcome != "vetoed":
         pass
     may_end.set()
-    watch._lookout._thread.join()
-    assert watch.poll(0.5) is None
+    assert watch.poll(2) is None
 
 
 def test_an_invited_key_gets_its_alarm_while_the_history_cannot_be_read(

@@ -198,7 +198,7 @@ def test_a_position_that_is_damaged_or_of_another_network_is_refused(client, com
         with pytest.raises(quorate.Invalid, match=r"(?i)position"):
             quorate.from_json(flipped, Position)
     with pytest.raises(quorate.Invalid, match="another network"):
-        client.watch(watch.position.sealed("0" * 64))
+        client.watch(structs.replace(watch.position, network="0" * 64, checksum=None))
 
 
 def test_no_new_epoch_holds_a_number_that_json_readers_round(

@@ -2,6 +2,7 @@
 
 import json
 import math
+import time
 from collections import Counter
 from datetime import timedelta
 from unittest.mock import ANY
@@ -72,8 +73,7 @@ def test_no_watch_misses_or_repeats_what_happened_before_a_restart(
     end = (committee.open(b"the end", alice).id, "open")
     for way, position in positions.items():
         watch = client.watch(quorate.from_json(quorate.to_json(position), Position))
-        # A position that was never watched from knows no epoch, and a founding shows no time.
-        wanted = [*expected, end, *[("epoch", 1)] * (way == "inbox")]
+        wanted = [*expected, end]
         assert Counter(told(watch.poll(30)) for _ in wanted) == Counter(wanted), way
         assert watch.poll(0.2) is None, way
 
@@ -104,7 +104,7 @@ def test_a_position_of_version_1_repeats_rather_than_misses(client, committee, a
     cursors = [{"generation": 0, "sequence": 2**40}]
     saved = json.dumps({"cursors": cursors, "committee": committee.name, "key": None, "version": 1})
     heard, _ = hear(client, saved, (decision.id, "approved"))
-    assert heard == [(decision.id, "open"), ("epoch", 1), (decision.id, "approved")]
+    assert heard == [("epoch", 1), (decision.id, "open"), (decision.id, "approved")]
 
 
 def test_what_cannot_be_recovered_is_reported_once(proxy, proxied, committee, alice):
@@ -131,21 +131,62 @@ def test_what_cannot_be_recovered_is_reported_once(proxy, proxied, committee, al
     assert told(watch.poll(30)) == (later.id, "open")
 
 
+def test_a_report_that_comes_during_a_recovery_is_told(proxy, proxied, committee, alice, bob):
+    watch = proxied.watch()
+
+    def report(path, answer):
+        if "/history" in path:
+            committee.report(bob.public_key, alice)
+            proxy.alter = lambda path, answer: answer
+        return EXPIRED if "sequence=" in path else answer
+
+    proxy.alter = report
+    assert watch.poll(30).reported.stolen == bob.public_key
+
+
+def test_an_inbox_that_was_only_listed_hears_of_a_freeze_by_reports(proxy, committee, alice, bob):
+    position = proxy.client.inbox(bob.public_key).position
+    for key in (alice, bob):
+        committee.report(bob.public_key, key)
+    proxy.alter = lambda path, answer: EXPIRED if "sequence=" in path else answer
+    assert told(proxy.client.watch(position).poll(30)) == ("epoch", 2)
+
+
+def test_what_ends_during_a_first_look_is_told(proxy, committee, alice, bob):
+    decision = approve(committee.open(b"not in bob's inbox", alice), bob)
+    time.sleep(0.01)
+    committee.open(b"moves the shard's time on", alice)
+    position, pages = proxy.client.inbox(bob.public_key).position, []
+    own = f"/{quorate.shard_of(committee.name, len(position.cursors))}/events?"
+
+    def end(path, answer):
+        if own not in path:
+            return answer
+        decision.approve(alice)
+        pages.append(answer)
+        return answer if len(pages) == 1 else EXPIRED
+
+    proxy.alter = end
+    watch = proxy.client.watch(position)
+    assert (decision.id, "approved") in map(told, iter(lambda: watch.poll(30), None))
+
+
 def test_a_refusal_ends_no_watch_if_the_shard_went_back_while_it_was_catching_up(
     proxy, proxied, committee, restart, alice
 ):
     watch = proxied.watch()
     missed = committee.open(b"missed", alice)
+    lost = watch.position.memories[0]["bookmark"]
     restart()
 
     def go_back(path, answer):
         if "/history" in path:
             proxy.alter = lambda path, answer: answer
             return EXPIRED | {"code": "invalid"}
-        return answer | {"bookmark": "of_a-lost-generation"} if "bookmark" in answer else answer
+        return answer | {"bookmark": lost} if "bookmark" in answer else answer
 
     proxy.alter = go_back
-    with pytest.raises(Unknown, match="restarted again"):
+    with pytest.raises(Unknown, match="busy"):
         watch.poll(30)
     assert told(watch.poll(30)) == (missed.id, "open")
 

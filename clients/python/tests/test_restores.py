@@ -5,12 +5,14 @@ import shutil
 import time
 from datetime import timedelta
 from hashlib import sha256
+from pathlib import Path
 
 import pytest
 from conftest import Cli
+from msgspec.structs import replace
 from test_restarts import EXPIRED, approve, told
 
-from quorate import Client, CursorExpired, Invalid, Position, Refused, from_json, to_json
+from quorate import Client, Cluster, CursorExpired, Invalid, Position, Refused, from_json, to_json
 
 LIMITED = {"error": "refused", "code": "limit_reached", "message": "", "details": {}}
 
@@ -141,14 +143,32 @@ def test_a_watch_tells_a_proposal_that_makes_a_lost_epoch_again(fleet, config, a
 
 
 def test_a_position_without_hashes_opens_and_repeats_nothing(proxy, committee, alice):
-    old = json.loads(to_json(committee.watch().position))
-    old["memories"][0].pop("hashes", None)
+    now = json.loads(to_json(committee.watch().position))
+    memory = {"since_ms": now["memories"][0]["since_ms"], "surveyed": True}
+    memory |= {"epochs": {committee.name: 1}, "items": {}, "gaps": [], "scope": 0}
+    old = now | {"version": 2, "memories": [memory]}
+    del old["unread"]
     sealed = json.dumps(list(old.values())[:-1], separators=(",", ":"))
     old["checksum"] = sha256(sealed.encode()).hexdigest()
     decision = committee.open(b"pay", alice)
     proxy.alter = lambda path, answer: EXPIRED if "sequence=" in path else answer
     watch = proxy.client.watch(from_json(json.dumps(old), Position))
     assert told(watch.poll(30)) == (decision.id, "open")
+
+
+def test_a_position_of_0_7_0_keeps_what_it_has_told_and_what_it_owes(cluster):
+    saved = Path(__file__).with_name("position-0.7.0.json").read_text()
+    with pytest.raises(Invalid, match="checksum"):
+        from_json(saved.replace('"due"', '"open"'), Position)
+    old = from_json(saved, Position)
+    with Client(replace(Cluster.load(cluster), network=old.network)) as client:
+        watch = client.watch(old)
+        items = watch.position.memories[1]["items"]
+        [due] = (id for id, it in old.memories[1]["items"].items() if "due" in it)
+        assert told(watch.poll(0)) == (due, "open")
+    assert items.keys() == old.memories[1]["items"].keys()
+    [alarms] = (it["alarms"] for it in items.values() if "alarms" in it)
+    assert alarms == {"recovery": False, "waiting": True, "veto_weight": 1}
 
 
 @pytest.mark.parametrize("has_expired", [False, True])

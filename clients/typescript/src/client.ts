@@ -10,7 +10,8 @@ import { type Pin, fieldsOf } from "./proofs.js";
 import { reportAll } from "./reports.js";
 import type { StreamOptions } from "./streams.js";
 import { Transport } from "./transport.js";
-import type { Abortable } from "./waiting.js";
+import type { Abortable, Persistent } from "./waiting.js";
+import { type Pending, type Position, Watch } from "./watch.js";
 import type { Committees, Hash, NetworkView, PublicKey, Write } from "./wire.js";
 import { type Reply, orThrow, submitAll, unsent } from "./writes.js";
 
@@ -80,6 +81,24 @@ export class Client {
   /** The certificates of decisions as they end, through any outage. */
   feed(options: FeedOptions): Promise<AsyncGenerator<FeedPage, void>> {
     return startFeed(this, options);
+  }
+
+  /** What is open in a committee, or what a key can vote on. Unless `partial`, every shard must answer. */
+  async pending(
+    of: { committee: string } | { key: PublicKey },
+    options: Abortable & { partial?: boolean } = {},
+  ): Promise<Pending> {
+    const shards = (await this.network(options)).shards.length;
+    return this.session.run(
+      "pending",
+      { ...of, shards, partial: options.partial ?? false },
+      options,
+    );
+  }
+
+  /** Events after the `position` of a pending list, or of an earlier watch. Never pay on an event. */
+  watch(position: Position, options: Persistent = {}): Watch {
+    return new Watch(this.session, position, options);
   }
 
   /** Reports a stolen key in many committees, with one signature. Each result stands in its place. */

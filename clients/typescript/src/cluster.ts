@@ -43,7 +43,7 @@ const FIELDS: Record<keyof Cluster, (value: unknown) => boolean> = {
 /** It does not open the files that the text names, which an offline verifier may lack. */
 export function parseCluster(toml: string): Cluster {
   const flawed = (why: string) => new Invalid(`the cluster file ${why}`);
-  const fields = parseToml(toml, "the cluster file");
+  const fields = parseToml(toml);
   for (const name of ["version", "network", "fleet_genesis", "nodes", ...Object.keys(fields)]) {
     if (!Object.hasOwn(FIELDS, name)) throw flawed(`has an unknown field, ${name}`);
     if (!FIELDS[name as keyof Cluster](fields[name])) throw flawed(`has no valid ${name}`);
@@ -59,13 +59,13 @@ export function trustOf(cluster: Cluster): object {
   return { network, fleet_genesis, nodes, distrusted: distrusted_keys };
 }
 
-export function parseToml(toml: string, what: string): Record<string, unknown> {
+function parseToml(toml: string): Record<string, unknown> {
   try {
     return parse(toml.replace(/^\uFEFF/, ""));
   } catch (error) {
     // The parser's own message quotes the file, which may hold a token.
     throw error instanceof TomlError
-      ? new Invalid(`${what} is not TOML at line ${error.line}`)
+      ? new Invalid(`the cluster file is not TOML at line ${error.line}`)
       : error;
   }
 }

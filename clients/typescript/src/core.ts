@@ -7,7 +7,7 @@
 import { compiled } from "#host";
 import { type ErrorBody, Failure, Invalid, Refused, Unrecognized, failureOf } from "./errors.js";
 import { PATIENCE_MS, type Transport } from "./transport.js";
-import { type Abortable, Attempts, Mailbox } from "./waiting.js";
+import { type Abortable, Attempts, Mailbox, sleep } from "./waiting.js";
 
 /** The exports of `binding/lib.rs`. */
 interface Binding {
@@ -62,9 +62,14 @@ export function call<T>(operation: string, fields: object): T {
   return enter(binding.call, `${operation} ${JSON.stringify(fields)}`).value as T;
 }
 
-/** Names a committee, a feed or an inbox, which the core keeps while this lives. */
+/** Names something that the core keeps while this lives. */
 export interface Handle {
   toJSON(): number;
+}
+
+interface Running extends Abortable {
+  /** Hears of each time that the task has come to wait. */
+  onStep?: () => void;
 }
 
 /** What one client has verified of its network. */
@@ -95,7 +100,7 @@ export class Session {
     }
   }
 
-  async run<T>(operation: string, fields: object, { signal }: Abortable = {}): Promise<T> {
+  async run<T>(operation: string, fields: object, { signal, onStep }: Running = {}): Promise<T> {
     const [task, answers, ending] = [++lastNumber, new Mailbox<Answer>(), new AbortController()];
     let [underWay, posts]: [number, Attempts?] = [0];
     try {
@@ -113,6 +118,7 @@ export class Session {
           );
           underWay += 1;
         }
+        onStep?.();
         const answer = (await answers.take(signal)) as Answer;
         underWay -= 1;
         if ("body" in answer) step = enter(binding.resume_task, answer.body, task, answer.id, 0);
@@ -131,6 +137,7 @@ export class Session {
   }
 
   #get({ path, query, wait_ms, is_glance }: Ask, signal: AbortSignal): Promise<string> {
+    if (!path) return sleep(wait_ms, signal).then(() => "");
     const search = new URLSearchParams(wait_ms ? { ...query, wait_ms: `${wait_ms}` } : query);
     const target = search.size ? `${path}?${search.toString()}` : path;
     const attempts = is_glance ? new Attempts(PATIENCE_MS) : undefined;

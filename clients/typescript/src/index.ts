@@ -16,5 +16,6 @@ export { verifyCertificate, verifyChain } from "./proofs.js";
 export type { Geneses, StreamOptions } from "./streams.js";
 export type { Abortable, Persistent } from "./waiting.js";
 export { type TypedData, type Wallet, walletSigner } from "./wallet.js";
+export type { Pending, Position, Watch } from "./watch.js";
 export type * as wire from "./wire.js";
 export type { Reply } from "./writes.js";

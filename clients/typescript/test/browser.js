@@ -15,8 +15,11 @@ after(() => browser.close());
 /** Gives the page's origin. */
 export async function servePage(t, { folder, save }, pinned) {
   const port = await freePorts();
-  await save("pins.toml", pinned.map((it) => `"${it.name}" = "${it.genesis}"\n`).join(""));
-  const options = `--cluster demo/cluster.toml --pins pins.toml --origin http://localhost:${port} --port ${port}`;
+  await save(
+    "pins.json",
+    JSON.stringify(Object.fromEntries(pinned.map((it) => [it.name, it.genesis]))),
+  );
+  const options = `--cluster demo/cluster.toml --pins pins.json --origin http://localhost:${port} --port ${port}`;
   const server = spawn("node", [SERVER, ...options.split(" ")], {
     cwd: folder,
     stdio: ["ignore", "pipe", "inherit"],

@@ -3,13 +3,14 @@ import { generateKeyPairSync } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { inspect } from "node:util";
 import { Client, Held, Invalid, PrivateKey, parseCluster } from "quorate";
 import { successor, verifyCertificate, verifyChain, voter } from "quorate";
 import { loadKey } from "quorate/node";
 import { alice, approved, bob, carol, first, foundOn, startCluster } from "./cluster.js";
 
-const { client, cluster, cli, save, folder } = await startCluster({ isGuarded: true });
+const { client, cluster, cli, save, folder, nodes } = await startCluster({ isGuarded: true });
 const enact = async (committee, changes, ...more) =>
   committee.enact(successor(await committee.refresh(), changes), [alice, carol, ...more]);
 const hasItems = (batch) => batch.items.length > 0;
@@ -141,6 +142,48 @@ test("an inbox of any committee gives the rotation that invites its key", async 
   await inbox.return();
   assert.equal(rotation.committee.genesis, committee.genesis);
   assert.equal((await rotation.vote("approve", dana)).tally.consents_missing, 0);
+});
+
+test("a watch that is saved after each event misses none, and repeats none, across a restart", async () => {
+  const committee = await foundOn(client);
+  const early = await committee.open({ payload: "early" }, alice);
+  const { decisions, position } = await client.pending({ committee: committee.name });
+  assert.equal(decisions[0].id, early.id);
+  await early.vote("withdraw", alice);
+  const unseen = await approved(committee, "unseen", alice, bob);
+  for (const step of ["down", "up"]) await nodes(step);
+  const last = await committee.open({ payload: "last" }, alice);
+  let [saved, told] = [JSON.stringify(position), []];
+  while (told.at(-1)?.[0] !== last.id) {
+    const watch = client.watch(JSON.parse(saved));
+    for await (const { change } of watch) {
+      told.push([change.item.id, change.item.outcome]);
+      break;
+    }
+    saved = JSON.stringify(watch.position);
+  }
+  const due = [
+    [early.id, "withdrawn"],
+    [unseen.id, "open"],
+    [unseen.id, "approved"],
+    [last.id, "open"],
+  ];
+  assert.deepEqual(told, due);
+  assert.throws(() => client.watch({ ...position, committee: "other" }), /checksum/);
+});
+
+test("an alarm passes thousands of events that a slow watcher has yet to take", async () => {
+  const committee = await foundOn(client, { rotation_delay_ms: 3_600_000 });
+  const { position } = await client.pending({ committee: committee.name });
+  const flood = await committee.openMany(Array(2500).fill({ payload: "noise" }), alice);
+  await enact(committee, { remove: ["bob"] });
+  const alarms = [];
+  for await (const { alarm } of client.watch(position)) {
+    if (alarms.push(Boolean(alarm)) === flood.length + 2) break;
+    if (!alarms.includes(true)) await setTimeout(200);
+  }
+  assert.ok(alarms.indexOf(true) < 1000);
+  assert.equal(alarms.filter(Boolean).length, 1);
 });
 
 test("a signal ends a wait and both streams", async () => {

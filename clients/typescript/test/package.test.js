@@ -31,8 +31,8 @@ test("the examples of its page compile strictly, and run", async () => {
 
 test("it serves the page", async (t) => {
   const port = await freePorts();
-  await save("pins.toml", `vault = "${"1".repeat(64)}"`);
-  const options = `--cluster demo/cluster.toml --pins pins.toml --origin http://localhost:${port} --port ${port}`;
+  await save("pins.json", JSON.stringify({ vault: "1".repeat(64) }));
+  const options = `--cluster demo/cluster.toml --pins pins.json --origin http://localhost:${port} --port ${port}`;
   const server = spawn("node_modules/.bin/quorate-page", options.split(" "), { cwd: folder });
   t.after(() => server.kill());
   await once(server.stdout, "readable");

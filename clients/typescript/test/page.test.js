@@ -258,7 +258,7 @@ test("its server tells a stranger no secret, and refuses other origins", async (
       "--cluster",
       join(inFolder, "demo/cluster.toml"),
       "--pins",
-      "pins.toml",
+      "pins.json",
       "--origin",
       at,
     );
@@ -268,6 +268,6 @@ test("its server tells a stranger no secret, and refuses other origins", async (
     start("https://firm.example", (await startCluster()).folder),
     /ask for no token/,
   );
-  await save("pins.toml", `a.b = "${committee.genesis}"`);
-  await assert.rejects(start("http://localhost"), /needs quotes/);
+  await save("pins.json", '{"vault": "GENESIS"}');
+  await assert.rejects(start("http://localhost"), /no genesis hash for vault/);
 });

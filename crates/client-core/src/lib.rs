@@ -6,6 +6,7 @@
 //!
 //! - A [`Reader`] follows a [`Committee`]'s chain. Only a check makes a [`VerifiedCertificate`].
 //! - [`feed`] says where a reader begins, and which approval may be paid when.
+//! - A [`watch`] tells each event, through any outage or restart.
 //! - [`guards`] say when a signer abstains, and what a rotation must explain.
 //! - [`Doubts`] are the writes of which a copy may still take effect.
 //! - [`Changes`] spell a committee's next configuration, and [`retirement`] plans the votes that drop a key.
@@ -27,6 +28,7 @@ mod service;
 pub mod surface;
 mod trust;
 pub mod visible;
+pub mod watch;
 pub mod words;
 pub mod written;
 

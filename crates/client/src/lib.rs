@@ -52,9 +52,10 @@ pub use inbox::InboxStream;
 pub use lists::{ChainError, Inbox};
 pub use options::Options;
 pub use quorate_client_core::feed::{Bookmarks, FeedOptions};
+pub use quorate_client_core::watch::{Missing, Position, Progress};
 pub use quorate_client_core::{
     ChangeError, Changes, Committee, Error, Reader, VerifiedCertificate, guards, plan, retirement,
     visible, words, written,
 };
 pub use tray::Finished;
-pub use watch::{Missing, Position, Progress, Watch};
+pub use watch::Watch;

@@ -4,6 +4,7 @@ use crate::client::{ask, of_kind};
 use crate::{Client, Position};
 use futures_util::{StreamExt, stream};
 use quorate_api::LeftOut;
+use quorate_client_core::watch::all_items;
 use quorate_crypto::PublicKey;
 use quorate_protocol::proof::{Chain, ProofError};
 use quorate_protocol::reply::{Committees, DecisionView, FleetView, Items, ProposalView};
@@ -192,7 +193,7 @@ impl Client {
 
     /// Every open decision and pending proposal of a topic, with the cursor to watch it from.
     pub async fn pending(&self, topic: Topic) -> Result<Items, Failure> {
-        self.all_items(|after| Request::Pending { topic, after, limit: MAX_PAGE }).await
+        all_items(self, |after| Request::Pending { topic, after, limit: MAX_PAGE }).await
     }
 
     /// A committee's open proposals. With `alarming`, only those that wait, are recoveries or have a veto.
@@ -204,7 +205,7 @@ impl Client {
         let (committee, limit) = (Some(committee), MAX_PAGE);
         let request =
             |after| Request::Proposals { shard: 0, committee, key: None, alarming, after, limit };
-        Ok(self.all_items(request).await?.proposals)
+        Ok(all_items(self, request).await?.proposals)
     }
 
     /// [The same](Self::proposals_of) for every committee, or for every proposal whose old or new epoch
@@ -234,7 +235,7 @@ impl Client {
     ) -> Result<BTreeMap<ShardId, Option<Items>>, Failure> {
         let shards = self.network().await?.shards.len() as ShardId;
         let list = |shard| async move {
-            (shard, self.all_items(move |after| request(shard, after)).await)
+            (shard, all_items(self, move |after| request(shard, after)).await)
         };
         let mut parts = stream::iter(0..shards).map(list).buffer_unordered(FAN_OUT);
         let (mut lists, mut unreachable) = (BTreeMap::new(), 0);
@@ -249,20 +250,6 @@ impl Client {
         Ok(lists)
     }
 
-    pub(crate) async fn all_items(
-        &self,
-        request: impl Fn(Option<Id>) -> Request,
-    ) -> Result<Items, Failure> {
-        let mut all = ask!(self, request(None), Reply::Items(page) => *page)?;
-        while all.next.is_some() {
-            let page = ask!(self, request(all.next), Reply::Items(page) => *page)?;
-            all.decisions.extend(page.decisions);
-            all.proposals.extend(page.proposals);
-            all.next = page.next;
-        }
-        Ok(all)
-    }
-
     /// Asks every shard. One that cannot answer is named in the result; if none can, this fails.
     pub async fn inbox(&self, key: PublicKey) -> Result<Inbox, Failure> {
         let topic = |shard| Topic::Inbox { key, shard };
@@ -270,7 +257,7 @@ impl Client {
             |shard, after| Request::Pending { topic: topic(shard), after, limit: MAX_PAGE };
         let mut inbox = Inbox::default();
         for (shard, part) in self.of_each_shard(request).await? {
-            inbox.position.push_listed(topic(shard), part.clone());
+            inbox.position.push_listed(topic(shard), part.clone(), crate::clock::now_ms());
             match part {
                 Some(items) => {
                     inbox.decisions.extend(items.decisions);

@@ -41,7 +41,6 @@ from .messages import (
     Terms,
     Vote,
 )
-from .position import Position
 from .proofs import Certificate, Chain
 from .roster import RosterHistory
 from .verify import Trust, VerifiedChain, verify_certificate, verify_chain
@@ -57,7 +56,7 @@ from .views import (
     Reports,
     Tally,
 )
-from .watch import Pending, Watch
+from .watch import Pending, Position, Watch
 
 __all__ = [
     "Alarm",

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import os
 from collections.abc import Generator, Iterable, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from functools import cached_property
 
@@ -14,21 +13,17 @@ from .committee import Committee
 from .core import Session
 from .encoding import check_key, check_name
 from .epochs import Config, Epoch
-from .errors import Failure, Unknown
+from .errors import Failure
 from .feed import Feed
 from .follow import follow_inbox
 from .items import Decision, Rotation
 from .keys import Signer
 from .lists import Listing, all_committees, all_proposals
 from .messages import Genesis, Request
-from .position import Item, Memory, Position
-from .streams import Directory, InboxStream
 from .transport import Transport
 from .verify import Trust
-from .views import Cursor, ItemPage, Network, ProposalView, Reply
-from .watch import Pending, Watch
-
-SHARDS_READ_AT_ONCE = 32
+from .views import Network, ProposalView, Reply
+from .watch import Pending, Position, Watch, pending
 
 
 class Client:
@@ -109,34 +104,7 @@ class Client:
 
         Unless `partial`, every shard must answer.
         """
-        check_key(key)
-        unreachable: list[int] = []
-        directory = Directory(self)
-
-        def read(shard: int) -> tuple[ItemPage, Memory]:
-            stream = InboxStream(self, key, shard, directory)
-            try:
-                start, page = stream.events(), stream.listed()
-            except Unknown:
-                if not partial:
-                    raise
-                unreachable.append(shard)
-                # A watch from the very start tells all that the shard keeps, and skips nothing.
-                return ItemPage((), (), Cursor(0, 0)), Memory()
-            # A full survey asks each of the key's committees, so it is left to a watch.
-            items = {view.id: Item.of(view, "open") for view in page.items}
-            return page, Memory(start.time_ms, items=items, scope=start.scope)
-
-        with ThreadPoolExecutor(SHARDS_READ_AT_ONCE) as pool:
-            pages, memories = zip(*pool.map(read, range(len(self.network.shards))), strict=True)
-        decisions = (decision for page in pages for decision in page.decisions)
-        proposals = (proposal for page in pages for proposal in page.proposals)
-        return Pending(
-            sorted(decisions, key=lambda view: view.deadline_ms),
-            sorted(proposals, key=lambda view: view.deadline_ms),
-            Position(tuple(page.cursor for page in pages), key=key, memories=memories),
-            tuple(sorted(unreachable)),
-        )
+        return pending(self, key=check_key(key), partial=partial)
 
     def watch(self, position: Position) -> Watch:
         """Events after the `position` of an inbox, a pending list or an earlier watch."""

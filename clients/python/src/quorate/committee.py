@@ -8,7 +8,6 @@ from __future__ import annotations
 import secrets
 import time
 from collections.abc import Iterable, Sequence
-from contextlib import suppress
 from datetime import timedelta
 from itertools import repeat
 from typing import TYPE_CHECKING, Any, Generic, TypeVar, cast
@@ -19,7 +18,7 @@ from msgspec.structs import replace
 from .core import call, decode
 from .encoding import check_id
 from .epochs import MAX_REVOKED, MILLISECOND, Epoch
-from .errors import CursorExpired, Failure, Invalid, Unknown
+from .errors import Failure, Invalid, Unknown
 from .items import Decision, DecisionItem, ProposalItem, Rotation
 from .keys import Signer, signature_by
 from .lists import History
@@ -35,13 +34,10 @@ from .messages import (
     Terms,
     unsent,
 )
-from .position import Position
 from .proofs import Certificate, Chain
 from .roster import RosterHistory
-from .streams import Stream
-from .transport import attempts
-from .views import DecisionView, Opened, ProposalView, Reports
-from .watch import Pending, Watch
+from .views import Opened, Reports
+from .watch import Pending, Watch, pending
 
 if TYPE_CHECKING:
     from .client import Client
@@ -248,18 +244,7 @@ class Committee:
         return Rotation(self, signed.body, signed.body.next.parent)
 
     def pending(self) -> Pending:
-        stream = Stream(self.client, self.name)
-        for _ in attempts(self.client.transport.deadline()):
-            cursor = stream.events().cursor
-            # The cursor expires if the shard restarts meanwhile.
-            with suppress(CursorExpired):
-                memory, views = stream.survey(cursor)
-                return Pending(
-                    [view for view in views if isinstance(view, DecisionView)],
-                    [view for view in views if isinstance(view, ProposalView)],
-                    Position((cursor,), committee=self.name, memories=(memory,)),
-                )
-        raise Unknown("incomplete", "events passed faster than the list could be read")
+        return pending(self.client, committee=self.name)
 
     def history(self, *, since_ms: int | None = None) -> History:
         """Every decision and proposal that is still kept. Its `gaps` say what may be missing.

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import queue
 import threading
+import time
 import weakref
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -88,7 +89,7 @@ class Session:
         return decode(Task(self, operation, arguments).finish(), kind)
 
     def tie(self, handle: int, owner: object) -> int:
-        """The core keeps a committee, a feed or an inbox for as long as its owner lives."""
+        """The core keeps what a handle names for as long as its owner lives."""
         weakref.finalize(owner, self.run, "release", bool, handle=handle)
         return handle
 
@@ -100,14 +101,27 @@ class Task:
         self._transport = session._transport
         self._task = session._session.start(operation, _encode(arguments))
         self._answers: queue.SimpleQueue[tuple[int, bytes | Exception]] = queue.SimpleQueue()
-        self._under_way = 0
+        self._under_way, self._may_block = 0, False
         self._posts: Iterator[float] | None = None
 
     def finish(self) -> bytes:
+        self._may_block = True
         result = self._step()
         while result is None:
             result = self._resume(*self._answers.get())
         return result
+
+    def advance(self, timeout: float) -> bool:
+        """Gives an endless task the answers that have come. Says whether any came in that time."""
+        if not self._under_way:
+            self._step()
+        try:
+            self._resume(*self._answers.get(timeout=max(timeout, 0)))
+        except queue.Empty:
+            return False
+        for _ in range(self._answers.qsize()):
+            self._resume(*self._answers.get())
+        return True
 
     def _resume(self, id: int, answer: bytes | Exception) -> bytes | None:
         self._under_way -= 1
@@ -129,7 +143,7 @@ class Task:
         asks = decode(output, list[tuple[int, _Ask]])
         self._under_way += len(asks)
         for ask in asks:
-            if self._under_way == 1:
+            if self._under_way == 1 and self._may_block:
                 self._answer(*ask)
             else:
                 threading.Thread(target=self._answer, args=ask, daemon=True).start()
@@ -144,6 +158,9 @@ class Task:
             self._answers.put((id, error))
 
     def _get(self, it: _Ask) -> bytes:
+        if not it.path:
+            time.sleep(it.wait_ms / 1000)
+            return b""
         wait, within = it.wait_ms / 1000, GLANCE_S if it.is_glance else None
         return bytes(self._transport.get(it.path, Raw, wait, within=within, **it.query))
 

@@ -10,9 +10,7 @@ from msgspec.structs import replace
 
 from .encoding import ZERO_HASH
 from .epochs import Epoch
-from .errors import Interrupted, Invalid, PastRetention, Unknown
-from .messages import Link
-from .proofs import Chain
+from .errors import Interrupted, PastRetention, Unknown
 from .transport import Transport, attempts
 from .views import CommitteePage, Gap, ItemPage, ItemView, ProposalPage, ProposalView
 
@@ -63,27 +61,6 @@ def all_proposals(
     return [view for page in pages for view in page.proposals]
 
 
-class Links:
-    """One committee's chain, on the server's word, read as it is needed."""
-
-    def __init__(self, transport: Transport, committee: str) -> None:
-        self.committee = committee
-        self._transport = transport
-        self._held: dict[int, Link] = {}
-
-    def link(self, number: int, ahead: int = 0) -> Link:
-        if number not in self._held:
-            query: dict[str, Any] = {"from": number, "limit": min(ahead + 1, PAGE)}
-            page = self._transport.get(f"/committees/{self.committee}/chain", Chain, **query)
-            self._held.update((link.epoch.number, link) for link in page.links)
-        if number not in self._held:
-            raise Invalid(f"the answer is not the chain of {self.committee} from epoch {number}")
-        return self._held[number]
-
-    def epoch(self, number: int) -> Epoch:
-        return self.link(number).epoch
-
-
 def item_pages(transport: Transport, path: str, since_ms: int = 0) -> Iterator[ItemPage]:
     """Starts with what could be submitted at `since_ms`, and so holds all that opened since."""
     after = f"{ZERO_HASH}{(since_ms << 16) - 1:016x}" if since_ms > 0 else None
@@ -92,16 +69,6 @@ def item_pages(transport: Transport, path: str, since_ms: int = 0) -> Iterator[I
         yield page
         if not (after := page.next):
             return
-
-
-def all_items(transport: Transport, path: str) -> ItemPage:
-    """Joins the pages. The first one's cursor is the one that misses nothing."""
-    pages = list(item_pages(transport, path))
-    return ItemPage(
-        tuple(decision for page in pages for decision in page.decisions),
-        tuple(proposal for page in pages for proposal in page.proposals),
-        pages[0].cursor,
-    )
 
 
 class History(Iterator[ItemView]):

@@ -11,7 +11,6 @@ import random
 import time
 from collections.abc import Callable, Generator, Iterator
 from contextlib import suppress
-from contextvars import ContextVar
 from typing import Any, TypeVar
 from urllib.parse import urlencode
 
@@ -43,10 +42,6 @@ FOLLOW_NODES_EVERY_S = 20.0
 SILENCE_S = 2.5
 """A node sends something on a stream each second."""
 MAX_ANSWER_BYTES = 256 << 20
-
-patience_with_limits_s = ContextVar("patience_with_limits_s", default=0.0)
-"""How long this thread asks again for a read that is refused as `limit_reached`, if that is
-longer than the client's timeout."""
 
 # HTTP's own refusals come before the service sees a request, so another node may differ.
 TURNED_AWAY = {
@@ -112,7 +107,7 @@ class Transport:
         query["wait_ms"] = round(wait * 1000) or None
         given = urlencode({name: value for name, value in query.items() if value is not None})
         target = f"{path}?{given}" if given else path
-        for _ in attempts(time.monotonic() + max(patience_with_limits_s.get(), self._timeout)):
+        for _ in self.attempts():
             try:
                 return self._call(target, None, kind, time.monotonic() + timeout + wait, wait)
             except Refused as refusal:

@@ -187,22 +187,6 @@ class Event(Struct, frozen=True):
         return self.change.reported if isinstance(self.change, Changed) else None
 
 
-class EventPage(Struct, frozen=True):
-    events: tuple[Event, ...]
-    cursor: Cursor
-    time_ms: int
-    """The shard's time. Unless the page is full, whatever opens after `cursor` opens no earlier."""
-    alarms: tuple[Event, ...] = ()
-    scope: int = 0
-    """A fingerprint of the credential's scope, if that cut the page down."""
-    bookmark: str = ""
-    """The shard's place at `time_ms`."""
-
-    @property
-    def merged(self) -> list[Event]:
-        return sorted(self.events + self.alarms, key=lambda event: event.cursor.sequence)
-
-
 class Gap(Struct, frozen=True):
     """Items that opened from `from_ms` to `until_ms`, both included, may be missing."""
 

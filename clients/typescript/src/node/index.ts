@@ -3,7 +3,7 @@
 import { createPrivateKey } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import { dirname, resolve } from "node:path";
-import { type Cluster, parseCluster, parseToml } from "../cluster.js";
+import { type Cluster, parseCluster } from "../cluster.js";
 import { Invalid, messageOf } from "../errors.js";
 import { PrivateKey } from "../keys.js";
 import type { Geneses } from "../streams.js";
@@ -24,15 +24,20 @@ export async function loadCluster(path: string): Promise<Cluster> {
   return cluster;
 }
 
-/** Reads a file with a line `"NAME" = "GENESIS"` for each committee. */
+/** Reads `{"NAME": "GENESIS"}`, as `quorate committee pin --json` prints it. */
 export async function loadPins(path: string): Promise<Geneses> {
-  const pins = parseToml(await readFile(path, "utf8"), path);
-  if (Object.keys(pins).length === 0) throw new Invalid(`${path} pins no committee`);
-  for (const [name, genesis] of Object.entries(pins)) {
-    if (typeof genesis === "string" && /^[\da-f]{64}$/i.test(genesis)) continue;
-    throw new Invalid(`${path} has no genesis hash for ${name}; a name with a dot needs quotes`);
+  try {
+    const pins = Object(JSON.parse((await readFile(path, "utf8")).trim())) as object;
+    if (Array.isArray(pins) || Object.keys(pins).length === 0)
+      throw new Error("it names no committee");
+    for (const [name, genesis] of Object.entries(pins)) {
+      if (typeof genesis === "string" && /^[\da-f]{64}$/i.test(genesis)) continue;
+      throw new Error(`it has no genesis hash for ${name}`);
+    }
+    return pins as Geneses;
+  } catch (cause) {
+    throw new Invalid(`cannot read pins from ${path}: ${messageOf(cause)}`);
   }
-  return pins as Geneses;
 }
 
 /** Reads a PKCS#8 or SEC1 file in PEM, such as `quorate key generate` writes. */

@@ -15,7 +15,7 @@ const USAGE = `Serves the page on which people approve with passkeys and wallets
 Usage: quorate-page --cluster FILE --pins FILE --origin URL [--port PORT] [--host ADDRESS]
 
   --cluster FILE  The cluster's cluster.toml. Its token is not used
-  --pins FILE     The committees to show, each on a line "NAME" = "GENESIS"
+  --pins FILE     The committees to show, as JSON: {"NAME": "GENESIS"}
   --origin URL    Where people open the page. Their passkeys work nowhere else
   --port PORT     Where to listen, in plain HTTP [default: 8080]
   --host ADDRESS  [default: 127.0.0.1]`;

@@ -37,6 +37,7 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
             successor(&epoch, config, pardon, &routine)?,
         "shard_of"(committee: Name, shards: u32) => committee.shard(shards),
         "earliest_date"(dating: dating::Dating, time_ms: Millis) => dating.earliest_date_ms(time_ms),
+        "check_position"(position: super::positions::Saved) => position.open().map(|_| true)?,
         "check_reference"(reference: Reference) => reference,
 
         // What is signed.

@@ -19,11 +19,14 @@ mod feeds;
 mod http;
 mod inboxes;
 mod items;
+mod lists;
 mod newer;
+mod positions;
 mod review;
 mod saved;
 mod session;
 mod task;
+mod watches;
 mod writes;
 
 pub use calls::call;

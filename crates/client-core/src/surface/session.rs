@@ -1,13 +1,16 @@
-//! The operations that read from a network. The host knows a committee, a feed or an inbox by a number.
+//! The operations that read from a network. The host knows what it keeps by a number.
 
 use super::feeds::{Feed, FeedArguments};
 use super::inboxes::Inbox;
 use super::items::{Item, Sought, Timing};
+use super::positions::Saved;
 use super::task::{Host, Task};
+use super::watches::{self, Watching};
 use super::writes::{self, Outgoing};
 use super::{VERIFIER, operations, parse};
 use crate::error::invalid;
 use crate::{Committee, Committees, Error, Reader, Roster, lock};
+use futures_util::FutureExt;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Opened;
@@ -119,6 +122,18 @@ impl Session {
                 held::<Inbox>(inbox)?.hear(&reader, &events).await?,
             "inbox_committee"(inbox: Handle, name: Name) =>
                 hold(held::<Inbox>(inbox)?.committees.get(&reader, name).await?),
+
+            // A watch. `watches.rs` says how to drive it.
+            "pending"(committee: Option<Name>, key: Option<PublicKey>, shards: u32, partial: bool) => {
+                let of = Saved::of(committee, key, self.roster.learned().trust.network);
+                watches::pending(reader.service, of, shards, partial).await?
+            },
+            "watch"(position: Saved) =>
+                hold(Watching::new(position, self.roster.learned().trust.network)?),
+            "follow"(watch: Handle) => held::<Watching>(watch)?.follow(reader.service).map(|()| true).await,
+            "next_event"(watch: Handle, now_ms: Millis) => held::<Watching>(watch)?.next(now_ms)?,
+            "position"(watch: Handle) => held::<Watching>(watch)?.position(),
+            "restarts"(watch: Handle) => held::<Watching>(watch)?.restarts(),
 
             // A feed. `feeds.rs` says how to drive it.
             "feed"(options: FeedArguments, pinned: Option<Vec<Handle>>, geneses: Option<Geneses>) => {

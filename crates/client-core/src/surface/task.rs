@@ -39,8 +39,9 @@ impl Step {
 }
 
 /// A request for `/v1` and the path, which the host retries from node to node until its timeout.
-#[derive(Default, Serialize)]
+#[derive(Clone, Default, Serialize)]
 pub(super) struct Ask {
+    /// If it is empty, the host only sleeps for `wait_ms`.
     pub path: String,
     pub query: Map<String, Value>,
     /// The host adds this to the query and to its timeout.

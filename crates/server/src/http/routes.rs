@@ -89,6 +89,11 @@ fn proposals(table: Table) -> Table {
         "/v1/committees/{committee}/proposals",
         "List a committee's open proposals",
     );
+    let inbox = Route(
+        "listInboxProposals",
+        "/v1/inbox/{key}/{shard}/proposals",
+        "List the open proposals of one shard that concern a key",
+    );
     table
         .post::<_, ProposalView>(propose, Request::Propose)
         .post::<_, ProposalView>(enact, Request::Enact)
@@ -96,6 +101,10 @@ fn proposals(table: Table) -> Table {
         .get::<_, Items>(own, |OwnProposalsPage { committee, alarming, after, limit }| {
             let committee = Some(committee);
             Request::Proposals { shard: 0, committee, key: None, alarming, after, limit: limit.0 }
+        })
+        .get::<_, Items>(inbox, |InboxProposalsPage { key, shard, alarming, after, limit }| {
+            let key = Some(key);
+            Request::Proposals { shard, committee: None, key, alarming, after, limit: limit.0 }
         })
         .get::<_, ProposalView>(read, |item: Item| item.request(Subject::Proposal))
 }
@@ -309,6 +318,14 @@ parameters! {
     ItemsPage { committee: Name, after: Option<Id>, #[serde(default)] limit: Limit }
     OwnProposalsPage {
         committee: Name,
+        /// Only proposals that wait, are recoveries, or have a veto.
+        #[serde(default)] alarming: bool,
+        after: Option<Id>,
+        #[serde(default)] limit: Limit,
+    }
+    InboxProposalsPage {
+        key: PublicKey,
+        shard: ShardId,
         /// Only proposals that wait, are recoveries, or have a veto.
         #[serde(default)] alarming: bool,
         after: Option<Id>,

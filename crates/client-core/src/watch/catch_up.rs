@@ -7,12 +7,10 @@
 //!
 //! After a restore the chain may lack the epoch that was told. Then none of that committee's counts as told.
 
-use super::Missing;
 use super::memory::Memory;
-use crate::Client;
-use crate::client::ask;
+use super::{LeftOut, Missing, Reads, Source, all_items};
+use futures_util::lock::Mutex;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
-use quorate_api::LeftOut;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{
     Cast, Change, Committees, DecisionView, Event, Events, Gap, GapCause, Items, Outcome,
@@ -21,13 +19,12 @@ use quorate_protocol::reply::{
 use quorate_protocol::stream::{Bookmark, Located, Tag};
 use quorate_protocol::{
     Alarm, AlarmCause, Cursor, Epoch, EpochNumber, Failure, Id, MAX_PAGE, MAX_WAIT_MS, Millis,
-    Name, Refusal, Reply, Request, Subject, Topic, Unknown,
+    Name, Refusal, Request, Subject, Topic, Unknown,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
-use tokio::sync::Mutex;
-use tokio::time::Instant;
 
 /// Committees of one shard that are read at once.
 const FAN_OUT: usize = 8;
@@ -58,7 +55,7 @@ impl Finding {
     pub fn tell_left_out(&mut self, told: &mut BTreeSet<LeftOut>) {
         let Some(Survey { epochs, left_out, .. }) = &self.survey else { return };
         for item in left_out {
-            if let Some(live) = epochs.iter().find(|it| Some(it.committee()) == item.committee)
+            if let Some(live) = epochs.iter().find(|it| Some(it.committee()) == item.0)
                 && told.insert(item.clone())
             {
                 self.page.events.push(about_epoch(self.page.cursor, live, Change::Unrecognized));
@@ -154,7 +151,7 @@ pub(super) fn sightings(items: Items) -> impl Iterator<Item = Sighting> {
 
 /// The alarms of a topic's open proposals, which a shard gives from memory. `at` is the watch's cursor.
 pub(super) async fn open_alarms(
-    client: &Client,
+    source: &impl Source,
     topic: Topic,
     at: Option<Cursor>,
 ) -> Result<Vec<Event>, Failure> {
@@ -164,23 +161,35 @@ pub(super) async fn open_alarms(
     };
     let (alarming, limit) = (true, MAX_PAGE);
     let request = |after| Request::Proposals { shard, committee, key, alarming, after, limit };
-    let items = client.all_items(request).await?;
+    let items = all_items(source, request).await?;
     let cursor = at.unwrap_or(items.cursor);
     Ok(sightings(items).flat_map(|it| Vec::from_iter(it.alarm_events(cursor))).collect())
 }
 
 /// Every committee of the network. The topics of an inbox all need it at once, so they share it.
 #[derive(Clone, Default)]
-pub(super) struct Listing(Arc<Mutex<Option<Listed>>>);
+pub(super) struct Listing {
+    last: Arc<Mutex<Option<Listed>>>,
+    clock: Arc<AtomicU64>,
+}
+
+/// It says only which of two things came first.
+type Moment = u64;
+
+impl Listing {
+    pub fn now(&self) -> Moment {
+        self.clock.fetch_add(1, Ordering::Relaxed)
+    }
+}
 
 struct Listed {
-    began: Instant,
+    began: Moment,
     shards: u32,
     committees: Committees,
 }
 
-pub(super) struct Reader {
-    pub client: Client,
+pub(super) struct Reader<S> {
+    pub client: Reads<S>,
     pub listing: Listing,
     pub topic: Topic,
     pub memory: Arc<Memory>,
@@ -203,9 +212,9 @@ struct Part {
     missing: Vec<Missing>,
 }
 
-impl Reader {
+impl<S: Source> Reader<S> {
     /// The next page. The first time, this also looks at what was there before the watch began.
-    pub async fn follow(&self, after: Option<Cursor>, asked: Instant) -> Result<Finding, Failure> {
+    pub async fn follow(&self, after: Option<Cursor>, asked: Moment) -> Result<Finding, Failure> {
         if self.memory.is_whole {
             return Ok(self.events(after, MAX_WAIT_MS).await?.into());
         }
@@ -215,11 +224,13 @@ impl Reader {
         if page.events.len() >= MAX_PAGE as usize {
             return Ok(page.into());
         }
-        let survey = Survey {
-            open: self.open(&live).await?,
-            epochs: live,
-            left_out: self.client.left_out.peek(),
-        };
+        let open = self.open(&live).await?;
+        // An item that has ended since that page is not in the list, and a recovery would not find it.
+        let page = self.events(after.or(Some(page.cursor)), 0).await?;
+        if page.events.len() >= MAX_PAGE as usize {
+            return Ok(page.into());
+        }
+        let survey = Survey { open, epochs: live, left_out: self.client.0.left_out() };
         Ok(Finding { survey: Some(survey), ..page.into() })
     }
 
@@ -227,7 +238,8 @@ impl Reader {
     pub async fn resume(&self, after: Cursor) -> Result<Finding, Failure> {
         let open = self.memory.items.iter();
         let open = open.filter(|(_, it)| it.subject == Subject::Proposal && !it.has_ended());
-        let reads = Vec::from_iter(open.map(|(id, it)| self.client.proposal(it.committee, *id)));
+        let reads =
+            Vec::from_iter(open.map(|(id, it)| self.client.item(it.committee, it.subject, *id)));
         let (mut reads, mut standing) = (stream::iter(reads).buffered(FAN_OUT), Vec::new());
         while let Some(read) = reads.next().await {
             match read {
@@ -239,7 +251,7 @@ impl Reader {
                     | Refusal::NoSuchItem
                     | Refusal::Unrecognized { .. },
                 )) => {}
-                read => standing.extend(Sighting::from(read?).alarm_events(after)),
+                read => standing.extend(read?.alarm_events(after)),
             }
         }
         // It is read last, so unless it is full it holds each of those alarms that came after `after`.
@@ -268,7 +280,7 @@ impl Reader {
     }
 
     async fn recover_until(&self, old: Option<Cursor>, start: Events) -> Result<Finding, Failure> {
-        let (cursor, live) = (start.cursor, self.live_epochs(Instant::now()).await?);
+        let (cursor, live) = (start.cursor, self.live_epochs(self.listing.now()).await?);
         let is_only_listed = old.is_some() && !self.memory.is_whole && self.memory.since_ms > 0;
         let recovery = Recovery { cursor, since: self.locate(old, &live).await?, is_only_listed };
         let mut open = BTreeMap::<_, Vec<_>>::new();
@@ -310,7 +322,7 @@ impl Reader {
             survey: Some(Survey {
                 epochs: live,
                 open: Vec::new(),
-                left_out: self.client.left_out.peek(),
+                left_out: self.client.0.left_out(),
             }),
             recovered_at: Some(end),
         })
@@ -368,7 +380,13 @@ impl Reader {
         let missing = self.look_up_the_rest(&mut chain, &mut found).await?;
 
         let mut events = Vec::new();
-        for number in self.first_untold_epoch(live, told, found.values())..=live.number() {
+        let mut unlisted = Vec::new();
+        if recovery.is_only_listed {
+            unlisted = self.unlisted(&recovery.since, &mut chain).await?;
+        }
+        let first =
+            self.first_untold_epoch(&mut chain, told, found.values().chain(&unlisted)).await?;
+        for number in first..=live.number() {
             let epoch = chain.get(number).await?;
             if self.concerns(&epoch)
                 || (number > 1 && self.concerns(&*chain.get(number - 1).await?))
@@ -376,11 +394,8 @@ impl Reader {
                 events.push(about_epoch(recovery.cursor, &epoch, Change::EpochActivated));
             }
         }
-        if recovery.is_only_listed {
-            for item in self.unlisted(&recovery.since, &mut chain).await? {
-                let ending = item.event(recovery.cursor, item.outcome, None);
-                events.extend((!found.contains_key(&item.id)).then_some(ending));
-            }
+        for item in unlisted.iter().filter(|it| !found.contains_key(&it.id)) {
+            events.push(item.event(recovery.cursor, item.outcome, None));
         }
         let mut found = Vec::from_iter(found.into_values());
         found.sort_by_key(|item| (item.epoch, item.opened_by_ms));
@@ -427,7 +442,7 @@ impl Reader {
     async fn unlisted(
         &self,
         since: &Located,
-        chain: &mut Epochs<'_>,
+        chain: &mut Epochs<'_, S>,
     ) -> Result<Vec<Sighting>, Failure> {
         let Some(key) = self.key() else { return Ok(Vec::new()) };
         // The network's limit on lives says nothing here, since it may have been another then.
@@ -475,7 +490,7 @@ impl Reader {
     /// Adds to `found` what was open and is in no list that we read. Returns what is gone.
     async fn look_up_the_rest(
         &self,
-        chain: &mut Epochs<'_>,
+        chain: &mut Epochs<'_, S>,
         found: &mut BTreeMap<Id, Sighting>,
     ) -> Result<Vec<Missing>, Failure> {
         let (committee, mut missing) = (chain.committee, Vec::new());
@@ -488,11 +503,7 @@ impl Reader {
                 missing.push(item.missing(id));
                 continue;
             }
-            let sighting = match subject {
-                Subject::Decision => self.client.decision(committee, id).await.map(Sighting::from),
-                Subject::Proposal => self.client.proposal(committee, id).await.map(Sighting::from),
-            };
-            let sighting = match sighting {
+            let sighting = match self.client.item(committee, subject, id).await {
                 Err(Failure::Refused(Refusal::PastRetention | Refusal::NoSuchItem)) => {
                     missing.push(item.missing(id));
                     continue;
@@ -521,18 +532,20 @@ impl Reader {
         Ok(missing)
     }
 
-    fn first_untold_epoch<'a>(
+    async fn first_untold_epoch<'a>(
         &self,
-        live: &Epoch,
+        chain: &mut Epochs<'_, S>,
         told: EpochNumber,
         found: impl Iterator<Item = &'a Sighting>,
-    ) -> EpochNumber {
+    ) -> Result<EpochNumber, Failure> {
         if self.memory.is_whole || self.memory.since_ms == 0 {
-            return told + 1;
+            return Ok(told + 1);
         }
         // The watch has a time, but never saw which epoch was live then.
         let executed = found.filter(|item| item.outcome == Outcome::Executed);
-        executed.map(|item| item.epoch).fold(live.number(), EpochNumber::min) + 1
+        let last_old = executed.map(|item| item.epoch).fold(chain.live, EpochNumber::min);
+        // Reports freeze a committee with no proposal, so no history says when.
+        Ok(last_old + u64::from(chain.get(last_old).await?.config().reported.is_none()))
     }
 
     fn key(&self) -> Option<&PublicKey> {
@@ -547,8 +560,7 @@ impl Reader {
     }
 
     async fn events(&self, after: Option<Cursor>, wait_ms: u32) -> Result<Events, Failure> {
-        let request = Request::Events { topic: self.topic, after, wait_ms };
-        let page = ask!(self.client, request, Reply::Events(events) => *events)?;
+        let page = self.client.events(self.topic, after, wait_ms).await?;
         if self.memory.scope.is_some_and(|scope| scope != page.scope) {
             let reason = "the watch began under another scope, so events would be skipped; \
                           put the credential's scope back, or start a new watch";
@@ -563,24 +575,24 @@ impl Reader {
     }
 
     /// Of every committee that the topic could concern, as read no earlier than `not_before`.
-    async fn live_epochs(&self, not_before: Instant) -> Result<Vec<Arc<Epoch>>, Failure> {
+    async fn live_epochs(&self, not_before: Moment) -> Result<Vec<Arc<Epoch>>, Failure> {
         let shard = match self.topic {
-            Topic::Committee(name) => return Ok(vec![self.client.committee(name).await?.epoch]),
+            Topic::Committee(name) => return Ok(vec![self.client.live(name).await?]),
             Topic::Inbox { shard, .. } => shard,
         };
-        let mut shared = self.listing.0.lock().await;
+        let mut shared = self.listing.last.lock().await;
         let listed = match shared.take().filter(|listed| listed.began >= not_before) {
             Some(listed) => listed,
-            None => Listed {
-                began: Instant::now(),
-                shards: self.client.network().await?.shards.len() as u32,
-                committees: self.client.committees(None).await?,
-            },
+            None => {
+                let began = self.listing.now();
+                let (shards, committees) = self.client.0.all_committees().await?;
+                Listed { began, shards, committees }
+            }
         };
         let Listed { shards, committees, .. } = shared.insert(listed);
         if committees.unreachable.contains(&shard) {
             drop(shared);
-            tokio::time::sleep(UNREACHABLE_PAUSE).await;
+            self.client.0.pause(UNREACHABLE_PAUSE).await;
             return Err(Unknown::NoLeader { shard }.into());
         }
         let own = committees.epochs.iter().filter(|it| it.committee().shard(*shards) == shard);
@@ -604,15 +616,15 @@ fn about_epoch(cursor: Cursor, epoch: &Epoch, change: Change) -> Event {
 }
 
 /// One committee's epochs, fetched a page at a time. Like events, they are the node's word.
-struct Epochs<'a> {
-    client: &'a Client,
+struct Epochs<'a, S> {
+    client: &'a Reads<S>,
     committee: Name,
     live: EpochNumber,
     known: BTreeMap<EpochNumber, Arc<Epoch>>,
 }
 
-impl<'a> Epochs<'a> {
-    fn new(client: &'a Client, live: &Arc<Epoch>) -> Self {
+impl<'a, S: Source> Epochs<'a, S> {
+    fn new(client: &'a Reads<S>, live: &Arc<Epoch>) -> Self {
         let known = [(live.number(), live.clone())].into();
         Self { client, committee: live.committee(), live: live.number(), known }
     }
@@ -627,7 +639,7 @@ impl<'a> Epochs<'a> {
 
     async fn get(&mut self, number: EpochNumber) -> Result<Arc<Epoch>, Failure> {
         if !self.known.contains_key(&number) {
-            let page = self.client.chain_page(self.committee, number, MAX_PAGE).await?;
+            let page = self.client.chain_page(self.committee, number).await?;
             self.known
                 .extend(page.links.iter().map(|it| (it.epoch().number(), it.epoch().clone())));
         }

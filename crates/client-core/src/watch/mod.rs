@@ -10,19 +10,21 @@
 
 mod catch_up;
 mod memory;
+mod source;
 
-use crate::Client;
+pub(crate) use source::Reads;
+pub use source::{LeftOut, Source, all_items};
+
 use catch_up::{Finding, Listing, Reader};
 use futures_util::StreamExt;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, Either};
 use futures_util::stream::{self, AbortHandle, Abortable, BoxStream, FuturesUnordered, SelectAll};
 use memory::Memory;
-use quorate_api::LeftOut;
-use quorate_protocol::reply::{Event, Gap, GapCause, Items};
+use quorate_protocol::reply::{Event, Events, Gap, GapCause, Items};
 use quorate_protocol::{Cursor, Failure, Id, Millis, Name, Refusal, Subject, Topic};
 use serde::{Deserialize, Serialize};
+use std::task::Poll;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
-use tokio::time::Instant;
 
 /// How far our clock may run ahead of a shard that has yet to tell us its time.
 const CLOCK_MARGIN_MS: Millis = 5 * 60_000;
@@ -31,15 +33,15 @@ const LOOKOUT_PAUSE: Duration = Duration::from_secs(5);
 
 /// How far a watch has come in each of its topics.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Position(Vec<Lane>);
+pub struct Position(pub(crate) Vec<Lane>);
 
 /// Version 0.1.0 saved no memory. An empty one has told nothing, so it may repeat but cannot miss.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-struct Lane(Topic, Start, #[serde(default)] Arc<Memory>);
+pub(crate) struct Lane(pub Topic, pub Start, #[serde(default)] pub Arc<Memory>);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Start {
+pub(crate) enum Start {
     Now,
     After(Cursor),
     /// The topic could not be listed, so no cursor covers what is pending in it.
@@ -47,7 +49,7 @@ enum Start {
 }
 
 impl Start {
-    fn cursor(self) -> Option<Cursor> {
+    pub fn cursor(self) -> Option<Cursor> {
         if let Self::After(cursor) = self { Some(cursor) } else { None }
     }
 }
@@ -59,12 +61,45 @@ impl Position {
         Self(vec![Lane(Topic::Committee(committee), start, Arc::default())])
     }
 
-    pub(crate) fn push_listed(&mut self, topic: Topic, list: Option<Items>) {
-        let now_ms = crate::clock::now_ms();
+    /// Adds a topic with what is pending in it, unless that could not be listed.
+    pub fn push_listed(&mut self, topic: Topic, list: Option<Items>, now_ms: Millis) {
         let mut memory = Memory::since(now_ms.saturating_sub(CLOCK_MARGIN_MS));
         let start = list.as_ref().map_or(Start::Unlisted, |it| Start::After(it.cursor));
         memory.add_open(list.into_iter().flat_map(catch_up::sightings));
         self.0.push(Lane(topic, start, memory.into()));
+    }
+
+    /// The same with no clock, for a list that was read after the page `start`.
+    pub(crate) fn push_listed_after(&mut self, topic: Topic, start: &Events, list: Items) {
+        let mut memory = Memory::since(start.time_ms);
+        (memory.scope, memory.bookmark) = (Some(start.scope), Some(start.bookmark));
+        memory.add_open(catch_up::sightings(list));
+        self.0.push(Lane(topic, Start::After(start.cursor), memory.into()));
+    }
+
+    /// Adds a topic of which a watch tells all that the shard keeps.
+    pub(crate) fn push_from_the_start(&mut self, topic: Topic) {
+        self.0.push(Lane(
+            topic,
+            Start::After(Cursor { generation: 0, sequence: 0 }),
+            Arc::default(),
+        ));
+    }
+
+    /// Takes each topic's first step, and returns the events that it has passed.
+    pub(crate) async fn survey(&mut self, source: &impl Source) -> Result<Vec<Event>, Failure> {
+        let mut events = Vec::new();
+        for Lane(topic, start, memory) in &mut self.0 {
+            let (client, listing) = (Reads(source.clone()), Listing::default());
+            let reader = Reader { client, listing, topic: *topic, memory: memory.clone() };
+            let finding = match reader.follow(start.cursor(), 0).await {
+                Err(Failure::Refused(Refusal::CursorExpired)) => continue,
+                finding => finding?,
+            };
+            *start = Start::After(finding.page.cursor);
+            events.extend(Arc::make_mut(memory).take(finding).events);
+        }
+        Ok(events)
     }
 
     /// Whether the watch has looked at what is open, in every topic that could be listed. Until then
@@ -101,13 +136,13 @@ pub enum Missing {
 }
 
 /// Follows events, and recovers from the history when its cursor expires.
-pub struct Watch {
-    client: Client,
+pub struct Watch<S> {
+    client: Reads<S>,
     position: Position,
     listing: Listing,
     /// One for each topic, with its place in `position`.
     polls: FuturesUnordered<BoxFuture<'static, (usize, Result<Finding, Failure>)>>,
-    lookouts: SelectAll<Lookout>,
+    lookouts: SelectAll<Abortable<BoxStream<'static, Look>>>,
     /// Its gaps have been reported as an error, and the position has yet to pass them.
     held: Option<(usize, Box<Finding>)>,
     /// For each topic that is catching up, what ends its lookout. At the start they all are.
@@ -115,8 +150,8 @@ pub struct Watch {
     told_left_out: BTreeSet<LeftOut>,
 }
 
-/// Gives its topic's place, and the alarms that stand there.
-type Lookout = Abortable<BoxStream<'static, (usize, Vec<Event>)>>;
+/// A topic's place, and the alarms that stand there.
+type Look = (usize, Vec<Event>);
 
 enum Step {
     Found(usize, Box<Finding>),
@@ -124,10 +159,10 @@ enum Step {
     Early(Vec<Event>),
 }
 
-impl Client {
+impl<S: Source> Watch<S> {
     /// Starts or resumes a watch. It first gives the alarms of open proposals that `position` has not told.
-    pub fn watch(&self, position: Position) -> Watch {
-        let (client, behind) = (self.outlasting_limits(), vec![None; position.0.len()]);
+    pub fn new(source: S, position: Position) -> Self {
+        let (client, behind) = (Reads(source), vec![None; position.0.len()]);
         let (listing, polls, lookouts, held, told_left_out) = Default::default();
         let mut watch =
             Watch { client, position, listing, polls, lookouts, held, behind, told_left_out };
@@ -137,9 +172,7 @@ impl Client {
         }
         watch
     }
-}
 
-impl Watch {
     /// Just after the last events that were returned.
     pub fn position(&self) -> &Position {
         &self.position
@@ -193,19 +226,32 @@ impl Watch {
         Ok(progress)
     }
 
+    /// Waits for alarms alone, for a user who has no room for more events. They count as told.
+    pub(crate) async fn early_alarms(&mut self) -> Vec<Event> {
+        let mut looks = stream::select_all((0..self.behind.len()).map(|it| self.looks(it)));
+        loop {
+            let alarms = self.take_early(looks.select_next_some().await);
+            if !alarms.is_empty() {
+                return alarms;
+            }
+        }
+    }
+
     async fn find(&mut self) -> Result<Step, Failure> {
         loop {
-            let polled = tokio::select! {
-                biased;
-                polled = self.polls.next() => polled,
-                Some((place, mut alarms)) = self.lookouts.next() => {
-                    let memory = Arc::make_mut(&mut self.position.0[place].2);
-                    alarms.retain(|alarm| memory.take_early(alarm));
-                    if alarms.is_empty() {
-                        continue;
-                    }
-                    return Ok(Step::Early(alarms));
-                }
+            let next = std::future::poll_fn(|cx| match self.polls.poll_next_unpin(cx) {
+                Poll::Ready(polled) => Poll::Ready(Either::Left(polled)),
+                Poll::Pending => match self.lookouts.poll_next_unpin(cx) {
+                    Poll::Ready(Some(look)) => Poll::Ready(Either::Right(look)),
+                    _ => Poll::Pending,
+                },
+            });
+            let polled = match next.await {
+                Either::Left(polled) => polled,
+                Either::Right(look) => match self.take_early(look) {
+                    alarms if alarms.is_empty() => continue,
+                    alarms => return Ok(Step::Early(alarms)),
+                },
             };
             match polled {
                 None => return Err(Refusal::invalid("the position has no topic to watch").into()),
@@ -227,25 +273,36 @@ impl Watch {
         if self.behind[place].is_some() {
             return;
         }
-        let (client, Lane(topic, start, _)) = (self.client.clone(), &self.position.0[place]);
-        let looks = stream::repeat((client, *topic, start.cursor()));
-        let looks = looks.then(move |(client, topic, cursor)| async move {
-            tokio::time::sleep(LOOKOUT_PAUSE).await;
-            // If the shard does not answer, the topic's own read says so.
-            (place, catch_up::open_alarms(&client, topic, cursor).await.unwrap_or_default())
-        });
-        let (lookout, end) = stream::abortable(looks.boxed());
+        let (lookout, end) = stream::abortable(self.looks(place));
         self.lookouts.push(lookout);
         self.behind[place] = Some(end);
     }
 
-    fn reader(&self, place: usize) -> Reader {
+    fn looks(&self, place: usize) -> BoxStream<'static, Look> {
+        let Lane(topic, start, _) = &self.position.0[place];
+        let looks = stream::repeat((self.client.clone(), *topic, start.cursor()));
+        let looks = looks.then(move |(Reads(source), topic, cursor)| async move {
+            source.pause(LOOKOUT_PAUSE).await;
+            // If the shard does not answer, the topic's own read says so.
+            (place, catch_up::open_alarms(&source, topic, cursor).await.unwrap_or_default())
+        });
+        looks.boxed()
+    }
+
+    fn take_early(&mut self, (place, mut alarms): Look) -> Vec<Event> {
+        let memory = Arc::make_mut(&mut self.position.0[place].2);
+        alarms.retain(|alarm| memory.take_early(alarm));
+        alarms
+    }
+
+    fn reader(&self, place: usize) -> Reader<S> {
         let Lane(topic, _, memory) = self.position.0[place].clone();
         Reader { client: self.client.clone(), listing: self.listing.clone(), topic, memory }
     }
 
     fn poll(&self, place: usize) {
-        let (reader, start, asked) = (self.reader(place), self.position.0[place].1, Instant::now());
+        let (reader, start, asked) =
+            (self.reader(place), self.position.0[place].1, self.listing.now());
         let must_resume = reader.memory.is_whole && self.behind[place].is_some();
         let find = async move {
             match start {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Memory {
+pub(crate) struct Memory {
     /// Whether `epochs` and `items` also hold what was there before the watch began.
     pub is_whole: bool,
     /// On the shard's clock. Whatever opens after the cursor opens no earlier.
@@ -29,7 +29,7 @@ pub(super) struct Memory {
     #[serde(default)]
     pub hashes: BTreeMap<Name, Hash>,
     /// What is open, and what has ended so lately that it could be taken for new.
-    pub items: BTreeMap<Id, Item>,
+    pub(super) items: BTreeMap<Id, Item>,
     /// The last recovery may have told the events up to here. Of later ones, only an alarm is ever dropped.
     overlap: Option<Cursor>,
     /// That of its pages, which must not change.
@@ -120,13 +120,13 @@ impl Memory {
     }
 
     /// Remembers items that a list shows as open.
-    pub fn add_open(&mut self, open: impl IntoIterator<Item = Sighting>) {
+    pub(super) fn add_open(&mut self, open: impl IntoIterator<Item = Sighting>) {
         for Sighting { id, committee, subject, epoch, epoch_hash, .. } in open {
             self.items.entry(id).or_insert(Item::new(committee, subject, epoch, epoch_hash));
         }
     }
 
-    pub fn take(&mut self, finding: Finding) -> Progress {
+    pub(super) fn take(&mut self, finding: Finding) -> Progress {
         let Finding { page, standing, survey, recovered_at, rewound, missing } = finding;
         for committee in rewound {
             self.epochs.remove(&committee);
@@ -191,7 +191,8 @@ impl Memory {
 
     /// `event` happened no later than `now_ms`.
     fn is_news(&mut self, event: &Event, now_ms: Millis, recovered: bool) -> bool {
-        if event.change == Change::Unrecognized {
+        // No history has these, so no recovery has told them.
+        if matches!(event.change, Change::Unrecognized | Change::Reported { .. }) {
             return true;
         }
         let Event { committee, epoch, epoch_hash, .. } = *event;
