@@ -153,6 +153,20 @@ class Showing {
   }
 }
 
+/** Only the reader says where that page is, since whoever serves it chooses what is signed. */
+const approving = /** @type {HTMLInputElement} */ (part("footer input"));
+approving.value = localStorage.getItem("approving") ?? "";
+approving.addEventListener("input", () => {
+  localStorage.setItem("approving", approving.value);
+  linkToApproving();
+});
+
+function linkToApproving() {
+  const origin = /^https?:\/\/[^/?#]+/i.exec(approving.value)?.[0];
+  const href = `${origin ?? ""}/#${presentAddress().path}`;
+  Object.assign(part("footer a"), { hidden: !origin, href });
+}
+
 /** @type {Showing | null} */
 let showing = null;
 
@@ -164,6 +178,7 @@ function show() {
     entry.ariaCurrent = entry.getAttribute("href") === `#/${section}` ? "page" : null;
   }
   document.title = `${showing.page.name} · Quorate`;
+  linkToApproving();
   follow();
 }
 

@@ -38,6 +38,17 @@ void test("without the token, nothing is served", async () => {
   await context.close();
 });
 
+void test("it links to the same address on the reader's page to approve on", async () => {
+  const [field, link] = [page.getByLabel("Your page"), page.locator("footer a")];
+  await visit("");
+  await field.fill("javascript:alert(1)");
+  assert.ok(await link.isHidden());
+  await field.fill("https://approve.example/");
+  await visit("committees/treasury");
+  assert.equal(await link.getAttribute("href"), "https://approve.example/#/committees/treasury");
+  await field.clear();
+});
+
 void test("the console comes over TLS that the cluster's authority vouches for, and no other way", async () => {
   const options = {
     ca: await read("net/ca.pem"),
