@@ -79,7 +79,10 @@ export class Watch implements AsyncIterable<wire.Event> {
   async #next(watch: Handle): Promise<Unread | null> {
     this.#options.signal?.throwIfAborted();
     try {
-      return this.#session.now<Unread | null>("next_event", { watch, now_ms: Math.floor(performance.now()) });
+      return this.#session.now<Unread | null>("next_event", {
+        watch,
+        now_ms: Math.floor(performance.now()),
+      });
     } catch (error) {
       await waitOut(error, this.#options);
       return null;

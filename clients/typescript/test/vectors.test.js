@@ -51,7 +51,7 @@ each(
 );
 
 each(
-  "invalid-epochs.cases safeguards.invalid_epochs revocations.invalid_epochs reports.invalid_epochs rules.invalid_epochs",
+  "invalid-epochs.cases safeguards.invalid_epochs revocations.invalid_epochs reports.invalid_epochs rules.invalid_epochs envelopes.invalid_epochs",
   ({ epoch, what }) => judged(false, () => hashOf(epoch), what),
 );
 
@@ -92,20 +92,20 @@ each("signatures.keys", ({ key, enrollable, what }) =>
   judged(enrollable, () => call("check_key", { key }), what),
 );
 
-each("signatures.signatures", ({ key, message, signature, valid, what }) => {
+each("signatures.signatures envelopes.signatures", ({ key, message, signature, valid, what }) => {
   const check = () =>
     call("check_key", { key }) && call("check_signature", { key, message, signature });
   judged(valid, check, what);
 });
 
 each(
-  "chains.cases safeguards.cases revocations.cases reports.cases generations.chains rules.chains",
+  "chains.cases safeguards.cases revocations.cases reports.cases generations.chains rules.chains envelopes.chains",
   ({ chain, trusted, valid, what }, { trust }) =>
     judged(valid, () => verifyChain(chain, clusterOf(trust), trusted ? { trusted } : "any"), what),
 );
 
 each(
-  "certificates.cases references.cases rules.cases generations.certificates",
+  "certificates.cases references.cases rules.cases envelopes.certificates generations.certificates",
   ({ certificate, valid, what }, { trust, captured }) => {
     const activated = hashOf(captured);
     judged(valid, () => call("verify_certificate", { certificate, trust, activated }), what);
