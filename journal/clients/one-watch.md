@@ -35,3 +35,5 @@ Python's was written to handle all three. Each has a test in `test_restarts.py`,
 | A report of a stolen key | It came during a recovery. The memory took it for a repeat of its epoch | A report is always news |
 | A freeze by reports | An inbox was listed, and its cursor expired before the first look. New epochs were inferred from executed proposals, and such a freeze has none | A reported epoch is told, even if it may be old |
 | An ending | The item ended between the first look's page and its list, and then the cursor expired | The page is read again after the list |
+
+A fourth fault was new in this release. A read of an id that is not on record had become `unsettled` until its `submit_by_ms`, so a recovery that looked up a lost item would have started over for up to a day. The watch has seen that item open, so it now reports it as gone.

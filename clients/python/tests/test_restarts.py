@@ -107,17 +107,21 @@ def test_a_position_of_version_1_repeats_rather_than_misses(client, committee, a
     assert heard == [("epoch", 1), (decision.id, "open"), (decision.id, "approved")]
 
 
-def test_what_cannot_be_recovered_is_reported_once(proxy, proxied, committee, alice):
+@pytest.mark.parametrize(
+    ("error", "code"), [("refused", "past_retention"), ("unknown", "unsettled")]
+)
+def test_what_cannot_be_recovered_is_reported_once(proxy, proxied, committee, alice, error, code):
     gone = committee.open(b"dropped since", alice)
     watch = proxied.watch()
     gone.withdraw(alice)
     gap = {"from_ms": 0, "until_ms": ANY, "cause": "retention"}
+    details = {"reason": "not on record"} if code == "unsettled" else {}
 
     def forget(path, answer):
         if "sequence=" in path:
             return EXPIRED
         if gone.id in path:
-            return EXPIRED | {"code": "past_retention"}
+            return EXPIRED | {"error": error, "code": code, "details": details}
         if "/locate" in path:
             return answer | {"gap": "retention", "from_ms": 0}
         return answer | {"decisions": []} if "/history" in path else answer

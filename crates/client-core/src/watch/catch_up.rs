@@ -244,13 +244,16 @@ impl<S: Source> Reader<S> {
         while let Some(read) = reads.next().await {
             match read {
                 // The page tells of these, or else the recovery does.
-                Err(Failure::Refused(
-                    Refusal::Interrupted
-                    | Refusal::PastRetention
-                    | Refusal::NoSuchCommittee
-                    | Refusal::NoSuchItem
-                    | Refusal::Unrecognized { .. },
-                )) => {}
+                Err(
+                    Failure::Refused(
+                        Refusal::Interrupted
+                        | Refusal::PastRetention
+                        | Refusal::NoSuchCommittee
+                        | Refusal::NoSuchItem
+                        | Refusal::Unrecognized { .. },
+                    )
+                    | Failure::Unknown(Unknown::Unsettled { .. }),
+                ) => {}
                 read => standing.extend(read?.alarm_events(after)),
             }
         }
@@ -504,7 +507,11 @@ impl<S: Source> Reader<S> {
                 continue;
             }
             let sighting = match self.client.item(committee, subject, id).await {
-                Err(Failure::Refused(Refusal::PastRetention | Refusal::NoSuchItem)) => {
+                // The shard cannot tell a lost id from one on its way, but the watch has seen it open.
+                Err(
+                    Failure::Refused(Refusal::PastRetention | Refusal::NoSuchItem)
+                    | Failure::Unknown(Unknown::Unsettled { .. }),
+                ) => {
                     missing.push(item.missing(id));
                     continue;
                 }
