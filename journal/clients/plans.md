@@ -40,3 +40,17 @@ The page takes the file from the person's own device, and gives back a signed co
 ## What it does not replace
 
 `key replace` stays. With `--revoke` it races a thief, whose proposals can make any plan stale, and it needs no list. Without that flag it is about 20 lines, and a command of 0.7.0's manual.
+
+## How long it takes
+
+`crates/client/examples/plans.rs` has 200 people in 4,000 vaults of 5 to 31 seats, on five local nodes. It verifies the chains afterwards. In each rotation it makes one vault stale, which fails alone, and sends one altered path, which is refused.
+
+These are the seconds of three runs. Other work kept the machine's 32 cores at a load near 100, so take them as upper bounds.
+
+| Step | Vaults | File | `plan` | The slowest `sign` | `submit` |
+|---|---:|---:|---|---|---|
+| Founding | 4,000 | 10 MB | 1.3, 0.7, 0.9 | 5.5, 6.3, 8.9 | 5.3, 4.2, 10.1 |
+| One person is replaced | 307 to 349 | 2 MB | 1.0, 0.6, 2.1 | 0.5, 0.4, 0.9 | 0.9, 0.5, 2.3 |
+| The opener of all is replaced | 4,000 | 22 MB | 1.4, 1.4, 3.2 | 4.1, 2.8, 10.9 | 15.2, 7.2, 20.2 |
+
+Pinning all 4,000 took 6.2, 5.2 and 7.1 seconds.

@@ -49,3 +49,7 @@ The digest that tells one payload from another was made in two places, and the f
 | The simulator | A quarter of the seeds draw rules, and a tenth of their opens name any rule or none. The checker has its own count |
 | `audit/` | A third count, in Python, against real nodes under faults. The author of the service's count wrote it too, so it guards against slips, and not against a misreading |
 | The command line and Python client of 0.7.0 | They refuse the epoch, since its threshold is 0, and say that it needs a newer release. They cast no vote and pay nothing |
+
+## What a committee without rules pays
+
+A vote takes a few more branches, and a decision stores no more bytes, since the rule's number is packed with the opener's seat. That cost has not been isolated on a quiet machine. On an overloaded one, four pairs at a tenth of `peak.toml` took 209, 289, 255 and 329 µs a decision before the change, and 202, 256, 196 and 210 after it. That is noise, and rules out only a gross cost.
