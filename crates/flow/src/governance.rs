@@ -43,19 +43,7 @@ impl Governance {
 
     /// The votes a second that it allows at this delay.
     pub fn rate_per_s(delay: Delay) -> f32 {
-        LEAST_PER_S.max(
-            MOST_PER_S
-                * 0.5f32.powf(delay.longest().div_duration_f32(
-                    HALVING
-                        * ({
-                            static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                                std::env::var("HALV").map_or(20, |it| it.parse().unwrap())
-                            });
-                            *V
-                        } as u32)
-                        / 20,
-                )),
-        )
+        LEAST_PER_S.max(MOST_PER_S * 0.5f32.powf(delay.longest().div_duration_f32(HALVING)))
     }
 
     /// Call this before each piece of work, and every millisecond or so while any waits.

@@ -21,13 +21,7 @@ impl Crowding {
     }
 
     pub fn is_starved(self) -> bool {
-        ({
-            static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                std::env::var("LEAVE").map_or(1, |it| it.parse().unwrap())
-            });
-            *V
-        } == 1)
-            && self.0 >= quorate_protocol::STARVED_PERCENT.into()
+        self.0 >= quorate_protocol::STARVED_PERCENT.into()
     }
 
     pub fn can_help(self, leader: Self) -> bool {
