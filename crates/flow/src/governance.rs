@@ -2,7 +2,7 @@
 //!
 //! A storm of proposals can ask for more than the loops have. It is the storm that must then wait, and
 //! not the decisions beside it. To hold back only the proposals comes too late, since their votes follow
-//! seconds later. So the votes are metered too, and they go first.
+//! seconds later. So the votes are metered too.
 //!
 //! The rate depends on nothing but the present delay. It learns nothing, so it cannot learn from a time in
 //! which it was shut out, and it is back in full as soon as the queues are short.
@@ -38,9 +38,6 @@ impl Default for Governance {
 }
 
 impl Governance {
-    /// The longest that a proposal waits behind the votes of others. Past that it might expire unseen.
-    pub const LONGEST_DEFERRAL: Duration = Duration::from_secs(3);
-
     /// The votes a second that it allows at this delay.
     pub fn rate_per_s(delay: Delay) -> f32 {
         LEAST_PER_S.max(MOST_PER_S * 0.5f32.powf(delay.longest().div_duration_f32(HALVING)))

@@ -76,10 +76,6 @@ impl<T> Line<T> {
         self.items.is_empty()
     }
 
-    pub fn first(&self) -> Option<&T> {
-        self.items.first_key_value().map(|(_, (_, _, item))| item)
-    }
-
     pub fn has(&self, connection: &Connection) -> bool {
         self.flows.contains_key(&connection.id())
     }

@@ -65,3 +65,17 @@ async fn a_page_that_is_arriving_is_waited_for_until_it_stops() {
     assert_eq!((0..200).map(|_| link.tick(PATIENCE)).last(), Some(Condition::Gone));
     assert_eq!(link.take_expired(now).len(), 1);
 }
+
+#[test]
+fn a_node_is_avoided_while_it_says_that_it_is_starved() {
+    let (mut file, now) = (file("a:1"), Instant::now());
+    file.nodes.push(file.nodes[0].clone());
+    file.nodes[1].id = 1;
+    let mut routes = Routes::new(&file, None, 1);
+    let job = Job::new(Request::Network, Some(0), Sink::Nobody, now, Duration::ZERO);
+    for (percent, expected) in [(99, 0), (100, 1)] {
+        routes.note_crowding(0, crowding::Crowding(percent), now);
+        assert_eq!(routes.pick(&job, now), expected);
+    }
+    assert_eq!(routes.pick(&job, now + Duration::from_secs(3)), 0);
+}

@@ -129,6 +129,7 @@ pub struct TestNode {
     pub stop: oneshot::Sender<()>,
     pub stopped: JoinHandle<()>,
     pub credentials: Credentials,
+    pub pressure: quorate_server::Pressure,
 }
 
 /// Most of these tests await an answer with no deadline, so a bug would hang them. Together they take seconds.
@@ -169,11 +170,12 @@ impl TestNode {
         let (verifier, pressure, waits) = Default::default();
         let options =
             Options { node: 0, network, security, limits, verifier, responder, pressure, waits };
+        let pressure = options.pressure.clone();
         let server = Server::new(listener, options, mock.clone())?;
         let credentials = server.credentials();
         let (stop, told) = oneshot::channel();
         let stopped = tokio::spawn(server.run(async { drop(told.await) }));
-        Ok(Self { mock, address, stop, stopped, credentials })
+        Ok(Self { mock, address, stop, stopped, credentials, pressure })
     }
 
     pub async fn channel(&self) -> Channel {

@@ -138,3 +138,20 @@ async fn a_backend_that_stands_still_loses_even_the_clients_that_only_wait() {
         tokio::time::sleep(std::time::Duration::from_millis(50)).await;
     }
 }
+
+#[tokio::test]
+async fn only_a_starved_node_sends_its_backlog_elsewhere() {
+    for is_starved in [false, true] {
+        let node = TestNode::start().await;
+        node.pressure.note_starvation(is_starved);
+        node.mock.script(|_| {
+            std::thread::sleep(std::time::Duration::from_micros(200));
+            Some(counted(0))
+        });
+        let mut stream = node.exchange().await.unwrap();
+        stream.send(0, repeat_n(encoded(&Request::Vote(vote())), 300));
+        let codes = stream.codes(300).await;
+        let sent_away = codes.values().filter(|code| **code == "not_admitted").count();
+        assert_eq!((sent_away > 0, sent_away + node.mock.seen().len()), (is_starved, 300));
+    }
+}

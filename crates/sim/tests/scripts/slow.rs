@@ -119,7 +119,7 @@ fn a_storm_of_governance_waits_and_the_decisions_beside_it_do_not() {
 
 #[test]
 fn a_busy_node_leaves_at_its_first_hung_sync_unless_all_disks_hang() {
-    for (hanging, most_ms, leads) in [(1, 330, 0), (5, 2000, 1)] {
+    for (hanging, most_ms, leads) in [(1, 200, 0), (5, 2000, 1)] {
         let mut script = Script::new(Scenario::calm(5, 5, 1));
         let shard = script.replicas(0);
         let opens = Vec::from_iter((0..600).map(|_| script.decision(shard[0]).0));
