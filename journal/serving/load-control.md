@@ -67,7 +67,45 @@ Two runs with all rules differ by a twelfth, so that is the least noise.
 | *Added:* the pacer remembers the rate before the trouble | 21,241 | | Not taken. With the meter, a storm no longer starts the pacer |
 
 Pacing itself, the clients' gaps and the spacing of syncs have switches in that commit, and were not run. An earlier run without pacing let 175,000 decisions expire.
-So there are not fewer rules than before: one went, and the meter came.
+
+## Switched off again, once governance was cheaper
+
+The switches are in "Add switches for paired runs of load control's rules". Each figure is one run on the quiet machine, and like places in a row share a seed.
+
+| Rule | Judged by | With it | Without | Verdict |
+|---|---|---|---|---|
+| Proposals wait behind votes, for up to 3 s | `rivals.toml`: proposals' p99, and bystanders | 1,942 and 207; 1,098 and 95 | 54 and 58; 287 and 105 | **Deleted** |
+| Governance that waits takes no room from opens | It was off in the same runs | | | Kept. No backlog came near its limit, so they say nothing of it |
+| The pacer steps back at a short backlog | Decisions a second at 90,000 offered: twice retrying, once dropping | 19,231; 22,046; 26,567 | 19,323; 24,466; 27,869 | **Deleted** |
+| A paced node is swamped at 20 ms, not 35 | It was off in the same runs | | | Kept. The fluid model passes without either of the two, and fails without both |
+| An open minds its credential's delay on other fronts | The same | | | Kept. Those nodes had too few cores for two fronts |
+| A starved node forwards only 256 requests | The worst second beside it, ms | 221 | 319 | Kept |
+| *Added:* a starved front sends away what has waited 15 ms | The same | 221 | 346 | Kept |
+| The meter halves at each 2 ms, not 1 | Proposals' p99, and bystanders, while proposals still waited behind votes | 1,942 and 207 | 3,097 and 72 | Kept. It trades one for the other |
+
+**Putting votes first was the largest wait that was left.** Once one proposal of a connection was deferred, all its later ones were. We think that they then left in a bunch, whose votes made the next backlog; that was not traced.
+Where a storm is far too large for the machine, the price is in the first table: rotations then wait as long as proposals.
+
+In all, three rules have gone since the meter came, and those for a starved node have come. So there are hardly fewer than in 0.7.0.
+
+## Three times too much
+
+Two clusters ran side by side, each with five cores for its nodes and eleven for its generator. Rates are from the seventh second of the load to the 25th.
+
+| Offered | Clients | Carried | Votes' p99, ms |
+|---|---|---:|---:|
+| 27,000 | Drop a shed open | 26,682 | 99 |
+| 31,000 | The same | 28,744 | 336 |
+| 90,000 | The same | 26,567; 27,869 | 2,933; 2,523 |
+| 90,000 | Retry | 19,231 to 24,466, in four runs | 2,458 to 6,980 |
+
+So with clients that drop, it keeps 92 to 97% of its best rate. **With clients that retry it keeps 67 to 85%, and misses the aim of 90.** Those runs ended with 400,000 to 900,000 opens unanswered, and in the two lowest the generator lagged by 29 and 126 ms.
+Alone on the machine, one shorter run at 110,000 carried 27,279. Single seconds swing from 8,000 to 41,000 in either kind: each of the pacer's first climbs overshoots for the seconds that votes take to follow.
+
+## Under a small budget of memory
+
+No kernel's cap was to be had, so we read each node's high-water mark in its place. Five nodes with `memory_mib = 256` carried 1,000 decisions a second beside all 17 of the bench's abuses at once (`--abuser --memory-mib 256`).
+On the quiet machine, in one run of 20 s, they peaked at 249 to 265 MiB, and no bystander waited over 101 ms. At a load of over 100 they peaked at 281 MiB, and an open waited 4 s. A cap would also count the page cache and sockets, which this does not.
 
 ## Making governance cheaper
 
@@ -80,4 +118,4 @@ We had expected signatures on the loop to be the cost. A profile of 0.7.0 in a s
 | Decoding peers' frames | 8% | Encoding replies, each with the whole proposal | 10% |
 
 So moving the signatures off the loop can gain a tenth of it, and was not built. Rivals share all but a key or two, so a batch now checks only the keys that its last sound proposal lacks. That was not timed by itself.
-The storm still needs about twice the time that is left for it, and so proposals wait for seconds. The next things to try are a reply that holds only the tally, and applying on another thread.
+That conclusion was wrong for a machine without IFMA: see [Making governance cheap](../speed/cheap-governance.md).

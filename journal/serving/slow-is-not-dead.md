@@ -67,3 +67,28 @@ A node's own reading now jumps, while it hears its peers' smoothed. So the bar b
 
 With those changes (`d6d3926b`), the first two seconds beside a starved node were 504 and 34 ms, and in another run 322 and 29. Later seconds of the first run reached 129. With slow syncs they were 647 and 74, in one run whose calm was 88.
 The aim of 300 ms is still missed for both.
+
+## Between ticks
+
+Both verdicts still waited for ticks, 100 ms apart. Now each step adds to the time for which it has seen a sync under way, by at most 25 ms, so that a pause counts for little. Every frame tells how long the sync under way has taken, so when all disks hang, each node has heard so in time.
+A busy loop reads its load every 35 ms, and believes three starved readings in a row. A reading ends only at a step, so one pause spoils only one.
+
+That mended the slow disk, and not the starved node. Its shards left in time, but its fronts still had to check a backlog of signatures with a fifth of a core. And reads that chose it at random waited 90 ms for as long as it starved.
+So a starved front now sends away, unchecked, whatever has waited 15 ms, and tells clients to avoid the node. The prototype above had shown no gain from the second.
+
+These are single runs on the quiet machine, in ms. Calm was 19 to 28. A node that was killed, wiped or cut off came back after 3 s, and the others were sick for 5.
+
+| Trouble | First second | Worst later second |
+|---|---:|---:|
+| Killed, and returns | 35 | 38 |
+| Wiped, and refills | 89 | 35 |
+| Cut off | 268 | 32 |
+| Syncs of 300 ms | 225 | 34 |
+| Starved, with the quicker readings alone | 553 | 103 |
+| And clients avoid it | 346 | 31 |
+| And it sends its backlog away | 221 | 29 |
+
+Ten minutes without a fault were run only on a machine with a load of about 130, at 250 decisions a second. They had 3 elections before these changes and 5 with them, side by side. Their causes were not traced.
+
+**A slow link is still noticed late.** In seed 120022612 of `296a8c17`, a leader with a link of 400 ms took 2.7 s to find itself slow. By our reading, two round trips must be measured, then fill a window of ten ticks, and then add up to 1.5 s of excess.
+It has no rule of haste, since a busy node's own backlog lengthens its round trips too.

@@ -55,3 +55,32 @@ A step now applies 32 KiB of strides, unless a follower is over a stride and a h
 - Proposals are shared with a checkpoint, which had copied each with its votes, on the loop.
 - A leader prefetches proposals before it prices or answers their votes, as it did before preparing them.
 - An epoch is written without a copy, and its names without a check that they are text.
+
+## Measured
+
+Five nodes and the generator shared a quiet 32-core machine without IFMA (`measure/troubles.py`). Each figure is one run, in ms. *Bystanders* is the worst second's p99 of opens, outcomes and reads, and calm was 14 to 16 but for the first run of each sitting, at 26 and 22.
+In every run of `rivals.toml` all 7,500 rotations executed, no open was refused, and no answer was wrong.
+
+| `rivals.toml`, each row adding to the one above | Bystanders | Proposals' p99 | Rotations' p99 |
+|---|---|---|---|
+| Before, on another day | 241; 225 | 7,373; 6,160 | 2,146; 1,270 |
+| Vouching and sound keys. The last two ran under `perf` | 124; 119; 110 | 1,450; 1,712; 2,359 | 428; 549; 782 |
+| The smaller cures, and a quicker verifier, in a second sitting | 117 | 2,802 | 1,139 |
+| Sips | 207; 95 | 1,942; 1,098 | 823; 367 |
+| [Proposals no longer wait behind votes](../serving/load-control.md#switched-off-again-once-governance-was-cheaper) | 58; 105 | 54; 287 | 75; 324 |
+
+`newcomers.toml` cost its bystanders 1,163 ms before, 105 with the second row and 113 with the fourth. Its proposals waited 4,653, 942 and 428.
+
+Vouching and sound keys were not timed apart; the profile above gives each one's share. **The smaller cures show no gain.** With the same seed, sips took the mean commit from 23.1 ms to 20.5, far less than we had expected, and within the noise.
+Their run was the first of its sitting, and had two handovers.
+
+The 60 refused opens of earlier runs were no overload. A rotation had overtaken each, and its sheaf sent it again in doubt, so the client retried `not_an_opener` until it was too late.
+
+## What is left
+
+The aim for bystanders is three times calm, and they get four to seven times. A loop runs for 38% of its time before the storm and about 90% in it. No function has over 6% of that: it is waits for memory, copies and the allocator.
+
+1. Log a vote on a proposal as a seat and a weight, so that a follower visits no epoch. Applying and decoding commands is about a third of the storm's share of a loop.
+2. Log a proposal as its difference from the parent. Each replica decodes, checks and hashes a whole epoch for every rival.
+3. A reply without the proposal would save a tenth of the fronts and a quarter of the generator. It needs a change of the API, since a vote's reply is documented to hold it.
+4. A leader's loop still builds its tables anew whenever a front is waiting to add one to the cache.

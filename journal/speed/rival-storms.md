@@ -3,7 +3,7 @@
 > What makes a storm of rival proposals dear, and what was cut.
 
 The aim: beside half the peak, 1,500 committees a second each get five rival proposals for 5 s (`workloads/rivals.toml`).
-Rotations keep a p99 under 250 ms, and other writes under twice their calm one. **It is not met yet**; see the end, and [the meter](../serving/load-control.md) that has since spared the bystanders.
+Rotations keep a p99 under 250 ms, and other writes under twice their calm one. **It is not met yet**; see the end, and [the meter](../serving/load-control.md) that has since spared the bystanders, and [what made governance cheaper](cheap-governance.md).
 
 Every member votes on every rival, so the storm is 7,500 proposals and about 140,000 votes a second. At first, on five
 8-core machines, it took the p99 of every kind of request to between 7 and 12 s.
