@@ -40,3 +40,21 @@ I did not build two lanes of `simd128`, or a pool of workers. Either might doubl
 
 `hex::decode` branches on each digit, and a random payload defeats the predictor. With `const-hex` alone, Python's large opens went from 1,117 to 629 µs, and its large inbox from 628 to 321. Nodes read HTTP's payloads by the same code.
 TypeScript also built its hex by joining strings. With both mended, its large opens went from 3,273 to 2,175 µs in one pair. I did not time those two apart.
+
+## Python beside 0.7.0
+
+Three pairs in turn, with the small committee, at a load of about 130. Both packages read today's nodes.
+
+| A second | 0.7.0 | Now |
+|---|---|---|
+| The feed, 256 to a page | 2,628, 2,637, 2,400 | 11,549, 12,072, 9,656 |
+| The feed, 1 to a page | 591, 685, 593 | 546, 684, 411 |
+| The inbox | 10,411, 9,808, 10,399 | 24,913, 20,350, 28,698 |
+| Votes in bulk | 8,882, 8,927, 8,240 | 9,547, 7,641, 7,150 |
+| Opens in bulk | 9,910, 11,855, 10,082 | 7,972, 6,016, 5,304 |
+
+The default feed is bound by its read of the committee before each approval, so it gained nothing.
+
+Opens had become slower. Each reply was judged by its own call into the core, which carried the whole request there and back.
+A reply that names the request itself and the last verified epoch now skips that. Three more pairs gave 9,251, 9,953 and 11,369, against 8,567, 9,715 and 18,145.
+A write still costs Python up to 70% more CPU than in 0.7.0. It is now encoded for the core and again for the node.

@@ -280,9 +280,14 @@ class Committee:
             "life_ms": None if life is None else life // MILLISECOND,
             "submit_within_ms": self.client.submit_within // MILLISECOND,
         }
-        return self._run("terms", Terms, timing=timing)
+        terms = self._run("terms", Terms, timing=timing)
+        self._head = self.epoch
+        return terms
 
     def _opened(self, request: SignedOpen, reply: Opened) -> Decision:
+        # Nearly all open as they were sent, under the last verified epoch.
+        if reply.id in (None, request.body.id) and reply.epoch_hash == self._head.hash:
+            return Decision(self, request.body, reply.epoch_hash)
         try:
             return self._run("opened", DecisionItem, open=request.body, reply=reply).of(self)
         except Failure as failure:
