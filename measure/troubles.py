@@ -33,7 +33,8 @@ from unittest.mock import patch
 from compare import WORKLOADS, confined
 from local_cluster import LocalCluster
 
-TROUBLE_S, END_S, OVERLOAD_END_S, LEAD_S = 6, 15, 18, 6
+TROUBLE_S, END_S, LEAD_S = 6, 15, 6
+OVERLOAD_FROM_S, OVERLOAD_END_S = 10, 28
 STORMS = ("rivals", "newcomers")
 OVERLOADS = ("overload", "shed")
 SLOW_SYNCS = """
@@ -119,7 +120,7 @@ def describe(name: str, report: dict[str, Any]) -> str:
     kinds = [timeline["p99_ms_by_kind"][kind] for kind in ("open", "outcome", "read")]
     worst = [round(max(second)) for second in zip(*kinds, strict=False)]
     if name in OVERLOADS:
-        done = timeline["decisions"][TROUBLE_S:OVERLOAD_END_S]
+        done = timeline["decisions"][OVERLOAD_FROM_S:OVERLOAD_END_S]
         best = max(sum(done[at : at + 3]) for at in range(len(done) - 2)) // 3
         figures = f"carried {sum(done) // len(done)} best {best} vote {p99['vote']:.0f}"
     else:
