@@ -84,3 +84,5 @@ The aim for bystanders is three times calm, and they get four to seven times. A 
 2. Log a proposal as its difference from the parent. Each replica decodes, checks and hashes a whole epoch for every rival.
 3. A reply without the proposal would save a tenth of the fronts and a quarter of the generator. It needs a change of the API, since a vote's reply is documented to hold it.
 4. A leader's loop still builds its tables anew whenever a front is waiting to add one to the cache.
+
+**On a crowded machine a storm still holds everyone up.** At a load of 150, a sixth of this storm's rate kept reads waiting for 6 s, with a backlog at the leaders. We suspect that the meter hardly acts there, since slow commits count only while a loop *runs* for half its time. That was not traced.
