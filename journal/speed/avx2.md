@@ -72,3 +72,7 @@ A receipt adds one check. So there is no check to spare.
 
 The product by itself takes 54 cycles against its 39. Six other orders of its instructions took 53 to 57: the even columns first, the odd first, or both in turn, each with the carry by columns or by steps.
 On Zen 5, two products woven together in twice the registers took 48 cycles each against 50.5, so no order can gain much.
+
+## Checks
+
+With the new product, seeds 0 to 1,000 of the crate's tests ran on all three engines, against big integers and `verify_strict`. No verdict differed.
