@@ -7,6 +7,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 ## The rules of a committee
 
 - [Alarms, and revoking a seat that is yet to come](rules/alarms.md): A wait that begins is an alarm, in a list of its own.
+- [Passkeys, wallets and batches: an envelope inside the signature](rules/envelopes.md): A signature is 64 bytes and then an optional envelope. `PublicKey::verify` judges all of it from the key and the message alone, so no request, layout or caller gained a field.
 - [A true signature behind a forged one](rules/forged-votes.md): A true signature behind a forged one.
 - [A loss stands as a report](rules/lost-reports.md): After a restore, the service refuses each committee's next thaw until a quorum signs a pardon of `lost`.
 - [Named rules: clauses in the epoch, chosen at the open](rules/named-rules.md): An epoch has a threshold or named rules. A decision names one, a single `Jury` counts it everywhere, and a decision without a rule has no more bytes than before.
@@ -91,6 +92,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A fleet with empty disks waits](fleet/empty-fleet.md): Any node that has lost its data is blank, and a first start needs a mark that lies on the data disk, so unmounted disks never pass for a new fleet (Y7).
 - [Noticing a dead or slow node](fleet/failure-detection.md): A node is judged by all its frames, and only while they are dense.
 - [A replica stays until its successor has the history](fleet/last-copy.md): A dead replica stays until its successor has the history.
+- [3,000 nodes on many machines](fleet/many-machines.md): The question that one machine cannot answer, and the smallest cluster that can.
 - [One proof that nobody has more](fleet/one-proof.md): One poll proves that nobody has more, for sweeps, reads, orders and rebuilds.
 - [Placement: computed by everyone, carried out by each shard](fleet/placement.md): Every node computes the plan, and each shard carries out its part.
 - [What ready, healthy and removed mean](fleet/readiness.md): A node is ready once it is sure of every shard that is placed on it.
@@ -99,6 +101,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The relay: a hypercube, with waves out and questions in](fleet/relay.md): Waves and questions travel over a hypercube.
 - [Reviving a dead node](fleet/revival.md): A detached order gives a node's number to a new key. To the protocols that is a restart on an empty disk, so they did not change.
 - [Rolling upgrades](fleet/rolling-upgrades.md): A release speaks two levels, and keeps to the lower until the fleet committee orders the higher. The level then spreads with every frame, so no node stores what its data directory does not declare.
+- [Shards follow the load](fleet/shards-by-load.md): A new network gets one shard for each 1,000 decisions a second that it expects, so 3,000 nodes have 50 and not 600.
 - [A storm of rotations, as a group commit](fleet/storms.md): In a storm every wave goes by one node, which sends them down one tree every 24 ms.
 - [Whom a sweep waits for](fleet/sweep.md): A sweep ends on a sure majority, or on every node that is not written off.
 - [Two dead ends: a frozen fleet committee, and a node that knows nobody](fleet/ways-back.md): A frozen fleet committee, and a node that knows nobody.
@@ -150,6 +153,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [L2: A move could end unseen, and its shard was then lost with no warning](fleet/bugs/l2-lost-while-shown-mid-move.md)
 - [L3: voters that were written off while they ran overrode the fence](fleet/bugs/l3-an-untrue-write-off-overrides-the-fence.md)
 - [L4: A write-off of a minority stopped shards for good](fleet/bugs/l4-a-write-off-strands-shards.md)
+- [Refusals that waited ten seconds for no reason](fleet/bugs/needless-doubt.md)
 - [O2: a write-off took nodes that were running](fleet/bugs/o2-write-off-of-running-nodes.md)
 - [O4: growth put most of a shard on one machine](fleet/bugs/o4-majority-on-one-machine.md)
 - [O9: the key of a node that had left signed receipts](fleet/bugs/o9-departed-keys-sign-receipts.md)
@@ -189,6 +193,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A10: A first backup did not sync the name of its directory](storage/bugs/a10-first-backup-is-not-synced.md)
 - [A22: A restore into a mount point failed at the end, and left a hidden fleet](storage/bugs/a22-a-restore-into-a-mount-point.md)
 - [A29: A backup of a fleet on hold forgot whose receipts prove](storage/bugs/a29-a-backup-on-hold-forgets-who-proves.md)
+- [One flipped bit in a twin made a shortened segment past repair](storage/bugs/a-flipped-bit-in-a-twin.md)
 - [B4: A record with a good copy was given up](storage/bugs/b4-record-called-gone.md)
 - [B6: The feed skipped outcomes after an archive was repaired](storage/bugs/b6-feed-after-repair.md)
 - [B7: A backup through a deposed leader lacked what was acknowledged](storage/bugs/b7-backup-by-a-deposed-leader.md)
@@ -211,7 +216,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [F5: A second restore forgot the hold of one by commit 1b36d3dd](storage/bugs/f5-a-second-restore-forgets-a-hold.md)
 - [F6: After two restores by 0.4.0, the first one's hold was called complete](storage/bugs/f6-two-restores-by-0-4-0.md)
 - [F7: once the time is set back, the hold of a restore by 0.4.0 is called complete again](storage/bugs/f7-a-time-set-back-forgets-a-hold.md)
-- [G10: the witness's store is never trimmed (open)](storage/bugs/g10-witness-store-grows.md)
+- [G10: the witness's store grew with every withdrawal](storage/bugs/g10-witness-store-grows.md)
 - [J3: A full disk kept a fleet down, and the status blamed a majority](storage/bugs/j3-full-disk-after-a-power-cut.md)
 - [J5: Two entries with no good copy stopped the feed and backups](storage/bugs/j5-two-dead-entries.md)
 - [J6: Every backup failed while a shard named a removed node](storage/bugs/j6-backup-with-a-removed-node.md)
@@ -256,6 +261,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Fixed threads for clients](serving/fronts.md): A fixed few threads own the connections, and rest between beats.
 - [Charging memory, disk and work to whoever caused them](serving/isolation.md): Memory, disk and work are charged to whoever caused them.
 - [One home for load control, and a meter on governance](serving/load-control.md): A storm waits for the time that decisions leave, and each older rule was switched off in turn.
+- [Notices that faulted runs missed](serving/missed-notices.md): Why two faulted runs of the bench each missed about 50,000 notices.
 - [Pacing opens by their votes](serving/overload.md): Opens are paced by the votes that they will cause.
 - [Slow is not dead](serving/slow-is-not-dead.md): Patience follows the time of a commit, a starved node leads nothing, and no log can stop the loop.
 - [Inbox streams and the feed](serving/streams.md): Each node subscribes at the shards' leaders, and fans out to its own streams.
@@ -306,6 +312,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 
 ## Clients and the command line
 
+- [The auditor's report: many committees, the time of each vote, and a spreadsheet](clients/auditors-report.md): The time of a vote is read from the log entry that holds its signature, and the certificate's receipt covers it. The CSV is made only from verified proofs.
 - [Behind a load balancer or a proxy](clients/behind-a-balancer.md)
 - [What a client stores, and what a file can prove](clients/bookmarks.md): A bookmark names its network, shard and scope, and has a checksum.
 - [One core for every client](clients/client-core.md)
@@ -318,15 +325,20 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Clients that outlive new values](clients/new-values.md): A client is lenient about what it is told, and strict about what it signs.
 - [What old programs still cost](clients/old-programs.md): A node cannot tell a client of 0.3.0 from one of 0.7.0, so the fence that keeps the first from paying a thief stays.
 - [One runner for every program of a user's](clients/one-runner-of-programs.md)
+- [One watch for every client](clients/one-watch.md)
 - [References and durations, as people type them](clients/pasted-text.md): References and durations as people paste them.
+- [Plans: thousands of committees, and one signature from each person](clients/plans.md): `quorate plan` compares a list with the live epochs. Its file holds one signature for each person, over a tree of that person's own part, and `submit` makes the paths.
 - [Long chains in the Python client](clients/python-long-chains.md): How the Python client verifies a chain of 10,000 epochs.
 - [A name's addresses are raced](clients/racing-addresses.md)
 - [A long-lived executor reads ahead](clients/reading-ahead.md)
 - [When a client may say "refused"](clients/refusals.md): A refusal that can clear is held back while a copy of the request is unanswered.
 - [One way to replace a file](clients/replacing-files.md): Every program replaces a file through one crate, which syncs its name, keeps its owner, and lets a rewriter lock it.
+- [The clients' speed, side by side](clients/speed.md)
 - [`key revoke` stops a key by reports](clients/stopping-a-key.md): What the command sends and in which order, why it no longer guesses who was robbed, and how long 4,000 committees take.
 - [A manual of half the length](clients/the-manual.md): What left the manual, where it went, and why it was not simply deleted.
+- [The page to approve on](clients/the-page.md)
 - [Whose receipts count](clients/trust.md): Which nodes' receipts count, as the roster changes.
+- [A TypeScript client with no rule of its own](clients/typescript.md)
 - [A watch that outlives its cursor](clients/watch-recovery.md): A watch outlives its cursor by remembering the open ids and a time.
 - [Webhooks ride on the pager](clients/webhooks.md): `watch --webhook` keeps bare events in the pager's state, reads their details at each try, and names each by its content.
 - [What a signer sees, and what a script is told](clients/what-a-signer-sees.md): True statements that misled a signer or a script, and what replaced them.
@@ -476,8 +488,11 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 
 ## Speed
 
+- [The verifier on Zen 3](speed/avx2.md): The AVX2 engine, measured and tuned on a processor that has no IFMA.
 - [Batching: one beat](speed/batching.md): Busy nodes seal their batches on one beat.
+- [A decision's cost by thread, and what was tried on each](speed/by-thread.md): Nothing had slowed the plain build. Without IFMA half of the cost is the verifier, fewer entries could save 4%, and the beat is the only large lever outside it.
 - [What limits five large machines](speed/ceiling.md): What limits five large machines: the loop, and then the wire.
+- [Making governance cheap](speed/cheap-governance.md): Followers take their leader's word for a rotation's signatures, fronts remember sound keys, and strides are applied in sips.
 - [Crowding: a hot committee on a small, shared machine](speed/crowding.md): A node that waits for a core gets larger batches and fewer shards.
 - [The figures of earlier releases](speed/earlier-figures.md): The manual's figures for 0.2.0 to 0.7.0, as they stood.
 - [The first working version](speed/first-working.md): The version against which later ones are measured.
@@ -496,6 +511,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [What streams and certificates cost](speed/stream-cost.md): What streams and certificates cost, and what was cut.
 - [Waking on a clock](speed/ticks.md): Waking the loop on a clock saved at most 8%, for too long a wait.
 - [The signature verifier](speed/verifier.md): Our own Ed25519 verifier, with a table for each key.
+- [Signers and an executor at the peak](speed/whole-job.md): What the whole job costs beyond the votes, and how one executor came to keep up.
 - [What witnessing costs](speed/witness-cost.md): The price of witnessing a rotation before it is reported.
 
 ## Checking

@@ -57,3 +57,8 @@ Two more tests were wrong, and were replaced. Nobody else has checked these two 
 
 - `a_thaws_life_begins_after_its_check` assumed six reads under a rate of one a second. The service now judges a thaw, so the command makes four. The test counts the reads, and demands the same of each.
 - `all_fifteen_lose_power_and_one_is_revived` verified chains against the keys in a file from before the revival, so it failed whenever the revived node gave the receipt. It now follows the roster's history, as the library's readers do.
+
+## A port that browsers refuse
+
+A test of the page once failed with `ERR_UNSAFE_PORT`, because it had drawn port 6665 from a range of 3,000 to 9,900. It now draws from 6,700 on, above that block of Chromium's list.
+The same list has 10,080, which a local cluster could give to a node, and so to its console. Local clusters now skip it.

@@ -21,9 +21,9 @@ async function isFree(port) {
   return status === "fulfilled";
 }
 
-/** The first of enough free ports, below the ephemeral range. */
+/** The first of enough free ports, in a range where browsers refuse none. */
 export async function freePorts() {
-  const first = randomInt(3_000, 9_900);
+  const first = randomInt(6_700, 9_900);
   const free = await Promise.all(Array.from({ length: 2 * NODES }, (_, at) => isFree(first + at)));
   return free.every(Boolean) ? first : freePorts();
 }

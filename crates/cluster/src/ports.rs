@@ -16,6 +16,8 @@ const USUAL_EPHEMERAL: RangeInclusive<u16> = 32_768..=u16::MAX;
 /// Ports below this are left to other servers, where there are enough above.
 const LOWEST_PREFERRED: u16 = 10_000;
 const LOWEST_UNPRIVILEGED: u16 = 1024;
+/// Browsers refuse it, so a console there could not be opened.
+const BLOCKED_BY_BROWSERS: u16 = 10_080;
 /// With fewer to spare, a stopped node's port would soon be offered again.
 const SPARE_PORTS: usize = 2000;
 
@@ -58,7 +60,8 @@ fn ephemeral() -> Option<RangeInclusive<u16>> {
 
 /// The ports to choose from, in order. Ephemeral ones only if the kernel leaves too few others.
 fn pool(ephemeral: &RangeInclusive<u16>, count: usize) -> Vec<u16> {
-    let from = |lowest| (lowest..=u16::MAX).filter(|port| !ephemeral.contains(port)).collect();
+    let suits = |port: &u16| !ephemeral.contains(port) && *port != BLOCKED_BY_BROWSERS;
+    let from = |lowest| (lowest..=u16::MAX).filter(suits).collect();
     let mut pools = [LOWEST_PREFERRED, LOWEST_UNPRIVILEGED].into_iter().map(from);
     let roomy = pools.find(|pool: &Vec<u16>| pool.len() >= count + SPARE_PORTS);
     roomy.unwrap_or_else(|| (LOWEST_PREFERRED..=u16::MAX).collect())
@@ -77,7 +80,7 @@ mod tests {
         ] {
             let pool = super::pool(&ephemeral, 10);
             assert_eq!((pool[0], pool[pool.len() - 1]), (lowest, highest));
-            assert!(!pool.iter().any(|port| ephemeral.contains(port)));
+            assert!(!pool.iter().any(|port| ephemeral.contains(port) || *port == 10_080));
         }
         assert!(!super::pool(&(1024..=65_535), 10).is_empty());
     }
