@@ -47,7 +47,7 @@ test("a passkey signs a plan once, and none that changes a committee without a p
   await review("swap.json", "A plan for 6 committees");
   assert.match(
     await dana.page.locator("main").innerText(),
-    /Changes 4 committees.*Adds dana \(your key\).*EXCEPTION: Changes 1 committee\s+v5.*one key can approve alone.*Founds 1 committee\s+fresh/s,
+    /Changes 4 committees.*Adds dana \(your key\).*EXCEPTION: Changes 1 committee\s+v5.*one key can approve alone.*Founds 1 committee\s+fresh.*\nthreshold\s+2/s,
   );
   const touches = await dana.signatures();
   await dana.press("Sign");

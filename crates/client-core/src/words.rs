@@ -187,7 +187,7 @@ pub fn changes(old: &Config, new: &Config) -> Vec<Row> {
         }
     }
     for key in new.revoked.difference(&old.revoked) {
-        let holder = before.iter().find(|was| was.2 == *key);
+        let holder = before.iter().find(|was| was.2.identity() == key.identity());
         let whose = holder.map_or("a key with no seat".into(), |was| format!("{}'s key", was.0));
         row("!", &format!("revoke {whose}"), format!("{key}; what rests on it is held for good"));
     }

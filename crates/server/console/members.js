@@ -65,6 +65,12 @@ export const who = ({ name, key, note }) =>
   );
 
 /**
+ * A passkey is the same key as its P-256 point, at any origin.
+ * @param {string} key
+ */
+const identityOf = (key) => key.replace(/^passkey:(.{66}).*/, "p256:$1");
+
+/**
  * The members of epoch `epoch`, each with what has become of its key since.
  * @param {Epoch} epoch
  * @param {LiveEpoch} live
@@ -73,6 +79,7 @@ export const who = ({ name, key, note }) =>
 export function membersSince({ number, config }, live) {
   // An item may have been read just after a rotation that `live` does not show yet.
   if (number >= live.epoch) return seats(config);
+  const revoked = new Set(live.revoked?.map(identityOf));
   return seats(config).map((member) => {
     const now = seatOf(live, member.key);
     if (now) {
@@ -86,7 +93,7 @@ export function membersSince({ number, config }, live) {
       const note = notes.filter(Boolean).join("; ") || undefined;
       return { ...member, note, lostVote, lostOpening };
     }
-    if (live.revoked?.includes(member.key))
+    if (revoked.has(identityOf(member.key)))
       return { ...member, note: "revoked since", retired: true, revoked: true };
     const note = hasName(live, member.name) ? "key replaced since" : "removed since";
     return { ...member, note, retired: true };

@@ -25,6 +25,7 @@ const MARKS: Record<string, [verb: string, tone: string]> = {
   "+": ["Adds ", "good"],
   "-": ["Removes ", "bad"],
   "~": ["Changes ", "warn"],
+  "=": ["", ""],
 };
 
 export function payloadCard({ lines, is_text }: Of<"decision">, { payload }: Decision): Content {

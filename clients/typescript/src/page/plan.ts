@@ -47,7 +47,7 @@ function foundersCard(founders: Founder[], own: wire.PublicKey) {
 }
 
 function groupCard({ is_new, changes, committees }: Group, largest: number, own: wire.PublicKey) {
-  const names = is_new
+  const names = committees.some(([, seats]) => seats)
     ? list(committees.map(([name, seats]) => [code(name), small(seats)]))
     : para(code(committees.map(([name]) => name).join(", ")));
   const mark = 4 * committees.length <= largest ? "EXCEPTION: " : "";

@@ -3,7 +3,7 @@
 use super::Step;
 use crate::words::{self, Row};
 use quorate_crypto::PublicKey;
-use quorate_protocol::{Config, Millis, Name, Succession};
+use quorate_protocol::{Clause, Config, Millis, Name, Succession};
 use serde::Serialize;
 use std::{cmp::Reverse, collections::BTreeMap};
 
@@ -23,10 +23,29 @@ pub struct Review {
 pub struct Group {
     /// Whether they are founded.
     pub is_new: bool,
-    /// Those of a founding are the settings that differ from their defaults.
+    /// Those of a founding are what a decision needs, and the settings that differ from their defaults.
     pub changes: Vec<Row>,
-    /// A new one comes with who decides there.
+    /// A new one comes with who decides there, unless `changes` says that for all.
     pub committees: Vec<(Name, String)>,
+}
+
+impl Group {
+    /// If most of these new committees have the same seats, it shows those once, and the others apart.
+    fn by_seats(self) -> Vec<Self> {
+        let mut seats = Vec::from_iter(self.committees.iter().map(|(_, seats)| seats));
+        seats.sort();
+        let median = seats[seats.len() / 2];
+        let (usual, others): (Vec<_>, Vec<_>) =
+            self.committees.iter().cloned().partition(|(_, seats)| seats == median);
+        if !self.is_new || usual.len() <= others.len().max(1) {
+            return vec![self];
+        }
+        let changes = [&[["=".into(), "each".into(), median.clone()]], &self.changes[..]].concat();
+        let committees = usual.into_iter().map(|(name, _)| (name, String::new())).collect();
+        let groups =
+            [Self { is_new: true, changes, committees }, Self { committees: others, ..self }];
+        groups.into_iter().filter(|it| !it.committees.is_empty()).collect()
+    }
 }
 
 impl Review {
@@ -50,7 +69,7 @@ impl Review {
             groups.entry((step.parent().is_none(), changes)).or_default().push((committee, seats));
         }
         let group = |((is_new, changes), committees)| Group { is_new, changes, committees };
-        let mut groups = Vec::from_iter(groups.into_iter().map(group));
+        let mut groups = Vec::from_iter(groups.into_iter().map(group).flat_map(Group::by_seats));
         groups.sort_by_key(|it| Reverse(it.committees.len()));
         let founders =
             founders.into_iter().map(|((name, key), seats)| (name, key, seats)).collect();
@@ -94,7 +113,21 @@ fn founding(config: &Config) -> Vec<Row> {
         ..Config::new(config.members.clone(), config.threshold)
     };
     plain.rotation_threshold = plain.default_rotation_threshold().unwrap_or(0);
-    unforced_changes(&plain, config).into_iter().chain(weaknesses(config)).collect()
+    needs(config).chain(unforced_changes(&plain, config)).chain(weaknesses(config)).collect()
+}
+
+/// What a decision needs, with no names, since each committee may have members of its own.
+fn needs(config: &Config) -> impl Iterator<Item = Row> {
+    let clause = |it: &Clause| {
+        let exception = if it.except_opener { " except opener" } else { "" };
+        format!("{} of a clause{exception}", it.need)
+    };
+    let rules = config.rules.iter().map(move |it| {
+        (format!("rule {}", it.name), Vec::from_iter(it.clauses.iter().map(clause)).join("; "))
+    });
+    let threshold =
+        (config.threshold > 0).then(|| ("threshold".into(), config.threshold.to_string()));
+    rules.chain(threshold).map(|(what, need)| ["=".into(), what, need])
 }
 
 fn rotation(succession: Succession<'_>) -> Vec<Row> {

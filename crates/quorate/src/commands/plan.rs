@@ -146,12 +146,12 @@ fn describe_all(Review { founders, groups, submit_by_ms }: Review) -> String {
     for Group { is_new, changes, committees } in &groups {
         let mark =
             if 4 * committees.len() <= groups[0].committees.len() { "EXCEPTION: " } else { "" };
-        let (deed, names) = match is_new {
-            true => (
-                "FOUND",
-                table(committees.iter().map(|(name, seats)| [name.to_string(), seats.clone()])),
-            ),
-            false => ("ROTATE", list(committees.iter().map(|(name, _)| name))),
+        let deed = if *is_new { "FOUND" } else { "ROTATE" };
+        let names = match committees.iter().all(|(_, seats)| seats.is_empty()) {
+            true => list(committees.iter().map(|(name, _)| name)),
+            false => {
+                table(committees.iter().map(|(name, seats)| [name.to_string(), seats.clone()]))
+            }
         };
         let (committees, changes) = (count(committees.len(), "committee"), table(changes.clone()));
         text += &format!("{mark}{deed} {committees}\n{}{}", indent(&names), indent(&changes));

@@ -252,7 +252,13 @@ impl Session {
             return self.carry_out_one(item, warnings, offline).await;
         }
         if !item.may_be_approved_by(&self.signing_keys()?) {
-            return Err(foreseen(Refusal::NotAVoter { epoch: item.epoch.number() }, &item));
+            let refusal = foreseen(Refusal::NotAVoter { epoch: item.epoch.number() }, &item);
+            return Err(match item.act {
+                Act::Open { rule: Some(_), .. } => refusal.context(
+                    "nothing was opened: its rule gives its opener no vote, so leave out --approve",
+                ),
+                _ => refusal,
+            });
         }
         let warnings = format!("{warnings}You also APPROVE it.\n");
         match self.review_and_sign(vec![item], &warnings, offline).await? {

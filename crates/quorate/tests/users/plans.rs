@@ -179,3 +179,25 @@ fn a_passkey_and_a_wallet_each_sign_once_and_a_time_lock_still_waits() {
         desk.exits(0, &format!("quorate submit {file}"), state);
     }
 }
+
+#[test]
+fn a_new_vault_that_is_unlike_the_rest_is_an_exception() {
+    let desk = Desk::with_cluster(ONE_NODE, &PEOPLE);
+    let people = String::from_iter(PEOPLE.map(|who| format!("people.{who} = '{who}.pub'\n")));
+    let review = |usual: &str, odd: &str| {
+        let vault = |number| {
+            let layout = if number == 5 { odd } else { usual };
+            let layout = layout.replace("CLIENT", ["e", "heir", "bot"][number % 3]);
+            format!("committees.v{number:02} = {{ members = ['a', 'b', 'c', {layout} }}\n")
+        };
+        desk.write("list.toml", people.clone() + &String::from_iter((0..VAULTS).map(vault)));
+        let review = desk.ok("quorate plan list.toml");
+        assert!(review.contains("EXCEPTION: FOUND 1 committee\n  v05"), "{review}");
+        review
+    };
+    let alike = review("'d'], threshold = 3", "'e'], threshold = 3");
+    assert_eq!(alike.matches("3 of 4: a, b, c, d").count(), 1, "{alike}");
+    review("'CLIENT'], threshold = 3", "'CLIENT'], threshold = 2");
+    let rule = "'CLIENT'], rules.pay = '1 of a,b except opener; 1 of c,CLIENT'";
+    review(rule, &rule.replace(" except opener", ""));
+}

@@ -1,6 +1,7 @@
 //! Retiring a key covers the seats that it has, had, and is about to get.
 
 mod floods;
+mod forms;
 mod stops;
 pub mod thaws;
 

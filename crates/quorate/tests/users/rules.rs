@@ -21,7 +21,7 @@ fn a_signer_without_weight_and_the_executor_are_told_the_rule() {
     let open = "quorate decision open vault pay -k a.key --yes";
     desk.exits(3, open, "one of its rules: large, small");
     desk.exits(3, &format!("{open} --reference w --rule huge"), "one of its rules");
-    desk.exits(3, &format!("{open} --rule large --approve"), "no vote");
+    desk.exits(3, &format!("{open} --rule large --approve"), "its rule gives its opener no vote");
     let policy = "sh -c 'cat >> seen; echo approve'";
     let mut signer =
         Running::start(&desk, &format!("quorate signer -k bot.key --json -- {policy}"));

@@ -259,6 +259,17 @@ void test("a held approval says so and why, wherever it shows, and an open page 
   assert.match(await textOf(card("Request")), /Opened \d+.* Approved \d+/);
 });
 
+void test("a key that is revoked in another form is shown as revoked", async () => {
+  await run("quorate", "key", "generate", "pia.key", "--algorithm", "p256");
+  await as("alice pia", "committee", "found", "forms", "alice.pub", "pia.pub", "--threshold", "1");
+  const id = await as("pia", "decision", "open", "forms", "Loot", "--approve");
+  const point = (await run("quorate", "key", "show", "pia.pub")).trim().replace("p256:", "");
+  const passkey = `passkey:${point}${"0".repeat(16)}`;
+  await propose("alice pia", "forms", "--remove", "pia", "--revoke", passkey);
+  await visit(`committees/forms/decisions/${id}`);
+  assert.match(await textOf(card("Votes")), /pia revoked since/);
+});
+
 void test("only the service's word clears an approval", async () => {
   for (const [clearance, shown] of [
     ["revoked", "it rests on a revoked key"],

@@ -2,12 +2,14 @@
 
 use super::admissions::Admissions;
 use super::each;
+use super::forms::OtherForms;
 use super::plan::Planner;
 use crate::describe::{self, count};
 use crate::exit::{self, Stop};
 use anyhow::{Result, ensure};
 use quorate_protocol::{Epoch, Name};
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 #[derive(Default)]
 pub struct Left {
@@ -16,6 +18,7 @@ pub struct Left {
     pub admitted: Vec<Name>,
     /// Where it is not yet retired.
     pub unfinished: BTreeMap<Name, Arc<Epoch>>,
+    pub forms: OtherForms,
 }
 
 impl Left {
@@ -31,13 +34,17 @@ impl Left {
         let live = live.filter(|epoch| !planner.goal.is_done(epoch));
         let unfinished = BTreeMap::from_iter(live.map(|it| (it.committee(), it)));
         let admitted = unfinished.keys().filter(|name| planned.binary_search(name).is_err());
-        Ok(Self { admissions, admitted: admitted.copied().collect(), unfinished })
+        let forms = OtherForms::find(planner).await;
+        let forms = forms.map_err(|why| admissions.unexamined.push(why)).unwrap_or_default();
+        admissions.unreachable.extend(&forms.unreachable);
+        Ok(Self { admissions, admitted: admitted.copied().collect(), unfinished, forms })
     }
 
     /// Where what a stolen key signs is still paid.
     pub fn unstopped(&self, planner: &Planner<'_>) -> Vec<Name> {
         let paying = self.unfinished.values().filter(|it| !planner.goal.is_stopped(it));
-        paying.filter(|_| planner.goal.revoke).map(|it| it.committee()).collect()
+        let paying = paying.filter(|_| planner.goal.revoke).map(|it| it.committee());
+        BTreeSet::from_iter(paying.chain(self.forms.unstopped())).into_iter().collect()
     }
 
     pub fn warnings(&self, planner: &Planner<'_>) -> String {
@@ -71,7 +78,7 @@ impl Left {
                 text += &format!("{standing} in {}. {advice}.\n", describe::list(names));
             }
         }
-        text
+        text + &self.forms.warnings()
     }
 
     /// Fails while the key can be paid, or has a way in.

@@ -2,6 +2,7 @@
 
 mod admissions;
 mod first;
+mod forms;
 mod lanes;
 mod left;
 mod plan;

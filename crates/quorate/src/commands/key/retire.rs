@@ -5,6 +5,7 @@
 
 use super::admissions::{Admission, Admissions};
 use super::first::First;
+use super::forms::OtherForms;
 use super::left::{Left, none_left};
 use super::plan::{Plan, Planner};
 use super::steps::{Steps, failed, result_json, result_text};
@@ -188,9 +189,12 @@ async fn run(planner: Planner<'_>, also_in: &[Name], common: &Common) -> Result<
         }
         unopposed.iter().for_each(|it| terminal::note(it.warning(goal).trim_end()));
         is_scoped.then(|| terminal::note(scope::UNSEEN));
+        let forms = OtherForms::find(&planner).await?;
+        forms.warnings().lines().for_each(terminal::note);
+        unreachable.extend(&forms.unreachable);
         all_reached(&Vec::from_iter(unreachable))?;
         all_examined(admissions.unexamined.iter().chain(&unexamined))?;
-        none_left(unopposed.len())?;
+        none_left(unopposed.len() + forms.unstopped().count())?;
         let code = |plan: &Result<Plan>| plan.as_ref().map_or_else(exit::code, Plan::code);
         return exit::conclude(plans.iter().map(code)).and_then(|()| all_seen());
     }

@@ -1,6 +1,7 @@
 //! Where the old key sits or once sat, and where our own keys do.
 
 use super::each;
+use super::forms::is_same;
 use super::plan::Planner;
 use crate::commands::all_reached;
 use anyhow::{Context, Result, ensure};
@@ -33,11 +34,12 @@ impl Planner<'_> {
     /// `live`, if the old key once had a seat there and is not yet revoked. What it signed may be still unpaid.
     pub async fn former_seat(&self, live: &Arc<Epoch>) -> Result<Option<Arc<Epoch>>> {
         let (name, old, mut from) = (live.committee(), &self.goal.old, 1);
-        while from < live.number() && !live.holds(old) && !self.goal.is_done(live) {
+        let holds = |epoch: &Epoch| epoch.keys().any(|key| is_same(key, old));
+        while from < live.number() && !holds(live) && !self.goal.is_done(live) {
             let page = self.session.client()?.chain_page(name, from, MAX_PAGE).await;
             let links = page.context(name)?.links;
             ensure!(!links.is_empty(), "the chain of {name} lacks epoch {from}");
-            if links.iter().any(|link| link.epoch().holds(old)) {
+            if links.iter().any(|link| holds(link.epoch())) {
                 return Ok(Some(live.clone()));
             }
             from += links.len() as u64;

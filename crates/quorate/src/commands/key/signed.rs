@@ -1,6 +1,7 @@
 //! `quorate key signed`: everything that the service holds with one key's signature.
 
 use super::each;
+use super::forms::is_same;
 use crate::commands::{all_reached, missing_from_list, none_missing, nothing};
 use crate::describe::{self, short, verb};
 use crate::session::Session;
@@ -94,12 +95,12 @@ async fn search(
     let client = session.client()?;
     let (mut decisions, mut proposals, mut after) = (Vec::new(), Vec::new(), None);
     let choices = |votes: &[Cast]| -> Vec<_> {
-        votes.iter().filter(|cast| cast.key == *key).map(|cast| verb(cast.choice)).collect()
+        votes.iter().filter(|cast| is_same(&cast.key, key)).map(|cast| verb(cast.choice)).collect()
     };
     let chain = client.chain_with_times(committee).await.map_err(chain_error)?;
     let opened = |view: &DecisionView| {
         let captured = epoch_in(&chain, view.tally.epoch);
-        captured.and_then(|it| hindsight::opener(view, it)).is_some_and(|it| it.key == *key)
+        captured.and_then(|it| hindsight::opener(view, it)).is_some_and(|it| is_same(&it.key, key))
     };
     let gaps = loop {
         let page = client.history(committee, after, MAX_PAGE).await?;
@@ -119,7 +120,7 @@ async fn search(
         decisions.extend(rows.filter(|row| !row.signed.is_empty()));
         proposals.extend(page.proposals.iter().map(|view| {
             let body = &view.proposal.body;
-            let proposed = (body.proposer == *key).then_some("propose");
+            let proposed = is_same(&body.proposer, key).then_some("propose");
             Row {
                 committee,
                 kind: "proposal",
@@ -149,7 +150,8 @@ async fn search(
 
 /// Those that changed the roster. Write-offs and rebuilds are not in its history.
 fn orders<'a>(roster: &'a RosterHistory, key: &'a PublicKey) -> impl Iterator<Item = Row> + 'a {
-    let signed = roster.orders.iter().filter(|it| it.approvals.iter().any(|by| by.key == *key));
+    let signed =
+        roster.orders.iter().filter(|it| it.approvals.iter().any(|by| is_same(&by.key, key)));
     signed.map(|order| {
         let mut epochs = roster.fleet.iter().map(|link| link.epoch());
         Row {
@@ -166,7 +168,7 @@ fn orders<'a>(roster: &'a RosterHistory, key: &'a PublicKey) -> impl Iterator<It
 
 fn links<'a>(chain: &'a Chain, key: &'a PublicKey) -> impl Iterator<Item = Row> + 'a {
     chain.links.iter().map(move |link| {
-        let is_among = |all: &[Endorsement]| all.iter().any(|by| by.key == *key);
+        let is_among = |all: &[Endorsement]| all.iter().any(|by| is_same(&by.key, key));
         let (kind, id, deeds) = match &**link {
             Link::Genesis { founders, .. } => {
                 ("genesis", None, vec![("found", is_among(founders))])
@@ -174,7 +176,7 @@ fn links<'a>(chain: &'a Chain, key: &'a PublicKey) -> impl Iterator<Item = Row> 
             Link::Stop { reports, .. } => ("stop", None, vec![("report", is_among(reports))]),
             Link::Rotation { proposal, approvals, wait, .. } => {
                 let deeds = vec![
-                    ("propose", proposal.body.proposer == *key),
+                    ("propose", is_same(&proposal.body.proposer, key)),
                     (verb(Choice::Approve), is_among(approvals)),
                     (verb(Choice::Veto), wait.as_ref().is_some_and(|it| is_among(&it.vetoes))),
                 ];
