@@ -518,6 +518,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 
 - [Security advisories, at 0.1.0](testing/advisories.md): The dependencies of 0.1.0, checked against known advisories.
 - [Seeds that can find what reviews found](testing/aimed-draws.md): Growth, moves, last copies and lost segments, drawn by the seeds.
+- [A custody firm's jobs, from the manual alone](testing/a-custody-firm.md): A newcomer to the project explained the promises back, did a firm's four jobs, and tried to get wrong results from rules, passkeys, wallets and plans. The service gave none. The command line gave two, and both are mended.
 - [Checking every answer at 700,000 requests a second](testing/checker.md): Each answer under load is held between two bounds, with no search.
 - [Checking references, holds and alarms from outside](testing/checking-references-from-outside.md): The outside check's rules for references, holds and alarms.
 - [Checking R and F from outside](testing/checking-r-and-f-from-outside.md): Allowances come from what the check did, never from what the service says.
