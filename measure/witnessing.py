@@ -48,6 +48,7 @@ def play(args: argparse.Namespace, net: Path, witnesses: list[Any], rate: int) -
         WORKLOAD.format(seconds=SECONDS, warmup=WARMUP_S, per_min=60 * rate, **sizes)
     )
     bench = [args.binary, "bench", workload, "--cluster", net / "cluster.toml", "--json"]
+    bench += ["--threads", "4"]
     subprocess.run([*bench, "--duration=0.1"], stdout=subprocess.DEVNULL, check=True)
     start = time.time() + 4
     with subprocess.Popen([*bench, f"--start-at={start}"], stdout=subprocess.PIPE) as running:
