@@ -114,3 +114,12 @@ fn of_two_sure_copies_the_older_roster_stops_and_else_the_lower_ballot() {
         }
     }
 }
+
+#[test]
+fn a_longer_run_of_the_witnessed_ticks_is_no_other_timeline() {
+    let ticked = |count| copy(1, &[Record::Generation(1), Record::Ticks(count)], ALL_IT_CAN);
+    let mut copies = [ticked(5), ticked(2)];
+    gossip(&mut copies, (0, 1));
+    assert_eq!(copies[1].get(0).witnessed, copies[0].get(0).witnessed);
+    assert!(copies.iter().all(|it| it.contradicted.is_none()));
+}
