@@ -39,7 +39,7 @@ B16's rules stand. Half of the fleet must answer, and no frame is used before al
 
 ## 3,000 nodes on a 32-core machine
 
-The goal is to serve within 60 s of the last start, in under 35 GB. **It is missed.** Each row is one run of `measure/boot.py`, with nothing else on the machine. CPU, writes and syncs are one node's.
+The goal is to serve within 60 s of the last start, in under 35 GB. **These builds, with 600 shards, missed it.** [Fewer shards](shards-by-load.md) meet it. Each row is one run of `measure/boot.py`, with nothing else on the machine. CPU, writes and syncs are one node's.
 *Stolen* is the time for which the machine's CPUs waited for their host during the whole run.
 
 | Build | Boot | Seconds | GB | CPU, ms | Writes | Witness's syncs | Their time, s | Stolen, s |

@@ -30,6 +30,19 @@ I expect about 45 cores at the peak: 25 for the 250 replicas, 13 for witnessing 
 
 `measure/fleet.py` has one command for each step, which every machine runs. Machines share only a starting time, so the loss of any server stops no measurement. The histories, of about 65 MB for each second, go to the first generator.
 
+The kit is written with `found --nodes 3000`, and its servers take the five zones in turn. All machines then run `start`, and the first generator runs `seat --workloads peak storm`.
+Each `play` gets an `--at` that is 45 s ahead. The generators follow it with `check`, and after a fault with a bare `seat`, which waits for a healthy fleet. Their `--data` needs 6 GB.
+
+| `play` | Runs on | Faults, by the second of the load |
+|---|---|---|
+| `peak --seconds 60` | All | None |
+| `storm --workload storm --seconds 30` | All | None |
+| `faults --seconds 75` | Generators | At 15, five servers of one zone are cut off, so that they die silently, and at 16 they lose power. The cut ends at 23, and they `start` at 25. Another zone is cut off from all from 45 to 57 |
+| `freeze --seconds 30 --freeze 15` | All | The script freezes 1,499 nodes from 15 to 25 |
+| `cut --seconds 14` | Generators | All servers lose power and their unsynced writes at 10, and `start` at 20 |
+
+`report` then reads every machine's results.
+
 Every step was rehearsed on one busy machine, with 80 nodes on ten loopback addresses, two generators and a hundredth of the load. A kill stood in for each power cut, and a pause for the cut zone.
 The histories of each run passed together. Its waits mean nothing. It showed that founding 4,000 committees takes too long to leave to a run with a fixed start, so that is a step of its own.
 It also showed the script's own TLS handshakes taking seconds of the freeze, so its readers now connect beforehand.

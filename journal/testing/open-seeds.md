@@ -103,8 +103,8 @@ These are the other three of those nine. None has a test yet.
 
 | Seed | What happens |
 |---|---|
-| 120016043 | Among 22 nodes that are 40 ms apart and lose 5% of their frames, a shard's first sweep, which needs everyone, ends 13 s after the last fault |
-| 120006754 | Reads wait over 293 ms for the gate at the end of a move. The node that collects a storm's waves had died silently five seconds before |
+| 120016043 | Among 22 nodes that are 40 ms apart and lose 5% of their frames, a shard's first sweep, which needs everyone, ends 13 s after the last fault. Loss alone is not the cause: 300 such foundings with no fault took 4.3 s at most. The seed now draws another run |
+| 120006754 | Reads wait over 293 ms for the gate at the end of a move. The node that collects a storm's waves had died silently five seconds before. [A stand-in now takes over after 100 ms](../fleet/one-machine.md#a-collector-that-has-died), but the seed draws another run, so that is not shown to be its cure |
 | 120022612 | A leader takes 2.7 s to find that its link has slowed to 400 ms, and 0.4 s more to hand over |
 
 Of 100,000 seeds at f028d34, eight failed. Three are above. **These five are traced and not mended**, and the first is the gravest.

@@ -29,6 +29,8 @@ No client checks these digests, and each timeline begins with a term that is par
 A tick does tell less than a mark in one case. If a leader and all who had heard it are restored with their memory, it can write other entries in the same term. A mark's index would often have shown that, and a tick cannot.
 Such a leader could as well approve the withdrawn decision with no mark at all, so no promise rested on it.
 
+I first missed one place where a shard tells marks from other records, so an inbox waited for a neighbour's withdrawal. `a_lock_stands_still_while_answers_wait_for_the_fleet` caught that. 5,200 seeds then passed.
+
 **What stays.** Marks that earlier releases wrote, the first mark of each term, and two small files for each 16 MiB segment that holds a link.
 
 **Tests.** `a_witness_keeps_nothing_of_decisions_that_are_past_the_retention` measures a new disk, and `nor_does_a_witness_that_keeps_its_disk` an old one. The witness's random fleets draw ticks, and
