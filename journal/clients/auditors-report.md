@@ -23,6 +23,7 @@ A vote's time is no earlier than the vote before it, or than the open. An entry 
 
 The file is the old format, once for each committee, which `verify` and `backup restore --chain` already read. 64 sections are read at once, and wait for their turn in memory or in a temporary file.
 One committee's export reads the feed, which passes over its whole shard. Among many, a committee whose history fits one page fetches its certificates one by one instead.
+On a busy machine, 4,001 committees with 29,698 decisions took 27 s the first time, when each was pinned. A second export took 17 s with its verification and 460,000 rows of CSV.
 The logic moved from the command line to the crate `export`.
 
 ## The spreadsheet

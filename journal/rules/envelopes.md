@@ -50,10 +50,45 @@ So the crypto crate reads the protocol's signed bytes back (`act.rs`). That is a
 Governance shows only an action and a hash. The whole next epoch in each signature would stay in every node's ledger for ever, and a batch shows only its root anyway.
 The domain has no salt: an open does not name its network, though its genesis binds it. EIP-712 for a flat struct of strings is five lines, so we took `k256` and `sha3` and not `alloy-sol-types`, and compare with `eth-account` in the tests.
 
+## What each kind costs
+
+These come from `cargo run --release -p quorate-crypto --example kinds`, on a busy 32-core machine with IFMA. Each is the median of 21 calls of 64 signatures.
+
+| Key | A vote on 200 bytes | Bytes sent, and kept | One of a batch of 4,000 | Bytes |
+|---|---:|---:|---:|---:|
+| Ed25519 | 1.2 µs | 64, 64 | 2.7 µs | 473 |
+| P-256 | 64 µs | 64, 64 | 67 µs | 473 |
+| Passkey | 63 µs | 258, 258 | 67 µs | 667 |
+| Wallet | 70 µs | 421, 64 | 76 µs | 473 |
+
+A wallet's vote on 128 KiB of binary takes 730 µs, and is priced and throttled by its size.
+
+## What it costs those who use none
+
+We ran one node of `6c2785ff` and one of its parent side by side on that machine, each with `peak.toml`'s mix at 1,500 decisions a second.
+The node's CPU time rose by 3.5, 1.2, 3.0, -1.2 and -0.1% in five pairs. Four earlier pairs of five nodes were all worse with envelopes, but both sides were overloaded by other work and waited for seconds, so we drew nothing from them.
+
+The profiles differed clearly in one function besides a lock: `check_vote` had 316 samples of 43,000, where it had had 43. A leader prefetched the first six cache lines of an epoch, and the wider key in `reported`, with the named rules, had pushed the epoch's hash past them.
+Prefetching the whole epoch took it from 294 and 336 samples to 61 and 66 in two pairs, or 0.6% of the time outside the kernel. The whole of `peak.toml` was not compared on a quiet machine.
+
+## A flood still slows its neighbours
+
+`measure/floods.py` plays a tenant beside all three floods at once. With five nodes, the generator and the flood on one busy machine, the tenant's votes were slower in every pair. No request went unanswered, and no answer was wrong.
+
+| The machine's load | Decisions a second | Median vote alone | Beside the floods | p99 alone | Beside the floods |
+|---:|---:|---:|---:|---:|---:|
+| 23 | 5,000 | 7 ms | 17 ms | 15 ms | 42 ms |
+| Rising to 60 | 5,000 | 6 | 918 | 15 | 3,899 |
+| 120 | 5,000 | 43 | 549 | 200 | 1,065 |
+| About 130, five pairs | 3,000 | 18 to 88 | 84 to 332 | 40 to 766 | 573 to 1,729 |
+
+Part of that is the flood's own generator taking cores. But the throttle prices a request only after its signature is checked, and never holds a small vote on a decision.
+So a credential that sends ECDSA votes gets its fair turn at every front, and can keep them and their helpers busy, as P-256 votes always could. A rate for each credential's slow signatures, taken before the check, should bound that. It is not built.
+
 ## What went wrong
 
 - **Two of our tools named a key by its last bytes,** which all passkeys at one origin share. We saw it in the checker's translator by reading. The independent check showed it by proposing two members with one name.
 - **The independent check sorted keys as text,** which had happened to be the order of their tags. `ethereum:` sorts before `p256:`, so it reported 732 epochs as altered. The service was right.
 - **A shard charged 128 bytes for a proposal's vote and 256 for a report,** and an envelope can add 1,578. Envelopes are now charged as they arrive. Reserving the most for every seat would have shrunk everyone's room for proposals.
 
-We tested no physical device.
+The target `envelope` fuzzed the new parsers for 15 minutes and 8 million inputs, and found nothing. We tested no physical device.
