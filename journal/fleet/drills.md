@@ -1,6 +1,24 @@
 # Drills under load
 
-> `measure/drills.py` loses each zone, shrinks a fleet and cuts its power, while the bench checks every answer. No run broke a promise. The waits are not yet known for a quiet machine.
+> `measure/drills.py` loses each zone, shrinks a fleet, cuts its power and upgrades it, while the bench checks every answer. No run broke a promise. On a quiet machine, only the power cut made a request wait a second.
+
+## On a quiet 32-core machine
+
+These are single runs of a release build of commit 42eeb3e1. Three drills ran at a time, each on ten or twelve cores of its own, and they shared the disk.
+No run was void, had a violation, left a request unanswered or refused a decision.
+
+| Drill | Decisions/s | Took | Longest wait, and the same with no fault |
+|---|---|---|---|
+| Grow 9 nodes by 7, remove 2, lose 1 | 1,000 | 7.9 s | 815 ms; 86 ms |
+| Then destroy each of three zones, and revive it 10 s later | 1,000 | 13 to 16 s | 88, 98 and 64 ms |
+| From 15 nodes to 5, after 599,008 decisions | 4,000 | 18.8 s | 241 ms; 412 ms |
+| Cut the power of 60 nodes, and revive two | 1,000 | 4.1 s | 4.4 s; 93 ms |
+| Roll five nodes forward, back and forward, and finish the upgrade | 1,000 | 6.4 s | 81 ms; 43 ms |
+
+The shrinking's history took 150 s to make, and has as many decisions as ten minutes at 1,000 a second. A zone's processes are killed, so their peers see the connections close at once.
+After the power cut, 3,152 submissions were refused as `interrupted`, three decisions ended so, and the exports of 200 committees were complete. The wait of 815 ms was not traced.
+
+## Earlier, on a busy machine
 
 These are single runs of an unoptimised build, on a 32-core machine with a load of 100 to 220 from other work. The bench called almost all of them void, since its own lanes lagged.
 So the checks hold, and the waits are only upper bounds. No run had a violation or left a request unanswered.
@@ -19,5 +37,4 @@ So the checks hold, and the waits are only upper bounds. No run had a violation 
 After both power cuts, the audit exports of 200 committees were complete.
 Before removed nodes went on serving, the shrinking had waits of 1.1 s and 11.2 s in two runs, and of 40 s in a third under `nice`.
 
-**Not explained for certain.** In the zone drills, every run with a wait of over ten seconds also had a few opens refused as `too_late`, and no more expiries than usual. So no shard stood still.
-Our guess is promise R: an open whose copy was lost with a node, and whose opener has been removed since, stays `unsettled` until its ten seconds are over. No history was recorded to confirm that.
+The waits of over ten seconds were [two bugs](bugs/needless-doubt.md) and a price of promise R. With 1,500 rotations a minute on the busy machine, the first fix alone took the opens that ended as `too_late` from 96 to 46, in single runs under a changing load.
