@@ -438,6 +438,7 @@ impl Samples {
             Reply::Fleet(
                 FleetView {
                     drained: vec![7],
+                    on_hold: true,
                     network,
                     reports,
                     down,

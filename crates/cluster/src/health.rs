@@ -23,6 +23,8 @@ pub struct Health {
     /// Every shard serves, and nothing below needs attention. So the fleet can lose any one node,
     /// unless it was founded with one replica of each shard, and any one zone if it has three.
     pub healthy: bool,
+    /// It was restored, and takes nothing new until proving is closed. A drill is healthy all the same.
+    pub on_hold: bool,
     /// A write-off of every node that is down could be given now.
     pub takes_orders: bool,
     /// That of the node that was asked.
@@ -91,6 +93,8 @@ pub struct Health {
     roster: BTreeSet<NodeId>,
     #[serde(skip)]
     older_rosters: Vec<BTreeSet<NodeId>>,
+    #[serde(skip)]
+    orders_need_all: bool,
     /// A power cut could give a say back to a roster that is not among those.
     #[serde(skip)]
     may_relapse: bool,
@@ -243,6 +247,8 @@ impl Health {
             blank,
             fatal_zones: fatal_zones_of(network),
             drained: fleet.drained.clone(),
+            on_hold: fleet.on_hold,
+            orders_need_all: nodes.sweeps_need_all,
             unreached: all_reports.iter().flat_map(|it| it.unreached.iter().copied()).collect(),
             level: reports.iter().map(|it| it.level).min().unwrap_or(0),
             upgrade: Upgrade::of(&reports),
@@ -316,6 +322,11 @@ impl Health {
     pub fn awaited(&self) -> BTreeSet<NodeId> {
         let awaited = self.shards.iter().flat_map(|shard| &shard.waiting_for).copied();
         awaited.filter(|node| *node < self.next_node && !self.mute.contains(node)).collect()
+    }
+
+    /// The nodes for which an order that gives up only `named` would wait, as after a power cut.
+    pub fn left_out_by(&self, named: &[NodeId]) -> Vec<NodeId> {
+        self.down.iter().copied().filter(|it| self.orders_need_all && !named.contains(it)).collect()
     }
 
     pub(crate) fn is_removed(&self, node: NodeId) -> bool {

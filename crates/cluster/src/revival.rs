@@ -19,6 +19,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 const TIME_TO_MEET: Duration = Duration::from_secs(60);
+/// How much longer than most of the fleet a node may take to start.
+const TIME_TO_REPORT: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_millis(250);
 
 /// The nodes that are to be revived, and the fleet as it is without them.
@@ -52,6 +54,7 @@ impl Vacancies {
             "half the fleet or more is down, and may have held the only copy of a rotation; \
              start more of the old nodes, or restore a backup"
         );
+        check_none_left_out(dir, ids, Health::of(&fleet).left_out_by(ids))?;
         Ok(Self { dead, contacts: Contacts::of(dir, fleet)? })
     }
 
@@ -80,6 +83,22 @@ impl Vacancies {
         std::fs::remove_dir_all(node_dir(cluster, id).join(NODE_DATA))?;
         self.contacts.introduce(cluster, id)
     }
+}
+
+/// Fails unless each of `left_out` soon reports, since the order would wait for it.
+fn check_none_left_out(dir: &Path, ids: &[NodeId], mut left_out: Vec<NodeId>) -> Result<()> {
+    let began = Instant::now();
+    while !left_out.is_empty() {
+        ensure!(
+            began.elapsed() < TIME_TO_REPORT,
+            "the order would wait for nodes {left_out:?}, which are down too; start them, or name them too"
+        );
+        std::thread::sleep(ASK_EVERY);
+        let fleet = ask(dir, PATIENCE, async |client| client.fleet().await)??;
+        let still = Health::of(&fleet).left_out_by(ids);
+        left_out.retain(|node| still.contains(node));
+    }
+    Ok(())
 }
 
 /// Writes the machines of a fleet file into `out/machines/`, with the numbers `ids`.

@@ -445,6 +445,9 @@ pub struct FleetView {
     /// Nodes that lead nothing for now, and whose replicas are not replaced.
     #[serde(default)]
     pub drained: Vec<NodeId>,
+    /// The fleet was restored, and takes nothing new until its committee closes proving.
+    #[serde(default)]
+    pub on_hold: bool,
 }
 
 /// The roster at an earlier version.

@@ -40,6 +40,7 @@ fn sound_fleet() -> FleetView {
     };
     FleetView {
         drained: Vec::new(),
+        on_hold: false,
         network,
         reports: ALL.map(report).into(),
         down: Vec::new(),

@@ -143,6 +143,9 @@ pub fn order(order: &Order) -> String {
         Order::AllowFatalZone { from_version, .. } => {
             format!("allow a fatal zone, in one change from roster version {from_version}")
         }
+        Order::Drain { nodes, made_ms, until_ms } if until_ms <= made_ms => {
+            format!("end the drain of {} at {}", numbered("node", nodes), moment(*until_ms))
+        }
         Order::Drain { nodes, until_ms, .. } => {
             format!("drain {} until {}", numbered("node", nodes), moment(*until_ms))
         }
@@ -179,6 +182,7 @@ fn consequences(order: &Order) -> String {
                 + "\nThe old machines are shut out, and each counts as a lost disk. Sign only if they can never run again."
         }
         Order::AllowFatalZone { .. } => "After that change, the loss of one zone may stop the fleet and lose decisions.".into(),
+        Order::Drain { made_ms, until_ms, .. } if until_ms <= made_ms => "From then on they may lead, and their replicas are replaced if they stay down.".into(),
         Order::Drain { .. } => "Until then they lead nothing. If they stop, their shards do without those replicas.".into(),
         Order::Rebuild { .. } => "Committees keep every epoch. No replica of this shard is left, so its decisions are lost.".into(),
         Order::Resume { .. } => "Committees keep every epoch, and the decisions that the surviving replicas hold.".into(),

@@ -405,6 +405,7 @@ async fn a_node_is_down_only_if_a_second_node_does_not_hear_it_either() {
             let (network, reports) = (network.clone(), reports.collect());
             let view = reply::FleetView {
                 drained: Vec::new(),
+                on_hold: false,
                 network,
                 reports,
                 down,
@@ -433,6 +434,7 @@ async fn a_node_that_is_cut_off_from_its_peers_is_down_even_if_it_is_asked_first
                 up.into_iter().map(|node| reply::NodeReport { node, ..Default::default() });
             let view = reply::FleetView {
                 drained: Vec::new(),
+                on_hold: false,
                 network: network.clone(),
                 reports: reports.collect(),
                 down,

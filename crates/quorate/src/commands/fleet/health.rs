@@ -73,6 +73,12 @@ fn describe(health: &Health) -> String {
     if health.replicas == 1 {
         facts.push(("replicas", "1, so a lost disk loses its decisions".into()));
     }
+    if health.on_hold {
+        facts.push((
+            "on hold",
+            "restored, so it takes nothing new until `quorate fleet close-proving`".into(),
+        ));
+    }
     facts.extend(health.upgrade.iter().map(|it| ("upgrade", super::upgrade::describe(it))));
     facts.extend(ailing.map(|(label, nodes)| (label, numbered("node", nodes))));
     facts.extend(health.bad_authorities.iter().map(|it| ("authority", it.clone())));

@@ -18,7 +18,7 @@ use crate::signing::{Act, Offline, Signable};
 use crate::{edits, files, terminal};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
-use quorate_cluster::{Numbers, numbers};
+use quorate_cluster::{Health, Numbers, numbers};
 use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::{Node, Order};
 use quorate_protocol::reply::{FleetView, NetworkView};
@@ -183,7 +183,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             if let Some(Order::ChangeRoster { put, .. }) = orders.last_mut() {
                 list_stand_ins(session, &fleet.network, put, &[]).await?;
             }
-            let warning = revival_warning(&fleet.network, &dead);
+            let warning = revival_warning(&fleet.network, &dead) + &left_out_warning(&fleet, &dead);
             give(session, order_epoch(session, &fleet)?, orders, &warning, &how).await
         }
         Command::Drain { nodes, span_ms, how } => {
@@ -199,7 +199,8 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             if let Some(node) = nodes.iter().find(|node| **node >= fleet.network.next_node) {
                 return Err(usage(format!("node {node} is not in the roster")));
             }
-            let warning = write_off_warning(&fleet.network, &nodes);
+            let warning =
+                write_off_warning(&fleet.network, &nodes) + &left_out_warning(&fleet, &nodes);
             let orders = vec![Order::WriteOff { nodes }];
             session.refuse_if_answering(&fleet, &orders[0]).await?;
             give(session, order_epoch(session, &fleet)?, orders, &warning, &how).await
@@ -326,6 +327,16 @@ async fn give(
 
 fn is_majority(replicas: &[NodeId], counts: impl Fn(&NodeId) -> bool) -> bool {
     replicas.iter().filter(|node| counts(node)).count() * 2 > replicas.len()
+}
+
+fn left_out_warning(fleet: &FleetView, named: &[NodeId]) -> String {
+    match Health::of(fleet).left_out_by(named) {
+        nodes if nodes.is_empty() => String::new(),
+        nodes => format!(
+            "WARNING: this order will wait for {}. Start every other node that is down, or name it too.\n",
+            numbered("node", &nodes)
+        ),
+    }
 }
 
 fn revival_warning(network: &NetworkView, nodes: &[NodeId]) -> String {

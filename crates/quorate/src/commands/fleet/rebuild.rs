@@ -120,6 +120,7 @@ mod tests {
             order_epoch: None,
             older_rosters,
             drained: Vec::new(),
+            on_hold: false,
         };
         let code_for = |shard| plan(&fleet, &[shard]).err().map(|it| crate::exit::code(&it));
         assert_eq!([0, 1, 2].map(code_for), [None, Some(3), Some(6)]);
