@@ -257,7 +257,7 @@ def passkeys_stop_them_aloud(client: quorate.Client) -> None:
 
 
 def going_back_is_a_restore() -> None:
-    """The steps of "Going back" in docs/operations.md, on a fleet that the old release founded."""
+    """The steps of "Going back" in crates/cluster/README.md, on the old release's fleet."""
     os.environ.update(QUORATE_CLUSTER=f"{DESK}/upgraded/cluster.toml")
     run(OLD, "cluster up --dir upgraded --nodes 1 --replicas 1 --shards 1 --threads 1")
     ask(OLD, f"committee found vault alice.pub bob.pub carol.pub --threshold 2 {KEYS}")
