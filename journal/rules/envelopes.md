@@ -61,7 +61,8 @@ These come from `cargo run --release -p quorate-crypto --example kinds`, on a bu
 | Passkey | 63 µs | 258, 258 | 67 µs | 667 |
 | Wallet | 70 µs | 421, 64 | 76 µs | 473 |
 
-A wallet's vote on 128 KiB of binary takes 730 µs, and is priced and throttled by its size.
+Two runs on a quiet 32-core machine without IFMA gave 3.7, 75, 76 and 92 µs for those votes, and 5.5, 78, 77 and 92 in a batch.
+A wallet's vote on 128 KiB of binary took 975 µs there, and is priced and throttled by its size.
 
 ## What it costs those who use none
 
@@ -73,7 +74,10 @@ Prefetching the whole epoch took it from 294 and 336 samples to 61 and 66 in two
 
 ## A flood still slows its neighbours
 
-`measure/floods.py` plays a tenant beside all three floods at once. With five nodes, the generator and the flood on one busy machine, the tenant's votes were slower in every pair. No request went unanswered, and no answer was wrong.
+`measure/floods.py` plays a tenant beside all three floods at once. On the quiet machine, two pairs of 8 s at 9,700 decisions a second kept that rate.
+The tenant's median vote rose from 7.1 and 7.4 ms to 8.3 and 8.4, and its p99 from 13.1 and 13.6 to 21.2 and 21.5.
+
+With five nodes, the generator and the flood on one busy machine, its votes were slower in every pair. No request went unanswered, and no answer was wrong.
 
 | The machine's load | Decisions a second | Median vote alone | Beside the floods | p99 alone | Beside the floods |
 |---:|---:|---:|---:|---:|---:|
