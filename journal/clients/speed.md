@@ -58,3 +58,17 @@ The default feed is bound by its read of the committee before each approval, so 
 Opens had become slower. Each reply was judged by its own call into the core, which carried the whole request there and back.
 A reply that names the request itself and the last verified epoch now skips that. Three more pairs gave 9,251, 9,953 and 11,369, against 8,567, 9,715 and 18,145.
 A write still costs Python up to 70% more CPU than in 0.7.0. It is now encoded for the core and again for the node.
+
+## On a quiet machine
+
+These are two runs of `measure/clients.py` at `42eeb3e1`, on a quiet 32-core machine. Each cell is a rate per second, for the small committee and then the large one, from the worse run.
+
+| Small, large | Rust | Python | TypeScript |
+|---|---|---|---|
+| Opens in turn | 313, 290 | 131, 131 | 129, 114 |
+| Votes in turn | 410, 456 | 343, 407 | 304, 295 |
+| Opens in bulk | 28,992, 3,853 | 8,859, 1,293 | 5,268, 486 |
+| The inbox | 76,922, 7,218 | 26,742, 2,084 | 12,415, 1,237 |
+| Votes in bulk | 28,433, 40,359 | 10,187, 10,338 | 13,057, 11,550 |
+| The feed, 1 to a page | 1,166, 897 | 660, 453 | 667, 221 |
+| The feed, 256 to a page | | 10,840, 1,402 | 3,489, 387 |
