@@ -62,3 +62,19 @@ Two more tests were wrong, and were replaced. Nobody else has checked these two 
 
 A test of the page once failed with `ERR_UNSAFE_PORT`, because it had drawn port 6665 from a range of 3,000 to 9,900. It now draws from 6,700 on, above that block of Chromium's list.
 The same list has 10,080, which a local cluster could give to a node, and so to its console. Local clusters now skip it.
+
+## A real failure in every stage
+
+At `2d1b6878` we planted one real fault for each of the ten stages after or beside the build, all in one run. It exited with 1, and its last lines named all ten.
+
+| Stage | Planted |
+|---|---|
+| test, audit, python, typescript | A failing test |
+| lint | A warning of clippy's, in a test |
+| measure | A misplaced import |
+| console | A failing test. ESLint refused it first, so this shows only the stage's lint |
+| deploy | An alert that cannot fire. A test of the Rust suite that runs Prometheus failed too |
+| chart | A template that does not render |
+| old-clients | An assertion that was turned round |
+
+A second run had a type error, and exited with 1 after `build` and `lint` had failed. That one stage's failure is enough by itself was shown with stubs, and twice by accident: once by `test` and once by `typescript`.
