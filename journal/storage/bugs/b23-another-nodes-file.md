@@ -114,3 +114,4 @@ Each start now compares the two entries at every such seam among the inherited s
 `a_peers_cut_entry_is_replaced_even_if_the_next_segment_has_no_head` first reads the cut entry, as the old code did, and then sees it replaced. The node's own segment passes.
 
 **What still passes** is not impossible to tell either, since the peers could. It is the same swap, if a second election falls exactly on the seam, or on a node that commit 1b36d3dd restored, which has no marks.
+It is a known issue again, and `so_it_is_if_that_segment_begins_with_an_election` is expected to fail.

@@ -305,6 +305,18 @@ fn a_peers_segment_with_the_same_indexes_and_an_entry_that_was_cut_is_replaced()
 /// The same before an upgrade, while the next segment has been rewritten. An entry's bytes stand for its term.
 #[test]
 fn a_peers_cut_entry_is_replaced_even_if_the_next_segment_has_no_head() {
+    swap_in_a_cut_entry_before(b"stable");
+}
+
+#[test]
+#[should_panic(expected = "open bug B23: ")]
+fn so_it_is_if_that_segment_begins_with_an_election() {
+    swap_in_a_cut_entry_before(b"leader");
+}
+
+/// A `leader` is a leader's first entry, which can follow one of any earlier term.
+fn swap_in_a_cut_entry_before(ninth: &'static [u8]) {
+    let entry = |index| if index == 9 { ninth } else { b"stable" };
     let [disk, other] = [false, true].map(|has_led| {
         let disk = SimDisk::new(1);
         let options = Options { segment_entries: 4, ..Options::default() };
@@ -315,7 +327,7 @@ fn a_peers_cut_entry_is_replaced_even_if_the_next_segment_has_no_head() {
                 store.flush().unwrap();
                 store.truncate(1, index);
             }
-            store.append(1, index, b"stable");
+            store.append(1, index, entry(index));
             store.flush().unwrap();
         }
         disk
@@ -331,10 +343,10 @@ fn a_peers_cut_entry_is_replaced_even_if_the_next_segment_has_no_head() {
         disk.create(&paths[1]).unwrap().write_at(0, &segment).unwrap();
         let mut store = start(&disk, 1 << 24).unwrap();
         assert_eq!(store.entry(1, 8).unwrap() == b"stable"[..], is_own);
-        store.vet_seams(|earlier, later| earlier != later).unwrap();
-        assert_eq!(store.entry(1, 8).is_ok(), is_own);
+        store.vet_seams(|earlier, later| earlier != later && later != b"leader").unwrap();
+        assert_eq!(store.entry(1, 8).is_ok(), is_own, "open bug B23: the cut entry is read");
         mend(&mut store, &peer).unwrap();
-        assert!((1..=18).all(|index| store.entry(1, index).unwrap() == b"stable"[..]));
+        assert!((1..=18).all(|index| store.entry(1, index).unwrap() == entry(index)));
     }
 }
 
