@@ -343,6 +343,16 @@ def open_of_the_present_generation_is_interrupted(history: History) -> None:
 
 
 @breaks(Rule.PRICE)
+def late_read_that_names_the_present_generation_is_interrupted(history: History) -> None:
+    for call in history.record.calls:
+        is_denied = call.kind == "decision" and call.refusal == "no_such_item"
+        item = history.items.get(call.item) if is_denied else None
+        if item and not item.acknowledged and history.is_due(item, "submit_by_ms", call):
+            call.request = {"generation_id": "ab" * 16}
+            refuse(call, 410, "interrupted")
+
+
+@breaks(Rule.PRICE)
 def timely_open_is_interrupted_under_clocks_that_are_barely_wrong(history: History) -> None:
     shards = list(range(history.record.trust.shards))
     history.record.upsets.append(Upset("clocks", shards, 0, inf, ahead_s=0.001))

@@ -80,7 +80,9 @@ impl Checker {
         let new = || Committee::new(shard, header.is_whole);
         let committee = self.committees.entry(number).or_insert_with(new);
         let sent = match *fact {
-            Fact::Answered { sent, .. } | Fact::Cleared { sent, .. } => sent,
+            Fact::Answered { sent, .. }
+            | Fact::Cleared { sent, .. }
+            | Fact::Disowned { sent, .. } => sent,
             _ => at,
         };
         let moment = self.circumstances.moment(committee.shard, sent, at);

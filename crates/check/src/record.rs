@@ -136,6 +136,11 @@ pub enum Fact {
         item: ItemId,
         rule: Digest,
     },
+    /// Follows the answer `interrupted` to a read that named the generation for which its item was signed.
+    Disowned {
+        sent: Micros,
+        item: ItemId,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

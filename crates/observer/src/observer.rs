@@ -54,6 +54,7 @@ pub struct Sent {
     question: Option<(Scope, Ask)>,
     /// It asks for a page of the feed that may not lag.
     is_fresh_page: bool,
+    names_generation: bool,
     /// Its answer was taken from a page of the feed that may lag, and so owes no clearance.
     pub may_lag: bool,
 }
@@ -184,7 +185,8 @@ impl Observer {
             (None, Request::Committees { after, .. }) => Scope::NamesAfter(after.map(Box::new)),
             (None, _) => return Sent::default(),
         };
-        Sent { at, question: Some((scope, ask)), is_fresh_page, may_lag: false }
+        let names_generation = request.generation_id().is_some();
+        Sent { at, question: Some((scope, ask)), is_fresh_page, names_generation, may_lag: false }
     }
 
     /// Of an inbox, only what concerns `committee` will be judged.
@@ -292,6 +294,12 @@ impl Observer {
             self.records.extend(fact.map(|fact| Record::About { committee, at, fact }));
         }
         let &Scope::One(committee) = scope else { return };
+        if let (Ask::Item(item) | Ask::Certificate(item), true) = (*ask, sent.names_generation)
+            && let Err(Failure::Refused(Refusal::Interrupted)) = answer
+        {
+            let fact = Fact::Disowned { sent: sent.at, item };
+            self.records.push(Record::About { committee, at, fact });
+        }
         let item = |id| translate::item(Subject::Decision, id);
         let mut cleared = |item, tally| self.cleared(at, sent, committee, item, tally);
         match (*ask, answer) {

@@ -127,6 +127,12 @@ impl Committee {
             Fact::Cleared { item, clearance, .. } => {
                 self.check_clearance(item, clearance, moment)?
             }
+            // Such a read tells the shard as much as the request itself would, so it has no more excuses.
+            Fact::Disowned { item, .. } => {
+                if self.item(item).is_some_and(|it| !it.may_be_lost(moment)) {
+                    self.check_reason(item, Ask::Submit(item), Refusal::Interrupted, moment)?;
+                }
+            }
             Fact::Forgot { item } => self.forget(item),
             Fact::Uncollected { item } => {
                 let outcome = self.decisions.get(&item).and_then(|it| it.item.outcome);

@@ -52,6 +52,17 @@ fn a_generation_changes_only_in_an_upset_of_its_shard() {
 }
 
 #[test]
+fn an_item_that_never_came_is_interrupted_only_to_a_reader_who_names_no_generation() {
+    let mut story = pending();
+    story.upset(Restart).ask("", Ask::Committee, at_generation(9));
+    story.add(Fact::Opening { item: 11, terms: Terms { generation: 9, ..terms(1) } });
+    story.clone().read(11, GONE).breaks(Durability);
+    story.wait(1000).read(11, GONE).passes();
+    let sent = story.now - SECOND;
+    story.add(Fact::Disowned { sent, item: 11 }).breaks(Durability);
+}
+
+#[test]
 fn a_request_needs_signing_anew_only_if_the_generation_has_changed() {
     let open = |story: &mut Story| story.open("", 11, terms(1), GONE).clone();
     open(pending().upset(Restart)).passes();

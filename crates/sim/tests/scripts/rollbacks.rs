@@ -116,6 +116,47 @@ fn what_was_withdrawn_or_rejected_does_not_pass_after_a_rollback() {
     }
 }
 
+/// The witnesses keep only a count of a term's later marks. The disks go back to within such a run, and
+/// lack only its last. The witnesses may have to read that count from their disks, or copy it.
+#[test]
+fn a_rollback_by_one_tick_is_seen() {
+    for (earlier, ending, witnesses) in (0..18).map(|it| (1 + it % 2 * 3, it / 2 % 3, it / 6)) {
+        println!("{earlier} earlier marks, ending {ending}, witnesses {witnesses}");
+        let (mut script, shard) = shard_of_fifteen(1);
+        let (node, others) = (shard[0], script.others(&shard));
+        for _ in 0..earlier {
+            let item = script.open(node, DAY_MS);
+            assert_eq!(script.send(node, item.vote(Withdraw)), Ok(Outcome::Withdrawn));
+        }
+        let (item, outcome) = match ending {
+            0 => (script.open(node, 500), Outcome::Expired),
+            1 => (script.open(node, DAY_MS), Outcome::Withdrawn),
+            _ => (script.propose(node, |_| ()), Outcome::Withdrawn),
+        };
+        script.world.sleep(100);
+        let backups = script.back_up(&shard);
+        script.world.sleep(500);
+        let ends = if outcome == Outcome::Expired { item.reading() } else { item.vote(Withdraw) };
+        assert_eq!(script.send(node, ends), Ok(outcome));
+        if witnesses == 2 {
+            for pair in others.chunks(2) {
+                script.cut_power(pair);
+                pair.iter().for_each(|id| script.world.machine(*id).disk.wipe());
+                script.start(pair);
+                script.world.sleep(3000);
+            }
+        }
+        script.cut_power(&shard);
+        if witnesses > 0 {
+            script.restart(&others);
+        }
+        script.skew(&shard, -25_000);
+        script.restore(&backups);
+        assert_eq!(script.send(node, item.vote(Approve)), Err(Refusal::Interrupted));
+        assert!(script.gaps(node).iter().any(|gap| gap.cause == GapCause::Loss));
+    }
+}
+
 #[test]
 fn a_lost_expiry_is_not_approved_though_the_clocks_go_back_too() {
     for has_lease in [false, true] {

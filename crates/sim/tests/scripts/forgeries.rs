@@ -1,0 +1,84 @@
+//! Forged votes get into the log while leaders change and followers lag. Since followers skip the
+//! signatures that a leader vouches for, one that trusted too much would count a forgery and diverge.
+
+use crate::items::FIVE;
+use crate::script::Script;
+use crate::zones::seeds;
+use quorate_protocol::*;
+use quorate_sim::Scenario;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+#[test]
+fn no_replica_counts_a_forged_vote_whoever_leads() {
+    seeds("FORGERY_SEEDS", 12).for_each(forge_under_faults);
+}
+
+fn forge_under_faults(seed: u64) {
+    println!("seed {seed}");
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    // Under a retention, a replica that was away begins at a checkpoint.
+    let retention_ms = rng.random_bool(0.5).then_some(1000);
+    let mut scenario = Scenario { retention_ms, ..Scenario::calm(5, 5, 1) };
+    scenario.tuning.checkpoint_ms = *[300, 2000, 30_000].choose(rng).unwrap();
+    let mut script = Script::seeded(scenario, seed);
+    FIVE.into_iter().for_each(|id| script.world.machine(id).admits_forgeries = true);
+    for _ in 0..8 {
+        let (_, consent) = script.prepare_rotation(0);
+        let Request::Vote(vote) = &consent else { unreachable!() };
+        let forged = Request::Vote(Vote { signature: vote.signature.forged(), ..vote.clone() });
+        for _ in 0..3 {
+            forge_under_a_fault(&mut script, rng, &forged);
+            assert_eq!(script.read(0).0, script.epoch.number());
+        }
+        script.execute(0, consent);
+    }
+    // Replicas compare their states at a checkpoint.
+    for _ in 0..2 {
+        script.decide(0);
+        script.world.sleep(35_000);
+    }
+    assert_none_stopped(&mut script);
+    let read = Request::Chain { committee: script.name, from: 1, limit: 100, times: false };
+    let Ok(Reply::Chain(chain)) = script.insist(0, read) else { panic!("no chain") };
+    assert_eq!(chain.verify(&script.world.charter.trust(), None), Ok(script.epoch));
+}
+
+fn forge_under_a_fault(script: &mut Script, rng: &mut SmallRng, forged: &Request) {
+    let shard = script.replicas(0);
+    // Half the time the leader is among them, and logs the forgery in a tail that is overwritten.
+    let away = &shard[rng.random_range(0..2)..][..rng.random_range(0..3)];
+    script.world.isolate(away);
+    script.world.submit(shard[0], 0, forged.clone());
+    if rng.random_bool(0.7) {
+        assert_eq!(script.insist(shard[4], forged.clone()), Err(Refusal::BadSignature));
+        for _ in 0..rng.random_range(0..3) {
+            script.world.sleep(*[0, 3000].choose(rng).unwrap());
+            script.decide(shard[4]);
+        }
+    }
+    script.world.sleep(rng.random_range(0..20));
+    script.world.cuts.clear();
+    script.world.sleep(*[0, 5, 50, 1000].choose(rng).unwrap());
+    assert_none_stopped(script);
+    match rng.random_range(0..5) {
+        0 => script.restart(&FIVE),
+        1 => script.restart(away),
+        2 | 3 => {
+            let leader = script.replicas(shard[4])[0];
+            script.restart(&[leader]);
+        }
+        _ => {}
+    }
+    script.decide(shard[4]);
+    script.world.sleep(2000);
+    assert_none_stopped(script);
+}
+
+fn assert_none_stopped(script: &mut Script) {
+    for id in FIVE {
+        let stopped = &script.world.machine(id).stopped;
+        assert!(stopped.is_none(), "node {id} stopped: {stopped:?}");
+    }
+}
