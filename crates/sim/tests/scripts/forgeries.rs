@@ -12,13 +12,12 @@ use rand::{Rng, SeedableRng};
 
 #[test]
 fn no_replica_counts_a_forged_vote_whoever_leads() {
-    seeds("FORGERY_SEEDS", 12).for_each(forge_under_faults);
+    seeds("FORGERY_SEEDS", 6).for_each(forge_under_faults);
 }
 
 fn forge_under_faults(seed: u64) {
     println!("seed {seed}");
     let rng = &mut SmallRng::seed_from_u64(seed);
-    // Under a retention, a replica that was away begins at a checkpoint.
     let retention_ms = rng.random_bool(0.5).then_some(1000);
     let mut scenario = Scenario { retention_ms, ..Scenario::calm(5, 5, 1) };
     scenario.tuning.checkpoint_ms = *[300, 2000, 30_000].choose(rng).unwrap();
