@@ -1,4 +1,4 @@
-//! Audit exports, and the [`Report`] that makes a spreadsheet of them.
+//! Audit exports, the [`Report`] that makes a spreadsheet of them, and the [`timeline`] of who could sign.
 //!
 //! An export is one JSON value a line. It has a *section* for each committee: a header, the chain,
 //! each decision's certificate with the times of its votes, the proposals, and its [`Coverage`].
@@ -11,6 +11,7 @@ pub mod listing;
 mod report;
 mod section;
 mod spans;
+pub mod timeline;
 
 pub use coverage::Coverage;
 pub use report::Report;

@@ -5,7 +5,9 @@
 
 #![warn(missing_docs)]
 
+pub mod json;
 mod owner;
+pub mod private;
 mod reading;
 
 pub use owner::copy_access;

@@ -2,12 +2,14 @@
 
 mod votes;
 
+pub use quorate_pins::unverified;
 pub use votes::{KeyVote, Votes};
 
 use crate::terminal;
 use quorate_api::ErrorBody;
 use quorate_export::Refused;
 use quorate_keys::conceal;
+use quorate_pins::Distrust;
 use quorate_protocol::{Failure, Refusal};
 use serde_json::{Value, json};
 use std::{io, process::ExitCode};
@@ -32,9 +34,6 @@ const BROKEN_PIPE: u8 = 141;
 pub enum Stop {
     #[error("{0}")]
     Usage(String),
-    /// An answer or a file contradicts a signature, a hash or a pin.
-    #[error("does not verify: {0}")]
-    Unverified(String),
     #[error("{0}")]
     NotApproved(String),
     /// What is known does not settle the question.
@@ -58,10 +57,6 @@ pub fn usage(why: impl ToString) -> anyhow::Error {
     Stop::Usage(why.to_string()).into()
 }
 
-pub fn unverified(why: impl ToString) -> anyhow::Error {
-    Stop::Unverified(why.to_string()).into()
-}
-
 pub fn failure(why: impl Into<Failure>) -> anyhow::Error {
     why.into().into()
 }
@@ -74,7 +69,6 @@ fn classify(error: &anyhow::Error) -> (u8, &'static str) {
         Some(Stop::Usage(_)) => (USAGE, "usage"),
         Some(Stop::Untraceable(why)) => (UNKNOWN, quorate_api::code(&why.clone().into())),
         Some(Stop::NoVoteCounted(votes)) => classify(votes.gravest()),
-        Some(Stop::Unverified(_)) => (7, "unverified"),
         Some(Stop::NotApproved(_)) => (8, "not_approved"),
         Some(Stop::Undecided(_)) => (UNKNOWN, "undecided"),
         Some(Stop::Declined) => (9, "declined"),
@@ -82,7 +76,11 @@ fn classify(error: &anyhow::Error) -> (u8, &'static str) {
         None => match error.downcast_ref() {
             Some(Refused::Usage(_)) => (USAGE, "usage"),
             Some(Refused::Incomplete(why)) => (REFUSED, quorate_api::code(&why.clone().into())),
-            None => (1, "local"),
+            None => match error.downcast_ref() {
+                Some(Distrust::Unverified(_)) => (7, "unverified"),
+                Some(Distrust::MayBeFork(_)) => (UNKNOWN, "undecided"),
+                None => (1, "local"),
+            },
         },
     }
 }

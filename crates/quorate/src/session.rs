@@ -2,7 +2,6 @@
 //! Each is opened when first needed, so an offline command touches no socket and asks no passphrase.
 
 use crate::exit::{PARTLY_DONE, Stop, unverified, usage};
-use crate::pins::Pins;
 use crate::profiles::{Profile, Profiles};
 use crate::signing::Unsettled;
 use crate::{edits, terminal};
@@ -11,6 +10,7 @@ use futures_util::{StreamExt, stream};
 use quorate_client::{Client, ClusterFile};
 use quorate_crypto::{BulkVerifier, Hash, PublicKey};
 use quorate_keys::{Problem, Signer};
+use quorate_pins::Pins;
 use quorate_protocol::{Epoch, Millis, Name, NodeId};
 use serde::Serialize;
 use std::path::{Path, PathBuf};

@@ -12,6 +12,7 @@ use crate::terminal;
 use anyhow::{Context, Result};
 use quorate_client::ChainError;
 use quorate_crypto::BulkVerifier;
+use quorate_pins::{contradiction, last_epoch};
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::{CommitteeView, GapCause, Items, ProposalView};
 use quorate_protocol::{Epoch, EpochNumber, Id, MAX_PAGE, Name, Refusal, Subject, Topic};
@@ -285,10 +286,6 @@ impl FromStr for IdPrefix {
     }
 }
 
-pub fn last_epoch(chain: &Chain) -> Result<Arc<Epoch>> {
-    chain.links.last().map(|link| link.epoch().clone()).ok_or_else(|| unverified("an empty chain"))
-}
-
 /// `chain` starts at its genesis.
 pub fn epoch_in(chain: &Chain, number: EpochNumber) -> Option<&Arc<Epoch>> {
     chain.links.get(usize::try_from(number.checked_sub(1)?).ok()?).map(|link| link.epoch())
@@ -316,15 +313,4 @@ pub fn proof_error(why: quorate_protocol::proof::ProofError) -> anyhow::Error {
         _ => "",
     };
     unverified(format!("{why}{hint}"))
-}
-
-pub fn contradiction(shown: &Epoch, known: &Epoch) -> anyhow::Error {
-    unverified(format!(
-        "{} is shown at epoch {} ({:.12}), which is a rewind or a fork: epoch {} ({:.12}) was verified here before",
-        shown.committee(),
-        shown.number(),
-        shown.hash(),
-        known.number(),
-        known.hash(),
-    ))
 }

@@ -6,7 +6,7 @@
 
 **Cause.** A pin holds one epoch, and a chain was compared with it only if it reached that far.
 
-**Fix.** When a pin moves, the hashes on the way are [recorded beside it](../../../crates/quorate/src/pins/lineage.rs). `verify` follows them back to the chain's end. The pin's own format is unchanged.
+**Fix.** When a pin moves, the hashes on the way are [recorded beside it](../../../crates/pins/src/lineage.rs). `verify` follows them back to the chain's end. The pin's own format is unchanged.
 
 **Cost.** 143 bytes for each epoch after the second.
 

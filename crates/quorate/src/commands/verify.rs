@@ -12,11 +12,13 @@ use crate::hindsight::Hindsight;
 use crate::session::Session;
 use crate::terminal;
 use crate::verified::portable::{learn_roster, unpack};
-use crate::verified::timeline::{self, Past, Signers, When};
-use crate::verified::{contradiction, epoch_in, proof_error};
+use crate::verified::timeline;
+use crate::verified::{epoch_in, proof_error};
 use anyhow::{Context, Result, bail};
 use quorate_crypto::{BulkVerifier, Hash, PublicKey};
+use quorate_export::timeline::{Past, Signers, When};
 use quorate_export::{Coverage, Entry, Report};
+use quorate_pins::contradiction;
 use quorate_protocol::proof::{Certificate, Chain, Trust};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Clearance, Epoch, EpochNumber, Id, Link, Millis, Name};
@@ -144,7 +146,10 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         };
         findings.states_all_gaps |= !past.datings.is_empty();
         findings.signers =
-            args.at.map(|at| Signers::of(links, &past, at, seen_live)).transpose()?;
+            args.at
+                .map(|at| Signers::of(links, &past, at, seen_live))
+                .transpose()
+                .map_err(|why| timeline::unanswered(links[0].epoch().committee(), why))?;
         findings.at = findings.signers.as_ref().map(|it| links[it.place].epoch().clone());
     }
     let only = latest.filter(|_| seen.len() == 1);
@@ -203,8 +208,12 @@ impl<'a> Verifier<'a> {
     fn of(session: &'a Session, paths: &[PathBuf], is_for_paying: bool) -> Result<Self> {
         let mut verifier = Verifier {
             session,
-            trust: session.offline_trust()?,
-            departed: if is_for_paying { session.departed_keys()? } else { BTreeSet::new() },
+            trust: session.pins.offline_trust(session.cluster()?),
+            departed: if is_for_paying {
+                session.pins.departed_keys(session.cluster()?)
+            } else {
+                BTreeSet::new()
+            },
             signatures: BulkVerifier::default(),
             committees: BTreeMap::new(),
             seen: HashMap::new(),
@@ -508,9 +517,9 @@ impl Findings {
         };
         format!(
             "{}{unless}:\n{}{}{restores}",
-            signers.phrase(),
+            timeline::phrase(signers),
             describe::epoch(epoch),
-            signers.describe_the_rest()
+            timeline::describe_the_rest(signers)
         )
     }
 }

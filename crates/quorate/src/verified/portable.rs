@@ -6,14 +6,12 @@ use crate::exit::unverified;
 use crate::files::parse_json;
 use crate::session::Session;
 use anyhow::Result;
-use quorate_client::NodeEntry;
-use quorate_crypto::PublicKey;
 use quorate_protocol::Clearance;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, Receipt, Trust};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// A chain or a certificate, as it is saved.
@@ -45,33 +43,6 @@ impl Session {
     /// What a reader needs beside a proof with this receipt, if anything.
     pub async fn history_for(&self, receipt: &Receipt) -> Result<Option<Arc<RosterHistory>>> {
         self.client()?.history_for(receipt).await.map_err(chain_error)
-    }
-
-    /// The cluster file's trust, and what earlier commands have learned of the roster.
-    pub fn offline_trust(&self) -> Result<Trust> {
-        let trust = self.cluster()?.trust();
-        let remembered = self.pins.roster(self.cluster()?);
-        Ok(remembered.and_then(|history| trust.extended(&history).ok()).unwrap_or(trust))
-    }
-
-    /// The keys that this machine knows to have left the fleet. They may be in anyone's hands.
-    pub fn departed_keys(&self) -> Result<BTreeSet<PublicKey>> {
-        let file = self.cluster()?;
-        let mut departed = BTreeSet::from_iter(file.retired_keys.iter().copied());
-        if let Some(history) = self.pins.roster(file) {
-            let present = BTreeMap::from_iter(history.nodes().iter().map(|it| (it.id, it.key)));
-            let listed = history.entries().map(|node| node.key);
-            departed.extend(listed.filter(|key| !present.values().any(|it| it == key)));
-            // A restored node's key is in no roster. It stands in for one that the file has retired.
-            let is_old =
-                |key| file.retired_keys.contains(key) || file.distrusted_keys.contains(key);
-            let has_left = |node: &&NodeEntry| match present.get(&node.id) {
-                Some(key) => *key != node.key && !is_old(key),
-                None => history.entries().any(|it| it.id == node.id),
-            };
-            departed.extend(file.nodes.iter().filter(has_left).map(|node| node.key));
-        }
-        Ok(departed)
     }
 }
 

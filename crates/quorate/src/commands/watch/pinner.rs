@@ -1,10 +1,10 @@
 //! Verifies and pins the epochs that a watch is told, so that this machine refuses an older chain.
 
-use crate::exit::Stop;
 use crate::session::Session;
 use crate::{daemon, terminal};
 use futures_util::future::LocalBoxFuture;
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use quorate_pins::Distrust;
 use quorate_protocol::{Failure, Name, Refusal};
 use std::collections::{BTreeMap, btree_map::Entry};
 
@@ -59,7 +59,7 @@ impl<'a> Pinner<'a> {
 async fn pin(session: &Session, committee: Name) -> Option<String> {
     for pause in daemon::pauses() {
         let why = session.live(committee).await.err()?;
-        if let Some(Stop::Unverified(_)) = why.downcast_ref() {
+        if let Some(Distrust::Unverified(_)) = why.downcast_ref() {
             return Some(format!("{why:#}"));
         }
         terminal::note(format!("cannot pin {committee}: {why:#}"));

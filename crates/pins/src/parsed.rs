@@ -2,9 +2,9 @@
 //! The file is read every time, and parsed only if its text has changed.
 
 use super::Pin;
-use crate::files;
 use anyhow::Result;
 use quorate_crypto::Hash;
+use quorate_files::json;
 use std::sync::{LazyLock, Mutex};
 use std::{collections::HashMap, ffi::OsString, path::Path};
 
@@ -26,7 +26,7 @@ pub fn read(path: &Path) -> Result<Pin> {
     if let Some((_, pin)) = lock().pins.get(path.as_os_str()).filter(|it| it.0 == hash) {
         return Ok(pin.clone());
     }
-    let (pin, mut parsed) = (files::parse_checked::<Pin>(path, &text)?, lock());
+    let (pin, mut parsed) = (json::parse_checked::<Pin>(path, &text)?, lock());
     if parsed.members > MOST_MEMBERS {
         *parsed = Parsed::default();
     }
@@ -40,8 +40,7 @@ fn a_pin_that_changes_or_is_damaged_is_never_taken_from_memory() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("treasury.pin");
     for genesis in [b"a", b"a", b"b", b"a"].map(|it| Hash::of(it)) {
-        files::write_checked(&path, &serde_json::json!({"version": 1, "genesis": genesis}))
-            .unwrap();
+        json::write_checked(&path, &serde_json::json!({"version": 1, "genesis": genesis})).unwrap();
         assert_eq!(read(&path).unwrap().genesis, genesis);
     }
     std::fs::write(&path, "{").unwrap();

@@ -4,9 +4,9 @@
 //! 0.4.0 did so for a stranger's founding that it had only passed on. So such a mark is no choice.
 
 use super::Pins;
-use crate::files;
 use anyhow::Result;
 use quorate_crypto::Hash;
+use quorate_files::private;
 use quorate_protocol::{Epoch, Name};
 use std::collections::BTreeSet;
 use std::fs;
@@ -18,6 +18,7 @@ impl Pins {
         ["chosen", "draft"].map(|kind| self.folder.join(format!("{network}/{committee}.{kind}")))
     }
 
+    /// Whether the user chose the genesis that is pinned.
     pub fn is_chosen(&self, network: Hash, committee: Name) -> Result<bool> {
         let [choice, _] = self.note_paths(network, committee);
         Ok(self.get(network, committee)?.is_some_and(|pin| holds(&choice, pin.genesis)))
@@ -64,7 +65,7 @@ impl Pins {
 }
 
 fn note(path: &Path, genesis: Hash) -> Result<()> {
-    if holds(path, genesis) { Ok(()) } else { files::write_at_home(path, genesis.to_string()) }
+    if holds(path, genesis) { Ok(()) } else { private::write_at_home(path, genesis.to_string()) }
 }
 
 fn holds(path: &Path, genesis: Hash) -> bool {

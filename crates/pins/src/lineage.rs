@@ -3,11 +3,10 @@
 //! Each line names an epoch's hash and its parent's. That holds on any fork, so no line goes stale,
 //! and writers need no order. A line that fails its checksum is as good as none.
 
-use super::Pins;
-use crate::verified::{contradiction, last_epoch};
-use crate::{exit::Stop, files};
+use crate::{Distrust, Pins, contradiction, last_epoch};
 use anyhow::{Context, Result, bail};
 use quorate_crypto::Hash;
+use quorate_files::private;
 use quorate_protocol::{Epoch, EpochNumber, Name, proof::Chain};
 use std::path::{Path, PathBuf};
 use std::{collections::HashMap, fs::File, io::Write};
@@ -39,7 +38,7 @@ impl Pins {
         }
         let _lock = self.lock(last.committee())?;
         if !path.exists() {
-            return files::write_at_home(&path, text);
+            return private::write_at_home(&path, text);
         }
         let file = File::options().append(true).open(&path);
         let written = file.and_then(|mut it| it.write_all(text.as_bytes()).and(it.sync_data()));
@@ -54,7 +53,7 @@ impl Pins {
         match self.ancestor_of(&known, number) {
             Some(hash) if hash == last.hash() => Ok(()),
             Some(_) => Err(contradiction(last, &known)),
-            None => bail!(Stop::Undecided(format!(
+            None => bail!(Distrust::MayBeFork(format!(
                 "this chain may be a fork: it ends at epoch {number}, and this machine has no record of the way from there to its pin; \
                  run `quorate committee history {committee}` here once, or add a chain that reaches epoch {}",
                 known.number()

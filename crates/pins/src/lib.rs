@@ -5,26 +5,32 @@
 //! A mere look at a committee pins it, so it is noted apart whether the user chose it.
 //! Beside them lies the last history of the roster, which is checked again whenever it is read.
 
+#![warn(missing_docs)]
+
 mod choices;
+mod distrust;
 mod lineage;
 mod parsed;
 
-use crate::exit::unverified;
-use crate::files::{self, Version};
+pub use distrust::{Distrust, contradiction, last_epoch, unverified};
+
 use anyhow::{Context, Result};
-use quorate_client::ClusterFile;
+use quorate_client::{ClusterFile, NodeEntry};
 use quorate_crypto::{Hash, PublicKey};
+use quorate_files::{Version, json, private};
 use quorate_protocol::fleet::RosterHistory;
-use quorate_protocol::{Epoch, Name, checked};
+use quorate_protocol::{Epoch, Name, checked, proof::Trust};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{fs::File, path::PathBuf, sync::Arc};
 use tokio::sync::Semaphore;
 
+/// What is known of one committee.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Pin {
     version: Version,
+    /// The hash of its first epoch.
     pub genesis: Hash,
     /// Absent on a machine that has only signed files.
     pub verified: Option<Arc<Epoch>>,
@@ -35,10 +41,12 @@ pub struct Pin {
     _no_longer_used: IgnoredAny,
 }
 
+/// A folder of pins, which many processes may share.
 #[derive(Clone)]
 pub struct Pins {
+    /// The command line uses `pins` under `QUORATE_HOME`.
     pub folder: PathBuf,
-    /// The value of `--genesis`.
+    /// A genesis that the user insists on, as with `--genesis`. Pinning it is a choice.
     pub demanded: Option<Hash>,
 }
 
@@ -49,6 +57,7 @@ impl Pins {
         ["pin", "json"].map(|kind| self.folder.join(format!("{network}/{committee}.{kind}")))
     }
 
+    /// Fails if there is a pin that cannot be read.
     pub fn get(&self, network: Hash, committee: Name) -> Result<Option<Pin>> {
         let read = |path: PathBuf| {
             parsed::read(&path).with_context(|| {
@@ -77,6 +86,7 @@ impl Pins {
         self.save(epoch, None, is_founder)
     }
 
+    /// Pins an epoch that the caller has verified.
     pub fn pin_verified(&self, epoch: &Arc<Epoch>) -> Result<()> {
         self.save(epoch, Some(epoch.clone()), false)
     }
@@ -96,8 +106,8 @@ impl Pins {
     fn lock(&self, committee: Name) -> Result<File> {
         const LOCKS: u32 = 64;
         let folder = self.folder.join(format!("locks/{}", committee.shard(LOCKS)));
-        files::create_at_home(&folder)?;
-        files::lock(&folder)
+        private::create_at_home(&folder)?;
+        quorate_files::lock(&folder)
     }
 
     /// Another command may have pinned a later epoch, or a choice, since the caller looked. Those stay.
@@ -122,7 +132,7 @@ impl Pins {
             _no_longer_used: IgnoredAny,
         };
         let [path, _] = self.paths(epoch.network(), epoch.committee());
-        files::write_at_home(&path, checked::seal(&pin))?;
+        private::write_at_home(&path, checked::seal(&pin))?;
         // A pin may have made its folders. Only a choice cannot be made again after a power cut.
         for folder in self.folder.ancestors().take(3).filter(|_| !is_first_sight) {
             // The last may be a folder that this user cannot list.
@@ -148,7 +158,7 @@ impl Pins {
 
     /// One that cannot be read is as good as none, since any node has it.
     pub fn roster(&self, file: &ClusterFile) -> Option<RosterHistory> {
-        let read = |path: PathBuf| files::read_json::<RosterHistory>(&path).ok();
+        let read = |path: PathBuf| json::read_json::<RosterHistory>(&path).ok();
         let own = self.roster_paths(file).into_iter().filter_map(read);
         let own = own.max_by_key(RosterHistory::version);
         let is_of_this_fleet = |it: &RosterHistory| {
@@ -175,9 +185,36 @@ impl Pins {
             || !stand_ins_of(history).is_empty();
         let (shared, bytes) =
             ((!is_restored).then(|| self.shared_roster_path(file)), serde_json::to_vec(history)?);
-        shared.into_iter().chain([own]).try_for_each(|path| files::write_at_home(&path, &bytes))
+        shared.into_iter().chain([own]).try_for_each(|path| private::write_at_home(&path, &bytes))
     }
 
+    /// The cluster file's trust, and what earlier commands have learned of the roster.
+    pub fn offline_trust(&self, file: &ClusterFile) -> Trust {
+        let trust = file.trust();
+        let remembered = self.roster(file);
+        remembered.and_then(|history| trust.extended(&history).ok()).unwrap_or(trust)
+    }
+
+    /// The keys that this machine knows to have left the fleet. They may be in anyone's hands.
+    pub fn departed_keys(&self, file: &ClusterFile) -> BTreeSet<PublicKey> {
+        let mut departed = BTreeSet::from_iter(file.retired_keys.iter().copied());
+        if let Some(history) = self.roster(file) {
+            let present = BTreeMap::from_iter(history.nodes().iter().map(|it| (it.id, it.key)));
+            let listed = history.entries().map(|node| node.key);
+            departed.extend(listed.filter(|key| !present.values().any(|it| it == key)));
+            // A restored node's key is in no roster. It stands in for one that the file has retired.
+            let is_old =
+                |key| file.retired_keys.contains(key) || file.distrusted_keys.contains(key);
+            let has_left = |node: &&NodeEntry| match present.get(&node.id) {
+                Some(key) => *key != node.key && !is_old(key),
+                None => history.entries().any(|it| it.id == node.id),
+            };
+            departed.extend(file.nodes.iter().filter(has_left).map(|node| node.key));
+        }
+        departed
+    }
+
+    /// Drops a committee's pin, and the choice of it.
     pub fn forget(&self, network: Hash, committee: Name) -> Result<()> {
         let all =
             self.paths(network, committee).into_iter().chain(self.note_paths(network, committee));
@@ -236,7 +273,7 @@ mod tests {
         let mut own = RosterHistory { receipts: later.receipts[..1].to_vec(), ..at_backup };
         own.receipts[0].receipt.key = restored.nodes[0].key;
         let shared = pins.folder.join(format!("{}/_roster.json", lost.network));
-        files::write(&shared, serde_json::to_vec(&own).unwrap()).unwrap();
+        private::write(&shared, serde_json::to_vec(&own).unwrap()).unwrap();
         assert_eq!(versions()[1], Some(0));
 
         pins.keep_roster(&lost, &later).unwrap();
@@ -285,7 +322,7 @@ mod tests {
         // As an earlier release kept it.
         std::fs::remove_dir_all(&pins.folder).unwrap();
         let share =
-            |it| files::write(&pins.shared_roster_path(&live), serde_json::to_vec(it).unwrap());
+            |it| private::write(&pins.shared_roster_path(&live), serde_json::to_vec(it).unwrap());
         share(&history).unwrap();
         assert_eq!([&live, &drill].map(|it| pins.roster(it)), [None, Some(history.clone())]);
 
@@ -299,7 +336,7 @@ mod tests {
 
     #[test]
     fn a_slow_reader_undoes_neither_a_later_epoch_nor_a_choice() {
-        let chain = include_str!("../tests/fixtures/v1/chain.json");
+        let chain = include_str!("../../quorate/tests/fixtures/v1/chain.json");
         let links = serde_json::from_str::<Chain>(chain).unwrap().links;
         let (early, late) = (links[1].epoch(), links[2].epoch());
         let home = tempfile::tempdir().unwrap();
