@@ -51,7 +51,7 @@ A *share* is of all the nodes' CPU before the change, in profiles of a crowded m
 
 | Change | By itself | Price | Kept |
 |---|---|---|---|
-| A batch lies in memory as it will in the file, and is written from there. The twin is opened once for a write, not twice | The writers took 51 to 57% of a core in eleven runs, with a median of 52, against 56 to 58. That is about 1 µs | 4 KiB for a busy log's buffer | Yes |
+| A batch lies in memory as it will in the file, and is written from there. The twin is opened once for a write, not twice | The writers took 50 to 57% of a core in eleven runs, with a median of 52, against 56 to 58. That is about 1 µs | 4 KiB for a busy log's buffer | Yes |
 | The loop's timer is put off to the seal, and no longer rings in vain | 1,280 to 1,470 sleeps a second, against 1,470 to 1,500 | None | Yes |
 | A front decodes into one buffer, keeps only the refusals, and delivers verdicts with no list between | Not measured apart. Its share was about 1.5% | Up to 128 KiB for a front | Yes |
 | Peers' frames are read into one buffer | Not measured apart. Its share was 0.2% | None; an idle connection has no buffer now | Yes |
@@ -63,9 +63,64 @@ A *share* is of all the nodes' CPU before the change, in profiles of a crowded m
 | One front | 156 µs in one run, whose verifier was as quick as that of the run of 160. So about 3% | A median of 12.6 against 11.6, and it needs its helpers | No |
 | A beat of 6 ms | 165; 159; 172 µs, against 180; 171; 180: **7%** | Medians of 14.8; 13.8; 15.0, against 12.0; 12.4; 12.4 | It stays an option |
 | A front sees to its sockets after every slice | A median of 11.3, in one run | A tenth more calls of the verifier | No |
-| Followers apply only while their disk writes | Commits of 4.4 and 5.6 ms, where like runs had 5.2 and 5.9 | | See below |
+| Followers apply only while their disk writes | Commits of 4.4 and 5.6 ms, where like runs had 5.2 and 5.9. But once strides were applied in small pieces, only 4.3 and 4.5 against 4.5, with the same median | 159 and 166 µs, against 155 and 164 | No |
 
-The trials with switches are in `d515a2a8`, and `a953c497` takes them out.
+The trials with switches are in `d515a2a8`, and `a953c497` takes them out. The last row's finished form is "Have followers apply their strides while the disk writes".
+
+## Where it ended
+
+`78c85762` also has [the faster AVX2 engine](avx2.md). All binaries were built on another machine, where the optimised one was trained while it was overloaded.
+
+| Build | µs a decision | 0.7.0's cost over it | Fronts; loop; writer, median µs |
+|---|---|---|---|
+| 0.7.0 | 188; 179; 169 | | 106; 51; 11, in two runs |
+| Plain | 155; 164; 161 | 1.21; 1.09; 1.05 | 93; 52; 10 |
+| Optimised | 147; 144; 143 | 1.27; 1.24; 1.18 | 86; 43; 10 |
+| `floor --beat 4000`, once | 82 | | 62; 16; 3.4 |
+
+**The aims of 1.5 and 2 are missed.** The first working version, `20e65f5`, gave 1,508 decisions a second per core in one run at 0.3 of the peak, which it cannot carry. These give 4.1 and 4.6 times that.
+
+**The plain loop costs what 0.7.0's did,** and more than the trial build's 47 to 50 µs on the machine before. It now takes 2,870 steps a second, against 1,960, probably for the small pieces of strides. We did not separate that from the features that landed meanwhile.
+
+## Other workloads
+
+Each cell is 0.7.0 and then the plain build, in one run. The two ran at the same time, and so did all the workloads of a group. Most were cut to 12 s. No run had a violation or an unanswered request.
+The host kept the machine waiting for 78 s in all, in the round that had groups 1 to 3. The storms were not run here.
+
+| Group, and share of the rate | Workload | µs a decision | Vote p50 | Writes p99 |
+|---|---|---|---|---|
+| 1: all | `smoke` | 6,816; 7,193 | 12.0; 12.5 | 24; 27 |
+| | `everything` | 17,024; 17,001 | 9.8; 9.9 | 21; 29 |
+| | `locks` | 14,533; 15,475 | 9.9; 9.6 | 24; 31 |
+| | `pileup` | 3,923; 3,902 | 8.1; 8.4 | 21; 27 |
+| 2: half | `assemblies` | 6,328; 5,984 | 24; 22 | 49; 45 |
+| | `junk` | 852; 748 | 23; 22 | 73; 88 |
+| | `long-lived` | 859; 824 | 18; 18 | 46; 88 |
+| 3: half | `readers` | 1,037; 999 | 38; 36 | 114; 133 |
+| | `quiet` | 938; 870 | 6.8; 9.6 | 16; 18 |
+| | `hot` | 318; 325 | 34; 38 | 78; 81 |
+| 4: 0.4 | `payloads` | 2,425; 2,254 | 13.8; 14.6 | 32; 37 |
+| | `bursts` | 529; 493 | 16.6; 15.8 | 55; 121 |
+| | `peak --references` | 309; 289 | 22; 22 | 173; 457 |
+| 5: 0.4 | `pairs` | 142; 130 | 10.9; 10.0 | 31; 21 |
+| | `filling` | 88; 81 | 11.1; 10.6 | 27; 24 |
+| 6: half | New: 30,000 a second on 9,000 committees of 3 to 9, with payloads of 200 to 900 bytes | 214; 192 | 17.8; 17.0 | 30; 30 |
+| | New: 3,000 on 150 committees of 40 to 90, that often reject and rotate | 1,819; 1,699 | 17.2; 16.6 | 29; 27 |
+| | New: 2,000 and 20,000 in alternate seconds | 460; 426 | 18.0; 17.3 | 31; 28 |
+
+**The p99 is longer in twelve of eighteen,** and about twice as long or more in three. That is not traced. Run `--references`, `bursts` and `long-lived` in turn first.
+
+HTTP ran side by side too, by 0.7.0's `compare.py` and Python client. No request failed.
+
+| Kind and connections | Requests a second | µs each | p99 |
+|---|---|---|---|
+| Writes, 1 | 456; 408 | 2,790; 2,925 | 3.3; 8.0 |
+| Writes, 16 | 2,128; 2,126 | 810; 816 | 13.5; 14.0 |
+| Writes, 256 | 30,348; 29,297 | 147; 149 | 15.6; 14.6 |
+| Writes, 1,024 | 78,824; 82,876 | 106; 102 | 23; 23 |
+| Batches, 64 | 362,278; 428,011 | 27.8; 21.6 | 36; 29 |
+| Reads, 1 | 1,245; 1,239 | 1,030; 1,000 | 1.5; 1.7 |
+| Reads, 256 | 41,942; 42,124 | 88; 87 | 9.5; 9.6 |
 
 ## Not built
 

@@ -38,3 +38,8 @@ This profile is of the peak at 0.7 with `--signers 200`. The profiler and a crow
 | Handing pages to readers | 3 |
 
 That is 29%, and checking votes' signatures is another 26%. **So the aim, half of 0.7.0's CPU, would be missed even if signers cost nothing.** Not built: passing notices between nodes already in protobuf, which would save about 3% and put the API's encoding into the shards.
+
+## In turn with 0.7.0
+
+On a quiet Zen 3 machine, the peak with `--signers 200` cost 0.7.0 295, 294 and 291 µs, and the optimised build of `78c85762` 241, 257 and 256. That is 1.14 to 1.22 times the decisions per core. No run missed a notice.
+Certificates took 139, 73 and 70 ms at p99, the first with a late generator, against 26, 39 and 42. Beside 15 s of the peak, one executor had none of 747,781 approvals left as the load ended.
