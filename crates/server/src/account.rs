@@ -87,16 +87,16 @@ impl Rates {
 
 /// A token bucket, kept as the moment at which it will be full again.
 #[derive(Default)]
-struct Rate(Option<Instant>);
+pub(crate) struct Rate(Option<Instant>);
 
 impl Rate {
     /// Takes `time` whether or not it fits, but never owes more than `most`.
-    fn owe(&mut self, time: Duration, most: Duration) {
+    pub fn owe(&mut self, time: Duration, most: Duration) {
         let now = Instant::now();
         self.0 = Some((self.0.map_or(now, |at| at.max(now)) + time).min(now + most));
     }
 
-    fn owes_over(&self, time: Duration) -> bool {
+    pub fn owes_over(&self, time: Duration) -> bool {
         self.0.is_some_and(|at| at > Instant::now() + time)
     }
 

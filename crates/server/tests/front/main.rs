@@ -16,6 +16,7 @@ mod refusals;
 mod removal;
 mod reports;
 mod roster;
+mod slow;
 mod streams;
 mod threads;
 mod watches;
