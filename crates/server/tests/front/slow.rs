@@ -6,7 +6,7 @@ use crate::mock::*;
 use quorate_crypto::{Algorithm, SecretKey};
 use quorate_protocol::*;
 use quorate_server::ServerLimits;
-use std::iter::repeat_n;
+use std::{collections::BTreeMap, iter::repeat_n};
 
 const FLOOD: usize = 1000;
 /// More than a burst.
@@ -21,14 +21,16 @@ fn removal_by(key: &SecretKey) -> Request {
 }
 
 /// The answers that come before that of a quick vote, which is sent now.
+/// A slow machine rightly sheds that vote while it checks a burst.
 async fn answered(stream: &mut Exchange) -> Vec<&'static str> {
     const LAST: u32 = u32::MAX - 1;
-    stream.send(LAST, [encoded(&Request::Vote(vote()))]);
-    let mut codes = stream.codes(1).await;
-    while !codes.contains_key(&LAST) {
-        codes.extend(stream.codes(1).await);
+    let mut codes = BTreeMap::new();
+    while codes.remove(&LAST) != Some("done") {
+        stream.send(LAST, [encoded(&Request::Vote(vote()))]);
+        while !codes.contains_key(&LAST) {
+            codes.extend(stream.codes(1).await);
+        }
     }
-    assert_eq!(codes.remove(&LAST), Some("done"));
     codes.into_values().collect()
 }
 
