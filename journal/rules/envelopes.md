@@ -87,7 +87,7 @@ With five nodes, the generator and the flood on one busy machine, its votes were
 | About 130, five pairs | 3,000 | 18 to 88 | 84 to 332 | 40 to 766 | 573 to 1,729 |
 
 Part of that is the flood's own generator taking cores. But the throttle prices a request only after its signature is checked, and never holds a small vote on a decision.
-So a credential that sends ECDSA votes gets its fair turn at every front, and can keep them and their helpers busy, as P-256 votes always could. A rate for each credential's slow signatures, taken before the check, should bound that. It is not built.
+So a credential that sent ECDSA votes got its fair turn at every front, and could keep them and their helpers busy, as P-256 votes always could. [A rate for slow signatures](slow-signatures.md) has since bounded that.
 
 ## What went wrong
 
