@@ -134,12 +134,12 @@ async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<(
     let (mut busy_since, mut failure, mut has_said_so) = (None, None::<Failure>, false);
     loop {
         let can_wait = has_started
-            && pager.is_busy()
+            && pager.queue.is_busy()
             && busy_since.get_or_insert_with(Instant::now).elapsed() < PAUSE_BETWEEN_SAVES;
         // The position is saved with what is owed, so a crash before that repeats events rather than losing them.
         if let Some(path) = args.state.as_ref().filter(|_| !can_wait) {
             let (about, position) = (about.clone(), watch.position().clone());
-            let (owed, unpinned) = (pager.owed(), teller.pinner.due());
+            let (owed, unpinned) = (pager.queue.owed(), teller.pinner.due());
             let (version, may_lack_reports) = (Version, standing.is_due());
             let state =
                 State { version, network, about, position, owed, unpinned, may_lack_reports };
@@ -156,12 +156,12 @@ async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<(
             }
             busy_since = None;
         }
-        if !is_gapless && pager.is_done() {
+        if !is_gapless && pager.queue.is_done() {
             let summary = "some outcomes cannot be recovered; run this again to go on without them";
             return Err(Stop::Partly { code: exit::UNKNOWN, summary: summary.into() }.into());
         }
         // It may come again at each start, so what was read before it is paged first.
-        if let Some(why) = failure.take_if(|_| !pager.has_news()) {
+        if let Some(why) = failure.take_if(|_| !pager.queue.has_news()) {
             return Err(why.into());
         }
         has_started |= watch.position().has_started();
@@ -170,11 +170,11 @@ async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<(
             terminal::note(format!("watching {about}"));
         }
         let has_enough = has_started && args.count.is_some_and(|count| printed >= count);
-        if has_enough && pager.is_done() && !standing.is_untried() {
+        if has_enough && pager.queue.is_done() && !standing.is_untried() {
             return Ok(());
         }
         let step = tokio::select! {
-            step = watch.advance(), if !has_enough && failure.is_none() && !pager.is_full() => step,
+            step = watch.advance(), if !has_enough && failure.is_none() && !pager.queue.is_full() => step,
             tried = pager.page() => {
                 tried?;
                 continue;
@@ -197,7 +197,7 @@ async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<(
             Ok(progress) => {
                 let news = pager.page_during(teller.tell(&progress)).await?;
                 pager.owe_any(news);
-                progress.events.iter().for_each(|event| pager.hear(event));
+                progress.events.iter().for_each(|event| pager.queue.hear(event));
                 printed += progress.events.len();
                 if progress.recovered {
                     standing.search();

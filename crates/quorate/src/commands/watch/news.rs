@@ -5,6 +5,7 @@ use super::seats::Seatless;
 use crate::describe::{self, short};
 use anyhow::{Context, Result};
 use quorate_client::{Client, Missing};
+use quorate_delivery::{INVITED, UNLISTED, proposal_in_json, proposal_in_words};
 use quorate_protocol::reply::{Change, Event, Outcome, ProposalView};
 use quorate_protocol::{Alarm, AlarmCause, Epoch, Id, Name, Subject};
 use serde_json::{Value, json};
@@ -13,14 +14,6 @@ use tokio::time::timeout;
 
 /// An alarm goes out without its proposal if that cannot be read in this time.
 const PATIENCE_FOR_DETAILS: Duration = Duration::from_secs(5);
-/// A proposal can change a thousand members, and a pager's service takes only so much.
-const LONGEST_CHANGES: usize = 500;
-/// The field that marks an alarm of a committee which merely invites the watched key.
-pub const INVITED: &str = "invited";
-/// The same, if all that is known is that the committee is not among the key's seats.
-pub const UNLISTED: &str = "unlisted";
-/// The field that marks an opening or an outcome which is kept for a webhook.
-pub const ROUTINE: &str = "routine";
 
 pub struct News {
     pub json: Value,
@@ -163,25 +156,6 @@ async fn add_details(
     json["proposal"] = proposal_in_json(&view, &parent);
     let (proposer, changes) = proposal_in_words(&view, &parent);
     format!("Proposed by {proposer}: {changes}. It is {}", describe::standing(&view))
-}
-
-pub fn proposal_in_json(view: &ProposalView, parent: &Epoch) -> Value {
-    let ((proposer, changes), key) = (proposal_in_words(view, parent), view.proposal.body.proposer);
-    json!({"proposer": proposer, "proposer_key": key, "changes": changes, "outcome": view.outcome})
-}
-
-/// Its proposer, and its changes.
-fn proposal_in_words(view: &ProposalView, parent: &Epoch) -> (String, String) {
-    let body = &view.proposal.body;
-    (describe::holder(&body.proposer, [parent]), changes_in_words(parent, &body.next))
-}
-
-pub fn changes_in_words(parent: &Epoch, next: &Epoch) -> String {
-    let mut changes = describe::change_summary(parent.config(), next.config());
-    if let Some((end, _)) = changes.char_indices().nth(LONGEST_CHANGES) {
-        changes.replace_range(end.., "... AND MORE, which `quorate rotation show` lists");
-    }
-    changes
 }
 
 /// Not against the pins: an alarm must get through even if the chain looks wrong.

@@ -1,8 +1,10 @@
 //! The id and the body of a delivery. Like all that a watch says, it is the server's word.
 
-use crate::commands::watch::news::{INVITED, ROUTINE, changes_in_words, proposal_in_json};
+use crate::summary::{changes_in_words, proposal_in_json};
+use crate::{INVITED, ROUTINE};
 use anyhow::{Context, Result};
 use futures_util::future::try_join;
+use jiff::Timestamp;
 use quorate_client::Client;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{Cast, Change, Event, Outcome};
@@ -18,6 +20,7 @@ pub const SEEN_MS: &str = "seen_ms";
 /// Every other delivery waits for these reads.
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// The events among which a receiver can choose.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Kind {
     /// A decision or a proposal has opened
@@ -127,9 +130,10 @@ impl Writer {
             news.as_object_mut().context("the state file holds something else than news")?;
         fields.extend(details.as_object().cloned().unwrap_or_default());
         fields.remove(ROUTINE);
-        let seen_ms = fields.remove(SEEN_MS).and_then(|it| it.as_u64());
-        let seen =
-            jiff::Timestamp::from_millisecond(seen_ms.unwrap_or_else(crate::clock::now_ms) as i64)?;
+        let seen_ms = fields.remove(SEEN_MS).and_then(|it| it.as_i64());
+        let seen = Timestamp::from_millisecond(
+            seen_ms.unwrap_or_else(|| Timestamp::now().as_millisecond()),
+        )?;
         Ok(Some(json!({"type": type_of(&news), "timestamp": seen.to_string(), "data": news})))
     }
 

@@ -1,39 +1,38 @@
 //! Posts what a watch tells, by the Standard Webhooks convention.
 //!
-//! The [pager](super::pager) keeps each piece of news until it is taken here. Its details are read at each
+//! The [queue](crate::Queue) keeps each piece of news until it is taken here. Its details are read at each
 //! try, so the state file holds only the events, and a restart loses nothing.
 
 mod message;
 mod secrets;
 
-use super::news::{News, ROUTINE};
-use crate::exit::usage;
+pub use message::Kind;
+pub use secrets::Secrets;
+
+use crate::ROUTINE;
 use anyhow::{Context, Result, anyhow, ensure};
-use message::{Kind, SEEN_MS};
+use jiff::Timestamp;
+use message::SEEN_MS;
 use quorate_client::Client;
 use quorate_crypto::PublicKey;
 use reqwest::{Url, header::CONTENT_TYPE, redirect::Policy};
-use secrets::Secrets;
 use serde_json::Value;
-use std::{path::PathBuf, time::Duration};
+use std::time::Duration;
 
 /// The convention advises 15 to 30 s. Every other delivery waits meanwhile.
 const PATIENCE: Duration = Duration::from_secs(15);
 
-#[derive(clap::Args)]
-#[group(id = "delivery")]
-pub struct Args {
-    /// Post each event to this address, signed, until it answers with a status of 2xx
-    #[arg(long, value_name = "URL", requires_all = ["state", "webhook_secret"], conflicts_with = "program")]
-    webhook: Option<String>,
-    /// Holds the secret that signs them, `whsec_...`. With several lines, each secret signs
-    #[arg(long, value_name = "FILE", requires = "webhook")]
-    webhook_secret: Option<PathBuf>,
-    /// The events to post, with commas between them [default: all]
-    #[arg(long, value_name = "KINDS", value_delimiter = ',', requires = "webhook")]
-    events: Vec<Kind>,
+/// Where a receiver listens. It often holds a token, so no message repeats it.
+pub struct Address(Url);
+
+impl Address {
+    /// Nothing, unless it starts with `https://` or `http://`.
+    pub fn parse(text: &str) -> Option<Self> {
+        Url::parse(text).ok().filter(|it| matches!(it.scheme(), "http" | "https")).map(Self)
+    }
 }
 
+/// One receiver, and the events that it has chosen.
 pub struct Webhook {
     url: Url,
     http: reqwest::Client,
@@ -41,21 +40,15 @@ pub struct Webhook {
     writer: message::Writer,
 }
 
-impl Args {
-    pub fn is_given(&self) -> bool {
-        self.webhook.is_some()
-    }
-
-    /// `key` is that of a watch by key.
-    pub fn open(self, client: &Client, key: Option<PublicKey>) -> Result<Option<Webhook>> {
-        let (Some(url), Some(secrets)) = (self.webhook, self.webhook_secret) else {
-            return Ok(None);
-        };
-        // An address often holds a token, so no message repeats it.
-        let url = Url::parse(&url).ok().filter(|it| matches!(it.scheme(), "http" | "https"));
-        let url = url.ok_or_else(|| {
-            usage("--webhook takes an address that starts with https:// or http://")
-        })?;
+impl Webhook {
+    /// `key` is that of a watch by key. With no `kinds`, it posts them all.
+    pub fn new(
+        Address(url): Address,
+        secrets: Secrets,
+        client: Client,
+        key: Option<PublicKey>,
+        kinds: Vec<Kind>,
+    ) -> Result<Self> {
         let mut authorities = rustls::RootCertStore::empty();
         authorities.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
         // A redirect may lead to a login page, whose success would lose the event.
@@ -65,24 +58,18 @@ impl Args {
             .user_agent(concat!("quorate/", env!("CARGO_PKG_VERSION")))
             .timeout(PATIENCE)
             .build()?;
-        let writer = message::Writer { client: client.clone(), key, kinds: self.events };
-        Ok(Some(Webhook { url, http, secrets: Secrets::read(&secrets)?, writer }))
+        Ok(Self { url, http, secrets, writer: message::Writer { client, key, kinds } })
     }
-}
 
-impl Webhook {
     /// What is to be kept for it, if `news` may be of a chosen kind.
-    pub fn select(&self, mut news: News) -> Option<News> {
-        let kind = Kind::of(&news.json);
+    pub fn select(&self, mut news: Value) -> Option<Value> {
+        let kind = Kind::of(&news);
         if !self.writer.may_want(kind) {
             return None;
         }
-        // Each try reads the proposal anyway.
-        news.unread = None;
-        news.json["text"] = news.text.as_str().into();
-        news.json[SEEN_MS] = crate::clock::now_ms().into();
+        news[SEEN_MS] = Timestamp::now().as_millisecond().into();
         if matches!(kind, Some(Kind::Opens | Kind::Outcomes)) {
-            news.json[ROUTINE] = true.into();
+            news[ROUTINE] = true.into();
         }
         Some(news)
     }
@@ -92,7 +79,7 @@ impl Webhook {
         let id = message::id_of(&news);
         let written = self.writer.write(news).await.context("its details cannot be read")?;
         let Some(body) = written.map(|it| it.to_string()) else { return Ok(()) };
-        let seconds = crate::clock::now_ms() / 1000;
+        let seconds = Timestamp::now().as_second();
         let request = (self.http.post(self.url.clone()))
             .header(CONTENT_TYPE, "application/json")
             .header("webhook-id", &id)

@@ -1,8 +1,5 @@
 //! The secrets that a watch shares with its receiver.
 
-use crate::exit::usage;
-use crate::files;
-use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use ring::hmac;
 use std::{io::Read, ops::RangeInclusive, path::Path};
@@ -15,23 +12,17 @@ const LONGEST_FILE: u64 = 4096;
 pub struct Secrets(Vec<hmac::Key>);
 
 impl Secrets {
-    pub fn read(path: &Path) -> Result<Self> {
-        let wrong = || {
-            usage(
-                "--webhook-secret takes a file with `whsec_` and 24 to 64 bytes in base64 on each line; \
-                 `echo whsec_$(openssl rand -base64 32)` prints such a line",
-            )
-        };
-        // The secret itself may have been given, so the path is not repeated.
-        let (file, mut text) = (files::open_text(path).map_err(|_| wrong())?, String::new());
-        file.take(LONGEST_FILE).read_to_string(&mut text).map_err(|_| wrong())?;
+    /// Nothing, unless it can be read and each line is `whsec_` and 24 to 64 bytes in base64.
+    pub fn read(path: &Path) -> Option<Self> {
+        let (file, mut text) = (quorate_files::open_text(path).ok()?, String::new());
+        file.take(LONGEST_FILE).read_to_string(&mut text).ok()?;
         let key = |word: &str| {
             let bytes = BASE64_STANDARD.decode(word.strip_prefix("whsec_")?).ok()?;
             BYTES.contains(&bytes.len()).then(|| hmac::Key::new(hmac::HMAC_SHA256, &bytes))
         };
         let keys: Option<Vec<_>> = text.split_whitespace().map(key).collect();
         let is_whole = (text.len() as u64) < LONGEST_FILE;
-        keys.filter(|it| is_whole && !it.is_empty()).map(Self).ok_or_else(wrong)
+        keys.filter(|it| is_whole && !it.is_empty()).map(Self)
     }
 
     /// The value of the header `webhook-signature`.

@@ -1,0 +1,46 @@
+//! The arguments of `quorate watch --webhook`.
+
+use crate::exit::usage;
+use anyhow::Result;
+use quorate_client::Client;
+use quorate_crypto::PublicKey;
+use quorate_delivery::{Address, Kind, Secrets, Webhook};
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+#[group(id = "delivery")]
+pub struct Args {
+    /// Post each event to this address, signed, until it answers with a status of 2xx
+    #[arg(long, value_name = "URL", requires_all = ["state", "webhook_secret"], conflicts_with = "program")]
+    webhook: Option<String>,
+    /// Holds the secret that signs them, `whsec_...`. With several lines, each secret signs
+    #[arg(long, value_name = "FILE", requires = "webhook")]
+    webhook_secret: Option<PathBuf>,
+    /// The events to post, with commas between them [default: all]
+    #[arg(long, value_name = "KINDS", value_delimiter = ',', requires = "webhook")]
+    events: Vec<Kind>,
+}
+
+impl Args {
+    pub fn is_given(&self) -> bool {
+        self.webhook.is_some()
+    }
+
+    /// `key` is that of a watch by key.
+    pub fn open(self, client: &Client, key: Option<PublicKey>) -> Result<Option<Webhook>> {
+        let (Some(url), Some(secrets)) = (self.webhook, self.webhook_secret) else {
+            return Ok(None);
+        };
+        let address = Address::parse(&url).ok_or_else(|| {
+            usage("--webhook takes an address that starts with https:// or http://")
+        })?;
+        // The secret itself may have been given, so the path is not repeated.
+        let secrets = Secrets::read(&secrets).ok_or_else(|| {
+            usage(
+                "--webhook-secret takes a file with `whsec_` and 24 to 64 bytes in base64 on each line; \
+                 `echo whsec_$(openssl rand -base64 32)` prints such a line",
+            )
+        })?;
+        Webhook::new(address, secrets, client.clone(), key, self.events).map(Some)
+    }
+}
