@@ -12,6 +12,7 @@ mod report;
 mod section;
 mod spans;
 pub mod timeline;
+pub mod verify;
 
 pub use coverage::Coverage;
 pub use report::Report;

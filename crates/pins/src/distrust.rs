@@ -1,7 +1,8 @@
 //! The errors that a caller can tell from a failure of the disk.
 
 use anyhow::Result;
-use quorate_protocol::{Epoch, proof::Chain};
+use quorate_protocol::proof::{Chain, ProofError};
+use quorate_protocol::{Epoch, EpochNumber};
 use std::sync::Arc;
 
 /// Why an answer or a file is not accepted. Find it with [`anyhow::Error::downcast_ref`].
@@ -10,9 +11,9 @@ pub enum Distrust {
     /// It contradicts a signature, a hash or a pin.
     #[error("does not verify: {0}")]
     Unverified(String),
-    /// Its chain ends before the pin, and the way between them was not recorded.
+    /// What is known here cannot vouch for it, as when a chain may be a fork.
     #[error("{0}")]
-    MayBeFork(String),
+    Undecided(String),
 }
 
 /// Makes a [`Distrust::Unverified`].
@@ -35,4 +36,23 @@ pub fn contradiction(shown: &Epoch, known: &Epoch) -> anyhow::Error {
         known.number(),
         known.hash(),
     ))
+}
+
+/// `chain` starts at its genesis.
+pub fn epoch_in(chain: &Chain, number: EpochNumber) -> Option<&Arc<Epoch>> {
+    chain.links.get(usize::try_from(number.checked_sub(1)?).ok()?).map(|link| link.epoch())
+}
+
+/// Says what to do about a proof that fails, if anything can be done.
+pub fn proof_error(why: ProofError) -> anyhow::Error {
+    let hint = match why {
+        ProofError::Receipt => {
+            "; unless its key is distrusted, run `quorate fleet trust` or give `verify` a node's /v1/roster first"
+        }
+        ProofError::CutShort { .. } => {
+            "; `quorate committee history NAME --out FILE` writes all of it"
+        }
+        _ => "",
+    };
+    unverified(format!("{why}{hint}"))
 }

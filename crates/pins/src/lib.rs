@@ -12,7 +12,7 @@ mod distrust;
 mod lineage;
 mod parsed;
 
-pub use distrust::{Distrust, contradiction, last_epoch, unverified};
+pub use distrust::{Distrust, contradiction, epoch_in, last_epoch, proof_error, unverified};
 
 use anyhow::{Context, Result};
 use quorate_client::{ClusterFile, NodeEntry};

@@ -53,7 +53,7 @@ impl Pins {
         match self.ancestor_of(&known, number) {
             Some(hash) if hash == last.hash() => Ok(()),
             Some(_) => Err(contradiction(last, &known)),
-            None => bail!(Distrust::MayBeFork(format!(
+            None => bail!(Distrust::Undecided(format!(
                 "this chain may be a fork: it ends at epoch {number}, and this machine has no record of the way from there to its pin; \
                  run `quorate committee history {committee}` here once, or add a chain that reaches epoch {}",
                 known.number()

@@ -78,7 +78,7 @@ fn classify(error: &anyhow::Error) -> (u8, &'static str) {
             Some(Refused::Incomplete(why)) => (REFUSED, quorate_api::code(&why.clone().into())),
             None => match error.downcast_ref() {
                 Some(Distrust::Unverified(_)) => (7, "unverified"),
-                Some(Distrust::MayBeFork(_)) => (UNKNOWN, "undecided"),
+                Some(Distrust::Undecided(_)) => (UNKNOWN, "undecided"),
                 None => (1, "local"),
             },
         },

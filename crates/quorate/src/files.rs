@@ -2,11 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-pub use quorate_files::json::{
-    parse_checked, parse_json, read_checked, read_json, write_checked, write_json,
-};
+pub use quorate_files::json::{parse_checked, read_checked, read_json, write_checked, write_json};
 pub use quorate_files::private::{create_at_home, draft_at_home, write, write_at_home};
-pub use quorate_files::{Version, lock, open_text};
+pub use quorate_files::{Version, lock};
 pub use quorate_node::config::read_toml;
 
 /// A path that somebody typed, as an error may quote it.

@@ -12,7 +12,7 @@ use crate::terminal;
 use anyhow::{Context, Result};
 use quorate_client::ChainError;
 use quorate_crypto::BulkVerifier;
-use quorate_pins::{contradiction, last_epoch};
+use quorate_pins::{contradiction, epoch_in, last_epoch, proof_error};
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::{CommitteeView, GapCause, Items, ProposalView};
 use quorate_protocol::{Epoch, EpochNumber, Id, MAX_PAGE, Name, Refusal, Subject, Topic};
@@ -286,11 +286,6 @@ impl FromStr for IdPrefix {
     }
 }
 
-/// `chain` starts at its genesis.
-pub fn epoch_in(chain: &Chain, number: EpochNumber) -> Option<&Arc<Epoch>> {
-    chain.links.get(usize::try_from(number.checked_sub(1)?).ok()?).map(|link| link.epoch())
-}
-
 pub fn first_use(epoch: &Epoch) -> String {
     format!("first use of {}: pinned its genesis {}", epoch.committee(), epoch.genesis())
 }
@@ -300,17 +295,4 @@ pub fn chain_error(why: ChainError) -> anyhow::Error {
         ChainError::Failure(why) => failure(why),
         ChainError::Proof(why) => proof_error(why),
     }
-}
-
-pub fn proof_error(why: quorate_protocol::proof::ProofError) -> anyhow::Error {
-    let hint = match why {
-        quorate_protocol::proof::ProofError::Receipt => {
-            "; unless its key is distrusted, run `quorate fleet trust` or give `verify` a node's /v1/roster first"
-        }
-        quorate_protocol::proof::ProofError::CutShort { .. } => {
-            "; `quorate committee history NAME --out FILE` writes all of it"
-        }
-        _ => "",
-    };
-    unverified(format!("{why}{hint}"))
 }

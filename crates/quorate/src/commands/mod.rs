@@ -7,7 +7,6 @@ pub mod decision;
 pub mod demo;
 pub mod executor;
 pub mod fleet;
-mod holds;
 pub mod inbox;
 pub mod key;
 pub mod offline;

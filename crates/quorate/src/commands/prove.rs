@@ -1,11 +1,10 @@
 //! `quorate committee prove`: brings a committee of a restored fleet up to an epoch that it had reached.
 
 use crate::session::Session;
-use crate::verified::epoch_in;
 use crate::{exit, terminal};
 use anyhow::{Context, Result};
 use quorate_cluster::read_chains;
-use quorate_pins::last_epoch;
+use quorate_pins::{epoch_in, last_epoch};
 use quorate_protocol::{Epoch, EpochNumber, Failure, Name, Refusal, proof::Chain};
 use serde_json::json;
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc};

@@ -1,17 +1,13 @@
 //! Proofs that travel. One whose receipt is by a later node carries the roster's history, so that
 //! it verifies offline against any cluster file of its network.
 
-use super::{chain_error, proof_error};
-use crate::exit::unverified;
-use crate::files::parse_json;
+use super::chain_error;
 use crate::session::Session;
 use anyhow::Result;
 use quorate_protocol::Clearance;
 use quorate_protocol::fleet::RosterHistory;
-use quorate_protocol::proof::{Chain, Receipt, Trust};
-use serde::de::{DeserializeOwned, IgnoredAny};
-use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use quorate_protocol::proof::{Chain, Receipt};
+use serde::Serialize;
 use std::sync::Arc;
 
 /// A chain or a certificate, as it is saved.
@@ -44,29 +40,4 @@ impl Session {
     pub async fn history_for(&self, receipt: &Receipt) -> Result<Option<Arc<RosterHistory>>> {
         self.client()?.history_for(receipt).await.map_err(chain_error)
     }
-}
-
-pub fn learn_roster(trust: &mut Trust, history: &RosterHistory) -> Result<()> {
-    *trust = trust.extended(history).map_err(proof_error)?;
-    Ok(())
-}
-
-/// Reads a [`Portable`], and extends `trust` by the history that it carries. A certificate may also
-/// have the `clearance` that it had when it was saved.
-pub fn unpack<T: DeserializeOwned>(trust: &mut Trust, json: &str) -> Result<T> {
-    #[derive(Deserialize)]
-    struct Packed<T> {
-        roster: Option<RosterHistory>,
-        #[serde(rename = "clearance")]
-        _clearance: Option<IgnoredAny>,
-        #[serde(flatten)]
-        proof: T,
-        #[serde(flatten)]
-        rest: BTreeMap<String, IgnoredAny>,
-    }
-    let Packed { roster, proof, rest, .. } = parse_json(json).map_err(unverified)?;
-    if let Some(name) = rest.keys().next() {
-        return Err(unverified(format!("unknown field `{name}`")));
-    }
-    roster.iter().try_for_each(|roster| learn_roster(trust, roster)).map(|()| proof)
 }

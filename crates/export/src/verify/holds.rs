@@ -2,19 +2,15 @@
 //!
 //! A later file may bring a later epoch, so each approval is kept, in brief, until all are read.
 
-use crate::describe::{self, count, short};
-use crate::session::Session;
 use anyhow::Result;
 use quorate_crypto::Hash;
+use quorate_pins::Pins;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Clearance, Epoch, Id, Jury, Name, RuleNumber, Seat};
 use serde::Serialize;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-
-/// A report names this many.
-const MOST_NAMED: usize = 20;
 
 #[derive(Default)]
 pub struct Holds {
@@ -31,12 +27,13 @@ struct Approval {
     stated: Option<Clearance>,
 }
 
+/// The approvals that must not be paid, each with the reason.
 #[derive(Serialize)]
 pub struct Held(pub BTreeMap<Id, Clearance>);
 
 /// The last epoch of a chain, or its committee's pin if that is later.
-pub fn newest(session: &Session, last: &Arc<Epoch>) -> Result<Arc<Epoch>> {
-    let pinned = session.pins.get(last.network(), last.committee())?.and_then(|it| it.verified);
+pub fn newest(pins: &Pins, last: &Arc<Epoch>) -> Result<Arc<Epoch>> {
+    let pinned = pins.get(last.network(), last.committee())?.and_then(|it| it.verified);
     let later = pinned.filter(|it| it.genesis() == last.genesis() && it.number() > last.number());
     Ok(later.unwrap_or(last.clone()))
 }
@@ -54,13 +51,13 @@ impl Holds {
         all.push(Approval { id: open.id(), opener, rule, approvers, stated });
     }
 
-    /// Judges by the [`newest`] epoch of each committee.
+    /// Judges by the newest epoch of each committee.
     pub fn judge<'a>(
         self,
-        session: &Session,
+        pins: &Pins,
         lasts: impl Iterator<Item = &'a Arc<Epoch>>,
     ) -> Result<Held> {
-        let lives = lasts.map(|last| Ok((last.committee(), newest(session, last)?)));
+        let lives = lasts.map(|last| Ok((last.committee(), newest(pins, last)?)));
         let newest = lives.collect::<Result<HashMap<Name, _>>>()?;
         let mut held = BTreeMap::new();
         for (captured, approvals) in self.approvals.values() {
@@ -78,19 +75,8 @@ impl Holds {
 }
 
 impl Held {
+    /// Nothing, if none is held.
     pub fn gravest(&self) -> Option<Clearance> {
         self.0.values().copied().max()
-    }
-
-    pub fn describe(&self) -> String {
-        let line = |(id, clearance): (&Id, &Clearance)| {
-            Some(format!("HELD: {}, since {}.\n", short(*id), describe::hold(*clearance)?))
-        };
-        let mut text: String = self.0.iter().take(MOST_NAMED).filter_map(line).collect();
-        if self.0.len() > MOST_NAMED {
-            text +=
-                &format!("HELD: {} in all; --json lists them.\n", count(self.0.len(), "approval"));
-        }
-        text
     }
 }

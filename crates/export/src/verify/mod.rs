@@ -1,0 +1,150 @@
+//! Checks exports, chains and certificates against a cluster file and the pins, with no network.
+
+mod holds;
+mod reading;
+
+pub use holds::Held;
+
+use crate::timeline::{Past, Signers, Unanswered, When};
+use crate::{Coverage, Refused, Report};
+use anyhow::Result;
+use quorate_client::ClusterFile;
+use quorate_crypto::{Hash, PublicKey};
+use quorate_pins::Pins;
+use quorate_protocol::proof::{Certificate, Chain};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Epoch, EpochNumber, Id, Millis, Name};
+use reading::Verifier;
+use serde::Serialize;
+use std::collections::{BTreeMap, HashMap};
+use std::{path::PathBuf, sync::Arc};
+
+/// What some files prove.
+pub struct Verified {
+    /// Each committee of which they hold a chain.
+    pub committees: BTreeMap<Name, Findings>,
+    /// Each decision's committee, and the most that a certificate says of it.
+    pub seen: HashMap<Id, (Name, Outcome)>,
+    /// The last certificate that said no less of its decision than an earlier one.
+    pub latest: Option<Certificate>,
+    /// The outcome of the last certificate that is no approval.
+    pub not_approved: Option<Outcome>,
+    /// The approvals that the newest epoch known here holds.
+    pub held: Held,
+    /// How many decisions are listed with no proof.
+    pub unproven: usize,
+}
+
+/// What has been verified about one committee.
+#[derive(Serialize)]
+pub struct Findings {
+    /// Its name.
+    pub committee: Name,
+    /// The hash of its first epoch.
+    pub genesis: Hash,
+    /// Whether the genesis was known beforehand.
+    pub pinned: bool,
+    /// Whether somebody gave it, and it is not just what a server showed first.
+    #[serde(skip)]
+    pub is_chosen: bool,
+    /// The length of its chain.
+    pub epochs: usize,
+    /// Certificates, by outcome.
+    pub decisions: BTreeMap<String, usize>,
+    /// When the latest decision that each key signed was opened.
+    pub last_signed_ms: BTreeMap<PublicKey, Millis>,
+    /// What each export says of its own completeness, if anything. No signature vouches for it.
+    pub exports: Vec<Option<Coverage>>,
+    /// Always false: whoever holds an export can cut a decision out of it.
+    pub completeness_verified: bool,
+    /// When each epoch was activated, if a receipt says so.
+    pub activated_ms: Vec<Option<Millis>>,
+    /// The epoch that was live at the time that was asked about, as far as these files go.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub at: Option<Arc<Epoch>>,
+    /// Who could sign then.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub signers: Option<Signers>,
+    /// Whether an export lists every restore. One by a release before 0.8.0 must cover all time for that.
+    pub states_all_gaps: bool,
+    /// When the first decision under each epoch was opened.
+    #[serde(skip)]
+    first_opened_ms: BTreeMap<EpochNumber, Millis>,
+    /// The longest chain in the files.
+    #[serde(skip)]
+    pub chain: Chain,
+}
+
+impl Verified {
+    /// A chain comes before its certificates. Now and then, `progress` gets the number of decisions so far.
+    ///
+    /// If it `is_for_paying`, each committee must be chosen, and no receipt may be by a node that has
+    /// left. The caller must still check [`not_approved`](Self::not_approved) and [`held`](Self::held).
+    pub fn read(
+        pins: &Pins,
+        cluster: &ClusterFile,
+        paths: &[PathBuf],
+        is_for_paying: bool,
+        progress: impl Fn(usize),
+    ) -> Result<Self> {
+        let Verifier { mut committees, seen, latest, unproven, not_approved, holds, .. } =
+            Verifier::of(pins, cluster, paths, is_for_paying, progress)?;
+        if is_for_paying && seen.is_empty() {
+            return Err(usage("--approved needs a certificate, and these files hold none"));
+        }
+        // Anyone can found a committee and approve what they like in it.
+        if let Some(stranger) = committees.values().find(|it| is_for_paying && !it.is_chosen) {
+            return Err(usage(format!(
+                "--approved needs --genesis, since nobody has given this machine the genesis of {}",
+                stranger.committee
+            )));
+        }
+        for (committee, outcome) in seen.values() {
+            let findings = committees.get_mut(committee).expect("a certificate follows its chain");
+            *findings.decisions.entry(outcome.to_string()).or_default() += 1;
+        }
+        for findings in committees.values_mut() {
+            findings.activated_ms =
+                findings.chain.links.iter().map(|link| link.activated_ms()).collect();
+            findings.states_all_gaps |=
+                findings.exports.iter().flatten().any(|it| it.dating.is_some());
+        }
+        let held = holds.judge(pins, committees.values().map(Findings::last))?;
+        Ok(Self { committees, seen, latest, not_approved, held, unproven })
+    }
+
+    /// What a spreadsheet of the same files needs.
+    pub fn report<'a>(&'a self, pins: &Pins) -> Result<Report<'a>> {
+        let known =
+            |it: &'a Findings| Ok((it.committee, (&it.chain, holds::newest(pins, it.last())?)));
+        let committees = self.committees.values().map(known).collect::<Result<_>>()?;
+        let outcomes = self.seen.iter().map(|(id, (_, outcome))| (*id, *outcome)).collect();
+        Ok(Report { committees, outcomes, held: &self.held.0 })
+    }
+}
+
+impl Findings {
+    /// The end of its chain.
+    pub fn last(&self) -> &Arc<Epoch> {
+        self.chain.links[self.epochs - 1].epoch()
+    }
+
+    /// Fills in [`at`](Self::at) and [`signers`](Self::signers).
+    pub fn ask_about(&mut self, when: When, allow_gaps: bool) -> Result<(), Unanswered> {
+        let seen_live = |number| self.first_opened_ms.get(&number).copied();
+        let exports = || self.exports.iter().flatten();
+        let past = Past {
+            gaps: exports().flat_map(|it| it.gaps.iter().chain(&it.other_gaps)).copied().collect(),
+            datings: exports().filter_map(|it| it.dating.clone()).collect(),
+            allow_gaps,
+        };
+        let signers = Signers::of(&self.chain.links, &past, when, seen_live)?;
+        self.at = Some(self.chain.links[signers.place].epoch().clone());
+        self.signers = Some(signers);
+        Ok(())
+    }
+}
+
+fn usage(why: impl ToString) -> anyhow::Error {
+    Refused::Usage(why.to_string()).into()
+}
