@@ -99,7 +99,7 @@ def _request(call: Call) -> Json:
         case "reference":
             return {"referenced": named | given}
         case "certificate":
-            return {"certificate": named | {"id": call.item}}
+            return {"certificate": named | given | {"id": call.item}}
         case "outcomes":
             chosen = {k: given.pop(k) for k in ("committee", "prefix", "proofs") if k in given}
             return {"outcomes": given | {"selection": chosen}}
