@@ -53,7 +53,7 @@ The fourth runs a daemon as process 1, and the kernel gives a chroot no user nam
 Under a load of 200 the console's test of Back and Reload once found the page scrolled by 339 pixels, and not 415. It had looked before the banner of alarms, which is 76 high, had loaded.
 With that read delayed by 1.5 s the same figures came at will, and the reader's place was right both before and after. The test now waits for the whole page, and makes the same assertion.
 
-Two more tests were wrong, and were replaced. Nobody else has checked these two changes yet.
+Two more tests were wrong, and were replaced. A [second reader](checking-vouching-and-ticks.md#the-changed-tests) found both as strict as before.
 
 - `a_thaws_life_begins_after_its_check` assumed six reads under a rate of one a second. The service now judges a thaw, so the command makes four. The test counts the reads, and demands the same of each.
 - `all_fifteen_lose_power_and_one_is_revived` verified chains against the keys in a file from before the revival, so it failed whenever the revived node gave the receipt. It now follows the roster's history, as the library's readers do.
