@@ -83,7 +83,7 @@ The switches are in "Add switches for paired runs of load control's rules". Each
 | *Added:* a starved front sends away what has waited 15 ms | The same | 221 | 346 | Kept |
 | The meter halves at each 2 ms, not 1 | Proposals' p99, and bystanders, while proposals still waited behind votes | 1,942 and 207 | 3,097 and 72 | Kept. It trades one for the other |
 
-**Putting votes first was the largest wait that was left.** Once one proposal of a connection was deferred, all its later ones were. We think that they then left in a bunch, whose votes made the next backlog; that was not traced.
+**In those two pairs, putting votes first was the largest wait that was left.** [Later runs](../speed/cheap-governance.md#measured) without it were slower again. Once one proposal of a connection was deferred, all its later ones were. We think that they then left in a bunch, whose votes made the next backlog; that was not traced.
 Where a storm is far too large for the machine, the price is in the first table: rotations then wait as long as proposals.
 
 In all, three rules have gone since the meter came, and those for a starved node have come. So there are hardly fewer than in 0.7.0.
@@ -100,7 +100,8 @@ Two clusters ran side by side, each with five cores for its nodes and eleven for
 | 90,000 | Retry | 19,231 to 24,466, in four runs | 2,458 to 6,980 |
 
 So with clients that drop, it keeps 92 to 97% of its best rate. **With clients that retry it keeps 67 to 85%, and misses the aim of 90.** Those runs ended with 400,000 to 900,000 opens unanswered, and in the two lowest the generator lagged by 29 and 126 ms.
-Alone on the machine, one shorter run at 110,000 carried 27,279. Single seconds swing from 8,000 to 41,000 in either kind: each of the pacer's first climbs overshoots for the seconds that votes take to follow.
+Alone on the machine, one shorter run at 110,000 carried 27,279. One run of `a61b3f2b` at 90,000 carried 29,865, against 26,640 when offered 28,000, but its votes waited 4.4 s and 57,000 decisions expired.
+Single seconds swing from 7,000 to 53,000: each of the pacer's first climbs overshoots for the seconds that votes take to follow.
 
 ## Under a small budget of memory
 

@@ -88,6 +88,9 @@ These are single runs on the quiet machine, in ms. Calm was 19 to 28. A node tha
 | And clients avoid it | 346 | 31 |
 | And it sends its backlog away | 221 | 29 |
 
+Seeds 2 and 3 ran on `a61b3f2b`. Their first seconds were 54 and 80 for a wipe, 287 and 262 for a cut, 196 and 178 for slow syncs, and **573** and 270 for starvation. Seed 2 gave 28 for a kill and 260 for a pause.
+No later second passed 39. So starvation missed its aim of 300 ms in one seed of three, and a wipe its aim of three times calm in two.
+
 Ten minutes without a fault were run only on a machine with a load of about 130, at 250 decisions a second. They had 3 elections before these changes and 5 with them, side by side. Their causes were not traced.
 
 **A slow link is still noticed late.** In seed 120022612 of `296a8c17`, a leader with a link of 400 ms took 2.7 s to find itself slow. By our reading, two round trips must be measured, then fill a window of ten ticks, and then add up to 1.5 s of excess.

@@ -71,6 +71,16 @@ In every run of `rivals.toml` all 7,500 rotations executed, no open was refused,
 
 `newcomers.toml` cost its bystanders 1,163 ms before, 105 with the second row and 113 with the fourth. Its proposals waited 4,653, 942 and 428.
 
+**A third sitting did not repeat the last row.** It ran `a61b3f2b`, with seeds 1 to 3. During the rivals its host withheld 77 s of CPU in 90 s, against under one before, and a sync took 3.5 to 6.4 ms against 2.3.
+The newcomers' runs lost only 2.5 s, and their proposals were still slower than in the one run in which they waited behind votes. The loops are so nearly full that any such difference becomes a backlog.
+
+| Workload | Calm | Bystanders | Proposals' p99 | Rotations' p99 |
+|---|---|---|---|---|
+| `rivals.toml` | 17; 22; 17 | 112; 109; 81 | 1,786; 2,441; 926 | 1,745; 2,310; 934 |
+| `newcomers.toml` | 16; 15; 16 | 108; 92; 108 | 795; 750; 672 | 877; 754; 700 |
+
+So the aim of 500 ms for governance was met in two runs of five among rivals, and in none among newcomers.
+
 Vouching and sound keys were not timed apart; the profile above gives each one's share. **The smaller cures show no gain.** With the same seed, sips took the mean commit from 23.1 ms to 20.5, far less than we had expected, and within the noise.
 Their run was the first of its sitting, and had two handovers.
 
