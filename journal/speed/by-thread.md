@@ -108,7 +108,7 @@ The host kept the machine waiting for 78 s in all, in the round that had groups 
 | | New: 3,000 on 150 committees of 40 to 90, that often reject and rotate | 1,819; 1,699 | 17.2; 16.6 | 29; 27 |
 | | New: 2,000 and 20,000 in alternate seconds | 460; 426 | 18.0; 17.3 | 31; 28 |
 
-**The p99 is longer in twelve of eighteen,** and about twice as long or more in three. That is not traced. Run `--references`, `bursts` and `long-lived` in turn first.
+**The p99 is longer in twelve of eighteen,** and about twice as long or more in three. Those three [did not repeat in turn](#the-three-long-tails-in-turn).
 
 HTTP ran side by side too, by 0.7.0's `compare.py` and Python client. No request failed.
 
@@ -121,6 +121,25 @@ HTTP ran side by side too, by 0.7.0's `compare.py` and Python client. No request
 | Batches, 64 | 362,278; 428,011 | 27.8; 21.6 | 36; 29 |
 | Reads, 1 | 1,245; 1,239 | 1,030; 1,000 | 1.5; 1.7 |
 | Reads, 256 | 41,942; 42,124 | 88; 87 | 9.5; 9.6 |
+
+## The three long tails, in turn
+
+The same two binaries, 0.7.0 and the plain `78c85762`, then had the quiet machine to themselves: three pairs in turn, at the full rate, on five nodes, each with its own bench and fresh seeds.
+No run had a violation, an unanswered request or an election.
+
+| Workload | Build | µs a decision | Vote p50 | Writes p99 |
+|---|---|---|---|---|
+| `peak --references --duration 10 --ttl 4` | 0.7.0 | 223; 210; 204 | 17.5; 16.0; 14.5 | 34.6; 32.6; 28.3 |
+| | Plain | 188; 199; 186 | 11.7; 13.6; 12.4 | 23.6; 33.5; 32.0 |
+| `bursts --duration 8 --ttl 2` | 0.7.0 | 347; 404; 300 | 13.0; 11.1; 11.5 | 24.6; 23.4; 19.2 |
+| | Plain | 272; 284; 284 | 10.9; 10.4; 10.6 | 22.4; 19.1; 18.2 |
+| `long-lived --duration 8 --ttl 3`, with a slow `pace` of 2 to 3 in place of 10 to 20 | 0.7.0 | 592; 562; 532 | 7.9; 7.7; 7.4 | 15.8; 15.1; 14.4 |
+| | Plain | 490; 497; 477 | 7.2; 7.1; 6.9 | 14.4; 14.3; 13.8 |
+
+**The doubling did not repeat.** The p99 is 0.68 to 1.13 times that of 0.7.0, and shorter in seven pairs of nine. The CPU and the median are lower in all nine.
+
+These runs are short. `bursts` had one burst, where the run side by side had two, and no decision of `long-lived` lasted over 9 s. So a tail that needs a second burst or minute-old epochs would not show.
+Our guess is that the long tails came from six clusters sharing one machine. Whether the new build suffers more from such crowding than 0.7.0 is still open.
 
 ## Not built
 
