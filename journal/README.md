@@ -15,6 +15,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Reports: the service stops a stolen key](rules/reports.md): Members sign reports that add up to a freeze, the shard refuses a thaw that leaves one unsettled, and a proposal may bring all its approvals.
 - [Revoked keys, and the clearance of an approval](rules/revocation.md): Every epoch lists all revoked keys, and old clients cannot pay past one.
 - [Rotation rules: joint approval, and a snapshot at open](rules/rotation-rules.md): A rotation needs the old members and the new, and a decision keeps the epoch in which it opened.
+- [A rate for slow signatures, taken before they are checked](rules/slow-signatures.md): Among several credentials, each front checks about 3,000 slow signatures a second for each. That cut a bystander's p99 beside floods of votes on decisions by 27 to 54%. Floods in batches still slow it, and mostly not by their signatures.
 - [An alarm that stands, and a revocation that says what is left](rules/standing-alarms.md): Alarms outlast cursors and redirects, and `key revoke` says what it left undone.
 - [A thaw waits for a revocation](rules/thaws.md): Why a thaw waits for a revocation, and why the command line checks that.
 - [Time, and when history is dropped](rules/time-and-retention.md): A quorum's time ends things, and the leader decides what history has aged out.
@@ -88,11 +89,13 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A large fleet that boots on few cores](fleet/boot.md): A starved fleet slows down, since it no longer answers slowness with more work (Y20).
 - [A node's keys reach its pod once](fleet/containers.md): The chart's pods wait for a machine's directory on their volumes, as machines wait for `scp`. Nothing is kept in a Secret.
 - [Going round a cut, and not moving the leader](fleet/cut-links.md): Cuts are gone round, and no leader moves.
-- [Drills under load](fleet/drills.md): `measure/drills.py` loses each zone, shrinks a fleet and cuts its power, while the bench checks every answer. No run broke a promise. The waits are not yet known for a quiet machine.
+- [Drills under load](fleet/drills.md): `measure/drills.py` loses each zone, shrinks a fleet, cuts its power and upgrades it, while the bench checks every answer. No run broke a promise. On a quiet machine, only the power cut made a request wait a second.
+- [The drills, done from the manual alone](fleet/drills-from-the-manual.md): A model that wrote none of the code did each drill from the README and `docs/`. No answer was wrong and nothing was lost. Three messages misled it and the manual had three gaps, all now mended.
 - [A fleet with empty disks waits](fleet/empty-fleet.md): Any node that has lost its data is blank, and a first start needs a mark that lies on the data disk, so unmounted disks never pass for a new fleet (Y7).
 - [Noticing a dead or slow node](fleet/failure-detection.md): A node is judged by all its frames, and only while they are dense.
 - [A replica stays until its successor has the history](fleet/last-copy.md): A dead replica stays until its successor has the history.
 - [3,000 nodes on many machines](fleet/many-machines.md): The question that one machine cannot answer, and the smallest cluster that can.
+- [What 3,000 nodes on one machine still pay](fleet/one-machine.md): The boot's goals are met, once links give their buffers back. The pileup's is missed, and lies below what the one disk can do.
 - [One proof that nobody has more](fleet/one-proof.md): One poll proves that nobody has more, for sweeps, reads, orders and rebuilds.
 - [Placement: computed by everyone, carried out by each shard](fleet/placement.md): Every node computes the plan, and each shard carries out its part.
 - [What ready, healthy and removed mean](fleet/readiness.md): A node is ready once it is sure of every shard that is placed on it.
@@ -333,6 +336,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A long-lived executor reads ahead](clients/reading-ahead.md)
 - [When a client may say "refused"](clients/refusals.md): A refusal that can clear is held back while a copy of the request is unanswered.
 - [One way to replace a file](clients/replacing-files.md): Every program replaces a file through one crate, which syncs its name, keeps its owner, and lets a rewriter lock it.
+- [What left the command line, and what is still written twice](clients/slimming-the-command-line.md): Four pieces became libraries, and the command line went from 13,872 lines to 11,951. The goal of half of 0.7.0's 13,251 is not met, and the executor still has its own copy of one rule and part of another.
 - [The clients' speed, side by side](clients/speed.md)
 - [`key revoke` stops a key by reports](clients/stopping-a-key.md): What the command sends and in which order, why it no longer guesses who was robbed, and how long 4,000 committees take.
 - [A manual of half the length](clients/the-manual.md): What left the manual, where it went, and why it was not simply deleted.
@@ -524,6 +528,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Checking R and F from outside](testing/checking-r-and-f-from-outside.md): Allowances come from what the check did, never from what the service says.
 - [Checking S and standing alarms from outside](testing/checking-s-from-outside.md): How a clearance is bounded from outside, and a late watch that had never begun.
 - [A check of five redesigns by a model that wrote none of them](testing/checking-the-redesigns-of-080.md): Real nodes and fresh seeds showed no wrong answer and no loss. They found one bad command, one slow answer, and two weakened tests.
+- [A check of vouching, ticks and the changed tests, by a model that wrote none of them](testing/checking-vouching-and-ticks.md): No wrong answer was found. Two judges had become too lenient, the independent check had two faults of its own, and its full run failed.
 - [CI that builds once, and runs its stages side by side](testing/ci-side-by-side.md): From 42 to 47 minutes to under twelve, with no test dropped.
 - [Holding later versions to what 0.1.0 stored](testing/fixtures.md): Data that each release wrote is kept, and must open whole.
 - [What fuzzing found](testing/fuzzing.md): What the fuzzers found.

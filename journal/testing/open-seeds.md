@@ -107,6 +107,14 @@ These are the other three of those nine. None has a test yet.
 | 120006754 | Reads wait over 293 ms for the gate at the end of a move. The node that collects a storm's waves had died silently five seconds before. [A stand-in now takes over after 100 ms](../fleet/one-machine.md#a-collector-that-has-died), but the seed draws another run, so that is not shown to be its cure |
 | 120022612 | A leader takes 2.7 s to find that its link has slowed to 400 ms, and 0.4 s more to hand over |
 
+Of 20,000 from 140000000 at `d07b6a47`, three fail, and none by a wrong answer. They have no tests either.
+
+| Seed | What happens |
+|---|---|
+| 140000096 | Like 120022612. A leader takes 2.4 s to find that its link is slow |
+| 140011570 | Probably like 120016043. Among 10 nodes that are 40 ms apart and lose 5% of their frames, a shard first serves 10 s after the last fault |
+| 140005697 | Traced in part. A shard of three serves, but never replaces a voter that was written off. The fleet began in one zone and grew into three, and every spare node may be in the leader's zone. If so the shard is right to wait, and the judge is wrong |
+
 Of 100,000 seeds at f028d34, eight failed. Three are above. **These five are traced and not mended**, and the first is the gravest.
 
 | Seed | Whose fault | Cause | What would mend it |
