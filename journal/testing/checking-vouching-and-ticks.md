@@ -81,3 +81,8 @@ The check's own client had recorded the `generation_id` and left it out of that 
 | The order of governance under the meter | As strict for the new rule. With the old rule went a freeze's place ahead of earlier proposals on the same credential |
 | The feed's proof of a reference | It follows the removal of an allowance for clients of 0.2.0 |
 | Reads by id, sizing, the load meter, limb bounds, rare keys, ticks, the console's gap, closing a drill, and Python's batches, refusals, handles and positions | As strict, or stricter |
+
+## Still open: a loss that was told twice
+
+A second full run, with seed 810901 and a release build of `42eeb3e1`, made 1,064,962 calls under 99 faults. It broke one rule once: that a gap in the feed has a true cause.
+After a rollback, a reader was told `loss` on a page that ended at the present, number 71. Its next page, from 72, said `loss` again. That could stop an executor twice, or the judge may be too strict. It is not traced, and has no test.

@@ -78,3 +78,8 @@ At `2d1b6878` we planted one real fault for each of the ten stages after or besi
 | old-clients | An assertion that was turned round |
 
 A second run had a type error, and exited with 1 after `build` and `lint` had failed. That one stage's failure is enough by itself was shown with stubs, and twice by accident: once by `test` and once by `typescript`.
+
+## A demo whose node did not start
+
+`an_interrupted_demo_cleans_up` failed once, because one node refused connections for 30 s. The demo had deleted that node's log, so the cause is inferred and not shown.
+Both tests of the demo set `TMPDIR`, which gave them a cursor of ports of their own, at a random place. Another test's cluster could then be given the same port. They now link to the shared cursor.
