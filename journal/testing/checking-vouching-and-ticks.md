@@ -82,7 +82,28 @@ The check's own client had recorded the `generation_id` and left it out of that 
 | The feed's proof of a reference | It follows the removal of an allowance for clients of 0.2.0 |
 | Reads by id, sizing, the load meter, limb bounds, rare keys, ticks, the console's gap, closing a drill, and Python's batches, refusals, handles and positions | As strict, or stricter |
 
-## Still open: a loss that was told twice
+## A loss that was told twice
 
 A second full run, with seed 810901 and a release build of `42eeb3e1`, made 1,064,962 calls under 99 faults. It broke one rule once: that a gap in the feed has a true cause.
-After a rollback, a reader was told `loss` on a page that ended at the present, number 71. Its next page, from 72, said `loss` again. That could stop an executor twice, or the judge may be too strict. It is not traced, and has no test.
+After a rollback, a reader was told `loss` on a page that ended at the present, number 71. Its next page, from 72, said `loss` again. **The service was right, and the check was wrong.**
+
+| Second | The record shows |
+|---:|---|
+| 1.6 | A decision opens |
+| 8.3 | It is approved, and the feed's readers are given it |
+| 11.2 | Our reader begins `from_now`, after outcome 93 |
+| 13.2 | The disks have gone back to outcome 70, where that decision is open. The reader is told `loss`, also in `other_gap` |
+| 14.1 | A vote approves the decision again, as outcome 75 |
+| 14.9 | The reader's next page has 75 in `withheld`. Its `gap` is `loss`, and it has no `other_gap` |
+
+Giving that approval would have paid something from before the reader's start. A page that withholds an approval [says `loss` on purpose](../clients/lineage.md), for readers that do not look at `withheld`.
+The executor goes by `other_gap`, so it holds that one approval and does not stop again. The simulator's readers do the same. The check had learned of `withheld`, but had never read `other_gap`.
+
+| Option | Verdict |
+|---|---|
+| Have the service say `loss` only once | A reader that ignores `withheld` would then pass over an approval that may be due |
+| Excuse any `loss` on a page that withholds something | Weaker, since it would hide a loss that really was told twice |
+| **Judge `other_gap` by the old rule, and the withholding by a new one** | Chosen |
+
+The added `loss` is true only for a reader `from_now` that has met a loss, and only if every withheld approval is older than that loss's end. It no longer excuses an outcome that is repeated or skipped, or counts as telling of a restart.
+`audit/tests/test_withheld.py` has these pages, with seven lies. Three of its four tests fail with the old rule. The run's 22 records, judged again, break no rule of the feed.

@@ -16,6 +16,7 @@ def check(history: History, findings: Findings) -> None:
         _check_once(findings, pages)
         _check_none_missed(history, findings, pages)
         _check_gaps(history, findings, pages)
+        _check_withholding(history, findings, pages)
         _check_told_of_rollbacks(history, findings, pages)
 
 
@@ -25,6 +26,12 @@ def by_reader(history: History, kind: str) -> list[list[Call]]:
         if call.done and call.kind == kind:
             readers[call.reader].append(call)
     return list(readers.values())
+
+
+def _gap_before(page: Call) -> str | None:
+    """Why outcomes may be missing before it. A withheld approval's `loss` excuses nothing."""
+    gap: str | None = page.reply.get("other_gap" if page.reply.get("withheld") else "gap")
+    return gap
 
 
 def _check_one_order(history: History, findings: Findings) -> None:
@@ -44,7 +51,7 @@ def _check_once(findings: Findings, pages: list[Call]) -> None:
     given: set[str] = set()
     place = 0
     for page in pages:
-        if page.reply.get("gap") == "loss":
+        if _gap_before(page) == "loss":
             given, place = set(), 0
         for ending in page.reply["endings"]:
             holds = (
@@ -79,7 +86,7 @@ def _check_none_missed(history: History, findings: Findings, pages: list[Call]) 
     for page in pages:
         given |= {ending["id"] for ending in page.reply["endings"]}
         given |= _rightly_withheld(history, first, page)
-        gaps += [page] if page.reply.get("gap") else []
+        gaps += [page] if _gap_before(page) else []
         if is_at_present(page):
             judged = 0 if page is presents[-1] else judged
             while judged < len(ended) and precedes(ended[judged][0], page):
@@ -104,7 +111,7 @@ def _rightly_withheld(history: History, first: Call, page: Call) -> set[str]:
 def _may_be_skipped(
     history: History, item: Item, first: Call, gaps: list[Call], page: Call
 ) -> bool:
-    told = {gap.reply["gap"] for gap in gaps if gap.received > item.first_sent}
+    told = {_gap_before(gap) for gap in gaps if gap.received > item.first_sent}
     if history.may_be_dropped(item, page if "retention" in told else first):
         return True
     if not _may_be_gone(history, item, page):
@@ -133,7 +140,7 @@ def _check_gaps(history: History, findings: Findings, pages: list[Call]) -> None
     told = -inf
     for page in pages:
         since = present.sent if present else -inf
-        if gap := page.reply.get("gap"):
+        if gap := _gap_before(page):
             if gap == "retention":
                 orders = history.record.retentions
                 true = any(max(since, r.start) + r.seconds <= page.received for r in orders)
@@ -148,11 +155,23 @@ def _check_gaps(history: History, findings: Findings, pages: list[Call]) -> None
             present = page
 
 
+def _check_withholding(history: History, findings: Findings, pages: list[Call]) -> None:
+    """An approval that is rightly withheld turns its page's gap into `loss`. Nothing else does."""
+    for page in pages:
+        if withheld := page.reply.get("withheld"):
+            approvals = {each["id"] for each in withheld if each["tally"]["outcome"] == "approved"}
+            gap, before = page.reply.get("gap"), _gap_before(page)
+            holds = gap == ("loss" if approvals else before) and (
+                gap == before or approvals <= _rightly_withheld(history, pages[0], page)
+            )
+            findings.expect(Rule.FEED_GAP, holds, page, pages[0])
+
+
 def _check_told_of_rollbacks(history: History, findings: Findings, pages: list[Call]) -> None:
     undone: ItemClaim | None = None
     """The first answer that lacks an outcome which this reader has had since its last `loss`."""
     for page in pages:
-        told = page.reply.get("gap") == "loss"
+        told = _gap_before(page) == "loss"
         if undone and (told or precedes(undone, page)):
             findings.expect(Rule.FEED_UNDONE, told, page, undone.call)
             undone = None
