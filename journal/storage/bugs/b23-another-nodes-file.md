@@ -108,10 +108,34 @@ A model that did not write the argument checked it, and **it fails**. An impossi
 |---|---|
 | The first entry of the rewritten successor | Built. A cut takes all later entries too, so the last entry that is read from the peer's segment has a wrong term. A term changes only at a leader's first entry |
 | The segment's own head, which must equal the end of the one before | Not built. A mismatch does not say which of the two is foreign, and a wrong guess loses history where a shard has one replica |
-| The other replicas' entries | Complete, and not built, for the reasons in the table above |
+| The other replicas' entries | Complete. It was [built last](#the-other-replicas-vouch) |
 
 Each start now compares the two entries at every such seam among the inherited segments, and disowns the earlier segment if they clash. That costs one opening of each inherited segment.
 `a_peers_cut_entry_is_replaced_even_if_the_next_segment_has_no_head` first reads the cut entry, as the old code did, and then sees it replaced. The node's own segment passes.
 
-**What still passes** is not impossible to tell either, since the peers could. It is the same swap, if a second election falls exactly on the seam, or on a node that commit 1b36d3dd restored, which has no marks.
-It is a known issue again, and `so_it_is_if_that_segment_begins_with_an_election` is expected to fail.
+**What still passed** is not impossible to tell either, since the peers could. It is the same swap, if a second election falls exactly on the seam, or on a node that commit 1b36d3dd restored, which has no marks.
+
+## The other replicas vouch
+
+We had turned this down twice, as a new protocol that reads all history. Both were wrong guesses. Two logs that agree on one entry agree on all before it, so each group's last entry stands for the whole segment.
+And every lender since 0.7.0 answers `Want::AnyOf`, so no message or stored format changes.
+
+**Fix** (`core/src/repair/seams.rs`). The store names each segment whose successor has no head: at the start if it is marked, and otherwise when the scrubber meets that successor. So it covers restored nodes too.
+The node asks the other replicas for the last entry of each group, and for the one after. It disowns the segment only if most of the shard's replicas have the same term for the later entry, and another for the earlier.
+No sound log can differ so. With no verdict it keeps the segment and asks again, at last once a minute.
+
+| Option | Verdict |
+|---|---|
+| Compare the segment's head with the end of the one before | In the test both heads have the same bytes, so nothing on that disk can tell |
+| Disown every such segment, or refuse to read it until a peer vouches | A shard with one replica, or whose peers have trimmed, would lose sound history at the upgrade |
+| Believe the first peer that differs | The foreign file may be that peer's, and a sound node would give up its own. This is now a planted bug |
+| Compare the last entry alone | After a rollback of the others, this node may have the last copy of the truth |
+| Look at every segment at each start | It would slow every start, for nodes that one old release restored |
+| **Two entries for each group, judged by a majority** | Chosen |
+
+**Tests.** In the simulator, `repair::seams` gives all five nodes a rewritten successor, and one a segment that ends in another term. Only that one is replaced, and while just two nodes run neither gives anything up.
+Each test fails with its planted bug. `so_it_is_if_that_segment_begins_with_an_election` is an ordinary test now. It had demanded the verdict before any peer was asked, which no design can give, so it now plays the core's part first.
+
+**Cost.** For each rewritten segment, each start reads two entries of each group on every replica, for at most two groups in each tick.
+
+**Limits.** As with the scrubber's comparison, the segment is believed until the verdict. A foreign segment whose entries no majority has any more cannot be judged, or replaced.

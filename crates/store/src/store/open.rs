@@ -119,6 +119,7 @@ impl Store {
             next_file,
             failed: false,
             repairs,
+            unvouched: BTreeMap::new(),
             compactions: Default::default(),
             twins: Default::default(),
             indexes: Default::default(),
