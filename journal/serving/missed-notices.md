@@ -25,5 +25,19 @@ So no notice was lost. They came later than the workload's deadline of 10 s. In 
 A stream of 3,000 keys sits in about 2,400 committees. It begins anew, on all 20 shards, whenever its node dies, loses touch with one shard or misses one shard's news. In the first row, 52 faults caused 318 such breaks, and half of those
 were for one shard alone. Catching up takes several reads of each shard, one after another. If that takes longer than the time between two faults, it never ends.
 
-Not built: letting one shard begin anew inside a stream. A stream ends so that its reader knows that it may have missed an epoch, and today's clients know no other sign of that.
+## Who is ended for missed news
+
+Missed news ended every stream on the shard, even one that was still waiting for its first word from it. So one outage could end a stream twice: when the node lost touch, and again when the shard came back in a new generation.
+Now a stream that has had no notice, debt or alarm from that shard just joins the new subscription, and keeps what it has from the other shards. It has not said `caught_up`, so it has promised nothing of that shard yet.
+`missed_news_ends_no_stream_that_has_had_nothing_from_the_shard` failed before. We did not measure how many breaks this saves.
+
+| Other option | Verdict |
+|---|---|
+| Spare the streams that have no committee on the shard | A key may have been seated and removed again in the missed news, with an alarm |
+| List the shard again, and end only the streams whose epochs have moved | No list shows an alarm whose proposal has ended |
+| Stop ending streams for a shard that is out of reach | Another node may reach it |
+
+## What is left
+
+Not built: letting one shard begin anew inside a stream. A stream ends so that its reader knows that it may have missed an epoch, and today's clients know no other sign of that. It needs a new kind of notice, which a reader asks for.
 Meanwhile a signer can limit the harm by following its shards on separate streams, with `shards`.

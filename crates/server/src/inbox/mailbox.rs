@@ -54,6 +54,7 @@ struct Arrears {
     /// The lanes that are owed anything, in the order of their turns.
     owed: VecDeque<Name>,
     is_asking: bool,
+    has_alarmed: bool,
 }
 
 #[derive(Default)]
@@ -124,6 +125,7 @@ impl Mailbox {
             return false;
         };
         self.alarm_bytes += letter.bytes.len();
+        self.arrears.entry(draft.label.shard).and_modify(|it| it.has_alarmed = true);
         self.put(letter);
         true
     }
@@ -167,6 +169,12 @@ impl Mailbox {
                 }
             }
         }
+    }
+
+    /// Whether, as far as this shard goes, it might as well have been opened just now.
+    pub fn has_had_nothing_from(&self, shard: ShardId) -> bool {
+        let arrears = self.arrears.get(&shard);
+        arrears.is_some_and(|it| it.is_joining && it.owed.is_empty() && !it.has_alarmed)
     }
 
     /// The shard has said what it owes.

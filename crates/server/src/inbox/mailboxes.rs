@@ -378,6 +378,17 @@ impl Mailboxes {
         streams.for_each(|stream| stream.end(reason, &mut self.books));
     }
 
+    /// Ends the streams that have had any word from the shard. Returns its others, oldest first.
+    pub fn end_those_told_by(&mut self, shard: ShardId, reason: &'static str) -> Vec<StreamId> {
+        let streams = self.by_id.values_mut().filter(|it| it.follows(shard));
+        for stream in streams.filter(|it| !it.mailbox.has_had_nothing_from(shard)) {
+            stream.end(reason, &mut self.books);
+        }
+        let mut untold = Vec::from_iter(self.on_shard(shard));
+        untold.sort_unstable();
+        untold
+    }
+
     pub fn tick(&mut self, now: Instant) {
         for stream in self.by_id.values_mut() {
             let debts = stream.mailbox.debt_bytes();
