@@ -16,7 +16,7 @@ import tempfile
 import time
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from datetime import timedelta
 from multiprocessing.sharedctypes import Synchronized
 from pathlib import Path
@@ -147,15 +147,18 @@ class Trial:
                 stderr=subprocess.DEVNULL,
             )
 
-    def run(self, mode: str, client: Client, away: set[str], taken: Synchronized) -> dict:
-        before, first_s = taken.value, time.time()
-        alice = self.revoke("alice")
-        if mode == "in-turn":
-            alice.wait()
-        last_s = time.time()
-        codes = {"bob": self.revoke("bob").wait(), "alice": alice.wait()}
-        ended_s, flood = time.time(), taken.value - before
+    def run(self, mode: str, client: Client) -> dict:
+        outage = self.shard_away(client) if mode == "shard-away" else nullcontext(set())
+        with self.thieves() as taken, outage as away:
+            before, first_s = taken.value, time.time()
+            alice = self.revoke("alice")
+            if mode == "in-turn":
+                alice.wait()
+            last_s = time.time()
+            codes = {"bob": self.revoke("bob").wait(), "alice": alice.wait()}
+            ended_s, flood = time.time(), taken.value - before
 
+        # A freeze leaves the thief his seats, so he would otherwise go on and slow these reads.
         frozen_s, outcomes = [], Counter()
         for name in sorted(set(self.names) - away):
             links = client.committee(name).chain(times=True).links
@@ -172,6 +175,8 @@ class Trial:
             "mode": mode,
             "last freeze, s after the second command began": round(max(frozen_s), 2),
             "both commands, s": round(ended_s - first_s, 1),
+            "first command alone, s": round(last_s - first_s, 1),
+            "this script's checks, s": round(time.time() - ended_s, 1),
             "exit codes": codes,
             "away": len(away),
             "named as unstopped": len(said["unstopped"]),
@@ -187,11 +192,7 @@ def trial(args: argparse.Namespace, mode: str) -> dict:
         try:
             with Client(it.folder / "net/cluster.toml") as client:
                 it.found(client)
-                with it.thieves() as taken:
-                    if mode != "shard-away":
-                        return it.run(mode, client, set(), taken)
-                    with it.shard_away(client) as away:
-                        return it.run(mode, client, away, taken)
+                return it.run(mode, client)
         finally:
             it.cluster("down")
 
