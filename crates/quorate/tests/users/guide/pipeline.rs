@@ -87,6 +87,20 @@ impl Drop for Part {
 }
 
 #[test]
+fn one_reference_is_paid_in_each_committee_that_approves_it() {
+    let desk = Desk::with_cluster("--nodes 1 --shards 1", &["risk"]);
+    desk.write("pay.sh", script("pay.sh"));
+    for vault in ["acme", "globex"] {
+        desk.json(&format!("quorate committee found {vault} risk.pub --threshold 1 -k risk.key"));
+        desk.json(&format!(
+            "quorate decision open {vault} pay --reference w-1 --approve -k risk.key"
+        ));
+    }
+    desk.ok("quorate executor --state payer.db --once --long-lived -- sh pay.sh");
+    desk.ok("test $(cat paid-* | sort -u | wc -l) = 2");
+}
+
+#[test]
 fn each_withdrawal_is_paid_once_although_every_part_is_killed_at_random() {
     if env::var_os(AS_SERVICE).is_some() {
         return tokio::runtime::Runtime::new().unwrap().block_on(serve());
@@ -158,7 +172,7 @@ fn each_withdrawal_is_paid_once_although_every_part_is_killed_at_random() {
     }
     assert_eq!((approvals.len(), files("paid-").count()), (WITHDRAWALS, WITHDRAWALS));
     for reference in (0..WITHDRAWALS).map(|number| format!("w-{number}")) {
-        let paid = desk.read(&format!("paid-{reference}"));
+        let paid = desk.read(&format!("paid-withdrawals:{reference}"));
         assert!(
             approvals[&reference].iter().eq(paid.lines()),
             "{reference}: {:?}",
