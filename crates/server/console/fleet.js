@@ -143,6 +143,11 @@ function overview(fleet) {
   return [
     2 * heard <= network.nodes.length &&
       notice("bad", "This node hears no majority of the fleet. It may be the one that is cut off."),
+    fleet.on_hold &&
+      notice(
+        "warn",
+        "This fleet was restored, and is on hold. It takes nothing new until its committee closes proving.",
+      ),
     div(
       "tiles",
       tile(

@@ -235,6 +235,7 @@ interface Network {
 interface FleetView {
   network: Network;
   reports: NodeReport[];
+  on_hold: boolean;
 }
 
 // The console's own types.

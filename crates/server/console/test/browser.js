@@ -503,6 +503,16 @@ void test("the fleet page counts nodes and shards, and shows what a node lacks",
   assert.match(text, /Leads Node 3 1 damaged record to repair; lacks shards 2, 7/);
 });
 
+void test("the fleet page says when a restored fleet is on hold", async () => {
+  await visit("fleet");
+  assert.doesNotMatch(await textOf(main), /on hold/);
+  const text = await visitAltered("fleet", /v1\/fleet/, (/** @type {FleetView} */ fleet) => {
+    // Only if the node itself sends the field by that name.
+    fleet.on_hold = Object.hasOwn(fleet, "on_hold");
+  });
+  assert.match(text, /restored, and is on hold.*closes proving/);
+});
+
 void test("when its own node hangs, the console says so, and then recovers", async () => {
   await visit("committees/treasury");
   await whileHung(() => page.getByRole("alert").getByText("Out of date").waitFor());
