@@ -13,6 +13,9 @@ pub enum Error {
     /// A proof does not verify.
     #[error(transparent)]
     Proof(#[from] ProofError),
+    /// A proof's receipt is from a node whose word does not count.
+    #[error("{0}")]
+    Untrusted(String),
     /// An argument is malformed, or an answer contradicts the question or what was verified before.
     #[error("{0}")]
     Invalid(String),

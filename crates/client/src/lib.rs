@@ -51,7 +51,7 @@ pub use feed::Feed;
 pub use inbox::InboxStream;
 pub use lists::{ChainError, Inbox};
 pub use options::Options;
-pub use quorate_client_core::feed::{Bookmarks, FeedOptions};
+pub use quorate_client_core::feed::{Bookmarks, FeedOptions, why_gone};
 pub use quorate_client_core::watch::{Missing, Position, Progress};
 pub use quorate_client_core::{
     ChangeError, Changes, Committee, Error, Reader, VerifiedCertificate, guards, plan, retirement,

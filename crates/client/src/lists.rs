@@ -1,6 +1,6 @@
 //! Reads that take several pages or several shards.
 
-use crate::client::{ask, of_kind};
+use crate::client::of_kind;
 use crate::{Client, Position};
 use futures_util::{StreamExt, stream};
 use quorate_api::LeftOut;
@@ -76,51 +76,12 @@ impl Client {
         committee: Name,
         trusted: Option<&Epoch>,
     ) -> Result<Chain, ChainError> {
-        self.verified_chain(committee, trusted, false).await
+        Ok(self.reader().links(committee, trusted, None, false).await?)
     }
 
     /// The whole [chain](Client::chain), with the time at which each epoch was activated.
     pub async fn chain_with_times(&self, committee: Name) -> Result<Chain, ChainError> {
-        self.verified_chain(committee, None, true).await
-    }
-
-    async fn verified_chain(
-        &self,
-        committee: Name,
-        trusted: Option<&Epoch>,
-        times: bool,
-    ) -> Result<Chain, ChainError> {
-        let fetch = |from| {
-            let client = self.clone();
-            let request = Request::Chain { committee, from, limit: MAX_PAGE, times };
-            tokio::spawn(async move { ask!(client, request, Reply::Chain(page) => *page) })
-        };
-        let verifier = self.verifier.clone().unwrap_or_default();
-        let (mut links, mut time_receipts, mut births) = (Vec::new(), Vec::new(), Vec::new());
-        let mut from = trusted.map_or(1, |epoch| epoch.number().saturating_add(1));
-        let (mut parent, mut fetching) = (None::<Arc<Epoch>>, fetch(from));
-        loop {
-            let page = fetching.await.expect("fetching does not panic")?;
-            let first = page.links.first().ok_or(ProofError::Empty)?.epoch();
-            if (first.committee(), first.number()) != (committee, from) {
-                return Err(ProofError::Link(from, quorate_protocol::LinkError::NotNext).into());
-            }
-            from = from.saturating_add(page.links.len() as u64);
-            // The next page travels while this one is checked.
-            let next = (from <= page.live).then(|| fetch(from));
-            let trust = self.trust_for(&page.receipt).await?;
-            parent = Some(page.verify_page(&trust, parent.as_deref().or(trusted), &verifier)?);
-            links.extend(page.links);
-            time_receipts.extend(page.time_receipts);
-            births.extend(page.births);
-            match next {
-                Some(next) => fetching = next,
-                None => {
-                    let whole = Chain { links, time_receipts, births: Vec::new(), ..page };
-                    return Ok(whole.with_births(&births));
-                }
-            }
-        }
+        Ok(self.reader().links(committee, None, None, true).await?)
     }
 
     /// Every live epoch, or those that hold `key`. It is complete only if no shard is `unreachable`.

@@ -5,7 +5,7 @@ use crate::{ChainError, Client};
 use quorate_client_core::{Error, Learned, Live, Reader, Roster, Service};
 use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::RosterHistory;
-use quorate_protocol::proof::{Certificate, Chain, Receipt, Trust};
+use quorate_protocol::proof::{Certificate, Chain, ProofError, Receipt, Trust};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::FeedQuery;
 use quorate_protocol::{EpochNumber, Failure, Id, Name, Refusal, Reply, Request};
@@ -39,6 +39,7 @@ impl From<Error> for ChainError {
         match why {
             Error::Failure(why) => Self::Failure(why),
             Error::Proof(why) => Self::Proof(why),
+            Error::Untrusted(_) => Self::Proof(ProofError::Receipt),
             other => Self::Failure(Refusal::invalid(other).into()),
         }
     }

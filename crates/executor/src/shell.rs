@@ -167,8 +167,9 @@ impl Executor {
         let (client, once) = (host.client(), self.options.rules.once);
         let selection = Selection { proofs: true, ..follows.selection() };
         let from_now = self.origin.from_now || self.options.from_now;
+        let mut options = FeedOptions { from_now, ..FeedOptions::new(selection) };
         if from_now && self.is_new {
-            self.start_from_now(host, &selection).await?;
+            self.start_from_now(host, &options).await?;
         }
         let count =
             persist(host, once, async || Ok(client.network().await?.shards.len() as u32)).await?;
@@ -177,9 +178,8 @@ impl Executor {
             persist(host, once, async || host.live(committee).await).await?;
         }
         let shards = follows.shards(count);
-        for shard in
-            shards.iter().filter(|it| from_now && !self.machine.bookmarks().contains_key(it))
-        {
+        options.after = self.machine.bookmarks().clone();
+        for shard in shards.iter().filter(|it| options.lacks_start(**it)) {
             let what = format!(
                 "shard {shard} gave no place when --from-now began, so what it approves before it gives one is skipped"
             );
@@ -187,8 +187,7 @@ impl Executor {
             host.note(&format!("GAP: {what}"));
         }
         self.drop_lost_holds(client).await?;
-        let after = self.machine.bookmarks().clone();
-        let options = FeedOptions { selection, after, from_now, shards: Some(shards) };
+        options.shards = Some(shards);
         // A daemon's reader waits out a limit itself, and says so.
         let reader = if once { client.clone() } else { client.stopping_at_limits() };
         let feed = persist(host, once, async || Ok(reader.feed(options.clone()).await?)).await?;
@@ -213,16 +212,12 @@ impl Executor {
 
     /// "Now" is when the state was made. A shard that gives no place then has none later: what it
     /// approves from then on cannot be told from what it approved before.
-    async fn start_from_now(&mut self, host: &impl Host, selection: &Selection) -> Result<()> {
+    async fn start_from_now(&mut self, host: &impl Host, feed: &FeedOptions) -> Result<()> {
         let (client, began) = (host.client(), Instant::now());
         let Some(network) = answer_by(began + NOW_LASTS, client.network()).await? else {
             return Ok(());
         };
-        let ask = |shard| {
-            let selection = selection.clone();
-            let query = FeedQuery { shard, selection, from_now: true, ..FeedQuery::default() };
-            answer_by(began + NOW_LASTS, client.outcomes(query))
-        };
+        let ask = |shard| answer_by(began + NOW_LASTS, client.outcomes(feed.first_query(shard)));
         let shards = self.origin.follows.shards(network.shards.len() as u32);
         let keep = async |shard| {
             let Some(page) = ask(shard).await? else { return Ok(Vec::new()) };
@@ -541,10 +536,5 @@ pub fn is_unanswered(why: &Error) -> bool {
 }
 
 fn why_gone(why: &Error) -> Option<GapCause> {
-    use Refusal::{Interrupted, NoSuchItem, PastRetention};
-    match why.downcast_ref()? {
-        Failure::Refused(PastRetention) => Some(GapCause::Retention),
-        Failure::Refused(Interrupted | NoSuchItem) => Some(GapCause::Loss),
-        _ => None,
-    }
+    quorate_client::why_gone(why.downcast_ref()?)
 }

@@ -1,5 +1,4 @@
-//! Reads that do not take the server's word: each result descends from the pinned genesis, and
-//! each id is recomputed from the request that it names.
+//! The core's verified reads, tied to the pins on disk. Each result descends from the pinned genesis.
 
 pub mod epochs;
 pub mod portable;
@@ -10,8 +9,7 @@ use crate::exit::{failure, unverified, usage};
 use crate::session::Session;
 use crate::terminal;
 use anyhow::{Context, Result};
-use quorate_client::ChainError;
-use quorate_crypto::BulkVerifier;
+use quorate_client::{ChainError, Committee, Error};
 use quorate_pins::{contradiction, epoch_in, last_epoch, proof_error};
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::{CommitteeView, GapCause, Items, ProposalView};
@@ -122,60 +120,27 @@ impl Session {
                 "{committee} has epochs 1 to {live}, and no epoch {number}"
             )));
         }
-        self.walk_back(anchor, number, |_| ()).await
+        let (reader, pin) = (self.client()?.reader(), Committee::trusting(anchor));
+        reader.epoch(&pin, number).await.map_err(read_error)
     }
 
-    /// Visits the ancestors of the verified epoch `child`, newest first, and returns that with `number`.
-    pub async fn walk_back(
+    /// Those of the verified epoch `child`, newest first, back to that with `number`.
+    pub async fn ancestors(
         &self,
-        mut child: Arc<Epoch>,
+        child: Arc<Epoch>,
         number: EpochNumber,
-        mut visit: impl FnMut(&Arc<Epoch>),
-    ) -> Result<Arc<Epoch>> {
-        while child.number() > number {
-            let count = (child.number() - number).min(MAX_PAGE.into());
-            let links = self.links(child.committee(), child.number() - count, count).await?;
-            for link in links.into_iter().rev() {
-                if !child.follows(&link) {
-                    return Err(contradiction(&link, &child));
-                }
-                visit(&link);
-                child = link;
-            }
-        }
-        Ok(child)
-    }
-
-    /// `count` epochs, unverified. A page may be cut short by its size.
-    async fn links(
-        &self,
-        committee: Name,
-        from: EpochNumber,
-        count: u64,
     ) -> Result<Vec<Arc<Epoch>>> {
-        let mut epochs = Vec::new();
-        while let held = epochs.len() as u64
-            && held < count
-        {
-            let wanted = (count - held) as u32;
-            let page = self.client()?.chain_page(committee, from + held, wanted).await?;
-            last_epoch(&page)?;
-            epochs.extend(page.links.iter().take(wanted as usize).map(|link| link.epoch().clone()));
-        }
-        Ok(epochs)
+        self.client()?.reader().ancestors(child, number).await.map_err(read_error)
     }
 
     /// A decision, with its payload and its votes so far.
     pub async fn decision(&self, committee: Name, id: Id) -> Result<Certificate> {
         let certificate = self.client()?.certificate(committee, id).await?;
-        if certificate.open.body.id() != id {
-            return Err(unverified("the request that the server shows has another id"));
-        }
-        let captured = self.epoch(committee, certificate.epoch.number()).await?;
-        let trust = self.client()?.trust_for(&certificate.receipt).await.map_err(chain_error)?;
-        certificate.verify(&trust, &captured, &BulkVerifier::default()).map_err(proof_error)?;
+        let pin = Committee::trusting(self.epoch(committee, certificate.epoch.number()).await?);
+        let reader = self.client()?.reader();
+        let verified = reader.check_certificate(&pin, id, certificate).await.map_err(read_error)?;
         self.remember_roster().await?;
-        Ok(certificate)
+        Ok(verified.into_inner())
     }
 
     /// A proposal and the epoch that it would replace. Its outcome and votes are the server's word.
@@ -288,6 +253,13 @@ impl FromStr for IdPrefix {
 
 pub fn first_use(epoch: &Epoch) -> String {
     format!("first use of {}: pinned its genesis {}", epoch.committee(), epoch.genesis())
+}
+
+fn read_error(why: Error) -> anyhow::Error {
+    match why {
+        Error::Invalid(why) => unverified(why),
+        other => chain_error(other.into()),
+    }
 }
 
 pub fn chain_error(why: ChainError) -> anyhow::Error {

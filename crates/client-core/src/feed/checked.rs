@@ -113,14 +113,21 @@ pub(super) async fn approval(
     committee: &Committee,
     id: Id,
 ) -> Result<Result<VerifiedCertificate, GapCause>, Error> {
-    use Refusal::{Interrupted, NoSuchCommittee, NoSuchItem, PastRetention};
-    Ok(match reader.certificate(committee, id).await {
-        Ok(it) if it.outcome == Outcome::Approved => Ok(it),
-        Err(Error::Failure(Failure::Refused(PastRetention))) => Err(GapCause::Retention),
-        Ok(_)
-        | Err(Error::Failure(Failure::Refused(Interrupted | NoSuchItem | NoSuchCommittee))) => {
-            Err(GapCause::Loss)
+    match reader.certificate(committee, id).await {
+        Ok(it) if it.outcome == Outcome::Approved => Ok(Ok(it)),
+        Ok(_) | Err(Error::Failure(Failure::Refused(Refusal::NoSuchCommittee))) => {
+            Ok(Err(GapCause::Loss))
         }
-        Err(other) => return Err(other),
-    })
+        Err(Error::Failure(why)) => why_gone(&why).map(Err).ok_or(why.into()),
+        Err(other) => Err(other),
+    }
+}
+
+/// What took an approval that the feed has shown, if the read of its certificate fails like this.
+pub fn why_gone(why: &Failure) -> Option<GapCause> {
+    match why {
+        Failure::Refused(Refusal::PastRetention) => Some(GapCause::Retention),
+        Failure::Refused(Refusal::Interrupted | Refusal::NoSuchItem) => Some(GapCause::Loss),
+        _ => None,
+    }
 }

@@ -8,6 +8,6 @@ mod checked;
 mod payer;
 mod place;
 
-pub use checked::{CheckedPage, Notes};
+pub use checked::{CheckedPage, Notes, why_gone};
 pub use payer::{LOOK_EVERY_MS, Page, Payer, PayerOptions};
 pub use place::{Bookmarks, FeedOptions, Place};

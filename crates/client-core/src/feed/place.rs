@@ -38,9 +38,14 @@ impl FeedOptions {
         self.selection.shards(count).filter(is_chosen).collect()
     }
 
+    /// Whether it has yet to find this shard's "now". What the shard approves until then is skipped.
+    pub fn lacks_start(&self, shard: ShardId) -> bool {
+        self.from_now && !self.after.contains_key(&shard)
+    }
+
     /// Whether the other shards' bookmarks show that the reader began before this one's "now".
     pub fn is_late(&self, shard: ShardId) -> bool {
-        self.from_now && !self.after.is_empty() && !self.after.contains_key(&shard)
+        self.lacks_start(shard) && !self.after.is_empty()
     }
 
     /// What to ask a shard first.

@@ -56,7 +56,9 @@ impl Error {
             Self::Failure(Failure::Refused(Refusal::Unrecognized { .. })) => {
                 ("unrecognized", json!({}))
             }
-            Self::Failure(_) | Self::Proof(_) | Self::Invalid(_) => ("invalid", json!({})),
+            Self::Failure(_) | Self::Proof(_) | Self::Untrusted(_) | Self::Invalid(_) => {
+                ("invalid", json!({}))
+            }
             Self::Gap { shard, cause } => ("gap", json!({"shard": shard, "gap": cause})),
         };
         json!({"kind": kind, "message": self.to_string(), "details": details}).to_string()

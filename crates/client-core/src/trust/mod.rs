@@ -11,12 +11,14 @@ pub use reader::Reader;
 pub use roster::{Learned, Roster};
 
 use crate::Error;
-use crate::error::require;
 use quorate_protocol::proof::{Receipt, Trust};
 
 /// A proof with such a receipt would not verify either. This tells its holder why.
 pub(crate) fn check_giver(trust: &Trust, Receipt { key, .. }: &Receipt) -> Result<(), Error> {
-    require!(!trust.distrusted.contains(key), "the receipt is from {key}, which is distrusted");
-    require!(trust.accepts(key), "the receipt is not from a node that is known to the roster");
-    Ok(())
+    let why = match trust.distrusted.contains(key) {
+        true => format!("the receipt is from {key}, which is distrusted"),
+        false if trust.accepts(key) => return Ok(()),
+        false => "the receipt is not from a node that is known to the roster".into(),
+    };
+    Err(Error::Untrusted(why))
 }

@@ -3,10 +3,11 @@
 use super::check_giver;
 use crate::error::{invalid, require};
 use crate::{Committee, Error, Learned, Live, Roster, Service, VerifiedCertificate};
+use futures_util::future::try_join;
 use quorate_crypto::{BulkVerifier, Hash, PublicKey};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, Chain, ProofError, Receipt, Trust};
-use quorate_protocol::{Epoch, EpochNumber, Id, MAX_PAGE, Name, Open, Proposal, Signed};
+use quorate_protocol::{Epoch, EpochNumber, Id, LinkError, MAX_PAGE, Name, Open, Proposal, Signed};
 use std::sync::Arc;
 
 /// Verified reads from one network. A future that is dropped leaves everything sound.
@@ -103,6 +104,7 @@ impl<S: Service> Reader<S> {
         committee: &Committee,
         number: EpochNumber,
     ) -> Result<Arc<Epoch>, Error> {
+        self.add_ancestors(committee, number, |_| ()).await?;
         if let Some(kept) = committee.kept(number) {
             return Ok(kept);
         }
@@ -113,22 +115,50 @@ impl<S: Service> Reader<S> {
         Ok(epoch.clone())
     }
 
+    /// The epochs before `child`, newest first, back to that with `number`. The caller vouches for `child`.
+    pub async fn ancestors(
+        &self,
+        child: Arc<Epoch>,
+        number: EpochNumber,
+    ) -> Result<Vec<Arc<Epoch>>, Error> {
+        let mut all = Vec::new();
+        self.add_ancestors(&Committee::trusting(child), number, |it| all.push(it.clone())).await?;
+        Ok(all.into_iter().rev().skip(1).collect())
+    }
+
     /// The whole chain, verified afresh. With `times`, each link says when it was activated.
     pub async fn chain(&self, committee: &Committee, times: bool) -> Result<Chain, Error> {
-        let (name, live) = (committee.name(), self.live(committee).await?);
-        let mut whole = self.page(name, 1, live.epoch, times).await?;
-        let mut last = self.verify_page(&whole, None).await?;
-        while last.number() < live.epoch {
-            let page = self.page(name, last.number() + 1, live.epoch, times).await?;
-            last = self.verify_page(&page, Some(&last)).await?;
+        let live = self.live(committee).await?.epoch;
+        let whole = self.links(committee.name(), None, Some(live), times).await?;
+        let last = whole.links.last().expect("no page is empty").epoch();
+        self.check_activated(committee, live, last.hash()).await?;
+        Ok(Chain { live, ..whole })
+    }
+
+    /// The verified links after `trusted`, or from whichever genesis the server shows, for a caller
+    /// that keeps its own pins. They end at epoch `to`, or else at the live one. There must be one.
+    pub async fn links(
+        &self,
+        name: Name,
+        trusted: Option<&Epoch>,
+        to: Option<EpochNumber>,
+        times: bool,
+    ) -> Result<Chain, Error> {
+        let mut pages = Vec::new();
+        let keep = |page| {
+            pages.push(page);
+            Ok(())
+        };
+        self.walk(name, trusted, to, times, keep).await?;
+        let join = |mut whole: Chain, page: Chain| {
             whole.links.extend(page.links);
             whole.time_receipts.extend(page.time_receipts);
             whole.births.extend(page.births);
-            whole.receipt = page.receipt;
-        }
-        self.check_activated(committee, last.number(), last.hash()).await?;
+            Chain { receipt: page.receipt, live: page.live, ..whole }
+        };
+        let mut whole = pages.into_iter().reduce(join).expect("a walk reads a page");
         let births = std::mem::take(&mut whole.births);
-        Ok(Chain { live: last.number(), ..whole }.with_births(&births))
+        Ok(whole.with_births(&births))
     }
 
     /// Where a decision stands. It does not say whether an approval may be acted on.
@@ -138,6 +168,16 @@ impl<S: Service> Reader<S> {
         id: Id,
     ) -> Result<VerifiedCertificate, Error> {
         let certificate = self.service.certificate(committee.name(), id).await?;
+        self.check_certificate(committee, id, certificate).await
+    }
+
+    /// Verifies what a node gave as the certificate of `id`.
+    pub async fn check_certificate(
+        &self,
+        committee: &Committee,
+        id: Id,
+        certificate: Certificate,
+    ) -> Result<VerifiedCertificate, Error> {
         require!(certificate.open.body.id() == id, "the certificate is that of another decision");
         Ok(self.verify(vec![(committee.clone(), certificate)]).await?.remove(0))
     }
@@ -194,23 +234,58 @@ impl<S: Service> Reader<S> {
         committee: &Committee,
         number: EpochNumber,
     ) -> Result<Option<Hash>, Error> {
-        while let head = committee.head()
-            && head.number() < number
-        {
-            let page = self.page(head.committee(), head.number() + 1, number, false).await?;
-            self.verify_page(&page, Some(&head)).await?;
-            page.links.iter().try_for_each(|link| committee.push(link.epoch()))?;
+        let head = committee.head();
+        if head.number() < number {
+            let push =
+                |page: Chain| page.links.iter().try_for_each(|it| committee.push(it.epoch()));
+            Box::pin(self.walk(head.committee(), Some(&head), Some(number), false, push)).await?;
         }
-        if (1..committee.first()).contains(&number) {
-            self.add_ancestors(committee, number).await?;
-        }
+        self.add_ancestors(committee, number, |_| ()).await?;
         Ok(committee.hash_at(number))
     }
 
-    /// An activated epoch's hash vouches for all before it, so no signature needs checking.
-    async fn add_ancestors(&self, committee: &Committee, from: EpochNumber) -> Result<(), Error> {
-        let (name, anchor) = (committee.name(), committee.first().max(from));
-        let mut hashes = Vec::new();
+    /// Gives `take` each page of [`Self::links`] once it is verified.
+    async fn walk(
+        &self,
+        name: Name,
+        trusted: Option<&Epoch>,
+        to: Option<EpochNumber>,
+        times: bool,
+        mut take: impl FnMut(Chain) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let after = |number: EpochNumber| {
+            self.page(name, number.saturating_add(1), to.unwrap_or(EpochNumber::MAX), times)
+        };
+        let mut reached = trusted.map_or(0, Epoch::number);
+        let (mut next, mut parent) = (Some(after(reached).await?), None::<Arc<Epoch>>);
+        while let Some(page) = next {
+            reached = reached.saturating_add(page.links.len() as u64);
+            let has_more = reached < to.unwrap_or(page.live);
+            // The next page travels while this one is checked.
+            let fetch = async { if has_more { after(reached).await.map(Some) } else { Ok(None) } };
+            let check = async {
+                parent = Some(self.verify_page(&page, parent.as_deref().or(trusted)).await?);
+                take(page)
+            };
+            (next, ()) = try_join(fetch, check).await?;
+        }
+        Ok(())
+    }
+
+    /// Extends the verified chain back to epoch `from`, if it begins later. An activated epoch's hash
+    /// vouches for all before it, so no signature needs checking. `see` is shown each epoch, up to the
+    /// one that was first, and may believe them only once this has succeeded.
+    async fn add_ancestors(
+        &self,
+        committee: &Committee,
+        from: EpochNumber,
+        mut see: impl FnMut(&Arc<Epoch>),
+    ) -> Result<(), Error> {
+        let anchor = committee.first();
+        if !(1..anchor).contains(&from) {
+            return Ok(());
+        }
+        let (name, mut hashes, mut oldest) = (committee.name(), Vec::new(), None);
         while let next = from + hashes.len() as u64
             && next <= anchor
         {
@@ -219,11 +294,14 @@ impl<S: Service> Reader<S> {
                 let follows = hashes.last().is_none_or(|parent| *parent == epoch.parent());
                 require!(follows, "the chain of {name} breaks at epoch {number}");
                 hashes.push(epoch.hash());
+                oldest.get_or_insert_with(|| epoch.clone());
+                see(epoch);
             }
         }
         let leads_there = hashes.last().copied() == committee.hash_at(anchor);
         require!(leads_there, "the chain of {name} does not lead to the trusted epoch");
         committee.push_ancestors(from, &hashes);
+        oldest.into_iter().for_each(|it| committee.keep(it));
         Ok(())
     }
 
@@ -239,8 +317,11 @@ impl<S: Service> Reader<S> {
         let page = self.service.links(name, from, limit, times).await?;
         let places = page.links.iter().map(|it| (it.epoch().committee(), it.epoch().number()));
         let is_asked_for = places.eq((from..=to).take(page.links.len()).map(|it| (name, it)));
-        require!(is_asked_for && !page.links.is_empty(), "the answer holds other epochs of {name}");
-        Ok(page)
+        match is_asked_for {
+            _ if page.links.is_empty() => Err(ProofError::Empty.into()),
+            false => Err(ProofError::Link(from, LinkError::NotNext).into()),
+            true => Ok(page),
+        }
     }
 
     async fn verify_page(&self, page: &Chain, parent: Option<&Epoch>) -> Result<Arc<Epoch>, Error> {

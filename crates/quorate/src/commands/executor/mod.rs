@@ -217,9 +217,7 @@ impl Host for Chains<'_> {
     }
 
     async fn ancestors(&self, child: Arc<Epoch>, number: EpochNumber) -> Result<Vec<Arc<Epoch>>> {
-        let mut ancestors = Vec::new();
-        self.session.walk_back(child, number, |it| ancestors.push(it.clone())).await?;
-        Ok(ancestors)
+        self.session.ancestors(child, number).await
     }
 
     async fn activated_ms(&self, epoch: &Epoch) -> Result<Millis> {

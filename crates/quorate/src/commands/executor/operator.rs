@@ -208,7 +208,7 @@ async fn release(session: &Session, choice: Choice) -> Result<()> {
         terminal::note(decision::show(&certificate, &Hindsight::of(&certificate, live.clone())));
         let excused = Some(Vec::from_iter(certificate.revoked_keys(&live)));
         let (oldest, captured) = (past.oldest().clone(), certificate.epoch.number());
-        session.walk_back(oldest, captured, |it| past.0.push(it.clone())).await?;
+        past.0.extend(session.ancestors(oldest, captured).await?);
         let answered = Some(past.grounds_for_holding(&certificate));
         let order = Order { committee, id, ruling, at_ms, excused, answered };
         orders.push(held.get(&id).into_iter().fold(order, |order, hold| order.answering(hold)));
