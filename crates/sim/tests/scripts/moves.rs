@@ -1,12 +1,13 @@
 //! A power cut at each moment of a move, and what the move then meets.
 
-use crate::items::DAY_MS;
+use crate::items::{DAY_MS, Item};
 use crate::refills::with_history;
 use crate::script::Script;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
 use quorate_sim::{Lane, Scenario};
+use quorate_store::SimImage;
 
 #[derive(Clone, Copy)]
 enum Loss {
@@ -59,32 +60,41 @@ fn a_move_outlives_a_power_cut_and_one_lost_disk() {
     }
 }
 
+/// A fleet without power, with the first replicas, a withdrawn decision and the other nodes' earlier disks.
+pub fn marked_by_removed_voters(
+    seed: u64,
+    grace_ms: u64,
+) -> (Script, Vec<NodeId>, Item, Vec<(NodeId, SimImage)>) {
+    let mut scenario = Scenario::calm(7, 3, 1);
+    scenario.tuning.checkpoint_ms = 100;
+    let mut script = Script::seeded(scenario, seed);
+    let (old, open) = (script.replicas(0), script.open(0, DAY_MS));
+    let (leader, others, remove) = (old[0], script.others(&old), old[1..].to_vec());
+    for id in &others {
+        script.world.machine(*id).slow_lanes_ms.insert(Lane::Log, 60_000);
+    }
+    let removal = Order::ChangeRoster { from_version: 0, put: Vec::new(), remove };
+    script.order(leader, removal).unwrap();
+    script.world.sleep(5000);
+    let old_disks = script.back_up(&others);
+    script.world.machine(leader).slow_lanes_ms.insert(Lane::Witness, 60_000);
+    assert_eq!(script.send(leader, open.vote(Choice::Withdraw)), Ok(Outcome::Withdrawn));
+    script.world.sleep(grace_ms);
+    script.cut_power(&script.others(&[]));
+    script.world.drop_frames();
+    script.world.machines.iter_mut().for_each(|it| it.slow_lanes_ms.clear());
+    (script, old, open, old_disks)
+}
+
 /// Two voters were removed, and wait for their successors. Only their witnesses keep the last mark.
 #[test]
 fn a_sweep_hears_voters_that_are_in_no_roster() {
     for (seed, grace_ms) in (0..16).zip([0, 400].into_iter().cycle()) {
-        let mut scenario = Scenario::calm(7, 3, 1);
-        scenario.tuning.checkpoint_ms = 100;
-        let mut script = Script::seeded(scenario, seed);
-        let (old, open) = (script.replicas(0), script.open(0, DAY_MS));
-        let (leader, others, remove) = (old[0], script.others(&old), old[1..].to_vec());
-        for id in &others {
-            script.world.machine(*id).slow_lanes_ms.insert(Lane::Log, 60_000);
-        }
-        let removal = Order::ChangeRoster { from_version: 0, put: Vec::new(), remove };
-        script.order(leader, removal).unwrap();
-        script.world.sleep(5000);
-        let old_disks = script.back_up(&others);
-        script.world.machine(leader).slow_lanes_ms.insert(Lane::Witness, 60_000);
-        assert_eq!(script.send(leader, open.vote(Choice::Withdraw)), Ok(Outcome::Withdrawn));
-        script.world.sleep(grace_ms);
-        script.cut_power(&script.others(&[]));
-        script.world.drop_frames();
-        script.world.machines.iter_mut().for_each(|it| it.slow_lanes_ms.clear());
+        let (mut script, old, open, old_disks) = marked_by_removed_voters(seed, grace_ms);
         script.restore(&old_disks);
         script.start(&old);
         script.world.sleep(10_000);
-        assert_eq!(script.outcome(leader, &open), Ok(Outcome::Withdrawn), "seed {seed}");
+        assert_eq!(script.outcome(old[0], &open), Ok(Outcome::Withdrawn), "seed {seed}");
     }
 }
 
