@@ -266,6 +266,7 @@ def going_back_is_a_restore() -> None:
     run(OLD, "cluster down --dir upgraded")
     run(NEW, "cluster up --dir upgraded")
     ask(PLAIN, "rotation propose vault --remove carol --approve -k alice.key -k bob.key")
+    assert "an earlier release" in attempt(NEW, "fleet backup --out backup").stderr
     run(OLD, "committee history vault --times --out vault.json")
     run(NEW, "cluster down --dir upgraded")
     assert "data directory" in attempt(OLD, "node --config upgraded/nodes/0/node.toml").stderr

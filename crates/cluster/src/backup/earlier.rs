@@ -1,6 +1,6 @@
 //! The backup that a new one is to replace. It may be the last copy of something.
 
-use super::contents::{Contents, StoreCopy};
+use super::contents::StoreCopy;
 use super::folder::{Checksum, Folder};
 use super::manifest::{MANIFEST, Manifest};
 use anyhow::{Context, Result};
@@ -40,19 +40,9 @@ impl Earlier {
         if !dir.join(MANIFEST).try_exists()? {
             return Ok(None);
         }
-        let (mut manifest, folder) = (Manifest::load(dir)?, Folder::new(dir));
-        let sound = if manifest.has_checksums() {
-            let (mut sound, damaged) = (manifest.checksums.clone(), folder.damaged(&manifest));
-            sound.retain(|stamp, _| {
-                !damaged.contains_key(stamp) && !manifest.flawed.contains(stamp)
-            });
-            sound
-        } else {
-            let shards = Contents::read(&folder, &manifest)?.shards;
-            manifest.extents = shards.iter().map(BackedUp::extent).collect();
-            let sum = |stamp: Hash| Ok((stamp, folder.checksum(&stamp)?));
-            manifest.files().map(|file| sum(file.stamp)).collect::<Result<_>>()?
-        };
+        let (manifest, folder) = (Manifest::load(dir)?, Folder::new(dir));
+        let (mut sound, damaged) = (manifest.checksums.clone(), folder.damaged(&manifest));
+        sound.retain(|stamp, _| !damaged.contains_key(stamp) && !manifest.flawed.contains(stamp));
         Ok(Some(Self { manifest, folder, sound }))
     }
 

@@ -15,9 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 pub const MANIFEST: &str = "backup.json";
-pub const VERSION: u32 = 2;
-/// Only a backup that has `provers` says this, so that release 0.6.0 still reads the others' manifests.
-pub const VERSION_WITH_PROVERS: u32 = 3;
+/// Version 2 added checksums, and 3 `provers`. The files of version 4 may be of data format 6.
+pub const VERSION: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -60,10 +59,10 @@ impl Manifest {
         }
         let opened = checked::open::<Versioned>(text)?;
         match (opened.value.version, opened.was_checked) {
-            (1, false) | (VERSION | VERSION_WITH_PROVERS, true) => {}
-            (VERSION | VERSION_WITH_PROVERS, false) => bail!("it is damaged: it has no checksum"),
+            (1, false) | (2..=VERSION, true) => {}
+            (2..=VERSION, false) => bail!("it is damaged: it has no checksum"),
             (other, _) => {
-                bail!("the backup has version {other}, and this reads 1 to {VERSION_WITH_PROVERS}")
+                bail!("the backup has version {other}, and this reads 1 to {VERSION}")
             }
         }
         let manifest: Self = checked::open(text)?.value;

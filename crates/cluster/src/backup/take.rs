@@ -4,7 +4,7 @@ use super::BackupSummary;
 use super::contents::{Contents, StoreCopy, blame};
 use super::earlier::{ADVICE, Earlier, Irreplaceable};
 use super::folder::{Checksum, FILES, Folder};
-use super::manifest::{Manifest, VERSION, VERSION_WITH_PROVERS};
+use super::manifest::{Manifest, VERSION};
 use crate::files::create_private_dir;
 use crate::source::{Source, within_rate};
 use anyhow::{Context, Result, bail, ensure};
@@ -70,6 +70,11 @@ pub fn take_backup(
     let manifest = earlier.as_ref().map(|it| &it.manifest);
     let is_ours = manifest.is_none_or(|it| it.trust.network == file.network);
     ensure!(is_ours, "{} holds a backup of another network", dir.display());
+    ensure!(
+        manifest.is_none_or(|it| it.version == VERSION),
+        "{} holds a backup by an earlier release, which is the way back to that release; {ADVICE}",
+        dir.display()
+    );
     let folder = Folder::new(dir);
     folder.remove_leftovers(manifest)?;
     let mut taker = Taker {
@@ -153,7 +158,7 @@ impl Taker<'_> {
         let stamps = logs.iter().chain([&witness]).flat_map(|it| &it.files).map(|file| file.stamp);
         let stamps = BTreeSet::from_iter(stamps);
         let manifest = Manifest {
-            version: if provers.is_empty() { VERSION } else { VERSION_WITH_PROVERS },
+            version: VERSION,
             taken_ms,
             network,
             roster: Arc::unwrap_or_clone(roster),

@@ -25,6 +25,16 @@ fn its_copy_mends_its_owner_file() {
     assert!(matches!(live, Reply::Committee(it) if it.epoch.number() == 2));
 }
 
+/// That backup is the only way back, and a scheduled job would replace it just after the upgrade.
+#[test]
+fn no_backup_of_the_upgraded_fleet_replaces_its_backup() {
+    let desk = unpack();
+    let (quorate, before) = (restore(&desk), desk.read("backup/backup.json"));
+    desk.exits(1, &format!("{quorate} fleet backup --out backup"), "an earlier release");
+    assert_eq!(desk.read("backup/backup.json"), before);
+    desk.exits(0, "quorate fleet backup --verify backup", "is whole");
+}
+
 #[test]
 fn its_executor_keeps_its_floor_and_its_release_and_its_watch_the_invited_alarm() {
     let desk = unpack();
