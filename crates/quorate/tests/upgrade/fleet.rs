@@ -33,11 +33,18 @@ pub struct Recorded {
     /// The committees whose references were held. Versions before 4 have none.
     #[serde(default)]
     pub held: Vec<Name>,
+    /// Committees with rules and the newer kinds of key. Versions before 6 have none.
+    #[serde(default)]
+    pub ruled: Vec<Value>,
+    /// Committees that reports have frozen. The same.
+    #[serde(default)]
+    pub reporting: Vec<Value>,
     pub key_owners: BTreeMap<NodeId, String>,
     stopped_ms: Millis,
 }
 
 pub struct Fleet {
+    pub version: u32,
     pub charter: Arc<Charter>,
     pub recorded: Arc<Recorded>,
     pub disks: BTreeMap<NodeId, SimDisk>,
@@ -71,6 +78,7 @@ impl Fleet {
             (id, disk)
         };
         Self {
+            version,
             charter: Arc::new(read_charter(&desk.path("charter.json")).unwrap()),
             disks: recorded.key_owners.keys().map(load).collect(),
             recorded: Arc::new(recorded),

@@ -3,12 +3,14 @@
 //! The four nodes of each hold sealed segments, a full archive file, a trimmed log, two rebuilt shards,
 //! and a roster that grew, shrank and was rekeyed. Items of every outcome lie in the archive, in the last
 //! checkpoint and in the log after it. Version 2 adds time locks, recoveries, the feed and the new orders,
-//! version 3 references, version 4 the hold on them, and version 5 the last events.
+//! version 3 references, version 4 the hold on them, and version 5 the last events. In version 6 the
+//! rebuilds kept a survivor's log, a node was drained and revived, and committees have rules and reports.
 //!
-//! `examples/fleet_fixture.rs` made versions 2 to 5 on releases 0.2.0 to 0.5.0. Version 1 is by the same program as it stood at commit
-//! 573e66b, in `fixtures/v1-fleet/made-by.rs`, on release 0.1.0.
+//! `examples/fleet_fixture.rs` made versions 2 to 5 on releases 0.2.0 to 0.5.0, and version 6 on 0.8.0.
+//! Version 1 is by the same program as it stood at commit 573e66b, in `fixtures/v1-fleet/made-by.rs`, on release 0.1.0.
 
 mod fleet;
+mod rules_and_reports;
 
 use fleet::{Fleet, key_of};
 use quorate_crypto::{Algorithm, BulkVerifier, SecretKey};
@@ -24,7 +26,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use std::sync::Arc;
 
-const VERSIONS: [u32; 5] = [1, 2, 3, 4, 5];
+const VERSIONS: [u32; 6] = [1, 2, 3, 4, 5, 6];
 
 /// What has become of the items that were open when the fixture was made.
 #[derive(Clone, Copy, PartialEq)]
@@ -123,6 +125,7 @@ impl Fleet {
             self.check_committee(committee, open_items);
             self.check_unlisted(committee);
         }
+        self.check_rules_and_reports();
         (0..).zip(&recorded.feeds).for_each(|(shard, feed)| self.check_numbers(shard, feed));
     }
 
@@ -299,7 +302,8 @@ impl Fleet {
                 finished += 1;
             }
         }
-        assert_eq!(finished, 16);
+        // Each rebuilt shard of version 6 has kept an open decision.
+        assert_eq!(finished, if self.version < 6 { 16 } else { 18 });
     }
 
     /// The committees that take no new reference.
@@ -401,7 +405,7 @@ fn every_disk_in_turn_is_wiped_and_refilled_from_the_others() {
 /// The others on the rebuilt shards have rotated or were founded since, some before the last restart.
 #[test]
 fn references_stay_held_for_just_those_committees_that_were_held() {
-    for mut fleet in [4, 5].map(Fleet::unpack) {
+    for mut fleet in [4, 5, 6].map(Fleet::unpack) {
         let held = fleet.recorded.held.clone();
         let others = fleet.recorded.committees.iter().map(|it| parse(&it["name"]));
         let all = Vec::from_iter(others.chain(held.clone()));
