@@ -21,6 +21,8 @@ export interface FeedOptions extends StreamOptions {
   /** The last `bookmark` of each shard. One that has none starts with the oldest that it keeps. */
   after?: Readonly<Record<number, string>>;
   /** Begins after the newest instead. Every shard must answer, and its first page be saved. */
+  // It saves reading what was paid by other means. It is off because an unpaid approval is skipped too. Turn
+  // it on when you take over from another payer. See `journal/clients/bookmarks.md`.
   fromNow?: boolean;
   shards?: readonly number[];
   /**
@@ -30,6 +32,8 @@ export interface FeedOptions extends StreamOptions {
    */
   approvalsPerPage?: number;
   /** Goes on past outcomes that are lost or past the retention. Otherwise the feed throws there. */
+  // It carries on after a restore. It is off because an approval in the gap is never given. Turn it on once a
+  // person has checked what was paid. See `journal/clients/bookmarks.md`.
   allowGaps?: boolean;
 }
 

@@ -92,6 +92,9 @@ pub struct Args {
     #[arg(long, value_name = "C", value_parser = value_parser!(u32).range(1..), conflicts_with = "shed")]
     signers: Option<u32>,
     /// Give every open a reference, and sign some anew and send them again
+    // It checks the promise of references under load. It is off because it costs the nodes about 15% more
+    // CPU, and the figures are made without it. Turn it on to model a payer's traffic. See
+    // `journal/speed/measurements.md`.
     #[arg(long)]
     references: bool,
     /// Inject faults of these kinds at random, into a cluster on this machine
@@ -104,6 +107,8 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', value_name = "SECONDS:STEP,...")]
     fault_at: Vec<Scripted>,
     /// Shards will lose most of their disks, so allow acknowledged votes and decisions to be lost
+    // It lets a run go past the promises. It is off because the checker then excuses lost data. Turn it on
+    // only if the faults wipe most of a shard. See `journal/clients/off-by-default.md`.
     #[arg(long)]
     expect_rebuilds: bool,
     /// Run a tenant beside the workload that abuses the cluster in these ways [default: all at once]
@@ -116,6 +121,8 @@ pub struct Args {
     #[arg(long, default_value_t = 2048, requires = "abuser", conflicts_with = "cluster")]
     memory_mib: u32,
     /// Drop an open that a node turns away as busy, as a client in an overload would
+    // It shows what the nodes carry in an overload. It is off because dropped opens hide their waits. Turn it
+    // on when you offer more than the cluster can take. See `journal/serving/api.md`.
     #[arg(long)]
     shed: bool,
     /// Give up when the cluster is this late with an answer, after the load and the faults

@@ -27,6 +27,9 @@ pub struct ClusterFile {
     /// The hash of the fleet committee's first epoch.
     pub fleet_genesis: Hash,
     /// Use TLS on loopback too. Without `ca_file`, the system's certificate authorities are trusted.
+    // It reaches a TLS node or tunnel on this machine. It is off because a local cluster has no certificates.
+    // Turn it on if a loopback address serves TLS. See
+    // `journal/clients/bugs/y16-a-token-went-out-in-clear-text.md`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub tls: bool,
     /// Use TLS, with only the authorities in this PEM file.

@@ -67,6 +67,8 @@ enum Command {
         #[arg(long, conflicts_with = "fleet")]
         nodes: Option<std::num::NonZeroU32>,
         /// Make no TLS certificates, because the machines get theirs from your own authority
+        // It saves trusting one more authority. It is off because a node off loopback needs a certificate to
+        // start. Turn it on if you issue them yourself. See `journal/clients/off-by-default.md`.
         #[arg(long, conflicts_with = "nodes")]
         no_certificates: bool,
     },
@@ -81,6 +83,8 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         fleet: Option<PathBuf>,
         /// Make no TLS certificates, because the machines get theirs from your own authority
+        // It saves trusting one more authority. It is off because a node off loopback needs a certificate to
+        // start. Turn it on if you issue them yourself. See `journal/clients/off-by-default.md`.
         #[arg(long, requires = "fleet")]
         no_certificates: bool,
     },
@@ -103,6 +107,9 @@ enum Command {
         fleet: Option<PathBuf>,
         /// Close proving now, if the fleet committee cannot; the old fleet must be off for good, and
         /// every later chain be given to --chain
+        // It serves without an order. It is off because no later epoch, and so no lost revocation, can be
+        // proved after it. Turn it on if the fleet committee's keys are gone. See
+        // `journal/storage/bugs/r6-no-keys-to-close-proving.md`.
         #[arg(long)]
         close_proving: bool,
     },

@@ -24,6 +24,9 @@ pub struct FleetFile {
     pub committee: Option<Committee>,
     pub retention: Option<Retention>,
     /// Found or restore the network although it stops with one of its machines or zones.
+    // It makes do with few machines. It is off because one failure can then stop a shard and lose its
+    // decisions. Turn it on for a trial, or for a restore that has no more machines. See
+    // `journal/fleet/zones.md`.
     #[serde(default)]
     pub allow_crowding: bool,
     pub threads: Option<NonZeroUsize>,

@@ -151,6 +151,8 @@ pub struct Incident {
     #[arg(long, value_name = "KEY", value_parser = quorate_keys::read_public_key)]
     revoke: Vec<PublicKey>,
     /// The keys that leave unrevoked were not stolen. It must be said if any leaves with or during a freeze
+    // It lets an honest member leave during a freeze. It is off because the thaw then pays what that key
+    // approved. Turn it on only if you know that it was not stolen. See `journal/clients/stopping-a-key.md`.
     #[arg(long)]
     pub routine: bool,
     /// Open no decisions until a later rotation unfreezes

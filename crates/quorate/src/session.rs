@@ -41,6 +41,8 @@ pub struct Options {
     #[arg(long, global = true)]
     pub json: bool,
     /// Sign without asking
+    // It lets a script sign. It is off because nobody then reviews what is signed. Turn it on if the script
+    // has chosen that itself. See `journal/clients/off-by-default.md`.
     #[arg(long, short, global = true)]
     pub yes: bool,
     /// How long to retry each request

@@ -140,7 +140,9 @@ class Client:
 
         A shard with no bookmark starts with the oldest that it keeps, unless `from_now`. That
         needs every shard to answer here, and it is a gap if only some have a bookmark. At a gap
-        the feed raises `CursorExpired` and goes no further, unless `allow_gaps`.
+        the feed raises `CursorExpired` and goes no further, unless `allow_gaps`. Both are off
+        because they can skip an unpaid approval. Set the first to take over from another payer, and
+        the second once a person has checked what was paid: see journal/clients/bookmarks.md.
 
         With `pinned`, it gives the certificates of those committees and of no other.
 

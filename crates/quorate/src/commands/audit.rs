@@ -43,6 +43,8 @@ pub enum Command {
         #[arg(long, value_name = "TIME", value_parser = dates::parse)]
         until: Option<Millis>,
         /// Write what there is, although part of the period is lost or past the retention
+        // It gives an export after a loss. It is off because a script would take that for the whole period.
+        // Turn it on once the auditor knows of the gap. See `journal/clients/off-by-default.md`.
         #[arg(long)]
         allow_gaps: bool,
     },

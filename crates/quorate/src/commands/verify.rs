@@ -26,12 +26,16 @@ pub struct Args {
     files: Vec<PathBuf>,
     /// Exit with code 8 unless every certificate is an approval, and 11 if the newest epoch known here
     /// holds one; needs --genesis, or a committee that was founded or chosen on this machine
+    // It makes the exit code a gate for payments. It is off because an auditor verifies rejections too. Turn
+    // it on whenever a script acts on the result. See `journal/clients/bugs/t22-verify-exits-0.md`.
     #[arg(long)]
     approved: bool,
     /// Also show who could sign at this time, such as 2027-01-01T09:30:00Z, or on this day in UTC
     #[arg(long, value_name = "TIME", value_parser = When::parse)]
     at: Option<When>,
     /// With --at, answer although the shard may have lost part of that time
+    // It gives an answer after a loss. It is off because that may omit a key that could sign. Turn it on once
+    // you know that no epoch was lost. See `journal/clients/who-could-sign.md`.
     #[arg(long, requires = "at")]
     allow_gaps: bool,
     /// Also write a row for each signature to this spreadsheet

@@ -61,6 +61,8 @@ pub struct Options {
     #[arg(long, default_value_t = 2000, value_name = "MICROSECONDS", value_parser = value_parser!(i64).range(1..))]
     pub beat: i64,
     /// Wake once a beat, and let acknowledgements ride on the entries [default: wake for every peer's packet and finished write]
+    // It saves about a sixth of the CPU. It is off because the median wait grows by a quarter. Turn it on to
+    // measure that trade. See `journal/speed/roofline.md`.
     #[arg(long, conflicts_with = "fronts")]
     pub wake_once: bool,
     /// Threads for a node's clients. With none, its loop does that work

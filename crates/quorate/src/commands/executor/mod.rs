@@ -46,9 +46,14 @@ pub struct Args {
     #[arg(long, value_name = "I/N", default_value = "0/1", value_parser = quorate_bench::parse_part)]
     part: (u32, u32),
     /// With a new state file, skip what has already been approved
+    // It saves paying again what was paid by other means. It is off because an unpaid approval is skipped
+    // too. Turn it on when an executor takes over from another payer. See `journal/clients/executor-machine.md`.
     #[arg(long)]
     from_now: bool,
     /// With --once, make a new state that pays from the start, though another here has paid for these committees
+    // It replaces a lost state. It is off because the new one knows of no payment and no skip. Turn it on
+    // once the program's own record would refuse both. See
+    // `journal/clients/bugs/y12-a-skipped-approval-was-paid.md`.
     #[arg(long, requires = "once", conflicts_with = "from_now")]
     from_start: bool,
     /// Exit once it has done all that it can
@@ -60,6 +65,8 @@ pub struct Args {
     #[arg(long, requires = "once", conflicts_with = "listen")]
     allow_gaps: bool,
     /// Put the whole certificate in each line
+    // It lets the program keep or check the signatures. It is off because each line then grows with the
+    // committee. Turn it on if the program archives them. See `journal/clients/off-by-default.md`.
     #[arg(long)]
     certificate: bool,
     /// Serve /healthz and /metrics here, such as 127.0.0.1:9401

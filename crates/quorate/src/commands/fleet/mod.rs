@@ -117,6 +117,9 @@ pub enum Command {
     /// Bring the nodes and keys in cluster.toml up to date with the roster
     Trust {
         /// Also drop nodes that have left or were written off; their receipts stop verifying
+        // It ends trust in the keys of machines that you no longer hold. It is off because their old receipts
+        // stop verifying too. Turn it on if such a key may have leaked. See
+        // `journal/fleet/bugs/o9-departed-keys-sign-receipts.md`.
         #[arg(long)]
         prune: bool,
     },
@@ -135,6 +138,8 @@ pub struct How {
 #[derive(clap::Args)]
 pub struct HowChanged {
     /// Order it even if the fleet would then stop with one of its zones
+    // It allows an uneven change. It is off because one zone's loss can then stop the fleet and lose
+    // decisions. Turn it on if you are leaving a zone on purpose. See `journal/fleet/zones.md`.
     #[arg(long)]
     allow_fatal_zone: bool,
     #[command(flatten)]

@@ -28,6 +28,8 @@ pub enum Command {
         #[arg(long, default_value = "ed25519")]
         algorithm: Algorithm,
         /// Protect it with a passphrase
+        // It makes a copied file useless without the passphrase. It is off because a daemon has nobody to
+        // ask. Turn it on for a person's key. See `journal/clients/off-by-default.md`.
         #[arg(long)]
         encrypt: bool,
     },

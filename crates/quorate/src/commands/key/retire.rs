@@ -43,6 +43,8 @@ pub struct Replace {
     #[arg(long)]
     revoke: bool,
     /// The old key was not stolen. A frozen committee needs this or --revoke
+    // It lets an honest member leave during a freeze. It is off because the thaw then pays what that key
+    // approved. Turn it on only if you know that it was not stolen. See `journal/clients/stopping-a-key.md`.
     #[arg(long, conflicts_with = "revoke")]
     routine: bool,
     #[command(flatten)]
@@ -55,9 +57,14 @@ pub struct Revoke {
     #[arg(value_parser = quorate_keys::read_public_key)]
     old: PublicKey,
     /// Freeze every committee first, even one that could drop the key at once
+    // It holds every payment while you look. It is off because each committee then needs a thaw. Turn it on
+    // if the thief may have more than this key. See `journal/clients/stopping-a-key.md`.
     #[arg(long)]
     freeze: bool,
     /// Also reject the open decisions that the key opened
+    // It ends the thief's decisions before someone approves them. It is off because it ends the owner's too.
+    // Turn it on if they are easy to open anew. See
+    // `journal/clients/bugs/t18-reject-opened-after-the-removal.md`.
     #[arg(long)]
     reject_opened: bool,
     /// Also mark it in this committee, where it has no seat; may be repeated
@@ -76,6 +83,8 @@ struct Common {
     #[arg(long, value_name = "DURATION", value_parser = edits::delay)]
     wait: Option<Millis>,
     /// With a scoped credential: exit 0 though a revoked key may sit in committees that it cannot see
+    // It lets a tenant's script succeed. It is off because the key may still sign elsewhere. Turn it on if
+    // the key sits only in your own committees. See `journal/rules/standing-alarms.md`.
     #[arg(long)]
     within_scope: bool,
     #[command(flatten)]
