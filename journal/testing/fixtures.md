@@ -44,3 +44,13 @@ that a shard has run, so a clock that jumps by days cannot trim it: the fleet or
 `v5-fleet` is the same story, told by release 0.5.0. `v5-restored` has what only a restore stores: a hold in a checkpoint, orders that name the restore, and an executor that has paid and was rewound.
 No fixture holds a lost history.
 `v5-floor` has what release 0.6.0 was the first to store: `owner.copy`, an executor's state of format 6, and an invited alarm that a watch owes.
+
+## Version 6
+
+The old story could not be told again, since a node now refuses a rebuild that leaves out a surviving replica. In `v6-fleet` the rebuilds resume the survivor's log, so two more decisions stay open.
+It adds a drained and revived node, and committees with rules, a passkey, a wallet, signatures from batches, reports, a pardon and a barred thaw. One of each kind is archived, and one lies only in the log.
+They are recorded apart from the others, whose tests open decisions with no rule. Making the fleet took 15 s of CPU, and 3.5 minutes of syncs on a busy disk.
+
+`v6-users` has the files outside the nodes. Not in any fixture of version 6: a restored fleet, a rebuild with no survivor, a timeline that was set aside, and a queue of webhooks.
+
+Each fleet of versions 1 to 5 has 8 open decisions and 8 open proposals, and from version 2 on, two that wait. `v5-open` has all three as 0.7.0 left them.

@@ -16,6 +16,8 @@ mod open;
 #[path = "upgrade/restored.rs"]
 mod restored;
 mod upgrade;
+#[path = "upgrade/users.rs"]
+mod users;
 
 use desk::{BINARY, Desk};
 use quorate_client::ClusterFile;

@@ -1,0 +1,57 @@
+//! The files that users of release 0.8.0 keep: a plan, an export of two committees, chosen pins, an
+//! executor's state of format 7, a watch that owes a report's alarm, and a backup.
+
+use crate::desk::Desk;
+use crate::restored::{restore, time};
+use crate::{FIXTURE, Node, name, opens_its_directory};
+use quorate_node::config::read_json;
+use quorate_protocol::proof::Chain;
+use quorate_protocol::{Reply, Request};
+
+fn unpack() -> Desk {
+    let desk = Desk::new();
+    desk.ok(&format!("tar xJf '{FIXTURE}/../v6-users/files.tar.xz' --no-same-owner"));
+    desk
+}
+
+#[test]
+fn its_directory_opens_with_the_freeze_that_a_report_made() {
+    assert!(opens_its_directory(&unpack()));
+    let desk = unpack();
+    let read = Request::Chain { committee: name("vault"), from: 1, limit: 9, times: true };
+    let Reply::Chain(chain) = Node::start_at(&desk, time(&desk, "stopped")).ask(read) else {
+        panic!()
+    };
+    assert_eq!(chain.links, read_json::<Chain>(&desk.path("chain.json")).unwrap().links);
+    assert!(chain.links[1].epoch().config().reported.is_some());
+}
+
+#[test]
+fn its_export_gives_the_same_spreadsheet_and_its_plan_the_same_geneses() {
+    let desk = unpack();
+    desk.ok("quorate verify -c cluster.toml audit.jsonl --csv again.csv");
+    assert_eq!(desk.read("again.csv"), desk.read("audit.csv"));
+    desk.ok("QUORATE_HOME=new quorate committee pin plan.json -c cluster.toml --yes");
+    for home in ["home", "new"] {
+        let verify = format!("QUORATE_HOME={home} quorate verify -c cluster.toml chain.json");
+        assert_eq!(desk.json(&verify)["committees"][0]["pinned"], true);
+    }
+}
+
+#[test]
+fn its_executor_needs_no_genesis_and_keeps_its_orders_and_its_watch_the_report() {
+    let desk = unpack();
+    let quorate = restore(&desk);
+    let id = |payment: &str| desk.read(&format!("{payment}.id")).trim().to_owned();
+    let pay =
+        "executor --committee treasury --state executor.db --once --allow-gaps -- tee -a paid";
+    desk.exits(11, &format!("{quorate} {pay}"), "approvals are held");
+    let paid = desk.read("paid");
+    assert!(paid.lines().count() == 1 && paid.contains(&id("released")), "{paid}");
+    let status = desk.json(&format!("{quorate} executor status --state executor.db"));
+    let held = Vec::from_iter(status["approvals"].as_array().unwrap().iter().map(|it| &it["id"]));
+    assert_eq!(held, [&id("held")]);
+
+    desk.ok(&format!("{quorate} watch -k alice.key --state watch.json --count 0 -- tee -a paged"));
+    assert!(desk.read("paged").contains(r#""reported""#), "{}", desk.read("paged"));
+}
