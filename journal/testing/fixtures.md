@@ -53,4 +53,4 @@ They are recorded apart from the others, whose tests open decisions with no rule
 
 `v6-users` has the files outside the nodes. Not in any fixture of version 6: a restored fleet, a rebuild with no survivor, a timeline that was set aside, and a queue of webhooks.
 
-Each fleet of versions 1 to 5 has 8 open decisions and 8 open proposals, and from version 2 on, two that wait. `v5-open` has all three as 0.7.0 left them.
+Each fleet of versions 1 to 5 has 8 open decisions and 8 open proposals, and from version 2 on, one more that waits. `v5-open` has all three as 0.7.0 left them.
