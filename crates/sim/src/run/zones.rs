@@ -3,15 +3,23 @@
 use super::Run;
 use crate::Scenario;
 use crate::faults::Theme;
-use quorate_protocol::NodeId;
-use quorate_protocol::fleet::half_or_more;
+use quorate_protocol::fleet::{Node, Roster, half_or_more};
 use quorate_protocol::reply::FleetView;
+use quorate_protocol::{NodeId, ShardId};
 use std::collections::BTreeMap;
 
 /// A shard cannot leave a removed node while too few others live, or if one zone would get most of it.
-pub(super) fn has_room(scenario: &Scenario, fleet: &FleetView) -> bool {
+/// A fleet that began in one zone guards its zones too, once its roster spreads the shard over them.
+pub(super) fn has_room(
+    scenario: &Scenario,
+    roster: &Roster,
+    fleet: &FleetView,
+    shard: ShardId,
+) -> bool {
     let replicas = scenario.replicas;
-    let most = if scenario.has_one_zone { replicas } else { replicas / 2 };
+    let planned = roster.planned(shard).iter().map(|id| roster.node(*id).expect("it is listed"));
+    let is_unguarded = scenario.has_one_zone && half_or_more(planned.map(Node::zone)).is_some();
+    let most = if is_unguarded { replicas } else { replicas / 2 };
     let mut places = BTreeMap::new();
     for node in fleet.network.nodes.iter().filter(|it| !fleet.down.contains(&it.id)) {
         let taken = places.entry(&node.zone).or_insert(0);
