@@ -4,6 +4,9 @@ use clap::Parser;
 use quorate_sim::{Theme, simulate_all, theme_of};
 use std::process::ExitCode;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Args {
     #[arg(long, default_value_t = 0)]
