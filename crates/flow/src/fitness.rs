@@ -14,6 +14,8 @@ use std::collections::VecDeque;
 
 /// A second, or longer for a disk that is seldom used.
 const WINDOW_TICKS: usize = 10;
+/// A round trip is the lesser of two, to the median peer. So it has been long for a while before it shows.
+const LINK_TICKS: usize = 5;
 /// What the delay past the limit must add up to, tick after tick: half a second of a disk that takes
 /// 300 ms, or five seconds of one that takes 60.
 const TOLERATED_MS: u64 = 1500;
@@ -80,8 +82,8 @@ impl Window {
         self.0.push_front(sample);
     }
 
-    fn best(&self) -> u64 {
-        self.0.iter().copied().min().filter(|_| self.0.len() == WINDOW_TICKS).unwrap_or(0)
+    fn best(&self, ticks: usize) -> u64 {
+        self.0.iter().take(ticks).copied().min().filter(|_| self.0.len() >= ticks).unwrap_or(0)
     }
 
     fn worst(&self) -> Option<u64> {
@@ -161,7 +163,7 @@ impl Fitness {
         self.round_trips.push(peers.round_trip_ms);
         let worst = self.syncs.worst().zip(self.round_trips.worst());
         self.worst_ms = worst.map(|(sync, trip)| sync + trip);
-        let best = self.syncs.best() + self.round_trips.best();
+        let best = self.syncs.best(WINDOW_TICKS) + self.round_trips.best(LINK_TICKS);
         let excess_ms = peers.sound_delay_ms.map_or(0, |sound| best.saturating_sub(sound));
         self.excess_ms = if excess_ms > 0 { self.excess_ms + excess_ms } else { 0 };
         let lags = excess_ms > 0 && (self.excess_ms >= TOLERATED_MS || self.is_slow(now));

@@ -79,3 +79,51 @@ fn a_follower_that_started_on_a_slow_disk_does_not_delay_the_next_failover() {
     let took_ms = script.world.now() - began;
     assert!(took_ms < 1500, "it took {took_ms} ms");
 }
+
+/// Its patience takes twelve seconds to fade, and meanwhile each lost frame cost a sweep several of them.
+#[test]
+fn a_fleet_that_was_starved_at_its_start_soon_serves_though_frames_are_lost() {
+    let time_to_serve = |seed| {
+        let lossy =
+            Scenario { loss: 0.05, latency_ms: 40, refusals: false, ..Scenario::calm(10, 5, 1) };
+        let mut world = World::new(lossy, seed);
+        let leader = loop {
+            world.sleep(1);
+            if let Some(leader) = world.ids().find_map(|id| world.replica(id, 0)?.leader()) {
+                break leader;
+            }
+        };
+        world.machine(leader).starved_ms = 1500;
+        world.sleep(500);
+        world.machine(leader).starved_ms = 0;
+        let fed_at = world.machine(leader).paused_until.max(world.now());
+        while !world.ids().any(|id| world.metrics(id).unwrap().witness_sure) {
+            world.sleep(20);
+        }
+        world.now().saturating_sub(fed_at)
+    };
+    let mut times_ms = Vec::from_iter((0..200).map(time_to_serve));
+    times_ms.sort_unstable();
+    let [median, worst] = [100, 199].map(|at| times_ms[at]);
+    assert!(median < 2000 && worst < 8000, "the median is {median} ms, and the worst {worst}");
+}
+
+/// An idle leader measures few round trips, so the first long ones show late.
+#[test]
+fn a_dozing_leader_whose_link_slows_is_replaced_in_time() {
+    for (phase_ms, idle_ms) in (0..10).flat_map(|it| (0..8).map(move |at| (100 * it, 200 * at))) {
+        let mut script = Script::new(Scenario::calm(7, 3, 3));
+        let shard = script.replicas(0);
+        let (open, _) = script.decision(shard[1]);
+        script.world.sleep(20_000 + phase_ms);
+        assert!(script.world.core(shard[0]).unwrap().is_dozing());
+        script.world.machine(shard[0]).slow_link_ms = 400;
+        script.world.submit_after(idle_ms, shard[1], 0, open);
+        let (began, number) = (script.world.now(), script.name.shard(3));
+        while script.world.replica(shard[1], number).unwrap().leader() == Some(shard[0]) {
+            script.world.sleep(10);
+        }
+        let took_ms = script.world.now() - began;
+        assert!(took_ms < 3000, "it took {took_ms} ms, with a request after {idle_ms}");
+    }
+}
