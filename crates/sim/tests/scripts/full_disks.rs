@@ -28,7 +28,7 @@ impl Script {
         }
     }
 
-    fn used_bytes(&mut self, node: NodeId) -> u64 {
+    pub fn used_bytes(&mut self, node: NodeId) -> u64 {
         self.world.machine(node).disk.used_bytes()
     }
 }

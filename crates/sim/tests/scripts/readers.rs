@@ -2,6 +2,8 @@
 //!
 //! The judges know the true time and every branch. `READER_SEEDS=0..10000` runs more than the usual share.
 
+mod epilogues;
+
 use crate::items::Item;
 use crate::script::Script;
 use quorate_protocol::reply::{DecisionView, GapCause, Outcome};
@@ -282,6 +284,7 @@ fn play(seed: u64) -> BTreeSet<&'static str> {
             lister = Some(play.list(lister));
         }
     }
+    play.end();
     play.marks
 }
 

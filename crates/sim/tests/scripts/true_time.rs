@@ -31,6 +31,8 @@ struct Play {
     opened: Vec<Opened>,
     disks: Option<Vec<(NodeId, SimImage)>>,
     backup: Option<Backup>,
+    /// Every disk has long had these, so no restart can have lost one.
+    settled: Vec<Id>,
     /// The true time of the last restore. What that has lost must not pass for a mere restart.
     restored_ms: Millis,
     /// What the judge has had to allow for.
@@ -121,17 +123,71 @@ impl Play {
         }
     }
 
-    /// Its terms go by the shard's clocks, so that it opens however wrong they are.
-    fn decide(&mut self) {
+    /// All clocks are a day behind, and make more leaps than the 128 that the table of dates has rows for.
+    fn catch_up_in_leaps(&mut self) {
+        let mut error_ms = -(DAY_MS as i64);
+        for _ in 0..self.rng.random_range(140..160) {
+            error_ms += self.rng.random_range(4000..9000);
+            self.script.skew(&self.all, error_ms);
+            self.decide();
+            self.script.world.sleep(3000);
+            self.decide();
+        }
+    }
+
+    /// One replica trims on its leader's word while its disk is full. The other disks then go back.
+    fn lose_a_trim(&mut self) {
+        if self.rng.random() {
+            self.open(3_600_000);
+        }
+        self.decide();
+        for _ in 0..self.rng.random_range(5..18) {
+            self.script.world.sleep(1000);
+            self.decide();
+        }
+        self.script.world.sleep(2000);
         let Some(page) = self.history() else { return };
+        self.settled = page.decisions.iter().map(|it| it.id).collect();
+        let laggard = self.script.replicas(0)[1];
+        let disks = self.script.back_up(&self.script.others(&[laggard]));
+        self.script.world.sleep(1000);
+        self.decide();
+        let capacity = self.script.used_bytes(laggard) + 60_000;
+        self.script.world.machine(laggard).disk.set_capacity(capacity);
+        self.script.add_history(0, 3);
+        for _ in 0..self.rng.random_range(5..20) {
+            self.script.world.sleep(1000);
+            self.decide();
+        }
+        self.script.cut_power(&self.all);
+        self.script.world.machine(laggard).disk.set_capacity(u64::MAX);
+        let error_ms = self.pick(&[0, -60_000, -60_000]);
+        self.script.skew(&self.all, error_ms);
+        self.script.restore(&disks);
+        self.script.start(&self.all);
+        self.script.world.sleep(2000);
+        self.decide();
+    }
+
+    fn decide(&mut self) {
+        if let Some((node, id)) = self.open(10_000) {
+            let epoch = &self.script.epoch;
+            let vote = Vote::sign(Subject::Decision, epoch, id, Choice::Approve, signer(epoch));
+            let _ = self.script.world.call(node, Request::Vote(vote));
+        }
+    }
+
+    /// Its terms go by the shard's clocks, so that it opens however wrong they are.
+    fn open(&mut self, life_ms: Millis) -> Option<(NodeId, Id)> {
+        let page = self.history()?;
         let (node, epoch) = (self.any_node(), self.script.epoch.clone());
-        let deadline_ms = page.dating.unwrap().now_ms + 10_000;
+        let now_ms = page.dating.unwrap().now_ms;
         let terms = Terms {
             generation: page.cursor.generation,
             generation_id: None,
             nonce: Nonce(self.rng.random()),
-            submit_by_ms: deadline_ms,
-            deadline_ms,
+            submit_by_ms: now_ms + 10_000,
+            deadline_ms: now_ms + life_ms,
         };
         let (committee, genesis, key) = (self.script.name, epoch.genesis(), signer(&epoch));
         let (payload, reference) = Default::default();
@@ -145,12 +201,10 @@ impl Play {
             rule: None,
         };
         let (id, sent_ms) = (open.id(), self.script.world.time_of_day());
-        if self.script.world.call(node, Request::Open(open.sign(key).into())).is_ok() {
-            let uptime_ms = self.leader().and_then(|it| self.script.world.core(it)?.uptime_ms(0));
-            self.opened.push(Opened { id, sent_ms, uptime_ms });
-            let vote = Vote::sign(Subject::Decision, &epoch, id, Choice::Approve, key);
-            let _ = self.script.world.call(node, Request::Vote(vote));
-        }
+        self.script.world.call(node, Request::Open(open.sign(key).into())).ok()?;
+        let uptime_ms = self.leader().and_then(|it| self.script.world.core(it)?.uptime_ms(0));
+        self.opened.push(Opened { id, sent_ms, uptime_ms });
+        Some((node, id))
     }
 
     /// Reads and judges it, if the shard answers.
@@ -168,6 +222,7 @@ impl Play {
         for &Opened { id, sent_ms, uptime_ms } in &self.opened {
             let earliest_ms = dating.earliest_date_ms(sent_ms);
             let owns_up = |gap: &&Gap| match gap.cause {
+                GapCause::Restart if self.settled.contains(&id) => false,
                 GapCause::Restart => sent_ms >= self.restored_ms && gap.until_ms >= earliest_ms,
                 GapCause::Loss | GapCause::Retention => gap.until_ms >= sent_ms,
             };
@@ -234,8 +289,8 @@ fn play(seed: u64) -> Vec<&'static str> {
     scenario.retention_ms = rng.random_bool(0.3).then_some(RETENTION_MS);
     (scenario.tuning.checkpoint_ms, scenario.tuning.heal_after_ms) = (1000, DAY_MS);
     let (script, all) = (Script::seeded(scenario, seed), Vec::from_iter(0..nodes));
-    let (opened, disks, backup, restored_ms, met) = Default::default();
-    let mut play = Play { script, rng, all, opened, disks, backup, restored_ms, met };
+    let (opened, disks, backup, settled, restored_ms, met) = Default::default();
+    let mut play = Play { script, rng, all, opened, disks, backup, settled, restored_ms, met };
     for _ in 0..16 {
         if play.rng.random() {
             play.upset_clocks()
@@ -247,6 +302,12 @@ fn play(seed: u64) -> Vec<&'static str> {
         play.decide();
     }
     play.recover();
+    // Single random upsets would never add up to these.
+    if play.script.world.scenario.retention_ms.is_some() {
+        play.lose_a_trim();
+    } else if play.rng.random_ratio(1, 8) {
+        play.catch_up_in_leaps();
+    }
     play.met
 }
 

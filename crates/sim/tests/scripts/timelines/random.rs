@@ -6,8 +6,10 @@ use super::{ALL, Timelines, listing};
 use crate::script::Script;
 use quorate_core::{give_up, timeline};
 use quorate_protocol::fleet::Order;
+use quorate_protocol::ledger::{Ballot, Head};
 use quorate_protocol::*;
 use quorate_sim::{Lane, Scenario, pick};
+use quorate_store::SimImage;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::BTreeSet;
 use std::panic::catch_unwind;
@@ -137,6 +139,126 @@ impl Play {
     }
 }
 
+/// How two timelines are made to differ, where chance would seldom do it.
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Shape {
+    /// They take the same steps, so their ledgers may have the same rank.
+    Twins,
+    /// The live log has forgotten the terms of all that the abandoned one holds.
+    LongLive,
+    /// The abandoned log has forgotten the terms of all that the live one holds.
+    LongAbandoned,
+}
+
+/// The abandoned disk comes back to a running fleet, and no request helps to give it away.
+fn play_quietly(seed: u64) {
+    use Shape::*;
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let mut scenario = Scenario::calm(5, 5, 1);
+    scenario.tuning.checkpoint_ms = pick(&mut rng, &[1000, 10_000]);
+    let mut script = Script::seeded(scenario, seed);
+    let (first, first_epoch) = (script.back_up(&ALL), script.epoch.clone());
+    let shape = pick(&mut rng, &[Twins, Twins, LongLive, LongAbandoned]);
+    let has_open_decision = rng.random();
+    let mut live_once = |is_long| {
+        script.world.drop_frames();
+        script.restore(&first);
+        script.epoch = first_epoch.clone();
+        // It keeps the log from being trimmed.
+        if has_open_decision {
+            script.open(0, 3_600_000);
+        }
+        let elections = if is_long { rng.random_range(70..140) } else { 0 };
+        for step in [Step::Rotate, Step::Elect(elections), Step::Sweep] {
+            take(step, &mut script, 0, &mut BTreeSet::new());
+        }
+        let approval = script.approved(0);
+        script.world.sleep(12_000);
+        (approval, script.back_up(&ALL))
+    };
+    let (abandoned_approval, abandoned) = live_once(shape == LongAbandoned);
+    let (item, _) = live_once(shape == LongLive);
+
+    let (mut it, old) = (Timelines { script, abandoned, abandoned_approval }, pick(&mut rng, &ALL));
+    it.script.restore(&it.abandoned[old as usize..=old as usize]);
+    it.script.world.sleep(10_000);
+    assert_eq!(it.stopped(), [old], "{shape:?}");
+    it.script.cut_power(&[old]);
+    give_up::ledger(Arc::new(it.script.world.machine(old).disk.clone()), 0).unwrap();
+    it.script.start(&[old]);
+    it.assert_all_serve(it.script.epoch.number(), &item);
+    let [own, other] = [old, (old + 1) % 5].map(|id| it.script.world.replica(id, 0).unwrap());
+    assert_eq!(own.beginning(), other.beginning(), "{shape:?}: the abandoned log goes on");
+}
+
+/// A disk that has promised a higher ballot makes the leader sweep again, which adds no record.
+/// Returns all the disks from just before that sweep, if there is one.
+fn outbid(script: &mut Script, disk: &[(NodeId, SimImage)]) -> Option<Vec<(NodeId, SimImage)>> {
+    fn witness(script: &Script) -> Option<(Ballot, Head)> {
+        let witness = script.world.core(3)?.witness();
+        Some((witness.witnessed_ballot(0), witness.accepted(0).head()))
+    }
+    let item = script.open(0, 3_600_000);
+    script.restore(disk);
+    script.world.sleep(3000);
+    let ((ballot, head), mut before) = (witness(script)?, None);
+    // Otherwise a majority accepts the withdrawal before the leader hears the refusal.
+    (0..4).for_each(|id| _ = script.world.machine(id).slow_lanes_ms.insert(Lane::Witness, 100));
+    script.world.submit(0, 0, item.vote(Choice::Withdraw));
+    for _ in 0..2000 {
+        script.world.sleep(1);
+        match witness(script)? {
+            (later, _) if later != ballot => return before,
+            (_, later) if later != head => _ = before.get_or_insert_with(|| script.back_up(&ALL)),
+            _ => {}
+        }
+    }
+    None
+}
+
+/// The abandoned disk is copied in the middle of a recovery, or its ledger is a mere prefix of the live one.
+fn play_briefly(seed: u64) {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let mut script = Script::seeded(Scenario::calm(5, 5, 1), seed);
+    let (abandoned_approval, mut first) = (script.approved(0), script.back_up(&ALL));
+    // Within ten milliseconds the witnesses have promised, and accepted nothing.
+    let longest_ms = pick(&mut rng, &[10, 10, 20]);
+    let lived_ms = rng.random_range(2..longest_ms);
+    for _ in 0..rng.random_range(2..5) {
+        script.world.drop_frames();
+        script.restart(&ALL);
+        while ALL.iter().all(|id| script.world.replica(*id, 0).unwrap().leader().is_none()) {
+            script.world.sleep(1);
+        }
+        script.world.sleep(lived_ms);
+    }
+    let mut abandoned = script.back_up(&ALL);
+    if lived_ms < 10 {
+        script.world.drop_frames();
+        script.restore(&first);
+        if let Some(before) = outbid(&mut script, &abandoned[4..]) {
+            (first, abandoned) = (before, script.back_up(&ALL));
+        }
+        script.world.machine(4).stopped = None;
+        script.world.machines.iter_mut().for_each(|it| it.slow_lanes_ms.clear());
+    }
+    script.world.drop_frames();
+    script.restore(&first);
+
+    let it = Timelines { script, abandoned, abandoned_approval };
+    let mut play = Play { it, rng, live_terms: BTreeSet::new(), has_order: false };
+    play.leave_a_witness_behind();
+    let (item, old) = (play.it.script.approved(0), play.rng.random_range(0..4));
+    play.meet(old, true);
+    play.it.script.world.sleep(10_000);
+    let stopped = play.it.stopped();
+    assert!(stopped.iter().all(|id| [old, 4].contains(id)), "{stopped:?} have stopped");
+    if play.it.script.world.core(old).is_none_or(|it| !it.branches().is_empty()) {
+        play.attend(old, true);
+    }
+    play.it.assert_all_serve(1, &item);
+}
+
 fn play(seed: u64) {
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut script = Script::seeded(Scenario::calm(5, 5, 1), seed);
@@ -181,7 +303,21 @@ fn play(seed: u64) {
 
 #[test]
 fn no_abandoned_disk_shows_an_epoch_stops_a_good_node_or_undoes_an_approval() {
-    let seeds = std::env::var("TIMELINE_SEEDS").unwrap_or("0..60".into());
+    play_each("0..60", play);
+}
+
+#[test]
+fn an_idle_fleet_finds_an_abandoned_disk_however_long_either_timeline_is() {
+    play_each("0..20", play_quietly);
+}
+
+#[test]
+fn a_disk_from_the_middle_of_an_abandoned_recovery_stops_no_good_node() {
+    play_each("0..60", play_briefly);
+}
+
+fn play_each(usual_seeds: &str, play: fn(u64)) {
+    let seeds = std::env::var("TIMELINE_SEEDS").unwrap_or(usual_seeds.into());
     let (first, end) = seeds.split_once("..").expect("TIMELINE_SEEDS is FIRST..END");
     let seeds = first.parse().unwrap()..end.parse().unwrap();
     let failed = Vec::from_iter(seeds.filter(|seed| catch_unwind(|| play(*seed)).is_err()));
