@@ -97,23 +97,19 @@ Of 55,000 from 120000000 at `296a8c17`, nine fail. Six pass there with these cur
 Of 1,500 from 130000000 with those cures, one failed, by the judge's fault. In 130000913 a report that was signed before a restore was sent again to a fleet with no hold, as releases before 0.4.0 restored it, and froze the committee.
 Its true chain was then rightly refused. The judge had counted only reports that were signed afterwards. We first took it for a copy that was still on its way, and `9f3fc61f` mended only that case.
 
+The other three of those nine are below, with the three that failed of 20,000 from 140000000 at `d07b6a47`. None was a wrong answer.
+Only the later three could still be replayed, at `b63dce23`. So the earlier ones are matched by their symptoms alone.
+
+| Seeds | Whose fault | Cause | Cure and test |
+|---|---|---|---|
+| 140005697 | Judge | A fleet began in one zone and grew into three. The third zone's only node died, and every spare was in the leader's zone, so the shard rightly kept a written-off voter. The judge went by the founders' zones | It goes by the shard's planned nodes. The seed passes with that change alone |
+| 140011570; perhaps 120016043 | Product | The leader had been starved, and its timeouts were still stretched four to ten times. Each try of its sweep lost one node's answer, and then waited out that patience. We had blamed the loss alone, which is why 300 foundings with no fault showed nothing | A patient roll call still asks its last four nodes directly, at the usual intervals. `past_seeds::a_fleet_that_was_starved…`: over 200 runs, the time to serve fell from 4.7 to 0.9 s at the median, and from 10.0 to 5.5 s at worst |
+| 140000096; probably 120022612 | Product | A dozing leader hears its followers only twice a second, so the old round trips to peers that merely greet it outvoted them for 1.3 s. Only then did ten ticks of evidence begin | Five ticks suffice for a link, and dozing followers count before quieter peers. `past_seeds::a_dozing_leader_whose_link_slows…`: the latest of 80 handovers came after 3,520 ms, after 3,020 with the first change, and after 2,920 with both |
+| 120006754 | Product | Reads waited over 293 ms for the gate at the end of a move. The node that collects a storm's waves had died silently five seconds before | [A stand-in now takes over after 100 ms](../fleet/one-machine.md#a-collector-that-has-died). That is not shown to be its cure |
+
+For the slow link we also thought of counting a round trip of 800 ms as 800 ms of evidence. We did not build that: the frames that waited through a pause look the same, so one pause would make a node slow.
+
 ## Not mended
-
-These are the other three of those nine. None has a test yet.
-
-| Seed | What happens |
-|---|---|
-| 120016043 | Among 22 nodes that are 40 ms apart and lose 5% of their frames, a shard's first sweep, which needs everyone, ends 13 s after the last fault. Loss alone is not the cause: 300 such foundings with no fault took 4.3 s at most. The seed now draws another run |
-| 120006754 | Reads wait over 293 ms for the gate at the end of a move. The node that collects a storm's waves had died silently five seconds before. [A stand-in now takes over after 100 ms](../fleet/one-machine.md#a-collector-that-has-died), but the seed draws another run, so that is not shown to be its cure |
-| 120022612 | A leader takes 2.7 s to find that its link has slowed to 400 ms, and 0.4 s more to hand over |
-
-Of 20,000 from 140000000 at `d07b6a47`, three fail, and none by a wrong answer. They have no tests either.
-
-| Seed | What happens |
-|---|---|
-| 140000096 | Like 120022612. A leader takes 2.4 s to find that its link is slow |
-| 140011570 | Probably like 120016043. Among 10 nodes that are 40 ms apart and lose 5% of their frames, a shard first serves 10 s after the last fault |
-| 140005697 | Traced in part. A shard of three serves, but never replaces a voter that was written off. The fleet began in one zone and grew into three, and every spare node may be in the leader's zone. If so the shard is right to wait, and the judge is wrong |
 
 Of 100,000 seeds at f028d34, eight failed. Three are above. These five were traced, and not mended then. The first was the gravest.
 

@@ -30,16 +30,22 @@ We took out 49 rules, one at a time. One build held them all, each behind a swit
 | With a rescope, a leap of all clocks, an idle power cut, a `locate`, and a restore that must not pass for a restart | 150 | 0.2 s | | 12 | 9 |
 | And `timelines::random` | 100 | 0.2 s | 18 | | |
 
-So **random seeds find 39 of the 49**. A patch names its random schedule if about one seed in fifteen finds it. These ten are found only by their scripted or exhaustive tests:
+That made 39 of the 49. For each of the other ten we then traced what hid it, and added a draw that is aimed at it. So **each of the 49 has been found by a random schedule**.
+The earlier draws are unchanged, since the new ones follow them or are schedules of their own, and we did not take the 39 out again. These draws fix the order of the faults and leave the counts, moments and nodes to chance. The ordinary seeds still find only some twenty.
 
-| Rule | Why no seed found it |
-|---|---|
-| A log or a leader that has forgotten its terms (two rules) | Not traced. Some seeds hold 70 elections, and 400 missed both |
-| A sure witness that adopts a mere prefix | Only the test of every order of gossip has ever shown it |
-| Two timelines of equal rank | Not traced. Three seeds in ten give both timelines the same steps, and 400 missed it |
-| An overwritten tail, for numbers and for dates (two rules) | It takes a deposed leader's disk, copied at that moment |
-| A trim that the log has lost | It takes most disks copied just before a trim. Its bug, C12, showed in a few of some tens of thousands of seeds |
-| A crash loop, a start older than 1,024 generations, a table of over 128 dates (three rules) | No seed is that long. The first two cost only precision |
+| Rule | What hid it | The draw | Seeds that find it |
+|---|---|---|---|
+| A log that has forgotten its terms | Over 64 elections must come on one side only, and the log must outlive its ledger | `timelines::random::play_quietly` makes one timeline long | 5 of 20 |
+| A leader that has forgotten its terms | The same | The same | 6 of 20 |
+| Two timelines of equal rank | Probably the reads with which every meeting began, which give the disk away | The same, since it sends no request | 10 of 20 |
+| A sure witness that adopts a mere prefix | A sweep after a restart adds a generation, so its ledger is no prefix. 200 disks from the middle of a recovery missed it | `play_briefly` has a serving leader outbid, whose sweep adds no record | 6 of 80 |
+| An overwritten tail, for numbers and for dates (two rules) | We had thought that a deposed leader's disk would do. But a winner that has restarted drops such a tail | `readers::epilogues` brings the whole fleet back with its memory | 7 and 5 of 12 |
+| A crash loop | It costs only precision, which no judge asked for | The same file: up to 33 restarts and a rollback, after which no reader may start over | 4 of 12 |
+| A start older than 1,024 generations | No seed was that long. A first draw still missed it, since each rescope renewed the start | The same file: 1,030 restarts of a lone node, with two reads. That takes 23 s, and seven nodes took minutes | 2 of 40, which are all that drew it |
+| A trim that the log has lost | Any gap of a restart excused it. A slow log does not bring it about, since a trim is staged in that log | `true_time` fills one follower's disk, and no restart excuses what every disk has long had | 4 of 60 |
+| A table of over 128 dates | No seed was that long. Clocks that run slow did not show it, probably because they slow the uptime too | `true_time` has clocks that are behind catch up in 150 leaps | 5 of 60 |
+
+A patch names its random schedule if the usual seeds are all but sure to find it.
 
 Wrong guesses:
 
