@@ -30,6 +30,7 @@ async fn answered(stream: &mut Exchange) -> Vec<&'static str> {
         while !codes.contains_key(&LAST) {
             codes.extend(stream.codes(1).await);
         }
+        assert!(matches!(codes[&LAST], "done" | "not_admitted"), "{}", codes[&LAST]);
     }
     codes.into_values().collect()
 }
