@@ -131,7 +131,7 @@ No sound log can differ so. With no verdict it keeps the segment and asks again,
 | Believe the first peer that differs | The foreign file may be that peer's, and a sound node would give up its own. This is now a planted bug |
 | Compare the last entry alone | After a rollback of the others, this node may have the last copy of the truth |
 | Look at every segment at each start | It would slow every start, for nodes that one old release restored |
-| **Two entries for each group, judged by a majority** | Chosen |
+| **Two entries for each group, judged by a majority** | Chosen at first. [A majority proved too few](#a-majority-can-be-wrong) |
 
 **Tests.** In the simulator, `repair::seams` gives all five nodes a rewritten successor, and one a segment that ends in another term. Only that one is replaced, and while just two nodes run neither gives anything up.
 Each test fails with its planted bug. `so_it_is_if_that_segment_begins_with_an_election` is an ordinary test now. It had demanded the verdict before any peer was asked, which no design can give, so it now plays the core's part first.
@@ -139,3 +139,31 @@ Each test fails with its planted bug. `so_it_is_if_that_segment_begins_with_an_e
 **Cost.** For each rewritten segment, each start reads two entries of each group on every replica, for at most two groups in each tick.
 
 **Limits.** As with the scrubber's comparison, the segment is believed until the verdict. A foreign segment whose entries no majority has any more cannot be judged, or replaced.
+
+## A majority can be wrong
+
+A model that did not write that fix tried to make it replace a sound segment, and **it did**. A foreign segment is lent until its verdict, and a refill draws its lender at random.
+In the simulator we gave one node of five the foreign segment, wiped two others and started all five. Where both refills copied the foreign entry, three replicas outvoted the two sound ones.
+
+| Of 36 runs (12 seeds, and three places for the foreign segment) | A majority judges (`819ac088`) | All the others must differ |
+|---|---:|---:|
+| Every replica ends sound | 15 | 15 |
+| Some replica keeps the foreign entry | 21 | 21 |
+| Of those, a sound segment was replaced | 5 | 0 |
+| Of those, no sound copy was left | 3 | 0 |
+
+In one more run, the node replaced its foreign segment ten times in 200 s, each time from the refilled node that had copied it.
+
+| Option | Verdict |
+|---|---|
+| Count only replicas that did not copy the entry | A replica does not record where an entry came from |
+| Believe the higher term | A cut entry can have the higher term |
+| Never replace a segment | It loses the usual case, in which all five start and the segment is mended within three seconds |
+| **Every other replica must differ, and at least two** | Chosen. One replica that agrees ends the question. The cost is that one absent replica delays the verdict |
+
+`a_foreign_entry_that_has_spread_does_not_outvote_two_sound_copies` fails with a majority, which is now a planted bug.
+Without a foreign file we could not make it replace anything. Another test rewrites all of one node's later segments, and then rolls back two to four peers or wipes two or three.
+A peer that has trimmed the entry lends an empty one, which has no term and so no say; that we only read.
+
+**B23 stays a known issue,** and `no_refill_copies_a_foreign_entry` is expected to fail. A node that has copied the entry has no reason to doubt it.
+A sound segment is still replaced if the foreign entry has spread to *all* the other replicas, and its own successor was rewritten at that very entry. With three replicas, one refill spreads it that far.

@@ -4,8 +4,9 @@
 //! entries that the peer later cut. Two logs that agree on one entry agree on all before it. So one
 //! question for each group covers the whole segment: the terms of its last entry, and of the one after.
 //!
-//! One replica that differs proves nothing, since the foreign file may be on its disk. Nor does one with
-//! another next entry: it may have been rolled back, and this node may have the last copy of the truth.
+//! All the others must differ, and at least two. The foreign file may be on any one's disk, and refills
+//! may have copied it from there to most. A replica with another next entry has no say: it may have
+//! been rolled back, and this node may have the last copy of the truth.
 //! A segment that nobody can judge stays as it is.
 
 use super::{ask, holders, is_left_behind};
@@ -83,10 +84,9 @@ impl Seams {
             && term_of(next) == Some(terms[1])
         {
             *answer = term_of(last).map(|it| it == terms[0]);
-            let saying = |agrees| answers.values().filter(|it| **it == Some(agrees)).count();
-            let is_majority = |count| 2 * count > answers.len() + 1;
-            let is_foreign = is_majority(saying(false));
-            if is_foreign || is_majority(saying(true) + 1) {
+            let is_vouched_for = *answer == Some(true);
+            let is_foreign = answers.len() > 1 && answers.values().all(|it| *it == Some(false));
+            if is_foreign || is_vouched_for {
                 self.0.remove(&(group, index));
             }
             if is_foreign {
