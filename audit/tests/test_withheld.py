@@ -22,7 +22,7 @@ def broken(from_now: bool = True, **last: Json) -> set[Rule]:
     """A reader at 93 is told of a rollback, and is at the present again. Then it gets `last`."""
     record = Mock(calls=[], upsets=[Upset("loss", [0], 2, 4, struck=3)], trust=Mock(shards=1))
     history = History(record)
-    history.items = {"old": Item("old", first_sent=0), "new": Item("new", first_sent=6)}
+    history.items = {id: Item(id, first_sent=at) for id, at in dict(given=0, old=0, new=6).items()}
     record.calls += [
         page(1, 93, {"from_now": from_now}),
         page(5, 71, {}, gap="loss", endings=[ending(71, "given")]),
@@ -53,3 +53,11 @@ def test_no_approval_is_withheld_in_silence() -> None:
 def test_a_withheld_approval_lets_no_outcome_come_twice() -> None:
     again = [ending(71, "given")]
     assert broken(gap="loss", withheld=[ending(75, "old")], endings=again) == {Rule.FEED_ONCE}
+
+
+def test_a_withheld_approval_must_be_new_to_its_reader() -> None:
+    for old in (ending(75, "given"), ending(71, "old"), ending(76, "old")):
+        assert Rule.FEED_ONCE in broken(gap="loss", withheld=[old])
+    assert Rule.FEED_ONCE in broken(gap="loss", withheld=[ending(74, "old"), ending(75, "old")])
+    among = [ending(72, "new"), ending(75, "newer")]
+    assert broken(gap="loss", withheld=[ending(73, "old")], endings=among) == set()

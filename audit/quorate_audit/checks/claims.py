@@ -105,7 +105,7 @@ def _of_reply(call: Call, reply: Json) -> Iterator[Claim]:
             for event in reply["events"]:
                 yield from _of_event(call, event)
         case "outcomes":
-            for ending in reply["endings"]:
+            for ending in reply["endings"] + reply.get("withheld", []):
                 yield from _of_tally(call, ending["id"], ending["tally"])
         case "notices":
             for notice in reply["notices"]:

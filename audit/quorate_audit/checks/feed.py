@@ -1,10 +1,13 @@
 """O: each reader of the feed gets every outcome once and in one order, or is told of a gap."""
 
 from collections import defaultdict
+from heapq import merge
 from math import inf
+from operator import itemgetter
 
 from ..readers import is_at_present, place_of
 from ..record import Call
+from ..wire import Json
 from .claims import ItemClaim
 from .history import History, Item, precedes
 from .rules import Findings, Rule
@@ -34,11 +37,17 @@ def _gap_before(page: Call) -> str | None:
     return gap
 
 
+def _named(page: Call) -> list[Json]:
+    """Its endings, with the withheld ones in their places."""
+    lists = page.reply["endings"], page.reply.get("withheld", [])
+    return list(merge(*lists, key=itemgetter("number")))
+
+
 def _check_one_order(history: History, findings: Findings) -> None:
     """Each number has one id, and each id one number."""
     latest: dict[tuple[str, object], tuple[object, Call]] = {}
     for page in history.record.calls:
-        for ending in page.reply["endings"] if page.done and page.kind == "outcomes" else []:
+        for ending in _named(page) if page.done and page.kind == "outcomes" else []:
             pair = ending["number"], ending["id"]
             for one, other in (pair, pair[::-1]):
                 if known := latest.get((page.committee, one)):
@@ -53,7 +62,7 @@ def _check_once(findings: Findings, pages: list[Call]) -> None:
     for page in pages:
         if _gap_before(page) == "loss":
             given, place = set(), 0
-        for ending in page.reply["endings"]:
+        for ending in _named(page):
             holds = (
                 ending["id"] not in given
                 and ending["number"] > place
