@@ -51,6 +51,6 @@ The old story could not be told again, since a node now refuses a rebuild that l
 It adds a drained and revived node, and committees with rules, a passkey, a wallet, signatures from batches, reports, a pardon and a barred thaw. One of each kind is archived, and one lies only in the log.
 They are recorded apart from the others, whose tests open decisions with no rule. Making the fleet took 15 s of CPU, and 3.5 minutes of syncs on a busy disk.
 
-`v6-users` has the files outside the nodes. Not in any fixture of version 6: a restored fleet, a rebuild with no survivor, a timeline that was set aside, and a queue of webhooks.
+`v6-users` has the files outside the nodes, and `v6-restored` a restored node. Not in any fixture of version 6: a rebuild with no survivor, a timeline that was set aside, and a queue of webhooks.
 
 Each fleet of versions 1 to 5 has 8 open decisions and 8 open proposals, and from version 2 on, one more that waits. `v5-open` has all three as 0.7.0 left them.

@@ -2,13 +2,16 @@
 //!
 //! The orders of version 4 name no restore, and its log notes no hold. Version 5 has both, a checkpoint
 //! with the hold, a freeze that names a key, and an executor that has paid and was rewound.
+//! Version 6 is only a node, with what a restore now adds: proved births, and reports that may be lost.
 
 use crate::desk::Desk;
 use crate::{FIXTURE, Node, exported, key, name};
 use quorate_client::ClusterFile;
+use quorate_node::config::read_json;
 use quorate_protocol::dating::Dating;
 use quorate_protocol::reply::GapCause;
-use quorate_protocol::{Millis, Nonce, Open, Reply, Request, Terms};
+use quorate_protocol::{Millis, Nonce, Open, Reply, Request, Suspect, Terms};
+use serde_json::{Value, json};
 
 const VERSIONS: [u32; 2] = [4, 5];
 const DAY_MS: Millis = 86_400_000;
@@ -158,4 +161,26 @@ fn a_freeze_of_version_5_still_names_the_key_that_bars_a_thaw() {
     let thaw =
         format!("{quorate} rotation propose vault --unfreeze --approve -k alice.key -k bob.key -y");
     desk.exits(3, &thaw, "dana");
+}
+
+#[test]
+fn a_node_of_version_6_keeps_its_proved_epoch_and_who_has_yet_to_pardon_the_loss() {
+    let desk = unpack(6);
+    let mut node = Node::start_at(&desk, time(&desk, "stopped") + DAY_MS);
+    for _ in 0..2 {
+        for (text, epochs, unsettled) in [("thawed", 3, vec![]), ("frozen", 2, vec![Suspect::LOST])]
+        {
+            let (committee, saved) = (name(text), desk.path(&format!("{text}.json")));
+            let read = node.ask(Request::Chain { committee, from: 1, limit: 9, times: true });
+            let Reply::Chain(read) = read else { panic!("{read:?}") };
+            let saved: Value = read_json(&saved).unwrap();
+            assert_eq!(read.links.len(), epochs);
+            assert_eq!(json!([read.links, read.births]), json!([saved["links"], saved["births"]]));
+            let Reply::Reports(reports) = node.ask(Request::Reports { committee }) else {
+                panic!()
+            };
+            assert_eq!(Vec::from_iter(reports.keys.iter().map(|it| it.key)), unsettled);
+        }
+        node = node.restart(&desk);
+    }
 }
