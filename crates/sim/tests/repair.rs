@@ -2,8 +2,6 @@
 
 #[path = "scripts/script.rs"]
 mod script;
-#[path = "repair/seams.rs"]
-mod seams;
 
 use quorate_core::{Stop, give_up};
 use quorate_protocol::fleet::Order;

@@ -108,7 +108,7 @@ A model that did not write the argument checked it, and **it fails**. An impossi
 |---|---|
 | The first entry of the rewritten successor | Built. A cut takes all later entries too, so the last entry that is read from the peer's segment has a wrong term. A term changes only at a leader's first entry |
 | The segment's own head, which must equal the end of the one before | Not built. A mismatch does not say which of the two is foreign, and a wrong guess loses history where a shard has one replica |
-| The other replicas' entries | Complete. It was [built last](#the-other-replicas-vouch) |
+| The other replicas' entries | It was [built last](#the-other-replicas-vouch), and [taken out again](#so-can-all-the-others) |
 
 Each start now compares the two entries at every such seam among the inherited segments, and disowns the earlier segment if they clash. That costs one opening of each inherited segment.
 `a_peers_cut_entry_is_replaced_even_if_the_next_segment_has_no_head` first reads the cut entry, as the old code did, and then sees it replaced. The node's own segment passes.
@@ -117,6 +117,7 @@ Each start now compares the two entries at every such seam among the inherited s
 
 ## The other replicas vouch
 
+This design, `819ac088`, was [reverted](#so-can-all-the-others).
 We had turned this down twice, as a new protocol that reads all history. Both were wrong guesses. Two logs that agree on one entry agree on all before it, so each group's last entry stands for the whole segment.
 And every lender since 0.7.0 answers `Want::AnyOf`, so no message or stored format changes.
 
@@ -152,18 +153,34 @@ In the simulator we gave one node of five the foreign segment, wiped two others 
 | Of those, a sound segment was replaced | 5 | 0 |
 | Of those, no sound copy was left | 3 | 0 |
 
-In one more run, the node replaced its foreign segment ten times in 200 s, each time from the refilled node that had copied it.
+In one of the majority's runs, the node replaced its foreign segment ten times in 200 s, each time from the refilled node that had copied it.
 
 | Option | Verdict |
 |---|---|
 | Count only replicas that did not copy the entry | A replica does not record where an entry came from |
 | Believe the higher term | A cut entry can have the higher term |
 | Never replace a segment | It loses the usual case, in which all five start and the segment is mended within three seconds |
-| **Every other replica must differ, and at least two** | Chosen. One replica that agrees ends the question. The cost is that one absent replica delays the verdict |
+| **Every other replica must differ, and at least two** | Chosen next, in `cf9e5b0c`. One replica that agrees ends the question. The cost is that one absent replica delays the verdict |
 
 `a_foreign_entry_that_has_spread_does_not_outvote_two_sound_copies` fails with a majority, which is now a planted bug.
 Without a foreign file we could not make it replace anything. Another test rewrites all of one node's later segments, and then rolls back two to four peers or wipes two or three.
 A peer that has trimmed the entry lends an empty one, which has no term and so no say; that we only read.
 
-**B23 stays a known issue,** and `no_refill_copies_a_foreign_entry` is expected to fail. A node that has copied the entry has no reason to doubt it.
-A sound segment is still replaced if the foreign entry has spread to *all* the other replicas, and its own successor was rewritten at that very entry. With three replicas, one refill spreads it that far.
+## So can all the others
+
+A node that has copied the foreign entry has no reason to doubt it, and it vouches for the foreign segment. So the entry goes on spreading with each refill.
+We wiped three of the four sound nodes in turn, each only once all five were ready, which is well within the promises. Then we restarted the last sound node.
+
+| Of 360 seeds at `cf9e5b0c` | Runs |
+|---|---:|
+| The foreign entry had reached the other four replicas | 25 |
+| The last sound node then replaced its segment, and no true copy was left | 15 |
+
+In the other ten, its segment ended at another entry. Every node had a rewritten successor, which is rare in real life. But a release must not gain a way to destroy the last copy of an entry, so **both commits are reverted**, with their tests.
+
+Our wrong guess was that replicas are independent witnesses. They copy from each other, so four can be one. A sound design needs one of two things, and there was no time left to build either:
+
+- A doubted segment is not lent until its verdict. Then a shard whose replicas all doubt their segments must still be able to refill.
+- A replaced segment is kept aside, so that a wrong verdict loses nothing.
+
+**B23 stays a known issue,** and `so_it_is_if_that_segment_begins_with_an_election` is expected to fail. What we learned is that its foreign entry can spread, with or without this design. So that node's disk should be the first to be replaced.

@@ -59,11 +59,6 @@ impl Inspection {
         })))
     }
 
-    /// Whether it has turned out to be of a segment with no head.
-    pub fn is_headless(&self) -> bool {
-        matches!(&self.progress, Progress::Segment { walk: Some(walk), .. } if !walk.has_batches())
-    }
-
     /// Takes every step.
     pub fn finish(mut self, dir: &Dir) -> Result<Finding, Error> {
         loop {

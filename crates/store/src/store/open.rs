@@ -119,7 +119,6 @@ impl Store {
             next_file,
             failed: false,
             repairs,
-            unvouched: BTreeMap::new(),
             compactions: Default::default(),
             twins: Default::default(),
             indexes: Default::default(),

@@ -65,9 +65,8 @@ impl Store {
         self.tick_twins(now_ms);
         self.repairs.now_ms = Some(now_ms);
         if self.repairs.scrubber.is_between_passes(now_ms) {
-            let files: BTreeSet<_> =
+            let files =
                 self.log.catalog.files().chain(self.log.tail().map(|(name, ..)| name)).collect();
-            self.unvouched.retain(|segment, _| files.contains(&FileName::Segment(*segment)));
             self.repairs.scrubber.start_pass(now_ms, self.options.scrub, files);
         }
     }
@@ -264,9 +263,6 @@ impl Store {
     ) -> Result<(), Error> {
         let is_scrub =
             matches!(self.background.take(), Some(Background::Mending(Mending::Scrubbing)));
-        if inspection.is_headless() {
-            self.doubt_the_one_before(inspection.name.number());
-        }
         let (name, repairs) = (inspection.name, &mut self.repairs);
         repairs.repaired += tally.corrected;
         if tally.corrected > 0 {

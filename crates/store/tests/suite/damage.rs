@@ -309,6 +309,7 @@ fn a_peers_cut_entry_is_replaced_even_if_the_next_segment_has_no_head() {
 }
 
 #[test]
+#[should_panic(expected = "open bug B23: ")]
 fn so_it_is_if_that_segment_begins_with_an_election() {
     swap_in_a_cut_entry_before(b"leader");
 }
@@ -343,14 +344,7 @@ fn swap_in_a_cut_entry_before(ninth: &'static [u8]) {
         let mut store = start(&disk, 1 << 24).unwrap();
         assert_eq!(store.entry(1, 8).unwrap() == b"stable"[..], is_own);
         store.vet_seams(|earlier, later| earlier != later && later != b"leader").unwrap();
-        if ninth == b"leader" {
-            // Either segment could be this disk's own. The core's part is tested in the simulator.
-            assert_eq!(store.take_unvouched().unwrap(), [(1, 8)]);
-            if store.entry(1, 8).unwrap() != peer.entry(1, 8).unwrap() {
-                store.disown_unvouched(1, 8);
-            }
-        }
-        assert_eq!(store.entry(1, 8).is_ok(), is_own, "the cut entry is read");
+        assert_eq!(store.entry(1, 8).is_ok(), is_own, "open bug B23: the cut entry is read");
         mend(&mut store, &peer).unwrap();
         assert!((1..=18).all(|index| store.entry(1, index).unwrap() == entry(index)));
     }
