@@ -1,0 +1,61 @@
+# The last check of release 0.8.0, by a model that wrote none of its features
+
+> A repair that could destroy the last sound copy of an entry was reverted, and two changed tests were tightened.
+
+## The problem
+
+The [independent check](../../audit/README.md) had failed its last two full runs. The second failure was then [put down to the check itself](checking-vouching-and-ticks.md#a-loss-that-was-told-twice), and a rule was changed.
+A rule that turns a failed run into a pass needs a second reader. So did a new repair for B23, which let a node replace a segment whose checksums were all good.
+
+## The repair for B23
+
+It could replace a sound segment, and leave no true copy of an entry. A stricter vote did not cure that, so it is reverted, and B23 stays a known issue. [Its entry](../storage/bugs/b23-another-nodes-file.md#a-majority-can-be-wrong) has the runs.
+We did not go on to try it on data of 0.7.0, or after a restore.
+
+## The rule for a second `loss`
+
+**The old rule was wrong.** Promise O says that a reader is told of a gap, and not that it is told only once. At `b63dce23`, before the failure was traced, the server's notes already said that a page which withholds an approval has the gap `loss`.
+The protocol file described `other_gap`, and a test in `shard/tests/rules/lineage.rs` demanded just such a second page.
+
+**The new rule was weaker in two ways.**
+
+| What would have passed | What we did |
+|---|---|
+| The same approval withheld on page after page, each time with `loss`. Or one that the reader had already been given, or that was never approved | A withheld outcome is now held to "once, and in one order", and to its decision's history. The new test fails without the first. The failed run's 1,064,962 calls pass with both |
+| A second `loss` for a reader whose start the rollback had not reached | We tried to demand that, and it broke a rule once in that record. The reader began at outcome 37, and the shard had kept 43. But the bookmark had a term that the shard had lost, so only the archived 24 were surely the same. The service named the doubted outcomes and said `loss`, as O allows. So we took our demand back |
+
+## The other changed tests
+
+| Change | Verdict |
+|---|---|
+| `front/slow.rs` sends a quick vote again if it was shed. This change had not been listed | Weaker, since it sent it again after any failure. Now only `not_admitted` is excused |
+| The watch's four tests of its queue moved to a library | The assertions are the same. Two no longer pass through the code that runs a program |
+| The seeds' judge lets a shard wait for a spare in another zone, also in a fleet that began in one | The old judge demanded a move that would break Z. It is more lenient only where the roster spreads that shard over the zones |
+| Three shared openings of the simulator's scripts | The same steps, and one more assertion |
+| The fixture of format 6 finishes 18 items, and resumes a shard in place of rebuilding it | The five older fixtures are judged as before |
+| The guide's payer, the pins, the timeline and a moved mutant | Only names and places changed |
+
+## What is promised, and what the check does not judge
+
+The check has rules for 15 of the 16 [promises](../../docs/promises.md). Z has none of its own: a zone is wiped, and all the others are judged.
+
+| Promise | Recorded and judged | Not judged |
+|---|---|---|
+| P1 to P5: fresh and whole epochs, one chain, one judge, fresh captures | Under kills, pauses, cuts, wipes and rollbacks | Fleets above 15 nodes |
+| D: acknowledged writes are kept | The same, and flipped bytes on one node | A real power cut, since a killed process loses no unsynced write. Full disks, damage on many nodes at once, and B23 |
+| R: a refusal has no effect | With delayed copies, over HTTP and gRPC, and through the command line and Python | The TypeScript client |
+| F: one outcome for an id | Rollbacks of a shard and of a fleet, wrong clocks and restores | B20 and C19, which it is too short to meet or does not arrange |
+| L: time locks, vetoes and alarms | Kills, a restore, and times of day that run ahead | A fast monotonic clock, and alarms by webhook or Prometheus |
+| W: watches | Raw watches, inboxes and `quorate watch` | The libraries' watches |
+| I: nobody is crowded out | That others are refused nothing, and go on within 45 s | How much they are slowed, and the memory budget (H14) |
+| O: the feed | Five readers for each committee, and the executor | That nothing is withheld needlessly, and the executor's holds after a loss |
+| U: one approval for a reference | Kills, rollbacks and restores | The shipped clients' use of references |
+| Z: the loss of a zone | Nine nodes in three zones | That a change of nodes which makes a zone fatal is refused |
+| S: holds | Reads, waits, the feed, the executor, `decision wait` and Python's feed | The Rust and TypeScript libraries, and the limit of one payment after a freeze |
+| T: reports | Kills, and a wiped shard | `key revoke` |
+| What costs time | That the fleet waits after a power cut, and recovers within 45 s | An election within a second, and a slow leader's handover within three |
+| What goes by dates | Nothing | `--since`, `--until` and `--at` |
+| The README: proofs that anyone can check offline | Every chain, certificate and export | |
+| The README: the demo, the figures, and the limit of a bare majority | Nothing | All three. Tests, the bench and the simulator cover them |
+
+It also never runs two releases together, or opens an earlier release's data.
