@@ -14,12 +14,10 @@ impl Play {
         self.script.skew(&Vec::from_iter(0..NODES), 0);
         // The shard's time may be 40 s ahead.
         self.script.world.sleep(45_000);
-        self.restart();
-        let mut reader = self.hire(MEMORIES[0]);
         match self.rng.random_range(0..80) {
             0 => self.outlive_the_lineage(),
-            1..32 => self.roll_back_a_crash_loop(&mut reader),
-            _ => self.bring_back_an_overwritten_tail(&mut reader),
+            1..32 => self.roll_back_a_crash_loop(),
+            _ => self.bring_back_an_overwritten_tail(),
         }
     }
 
@@ -67,7 +65,9 @@ impl Play {
     }
 
     /// A bookmark has room for eight ancestors, and generations in which nothing ended must take none of it.
-    fn roll_back_a_crash_loop(&mut self, reader: &mut Reader) {
+    fn roll_back_a_crash_loop(&mut self) {
+        self.restart();
+        let reader = &mut self.hire(MEMORIES[0]);
         self.approve(2);
         let disks = self.script.back_up(&Vec::from_iter(0..NODES));
         for _ in 0..self.rng.random_range(1..4) {
@@ -86,7 +86,14 @@ impl Play {
     }
 
     /// A leader that restarts drops such a tail, so the whole fleet comes back with its memory.
-    fn bring_back_an_overwritten_tail(&mut self, reader: &mut Reader) {
+    ///
+    /// That is past the promises. Only the terms tell the two histories apart, and only until the tail is archived.
+    fn bring_back_an_overwritten_tail(&mut self) {
+        self.script.world.scenario.tuning.checkpoint_ms = HOUR_MS;
+        self.restart();
+        // A handover that was under way would give both histories the same next term.
+        self.script.world.sleep(15_000);
+        let reader = &mut self.hire(MEMORIES[0]);
         let (all, leader) = (Vec::from_iter(0..NODES), self.script.replicas(0)[0]);
         let (script, rng) = (&mut self.script, &mut self.rng);
         let count = rng.random_range(1..4);
