@@ -125,3 +125,8 @@ These came from about 170,000 seeds, after entries had to be stable.
 | 55006 | Only a removed node knew that its shard was lost. The runbook had it written off, which left an old roster without a majority, and the rebuilt shard never served | Its fellow replicas now speak for it in a survey |
 
 Three of the four seeds passed after *any* change, since the schedule moved. So each fix was also tried on the failing schedule, or by a script.
+
+## What a seed costs
+
+A seed takes about 0.55 s of a busy 32-core machine's processor, and its profile is flat: no function of ours has 2%. The C library's allocator had 12%, so the runner now uses the node's.
+In two pairs of 60 seeds, side by side, the time went from 34.4 to 35.2 s and from 34.8 to 31.7 s. The builds also differed by some fixes, so the gain is small and not sure. We did not try optimising at link time.
