@@ -3,10 +3,10 @@
 use crate::credentials::{stop_time, token, two_tenants};
 use crate::fixtures::*;
 use crate::mock::*;
-use quorate_crypto::{Algorithm, SecretKey};
+use quorate_crypto::{Algorithm, Hash, SecretKey};
 use quorate_protocol::*;
 use quorate_server::ServerLimits;
-use std::{collections::BTreeMap, iter::repeat_n};
+use std::{collections::BTreeMap, iter::repeat_n, time::Duration};
 
 const FLOOD: usize = 1000;
 /// More than a burst.
@@ -18,6 +18,20 @@ fn vote_by(key: &SecretKey) -> Request {
 
 fn removal_by(key: &SecretKey) -> Request {
     Request::Vote(Vote::sign(Subject::Proposal, &genesis(), Id::ZERO, Choice::Approve, key))
+}
+
+/// It is refused as soon as it is checked, so its answers count the checks.
+fn forged_founding(algorithm: Algorithm, members: usize) -> Request {
+    let keys = Vec::from_iter((0..members).map(|_| SecretKey::generate(algorithm)));
+    let member = |(seat, key): (_, &SecretKey)| {
+        Member::voter(format!("m{seat}").parse().unwrap(), key.public_key())
+    };
+    let config = Config::new(keys.iter().enumerate().map(member).collect(), 1);
+    let first = |name: &str| Epoch::first(Hash::ZERO, name.parse().unwrap(), config.clone());
+    let mut link = Link::found(first("signed").unwrap(), &keys);
+    let Link::Genesis { epoch, .. } = &mut link else { unreachable!() };
+    *epoch = first("sent").unwrap().into();
+    Request::Found(link.into())
 }
 
 /// The answers that come before that of a quick vote, which is sent now.
@@ -81,10 +95,61 @@ async fn a_vote_a_report_and_a_removal_overtake_a_flood_with_their_own_credentia
     carol.send(0, [encoded(&honest[3])]);
     assert!(answered(&mut alice).await.is_empty() && answered(&mut carol).await.is_empty());
     let passed = node.mock.seen().len();
-    tokio::time::advance(std::time::Duration::from_millis(10)).await;
+    tokio::time::advance(Duration::from_millis(10)).await;
     while !honest.iter().all(|it| node.mock.seen().contains(it)) {
         tokio::task::yield_now().await;
     }
     assert!(node.mock.seen().len() < passed + 40);
     ticking.abort();
+}
+
+#[tokio::test]
+async fn a_flood_of_foundings_is_checked_at_its_rate_and_a_crowded_machine_checks_fewer() {
+    // Each is priced at 2.56 ms, or at four times that. A burst is 50 ms, and 500 ms more are held.
+    for (algorithm, members, waiting_percent, [burst, held, next]) in [
+        (Algorithm::Ethereum, 8, 0, [20, 196, 16]),
+        (Algorithm::Ed25519, 32, 0, [20, 196, 16]),
+        (Algorithm::P256, 32, 0, [5, 49, 4]),
+        (Algorithm::Passkey, 8, 70, [20, 196, 2]),
+    ] {
+        let node = two_tenants(ServerLimits::default()).await;
+        node.pressure.note_load(10, waiting_percent);
+        let mut greedy = node.exchange_as(&token("greedy")).await.unwrap();
+        let mut modest = node.exchange_as(&token("modest")).await.unwrap();
+        let (founding, ticking) = (encoded(&forged_founding(algorithm, members)), stop_time());
+        greedy.send(0, repeat_n(founding.clone(), burst + held + 10));
+        let codes = greedy.codes(burst + 10).await;
+        assert_eq!(codes.values().filter(|code| **code == "bad_signature").count(), burst);
+        tokio::time::advance(Duration::from_millis(40)).await;
+        assert!(greedy.codes(next).await.values().all(|code| *code == "bad_signature"));
+        // The helper gives each tenant turns, so any more that were let through are checked meanwhile.
+        for _ in 0..3 {
+            modest.send(0, [founding.clone()]);
+            assert_eq!(modest.codes(1).await[&0], "bad_signature");
+        }
+        assert_eq!(answered(&mut greedy).await, [""; 0], "{algorithm}");
+        ticking.abort();
+        tokio::time::resume();
+        node.pressure.note_load(10, 0);
+        assert!(greedy.codes(held - next).await.values().all(|code| *code == "bad_signature"));
+    }
+}
+
+#[tokio::test]
+async fn a_flood_of_proposals_by_a_slow_key_waits_before_it_is_checked() {
+    let node = two_tenants(ServerLimits::default()).await;
+    let mut greedy = node.exchange_as(&token("greedy")).await.unwrap();
+    let key = SecretKey::generate(Algorithm::P256);
+    let mut forged =
+        Proposal { proposer: key.public_key(), ..proposal(&genesis()).body }.sign(&key);
+    forged.body.terms.deadline_ms += 1;
+    let _ticking = stop_time();
+    // Governance is checked in order, so this vote follows every proposal that was let through.
+    let last = encoded(&removal_by(&SecretKey::generate(Algorithm::Ed25519)));
+    greedy.send(0, repeat_n(encoded(&Request::Propose(forged.into())), FLOOD).chain([last]));
+    let mut codes = BTreeMap::new();
+    while !codes.contains_key(&(FLOOD as u32)) {
+        codes.extend(greedy.codes(1).await);
+    }
+    assert!(codes.len() < FEW, "{}", codes.len());
 }
