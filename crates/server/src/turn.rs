@@ -3,6 +3,8 @@
 //! The runtime is fair to tasks, so 500 connections would get 500 turns for another credential's one.
 //! Here a credential whose connections have run for a [`SLICE`] lets everything else run before they go on.
 
+use crate::Pressure;
+use crate::account::Account;
 use crate::apart::Apart;
 use crate::front::Fronts;
 use crate::meter::Meter;
@@ -26,6 +28,7 @@ const GREETING: Duration = Duration::from_micros(500);
 pub(crate) struct Lanes {
     pub apart: Apart,
     all: Mutex<HashMap<Owner, Arc<Lane>>>,
+    pressure: Pressure,
 }
 
 /// A front and a credential. Strangers have none, and share a lane.
@@ -55,6 +58,18 @@ impl Lane {
 }
 
 impl Lanes {
+    pub fn new(pressure: Pressure) -> Self {
+        Self { pressure, ..Self::default() }
+    }
+
+    /// On a crowded machine most of a long poll is a wait for a core. If that were owed too, a modest credential
+    /// would sit out many turns for each, and in every one the front would check another's flood of signatures.
+    fn charge(&self, lane: &Lane, account: Option<&Arc<Account>>, took: Duration) {
+        let may_have_waited = took > SLICE && account.is_some_and(|it| it.has_neighbours());
+        let owed = if may_have_waited { took / self.pressure.stretch() } else { took };
+        lane.spent.fetch_add(owed.as_nanos() as u64, Relaxed);
+    }
+
     fn of(&self, credential: Option<Name>) -> Arc<Lane> {
         let mut all = self.all.lock().expect("no holder of this lock panics");
         all.entry((Fronts::current(), credential)).or_default().clone()
@@ -94,7 +109,7 @@ impl Lanes {
                 let polled = connection.as_mut().poll(cx);
                 let took = began.elapsed();
                 spent += took;
-                lane.spent.fetch_add(took.as_nanos() as u64, Relaxed);
+                self.charge(&lane, account, took);
                 polled.map(Some)
             });
             if let Some(output) = once.await {
@@ -107,9 +122,23 @@ impl Lanes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::account::{Account, Pool};
+    use crate::account::{Pool, Users};
     use crate::credential::{Credential, Grant};
     use crate::room::{Room, Yields};
+
+    #[test]
+    fn a_credential_sits_out_no_turns_for_having_waited_for_a_core() {
+        let users = Arc::<Users>::default();
+        users.tenants.store(2, Relaxed);
+        let (lanes, account) = (Lanes::default(), Account::new(Name::fleet(), users));
+        let turns_owed = |waiting_percent| {
+            let lane = Lane::default();
+            lanes.pressure.note_load(10, waiting_percent);
+            lanes.charge(&lane, Some(&account), 24 * SLICE);
+            lane.slices_spent()
+        };
+        assert_eq!([0, 20, 70].map(turns_owed), [24, 8, 3]);
+    }
 
     #[tokio::test]
     async fn a_credential_with_many_busy_connections_gets_one_turn_for_anothers_one() {
