@@ -1,6 +1,6 @@
 # A rate for slow signatures, taken before they are checked
 
-> Among several credentials, each front checks about 3,000 slow signatures a second for each. That cut a bystander's p99 beside floods of votes on decisions by 27 to 54%. Floods in batches still slow it, and mostly not by their signatures.
+> Among several credentials, each front checks about 3,000 slow signatures a second for each. That cut a bystander's p99 beside floods of votes on decisions by 27 to 54%. Floods of foundings needed more.
 
 ## The problem
 
@@ -56,4 +56,4 @@ We guessed that holding foundings, proposals and enactments in the same line wou
 | The rate as chosen, which holds no founding | 5.8, 6.2, 6.6, 1.9 |
 | Foundings and proposals held too | 3.3, 4.7, 2.5, 2.2 |
 
-The cause is not established. We would next compare what a founding and a rotation take of the loops with their prices in the throttle, on a quiet machine, and begin measuring only once the flood's committees are founded.
+We suspected the loops, and their prices in the throttle. That was wrong: [the cause was at the fronts](../serving/floods-of-foundings.md).

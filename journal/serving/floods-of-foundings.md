@@ -1,0 +1,52 @@
+# Why a flood of foundings stopped other tenants
+
+> A front checked foundings without any bound, and on a crowded machine it made a modest tenant sit out turns for having waited for a core.
+
+## The problem
+
+One tenant founded 4,000 committees of eight keys, and then rotated them in batches (`measure/floods.py --floods batch_votes`). On a quiet machine that cost a neighbour 8 ms. On a busy one it [cost seconds](../rules/slow-signatures.md#batches-are-another-problem).
+
+The neighbour's p99 did not rise gradually. In one run, its seconds were 326, 442, 342, 7,373, 6,914, 6,062, 5,046 and 3,654 ms. So some requests stood still until the flood ended.
+
+| Seconds of CPU in one run each, over five nodes | Loops | Fronts | Their helpers |
+|---|---:|---:|---:|
+| No flood | 7.4 | 2.5 | Under 0.3 |
+| The flood | 8.4 | 5.8 | 4.5 |
+
+Most of the added time was ECDSA. The loops' seals were 20 ms late at the p99, while a front went without rest for over a second.
+
+## The causes
+
+1. **Nothing bounded the checks.** A founding has a signature by each member, and the throttle sees it only after those are checked. The client gave up on what the throttle held, and each new copy was checked again.
+2. **A fixed rate means nothing on a crowded machine.** Each thread there waited six to twelve times as long as it ran. A rate of a quarter of a front was then more than the whole front. That explains why an earlier try at holding foundings gained nothing.
+3. **The neighbour paid for the scheduler.** A credential's connections get 2 ms of a front in each turn, by the clock, and sit out up to 32 turns for an overrun. A poll that lost its core counted as an overrun.
+   On an idle front those turns take no time. Beside the flood, each held the check of a founding, which owes nothing however long it takes.
+
+The third is from reading the code, and the runs below agree with it.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Foundings wait in the line of slow votes | Tried earlier. A tenant's mass founding would delay its own votes and shed its own opens |
+| **A line of their own, bounded at half a second, and checks on the helper thread** | Chosen. The bound keeps a held founding from outlasting its client's patience |
+| **Multiply the held signatures' prices by the loop's time waited and run, over its time run** | Chosen, up to eight. It is one on a quiet machine |
+| **Divide a long poll's debt by the same number** | Chosen, among tenants only |
+| Charge a poll by the thread's CPU clock | Not built. It is exact, but takes two system calls for each poll |
+| Multiply the throttle's prices too | Built, and taken out in "Keep the throttle's rates as they are on a crowded machine, so that a large removal is no slower". By arithmetic, a removal by 667 passkeys would take 32 s in place of 4 |
+| Remember that a batch's signature was valid | Not built. An abuser would just sign each founding by itself |
+
+Proposals by slow keys now wait with that credential's slow votes. Enactments, proofs and orders are still checked without a rate, since they stop thefts and restore chains. Small ones wait for the meter, and large ones have one helper thread for each front.
+
+## Measured
+
+Four clusters of development builds ran side by side on a shared 32-core machine, where together they got about three cores. The neighbour offered 500 decisions a second. These are the p99s of its votes, in seconds.
+
+| Load | No flood | Before | The polls' debt alone | All, with the throttle's prices multiplied too |
+|---:|---:|---:|---:|---:|
+| 108 | 2.1 | 8.9 | 6.7 | 3.8 |
+| 126 | 3.7 | 9.5 | 2.9 | 3.4 |
+| 135 | 3.0 | 4.8 | 2.0 | 2.3 |
+| 135 | 1.2 | 8.3 | 0.9 | 5.9 |
+
+Every run gained, but the machine was so overloaded that the neighbour waited seconds with no flood, so these do not rank the changes.
