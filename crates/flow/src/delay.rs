@@ -14,10 +14,6 @@ const FORGETTING: u32 = 1000;
 /// Slow commits are a backlog only if the loop runs for this percentage of its time. Otherwise a disk or
 /// the network is slow, and taking less work would not help.
 const BUSY_PERCENT: u8 = 50;
-/// A loop that runs or waits for a core for this much has no time to spare either, however little it runs.
-const RESTLESS_PERCENT: u8 = 90;
-/// Such a loop may take this long to finish any commit.
-const RESTLESS_LONGEST: Duration = Duration::from_secs(5);
 
 /// How long a request would wait.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -40,8 +36,7 @@ impl Delay {
 pub struct Gauge {
     lag: Duration,
     commits: Commits,
-    is_busy: bool,
-    is_restless: bool,
+    running_percent: u8,
 }
 
 impl Gauge {
@@ -55,26 +50,16 @@ impl Gauge {
         self.commits.note(now, took);
     }
 
-    /// Notes the parts of its time that the loop runs, and waits for a core.
-    pub fn note_load(&mut self, running_percent: u8, waiting_percent: u8) {
-        self.is_busy = running_percent >= BUSY_PERCENT;
-        self.is_restless = running_percent.saturating_add(waiting_percent) >= RESTLESS_PERCENT;
+    /// Notes the part of its time that the loop runs.
+    pub fn note_running(&mut self, percent: u8) {
+        self.running_percent = percent;
     }
 
     /// That of a request whose signature would wait for so long.
     pub fn delay(&self, now: Instant, unchecked: Duration) -> Delay {
-        let behind = if self.is_busy { self.commits.backlog(now, LONGEST) } else { Duration::ZERO };
+        let is_busy = self.running_percent >= BUSY_PERCENT;
+        let behind = if is_busy { self.commits.backlog(now) } else { Duration::ZERO };
         Delay { here: self.lag.max(unchecked), behind }
-    }
-
-    /// The same for governance, which also yields to slow commits on a crowded machine. Strangers may be
-    /// their cause, so opens are not refused for them. Governance only waits, and keeps its least rate.
-    pub fn delay_for_governance(&self, now: Instant, unchecked: Duration) -> Delay {
-        let delay = self.delay(now, unchecked);
-        match self.is_restless {
-            true => Delay { behind: self.commits.backlog(now, RESTLESS_LONGEST), ..delay },
-            false => delay,
-        }
     }
 }
 
@@ -94,9 +79,9 @@ impl Commits {
         self.excess = (7 * self.excess + (took - self.quickest)) / 8;
     }
 
-    /// The wait in each of those queues, if a commit has ended `within` that time.
-    fn backlog(&self, now: Instant, within: Duration) -> Duration {
-        let is_fresh = self.noted_at.is_some_and(|at| now - at < within);
+    /// The wait in each of those queues.
+    fn backlog(&self, now: Instant) -> Duration {
+        let is_fresh = self.noted_at.is_some_and(|at| now - at < LONGEST);
         if is_fresh { self.excess / QUEUES } else { Duration::ZERO }
     }
 }
@@ -106,22 +91,6 @@ mod tests {
     use super::*;
 
     #[test]
-    fn on_a_crowded_machine_slow_commits_hold_governance_and_nothing_else() {
-        let (mut gauge, now) = (Gauge::default(), Instant::now());
-        gauge.note_commit(now, Duration::from_millis(20));
-        gauge.note_commit(now, Duration::from_secs(2));
-        let mut behind_ms = |running, waiting, later_s| {
-            gauge.note_load(running, waiting);
-            let at = now + Duration::from_secs(later_s);
-            [Gauge::delay, Gauge::delay_for_governance]
-                .map(|of| of(&gauge, at, Duration::ZERO).behind.as_millis())
-        };
-        assert_eq!(behind_ms(15, 5, 0), [0, 0], "a slow disk");
-        assert_eq!(behind_ms(60, 0, 0), [20, 20]);
-        assert_eq!([0, 2, 5].map(|later_s| behind_ms(15, 80, later_s)), [[0, 20], [0, 20], [0, 0]]);
-    }
-
-    #[test]
     fn only_what_commits_take_beyond_their_quickest_is_a_backlog() {
         let (mut commits, mut now) = (Commits::default(), Instant::now());
         let mut backlog_after = |took_ms| {
@@ -129,7 +98,7 @@ mod tests {
                 now += Duration::from_millis(5);
                 commits.note(now, Duration::from_millis(took_ms));
             }
-            [now, now + LONGEST].map(|at| commits.backlog(at, LONGEST).as_millis())
+            [now, now + LONGEST].map(|at| commits.backlog(at).as_millis())
         };
         assert_eq!(backlog_after(200), [0, 0], "far away");
         assert_eq!(backlog_after(351), [50, 0], "full, and then no longer leading");
