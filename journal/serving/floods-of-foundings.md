@@ -50,3 +50,20 @@ Four clusters of development builds ran side by side on a shared 32-core machine
 | 135 | 1.2 | 8.3 | 0.9 | 5.9 |
 
 Every run gained, but the machine was so overloaded that the neighbour waited seconds with no flood, so these do not rank the changes.
+
+Then seven clusters of a release build ran side by side on a quiet 32-core machine. Each had four cores for its nodes, both tenants and some busy loops that stood in for strangers. Each figure is one run's p99, in ms.
+
+| Busy loops on the four cores | 24 | 24 | 40 | None |
+|---|---:|---:|---:|---:|
+| No flood | 135 | 253 | 319 | 25 |
+| Before | 487 | 651 | 2,638 | 85 |
+| The polls' debt alone | 954 | 397 | 428 | 50 |
+| The lines alone, at fixed prices | 241 | 848 | 643 | 65 |
+| The lines, with their prices and the throttle's multiplied | 319 | 330 | 295 | 97 |
+| **As chosen** | 276 | 226 | 655 | 118 |
+| And the throttle's prices multiplied | 317 | 182 | 811 | 106 |
+
+On crowded cores the flood now costs the neighbour up to twice its p99, where it had cost 2.6 to 8.3 times. Neither change was enough alone in every run. To multiply the throttle's prices gained nothing, but no crowded run got past its foundings.
+
+**With no strangers, nothing was gained.** The flood then reached its rotations, and finished 22,697 requests against 6,140 before. It and its generator took much of the four cores, and the neighbour's p99 was nearly five times calm.
+So a flood no longer stops a bystander, but it still slows one.
