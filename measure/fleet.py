@@ -14,6 +14,8 @@ machine gets the same. A machine's role follows from its `--host`.
     python measure/fleet.py play $HERE calm --workload peak --at T --seconds 60
     python measure/fleet.py check $HERE calm
 
+A storm changes its committees for good. To play it again on new ones, seat and play `storm-b`.
+
 Cut the power or the network during a `play` by whatever means the machines offer. `--freeze` needs
 none. At the end, gather every `--out` under one directory:
 
@@ -51,6 +53,10 @@ WRITES = ("open", "vote", "outcome")
 
 def run(*command: object) -> str:
     return subprocess.check_output(list(map(str, command)), text=True)
+
+
+def file_of(workload: str) -> Path:
+    return WORKLOADS / f"{workload.partition('-')[0]}.toml"
 
 
 def found(args: argparse.Namespace) -> None:
@@ -144,7 +150,7 @@ class Generator(Machine):
         args.data.mkdir(parents=True, exist_ok=True)
 
     def bench(self, workload: str, *flags: object) -> list[str]:
-        command = [self.binary, "bench", WORKLOADS / f"{workload}.toml", "--prefix", workload]
+        command = [self.binary, "bench", file_of(workload), "--prefix", workload]
         command += ["--cluster", self.cluster_file]
         return list(map(str, [*command, "--json", "--patience", 180, *flags]))
 
@@ -177,7 +183,7 @@ class Generator(Machine):
     def read_epochs(self) -> list[dict[str, Any]]:
         """For each committee of its share: when a survivor showed it, and whether it was stale."""
         args, moment = self.args, self.args.at + self.args.freeze
-        count = tomllib.loads((WORKLOADS / f"{args.workload}.toml").read_text())["committees"]
+        count = tomllib.loads(file_of(args.workload).read_text())["committees"]
         names = [f"{args.workload}{it}" for it in range(self.part, count, len(self.generators))]
         survivors = [self.addresses[id] for id in self.addresses.keys() - self.frozen()]
         trust = ssl.create_default_context(cafile=args.kit / "ca.pem")
