@@ -1,6 +1,6 @@
 # 3,000 nodes on many machines
 
-> The question that one machine cannot answer, and the smallest cluster that can.
+> The peak takes 59 to 73 cores and no fault loses anything, but the goals for waits are missed.
 
 ## The question
 
@@ -28,7 +28,7 @@ I expect about 45 cores at the peak: 25 for the 250 replicas, 13 for witnessing 
 
 ## The script
 
-`measure/fleet.py` has one command for each step, which every machine runs. Machines share only a starting time, so the loss of any server stops no measurement. The histories, of about 65 MB for each second, go to the first generator.
+`measure/fleet.py` has one command for each step, which every machine runs. Machines share only a starting time, so the loss of any server stops no measurement. The histories go to the first generator.
 
 The kit is written with `found --nodes 3000`, and its servers take the five zones in turn. All machines then run `start`, and the first generator runs `seat --workloads peak storm`.
 Each `play` gets an `--at` that is 45 s ahead. The generators follow it with `check`, and after a fault with a bare `seat`, which waits for a healthy fleet. Their `--data` needs 6 GB.
@@ -48,6 +48,91 @@ The histories of each run passed together. Its waits mean nothing. It showed tha
 It also showed the script's own TLS handshakes taking seconds of the freeze, so its readers now connect beforehand.
 
 The read-back after the power cut covers every committee, every item that was open, and a sample of about 50,000 that had ended.
+
+A second rehearsal showed that the freeze had never passed one: 2,000 readers in one Python process starved on the busy machine, and showed 0 and 15 of 4,000 epochs. With 200 readers each, all were shown after 3.1 s among 150 nodes.
+A storm also cannot be played twice on the same committees, since it leaves their threshold at 3. So each further storm seats its own.
+
+## The run
+
+Commit `a7c05ded`, a plain release build with default settings, ran on the cluster above. That took 20 minutes and 282 core-hours. The processors were AMD EPYC with AVX-512 IFMA, and a round trip took about 2 ms.
+Each server's data lay in ext4 on a loop device. The fleet was healthy 14 s after the machines began to unpack the kit.
+
+The runs are in their order. *Writes* is the worst of opens, votes and outcomes, and waits are in milliseconds. A run is *void* if the generators were late, and its waits then include their lag.
+
+| Run | Seconds | Decisions/s | Nodes' cores | Writes' median | Their p99 | In their worst second | Reads' p99 | Rotations' median; p99 | Opens refused | Elections | Generators' lag, p99 | Records, millions |
+|---|---:|---:|---:|---:|---:|---:|---:|---|---:|---:|---|---:|
+| Peak | 60 | 50,006 | 59.2 | 28 | 92 | 140 | 96 | 106; 164 | 0 | 0 | 5 | 88 |
+| Storm | 30 | 49,978 | 77.0 | 29 | 140 | 635 | 121 | 553; 885 | 7 | 6 | 4 | 21 |
+| Faults | 75 | 49,979 | | 34 | 167 | 664 | 354 | 121; 492 | 0 | 30 | 13, void | 112 |
+| Freeze | 30 | 44,577 | | 55 | 11,207 | 12,386 | 10,748 | 135; 8,061 | 27,598 | 61 | 28, void | 43 |
+| Cut | 16 | | | 44 | 21,627 | 22,544 | 20,840 | 114; 171 | 0 | 70 | 19,923, void | 24 |
+| Peak | 60 | 49,979 | 60.5 | 29 | 111 | 180 | 118 | 111; 196 | 0 | 2 | 8 | 88 |
+| Storm | 30 | 49,965 | 102.9 | 34 | 381 | 987 | 303 | 803; 1,442 | 176 | 36 | 4 | 22 |
+| Peak | 60 | 49,984 | 73.1 | 30 | 97 | 244 | 110 | 118; 202 | 0 | 3 | 5 | 88 |
+| Storm | 30 | 49,998 | 80.6 | 32 | 163 | 569 | 146 | 481; 852 | 25 | 6 | 6 | 21 |
+| Peak without rotations | 40 | 49,937 | 61.5 | 30 | 146 | 350 | 145 | | 0 | 5 | 13, void | 58 |
+
+The ten histories of each run were checked together. None had a violation, and no request was left unanswered. The peaks were shorter than the file's 130 s, and had one seed.
+
+| Question | Answer |
+|---|---|
+| 1. The peak | The cores are met, and nothing is refused. **The p99 is missed twofold** |
+| 2. The storm | **Missed,** six to ten times for writes and three to six times for rotations. Exactly 1,000 proposals executed each time |
+| 3. Power loss and a cut zone | The power loss is met, at 750 ms. In the cut no write waited over 983 ms, but **a read waited 1,475** |
+| 4. The freeze | All 4,000 epochs were shown, and none was stale. **43 took over 5 s,** and the last 5.2 |
+| 5. The power cut | Nothing acknowledged was lost |
+
+### The cores
+
+I had expected 45, and 0.3.0 took 234 on other machines. In the first peak the loops took 33.2, the witnesses' disk threads 11.0, the logs' 6.7 and the clients' I/O 6.4.
+The whole servers were 17 to 19% busy, or about 140 cores, so the tunnels and the virtual disk took more than the nodes.
+
+The cost rose from run to run. The background threads went from 1.2 cores to 5.3 as the scrubber had more to read. The witnesses' disk threads went from 11 to 18 once the fleet held 20,000 committees in place of 8,000.
+I guess that those are larger checkpoints of the ledgers, and have not traced it.
+
+### The peak's tail
+
+**The machines did not get their cores.** By `/proc/stat`, their hosts took away 8 to 11% of all eight cores, which is a third of the time that they wanted to run. The median server lost 5 or 6%, and the worst 38 to 48%.
+A write of the log took about 4 ms on average, and one in 45 to 75 took over 20 ms. These are the second peak's 51 leaders, in fifths:
+
+| Time stolen from the leader's machine | Mean write of its log, ms | Mean commit, ms |
+|---:|---:|---:|
+| 1% | 3.1 | 13.0 |
+| 3% | 3.8 | 11.8 |
+| 6% | 4.4 | 13.0 |
+| 10% | 5.0 | 16.9 |
+| 24% | 9.3 | 19.3 |
+
+That explains a part, and I cannot say how much. A generator that lost only 1% still saw a p99 of 86 ms, and the fleet's mean theft in a second says nothing of that second's p99 (a correlation of 0.04 over 180 seconds).
+
+**A wrong guess was that rotations make the tail,** since each has 30 witnesses sync beside every log. Without them the waves fell from 5.8 a second to 2.4, which are the marks of expiries, and the p99 was no shorter. That run was void, so it is weak evidence.
+
+**0.2.0 had half of these waits,** with a median of 13 ms and a p99 of 50, on 500 machines with six nodes each. The builds did not run on the same machines, so this run does not show whether the hosts, the 30 nodes on a disk or the cheaper beat is to blame.
+The beat costs something for sure: on one quiet machine it took the p99 of 60 nodes from 25 ms to 34. Here an entry waited 5 ms for its beat, 15 for its commit, and a rotation 90 more at the gate.
+Next time, put an older build and a fleet of three nodes a machine on the same cluster.
+
+### The storm
+
+The servers were 48 to 62% busy in its two full seconds, and another 13% was stolen. That is about 270 to 370 cores above the load alone, tunnels included. The p99 of a second follows the servers' CPU, with a correlation of 0.92 to 0.97.
+The collector hands all 30 nodes of a machine the same records at the same instant, so I think that each turn fills the eight cores for a while, and the two or three replicas queue behind 27 witnesses. No profile was taken.
+The logs agree: in the worst storm and the founding before it, 18 nodes found themselves starved and 21 handed a shard over for lack of CPU. That storm had 36 elections and the others 6, so handovers to machines that fare alike may make it worse.
+Three things are untried: a lower priority for a node that holds no replica, no handover for load during a storm, and a cheaper record than 80 µs.
+
+The opens that were refused waited 11 s, and ended as `too_late`. By their code they are those [whose signer was removed while a copy was in doubt](bugs/needless-doubt.md). No other request waited 1.9 s.
+
+### The faults
+
+The five servers were cut off at second 19, lost power at 21, and started at 30. The zone was cut off from 50 to 62. A cut took up to 2 s to reach all the machines.
+Votes had a p99 of 175 ms in the second of the first cut, and 422 in that of the zone's. The run was noisy without faults too, with 279 ms at second 46.
+
+Reads stayed slow for as long as either fault lasted, with a p99 of about 340 and 690 ms. The bench sends a quarter of its reads to a random node, which may be dead, or may forward by way of a dead relay.
+A forwarded request is sent again after 700 ms, so two dead hops would explain the longest read. I did not trace one. Reads that go to their leader were not counted apart.
+
+In the freeze, half of the epochs were shown after 0.8 s, by shards that had kept a majority. The others need an answer from every one of the 1,501 survivors: three quarters of all had come after 4.8 s. 0.2.0 took 8.0 s.
+The refused opens and the waits of 12 s fit the shards that stood still for the 10 s.
+
+All servers lost power between seconds 12.6 and 14.3, and started at 23. Most shards had a leader 2 s after that, but **the waiting requests were answered only after about 12 s.** I have not traced those 10 s.
+103,007 decisions ended as `interrupted`, as promised for those whose time runs out across a restart of their shard. 79,020 items were read back.
 
 ## Release 0.2.0 on many machines
 
