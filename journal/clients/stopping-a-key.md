@@ -73,6 +73,21 @@ These are single runs of the tests' build, on 32 cores with a load above 100, so
 
 In the last, the thief's own lists wait for the shards that are away, so his flood is weak. The command's later searches each wait a timeout for them too.
 
+### The run that was cut off
+
+A run "in turn" on a quiet machine was once ended after 100 s with no result, though "together" had finished. The script prints only at its end, so that said nothing of where the time went.
+We guessed that the first member's command never catches up with the thief's proposals. It did end in each run that we then made, and the largest part was the script's own check of 4,000 chains, one after another.
+
+That check ran while the thief still flooded. Together, his key is revoked and he falls silent. In turn it is only frozen, so he keeps his seats and goes on. The script now ends him first, and prints the time of each part.
+These are single runs of a release build at a load of about 70. The commands are the same in both, so their times show how noisy that is.
+
+| The thief is ended | Whole script | Both commands | The script's check |
+|---|---|---|---|
+| After the check | 185 s | 58 s | 84 s |
+| Before it | 91 s | 31 s | 44 s |
+
+One cost in the service was read and left: to list one committee's proposals, a shard passes over all that it holds.
+
 ## What checks it
 
 `revoking::stops` runs members together and in turn, with a shard away, and by file. The three scripts that showed Y8, Y9 and Y33 pass unchanged.
