@@ -6,7 +6,8 @@
 
 One tenant founded 4,000 committees of eight keys, and then rotated them in batches (`measure/floods.py --floods batch_votes`). On a quiet machine that cost a neighbour 8 ms. On a busy one it [cost seconds](../rules/slow-signatures.md#batches-are-another-problem).
 
-The neighbour's p99 did not rise gradually. In one run, its seconds were 326, 442, 342, 7,373, 6,914, 6,062, 5,046 and 3,654 ms. So some requests stood still until the flood ended.
+The neighbour's p99 did not rise gradually. In one run, its seconds were 151, 188, 371, 2,212, 1,917 and 1,352 ms.
+With foundings held at a fixed rate, on fewer cores, they were 442, 342, 7,373, 6,914, 6,062, 5,046 and 3,654. So some requests stood still until the flood ended.
 
 | Seconds of CPU in one run each, over five nodes | Loops | Fronts | Their helpers |
 |---|---:|---:|---:|
@@ -40,9 +41,11 @@ Proposals by slow keys now wait with that credential's slow votes. Enactments, p
 
 ## Measured
 
+We meant a switch to restore the old behaviour, and found afterwards that it left foundings in the line of slow votes, at a fixed price. So *the earlier try* below is that option, and "the polls' debt alone" is added to it.
+
 Four clusters of development builds ran side by side on a shared 32-core machine, where together they got about three cores. The neighbour offered 500 decisions a second. These are the p99s of its votes, in seconds.
 
-| Load | No flood | Before | The polls' debt alone | All, with the throttle's prices multiplied too |
+| Load | No flood | The earlier try | The polls' debt alone | All, with the throttle's prices multiplied too |
 |---:|---:|---:|---:|---:|
 | 108 | 2.1 | 8.9 | 6.7 | 3.8 |
 | 126 | 3.7 | 9.5 | 2.9 | 3.4 |
@@ -56,14 +59,14 @@ Then seven clusters of a release build ran side by side on a quiet 32-core machi
 | Busy loops on the four cores | 24 | 24 | 40 | None |
 |---|---:|---:|---:|---:|
 | No flood | 135 | 253 | 319 | 25 |
-| Before | 487 | 651 | 2,638 | 85 |
+| The earlier try | 487 | 651 | 2,638 | 85 |
 | The polls' debt alone | 954 | 397 | 428 | 50 |
 | The lines alone, at fixed prices | 241 | 848 | 643 | 65 |
 | The lines, with their prices and the throttle's multiplied | 319 | 330 | 295 | 97 |
 | **As chosen** | 276 | 226 | 655 | 118 |
 | And the throttle's prices multiplied | 317 | 182 | 811 | 106 |
 
-On crowded cores the flood now costs the neighbour up to twice its p99, where it had cost 2.6 to 8.3 times. Neither change was enough alone in every run. To multiply the throttle's prices gained nothing, but no crowded run got past its foundings.
+On crowded cores the flood now costs the neighbour up to twice its p99, where the earlier try cost 2.6 to 8.3 times. Neither change was enough alone in every run. To multiply the throttle's prices gained nothing, but no crowded run got past its foundings.
 
-**With no strangers, nothing was gained.** The flood then reached its rotations, and finished 22,697 requests against 6,140 before. It and its generator took much of the four cores, and the neighbour's p99 was nearly five times calm.
+**With no strangers, nothing was gained.** The flood then reached its rotations, and finished 22,697 requests against 6,140. It and its generator took much of the four cores, and the neighbour's p99 was nearly five times calm.
 So a flood no longer stops a bystander, but it still slows one.

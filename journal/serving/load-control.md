@@ -120,3 +120,9 @@ We had expected signatures on the loop to be the cost. A profile of 0.7.0 in a s
 
 So moving the signatures off the loop can gain a tenth of it, and was not built. Rivals share all but a key or two, so a batch now checks only the keys that its last sound proposal lacks. That was not timed by itself.
 That conclusion was wrong for a machine without IFMA: see [Making governance cheap](../speed/cheap-governance.md).
+
+## A meter for crowded machines, taken out
+
+Slow commits count as a backlog only while the loop runs for half its time, which it never does on a crowded machine. "Meter a storm by slow commits on a crowded machine too" also counted them, for governance alone, whenever the loop never slept.
+We ran a tenth of the rivals' storm beside 500 decisions a second, at a load of about 100, in three pairs. The p99 of reads was 7.4, 8.5 and 5.7 s without it, and 11.6, 26.6 and 0.5 with it. The machine was far less busy in that last run.
+That is no gain, so it was reverted. The meter's least rate, over ten fronts, is about all that such a storm asks for.

@@ -95,3 +95,10 @@ Ten minutes without a fault were run only on a machine with a load of about 130,
 
 **A slow link is still noticed late.** In seed 120022612 of `296a8c17`, a leader with a link of 400 ms took 2.7 s to find itself slow. By our reading, two round trips must be measured, then fill a window of ten ticks, and then add up to 1.5 s of excess.
 It has no rule of haste, since a busy node's own backlog lengthens its round trips too.
+
+## The elections without a fault were handovers
+
+The bench counts every rise of a term. We repeated those ten minutes twice, at loads of 80 to 225, and each run counted one. We had the whole log of only the second.
+While the bench founded its committees, three loops waited for a core for 93 to 98% of their time, and each handed a shard to a node with room. Two shards went home within a second. The third went home after four minutes, and that was the one counted.
+A shard returns only once its preferred leader has room. No peer fell silent and no node called itself slow, so no leader was lost. That rule stays, since [it spares a starved node seconds](load-control.md#each-older-rule-switched-off).
+The earlier runs kept no logs, so we only infer that theirs were the same.
