@@ -109,6 +109,8 @@ Only the later three could still be replayed, at `b63dce23`. So the earlier ones
 
 For the slow link we also thought of counting a round trip of 800 ms as 800 ms of evidence. We did not build that: the frames that waited through a pause look the same, so one pause would make a node slow.
 
+With these cures, near `cb44f9fa`, none of 10,000 seeds from 160000000 fails. At the earlier rate one or two would have, so that alone shows little.
+
 ## Not mended
 
 Of 100,000 seeds at f028d34, eight failed. Three are above. These five were traced, and not mended then. The first was the gravest.

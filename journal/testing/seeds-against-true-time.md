@@ -48,6 +48,7 @@ The earlier draws are unchanged, since the new ones follow them or are schedules
 The draw of an overwritten tail at first failed 6 of 261 fresh seeds with every rule in place: the feed skipped an outcome, or told no loss. A whole fleet that comes back with its memory is past the promises, and these seeds show where the lineage stops helping.
 In four, which pass once no checkpoint is due, the rewound leader had time to archive its tail, which then counts as sure. In two, both histories had the same term, evidently from a handover that was under way at the snapshot.
 We narrowed the draw to leave out both cases, and did not change the product.
+Then 900 seeds of the readers passed, as did 1,000 fresh ones of each of the three other schedules.
 
 A patch names its random schedule if the usual seeds are all but sure to find it.
 
