@@ -24,6 +24,14 @@ The protocol file described `other_gap`, and a test in `shard/tests/rules/lineag
 | The same approval withheld on page after page, each time with `loss`. Or one that the reader had already been given, or that was never approved | A withheld outcome is now held to "once, and in one order", and to its decision's history. The new test fails without the first. The failed run's 1,064,962 calls pass with both |
 | A second `loss` for a reader whose start the rollback had not reached | We tried to demand that, and it broke a rule once in that record. The reader began at outcome 37, and the shard had kept 43. But the bookmark had a term that the shard had lost, so only the archived 24 were surely the same. The service named the doubted outcomes and said `loss`, as O allows. So we took our demand back |
 
+## A draw that was narrowed after it failed
+
+A new draw rewinds every node with its memory, and then restarts them. It [failed 6 of 261 seeds](seeds-against-true-time.md), and `753b8a9e` narrowed it. We ran the wide draw again on 360 seeds, and 6 failed.
+In five, the page said `loss` but went on past an outcome that the reader had not had. In one, it said `restart` where the judge wanted `loss`.
+
+So each page did tell of a gap, which is what O promises, and the judge asked for more. A machine that comes back with its memory was already listed as past the bounds, so we let the narrowing stand.
+But the manual said nothing of what that does to the feed, and now it does. We did not try such a fleet without the restart.
+
 ## The other changed tests
 
 | Change | Verdict |
