@@ -154,20 +154,22 @@ def test_the_alarms_of_one_of_the_keys_committees_keep_none_of_another_waiting(
 
 
 def test_a_slow_look_gives_no_alarm_of_a_proposal_that_has_ended_meanwhile(
-    proxy, vault, eviction, notary, alice, bob, carol
+    proxy, vault, eviction, notary, alice, bob, carol, monkeypatch
 ):
-    has_read, may_end = threading.Event(), threading.Event()
+    looks, may_end, get = [], threading.Event(), proxy.client.transport.get
 
-    def slowly(path, answer):
-        if "/proposals?" in path:
-            has_read.set()
-            may_end.wait(60)
-        # That keeps the watch behind until its first look.
-        return BUSY if "/events" in path and not has_read.is_set() else answer
+    def slowly(path, *arguments, **query):
+        answer = get(path, *arguments, **query)
+        if path.endswith("/proposals"):
+            looks.append(threading.current_thread())
+            may_end.wait()
+        return answer
 
     watch = proxy.client.watch(vault.pending().position)
     takeover = vault.propose(eviction, notary)
-    proxy.alter = slowly
+    monkeypatch.setattr(proxy.client.transport, "get", slowly)
+    # That keeps the watch behind until its first look.
+    proxy.alter = lambda path, answer: BUSY if "/events" in path and not looks else answer
     assert next_alarm(watch) == "recovery"
     for member in (alice, bob, carol):
         if takeover.veto(member).outcome == "vetoed":
@@ -175,6 +177,8 @@ def test_a_slow_look_gives_no_alarm_of_a_proposal_that_has_ended_meanwhile(
     while next(watch).item.outcome != "vetoed":
         pass
     may_end.set()
+    for look in looks:
+        look.join()
     assert watch.poll(2) is None
 
 

@@ -3,7 +3,7 @@
 use super::*;
 use quorate_crypto::{Hash, SecretKey};
 use quorate_protocol::fleet::Node;
-use quorate_protocol::reply::NetworkView;
+use quorate_protocol::reply::{NetworkView, ShardView};
 use quorate_protocol::stream::FeedQuery;
 use std::net::TcpListener;
 
@@ -15,9 +15,8 @@ fn file(address: &str) -> ClusterFile {
     toml::from_str(&text).unwrap()
 }
 
-#[test]
-fn a_tunnel_is_tried_again_after_the_rosters_address_has_failed() {
-    let (file, now) = (file("tunnel:1"), Instant::now());
+/// A map that lists the file's first node alone, at another address.
+fn view(file: &ClusterFile) -> NetworkView {
     let node = Node {
         id: 0,
         key: file.nodes[0].key,
@@ -25,7 +24,7 @@ fn a_tunnel_is_tried_again_after_the_rosters_address_has_failed() {
         client_address: "walled:1".into(),
         zone: String::new(),
     };
-    let view = NetworkView {
+    NetworkView {
         network: file.network,
         limits: Default::default(),
         retention_ms: None,
@@ -35,7 +34,13 @@ fn a_tunnel_is_tried_again_after_the_rosters_address_has_failed() {
         nodes: vec![node],
         written_off: Vec::new(),
         shards: Vec::new(),
-    };
+    }
+}
+
+#[test]
+fn a_tunnel_is_tried_again_after_the_rosters_address_has_failed() {
+    let (file, now) = (file("tunnel:1"), Instant::now());
+    let view = view(&file);
     let mut routes = Routes::new(&file, None, 1);
     for expected in ["tunnel:1", "walled:1", "tunnel:1", "walled:1"] {
         routes.adopt(&view);
@@ -78,4 +83,20 @@ fn a_node_is_avoided_while_it_says_that_it_is_starved() {
         assert_eq!(routes.pick(&job, now), expected);
     }
     assert_eq!(routes.pick(&job, now + Duration::from_secs(3)), 0);
+}
+
+#[test]
+fn a_removed_node_is_passed_over_though_it_still_holds_the_shard() {
+    let (mut file, now) = (file("a:1"), Instant::now());
+    file.nodes.push(file.nodes[0].clone());
+    file.nodes[1].id = 1;
+    let shards = vec![ShardView { lineage: 0, log: 0, lost: false, replicas: vec![1] }];
+    let mut job = Job::new(Request::Network, None, Sink::Nobody, now, Duration::ZERO);
+    job.shard = Some(0);
+    // An unlisted node has been removed only if the roster has passed its number.
+    for (next_node, expected) in [(1, 1), (2, 0)] {
+        let mut routes = Routes::new(&file, None, 1);
+        routes.adopt(&NetworkView { next_node, shards: shards.clone(), ..view(&file) });
+        assert_eq!(routes.pick(&job, now), expected);
+    }
 }
