@@ -121,3 +121,20 @@ fn choose_source(cx: &mut Context, shard: ShardId, fetch: &Fetch) -> NodeId {
     let overlay = cx.fleet.overlay(version).unwrap_or_else(|| cx.fleet.newest_overlay().clone());
     overlay.node_at(cx.rng.random_range(0..overlay.len()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fetch_turns_to_a_later_holder_only_once_a_try_has_failed() {
+        for (failures, holder) in [(0, 1), (1, 2)] {
+            let mut fetches = Fetches::default();
+            fetches.want(0, Stamp::default(), Some(1), 0);
+            fetches.wanted.get_mut(&0).unwrap().failures = failures;
+            fetches.want(0, Stamp::default(), Some(2), 0);
+            fetches.want(0, Stamp::default(), None, 0);
+            assert_eq!(fetches.wanted[&0].holder, Some(holder));
+        }
+    }
+}
