@@ -106,6 +106,7 @@ impl Network {
         let mut response = String::new();
         until("the node listens", || {
             let Ok(mut socket) = TcpStream::connect(&url["http://".len()..]) else { return false };
+            socket.set_read_timeout(Some(PATIENCE)).unwrap();
             write!(socket, "GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
                 .unwrap();
             socket.read_to_string(&mut response).is_ok()

@@ -312,6 +312,24 @@ fn a_new_roster_needs_a_majority_of_the_old() {
     assert_eq!(world.refresh(5, 0), Some(head));
 }
 
+/// Node 4 missed N, and the answers reach it before N does. A ceiling from its own copy would hide N.
+#[test]
+fn a_ceiling_has_all_that_any_answer_spoke_of() {
+    let mut world = five_nodes();
+    world.isolate([4]);
+    let head = world.rotate_and_wait(0);
+    world.drop_packets_in_flight();
+    world.heal();
+    let now = world.now;
+    world.call(4).poll(now, vec![(0, Default::default())]);
+    world.run(5_000);
+    let ceiling = world.events.iter().find_map(|(_, event)| match event {
+        Event::Polled { ceilings, .. } => ceilings[0].as_ref(),
+        _ => None,
+    });
+    assert_eq!(ceiling.map(|it| it.head), Some(head));
+}
+
 /// A reader that knows only the old roster must follow the ledger to the new one.
 #[test]
 fn a_sweep_of_the_old_roster_goes_on_to_the_new() {

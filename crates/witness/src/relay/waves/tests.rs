@@ -22,6 +22,10 @@ struct Relay {
 
 impl Relay {
     fn new() -> Self {
+        Self::on(0)
+    }
+
+    fn on(me: NodeId) -> Self {
         let node = |id| Node {
             id,
             key: SecretKey::from_seed([id as u8; 32]).public_key(),
@@ -39,8 +43,8 @@ impl Relay {
             nodes: (0..3).map(node).collect(),
         };
         let store = files::open_as(Arc::new(SimDisk::new(1)), SEGMENT_BYTES, 0, 1).unwrap();
-        let fleet = Fleet::open(0, Arc::new(charter.roster()), &store).unwrap();
-        let (ledgers, peers) = (Ledgers::load(store, 1).unwrap(), Peers::new(0, 1, 3));
+        let fleet = Fleet::open(me, Arc::new(charter.roster()), &store).unwrap();
+        let (ledgers, peers) = (Ledgers::load(store, 1).unwrap(), Peers::new(me, 1, 3));
         let (waves, handed, reported) = Default::default();
         Self { waves, peers, ledgers, fleet, handed, reported }
     }
@@ -60,8 +64,8 @@ impl Relay {
     /// Returns the nodes that it asks.
     fn advance(&mut self, now: u64) -> BTreeSet<NodeId> {
         let Self { ledgers, fleet, .. } = self;
-        let status = &Default::default();
-        let mut responder = Responder { me: 0, start: 1, is_blank: false, ledgers, fleet, status };
+        let (me, status) = (self.peers.me, &Default::default());
+        let mut responder = Responder { me, start: 1, is_blank: false, ledgers, fleet, status };
         self.waves.advance(now, &mut self.peers, &mut responder);
         let before = self.handed.len();
         for (to, body) in self.peers.outbox.drain(..) {
@@ -151,4 +155,17 @@ fn another_try_keeps_its_name_and_its_answers_unless_they_go_stale() {
         assert_eq!(relay.advance(relay.peers.backoff(0)).contains(&1), is_fresh);
         assert_eq!(relay.handed[0].1.name != relay.handed[1].1.name, is_fresh);
     }
+}
+
+/// Node 7 is not in the roster. Each node that it asks answers for itself, and reaches no other.
+#[test]
+fn an_outsider_tries_each_node_as_its_entrance() {
+    let mut relay = Relay::on(7);
+    let wave = relay.launch(Ask::Meet);
+    for retries in 0..6 {
+        let asked = relay.advance(60_000 * retries);
+        assert!(asked.len() <= 1, "{asked:?}");
+        asked.into_iter().for_each(|node| relay.hear(node));
+    }
+    assert_eq!(relay.waves.tally(wave).answered.len(), 3);
 }
