@@ -9,7 +9,7 @@ mod plot;
 mod service;
 mod world;
 
-use quorate_executor::machine::{Machine, Rules};
+use quorate_executor::machine::{Machine, PATIENCE, Rules};
 use quorate_executor::record::{Approval, Backlog, Key, Record};
 use quorate_protocol::stream::Bookmark;
 use service::{Service, Temper};
@@ -116,6 +116,25 @@ fn a_committee_pays_no_more_beside_20_000_holds_and_500_hung_committees() {
             "{kind:?}: {alone:?} {beside:?}"
         );
     }
+}
+
+/// Each committee of the silent shard would hold a place for as long as its read may take.
+#[test]
+fn a_silent_shard_keeps_the_places_from_another_only_once() {
+    let mut world = World::new(0, 2, Kind::PerPayment, Rules::per_payment(2));
+    let committees = Vec::from_iter((0..100).map(|_| world.service.found(Temper::Sound)));
+    let (heard, silent): (Vec<_>, Vec<_>) =
+        committees.into_iter().partition(|it| world.service.shard_of(*it) == 0);
+    for committee in &silent {
+        (0..100).for_each(|_| world.approve(*committee, 0));
+    }
+    world.start();
+    world.run_for(1000);
+    assert!(silent.iter().all(|it| world.unpaid(*it) > 0));
+    world.service.shards[1].away_until = world.now + 1000 * PATIENCE;
+    (0..20).for_each(|_| world.approve(heard[0], 0));
+    world.run_for(3 * PATIENCE);
+    assert_eq!(world.unpaid(heard[0]), 0);
 }
 
 /// In the world's time. A sound payment takes up to 4 ms there, and a fickle one up to 1.5 s.

@@ -9,16 +9,35 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-/// Three nodes of five hold the rotation. One loses its disk, and the order names the others.
 #[test]
 fn a_retired_fleet_key_writes_off_nobody_after_a_disk_is_replaced() {
+    write_off_with_a_retired_key(false);
+}
+
+/// That node does not know of its loss, so only what it remembers of the fleet's epoch stops the order.
+#[test]
+fn a_retired_fleet_key_writes_off_nobody_after_a_disk_goes_back() {
+    write_off_with_a_retired_key(true);
+}
+
+/// Three nodes of five hold the rotation. One loses its disk, and the order names the others.
+fn write_off_with_a_retired_key(has_old_disk: bool) {
     let network = Network::up(5, 5);
+    let (disk, old_disk) = (network.data_dir(2), network.dir.path().join("old"));
+    if has_old_disk {
+        network.kill([2]);
+        run("cp", &["-a", disk.to_str().unwrap(), "old"], network.dir.path());
+        network.heal();
+    }
     network.kill([3, 4]);
     network.quorate("key generate ann.key");
     network.quorate("rotation propose fleet --remove operator --add ann.pub --approve --key fleet/operator.key --key ann.key --yes");
     assert!(network.quorate("committee show fleet").contains("epoch 2"));
     network.kill(0..3);
-    fs::remove_dir_all(network.data_dir(2)).unwrap();
+    fs::remove_dir_all(&disk).unwrap();
+    if has_old_disk {
+        fs::rename(old_disk, disk).unwrap();
+    }
     (2..5).for_each(|id| network.cluster.start(id).unwrap());
     let fleet = || network.with_client(async |client| client.via(3).fleet().await.unwrap());
     until("the three report", || fleet().reports.len() == 3);

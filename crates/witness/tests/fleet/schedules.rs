@@ -483,19 +483,39 @@ fn retired_replicas_are_superseded_without_disturbing_the_leader() {
     assert!(disturbed.is_none() && world.shards[0].is_at_rest());
 }
 
-/// Only node 1 has N, from a leader that died. A read that sees N there must leave it on a majority,
+/// Only one node has N, from a leader that died. A read that sees N there must leave it on a majority,
 /// or the next read could go back to N-1.
 #[test]
 fn a_fallback_read_writes_back_before_it_answers() {
+    // A question that passes through the others leaves N with them anyway, so each node has its turn.
+    for (holder, absent) in (1..5).flat_map(|a| (1..5).map(move |b| (a, b))).filter(|(a, b)| a != b)
+    {
+        let mut world = five_nodes();
+        world.isolate([0, holder]);
+        let head = world.rotate(0);
+        world.run(10);
+        world.stop(0);
+        world.isolate([0, absent]);
+        assert_eq!(world.refresh(holder, 0), Some(head));
+        let holders = (1..5).filter(|&node| world.witness(node).view(0, head).unwrap().is_some());
+        assert_eq!(holders.count(), 3, "node {holder} without node {absent}");
+    }
+}
+
+/// The wiped node has copied the ledger, but its disk has no room for it.
+#[test]
+fn a_witness_is_restored_only_once_it_has_synced_what_it_copied() {
     let mut world = five_nodes();
-    world.isolate([0, 1]);
-    let head = world.rotate(0);
-    world.run(10);
-    world.stop(0);
-    world.isolate([1, 2, 3]);
-    assert_eq!(world.refresh(1, 0), Some(head));
-    let holders = (1..5).filter(|&node| world.witness(node).view(0, head).unwrap().is_some());
-    assert_eq!(holders.count(), 3);
+    world.isolate([4]);
+    world.restart_wiped(4);
+    world.run(100);
+    world.hosts[4].disk.set_capacity(0);
+    world.heal();
+    world.expect_within(10_000, "catching up", |world| world.witness(4).is_sure(0));
+    world.run(1_000);
+    assert!(!world.witness(4).is_restored(0));
+    world.hosts[4].disk.set_capacity(u64::MAX);
+    world.expect_within(10_000, "the sync", |world| world.witness(4).is_restored(0));
 }
 
 /// A reported link survives a power cut of the whole fleet at the moment it is reported.
