@@ -52,8 +52,10 @@ fn a_wiped_node_of_a_bare_majority_is_ready_only_once_the_rest_return() {
 /// A wave ends once a majority has answered, and a voter may lie behind a relay that is silent.
 #[test]
 fn a_rotation_does_not_wait_for_gossip_to_reach_its_voters() {
-    for relay in 0..24 {
-        let mut script = Script::new(Scenario { refusals: false, ..Scenario::calm(40, 3, 1) });
+    // Gossip is often lucky, so it takes several seeds.
+    for (seed, relay) in (1..=6).flat_map(|seed| (0..24).map(move |relay| (seed, relay))) {
+        let mut script =
+            Script::seeded(Scenario { refusals: false, ..Scenario::calm(40, 3, 1) }, seed);
         let shard = script.replicas(0);
         if shard.contains(&relay) {
             continue;
@@ -63,6 +65,6 @@ fn a_rotation_does_not_wait_for_gossip_to_reach_its_voters() {
         let start = script.world.now();
         script.execute(shard[0], consent);
         let wait = script.world.now() - start;
-        assert!(wait < 500, "{wait} ms without node {relay}");
+        assert!(wait < 500, "seed {seed}: {wait} ms without node {relay}");
     }
 }

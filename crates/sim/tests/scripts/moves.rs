@@ -95,6 +95,8 @@ fn a_sweep_hears_voters_that_are_in_no_roster() {
         script.start(&old);
         script.world.sleep(10_000);
         assert_eq!(script.outcome(old[0], &open), Ok(Outcome::Withdrawn), "seed {seed}");
+        let gaps = script.gaps(old[0]);
+        assert!(gaps.iter().all(|it| it.cause != reply::GapCause::Loss), "seed {seed}: {gaps:?}");
     }
 }
 
