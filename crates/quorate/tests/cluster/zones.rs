@@ -3,7 +3,6 @@
 use crate::harness::{BINARY, Network, run};
 use quorate_cluster::{LocalCluster, LocalOptions};
 use quorate_protocol::Name;
-use quorate_protocol::fleet::{Order, Roster};
 use quorate_protocol::reply::ShardView;
 
 const SIGNED: &str = "--key fleet/operator.key --yes";
@@ -36,7 +35,7 @@ fn a_fatal_zone_takes_an_order_that_says_so_and_then_shows_in_the_status() {
 }
 
 #[test]
-fn a_removed_node_turns_no_client_away_while_it_holds_a_replica() {
+fn a_removed_node_serves_clients_while_it_holds_a_replica() {
     let network = in_three_zones(6, 8);
     let mut committees = network.found_committees();
     let fleet = network.with_client(async |client| client.fleet().await.unwrap());
@@ -62,36 +61,16 @@ fn a_removed_node_turns_no_client_away_while_it_holds_a_replica() {
         };
         kept.iter().all(|it| it.len() <= 1) && kept.concat().first().is_some_and(serves)
     });
-}
 
-/// With one replica a shard has no heir, so the removed node leads it until its new home is back.
-#[test]
-fn a_removed_node_serves_a_shard_that_it_still_leads() {
-    const SHARDS: u32 = 12;
-    let dir = tempfile::tempdir().unwrap();
-    let options =
-        LocalOptions { nodes: 6, replicas: 1, shards: Some(SHARDS), ..Default::default() };
-    let network =
-        Network::of(LocalCluster::found(BINARY.as_ref(), dir.path(), &options).unwrap(), dir);
-    network.heal();
-    let committees = network.found_committees();
-    let history = network.with_client(async |client| client.roster().await.unwrap().0);
-    let roster = history.charter.roster();
-    let home = |roster: &Roster, name: Name| roster.planned(name.shard(SHARDS))[0];
-    let movable = |name: Name| {
-        let old = home(&roster, name);
-        let order = Order::ChangeRoster { from_version: 0, put: vec![], remove: vec![old] };
-        let new = home(&roster.apply(&order).unwrap(), name);
-        (![old, new].contains(&home(&roster, Name::fleet()))).then_some((name, old, new))
-    };
-    let (name, old, new) = committees.iter().find_map(|it| movable(it.name())).unwrap();
-    network.quorate(&format!("fleet drain {new} --for 1h {SIGNED}"));
-    network.cluster.stop(new).unwrap();
-    network.quorate(&format!("fleet remove {old} {SIGNED}"));
-    let version = || network.metric(old, "quorate_roster_version");
-    crate::until("it knows of its removal", || version() == Some(1.0));
-    let path = format!("/v1/committees/{name}");
-    crate::until("it serves", || network.get(old, &path).starts_with("HTTP/1.1 200"));
+    // With the others drained, the removed nodes lead those shards for good, and must serve them.
+    network.quorate(&format!("fleet drain {},{} --for 1h {SIGNED}", own[0], own[1]));
+    crate::until("a removed leader serves", || {
+        (0..6).filter(|id| !own.contains(id)).any(|id| {
+            let mut paths = committees.iter().map(|it| format!("/v1/committees/{}", it.name()));
+            network.metric(id, "quorate_roster_version") == Some(1.0)
+                && paths.any(|path| network.get(id, &path).starts_with("HTTP/1.1 200"))
+        })
+    });
 }
 
 #[test]
