@@ -15,7 +15,9 @@ const STRIDE_MS: u64 = 200;
 
 /// What a node applies of its strides in one step. That takes up to a third of a millisecond, for which
 /// every frame and sync that comes meanwhile waits. A commit has about six such waits.
-pub(crate) const SIP_BYTES: usize = 32 << 10;
+pub(crate) static SIP_BYTES: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+    std::env::var("QX_SIP").map_or(32 << 10, |it| it.parse().expect("a number"))
+});
 /// A follower that is further behind than this applies at full speed.
 pub(crate) const SIPPING_ENTRIES: Index = STRIDE_ENTRIES * 3 / 2;
 

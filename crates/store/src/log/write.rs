@@ -76,7 +76,9 @@ impl Write {
             true => tail.write_at(offset, bytes)?,
             false => tail.append(offset, bytes)?,
         }
-        tail.sync()?;
+        if self.is_cached || !tail.syncs_appends() {
+            tail.sync()?;
+        }
         self.record.write(dir)?;
 
         let Some(rollover) = &self.rollover else { return Ok(tail) };
