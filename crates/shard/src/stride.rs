@@ -15,9 +15,7 @@ const STRIDE_MS: u64 = 200;
 
 /// What a node applies of its strides in one step. That takes up to a third of a millisecond, for which
 /// every frame and sync that comes meanwhile waits. A commit has about six such waits.
-pub(crate) static SIP_BYTES: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("QX_SIP").map_or(32 << 10, |it| it.parse().expect("a number"))
-});
+pub(crate) const SIP_BYTES: usize = 32 << 10;
 /// A follower that is further behind than this applies at full speed.
 pub(crate) const SIPPING_ENTRIES: Index = STRIDE_ENTRIES * 3 / 2;
 

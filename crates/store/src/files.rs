@@ -24,9 +24,7 @@ pub const PREAMBLE_BYTES: u64 = 16;
 pub const FRAME_HEADER_BYTES: u64 = 12;
 
 /// Two milliseconds of a disk that takes 125 MiB a second.
-static PIECE_BYTES: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("QX_PIECE").map_or(256 << 10, |it| it.parse().expect("a number"))
-});
+const PIECE_BYTES: usize = 256 << 10;
 /// Longer reads are first checked against the file's size, so a damaged length allocates little.
 const TRUSTED_READ_BYTES: u64 = 1 << 20;
 
@@ -49,7 +47,7 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 /// Cuts a background write into pieces, so that a write of the log never queues behind more than one.
 pub fn pieces(offset: u64, bytes: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
-    (offset..).step_by(*PIECE_BYTES).zip(bytes.chunks(*PIECE_BYTES))
+    (offset..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES))
 }
 
 pub fn preamble() -> Vec<u8> {

@@ -55,10 +55,6 @@ pub trait File: Send + Sync {
     fn append(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Hints that the file will grow over these bytes, so that appends need not find space one by one.
     fn reserve(&self, _offset: u64, _len: u64) {}
-    /// Whether an append is durable once it returns.
-    fn syncs_appends(&self) -> bool {
-        false
-    }
     /// Cuts the file to `size` bytes.
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Drops the file from the page cache, so that the next read of it reaches the medium.

@@ -24,9 +24,6 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 const MAGIC: &[u8; 4] = b"QRTT";
-static RESERVED: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-    std::env::var("QX_RESERVE").map_or(0, |it| it.parse().expect("a number"))
-});
 const SECTOR_BYTES: usize = 512;
 /// No segment is this long.
 const MOST_BYTES: u64 = 1 << 40;
@@ -144,9 +141,6 @@ impl Records {
     /// Durably writes them, and leaves the rest of the twin as it is.
     pub fn write(&self, dir: &Dir) -> io::Result<()> {
         let file = self.open(dir)?;
-        if *RESERVED > 0 && self.start / *RESERVED != self.end() / *RESERVED {
-            file.reserve(self.start, 2 * *RESERVED);
-        }
         file.write_at(self.start, &self.bytes)?;
         file.sync()
     }

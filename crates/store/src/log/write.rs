@@ -76,9 +76,7 @@ impl Write {
             true => tail.write_at(offset, bytes)?,
             false => tail.append(offset, bytes)?,
         }
-        if self.is_cached || !tail.syncs_appends() {
-            tail.sync()?;
-        }
+        tail.sync()?;
         self.record.write(dir)?;
 
         let Some(rollover) = &self.rollover else { return Ok(tail) };
