@@ -496,6 +496,25 @@ fn after_a_restore_no_client_thaws_until_the_lost_reports_are_pardoned() {
 }
 
 #[test]
+#[should_panic(expected = "open bug C25: ")]
+fn a_pardon_ends_the_reports_that_followed_one_which_a_restore_lost() {
+    let give_pardon = |shard: &mut Shard, keys| {
+        let item = pardon(shard, suspects(keys), config("abc", 2)).unwrap();
+        assert_eq!(shard.approve(&item, "ab"), Outcome::Executed);
+    };
+    let (mut lost, mut shard) = (Shard::new("abc", 2), Shard::new("abc", 2));
+    give_pardon(&mut lost, "b");
+    let earlier = ['a', 'b'].map(|by| signed(&mut lost, by, 'c'));
+    let restored = Command::Restored { taken_ms: shard.now, until_ms: shard.now + 1 };
+    for command in [restored, Command::CloseProving] {
+        shard.log(Draft::new(Clocks::default(), vec![command]));
+    }
+    give_pardon(&mut shard, "c");
+    let refusals = earlier.map(|report| send(&mut shard, &report).err());
+    assert!(!shard.live().config().frozen, "open bug C25: {refusals:?}");
+}
+
+#[test]
 fn no_stop_verifies_that_changes_anything_else_or_lacks_its_reports() {
     let parent = Epoch::first(Hash::ZERO, "vault".parse().unwrap(), config("abc", 2)).unwrap();
     let check = |parent: &Epoch, by: &str, signed_for: char, edit: fn(&mut Config)| {
