@@ -105,6 +105,17 @@ fn a_read_by_id_denies_nothing_of_a_generation_that_is_drawn_again() {
 }
 
 #[test]
+#[should_panic(expected = "open bug B20: ")]
+fn a_vote_in_time_is_not_told_that_its_lost_item_does_not_exist() {
+    let [mut lost, mut again] = twins();
+    let open = opening(&mut lost);
+    let id = lost.submit_open(&open).unwrap().id;
+    let vote = Vote::sign(Subject::Decision, &lost.live(), id, Approve, key('a'));
+    let answer = again.run_unchecked(&Request::Vote(vote)).unwrap();
+    assert!(answer != Err(Refusal::NoSuchItem.into()), "open bug B20: a lost decision is denied");
+}
+
+#[test]
 fn an_item_that_is_yet_to_come_is_denied_only_to_a_reader_who_names_its_generation() {
     let [_, mut shard] = twins();
     let opens = [(); 2].map(|()| opening(&mut shard));
