@@ -80,6 +80,25 @@ fn a_follower_that_started_on_a_slow_disk_does_not_delay_the_next_failover() {
     assert!(took_ms < 1500, "it took {took_ms} ms");
 }
 
+#[test]
+#[should_panic(expected = "open bug J26: ")]
+fn a_follower_that_was_starved_does_not_delay_the_next_failover() {
+    let [usual_ms, took_ms] = [0, 600].map(|starved_ms| {
+        let mut script = Script::new(Scenario { refusals: false, ..Scenario::calm(3, 3, 1) });
+        let [leader, other, starved] = script.replicas(0)[..] else { panic!("three replicas") };
+        script.world.machine(starved).starved_ms = starved_ms;
+        script.world.sleep(3000);
+        script.world.machine(starved).starved_ms = 0;
+        script.world.sleep(1000);
+        script.world.kill(leader);
+        let began = script.world.now();
+        script.decide(other);
+        script.world.now() - began
+    });
+    assert!(usual_ms < 1500, "it took {usual_ms} ms");
+    assert!(took_ms < 1500, "open bug J26: it took {took_ms} ms instead of {usual_ms}");
+}
+
 /// Its patience takes twelve seconds to fade, and meanwhile each lost frame cost a sweep several of them.
 #[test]
 fn a_fleet_that_was_starved_at_its_start_soon_serves_though_frames_are_lost() {
