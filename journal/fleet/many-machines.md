@@ -113,12 +113,12 @@ Next time, put an older build and a fleet of three nodes a machine on the same c
 
 ### The storm
 
-The servers were 48 to 62% busy in its two full seconds, and another 13% was stolen. That is about 270 to 370 cores above the load alone, tunnels included. The p99 of a second follows the servers' CPU, with a correlation of 0.92 to 0.97.
+The servers were 48 to 62% busy in its two full seconds, and another 13% was stolen. That is about 260 to 370 cores above the load alone, tunnels included. The p99 of a second follows the servers' CPU, with a correlation of 0.92 to 0.97.
 The collector hands all 30 nodes of a machine the same records at the same instant, so I think that each turn fills the eight cores for a while, and the two or three replicas queue behind 27 witnesses. No profile was taken.
 The logs agree: in the worst storm and the founding before it, 18 nodes found themselves starved and 21 handed a shard over for lack of CPU. That storm had 36 elections and the others 6, so handovers to machines that fare alike may make it worse.
 Three things are untried: a lower priority for a node that holds no replica, no handover for load during a storm, and a cheaper record than 80 µs.
 
-The opens that were refused waited 11 s, and ended as `too_late`. By their code they are those [whose signer was removed while a copy was in doubt](bugs/needless-doubt.md). No other request waited 1.9 s.
+The opens that were refused waited 11 s, and ended as `too_late`. By their code they are those [whose signer was removed while a copy was in doubt](bugs/needless-doubt.md). No request of another kind waited 1.9 s.
 
 ### The faults
 
