@@ -84,7 +84,7 @@ The ten histories of each run were checked together. None had a violation, and n
 
 ### The cores
 
-I had expected 45, and 0.3.0 took 234 on other machines. In the first peak the loops took 33.2, the witnesses' disk threads 11.0, the logs' 6.7 and the clients' I/O 6.4.
+I had expected 45, and 0.3.0 took 234 on other machines, with 600 shards in place of 50. In the first peak the loops took 33.2, the witnesses' disk threads 11.0, the logs' 6.7 and the clients' I/O 6.4.
 The whole servers were 17 to 19% busy, or about 140 cores, so the tunnels and the virtual disk took more than the nodes.
 
 The cost rose from run to run. The background threads went from 1.2 cores to 5.3 as the scrubber had more to read. The witnesses' disk threads went from 11 to 18 once the fleet held 20,000 committees in place of 8,000.

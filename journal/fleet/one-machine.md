@@ -1,6 +1,6 @@
 # What 3,000 nodes on one machine still pay
 
-> The boot's goals are met, once links give their buffers back. The pileup's is missed, and lies below what the one disk can do.
+> The boot's goals are met, once links give their buffers back. The pileup's is missed because of the one disk.
 
 All runs had a quiet 32-core machine, and the 50 shards of [the new default](shards-by-load.md). [Scale](../../docs/scale.md) has the three last runs.
 
@@ -32,20 +32,49 @@ Calm seconds have a p99 of about 30 ms. Each of the three rotations then takes 1
 To find the floor, 3,000 bare processes each appended to two files and synced them in turn, all at one instant. The 1,501st finished after 262, 282 and 292 ms. So **a rotation that all witness at once cannot take under 250 ms on this disk.**
 Writing over old blocks, or directly, was no quicker among 600 writers on a busy machine.
 
-The nodes take over four times that floor, and I have not traced why. What is known:
+The nodes take over four times that floor. I had suspected their CPU, since the load takes 15 to 18 cores, and the handovers of leaders that are short of it.
+`ae4f8a65` has switches to tell those from the disk, and `207fb965` takes them out. Each row is one run, and each pair of rows shared a fleet. Waits are in milliseconds.
 
-- The load takes 14.5 to 17.5 cores, for only 500 decisions a second. Among 500 nodes the profile was flat, with 45% in the kernel.
-- A lone wave costs a node about 1 ms, so 3 core-seconds in all, and probably more with cold caches.
-- Each run had 38 to 129 elections. Among 500 nodes most were handovers by leaders that were short of CPU, which cannot help where all share one machine.
-- Where opens waited 10 s, that is the life of a decision. I guess that they were sent across a rotation, and stayed in doubt until their time was over.
+| Data on | Switch | Votes' p99 | Opens' p99 | Rotations' median | Elections | Cores |
+|---|---|---:|---:|---:|---:|---:|
+| The disk | None | 2,572 | 3,424 | 1,393 | 101 | 18 |
+| The disk | No handover for lack of CPU | 2,179 | 10,355 | 1,278 | 66 | 16 |
+| The disk | That, and 41% of the witnesses sync 0.3 to 1.6 s late | 537 | 819 | 975 | 13 | 15 |
+| The disk | Those, and the other witnesses spread over 0.2 s | 440 | 930 | 1,016 | 21 | 15 |
+| Memory | None | **24** | **27** | **83** | 25 | 10 |
+| Memory | No handover for lack of CPU | 33 | 33 | 80 | 20 | 10 |
 
-Try first to make no handover for load to a node on the same machine. Then let the last 40% of the fleet sync later, which could take the floor to about 170 ms.
+**The cause is the disk.** Where a sync is free, the same nodes on the same cores meet the goal nine times over. So both suspicions were wrong.
+
+The floor had been measured on an idle disk, but the logs of the 250 replicas already give it 41,000 to 46,000 writes a second. When 3,000 witnesses join in, its rate *falls* to between 20,000 and 25,000.
+Every log then waits with them. About 35 times in a run a node takes its own disk for slow, and each handover or election needs more syncs. Peers also suspect each other, and connections are opened at up to 2,200 a second in place of 200.
+
+Late syncs cut the tail fourfold, and still miss the goal. They would slow every rotation once a tenth of the fleet is down, and they help only where thousands of nodes share a disk. So nothing was kept.
+I did not try a slower beat for the logs of such a machine, which would leave the disk to the witnesses.
+
+Where opens wait 10 s, they end as `too_late`. That fits those [whose signer was removed while a copy was in doubt](bugs/needless-doubt.md), and runs with more elections had more of them.
+
+## A light load
+
+60 nodes in 20 shards played a tenth of `peak.toml` for 18 s. The two builds ran in turn.
+
+| Build | Nodes' cores | Writes' p99, ms |
+|---|---|---|
+| 0.7.0 | 11.2; 11.4; 11.4 | 27; 22; 25 |
+| `78c85762` | 4.8; 4.7; 4.9 | 34; 34; 34 |
 
 ## Witnessing
 
 `measure/witnessing.py` counts frames by a metric of their own, since the bench's probes go to random nodes. With the probes, a node's writes rose from 91 to 168 a second between the two rates.
 
-Committees of 5 to 9 reached 2,250 rotations a second of the 2,500 offered. With 5 to 31, one run of an earlier build reached only 1,462, and was void. That run gave these:
+These are three runs of `78c85762`, with `--rates 100 2500 --size 5 9`. They are means for a second, over the nodes that hold no shard in a fleet of 64. The collector sends up to 600 frames.
+
+| Rotations offered | Executed | Frames | Synced writes | Rotations' p99, ms |
+|---:|---|---|---|---|
+| 100 | 99; 99; 99 | 82; 86; 83 | 41; 43; 42 | 69; 68; 76 |
+| 2,500 | 2,194; 2,253; 2,252 | 67; 58; 55 | 34; 29; 28 | 214; 144; 150 |
+
+With committees of 5 to 31, one run of an earlier build reached only 1,462, and was void. That run gave these:
 
 | Rotations a second | Frames | Synced writes | Millicores | Rotations' median, ms |
 |---:|---:|---:|---:|---:|
