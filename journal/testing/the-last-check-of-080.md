@@ -1,11 +1,37 @@
 # The last check of release 0.8.0, by a model that wrote none of its features
 
-> A repair that could destroy the last sound copy of an entry was reverted, and two changed tests were tightened.
+> The final code broke no rule. Before that, a repair that could destroy the last sound copy of an entry was reverted, and two changed tests were tightened.
 
 ## The problem
 
 The [independent check](../../audit/README.md) had failed its last two full runs. The second failure was then [put down to the check itself](checking-vouching-and-ticks.md#a-loss-that-was-told-twice), and a rule was changed.
 A rule that turns a failed run into a pass needs a second reader. So did a new repair for B23, which let a node replace a segment whose checksums were all good.
+
+## The runs on the final code
+
+Each ran once, on a release build of `f8557b0a`. They were pinned to eight cores of a busy 32-core machine, which tests of a lower priority shared at first.
+
+`audit/run --jobs 3` drew the seed 230363, and took 14 minutes. It made 1,184,363 calls under 99 faults, and **all 100 rules held**. No node's log has a panic.
+
+| Promise | Rules | Checks made |
+|---|---:|---:|
+| P1 to P5 | 19 | 4,823,271 |
+| D | 4 | 1,234,213 |
+| R | 4 | 376,042 |
+| F | 6 | 422,296 |
+| L | 7 | 99,941 |
+| W, and inbox streams | 8 | 524,388 |
+| I | 4 | 6,626 |
+| O | 7 | 1,207,996 |
+| U | 6 | 66,969 |
+| S | 11 | 874,301 |
+| T | 5 | 2,223 |
+| Backups and outages | 8 | 22,930 |
+| Access, replies and proofs | 10 | 1,283,658 |
+| Recovery within 45 s | 1 | 1,358 |
+
+`quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all`, with its default seeds, found **no violation in 22,028,162 records** under 50 faults, and left nothing unanswered.
+It approved 645,400 decisions and executed 337 rotations, while 3,790 decisions expired and 51 were interrupted. Its generator was 20 ms late at p99, so it called its own rates and waits void.
 
 ## The repair for B23
 
@@ -41,6 +67,7 @@ But the manual said nothing of what that does to the feed, and now it does. We d
 | The seeds' judge lets a shard wait for a spare in another zone, also in a fleet that began in one | The old judge demanded a move that would break Z. It is more lenient only where the roster spreads that shard over the zones |
 | Three shared openings of the simulator's scripts | The same steps, and one more assertion |
 | The fixture of format 6 finishes 18 items, and resumes a shard in place of rebuilding it | The five older fixtures are judged as before |
+| Python's slow look, a removed node that serves, a sweep of removed voters, a rotation without gossip, a fallback read's write-back, and a retired fleet key | Each is as strict as before, or stricter |
 | The guide's payer, the pins, the timeline and a moved mutant | Only names and places changed |
 
 ## What is promised, and what the check does not judge
