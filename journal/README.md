@@ -15,7 +15,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Reports: the service stops a stolen key](rules/reports.md): Members sign reports that add up to a freeze, the shard refuses a thaw that leaves one unsettled, and a proposal may bring all its approvals.
 - [Revoked keys, and the clearance of an approval](rules/revocation.md): Every epoch lists all revoked keys, and old clients cannot pay past one.
 - [Rotation rules: joint approval, and a snapshot at open](rules/rotation-rules.md): A rotation needs the old members and the new, and a decision keeps the epoch in which it opened.
-- [A rate for slow signatures, taken before they are checked](rules/slow-signatures.md): Among several credentials, each front checks about 3,000 slow signatures a second for each. That cut a bystander's p99 beside floods of votes on decisions by 27 to 54%. Floods in batches still slow it, and mostly not by their signatures.
+- [A rate for slow signatures, taken before they are checked](rules/slow-signatures.md): Among several credentials, each front checks about 3,000 slow signatures a second for each. That cut a bystander's p99 beside floods of votes on decisions by 27 to 54%. Floods of foundings needed more.
 - [An alarm that stands, and a revocation that says what is left](rules/standing-alarms.md): Alarms outlast cursors and redirects, and `key revoke` says what it left undone.
 - [A thaw waits for a revocation](rules/thaws.md): Why a thaw waits for a revocation, and why the command line checks that.
 - [Time, and when history is dropped](rules/time-and-retention.md): A quorum's time ends things, and the leader decides what history has aged out.
@@ -38,6 +38,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [C17: a feed that passes over the retention also passes over a loss](rules/bugs/c17-the-retention-hides-a-loss.md)
 - [C21: one fast clock beside stopped nodes carried a false time on](rules/bugs/c21-one-fast-clock-carries-a-false-time-on.md)
 - [C24: A slow link passed for a slow clock, and put a shard's time ahead](rules/bugs/c24-a-slow-link-passes-for-a-slow-clock.md)
+- [C25: after a restore, a report can outlive a pardon (open)](rules/bugs/c25-a-report-outlives-a-pardon.md)
 - [H9: Guardians were not counted, so parked proposals passed the memory budget](rules/bugs/h9-uncounted-guardians.md)
 - [H11: A member could keep out its own removal, by waits or by old proposals](rules/bugs/h11-removal-kept-out.md)
 - [H14: reserved proposals passed the memory budget (partly open)](rules/bugs/h14-reserved-proposals-pass-the-budget.md)
@@ -94,8 +95,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A fleet with empty disks waits](fleet/empty-fleet.md): Any node that has lost its data is blank, and a first start needs a mark that lies on the data disk, so unmounted disks never pass for a new fleet (Y7).
 - [Noticing a dead or slow node](fleet/failure-detection.md): A node is judged by all its frames, and only while they are dense.
 - [A replica stays until its successor has the history](fleet/last-copy.md): A dead replica stays until its successor has the history.
-- [3,000 nodes on many machines](fleet/many-machines.md): The question that one machine cannot answer, and the smallest cluster that can.
-- [What 3,000 nodes on one machine still pay](fleet/one-machine.md): The boot's goals are met, once links give their buffers back. The pileup's is missed, and lies below what the one disk can do.
+- [3,000 nodes on many machines](fleet/many-machines.md): The peak takes 59 to 73 cores and no fault loses anything, but the goals for waits are missed.
+- [What 3,000 nodes on one machine still pay](fleet/one-machine.md): The boot's goals are met, once links give their buffers back. The pileup's is missed because of the one disk.
 - [One proof that nobody has more](fleet/one-proof.md): One poll proves that nobody has more, for sweeps, reads, orders and rebuilds.
 - [Placement: computed by everyone, carried out by each shard](fleet/placement.md): Every node computes the plan, and each shard carries out its part.
 - [What ready, healthy and removed mean](fleet/readiness.md): A node is ready once it is sure of every shard that is placed on it.
@@ -107,6 +108,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Shards follow the load](fleet/shards-by-load.md): A new network gets one shard for each 1,000 decisions a second that it expects, so 3,000 nodes have 50 and not 600.
 - [A storm of rotations, as a group commit](fleet/storms.md): In a storm every wave goes by one node, which sends them down one tree every 24 ms.
 - [Whom a sweep waits for](fleet/sweep.md): A sweep ends on a sure majority, or on every node that is not written off.
+- [Upgrading a real fleet from 0.7.0](fleet/upgrading-from-070.md): Both the documented upgrade and a wrong one lost nothing, but the next scheduled backup destroyed the way back.
 - [Two dead ends: a frozen fleet committee, and a node that knows nobody](fleet/ways-back.md): A frozen fleet committee, and a node that knows nobody.
 - [Witnesses: one replicated ledger for each shard](fleet/witnesses.md): Each shard has one hash-chained ledger, held by a majority of all nodes.
 - [Promise Z: a healthy fleet outlives any zone](fleet/zones.md): One function says which zones are fatal. Orders, the status and a metric all ask it, and a second order says that a fatal zone is intended.
@@ -149,6 +151,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [J8: an order left a roster with no live majority](fleet/bugs/j8-roster-without-a-majority.md)
 - [J9: seven nodes that lost three could never rebuild](fleet/bugs/j9-seven-lose-three.md)
 - [J10: a shard that healed beside a spare learner lost its leader](fleet/bugs/j10-spare-learner.md)
+- [J26: a node that was starved delays the next failover (open)](fleet/bugs/j26-patience-outlasts-starvation.md)
 - [K3: after a power cut, one broken link inside a shard stopped it](fleet/bugs/k3-broken-link-in-a-shard.md)
 - [K4: a node whose witness could not sync was ready and healthy](fleet/bugs/k4-hung-witness.md)
 - [K6: a replica that its shard had left dropped the last good copy of an entry](fleet/bugs/k6-leaver-drops-the-last-copy.md)
@@ -261,6 +264,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Charging bytes before they are decoded](serving/charging-bytes.md): A connection's buffers, lists and time are charged before decoding.
 - [Clients that hold a resource and do nothing](serving/dawdlers.md): Whoever has held a resource idle for longest gives way.
 - [The id of a server-sent event](serving/event-ids.md): Short ids that survive failures.
+- [Why a flood of foundings stopped other tenants](serving/floods-of-foundings.md): A front checked foundings without any bound, and on a crowded machine it made a modest tenant sit out turns for having waited for a core.
 - [Fixed threads for clients](serving/fronts.md): A fixed few threads own the connections, and rest between beats.
 - [Charging memory, disk and work to whoever caused them](serving/isolation.md): Memory, disk and work are charged to whoever caused them.
 - [One home for load control, and a meter on governance](serving/load-control.md): A storm waits for the time that decisions leave, and each older rule was switched off in turn.
@@ -326,6 +330,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A signer's fresh epoch](clients/fresh-epochs.md): A signer makes one read for many approvals.
 - [Readers resume by lineage, and not by dates](clients/lineage.md): A bookmark names its generation by id, with its ancestors' ends and its reader's start, and one function on the node locates it.
 - [Clients that outlive new values](clients/new-values.md): A client is lenient about what it is told, and strict about what it signs.
+- [Switches that are off by default](clients/off-by-default.md): Which switches explain themselves in the code, and the reasons for those that no other entry covers.
 - [What old programs still cost](clients/old-programs.md): A node cannot tell a client of 0.3.0 from one of 0.7.0, so the fence that keeps the first from paying a thief stays.
 - [One runner for every program of a user's](clients/one-runner-of-programs.md)
 - [One watch for every client](clients/one-watch.md)
@@ -336,7 +341,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A long-lived executor reads ahead](clients/reading-ahead.md)
 - [When a client may say "refused"](clients/refusals.md): A refusal that can clear is held back while a copy of the request is unanswered.
 - [One way to replace a file](clients/replacing-files.md): Every program replaces a file through one crate, which syncs its name, keeps its owner, and lets a rewriter lock it.
-- [What left the command line, and what is still written twice](clients/slimming-the-command-line.md): Four pieces became libraries, and the command line went from 13,872 lines to 11,951. The goal of half of 0.7.0's 13,251 is not met, and the executor still has its own copy of one rule and part of another.
+- [What left the command line, and what is still written twice](clients/slimming-the-command-line.md): Four pieces became libraries, and the command line went from 13,872 lines to 11,951. The goal of half of 0.7.0's 13,251 is not met, and the executor still has its own copy of one rule. A later pass left only one verified walk along a chain.
 - [The clients' speed, side by side](clients/speed.md)
 - [`key revoke` stops a key by reports](clients/stopping-a-key.md): What the command sends and in which order, why it no longer guesses who was robbed, and how long 4,000 committees take.
 - [A manual of half the length](clients/the-manual.md): What left the manual, where it went, and why it was not simply deleted.
@@ -498,6 +503,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [What limits five large machines](speed/ceiling.md): What limits five large machines: the loop, and then the wire.
 - [Making governance cheap](speed/cheap-governance.md): Followers take their leader's word for a rotation's signatures, fronts remember sound keys, and strides are applied in sips.
 - [Crowding: a hot committee on a small, shared machine](speed/crowding.md): A node that waits for a core gets larger batches and fewer shards.
+- [Attempts at the disk's row and the loop's](speed/disk-and-loop.md): Six changes to the product and eleven other ways to sync gained at most 1% each. The disk's row is the price of two syncs, and the loop has no large part left.
 - [The figures of earlier releases](speed/earlier-figures.md): The manual's figures for 0.2.0 to 0.7.0, as they stood.
 - [The first working version](speed/first-working.md): The version against which later ones are measured.
 - [Huge pages for a busy node](speed/huge-pages.md): Huge pages for a busy node's whole heap.
@@ -520,9 +526,10 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 
 ## Checking
 
-- [Security advisories, at 0.1.0](testing/advisories.md): The dependencies of 0.1.0, checked against known advisories.
+- [Security advisories](testing/advisories.md): The locked dependencies, checked against known advisories.
 - [Seeds that can find what reviews found](testing/aimed-draws.md): Growth, moves, last copies and lost segments, drawn by the seeds.
 - [A custody firm's jobs, from the manual alone](testing/a-custody-firm.md): A newcomer to the project explained the promises back, did a firm's four jobs, and tried to get wrong results from rules, passkeys, wallets and plans. The service gave none. The command line gave two, and both are mended.
+- [A custody firm's jobs again, after the manual was rewritten](testing/a-custody-firm-again.md): A second newcomer did all four jobs without reading any source. Three needed no mend. In the fourth, the guide's payment script silently left one of two approvals unpaid.
 - [Checking every answer at 700,000 requests a second](testing/checker.md): Each answer under load is held between two bounds, with no search.
 - [Checking references, holds and alarms from outside](testing/checking-references-from-outside.md): The outside check's rules for references, holds and alarms.
 - [Checking R and F from outside](testing/checking-r-and-f-from-outside.md): Allowances come from what the check did, never from what the service says.
@@ -537,6 +544,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Hostile rounds: retention, locks, the feed, restores and references](testing/hostile-rounds-history.md): The same for retention, locks, the feed, restores and references.
 - [Checking losses and safe defaults from outside](testing/losses-from-outside.md): Real fleets went through rollbacks, forks and restores beside wrong clocks, with every kind of reader. An export and both watches had a fault each.
 - [The seeds that failed, and why](testing/open-seeds.md): The cause of each rare seed that failed.
+- [All planted bugs of 0.8.0, from one build](testing/planted-bugs-in-full.md)
 - [Requests at their limits](testing/requests-at-their-limits.md): Small nodes under every request at its limits.
 - [Results of the independent check](testing/results-of-the-independent-check.md): What `audit/run` checked on releases before 0.8.0, also under real power cuts.
 - [Model-checking rollbacks](testing/rollback-model.md): The rollback protocol has a model that was written apart from the code.
@@ -544,10 +552,13 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [The simulator, and what it found](testing/simulator.md): The shipped code runs under seeded faults, and what that found.
 - [Plots, and what the simulator forgave](testing/simulator-plots.md): Plots line up the faults that chance does not.
 - [A suite that is quick and steady on two cores](testing/test-suite.md): How the suite stays quick and steady on two cores.
+- [A second reading of the last changes in 0.8.0](testing/the-last-changes-of-080.md): Five late changes were read against the code that they replaced. We found no wrong answer, one needless refusal and one stricter read.
+- [The last check of release 0.8.0, by a model that wrote none of its features](testing/the-last-check-of-080.md): The final code broke no rule. Before that, a repair that could destroy the last sound copy of an entry was reverted, and two changed tests were tightened.
 - [Trying to get a thief paid](testing/thief-from-outside.md): A model that wrote none of the reports played a stolen key on real processes. It got the thief paid in three ways. Two are fixed, and the third is the design's own rule.
 
 ### Bugs
 
+- [Open: a newcomer cannot read past a founder that reaches only it](testing/bugs/a-newcomer-reads-through-one-founder.md)
 - [Twenty-five places where the documents disagreed](testing/bugs/docs-disagreements.md)
 - [G5: The bench called a full pool a violation](testing/bugs/g5-bench-and-the-pool.md)
 - [G6: The changelog said that clients of 0.2.0 go on working](testing/bugs/g6-changelog-on-0-2-0.md)
