@@ -271,7 +271,7 @@ impl Proposal {
                 self.is_out = true;
                 // Of a loser that the shard no longer holds, it can still tell that it lost.
                 if !self.item.may_be_lost(moment) && !self.item.may_be_dropped(moment) {
-                    self.item.refuse(true, moment.sent)?;
+                    self.item.refuse_as_stale(moment.sent)?;
                 }
                 chain.show_live(live, moment.sent, moment.at)
             }

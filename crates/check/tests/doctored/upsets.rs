@@ -300,6 +300,24 @@ fn no_loss_brings_back_an_open_that_was_too_late() {
 }
 
 #[test]
+fn only_a_loss_of_the_fleet_brings_back_an_unanswered_copy_of_a_stale_proposal() {
+    let rival = Epoch { hash: 201, ..two() };
+    let restored = |was_sent_before, kind| {
+        let mut story = Story::founded(&one());
+        if was_sent_before {
+            story.add(Fact::Proposing { item: ITEM, terms: terms(1), next: rival.clone().into() });
+        }
+        story.rotate(0, &two(), &[1, 2]);
+        story.propose("", ITEM, 1, &rival, Refused(Refusal::Stale { live: 2 }));
+        story.upset(kind).read(ITEM, proposal(&rival, Interrupted, &[])).clone()
+    };
+    restored(true, FleetLoss).passes();
+    restored(false, FleetLoss).breaks(R);
+    restored(true, Loss).breaks(R);
+    restored(true, Restart).breaks(R);
+}
+
+#[test]
 fn no_loss_brings_back_an_overwritten_open_and_its_epoch() {
     let restored = |sends, kind| {
         let mut story = Story::founded(&one());
