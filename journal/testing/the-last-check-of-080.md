@@ -68,6 +68,7 @@ But the manual said nothing of what that does to the feed, and now it does. We d
 | Three shared openings of the simulator's scripts | The same steps, and one more assertion |
 | The fixture of format 6 finishes 18 items, and resumes a shard in place of rebuilding it | The five older fixtures are judged as before |
 | Python's slow look, a removed node that serves, a sweep of removed voters, a rotation without gossip, a fallback read's write-back, and a retired fleet key | Each is as strict as before, or stricter |
+| After seed 170048173, the checker lets a rollback of the fleet bring back a proposal that was refused as stale | It is more lenient, and the old rule was wrong. R does not hold under such a rollback, and disks from before the refusal cannot know of it. The excuse needs both that rollback and an unanswered earlier copy. The bench above ran with the old rule |
 | The guide's payer, the pins, the timeline and a moved mutant | Only names and places changed |
 
 ## What is promised, and what the check does not judge
