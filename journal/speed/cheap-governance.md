@@ -96,3 +96,20 @@ The aim for bystanders is three times calm, and they get four to seven times. A 
 4. A leader's loop still builds its tables anew whenever a front is waiting to add one to the cache.
 
 **On a crowded machine a storm still holds everyone up.** At a load of 150, a sixth of this storm's rate kept reads waiting for 6 s, with a backlog at the leaders. We suspect that the meter hardly acts there, since slow commits count only while a loop *runs* for half its time. That was not traced.
+
+## The meter and the host were not to blame
+
+We had put the slow runs down to a host that withheld CPU. That was wrong. In a later sitting it withheld 6 s in 148, and seed 1 was as slow. Each row is one run of `rivals.toml` with that seed and one change, in ms.
+
+| Change | Loops' time running | Mean commit | Bystanders | Proposals' p99 | Rotations' p99 |
+|---|---:|---:|---:|---:|---:|
+| None | 86 to 90% | 18 | 113 | 2,212 | 2,261 |
+| The meter counts slow commits at half | 90 to 93% | 22 | 102 | 2,294 | 2,310 |
+| It counts them at 0.3, and its own node's delay three times | 91 to 93% | 16 | 231 | 1,532 | 1,548 |
+| The beat is twice as long, which raised calm from 15 to 24 | 82 to 88% | 20 | 107 | 1,655 | 1,737 |
+| No handover for lack of CPU, and no detours by clients | 88 to 94% | 19 | 109 | 1,696 | 1,647 |
+
+The first run had no handover either, so the last row is mostly a measure of the noise. None was taken. Seed 2 with no change gave 131, 78 and 717.
+
+**The storm asks for about all that the loops have.** Governance then waits at the meter, as it should, and a shortfall of a few percent for several seconds is its whole p99. Bystanders wait for loops that are 90% busy, about six times in each commit.
+A profile of the loops there was flat: copies 5.3%, and no other function over 3%. So no setting of load control can meet both aims. That takes the first two steps [above](#what-is-left), each of which changes the log's format.
