@@ -1,6 +1,6 @@
 # Why a flood of foundings stopped other tenants
 
-> A front checked foundings without any bound, and on a crowded machine it made a modest tenant sit out turns for having waited for a core.
+> A front checked foundings without any bound, and on a crowded machine it made a modest tenant sit out turns for having waited for a core. Both are mended, but the gain in waits is not clear of the noise.
 
 ## The problem
 
@@ -69,4 +69,20 @@ Then seven clusters of a release build ran side by side on a quiet 32-core machi
 On crowded cores the flood now costs the neighbour up to twice its p99, where the earlier try cost 2.6 to 8.3 times. Neither change was enough alone in every run. To multiply the throttle's prices gained nothing, but no crowded run got past its foundings.
 
 **With no strangers, nothing was gained.** The flood then reached its rotations, and finished 22,697 requests against 6,140. It and its generator took much of the four cores, and the neighbour's p99 was nearly five times calm.
-So a flood no longer stops a bystander, but it still slows one.
+
+## Against the true old build
+
+The same method then compared release builds of `b63dce23` and `f8557b0a`, with eight clusters side by side.
+
+| Busy loops | No flood | Before | After |
+|---:|---|---|---|
+| 24 | 155; 281 | 285; 786; 1,073 | 289; 307; 418 |
+| 40 | 489; 877 | 377; 463; 508 | 449; 506; 606 |
+| None | 20; 34 | 69; 111; 145 | 85; 127; 145 |
+
+**Only the first row shows a gain.** With no strangers the flood itself finished about 21,000 requests, against 8,000. The longest stalls above were the earlier try's, and the old build did not reach them here.
+
+On the shared machine, at a load of 59 to 76, the new build was worse in four pairs of four: 537, 1,081, 950 and 1,172 ms, against 422, 979, 606 and 537, and 143 to 307 with no flood.
+That set a development build against a release build, so it is unfair, but it was not repeated fairly.
+
+So the tests show that the work is now bounded, and the aim that a flood slows no bystander is still missed. In every run the flood's generator shared the nodes' cores, and we did not separate its part. We would do that next, and then try a lower rate.

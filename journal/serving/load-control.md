@@ -126,3 +126,22 @@ That conclusion was wrong for a machine without IFMA: see [Making governance che
 Slow commits count as a backlog only while the loop runs for half its time, which it never does on a crowded machine. "Meter a storm by slow commits on a crowded machine too" also counted them, for governance alone, whenever the loop never slept.
 We ran a tenth of the rivals' storm beside 500 decisions a second, at a load of about 100, in three pairs. The p99 of reads was 7.4, 8.5 and 5.7 s without it, and 11.6, 26.6 and 0.5 with it. The machine was far less busy in that last run.
 That is no gain, so it was reverted. The meter's least rate, over ten fronts, is about all that such a storm asks for.
+
+## Retrying clients, alone on the machine
+
+The runs that kept 67 to 85% had shared the machine with a second cluster. These had it alone, with five cores for the nodes and 90,000 decisions a second offered. Offered 32,000, `f8557b0a` carried 29,842, which we take as its best rate.
+
+| Build and clients | Carried | Share of the best | Opens refused each second | Elections | Votes' p99, ms |
+|---|---:|---:|---:|---:|---:|
+| An earlier sitting; they drop | 28,950 | 97% | 62,649 | 0 | 897 |
+| They retry | 29,544 | 99% | 29,609 | 1 | 1,425 |
+| And a refused open keeps its place in the window for 20 ms | 28,598 | 96% | 26,875 | 3 | 2,130 |
+| And the least window is 64 opens, not 4 | 31,085 | 104% | 73,019 | 0 | 1,475 |
+| `f8557b0a`; they retry, seed 1 | 24,578 | **82%** | | 18 | 4,948 |
+| Seed 2 | 31,920 | 107% | | 7 | 1,212 |
+| Seed 3 | 26,539 | **89%** | | 13 | 4,555 |
+
+We had guessed that nodes spend their time refusing retries. That was wrong: retrying clients are refused half as often. Neither change to the window beat the noise. Their code is in "Add switches for paired runs of the beat, handovers and the opens' window".
+
+The two runs that missed 90% had the most elections. We suspect handovers for lack of CPU, which gain nothing among nodes that share their cores, but they could as well be an effect. That is the next thing to switch off.
+With retries, 57,000 to 95,000 decisions also expired in each run, against about 240 without.

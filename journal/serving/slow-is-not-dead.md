@@ -102,3 +102,8 @@ The bench counts every rise of a term. We repeated those ten minutes twice, at l
 While the bench founded its committees, three loops waited for a core for 93 to 98% of their time, and each handed a shard to a node with room. Two shards went home within a second. The third went home after four minutes, and that was the one counted.
 A shard returns only once its preferred leader has room. No peer fell silent and no node called itself slow, so no leader was lost. That rule stays, since [it spares a starved node seconds](load-control.md#each-older-rule-switched-off).
 The earlier runs kept no logs, so we only infer that theirs were the same.
+
+## The release's code
+
+Seed 1 on `f8557b0a` had a calm of 20 to 24 ms. Its first second, and its worst later one, were 27 and 32 for a kill, 48 and 39 for a wipe, 225 and 31 for a pause, and 253 and 36 for a cut.
+Slow syncs gave 206 and **50**, and starvation **346** and **87**. The host withheld 16 s of CPU during the last three runs. Those misses were not traced.

@@ -113,3 +113,6 @@ The first run had no handover either, so the last row is mostly a measure of the
 
 **The storm asks for about all that the loops have.** Governance then waits at the meter, as it should, and a shortfall of a few percent for several seconds is its whole p99. Bystanders wait for loops that are 90% busy, about six times in each commit.
 A profile of the loops there was flat: copies 5.3%, and no other function over 3%. So no setting of load control can meet both aims. That takes the first two steps [above](#what-is-left), each of which changes the log's format.
+
+The release's code (`f8557b0a`) then ran with seeds 1 to 3, and a calm of 15 to 17. Bystanders had 176, 126 and 63, proposals 453, 2,458 and 62, and rotations 496, 2,540 and 87. All 7,500 executed, and nothing was refused.
+So the slow runs do not follow the seed, and the differences in the table are noise. One run of `newcomers.toml` gave 118, 819 and 836.
