@@ -111,6 +111,22 @@ For the slow link we also thought of counting a round trip of 800 ms as 800 ms o
 
 With these cures, near `cb44f9fa`, none of 10,000 seeds from 160000000 fails. At the earlier rate one or two would have, so that alone shows little.
 
+## The last run of 0.8.0
+
+Of the 100,000 seeds from 170000000 to 170099999 at `06be4e2e`, 99,993 passed and seven failed. Each was replayed and traced.
+The aim was no wrong answer, and the run missed it: two seeds contradict the manual. Neither lost data, approved anything or ran a request twice.
+One more stalled for good, two were slow, and two were the judges' faults. The service was not changed for any of them, so all but 170048173 still fail.
+
+| Seed | Whose fault | Cause | What became of it |
+|---|---|---|---|
+| 170026369 | Product, a wrong refusal | Under slow clocks, a second restore drew a lost generation's number. A vote on a lost proposal then got `no_such_item` instead of `interrupted` | It is part of [B20](../consensus/bugs/b20-generation-repeats.md) |
+| 170009876 | Product, a wrong freeze | A report named a pardon that a restore had lost. It counted after a new pardon in an epoch of the same number | [C25](../rules/bugs/c25-a-report-outlives-a-pardon.md) |
+| 170092751 | Product, a stall | A voter that could not start never asked the stand-in that had its lost entries | [J28](../fleet/bugs/j28-a-repair-overlooks-a-stand-in.md) |
+| 170092192 | Product, slow | Opens with references waited for a new leader's backlog of checkpoints | [J27](../fleet/bugs/j27-a-successor-with-checkpoints-to-store.md) |
+| 170027367 | Product, slow | A follower that had been starved refused polls, so an election took 1.7 s | [J26](../fleet/bugs/j26-patience-outlasts-starvation.md) |
+| 170048173 | Judge | A proposal was committed and not yet answered when all disks were copied. A power cut with one old disk dropped it, and its retry was refused as `stale`. Then every disk went back, and it read `interrupted`. Promise R does not reach that far | The checker allows that after a rollback of the fleet, if another copy was unanswered (`712b4a3c`). A second model checked the change. The manual had allowed it of a proposal that "went stale", and now names the refusal too |
+| 170076192 | Judge | Old disks left no replica with a shard's history. So a page passed over an outcome and told of a `loss`, as promise O asks. A later rollback brought that history back, and the judge holds that a reader is owed all that the shard has in the end | The judge is unchanged, since an excuse for what follows a `loss` could hide a real omission |
+
 ## Not mended
 
 Of 100,000 seeds at f028d34, eight failed. Three are above. These five were traced, and not mended then. The first was the gravest.
@@ -120,7 +136,7 @@ Of 100,000 seeds at f028d34, eight failed. Three are above. These five were trac
 | 31800321 | Product | Five of eleven nodes were written off, and an order then removed two *living* ones. It was accepted, though it left four standing in a roster of nine, which can witness nothing. The moves hung. After the next power cut no sweep could end, so no shard served and no further order could be given. At first only `fleet remove` refused this | **Mended since,** as [J8](../fleet/bugs/j8-roster-without-a-majority.md): the node where the order enters refuses it. A write-off that races the order gains nothing, since silent nodes count against the majority too. `six_nodes_of_eleven_cannot_remove_two_of_their_own` has this schedule and that race, and fails without the check |
 | 30900390 | Simulator, and a gap in the product | A node lost the segment with entries 5 to 23, and the other two voters were wiped. It stayed unready and advised `--give-up-history`, as documented, but the simulator's operator knows only the other two ways to give up. With that step added, the seed passes. Meanwhile the node leads, and says `busy` of a certificate: of a lost run of entries, only the first counts as lost | The operator has since learned that step |
 | 31601743 | Judge | Entry 3 rotted after its node had started and read it. The node waited for entry 12, which nobody had. After 20 s the judge opened a copy of the disk, found entry 3 too, and blamed the node for damage that it had not yet met. Given 40 s, the node repairs it and the seed passes | Have the operator wait for a pass of the scrubber |
-| 30902485 | Product | A leader's disk stuck, and consensus handed over by itself, to the first voter with every entry. Unlike the rebalancer it does not know who is catching up. That voter had just had a full disk for 130 s, and its stored checkpoints were 100 entries behind. Its index waits for them, so an open with a reference waited too, for 720 ms when the judge stopped it. We first guessed that another shard's checkpoint hid the backlog; it did not | Let the host tell consensus which successors to prefer |
+| 30902485 | Product | A leader's disk stuck, and consensus handed over by itself, to the first voter with every entry. Unlike the rebalancer it does not know who is catching up. That voter had just had a full disk for 130 s, and its stored checkpoints were 100 entries behind. Its index waits for them, so an open with a reference waited too, for 720 ms when the judge stopped it. We first guessed that another shard's checkpoint hid the backlog; it did not | Let the host tell consensus which successors to prefer. It is now [J27](../fleet/bugs/j27-a-successor-with-checkpoints-to-store.md) |
 | 31601808 | Judge | In a growth, founders 2 and 3 missed it, 1 lost its list of peers, 0 and 4 were wiped, destroyed and written off, and the later nodes were cut off. [promises.md](../../docs/promises.md) lists that case, whose twin is a fleet that never grew. The simulator's bounds do not know it, so it reports P1 | Teach the bounds that case |
 
 Of 100,000 more at `ea2da43`, three fail:

@@ -1,9 +1,13 @@
 //! The schedules of random seeds that once stalled.
 
 use crate::script::Script;
+use quorate_core::{LOG_DIR, give_up};
 use quorate_protocol::fleet::Order;
+use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Choice, Reply, Request, Topic};
-use quorate_sim::{Scenario, World, node, operator};
+use quorate_sim::{Lane, Scenario, World, node, operator};
+use quorate_store::Disk;
+use std::sync::Arc;
 
 #[test]
 fn a_leader_whose_slow_disk_only_searches_for_references_hands_over() {
@@ -21,6 +25,81 @@ fn a_leader_whose_slow_disk_only_searches_for_references_hands_over() {
         let took_ms = script.world.now() - began;
         assert!(took_ms < 2000, "it took {took_ms} ms");
     }
+}
+
+#[test]
+#[should_panic(expected = "open bug J27: ")]
+fn a_successor_that_has_checkpoints_to_store_does_not_hold_up_references() {
+    let [usual_ms, took_ms] = [0, 700].map(|lag_ms| {
+        let mut scenario = Scenario { sync_ms: 50, ..Scenario::calm(5, 5, 2) };
+        (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (300, 500);
+        let mut script = Script::new(scenario);
+        script.turn_to(0);
+        let [leader, next, other, ..] = script.replicas(0)[..] else { panic!("five replicas") };
+        for (prefix, count, lag_ms) in [("w", 300, lag_ms), ("x", 15, 0)] {
+            script.world.machine(next).slow_lanes_ms.insert(Lane::Background, lag_ms);
+            for number in 0..count {
+                script.ended(other, &format!("{prefix}/{number}"), Choice::Approve);
+                script.world.sleep(300);
+            }
+        }
+        let item = script.refer(other, "last", "pay");
+        script.wipe_disks(&[leader]);
+        script.world.start(leader);
+        let began = script.world.now();
+        assert!(matches!(script.insist(other, item.request), Ok(Reply::Opened(_))));
+        script.world.now() - began
+    });
+    assert!(usual_ms < 1500, "it took {usual_ms} ms");
+    assert!(took_ms < 1500, "open bug J27: it took {took_ms} ms instead of {usual_ms}");
+}
+
+/// The voter cannot read its membership, and the absent one left before there was a stand-in.
+#[test]
+#[should_panic(expected = "open bug J28: ")]
+fn a_voter_that_cannot_start_repairs_its_log_from_a_stand_in() {
+    let mut scenario = Scenario { has_one_zone: true, ..Scenario::calm(6, 3, 1) };
+    (scenario.tuning.heal_after_ms, scenario.tuning.checkpoint_ms) = (1500, 300);
+    (scenario.tuning.spare_log_bytes, scenario.tuning.consensus.tail_bytes) = (0, 0);
+    scenario.tuning.segment_bytes = 8192;
+    let mut script = Script::new(scenario);
+    let [leader, absent, voter] = script.replicas(0)[..] else { panic!("three replicas") };
+    script.approved(leader);
+    script.world.sleep(2000);
+    script.world.lost_pieces = 1.0;
+    script.world.machine(voter).slow_lanes_ms.insert(Lane::Background, 600_000);
+    script.world.kill(absent);
+    script.world.sleep(5000);
+    let items = [(); 100].map(|()| script.approved(leader));
+    script.world.sleep(500);
+    let commit = |id| Some(script.world.replica(id, 0)?.commit_index());
+    let spares = script.others(&[leader, absent, voter]);
+    assert!(spares.into_iter().any(|id| commit(id) == commit(voter)), "no stand-in keeps up");
+
+    [leader, voter].into_iter().for_each(|id| script.world.kill(id));
+    script.world.lost_pieces = 0.0;
+    script.world.machine(voter).slow_lanes_ms.clear();
+    let disk = script.world.machine(voter).disk.clone();
+    let is_segment = |it: &String| it.starts_with(&format!("{LOG_DIR}/0")) && it.ends_with(".log");
+    let lost = disk.files().into_iter().map(|it| it.0).filter(is_segment).rev().skip(1);
+    lost.for_each(|path| disk.remove(&path).unwrap());
+    script.start(&[absent, voter]);
+    let damaged = |script: &mut Script| {
+        script.world.sleep(30_000);
+        script.world.metrics(voter).unwrap().health.damaged
+    };
+    let unaided = damaged(&mut script);
+
+    script.order(absent, Order::WriteOff { nodes: [leader].into() }).unwrap();
+    script.world.kill(voter);
+    give_up::log(Arc::new(disk), 0).unwrap();
+    script.start(&[voter]);
+    assert_eq!(damaged(&mut script), 0);
+    for item in items {
+        let Ok(Reply::Opened(opened)) = script.insist(absent, item.request) else { panic!() };
+        assert_eq!(opened.tally.outcome, Outcome::Approved);
+    }
+    assert!(unaided == 0, "open bug J28: {unaided} records stay damaged");
 }
 
 /// Founder 2 reaches only the newcomers, so it cannot have the founders witness anything.
