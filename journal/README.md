@@ -152,6 +152,8 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [J9: seven nodes that lost three could never rebuild](fleet/bugs/j9-seven-lose-three.md)
 - [J10: a shard that healed beside a spare learner lost its leader](fleet/bugs/j10-spare-learner.md)
 - [J26: a node that was starved delays the next failover (open)](fleet/bugs/j26-patience-outlasts-starvation.md)
+- [J27: a new leader with checkpoints to store holds up references (open)](fleet/bugs/j27-a-successor-with-checkpoints-to-store.md)
+- [J28: a replica that cannot start does not ask a stand-in for its entries (open)](fleet/bugs/j28-a-repair-overlooks-a-stand-in.md)
 - [K3: after a power cut, one broken link inside a shard stopped it](fleet/bugs/k3-broken-link-in-a-shard.md)
 - [K4: a node whose witness could not sync was ready and healthy](fleet/bugs/k4-hung-witness.md)
 - [K6: a replica that its shard had left dropped the last good copy of an entry](fleet/bugs/k6-leaver-drops-the-last-copy.md)
@@ -264,7 +266,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Charging bytes before they are decoded](serving/charging-bytes.md): A connection's buffers, lists and time are charged before decoding.
 - [Clients that hold a resource and do nothing](serving/dawdlers.md): Whoever has held a resource idle for longest gives way.
 - [The id of a server-sent event](serving/event-ids.md): Short ids that survive failures.
-- [Why a flood of foundings stopped other tenants](serving/floods-of-foundings.md): A front checked foundings without any bound, and on a crowded machine it made a modest tenant sit out turns for having waited for a core.
+- [Why a flood of foundings stopped other tenants](serving/floods-of-foundings.md): A front checked foundings without any bound, and on a crowded machine it made a modest tenant sit out turns for having waited for a core. Both are mended, but the gain in waits is not clear of the noise.
 - [Fixed threads for clients](serving/fronts.md): A fixed few threads own the connections, and rest between beats.
 - [Charging memory, disk and work to whoever caused them](serving/isolation.md): Memory, disk and work are charged to whoever caused them.
 - [One home for load control, and a meter on governance](serving/load-control.md): A storm waits for the time that decisions leave, and each older rule was switched off in turn.
@@ -505,6 +507,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Crowding: a hot committee on a small, shared machine](speed/crowding.md): A node that waits for a core gets larger batches and fewer shards.
 - [Attempts at the disk's row and the loop's](speed/disk-and-loop.md): Six changes to the product and eleven other ways to sync gained at most 1% each. The disk's row is the price of two syncs, and the loop has no large part left.
 - [The figures of earlier releases](speed/earlier-figures.md): The manual's figures for 0.2.0 to 0.7.0, as they stood.
+- [The figures of 0.8.0](speed/figures-of-080.md): The release beside 0.7.0 and PostgreSQL. It is cheaper under load, but light loads gain nothing, and an idle node holds more memory.
 - [The first working version](speed/first-working.md): The version against which later ones are measured.
 - [Huge pages for a busy node](speed/huge-pages.md): Huge pages for a busy node's whole heap.
 - [Idle and light nodes](speed/light-nodes.md): An idle shard slows its heartbeats to two a second, and a light node of a large fleet seals every 16 ms.

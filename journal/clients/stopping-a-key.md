@@ -86,6 +86,14 @@ These are single runs of a release build at a load of about 70. The commands are
 | After the check | 185 s | 58 s | 84 s |
 | Before it | 91 s | 31 s | 44 s |
 
+Release 0.8.0 then ran on the same machine when it was nearly idle. Every freeze held.
+
+| Members run it | Last freeze, s after the second began | Both commands, s |
+|---|---|---|
+| Together | 1.1; 1.0; 1.2 | 11.7; 10.4; 10.5 |
+| In turn | 1.2; 1.1; 0.9 | 20.3; 17.9; 15.7 |
+| With two nodes paused, so that 1,045 are away and named | 2.0 | 42.7 |
+
 One cost in the service was read and left: to list one committee's proposals, a shard passes over all that it holds.
 
 ## What checks it

@@ -83,3 +83,10 @@ A second run had a type error, and exited with 1 after `build` and `lint` had fa
 
 `an_interrupted_demo_cleans_up` failed once, because one node refused connections for 30 s. The demo had deleted that node's log, so the cause is inferred and not shown.
 Both tests of the demo set `TMPDIR`, which gave them a cursor of ports of their own, at a random place. Another test's cluster could then be given the same port. They now link to the shared cursor.
+
+## Release 0.8.0 on two cores
+
+A minimal Debian with only Rust and a C compiler ran the README's commands at `b63dce23`, on two cores of a busy machine. The demo passed after 19 minutes of building. `.ci/test` installed what it needed, and built for about 40 more.
+
+Fifteen tests then failed at once, by our own fault. To avoid the clash of ports above, we had mounted the host's cursor into that system. Just those tests make a hard link to it, which cannot cross a mount.
+We stopped the run, updated the clone to the release's code, and rebuilt it on ten cores to save time. With a loopback of its own and no such mount, all 2,159 tests passed on two cores in 33 minutes.
