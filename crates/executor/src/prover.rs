@@ -111,8 +111,7 @@ impl<'a, H: Host> Prover<'a, H> {
 
     fn word_of(&self, past: &Past) -> Word {
         let live = past.live();
-        let (number, generation) = (live.number(), self.generations.borrow()[&live.committee()]);
-        Word { number, hash: live.hash(), is_frozen: live.config().frozen, generation }
+        Word::of(live, self.generations.borrow()[&live.committee()])
     }
 
     fn keep(&self, past: Past) -> Arc<Past> {

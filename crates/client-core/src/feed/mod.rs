@@ -7,7 +7,9 @@
 mod checked;
 mod payer;
 mod place;
+mod word;
 
 pub use checked::{CheckedPage, Notes, why_gone};
-pub use payer::{LOOK_EVERY_MS, Page, Payer, PayerOptions};
+pub use payer::{Page, Payer, PayerOptions};
 pub use place::{Bookmarks, FeedOptions, Place};
+pub use word::{LOOK_EVERY_MS, Wait, Word};

@@ -1,4 +1,4 @@
-//! Which approval may be paid when: promise S, for every library.
+//! The libraries' queue of approvals, which hands each over when its [`Word`] allows.
 //!
 //! A payer acts on a page and then saves its place. So the committee is read just before a page is
 //! handed over, and a freeze stops the very next payment. An approval that a freeze holds is named in
@@ -7,16 +7,13 @@
 //! Each method changes its state only after its last read, so a failed or dropped call loses nothing.
 
 use super::checked::{CheckedPage, Entry, Notes, approval};
-use super::{FeedOptions, Place};
+use super::{FeedOptions, LOOK_EVERY_MS, Place, Wait, Word};
 use crate::{Committee, Committees, Error, Reader, Service, VerifiedCertificate};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, FeedQuery, Selection};
 use quorate_protocol::{Clearance, Failure, Millis, Name, ShardId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-
-/// How often a committee that is owed is asked whether it has thawed.
-pub const LOOK_EVERY_MS: Millis = 1000;
 
 /// How much a [`Payer`] hands over.
 #[derive(Debug, Clone, Copy)]
@@ -136,12 +133,14 @@ impl Payer {
             BTreeMap::from_iter(approvals.map(|it| (it.committee.name(), it.committee.clone())));
         to_read.retain(|name, _| !self.owes(shard, name) && !self.silent.contains(name));
 
-        let mut has_lost = false;
+        let mut waits = BTreeMap::new();
         for (name, committee) in &to_read {
             let read = self.refresh(reader, committee, shard, bookmark).await;
             self.silent.extend(matches!(read, Err(Error::Failure(_))).then_some(*name));
-            has_lost |= read?;
+            waits.insert(*name, read?);
         }
+        let has_lost = waits.values().any(|it| *it == Some(Wait::Feed));
+        to_read.retain(|name, _| waits[name] != Some(Wait::Thaw));
 
         let rest = &mut self.in_hand[0];
         let mut page = Page { shard, notes: std::mem::take(&mut rest.notes), ..Page::default() };
@@ -192,13 +191,13 @@ impl Payer {
         let mut page = Page { shard, ..Page::default() };
         match approval(reader, &committee, id).await? {
             Ok(certificate) => {
-                let has_lost = self.refresh(reader, &committee, shard, bookmark).await?;
+                let wait = self.refresh(reader, &committee, shard, bookmark).await?;
                 match certificate.clearance(&committee.head()) {
                     // The feed's next page tells of the loss, which must come first.
-                    _ if has_lost => return Ok(None),
-                    Some(Clearance::Frozen) => return Ok(None),
+                    _ if wait == Some(Wait::Feed) => return Ok(None),
                     Some(Clearance::Revoked) => page.held.push((certificate, Clearance::Revoked)),
-                    _ => page.certificates.push(certificate),
+                    Some(Clearance::Clear) if wait.is_none() => page.certificates.push(certificate),
+                    _ => return Ok(None),
                 }
             }
             Err(cause) => page.notes.gap = Some(cause),
@@ -217,21 +216,23 @@ impl Payer {
         self.places.get(&shard).is_some_and(|it| it.owed.contains_key(name))
     }
 
-    /// Reads the live epoch. Returns whether there was a loss since `after`, which may have taken a freeze.
+    /// Reads the live epoch. It asks the feed at once, so [`Wait::Feed`] here means a loss since `after`.
     async fn refresh(
         &self,
         reader: &Reader<impl Service>,
         committee: &Committee,
         shard: ShardId,
         after: Bookmark,
-    ) -> Result<bool, Error> {
-        if reader.live(committee).await?.generation == after.generation {
-            return Ok(false);
+    ) -> Result<Option<Wait>, Error> {
+        let generation = reader.live(committee).await?.generation;
+        let wait = Word::of(&committee.head(), generation).wait(Some(&after));
+        if wait != Some(Wait::Feed) {
+            return Ok(wait);
         }
         let (selection, after) = (self.selection.clone(), Some(after));
         let query = FeedQuery { shard, selection, after, ..FeedQuery::default() };
         let loss = reader.service.gap(query).await?.filter(|it| *it == GapCause::Loss);
-        self.pass(shard, loss).map(|()| loss.is_some())
+        self.pass(shard, loss).map(|()| loss.and(wait))
     }
 
     fn pass(&self, shard: ShardId, gap: Option<GapCause>) -> Result<(), Error> {

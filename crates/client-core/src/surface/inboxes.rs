@@ -3,6 +3,7 @@
 use super::items::Item;
 use super::task::Host;
 use super::{READS_AT_ONCE, VERIFIER, newer};
+use crate::feed::why_gone;
 use crate::guards::{self, Objection};
 use crate::{Committees, Error, Reader, lock};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -94,9 +95,7 @@ impl Inbox {
             let now = reader.certificate(&self.committees.get(reader, *name).await?, *id).await;
             match now {
                 // It has ended so long ago that it was dropped, or has been lost.
-                Err(Error::Failure(Failure::Refused(
-                    Refusal::PastRetention | Refusal::Interrupted | Refusal::NoSuchItem,
-                ))) => {}
+                Err(Error::Failure(why)) if why_gone(&why).is_some() => {}
                 Ok(now) if now.outcome != Outcome::Open => {}
                 now => heard.items.push(now?.into()),
             }

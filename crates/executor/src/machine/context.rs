@@ -7,7 +7,7 @@ use super::{Census, Effect, Probes, Rules, Stay};
 use crate::record::{Approval, Hold, Obstacle, Record};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, Outcomes};
-use quorate_protocol::{Generation, Id, Millis, Name, ShardId};
+use quorate_protocol::{Id, Millis, Name, ShardId};
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::rc::Rc;
 
@@ -140,11 +140,6 @@ impl Context {
             self.ledger.note_loss(shard);
         }
         may_pass
-    }
-
-    /// Whether the feed's reader is in this generation of the shard, and so has passed any loss before it.
-    pub fn has_read(&self, shard: ShardId, generation: Generation) -> bool {
-        self.ledger.bookmarks().get(&shard).is_none_or(|it| it.generation == generation)
     }
 
     pub fn pass_gone(&mut self, committee: Name, id: Id) -> bool {

@@ -3,6 +3,7 @@
 use super::context::{Context, Counter, Intake};
 use super::{Answer, Effect, PATIENCE, Probes, Proofs, Proven, Rules, Trouble, Word};
 use crate::record::{Approval, Backlog, Hold, Key, Obstacle, Record};
+use quorate_client_core::feed::{LOOK_EVERY_MS, Wait};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, Ending, Outcomes};
 use quorate_protocol::{Generation, Id, Millis, Name, ShardId};
@@ -12,8 +13,7 @@ use std::mem;
 /// A payment that keeps failing is tried after the first, and then after twice as long each time.
 const FIRST_PAUSE: Millis = 500;
 const LONGEST_PAUSE: Millis = 60_000;
-/// How often a lane looks whether a freeze has ended or a pin has come. Many lanes share this rate.
-const LOOK_EVERY: Millis = 1000;
+/// The lanes that look whether a freeze has ended or a pin has come share this rate.
 const LOOKS_PER_SECOND: usize = 500;
 /// Strangers can found more committees than a log should name.
 const STRANGERS_NAMED: usize = 20;
@@ -365,7 +365,7 @@ impl Lane {
     /// first, so what follows an approval that was still there may have gone since. So may anything, in a
     /// generation that began after the feed was read.
     fn check_leave(&self, cause: GapCause, cx: &mut Context) {
-        let is_unread = |word: Word| !cx.has_read(self.shard(cx), word.generation);
+        let is_unread = |word: Word| word.is_beyond(cx.ledger.bookmarks().get(&self.shard(cx)));
         if cause == GapCause::Retention && self.has_proven
             || cx.is_closing && self.judge.is_some_and(is_unread)
         {
@@ -430,12 +430,10 @@ impl Lane {
     }
 
     fn act_on(&mut self, word: Word, cx: &mut Context) {
-        if word.is_frozen {
-            return self.meet(Obstacle::Frozen(word.number), cx);
-        }
-        // The shard may have lost a freeze or a revocation, and only its feed tells of a loss.
-        if !cx.has_read(self.shard(cx), word.generation) {
-            return self.wait_for_reader(cx);
+        match word.wait(cx.ledger.bookmarks().get(&self.shard(cx))) {
+            Some(Wait::Thaw) => return self.meet(Obstacle::Frozen(word.number), cx),
+            Some(Wait::Feed) => return self.wait_for_reader(cx),
+            None => {}
         }
         if matches!(self.obstacle(), Some(Obstacle::Unpinned | Obstacle::Frozen(_))) {
             self.set_obstacle(None, cx);
@@ -578,7 +576,7 @@ impl Lane {
             cx.note(format!("HELD: every approval of {}, which is {obstacle}", self.committee));
         }
         let alike = cx.alike(&Some(obstacle.clone())).map_or(0, |count| *count);
-        let pause = LOOK_EVERY * (1 + alike / LOOKS_PER_SECOND) as Millis;
+        let pause = LOOK_EVERY_MS * (1 + alike / LOOKS_PER_SECOND) as Millis;
         self.rest(obstacle, self.tries_again(cx).then_some(pause), cx);
     }
 

@@ -25,10 +25,10 @@ use crate::record::{Changes, Floor, Hold, Key, Obstacle, Order, Record};
 use context::{Context, Intake};
 use lane::Lane;
 use quorate_client::Bookmarks;
-use quorate_crypto::Hash;
+pub use quorate_client_core::feed::Word;
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, Ending, Outcomes};
-use quorate_protocol::{EpochNumber, Generation, Id, Millis, Name, ShardId};
+use quorate_protocol::{Id, Millis, Name, ShardId};
 use std::collections::{BTreeSet, HashMap};
 
 /// How long anything may keep others waiting, and the age at which a live epoch is read again.
@@ -87,16 +87,6 @@ pub enum Effect {
     Probe,
     /// Tell the operator.
     Note(String),
-}
-
-/// What matters here of a committee's verified live epoch.
-#[derive(Debug, Clone, Copy, PartialEq)]
-pub struct Word {
-    pub number: EpochNumber,
-    pub hash: Hash,
-    pub is_frozen: bool,
-    /// Its shard's, when it was read.
-    pub generation: Generation,
 }
 
 /// The approvals that a skip may mean, while it finds out which. None of them runs meanwhile.

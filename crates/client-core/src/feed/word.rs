@@ -1,0 +1,56 @@
+//! When a payment may start: promise S, for the libraries' [`Payer`](super::Payer) and for the executor.
+//!
+//! Each keeps its own queue, one in a line of text and one in a database. Just before either starts an
+//! approval, new or held since a freeze, it reads the committee and asks [`Word::wait`].
+
+use quorate_crypto::Hash;
+use quorate_protocol::stream::Bookmark;
+use quorate_protocol::{Epoch, EpochNumber, Generation, Millis};
+
+/// How often a committee that is owed is asked whether it has thawed.
+pub const LOOK_EVERY_MS: Millis = 1000;
+
+/// What a payer needs of one read of a committee's verified live epoch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Word {
+    /// The epoch's number.
+    pub number: EpochNumber,
+    /// Its hash. What another epoch found to rest on no revoked key must be judged again.
+    pub hash: Hash,
+    /// Whether it is frozen.
+    pub is_frozen: bool,
+    /// Its shard's, when it was read.
+    pub generation: Generation,
+}
+
+/// What all of a committee's approvals wait for. They keep their order meanwhile.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Wait {
+    /// The end of a freeze, which may also revoke a key that they rest on.
+    Thaw,
+    /// The feed's account of a new generation. The shard may have lost a freeze or a revocation, and
+    /// only its feed tells of a loss.
+    Feed,
+}
+
+impl Word {
+    /// That of a read in which `live` was the live epoch.
+    pub fn of(live: &Epoch, generation: Generation) -> Self {
+        let is_frozen = live.config().frozen;
+        Self { number: live.number(), hash: live.hash(), is_frozen, generation }
+    }
+
+    /// Nothing, if an approval that rests on no revoked key may start now. `feed` is how far the payer
+    /// has read this shard's feed.
+    pub fn wait(&self, feed: Option<&Bookmark>) -> Option<Wait> {
+        match self.is_frozen {
+            true => Some(Wait::Thaw),
+            false => self.is_beyond(feed).then_some(Wait::Feed),
+        }
+    }
+
+    /// Whether a loss may lie between the payer's place in the feed and this read.
+    pub fn is_beyond(&self, feed: Option<&Bookmark>) -> bool {
+        feed.is_some_and(|it| it.generation != self.generation)
+    }
+}
