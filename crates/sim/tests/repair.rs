@@ -2,6 +2,10 @@
 
 #[path = "scripts/script.rs"]
 mod script;
+#[path = "repair/sound_fleets.rs"]
+mod sound_fleets;
+#[path = "repair/vetting.rs"]
+mod vetting;
 
 use quorate_core::{Stop, give_up};
 use quorate_protocol::fleet::Order;

@@ -78,7 +78,7 @@ pub use repair::{Health, Loan, Lost, Scrub, Supply, Want};
 pub use snapshot::Snapshot;
 pub use store::{
     Base, Checkpoint, CopyCheck, FileSet, IndexWish, Leeway, Options, ReadOnlyDisk, Recovered,
-    RecoveredGroup, SpoiltEntry, Store,
+    RecoveredGroup, Seam, SpoiltEntry, Store,
 };
 
 /// Names one of the logs in a store.

@@ -183,4 +183,52 @@ Our wrong guess was that replicas are independent witnesses. They copy from each
 - A doubted segment is not lent until its verdict. Then a shard whose replicas all doubt their segments must still be able to refill.
 - A replaced segment is kept aside, so that a wrong verdict loses nothing.
 
-**B23 stays a known issue,** and `so_it_is_if_that_segment_begins_with_an_election` is expected to fail. What we learned is that its foreign entry can spread, with or without this design. So that node's disk should be the first to be replaced.
+What we learned is that the foreign entry can spread, with or without this design.
+
+## Withheld until it is vouched for
+
+Every design so far believed a segment until something proved it foreign. So each had a window in which it was read and lent, and needed a verdict strong enough to destroy a file. **This one turns the burden of proof round, and closes B23.**
+
+**What is wrong in such a file.** No offset is: each segment has its own index, and each entry's checksum covers its group and index. A committed entry has the same bytes on every replica.
+So only a suffix that the peer later cut can be wrong, and it shows in the term of the group's last entry there.
+
+**What we had overlooked.** Each checkpoint lists the first entry of each of its last 64 terms, for consensus. That is this node's own record of the right term at each index, and it needs no head and no peer.
+
+**Fix** (`store/src/store/vetting.rs`, `core/src/repair/vetting.rs`). A store withholds each group's entries in each segment whose number another store may have had. The core releases them at the start, newest first,
+if the checkpoint or the next released entry has the same term. If either shows another, the file is replaced, and kept as `.aside`. That leaves an election or damage right after the segment, outside the checkpoint's list.
+Then all other replicas are asked, and the entries pass if none contradicts them. **Peers can release a segment, but never condemn one.** A disputed file stays withheld and unchanged, until an operator moves the copy out.
+An empty file notes that all have passed. No format or message changed.
+
+A node that 0.4.0 restored looks like a new store, but its shards' states remember the restore. At its first start on this release it now leaps, takes marks and vets all its segments.
+
+| Option | Verdict |
+|---|---|
+| Check each entry that is read against the checkpoint's terms | No disk read and no false alarm, but it says nothing after the checkpoint, or 64 elections later |
+| Prove each segment when it is first read, in every store | It would add reads and waits to stores that cannot have the fault |
+| Take the next head as proof | It needs a read of the whole segment, and two replicas can have equal heads while one has yet to cut its tail |
+| Release once a majority agrees | One file may have been copied to two nodes of three |
+| Let the peers condemn a file, and keep it aside | No bytes would be lost, but the last sound replica would then answer wrongly too |
+| Vet at every start | The list of terms moves on, so more and more segments would need every peer |
+| **Withhold, prove locally, and ask only for the rest, once** | Chosen |
+
+**Two more ways in** came to light, and are closed with it. The scrubber's comparison left a foreign segment readable until its pass came by. And a foreign segment that was shorter than the node's own was rewritten when a read failed,
+which salvaged its cut entry and put true ones behind it. A rewrite now waits for the verdict.
+
+**A wrong guess.** I first told an earlier release's store by its small terms. The fixture of a node that 0.4.0 restored has terms near 10^15, so nothing was vetted there. The version of the last batch tells it now.
+
+**A hang, found before it landed.** A model that did not write this vetted sound fleets at random. If no peer agreed, the first version waited for a sure witness, so as to know the true replicas.
+But the witness needed the shard's leader, and that needed the withheld entries. With one replica, 58 of about 80 seeds hung. A replica that has not started now goes by the replicas that it knows. `repair::sound_fleets` is that test.
+
+**Tests.** `repair::vetting` in the simulator has five scripts, with the election on the seam. They refill the other four nodes three times over beside a foreign segment, put four foreign segments against one sound one,
+and start five sound nodes of which none can vouch for itself. Random seeds now end by vetting some or all of their stores, whatever the faults have made of them, and each must pass with nothing set aside.
+`so_it_is_if_that_segment_begins_with_an_election` demanded that a store tell two disks apart that hold the same evidence. `a_peers_cut_entry_is_never_read_lent_or_salvaged_even_if_the_next_segment_has_no_head` replaces it, and no longer lets the cut entry be read even once.
+
+**Cost.** The first start reads two entries of each group in each such segment. Every store of an earlier release also replays one shard from its checkpoint, to look for a restore.
+If a segment needs the peers and one is absent, its entries wait until that one is back or written off. If they lie after the checkpoint, so does the replica.
+
+**What it does not cover.**
+
+- If no other replica has that entry any more, and nothing on the disk speaks against it, it passes. A sound store looks the same, and must not lose its last copy.
+- An entry that an earlier release had already copied out of a foreign segment, by a refill, a repair or a backup, now lies in a file of that store's own. It is found only if it happens to end a vetted segment.
+- A restore appends a few entries in the backup's term. So a term does not tell them from the lost fleet's, if a segment is copied from that fleet into the restored one.
+- A foreign segment that ends a shard's log passes, for consensus to cut. It can then have the sound one before it set aside, and the replica waits for an operator.

@@ -77,6 +77,19 @@ fn check_node(desk: Desk) {
     node.ask(Request::Open(open.sign(&alice).into()));
 }
 
+/// Release 0.4.0 gave the same numbers to all the nodes that it restored.
+#[test]
+fn its_segments_are_vetted_once() {
+    for version in VERSIONS {
+        let desk = unpack(version);
+        let node = Node::start_at(&desk, time(&desk, "stopped"));
+        let files = desk.ok("ls data/log/*.log data/log/*vetted");
+        assert!(files.contains("/vetted") && !files.contains("/unvetted"), "{files}");
+        node.restart(&desk);
+        assert_eq!(desk.ok("ls data/log/*.log data/log/*vetted"), files);
+    }
+}
+
 #[test]
 fn the_time_of_its_hold_becomes_a_gap_and_the_time_since_the_upgrade_does_not() {
     VERSIONS.into_iter().for_each(check_gap);

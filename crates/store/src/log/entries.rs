@@ -9,6 +9,7 @@ use crate::catalog::{Extent, Span};
 use crate::files::{FileName, OpenFile};
 use crate::{Error, GroupId, unless_damaged};
 use bytes::Bytes;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -22,6 +23,9 @@ const READS_AT_ONCE: usize = 8;
 /// Gives an entry that has not reached its segment yet.
 pub type Unwritten<'a> = &'a dyn Fn(u64, Location) -> Option<Bytes>;
 
+/// The segments that may be a peer's, each with a group whose entries in it are not to be read.
+pub type Withheld = Arc<BTreeSet<(u64, GroupId)>>;
+
 #[derive(Clone)]
 pub struct Entries {
     pub id: GroupId,
@@ -32,6 +36,7 @@ pub struct Entries {
     pub(super) unsealed: Vec<(u64, Extent)>,
     pub(super) tail: Option<OpenFile>,
     pub(super) sealed: SealedCache,
+    pub withheld: Withheld,
 }
 
 impl Entries {
@@ -87,6 +92,10 @@ impl Entries {
         let mut total = 0;
         while !wanted.is_empty() && (entries.is_empty() || total < max_bytes) {
             let (segment, end) = self.find(wanted.start)?;
+            if self.withheld.contains(&(segment, self.id)) {
+                let dir = self.sealed.dir.unsuspecting();
+                return Err(dir.damaged(FileName::Segment(segment), "it may be another store's"));
+            }
             let limit = (end.min(wanted.end) - wanted.start).min(LOCATIONS_PER_STEP);
             let (file, mut locations) = self.locations(segment, wanted.start, limit)?;
             let fitting = locations.iter().take_while(|location| {

@@ -34,6 +34,7 @@ use crate::files::{Dir, FileName, OpenFile};
 use crate::{Error, File, GroupId, Options};
 use batch::{Batch, Changes};
 use bytes::Bytes;
+use entries::Withheld;
 use sealed::{SealedCache, mark_once_sealed};
 use std::ops::Range;
 use std::sync::Arc;
@@ -59,6 +60,7 @@ pub struct Log {
     tail: Option<OpenFile>,
     tail_appends: usize,
     sealed: SealedCache,
+    pub withheld: Withheld,
     staged: Batch,
     /// Where the staged batch's record will lie in the twin.
     twin_offset: u64,
@@ -75,6 +77,8 @@ pub struct Log {
     must_roll_over: bool,
     /// The number of the next segment, if the store is yet to leave those that it has inherited.
     leap: Option<u64>,
+    /// The first batch after the leap.
+    leapt_by: u64,
     is_capped: bool,
     /// The number of the last batch that the clock has seen, and since when.
     idle_since: (u64, u64),
@@ -96,6 +100,7 @@ impl Log {
         let (tail, catalog) = tail.map(open).unzip();
         Self {
             sealed: SealedCache::new(dir.clone()),
+            withheld: Withheld::default(),
             dir,
             catalog: catalog.unwrap_or_default(),
             tail,
@@ -111,6 +116,7 @@ impl Log {
             must_write: false,
             must_roll_over: false,
             leap: None,
+            leapt_by: 0,
             is_capped,
             idle_since: (u64::MAX, 0),
         }
@@ -135,6 +141,11 @@ impl Log {
             self.roll_over();
         }
         Ok(())
+    }
+
+    /// Whether a leap, if one was due, is durable, and with it the marks.
+    pub fn has_leapt(&self) -> bool {
+        self.leap.is_none() && self.durable >= self.leapt_by
     }
 
     /// The segment that has no seal on disk, its file, and where its durable batches end.
@@ -209,6 +220,7 @@ impl Log {
                 self.dir.expect_marks(&self.catalog.marks);
                 // Recovery would step back from a segment without a batch.
                 self.must_write = true;
+                self.leapt_by = self.durable + 2;
             }
             let next = self.leap.take().unwrap_or(segment + 1);
             let next_head = encode_head(next, &self.catalog);
@@ -264,6 +276,7 @@ impl Log {
             unsealed: self.unsealed_extents(id).map(|(n, extent)| (n, extent.clone())).collect(),
             tail: self.tail.clone(),
             sealed: self.sealed.clone(),
+            withheld: self.withheld.clone(),
         }
     }
 

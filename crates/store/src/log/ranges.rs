@@ -25,6 +25,21 @@ impl Log {
         group.spans[at].first_index.max(first)..end
     }
 
+    /// Those of them that a sealed segment says it holds.
+    pub fn held_in(&self, segment: u64, id: GroupId) -> Result<Range<u64>, Error> {
+        let kept = self.kept_in(segment, id);
+        if kept.is_empty() {
+            return Ok(kept);
+        }
+        let held = self.sealed.get(segment)?.indexes(id)?;
+        Ok(held.start.max(kept.start)..held.end.min(kept.end))
+    }
+
+    /// Reads one of those, even if it is withheld.
+    pub fn entry_in(&self, segment: u64, id: GroupId, index: u64) -> Result<Vec<u8>, Error> {
+        self.sealed.get(segment)?.entry(id, index)
+    }
+
     /// False if the entry is known to have been trimmed or replaced.
     pub fn may_keep_at(&self, segment: u64, &Spoilt { group, index, location }: &Spoilt) -> bool {
         let is_past_seal =

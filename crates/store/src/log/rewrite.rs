@@ -253,7 +253,7 @@ impl Rewrite {
         let file = dir.open(draft)?;
         file.file.truncate(self.size)?;
         file.overwrite(self.size, &seal)?;
-        if self.keeps_old_file {
+        if self.keeps_old_file || dir.disowned().contains(&name) {
             aside::link(dir, name, &format!("{}.aside", dir.path_of(name)))?;
         }
         // The old twin must never be laid over the new file.

@@ -97,6 +97,10 @@ impl Sealed {
         self.directory.iter().map(|(group, table)| (*group, table.indexes()))
     }
 
+    pub fn indexes(&self, group: GroupId) -> Result<Range<u64>, Error> {
+        self.table(group).map(Table::indexes)
+    }
+
     pub fn entry(&self, group: GroupId, index: u64) -> Result<Vec<u8>, Error> {
         self.locations(group, index, 1)?[0].read(&self.file, group, index)
     }
@@ -155,7 +159,7 @@ impl SealedCache {
 
     /// A group's entries in a segment, unless its seal is damaged.
     pub fn indexes(&self, segment: u64, group: GroupId) -> Result<Option<Range<u64>>, Error> {
-        Ok(unless_damaged(self.get(segment).and_then(|it| it.table(group)))?.map(Table::indexes))
+        unless_damaged(self.get(segment).and_then(|it| it.indexes(group)))
     }
 
     /// The last segment of `span`, up to `newest`, whose entries start at or before `index`.

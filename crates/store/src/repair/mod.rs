@@ -28,7 +28,8 @@ pub struct Tally {
 /// What a store knows of its own damage. The counters start at each opening.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Health {
-    /// Records that await repair. A file that is not yet inspected, or is being replaced, counts as one more.
+    /// Records that await repair. A file that is not yet inspected, or is being replaced, counts as one more,
+    /// and so do all withheld segments together.
     pub damaged: u32,
     /// Records corrected or written anew, and files replaced.
     pub repaired: u64,

@@ -31,7 +31,12 @@ impl Store {
                 _ => absent,
             },
         };
-        Loan(self.snapshot(id), source)
+        let mut snapshot = self.snapshot(id);
+        // The asker takes only what has its own checksums. So two stores can compare what both withhold.
+        if want.needs_same_log_through().is_none() {
+            snapshot.entries.withheld = Default::default();
+        }
+        Loan(snapshot, source)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Opening a store, and reading back what a group restarts from.
 
+use super::vetting::is_unvetted;
 use super::{Options, Repairs, Store};
 use crate::backfill::FIRST_COPIED_SEGMENT;
 use crate::catalog::{CheckpointFile, Group};
@@ -67,7 +68,9 @@ impl Store {
         let mut tail = find_tail(&dir.unsuspecting(), &names)?;
         let mut recovered = Recovered::default();
         let (mut garbage, mut repairs) = (Garbage::default(), Repairs::default());
-        let leap = tail.as_ref().and_then(|tail| leap_from(tail, options.opening));
+        let is_doubted = is_unvetted(&dir)?;
+        let inherited = tail.as_ref().filter(|tail| tail.is_inherited() || is_doubted);
+        let leap = inherited.and_then(|tail| leap_from(tail, options.opening));
         if let Some(tail) = &mut tail {
             if leap.is_some() {
                 marks::learn(&dir, &mut tail.catalog)?;
@@ -119,6 +122,7 @@ impl Store {
             next_file,
             failed: false,
             repairs,
+            is_vetting: false,
             compactions: Default::default(),
             twins: Default::default(),
             indexes: Default::default(),
@@ -180,7 +184,7 @@ impl Store {
 /// The number at which a store goes on that has inherited its files.
 fn leap_from(tail: &Tail, opening: u64) -> Option<u64> {
     let next = tail.file.name.number() + FIRST_OWN_SEGMENT + opening % SKIPPED_SEGMENTS;
-    (tail.is_inherited() && opening != 0 && next < FIRST_COPIED_SEGMENT / 2).then_some(next)
+    (opening != 0 && next < FIRST_COPIED_SEGMENT / 2).then_some(next)
 }
 
 fn read_checkpoint(dir: &Dir, file: CheckpointFile) -> Result<Checkpoint, Error> {

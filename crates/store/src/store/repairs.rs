@@ -63,6 +63,7 @@ impl Store {
     pub fn tick(&mut self, now_ms: u64) {
         self.log.tick(now_ms);
         self.tick_twins(now_ms);
+        self.tick_vetting();
         self.repairs.now_ms = Some(now_ms);
         if self.repairs.scrubber.is_between_passes(now_ms) {
             let files =
@@ -84,7 +85,9 @@ impl Store {
             _ => 0,
         };
         let unclear = self.is_inspecting() || wrecked_tail.is_some();
-        let damaged = open.values().map(Repair::count).sum::<usize>() + on_lane;
+        let damaged = open.values().map(Repair::count).sum::<usize>()
+            + on_lane
+            + usize::from(!self.log.withheld.is_empty());
         Health {
             damaged: damaged.max(unclear.into()).try_into().unwrap_or(u32::MAX),
             repaired: *repaired,
@@ -167,6 +170,15 @@ impl Store {
         self.prune_repairs();
     }
 
+    /// Has a withheld segment replaced, since it is a peer's. Nothing in it is salvaged, and it is kept aside.
+    pub fn disown(&mut self, segment: u64) {
+        let name = FileName::Segment(segment);
+        self.dir.disowned().insert(name);
+        self.dir.suspects().insert(name);
+        self.repairs.open.remove(&name);
+        self.log.close_sealed_segments();
+    }
+
     pub(super) fn is_suspect(&self, name: FileName) -> bool {
         self.is_under_repair(name)
             || self.dir.suspects().contains(&name)
@@ -181,7 +193,7 @@ impl Store {
         all
     }
 
-    fn is_under_repair(&self, name: FileName) -> bool {
+    pub(super) fn is_under_repair(&self, name: FileName) -> bool {
         self.repairs.open.contains_key(&name)
             || self.repairs.wrecked_tail == Some(name)
             || matches!(&self.background,
@@ -196,8 +208,13 @@ impl Store {
             self.dir.suspects().insert(sealed);
         }
         let (durable, Repairs { open, now_ms, retry_ms, .. }) = (self.durable(), &mut self.repairs);
+        let is_ready = |name: &FileName, it: &mut Repair| {
+            // A rewrite would put true entries behind foreign ones, which would then pass.
+            let is_withheld = self.log.withheld.iter().any(|it| it.0 == name.number());
+            it.has_work(durable) && !(matches!(it, Repair::Segment { .. }) && is_withheld)
+        };
         if now_ms.unwrap_or(u64::MAX) >= *retry_ms
-            && let Some((name, repair)) = open.extract_if(.., |_, it| it.has_work(durable)).next()
+            && let Some((name, repair)) = open.extract_if(.., is_ready).next()
         {
             let (wants, count, supplies) = (repair.wants(), repair.count(), Vec::new());
             let tail = tail.filter(|(it, ..)| *it == name).map(|(_, file, _)| file);

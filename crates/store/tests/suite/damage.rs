@@ -1,11 +1,13 @@
 //! What opening a store makes of damage: never a silent loss or a deletion.
 
 use crate::model::view;
-use crate::repair::{mend, scrub};
+use crate::repair::{borrow, mend, scrub};
 use crate::{
     DIR, entry, files_ending, fill, open, remove_durably, run_of, stamped, tiny, try_open,
 };
-use quorate_store::{Disk, Error, Options, SimDisk, Store, Unsynced, Want, unless_damaged};
+use quorate_store::{
+    Disk, Error, Options, Seam, SimDisk, Store, Supply, Unsynced, Want, unless_damaged,
+};
 use std::sync::Arc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -302,33 +304,26 @@ fn a_peers_segment_with_the_same_indexes_and_an_entry_that_was_cut_is_replaced()
     }
 }
 
-/// The same before an upgrade, while the next segment has been rewritten. An entry's bytes stand for its term.
-#[test]
-fn a_peers_cut_entry_is_replaced_even_if_the_next_segment_has_no_head() {
-    swap_in_a_cut_entry_before(b"stable");
-}
-
-#[test]
-#[should_panic(expected = "open bug B23: ")]
-fn so_it_is_if_that_segment_begins_with_an_election() {
-    swap_in_a_cut_entry_before(b"leader");
-}
-
-/// A `leader` is a leader's first entry, which can follow one of any earlier term.
-fn swap_in_a_cut_entry_before(ninth: &'static [u8]) {
-    let entry = |index| if index == 9 { ninth } else { b"stable" };
+/// The same before an upgrade, while the next segment has been rewritten. Returns the disk, a peer, and the
+/// path and the peer's bytes of the second segment. That holds entries 5 to 8, or as far as `doomed`.
+fn before_an_upgrade(doomed: u64) -> (SimDisk, Store, String, Vec<u8>) {
     let [disk, other] = [false, true].map(|has_led| {
         let disk = SimDisk::new(1);
-        let options = Options { segment_entries: 4, ..Options::default() };
-        let mut store = Store::open(Arc::new(disk.clone()), DIR, options).unwrap().0;
-        for index in 1..=18 {
-            if has_led && index == 8 {
-                store.append(1, index, b"doomed");
+        let write = |index, entry: &[u8], segment_entries| {
+            let options = Options { segment_entries, ..Options::default() };
+            let mut store = Store::open(Arc::new(disk.clone()), DIR, options).unwrap().0;
+            store.append(1, index, entry);
+            // The empty batch of an idle store keeps the next start from stepping back.
+            for now in [0, 1000] {
+                store.tick(now);
                 store.flush().unwrap();
-                store.truncate(1, index);
             }
-            store.append(1, index, entry(index));
-            store.flush().unwrap();
+        };
+        for index in 1..=18 {
+            if has_led && index == doomed {
+                write(index, b"doomed", 1);
+            }
+            write(index, b"stable", 4);
         }
         disk
     });
@@ -336,17 +331,72 @@ fn swap_in_a_cut_entry_before(ninth: &'static [u8]) {
     remove_twins(&disk);
     remove_durably(&disk, &paths[2]);
     mend(&mut open(&disk), &peer).unwrap();
-    let (image, own) = (disk.snapshot(), contents(&disk, &paths[1]));
-    for (segment, is_own) in [(own, true), (contents(&other, &paths[1]), false)] {
-        disk.restore(&image);
-        remove_twins(&disk);
-        disk.create(&paths[1]).unwrap().write_at(0, &segment).unwrap();
-        let mut store = start(&disk, 1 << 24).unwrap();
-        assert_eq!(store.entry(1, 8).unwrap() == b"stable"[..], is_own);
-        store.vet_seams(|earlier, later| earlier != later && later != b"leader").unwrap();
-        assert_eq!(store.entry(1, 8).is_ok(), is_own, "open bug B23: the cut entry is read");
+    remove_twins(&disk);
+    (disk, peer, paths[1].clone(), contents(&other, &paths[1]))
+}
+
+fn start_withholding(disk: &SimDisk) -> Store {
+    let options = Options { opening: 1 << 24, ..tiny() };
+    let mut store = Store::open(Arc::new(disk.clone()), DIR, options).unwrap().0;
+    store.withhold().unwrap();
+    store
+}
+
+/// Plays the core's part, which the simulator tests.
+fn vet(store: &mut Store) {
+    for (segment, group) in Vec::from_iter(store.withheld().rev()) {
+        match store.seam(segment, group).unwrap() {
+            Seam::At { last, .. } if last == b"doomed"[..] => store.disown(segment),
+            Seam::At { .. } | Seam::Unused => store.vouch(segment, group),
+            Seam::Unreadable => {}
+        }
+    }
+    store.flush().unwrap();
+}
+
+#[test]
+fn a_peers_cut_entry_is_never_read_lent_or_salvaged_even_if_the_next_segment_has_no_head() {
+    for doomed in [8, 7] {
+        let (disk, peer, path, foreign) = before_an_upgrade(doomed);
+        disk.create(&path).unwrap().write_at(0, &foreign).unwrap();
+        let assert_hidden = |store: &Store| {
+            assert!((5..=8).all(|index| store.entry(1, index).is_err()), "the cut entry is read");
+            let want = Want::Entries { from: doomed, until: doomed + 1 };
+            assert!(!matches!(store.lend(1, &want).run(), Supply::Entries(_)));
+        };
+        let mut store = start_withholding(&disk);
+        assert_hidden(&store);
         mend(&mut store, &peer).unwrap();
-        assert!((1..=18).all(|index| store.entry(1, index).unwrap() == entry(index)));
+        assert_hidden(&store);
+        assert_eq!(contents(&disk, &path), foreign);
+
+        // Only memory has the verdict, so a restart before the repair needs it again.
+        for is_mended in [false, true] {
+            store = start_withholding(&disk);
+            for _ in 0..2 {
+                assert_hidden(&store);
+                vet(&mut store);
+            }
+            scrub(&mut store, 0).unwrap();
+            assert_hidden(&store);
+            if is_mended {
+                while borrow(&mut store, &[&peer]).unwrap() {}
+            }
+        }
+        assert!((1..=18).all(|index| store.entry(1, index).unwrap() == b"stable"[..]));
+        assert_eq!(contents(&disk, &format!("{path}.aside")), foreign);
+    }
+}
+
+#[test]
+fn a_stores_own_segments_are_vetted_once_and_stay_as_they_are() {
+    let (disk, _, path, _) = before_an_upgrade(8);
+    let (own, mut store) = (contents(&disk, &path), start_withholding(&disk));
+    vet(&mut store);
+    store.tick(0);
+    for store in [store, start_withholding(&disk)] {
+        assert!((1..=18).all(|index| store.entry(1, index).unwrap() == b"stable"[..]));
+        assert_eq!((store.health().damaged, contents(&disk, &path)), (0, own.clone()));
     }
 }
 

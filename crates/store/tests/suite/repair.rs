@@ -30,7 +30,7 @@ pub fn scrub(store: &mut Store, mut now: u64) -> Result<(), Error> {
 }
 
 /// Offers each want to each peer, and says whether any supply was of use.
-fn borrow(store: &mut Store, peers: &[&Store]) -> Result<bool, Error> {
+pub fn borrow(store: &mut Store, peers: &[&Store]) -> Result<bool, Error> {
     store.flush()?;
     let mut any = false;
     for (group, want) in store.wants() {

@@ -1,0 +1,42 @@
+//! An upgrade of stores that may have shared their numbers, after all that the faults have done to them.
+
+use super::{PATIENCE_MS, Run};
+use crate::World;
+use quorate_core::LOG_DIR;
+use quorate_protocol::NodeId;
+use quorate_store::Store;
+use rand::Rng;
+
+fn count_files(world: &World, id: NodeId, ending: &str) -> usize {
+    world.machines[id as usize].disk.files().iter().filter(|it| it.0.ends_with(ending)).count()
+}
+
+impl Run {
+    /// No segment is a peer's. So each must be vouched for, and none set aside.
+    pub(super) fn prove_vetting(&mut self) {
+        let world = &mut self.world;
+        let mut nodes = Vec::from_iter(world.ids());
+        let share = if world.rng.random() { 1.0 } else { 0.3 };
+        nodes.retain(|id| {
+            world.metrics(*id).is_some_and(|it| it.ready && it.shards > 0)
+                && world.rng.random_bool(share)
+        });
+        let aside = Vec::from_iter(nodes.iter().map(|id| count_files(world, *id, ".log.aside")));
+        for &id in &nodes {
+            world.kill(id);
+            Store::doubt(&world.machine(id).disk, LOG_DIR).expect("the faults are over");
+            world.start(id);
+            let asks = world.metrics(id).is_some_and(|it| it.health.damaged > 0);
+            self.load.client.summary.add("vettings", if asks { "by_peers" } else { "alone" }, 1);
+        }
+        let deadline = world.now() + PATIENCE_MS;
+        for (id, aside) in nodes.into_iter().zip(aside) {
+            while count_files(world, id, "/vetted") == 0 {
+                assert!(world.now() < deadline, "node {id} withholds a sound segment");
+                world.sleep(100);
+            }
+            let now_aside = count_files(world, id, ".log.aside");
+            assert_eq!(now_aside, aside, "node {id} has set a sound segment aside");
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! B23: a segment that ends in an entry of another log, in stores that may have shared their numbers.
+
+use crate::{ALL, Aged, open_copy};
+use bytes::Bytes;
+use quorate_protocol::NodeId;
+use quorate_protocol::fleet::Order;
+use quorate_store::{Disk, Options, Store, Supply};
+use std::sync::Arc;
+
+/// More than a checkpoint lists.
+const MANY_ELECTIONS: usize = 66;
+
+/// Five stopped nodes. Each has a segment that ends at `index`, and an election right after it.
+struct Fleet {
+    aged: Aged,
+    index: u64,
+    committed: Bytes,
+    /// That segment, on each node.
+    paths: [String; 5],
+}
+
+impl Fleet {
+    fn new(later_elections: usize) -> Self {
+        let mut aged = Aged::new(1);
+        aged.decide();
+        aged.script.world.sleep(500);
+        aged.script.cut_power(&ALL);
+        let paths = ALL.map(|node| aged.files(node, "log", ".log").pop().unwrap().0);
+        let ends = ALL.map(|node| open_copy(&aged.disk(node), "log").last_index(0));
+        assert_eq!(ends, [ends[0]; 5]);
+        let mut this = Self { aged, index: ends[0], committed: Bytes::new(), paths };
+        // A store that is doubted ends its open segment.
+        this.upgrade(&ALL);
+        for _ in 0..later_elections {
+            this.aged.decide();
+            this.aged.restart_all();
+        }
+        this.aged.decide();
+        this.aged.script.world.sleep(200_000);
+        this.aged.script.cut_power(&ALL);
+        Self { committed: this.entry(0).unwrap(), ..this }
+    }
+
+    fn upgrade(&mut self, nodes: &[NodeId]) {
+        nodes.iter().for_each(|node| Store::doubt(&self.aged.disk(*node), "log").unwrap());
+        self.aged.script.start(nodes);
+    }
+
+    fn entry(&mut self, node: NodeId) -> Option<Bytes> {
+        open_copy(&self.aged.disk(node), "log").entry(0, self.index).ok()
+    }
+
+    /// Has the node's store write that segment anew, with another term in its last entry. Returns the file.
+    fn swap(&mut self, node: NodeId) -> Vec<u8> {
+        let before = open_copy(&self.aged.disk(node), "log");
+        self.move_out(node);
+        let disk = Arc::new(self.aged.disk(node));
+        let mut store = Store::open(disk, "log", Options::default()).unwrap().0;
+        store.flush().unwrap();
+        let (group, want) = store.wants().remove(0);
+        assert_eq!(want.entries().end, self.index + 1);
+        let Supply::Entries(mut entries) = before.lend(group, &want).run() else { panic!() };
+        // An entry begins with a version, and with its index and term as varints.
+        let mut last = entries.pop().unwrap().to_vec();
+        let index_ends = 1 + last[1..].iter().position(|byte| *byte < 128).unwrap();
+        last[index_ends + 1] ^= 1;
+        entries.push(last.into());
+        assert!(store.supply(group, &want, Supply::Entries(entries)));
+        store.flush().unwrap();
+        self.file(node, "")
+    }
+
+    fn move_out(&mut self, node: NodeId) {
+        let path = &self.paths[node as usize];
+        for path in [&path.replace(".log", ".twin"), path] {
+            self.aged.disk(node).remove(path).unwrap();
+        }
+    }
+
+    fn file(&mut self, node: NodeId, ending: &str) -> Vec<u8> {
+        self.aged.contents(node, &format!("{}{ending}", self.paths[node as usize]))
+    }
+
+    fn assert_all_are_sound(&mut self) {
+        self.aged.wait_for_the_scrubber();
+        assert_eq!(self.aged.damaged(), [0; 5]);
+        for node in ALL {
+            assert_eq!(self.entry(node).unwrap(), self.committed, "node {node}");
+        }
+        self.aged.assert_all_reads();
+    }
+}
+
+#[test]
+fn a_segment_that_the_checkpoint_contradicts_is_set_aside_and_never_copied() {
+    let mut fleet = Fleet::new(0);
+    let foreign = fleet.swap(0);
+    [3, 4].into_iter().for_each(|node| fleet.aged.disk(node).wipe());
+    fleet.upgrade(&ALL);
+    fleet.assert_all_are_sound();
+    assert_eq!(fleet.file(0, ".aside"), foreign);
+    assert_eq!(fleet.aged.copies_aside(), [0]);
+}
+
+#[test]
+fn a_segment_that_only_peers_contradict_is_kept_and_never_copied() {
+    let mut fleet = Fleet::new(MANY_ELECTIONS);
+    let foreign = fleet.swap(0);
+    fleet.upgrade(&[0]);
+    // Each refill draws its lender at random.
+    for node in (1..5).cycle().take(12) {
+        fleet.aged.script.world.kill(node);
+        fleet.aged.disk(node).wipe();
+        fleet.aged.script.start(&ALL);
+        fleet.aged.wait_for_the_scrubber();
+        assert_eq!(fleet.entry(node).unwrap(), fleet.committed, "node {node}");
+    }
+    assert_eq!(fleet.aged.damaged(), [1, 0, 0, 0, 0]);
+    assert_eq!(fleet.file(0, ""), foreign);
+
+    fleet.aged.script.world.kill(0);
+    fleet.move_out(0);
+    fleet.aged.script.start(&[0]);
+    fleet.assert_all_are_sound();
+}
+
+#[test]
+fn four_foreign_segments_do_not_outvote_the_last_sound_one() {
+    let mut fleet = Fleet::new(MANY_ELECTIONS);
+    let files = ALL.map(|node| if node == 0 { fleet.file(0, "") } else { fleet.swap(node) });
+    fleet.upgrade(&ALL);
+    fleet.aged.wait_for_the_scrubber();
+    assert_eq!(fleet.aged.damaged(), [1; 5]);
+    assert!(ALL.map(|node| fleet.file(node, "")) == files);
+    fleet.aged.decide();
+
+    fleet.aged.script.cut_power(&ALL);
+    (1..5).for_each(|node| fleet.move_out(node));
+    fleet.aged.script.start(&ALL);
+    fleet.assert_all_are_sound();
+}
+
+#[test]
+fn sound_segments_that_no_disk_can_vouch_for_pass_once_and_for_all() {
+    let mut fleet = Fleet::new(MANY_ELECTIONS);
+    fleet.upgrade(&ALL);
+    fleet.aged.assert_heals();
+    [0, 4].into_iter().for_each(|node| fleet.aged.script.world.kill(node));
+    fleet.aged.script.start(&[0]);
+    assert_eq!(fleet.aged.script.world.metrics(0).unwrap().health.damaged, 0);
+}
+
+#[test]
+fn such_segments_wait_for_an_absent_replica_until_it_is_written_off() {
+    let mut fleet = Fleet::new(MANY_ELECTIONS);
+    fleet.upgrade(&ALL[..4]);
+    let damaged = |aged: &mut Aged| {
+        aged.wait_for_the_scrubber();
+        aged.script.world.metrics(0).unwrap().health.damaged
+    };
+    assert_eq!(damaged(&mut fleet.aged), 1);
+    fleet.aged.script.order(0, Order::WriteOff { nodes: [4].into() }).unwrap();
+    assert_eq!(damaged(&mut fleet.aged), 0);
+    fleet.aged.assert_all_reads();
+}
