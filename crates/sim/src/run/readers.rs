@@ -3,6 +3,9 @@
 //! Unlike the [executors](crate::executor), they are owed all that the shard holds in the end, whatever
 //! it has lost meanwhile and whatever its clocks did. None is given an approval from before its start,
 //! and each is told if it has seen what is gone.
+//!
+//! There is one exception. Say that no replica has the history, so a page
+//! passes over it and tells of a loss. If older disks then bring it back, promise O has been kept all the same.
 
 use super::{PATIENCE_MS, Run, TICK_MS};
 use crate::{operator, pick};
@@ -36,6 +39,8 @@ struct Reader {
     /// What it was given, or what was withheld from it.
     told: BTreeSet<(u64, Id)>,
     told_since_loss: BTreeSet<(u64, Id)>,
+    /// The numbers that a page passed over with a loss while a history was given up, and when it was asked for.
+    passed_over: BTreeMap<u64, u64>,
     /// What was signed by then may have been past the retention when it read.
     excused_until: u64,
     /// Its request, and when that was sent.
@@ -56,6 +61,16 @@ impl Reader {
         let (shard, after) = (self.shard, self.bookmarks.last().map(|(it, _)| *it));
         let query = FeedQuery { shard, after, from_now: true, wait_ms, ..FeedQuery::default() };
         Request::Outcomes(query.into())
+    }
+
+    /// `page` tells of a loss. It may have gone back over numbers that were given with other outcomes,
+    /// but it excuses none that an earlier page left out in silence.
+    fn pass_over(&mut self, page: &Outcomes, sent_at: u64) {
+        let reached = self.bookmarks.last().map_or(u64::MAX, |(it, _)| it.number);
+        let given = BTreeSet::from_iter(self.told.iter().map(|(number, _)| *number));
+        let first = page.endings.first().map_or(page.bookmark.number + 1, |it| it.number);
+        let passed = (1..first).filter(|number| *number > reached || given.contains(number));
+        self.passed_over.extend(passed.map(|number| (number, sent_at)));
     }
 }
 
@@ -112,6 +127,10 @@ impl Run {
         if page.gap == Some(GapCause::Loss) {
             client.summary.add("readers", "losses", 1);
             reader.told_since_loss.clear();
+            let mut cores = self.world.ids().filter_map(|id| self.world.core(id));
+            if cores.any(|core| core.metrics().lost_histories > 0) {
+                reader.pass_over(&page, sent_at);
+            }
         }
         if let Some(kept_ms) = client.retention_ms.filter(|_| page.gap.is_some()) {
             reader.excused_until = reader.excused_until.max(now.saturating_sub(kept_ms));
@@ -144,7 +163,10 @@ impl Run {
             }
             let reader = &self.readers.all[at];
             for it in self.signed_after(reader.excused_until.max(began_at), feed) {
-                assert!(reader.told.contains(&(it.number, it.id)), "the feed skipped {it:?}");
+                let passed_at = reader.passed_over.get(&it.number);
+                let came_back = passed_at.is_some() && passed_at < self.readers.lost_at.get(&shard);
+                let is_told = reader.told.contains(&(it.number, it.id));
+                assert!(is_told || came_back, "the feed skipped {it:?}");
             }
             let bookmark = reader.bookmarks.last().expect("it has read").0;
             for &(number, id) in &reader.told_since_loss {
