@@ -5,7 +5,7 @@ pub mod portable;
 pub mod timeline;
 
 use crate::describe::SHOWN_DIGITS;
-use crate::exit::{failure, unverified, usage};
+use crate::exit::{self, failure, unverified, usage};
 use crate::session::Session;
 use crate::terminal;
 use anyhow::{Context, Result};
@@ -121,7 +121,12 @@ impl Session {
             )));
         }
         let (reader, pin) = (self.client()?.reader(), Committee::trusting(anchor));
-        reader.epoch(&pin, number).await.map_err(read_error)
+        let epoch = reader.epoch(&pin, number).await.map_err(read_error);
+        if epoch.as_ref().is_err_and(|why| exit::code(why) != exit::UNKNOWN) {
+            // The fleet may have lost the pinned epoch, and then this says so.
+            Box::pin(self.live(committee)).await?;
+        }
+        epoch
     }
 
     /// Those of the verified epoch `child`, newest first, back to that with `number`.

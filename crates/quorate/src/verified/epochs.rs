@@ -35,4 +35,9 @@ impl<'a> Epochs<'a> {
         };
         cell.get_or_try_init(read).await.cloned()
     }
+
+    /// For an epoch whose number a restore has given to another.
+    pub fn forget(&self, committee: Name, number: EpochNumber) {
+        self.kept.borrow_mut().remove(&(committee, number));
+    }
 }

@@ -202,6 +202,47 @@ fn a_machine_that_was_told_of_an_epoch_refuses_a_fleet_that_has_gone_back_before
 }
 
 #[test]
+fn a_read_of_an_old_item_names_the_rewind() {
+    let desk = treasury(ONE_NODE);
+    let rotate = |life| {
+        let keys = "--approve -k alice.key -k bob.key";
+        desk.id(&format!("quorate rotation propose treasury --max-life {life} {keys}"))
+    };
+    let (decision, proposal) = (approve(&desk, "pay"), rotate("1d"));
+    copy_disk(&desk, "net/nodes/0/data", "before");
+    rotate("2d");
+    copy_disk(&desk, "before", "net/nodes/0/data");
+    for (kind, id) in [("rotation", proposal), ("decision", decision)] {
+        desk.exits(7, &format!("quorate {kind} show treasury {id}"), "a rewind or a fork");
+    }
+}
+
+#[test]
+fn a_running_signer_does_not_take_an_epoch_for_a_lost_one_of_its_number() {
+    let desk = treasury(ONE_NODE);
+    copy_disk(&desk, "net/nodes/0/data", "before");
+    let policy = r#"while read -r line; do id=${line#*'"id":"'}; echo "${id%%'"'*} reject"; done"#;
+    desk.write("policy", policy);
+    let signer = "quorate signer -k bob.key --json --long-lived -- sh policy";
+    let mut signer = Running::start(&desk, signer);
+    let mut rotate_and_open = |life| {
+        let keys = "--approve -k alice.key -k bob.key";
+        desk.json(&format!("quorate rotation propose treasury --max-life {life} {keys}"));
+        // The first may come before the signer's stream has told of the epoch.
+        for _ in 0..2 {
+            let id = desk.id("quorate decision open treasury pay");
+            let is_verdict = |it: &Value| it["id"] == *id && it["failure"]["error"] != "unknown";
+            let verdict = std::iter::repeat_with(|| signer.next()).find(is_verdict).unwrap();
+            assert_eq!(verdict["action"], "reject", "{verdict}");
+        }
+    };
+    rotate_and_open("1d");
+    copy_disk(&desk, "before", "net/nodes/0/data");
+    desk.ok("quorate committee forget treasury -y");
+    rotate_and_open("2d");
+}
+
+#[test]
 fn a_signer_keeps_no_approval_in_hand_that_it_holds_back() {
     let desk = treasury(ONE_NODE);
     let id = desk.id("quorate decision open treasury pay");

@@ -16,7 +16,7 @@ impl Daemon<'_> {
         self.live.borrow().get(&invitation.open.body.committee) == Some(&invitation.epoch)
     }
 
-    /// `None` if the committee has rotated since it opened.
+    /// `None` if the committee has rotated since it opened, or its epoch is not the one in memory.
     pub(super) async fn judge_directly(
         &self,
         invitation: &Arc<Invitation>,
@@ -26,6 +26,10 @@ impl Daemon<'_> {
         }
         let (committee, id) = (invitation.open.body.committee, invitation.id);
         let captured = self.epochs.get(committee, invitation.epoch).await?;
+        if captured.hash() != invitation.epoch_hash {
+            self.epochs.forget(committee, invitation.epoch);
+            return Ok(None);
+        }
         // This task has only one thread, so the costly parts run on others.
         let (policy, verifier, asked, epoch) =
             (self.policy.clone(), self.verifier.clone(), invitation.clone(), captured.clone());
