@@ -1,5 +1,6 @@
 """Random configurations. Each differs from its parent, so a mix of two epochs would show."""
 
+import secrets
 from collections.abc import Collection
 from random import Random
 
@@ -115,11 +116,15 @@ def thawed(parent: Json) -> Json:
     return _child(parent, parent["config"] | {"frozen": False})
 
 
+def _pardon(parent: Json, keys: list[str]) -> Json:
+    return {"epoch": parent["number"] + 1, "keys": keys, "nonce": secrets.token_hex(16)}
+
+
 def after_restore(parent: Json, epoch: Json) -> Json:
     """A thaw pardons the reports that may be lost, and any other epoch carries that on."""
     pardon = parent["config"].get("pardon")
     if parent["config"]["frozen"] and not epoch["config"]["frozen"]:
-        pardon = {"epoch": epoch["number"], "keys": [LOST]}
+        pardon = _pardon(parent, [LOST])
     return epoch | {"config": epoch["config"] | ({"pardon": pardon} if pardon else {})}
 
 
@@ -130,7 +135,7 @@ def settled(parent: Json, revoked: list[str], pardoned: list[str]) -> Json:
     if revoked:
         config["revoked"] = wire.in_order(revoked)
     if pardoned:
-        config["pardon"] = {"epoch": parent["number"] + 1, "keys": wire.in_order(pardoned)}
+        config["pardon"] = _pardon(parent, wire.in_order(pardoned))
     return _child(parent, config | {"frozen": False})
 
 

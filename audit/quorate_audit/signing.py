@@ -118,7 +118,8 @@ class Keyring:
         }
 
     def report(self, live: Json, stolen: str, reporter: str) -> Json:
-        return {
+        pardon = wire.pardon_hash(live)
+        return ({"pardon": pardon} if pardon else {}) | {
             "committee": live["committee"],
             "genesis": wire.genesis_hash(live),
             "since": wire.reports_since(live),

@@ -117,8 +117,9 @@ impl Story {
         let stopped = second.stopped(Reported { key, by }).unwrap();
         let thawed = Config { stop_threshold: Some(1), ..config(0..4, 2) };
         let pardoned = [key.into(), Suspect::Fingerprint(Fingerprint::ZERO)];
+        let pardon = Pardon::after(&stopped, pardoned, Nonce::ZERO);
         let thaw =
-            Proposal { next: stopped.settling(thawed, pardoned).unwrap().into(), ..proposal(3) };
+            Proposal { next: stopped.settling(thawed, pardon).unwrap().into(), ..proposal(3) };
         let enact = |it: Proposal| Request::Enact(Approved::by(it.sign(author), &KEYS[..4]).into());
         let next = vec![
             found("other"),

@@ -16,7 +16,7 @@ All of these come from saying "this key is stolen" with a proposal, which has on
 
 | Piece | Rule |
 |---|---|
-| A report | A member or guardian signs the genesis hash, the epoch of the last pardon and the stolen key. It has no nonce and no deadline |
+| A report | A member or guardian signs the genesis hash, the epoch and the [hash](bugs/c25-a-report-outlives-a-pardon.md) of the last pardon, and the stolen key. It has no nonce and no deadline |
 | The stop | Once the reports of one key have the stop threshold, the shard derives the next epoch: the same one, frozen, with `reported`. The link `stop` holds the reports. A frozen committee gets no such epoch |
 | A thaw | It must *settle* every report: revoke the key, pardon it, or revoke the reporter. Otherwise it is refused as `reported`. One that is open when such a report comes ends as `barred` |
 | A pardon | The config's `pardon` names its epoch and the keys. Any rotation can give one, and must then settle every report too |

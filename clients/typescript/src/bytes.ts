@@ -24,3 +24,7 @@ export function textOf(bytes: Uint8Array): string | undefined {
     return undefined;
   }
 }
+
+export function newNonce(): string {
+  return toHex(crypto.getRandomValues(new Uint8Array(16)));
+}

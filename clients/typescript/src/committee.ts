@@ -1,4 +1,4 @@
-import { toHex } from "./bytes.js";
+import { newNonce, toHex } from "./bytes.js";
 import type { Client } from "./client.js";
 import { type Handle, call } from "./core.js";
 import { hashOf } from "./epochs.js";
@@ -185,7 +185,7 @@ export class Committee {
     const wanted = { life_ms: options.lifeMs, submit_within_ms: this.client.submitWithinMs };
     const timing = { subject, now_ms: Date.now(), max_life_ms, ...wanted };
     const terms = await this.run<wire.Terms>("terms", { timing }, options);
-    return () => ({ ...terms, nonce: toHex(crypto.getRandomValues(new Uint8Array(16))) });
+    return () => ({ ...terms, nonce: newNonce() });
   }
 }
 

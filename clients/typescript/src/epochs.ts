@@ -1,5 +1,6 @@
 /** Members, configurations and epochs. */
 
+import { newNonce } from "./bytes.js";
 import { call } from "./core.js";
 import type { Changes, Config, Epoch, Hash, Member, PublicKey, Suspect } from "./wire.js";
 
@@ -38,7 +39,7 @@ export interface Succession extends Changes {
 export function successor(epoch: Epoch, succession: Succession): Epoch {
   const { pardon = [], routine = [], ...changes } = succession;
   const config = call<Config>("change", { config: epoch.config, changes });
-  return call("successor", { epoch, config, pardon, routine });
+  return call("successor", { epoch, config, pardon, nonce: newNonce(), routine });
 }
 
 export function hashOf(epoch: Epoch): Hash {

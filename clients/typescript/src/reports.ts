@@ -5,8 +5,14 @@ import { hashOf } from "./epochs.js";
 import { Failure } from "./errors.js";
 import { type Signer, signaturesBy } from "./keys.js";
 import { type Abortable, inTurns } from "./waiting.js";
-import type { PublicKey, Reports } from "./wire.js";
+import type { Hash, PublicKey, Reports } from "./wire.js";
 import { after, unsent } from "./writes.js";
+
+interface Draft {
+  since: number;
+  pardon: Hash | null;
+  message: string;
+}
 
 /** A committee that cannot be read holds up no other's report. */
 export async function reportAll(
@@ -20,9 +26,7 @@ export async function reportAll(
   const draft = async (committee: Committee) => {
     try {
       const epoch = await committee.refresh(options);
-      return [
-        { committee, ...call<{ since: number; message: string }>("report", { epoch, stolen }) },
-      ];
+      return [{ committee, ...call<Draft>("report", { epoch, stolen }) }];
     } catch (error) {
       if (!(error instanceof Failure)) throw error;
       results.set(committee, error);
@@ -34,8 +38,8 @@ export async function reportAll(
     by,
     drafts.map((it) => it.message),
   );
-  const signed = drafts.map(({ committee, since }, at) => {
-    const about = { committee: committee.name, genesis: committee.genesis, since, stolen };
+  const signed = drafts.map(({ committee, since, pardon }, at) => {
+    const about = { committee: committee.name, genesis: committee.genesis, since, pardon, stolen };
     const report = { ...about, reporter: by.publicKey, signature: signatures[at] ?? "" };
     return { committee, request: unsent({ report }) };
   });

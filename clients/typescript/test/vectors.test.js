@@ -79,9 +79,9 @@ each("messages.votes", (it) => {
   return assertSigns(it, call("vote_message", { subject, epoch_hash, id, choice }));
 });
 
-each("reports.reports", ({ message, report: { stolen, since } }, { epochs }) => {
+each("reports.reports", ({ message, report: { stolen, since, pardon = null } }, { epochs }) => {
   const all = epochs.map(({ epoch }) => call("report", { epoch, stolen }));
-  assert.ok(all.some((it) => it.since === since && it.message === message));
+  assert.ok(all.some((it) => it.since === since && it.pardon === pardon && it.message === message));
 });
 
 each("messages.shards", ({ name, shards, shard }) =>

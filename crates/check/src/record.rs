@@ -159,6 +159,8 @@ pub struct Clause {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Report {
     pub since: u64,
+    /// The hash of the pardon that epoch `since` gave.
+    pub pardon: Option<Digest>,
     pub reporter: Key,
     pub stolen: Key,
 }
@@ -171,6 +173,7 @@ pub struct Reporting {
     pub reported: Option<(Key, Vec<Key>)>,
     /// An epoch's number, and the keys that it pardoned.
     pub pardon: Option<(u64, Vec<Key>)>,
+    pub pardon_hash: Option<Digest>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -20,6 +20,11 @@ use tokio::time::Instant;
 /// How long a request signed just now may take to reach the service.
 pub const SUBMIT_WINDOW_MS: Millis = 60_000;
 
+/// A random nonce, as a [pardon](quorate_protocol::Pardon::after) needs.
+pub fn nonce() -> Nonce {
+    Nonce(rand::random())
+}
+
 /// Fresh terms for an open or proposal that is sent at once, and expires after `life_ms`.
 ///
 /// Read `committee` just before: its generation changes whenever most of its shard restarts.
@@ -28,7 +33,7 @@ pub fn terms(committee: &CommitteeView, life_ms: Millis) -> Terms {
     Terms {
         generation: committee.generation,
         generation_id: committee.generation_id,
-        nonce: Nonce(rand::random()),
+        nonce: nonce(),
         submit_by_ms: now_ms + life_ms.min(SUBMIT_WINDOW_MS),
         deadline_ms: now_ms.saturating_add(life_ms),
     }

@@ -45,7 +45,7 @@ mod watch;
 
 pub use approvals::{Approvals, Owing, Turn};
 pub use bulk::{BulkReceiver, BulkSender, Submission};
-pub use client::{Client, SUBMIT_WINDOW_MS, terms};
+pub use client::{Client, SUBMIT_WINDOW_MS, nonce, terms};
 pub use cluster_file::{ClusterFile, ConfigError, NodeEntry, tls_trusting};
 pub use feed::Feed;
 pub use inbox::InboxStream;

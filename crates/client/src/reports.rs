@@ -9,7 +9,8 @@ impl Client {
     /// Reports that a key is stolen. The reply has the live epoch, which is frozen if there are now enough.
     ///
     /// That is the node's word, which [`Client::chain`] proves. A report that was signed before the
-    /// committee's last pardon is refused as stale.
+    /// committee's last pardon is refused as stale. One that names a pardon which a restore lost is
+    /// refused too, so sign it again for the live epoch.
     pub async fn report(&self, report: Report) -> Result<Reports, Failure> {
         ask!(self, Request::Report(Box::new(report)), Reply::Reports(reports) => *reports)
     }

@@ -47,7 +47,9 @@ impl<'a> Act<'a> {
             b"found\0" => Self::Found { genesis: from.raw(HASH_BYTES)? },
             b"report\0" => {
                 let (_genesis, _since) = (from.raw(HASH_BYTES)?, from.number()?);
-                Self::Report { stolen: read_key(&mut from)? }
+                let stolen = read_key(&mut from)?;
+                let _pardon = if from.0.is_empty() { &[] } else { from.raw(HASH_BYTES)? };
+                Self::Report { stolen }
             }
             b"order\0" => Self::Order { hash: from.raw(HASH_BYTES)? },
             b"batch\0" => Self::Batch { count: from.number()?, root: from.raw(HASH_BYTES)? },

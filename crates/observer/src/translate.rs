@@ -97,6 +97,7 @@ pub fn epoch(epoch: &Epoch) -> record::Epoch {
                 .pardon
                 .as_ref()
                 .map(|it| (it.epoch, it.keys.iter().map(suspect).collect())),
+            pardon_hash: epoch.pardon_hash().as_ref().map(digest),
         },
         rules: config.rules.iter().map(|it| rule(it, epoch)).collect(),
     }
@@ -121,18 +122,20 @@ fn suspect(suspect: &Suspect) -> Key {
 pub fn report(report: &Report) -> record::Report {
     record::Report {
         since: report.since,
+        pardon: report.pardon.as_ref().map(digest),
         reporter: key(&report.reporter),
         stolen: key(&report.stolen),
     }
 }
 
 pub fn reports(all: &Reports) -> Answer {
+    let pardon = all.epoch.pardon_hash().as_ref().map(digest);
     let standing = all.keys.iter().flat_map(|it| {
         let (since, stolen) = (all.epoch.reports_since(), suspect(&it.key));
         let reporters =
             it.by.iter().map(|by| (by, true)).chain(it.implied_by.iter().map(|by| (by, false)));
         reporters.map(move |(by, is_signed)| {
-            (record::Report { since, reporter: key(by), stolen }, is_signed)
+            (record::Report { since, pardon, reporter: key(by), stolen }, is_signed)
         })
     });
     let (epoch, standing) = (Box::new(epoch(&all.epoch)), standing.collect());

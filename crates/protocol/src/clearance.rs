@@ -131,7 +131,7 @@ mod tests {
         let frozen = first().successor(config("abcd", "", true)).unwrap();
         let anew = Config::new(frozen.members().to_vec(), 2);
         assert_eq!(frozen.successor(anew.clone()), Err(EpochError::Thaws));
-        assert_eq!(judge(&frozen.settling(anew, []).unwrap(), 'a', "ab"), Clear);
+        assert_eq!(judge(&frozen.settling(anew, None).unwrap(), 'a', "ab"), Clear);
     }
 
     #[test]

@@ -33,7 +33,10 @@ pub enum Refusal {
     NoSuchItem,
     #[error("the name belongs to another committee, whose genesis is {genesis}")]
     NameTaken { genesis: Hash },
-    #[error("stale: names epoch {named}, the committee is at {live}")]
+    #[error(
+        "stale: names {}epoch {named}, the committee is at {live}",
+        if named == live { "another " } else { "" }
+    )]
     Stale { named: EpochNumber, live: EpochNumber },
     #[error("the proposal's parent is not epoch {live} of this committee")]
     WrongParent { live: EpochNumber },

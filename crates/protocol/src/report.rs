@@ -7,8 +7,8 @@
 
 use crate::canonical::Canonical;
 use crate::{
-    Config, Endorsement, Epoch, EpochError, EpochNumber, MAX_MEMBERS, MAX_PARDONED, Name, Suspect,
-    Weight,
+    Config, Endorsement, Epoch, EpochError, EpochNumber, MAX_MEMBERS, MAX_PARDONED, Name, Nonce,
+    Suspect, Weight,
 };
 use quorate_crypto::{Hash, PublicKey, SecretKey, Signature};
 use schemars::JsonSchema;
@@ -17,7 +17,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 /// A member's or a guardian's word that a key is stolen. Nobody can withdraw or reject it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
+#[schemars(rename = "Report")]
 pub struct Report {
     /// The committee's name. It only routes the report, and is not signed.
     pub committee: Name,
@@ -25,30 +26,42 @@ pub struct Report {
     pub genesis: Hash,
     /// The epoch of the committee's last pardon, or 1. So no report can be used again after a pardon.
     pub since: EpochNumber,
+    /// The [hash](Pardon::hash) of that pardon. After a restore, another pardon can have the same epoch number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pardon: Option<Hash>,
     /// The key that is stolen. It need not have a seat, and may be the reporter's own.
     pub stolen: PublicKey,
     /// A member or a guardian.
     pub reporter: PublicKey,
-    /// Over `genesis`, `since` and `stolen`.
+    /// Over `genesis`, `since`, `stolen` and `pardon`.
     pub signature: Signature,
 }
+crate::stored::in_json_or_stored_layout!(Report);
 
 impl Report {
     /// What a reporter signs, given any epoch since the last pardon.
     pub fn message_for(epoch: &Epoch, stolen: &PublicKey) -> Vec<u8> {
-        message(&epoch.genesis(), epoch.reports_since(), stolen)
+        message(&epoch.genesis(), epoch.reports_since(), stolen, epoch.pardon_hash())
     }
 
     /// The bytes that the reporter signs.
     pub fn message(&self) -> Vec<u8> {
-        message(&self.genesis, self.since, &self.stolen)
+        message(&self.genesis, self.since, &self.stolen, self.pardon)
     }
 
     /// `by` is over [`Self::message_for`].
     pub fn new(epoch: &Epoch, stolen: PublicKey, by: Endorsement) -> Self {
-        let (committee, genesis, since) =
-            (epoch.committee(), epoch.genesis(), epoch.reports_since());
-        Self { committee, genesis, since, stolen, reporter: by.key, signature: by.signature }
+        let (committee, genesis) = (epoch.committee(), epoch.genesis());
+        let (since, pardon) = (epoch.reports_since(), epoch.pardon_hash());
+        Self {
+            committee,
+            genesis,
+            since,
+            pardon,
+            stolen,
+            reporter: by.key,
+            signature: by.signature,
+        }
     }
 
     /// Signs with a key held in memory.
@@ -62,8 +75,14 @@ impl Report {
     }
 }
 
-fn message(genesis: &Hash, since: EpochNumber, stolen: &PublicKey) -> Vec<u8> {
-    Canonical::new("quorate/1/report").raw(&genesis.0).number(since).key(stolen).finish()
+fn message(
+    genesis: &Hash,
+    since: EpochNumber,
+    stolen: &PublicKey,
+    pardon: Option<Hash>,
+) -> Vec<u8> {
+    let head = Canonical::new("quorate/1/report").raw(&genesis.0).number(since).key(stolen);
+    pardon.iter().fold(head, |to, hash| to.raw(&hash.0)).finish()
 }
 
 /// The reports that froze a committee. Each later epoch keeps this, until one settles them.
@@ -84,6 +103,31 @@ pub struct Pardon {
     pub epoch: EpochNumber,
     /// From 1 to 1,000. Any of them can be reported anew.
     pub keys: BTreeSet<Suspect>,
+    /// Random, so that it differs from any pardon that a restore has lost. No proposal may give one without it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub nonce: Option<Nonce>,
+}
+
+impl Pardon {
+    /// The pardon of `keys` by the epoch after `parent`, if there are any keys. Draw `nonce` at random.
+    pub fn after(
+        parent: &Epoch,
+        keys: impl IntoIterator<Item = Suspect>,
+        nonce: Nonce,
+    ) -> Option<Self> {
+        let (epoch, keys) = (parent.number().wrapping_add(1), BTreeSet::from_iter(keys));
+        (!keys.is_empty()).then_some(Self { epoch, keys, nonce: Some(nonce) })
+    }
+
+    /// What later reports sign, beside its epoch's number. One that was stored without a nonce has none.
+    pub fn hash(&self) -> Option<Hash> {
+        self.nonce.map(|_| self.write(Canonical::new("quorate/1/pardon")).hash())
+    }
+
+    fn write(&self, to: Canonical) -> Canonical {
+        let to = to.number(self.epoch).list(&Vec::from_iter(&self.keys), |to, key| key.write(to));
+        self.nonce.iter().fold(to, |to, nonce| to.raw(&nonce.0))
+    }
 }
 
 /// The reports that stand in a committee.
@@ -145,6 +189,7 @@ impl Config {
         u8::from(self.stop_threshold.is_some()) << 3
             | u8::from(self.reported.is_some()) << 4
             | u8::from(self.pardon.is_some()) << 5
+            | u8::from(self.pardon.as_ref().is_some_and(|it| it.nonce.is_some())) << 7
     }
 
     pub(crate) fn write_reports(&self, to: Canonical) -> Canonical {
@@ -152,9 +197,7 @@ impl Config {
         let to = self.reported.iter().fold(to, |to, Reported { key, by }| {
             to.key(key).list(&Vec::from_iter(by), |to, key| to.key(key))
         });
-        self.pardon.iter().fold(to, |to, Pardon { epoch, keys }| {
-            to.number(*epoch).list(&Vec::from_iter(keys), |to, key| key.write(to))
-        })
+        self.pardon.iter().fold(to, |to, pardon| pardon.write(to))
     }
 
     /// How many keys those fields name.
@@ -177,7 +220,7 @@ impl Config {
                 return Err(EpochError::Reported(*key));
             }
         }
-        let is_sound = |Pardon { epoch, keys }: &Pardon| {
+        let is_sound = |Pardon { epoch, keys, .. }: &Pardon| {
             (2..=number).contains(epoch) && (1..=MAX_PARDONED).contains(&keys.len())
         };
         self.pardon.as_ref().is_none_or(is_sound).then_some(()).ok_or(EpochError::Pardon)
@@ -188,6 +231,20 @@ impl Epoch {
     /// What a [`Report`] must name: the epoch of the last pardon, or else the first.
     pub fn reports_since(&self) -> EpochNumber {
         self.config().pardon.as_ref().map_or(1, |pardon| pardon.epoch)
+    }
+
+    /// What a [`Report`] must name too: the [hash](Pardon::hash) of the last pardon.
+    pub fn pardon_hash(&self) -> Option<Hash> {
+        self.config().pardon.as_ref()?.hash()
+    }
+
+    /// What a proposed epoch must pass. A stored or proved one need not.
+    pub(crate) fn check_new_pardon(&self) -> Result<(), EpochError> {
+        let lacks_nonce = |it: &Pardon| it.epoch == self.number() && it.nonce.is_none();
+        match self.config().pardon.as_ref().is_some_and(lacks_nonce) {
+            true => Err(EpochError::PardonNonce),
+            false => Ok(()),
+        }
     }
 
     /// The keys that this very epoch pardons, if it pardons any.
@@ -224,17 +281,11 @@ impl Epoch {
         self.child(Config { frozen: true, reported: Some(reported), ..self.config().clone() })
     }
 
-    /// A [successor](Self::successor) that thaws unless `config` is frozen, and that pardons `keys` if there are any.
+    /// A [successor](Self::successor) that thaws unless `config` is frozen, and that may give a [pardon](Pardon::after).
     ///
     /// A thaw lets every held approval be paid, unless it rests on a revoked key.
-    pub fn settling(
-        &self,
-        config: Config,
-        keys: impl IntoIterator<Item = Suspect>,
-    ) -> Result<Self, EpochError> {
-        let pardon =
-            Pardon { epoch: self.number().wrapping_add(1), keys: BTreeSet::from_iter(keys) };
-        self.carrying_on(Config { pardon: Some(pardon).filter(|it| !it.keys.is_empty()), ..config })
+    pub fn settling(&self, config: Config, pardon: Option<Pardon>) -> Result<Self, EpochError> {
+        self.carrying_on(Config { pardon, ..config })
     }
 
     /// Whether it may follow `parent` only if it settles every report. A pardon voids them all, so it must too.

@@ -5,7 +5,7 @@ use crate::exit::{failure, usage};
 use crate::session::Session;
 use crate::signing::{Act, Signable};
 use anyhow::Result;
-use quorate_protocol::{Choice, Config, Epoch, Name, Refusal, ReportedKey, Suspect};
+use quorate_protocol::{Choice, Config, Epoch, Name, Pardon, Refusal, ReportedKey, Suspect};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The keys that the files of one `submit` say are stolen, each with the epoch under which they say so.
@@ -66,7 +66,8 @@ impl Session {
         config: Config,
         pardon: &[Suspect],
     ) -> Result<Epoch> {
-        let make = |config| live.settling(config, pardon.iter().copied()).map_err(usage);
+        let given = Pardon::after(live, pardon.iter().copied(), quorate_client::nonce());
+        let make = |config| live.settling(config, given.clone()).map_err(usage);
         if live.config().frozen && !config.frozen || !pardon.is_empty() {
             let reports = self.client()?.reports(live.committee()).await?;
             let mut keys = reports.unsettled_by(&make(Config { frozen: true, ..config.clone() })?);

@@ -62,7 +62,7 @@ interface Config {
   revoked?: string[];
   stop_threshold?: number;
   reported?: { key: string; by: string[] };
-  pardon?: { epoch: number; keys: string[] };
+  pardon?: { epoch: number; keys: string[]; nonce?: string };
   rules?: Rule[];
 }
 

@@ -36,7 +36,7 @@ export function unknownRules(config) {
       ),
     ]),
     ...beyond("reported.", config.reported, "key by"),
-    ...beyond("pardon.", config.pardon, "epoch keys"),
+    ...beyond("pardon.", config.pardon, "epoch keys nonce"),
     ...beyond("safeguards.", safeguards, "rotation_delay_ms veto_threshold recovery"),
     ...beyond("recovery.", recovery, "guardians threshold delay_ms"),
     ...(recovery?.guardians ?? []).flatMap((it) => beyond(`${it.name}: `, it, "name key")),

@@ -10,8 +10,8 @@ use quorate_observer::Upset;
 use quorate_protocol::proof::Chain;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
-    Answer, Choice, Endorsement, Epoch, Failure, Id, Link, Name, Nonce, Proposal, Refusal, Reply,
-    Request, Subject, Succession, Terms, Vote, Wait,
+    Answer, Choice, Endorsement, Epoch, Failure, Id, Link, Name, Nonce, Pardon, Proposal, Refusal,
+    Reply, Request, Subject, Succession, Terms, Vote, Wait,
 };
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -191,12 +191,10 @@ fn padded(world: &mut World, chain: &Chain) -> Option<Chain> {
 fn takeover(world: &mut World, parent: &Epoch, is_approved: bool, voucher: &SecretKey) -> Chain {
     let (now, mut config) = (world.time_of_day(), configs::plain());
     config.max_life_ms -= 1;
-    let next = Arc::new(
-        parent
-            .settling(config, parent.config().reported.as_ref().map(|it| it.key.into()))
-            .expect("a valid epoch"),
-    );
     let nonce = Nonce(world.rng.random());
+    let reported = parent.config().reported.as_ref().map(|it| it.key.into());
+    let pardon = Pardon::after(parent, reported, nonce);
+    let next = Arc::new(parent.settling(config, pardon).expect("a valid epoch"));
     let terms = Terms {
         generation: 12_345,
         generation_id: None,

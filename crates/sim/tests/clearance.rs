@@ -67,7 +67,7 @@ impl Story {
     /// Returns the last of the votes, unsent.
     fn prepare(&mut self, node: NodeId, next: Config, voters: &[usize]) -> Request {
         let (live, proposer) = (self.script.epoch.clone(), operator(1).0);
-        let (next, terms) = (live.settling(next, []).unwrap().into(), self.terms(node));
+        let (next, terms) = (live.settling(next, None).unwrap().into(), self.terms(node));
         let proposal = Proposal { next, proposer: proposer.public_key(), terms }.sign(proposer);
         let id = proposal.body.id();
         self.script.insist(node, Request::Propose(proposal.into())).unwrap();

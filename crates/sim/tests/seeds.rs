@@ -14,7 +14,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("runs", "untrue_write_offs grown_fleets fleet_rotations retired_orders"),
     ("outcomes", "Barred"),
     ("refusals", "Reported"),
-    ("runs", "cutoffs stops"),
+    ("runs", "cutoffs stops rival_pardons"),
     ("runs", "held_requests fatal_zones"),
     ("given_up", "contradicted forked"),
     ("clearances", "Clear Frozen Revoked"),

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import secrets
 from collections.abc import Iterable
 from datetime import timedelta
 from functools import cached_property
@@ -11,7 +12,7 @@ from msgspec import Raw, Struct
 from msgspec.structs import asdict, force_setattr
 
 from .core import call, message
-from .encoding import ZERO_HASH, Hash, PublicKey, Suspect, check_key, check_name
+from .encoding import ZERO_HASH, Hash, Nonce, PublicKey, Suspect, check_key, check_name
 
 MAX_REVOKED = 1_000
 MILLISECOND = timedelta(milliseconds=1)
@@ -82,11 +83,12 @@ class Reported(Signable, frozen=True):
     by: tuple[PublicKey, ...]
 
 
-class Pardon(Signable, frozen=True):
+class Pardon(Signable, frozen=True, omit_defaults=True):
     """The word of `epoch` that some reported keys are not stolen."""
 
     epoch: int
     keys: tuple[Suspect, ...]
+    nonce: Nonce | None = None
 
 
 class Clause(Signable, frozen=True):
@@ -296,7 +298,7 @@ class Epoch(Signable, frozen=True, dict=True):
             config = config.changed(frozen=True)
         excused = self.config.keys if routine else config._excused
         arguments = {"config": config, "pardon": tuple(pardon), "routine": excused}
-        return call("successor", Epoch, epoch=self, **arguments)
+        return call("successor", Epoch, epoch=self, nonce=secrets.token_hex(16), **arguments)
 
     @property
     def pardoned(self) -> tuple[str, ...]:

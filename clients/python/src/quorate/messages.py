@@ -153,7 +153,7 @@ class Endorsement(Signable, frozen=True):
         return cls(signer.public_key, signature_by(signer, message))
 
 
-class Report(Signable, frozen=True, weakref=True):
+class Report(Signable, frozen=True, weakref=True, omit_defaults=True):
     """A member's or a guardian's word that a key is stolen. Nobody can withdraw or reject it."""
 
     committee: Name
@@ -162,6 +162,7 @@ class Report(Signable, frozen=True, weakref=True):
     stolen: PublicKey
     reporter: PublicKey
     signature: Signature
+    pardon: Hash | None = None
 
     @classmethod
     def signed(cls, epoch: Epoch, stolen: str, reporter: Signer) -> Report:
@@ -169,7 +170,7 @@ class Report(Signable, frozen=True, weakref=True):
         it = call("report", dict, epoch=epoch, stolen=check_key(stolen))
         by = Endorsement.by(reporter, bytes.fromhex(it["message"]))
         place = (epoch.committee, epoch.genesis_hash, it["since"])
-        return unsent(cls(*place, stolen, by.key, by.signature))
+        return unsent(cls(*place, stolen, by.key, by.signature, it["pardon"]))
 
 
 class Approved(Signable, frozen=True, weakref=True):

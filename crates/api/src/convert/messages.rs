@@ -147,9 +147,9 @@ structs! {
     Rule { name, clauses }
     Clause { need, members, except_opener }
     Approved { proposal, approvals }
-    Report { committee, genesis, since, stolen, reporter, signature }
+    Report { committee, genesis, since, pardon, stolen, reporter, signature }
     Reported { key, by }
-    Pardon { epoch, keys }
+    Pardon { epoch, keys, nonce }
     Reports { epoch, stop_threshold, keys }
     ReportedKey { key, weight, by, implied_by }
     Safeguards { rotation_delay_ms, veto_threshold, recovery }

@@ -61,7 +61,7 @@ impl Lane<'_> {
         layout.fill(&mut members, size as usize, &named.members, &mut self.rng);
         let config = layout.config(committee, named.epoch.number() + 1, &members, rule);
         let epoch =
-            named.epoch.settling(Config { frozen, ..config }, []).expect("a valid committee");
+            named.epoch.settling(Config { frozen, ..config }, None).expect("a valid committee");
         Rc::new(Seating { epoch: Arc::new(epoch), members, rule })
     }
 

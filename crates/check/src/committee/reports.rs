@@ -27,8 +27,14 @@ pub(super) struct Reports {
 }
 
 impl Epoch {
-    fn reports_since(&self) -> u64 {
-        self.reporting.pardon.as_ref().map_or(1, |(number, _)| *number)
+    fn report(&self, reporter: Key, stolen: Key) -> Report {
+        let since = self.reporting.pardon.as_ref().map_or(1, |(number, _)| *number);
+        Report { since, pardon: self.reporting.pardon_hash, reporter, stolen }
+    }
+
+    /// Whether `report` names its last pardon.
+    fn is_named_by(&self, report: &Report) -> bool {
+        *report == self.report(report.reporter, report.stolen)
     }
 
     fn pardoned(&self) -> &[Key] {
@@ -45,7 +51,7 @@ impl Epoch {
 
     fn is_barred_by(&self, report: &Report, parent: &Self) -> bool {
         self.must_settle(parent)
-            && report.since == parent.reports_since()
+            && parent.is_named_by(report)
             && !self.revokes_either(report)
             && !self.pardoned().contains(&report.stolen)
     }
@@ -64,7 +70,7 @@ impl Epoch {
     ) -> bool {
         let mut reporters = BTreeMap::<Key, Vec<Key>>::new();
         for report in reports {
-            if report.since == self.reports_since() && !self.revokes_either(report) {
+            if self.is_named_by(report) && !self.revokes_either(report) {
                 reporters.entry(report.stolen).or_default().push(report.reporter);
             }
         }
@@ -83,7 +89,7 @@ impl Proposal {
     fn implies(&self, reporter: Key) -> impl Iterator<Item = Report> {
         self.named.iter().flat_map(move |parent| {
             let revoked = self.next.revoked.iter().filter(|key| !parent.has_revoked(**key));
-            revoked.map(move |&stolen| Report { since: parent.reports_since(), reporter, stolen })
+            revoked.map(move |&stolen| parent.report(reporter, stolen))
         })
     }
 }
@@ -118,8 +124,7 @@ impl Committee {
     pub(super) fn admit_stop(&mut self, epoch: &Epoch) -> Checked {
         let Some((stolen, by)) = epoch.reporting.reported.clone() else { return Ok(()) };
         let parent = self.parent_of(epoch).ok_or_else(|| breach!(P3, "its parent is no epoch"))?;
-        let reports =
-            by.iter().map(|&reporter| Report { since: parent.reports_since(), reporter, stolen });
+        let reports = by.iter().map(|&reporter| parent.report(reporter, stolen));
         let reports = BTreeSet::from_iter(reports);
         require!(reports.is_subset(&self.reports.signed), Justification, "nobody sent its reports");
         require!(
@@ -171,14 +176,14 @@ impl Committee {
             }
             (Ask::Report(own), &Answer::Refused(Refusal::Stale { live })) => {
                 require!(
-                    self.may_be(live, |it| it.reports_since() != own.since),
+                    self.may_be(live, |it| !it.is_named_by(&own)),
                     Justification,
                     "no pardon has voided it"
                 );
                 self.chain.show_live(live, sent, at)
             }
             (Ask::Report(own), Answer::Refused(Refusal::Interrupted)) => {
-                let may_be_void = self.may_be_live(sent, |it| it.reports_since() != own.since);
+                let may_be_void = self.may_be_live(sent, |it| !it.is_named_by(&own));
                 require!(may_be_void, Justification, "no pardon has voided it");
                 Ok(())
             }
@@ -212,9 +217,8 @@ impl Committee {
             require!(!live.revokes_either(report), Justification, "{report:x?} is settled");
         }
         for (report, (at, _)) in standing.iter().filter(|_| !self.chain.is_void()) {
-            let is_due = *at <= moment.sent
-                && report.since == live.reports_since()
-                && !live.revokes_either(report);
+            let is_due =
+                *at <= moment.sent && live.is_named_by(report) && !live.revokes_either(report);
             require!(
                 !is_due || listed.iter().any(|it| it.0 == *report),
                 T,

@@ -7,7 +7,7 @@ use quorate_check::record::*;
 const THIEF: Key = 3;
 
 fn by(reporter: Key) -> Report {
-    Report { since: 1, reporter, stolen: THIEF }
+    Report { since: 1, pardon: None, reporter, stolen: THIEF }
 }
 
 fn of_three(number: u64, frozen: bool) -> Epoch {

@@ -32,9 +32,14 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
         "has_revoked"(config: Config, key: PublicKey) => in_any_epoch(config)?.has_revoked(&key),
         "epoch_hash"(epoch: Epoch) => epoch.hash(),
         "check_new"(epoch: Epoch) => epoch.check_new().map(|()| true).map_err(invalid)?,
-        // `routine` lists the keys that may leave in a freeze without being revoked.
-        "successor"(epoch: Epoch, config: Config, pardon: Vec<Suspect>, routine: Vec<PublicKey>) =>
-            successor(&epoch, config, pardon, &routine)?,
+        // `routine` lists the keys that may leave in a freeze without being revoked. `nonce` is random.
+        "successor"(
+            epoch: Epoch,
+            config: Config,
+            pardon: Vec<Suspect>,
+            nonce: Nonce,
+            routine: Vec<PublicKey>
+        ) => successor(&epoch, config, Pardon::after(&epoch, pardon, nonce), &routine)?,
         "shard_of"(committee: Name, shards: u32) => committee.shard(shards),
         "earliest_date"(dating: dating::Dating, time_ms: Millis) => dating.earliest_date_ms(time_ms),
         "check_position"(position: super::positions::Saved) => position.open().map(|_| true)?,
@@ -53,6 +58,7 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
             hex::encode(Vote::message_for(subject, &epoch_hash, &id, choice)),
         "report"(epoch: Epoch, stolen: PublicKey) => json!({
             "since": epoch.reports_since(),
+            "pardon": epoch.pardon_hash(),
             "message": hex::encode(Report::message_for(&epoch, &stolen)),
         }),
         "epoch_receipt_message"(epoch: Epoch) => hex::encode(Chain::receipt_message(&epoch)),
@@ -190,7 +196,7 @@ fn in_any_epoch(config: Config) -> Result<Epoch, Error> {
 fn successor(
     epoch: &Epoch,
     config: Config,
-    pardon: Vec<Suspect>,
+    pardon: Option<Pardon>,
     routine: &[PublicKey],
 ) -> Result<Epoch, Error> {
     let next = epoch.settling(config, pardon).map_err(invalid)?;

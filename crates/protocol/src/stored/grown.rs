@@ -4,7 +4,7 @@
 //! further cases of a tag that was already there, or on a length.
 
 use super::{Read, V1, Write, layouts};
-use crate::{Endorsement, Epoch, Member, Name, Proposal, Signed, Suspect, fleet};
+use crate::{Endorsement, Epoch, Member, Name, Nonce, Proposal, Signed, Suspect, fleet};
 use quorate_crypto::{Hash, PublicKey, Signature};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use std::{collections::BTreeSet, sync::Arc};
@@ -18,8 +18,6 @@ layouts! {
     crate::Clause => Clause,
     crate::Wait => Wait,
     crate::Reported => Reported,
-    crate::Pardon => Pardon,
-    crate::Report => Report,
     crate::Approved => Approved,
     crate::ledger::Filing => Filing,
 }
@@ -72,8 +70,37 @@ struct Reporting {
     stop_threshold: Option<u32>,
     #[serde(with = "V1")]
     reported: Option<crate::Reported>,
-    #[serde(with = "V1")]
-    pardon: Option<crate::Pardon>,
+    pardon: Pardon,
+}
+
+/// The first two cases have the bytes of an option.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+enum Pardon {
+    #[default]
+    None,
+    Plain(u64, BTreeSet<Suspect>),
+    WithNonce(u64, BTreeSet<Suspect>, Nonce),
+}
+
+impl From<Option<crate::Pardon>> for Pardon {
+    fn from(pardon: Option<crate::Pardon>) -> Self {
+        let Some(crate::Pardon { epoch, keys, nonce }) = pardon else { return Self::None };
+        match nonce {
+            None => Self::Plain(epoch, keys),
+            Some(nonce) => Self::WithNonce(epoch, keys, nonce),
+        }
+    }
+}
+
+impl From<Pardon> for Option<crate::Pardon> {
+    fn from(stored: Pardon) -> Self {
+        let (epoch, keys, nonce) = match stored {
+            Pardon::None => return None,
+            Pardon::Plain(epoch, keys) => (epoch, keys, None),
+            Pardon::WithNonce(epoch, keys, nonce) => (epoch, keys, Some(nonce)),
+        };
+        Some(crate::Pardon { epoch, keys, nonce })
+    }
 }
 
 impl<const N: u8> Write<N> for crate::Config {
@@ -93,7 +120,7 @@ impl<const N: u8> Write<N> for crate::Config {
         } = self;
         let (frozen, safeguards, revoked) = (*frozen, safeguards.clone(), revoked.clone());
         let (stop_threshold, reported, pardon) =
-            (*stop_threshold, reported.clone(), pardon.clone());
+            (*stop_threshold, reported.clone(), pardon.clone().into());
         let reporting = Reporting { stop_threshold, reported, pardon };
         let rest = match (safeguards, frozen) {
             (safeguards, _) if !rules.is_empty() => {
@@ -141,7 +168,7 @@ impl<const N: u8> Read<N> for crate::Config {
             revoked,
             stop_threshold,
             reported,
-            pardon,
+            pardon: pardon.into(),
             rules,
         })
     }
@@ -215,7 +242,7 @@ struct SignedOrder {
 impl<const N: u8> Write<N> for fleet::SignedOrder {
     fn write<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let Self { order, epoch_hash, deadline_ms, approvals, restore } = self.clone();
-        let hashes = [epoch_hash].into_iter().chain(restore).flat_map(|hash| hash.0).collect();
+        let hashes = join_hashes(epoch_hash, restore);
         SignedOrder { order, hashes, deadline_ms, approvals }.serialize(to)
     }
 }
@@ -223,11 +250,7 @@ impl<const N: u8> Write<N> for fleet::SignedOrder {
 impl<const N: u8> Read<N> for fleet::SignedOrder {
     fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let SignedOrder { order, hashes, deadline_ms, approvals } = SignedOrder::deserialize(from)?;
-        let (epoch_hash, restore) = match hashes.as_chunks() {
-            (&[epoch], []) => (Hash(epoch), None),
-            (&[epoch, restore], []) => (Hash(epoch), Some(Hash(restore))),
-            _ => return Err(D::Error::invalid_length(hashes.len(), &"one hash or two")),
-        };
+        let (epoch_hash, restore) = split_hashes(&hashes)?;
         Ok(Self { order, epoch_hash, deadline_ms, approvals, restore })
     }
 }
@@ -289,21 +312,43 @@ struct Reported {
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "crate::Pardon")]
-struct Pardon {
-    epoch: u64,
-    keys: BTreeSet<Suspect>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "crate::Report")]
 struct Report {
     committee: Name,
-    genesis: Hash,
+    /// The genesis hash, which has a length before it. The hash of a pardon may follow.
+    hashes: Vec<u8>,
     since: u64,
     stolen: PublicKey,
     reporter: PublicKey,
     signature: Signature,
+}
+
+impl<const N: u8> Write<N> for crate::Report {
+    fn write<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Self { committee, genesis, since, pardon, stolen, reporter, signature } = self.clone();
+        let hashes = join_hashes(genesis, pardon);
+        Report { committee, hashes, since, stolen, reporter, signature }.serialize(to)
+    }
+}
+
+impl<const N: u8> Read<N> for crate::Report {
+    fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let Report { committee, hashes, since, stolen, reporter, signature } =
+            Report::deserialize(from)?;
+        let (genesis, pardon) = split_hashes(&hashes)?;
+        Ok(Self { committee, genesis, since, pardon, stolen, reporter, signature })
+    }
+}
+
+fn join_hashes(first: Hash, second: Option<Hash>) -> Vec<u8> {
+    [first].into_iter().chain(second).flat_map(|hash| hash.0).collect()
+}
+
+fn split_hashes<E: Error>(bytes: &[u8]) -> Result<(Hash, Option<Hash>), E> {
+    match bytes.as_chunks() {
+        (&[first], []) => Ok((Hash(first), None)),
+        (&[first, second], []) => Ok((Hash(first), Some(Hash(second)))),
+        _ => Err(E::invalid_length(bytes.len(), &"one hash or two")),
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,7 +4,9 @@
 use super::{Fleet, OpenItems, assert_says, key_of, list, parse};
 use quorate_crypto::Algorithm;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Choice, Config, Failure, Proposal, Refusal, Reply, Request, Subject, Vote};
+use quorate_protocol::{
+    Choice, Config, Failure, Pardon, Proposal, Refusal, Reply, Request, Subject, Vote,
+};
 use serde_json::json;
 
 impl Fleet {
@@ -59,7 +61,8 @@ fn a_thaw_must_still_settle_each_report() {
         let reported = [key_of("bob", Algorithm::Ed25519), key_of("carol", Algorithm::P256)];
         let [of_bob, of_both] = [&reported[..1], &reported].map(|pardoned| {
             let thawed = Config { frozen: false, ..epoch.config().clone() };
-            let next = epoch.settling(thawed, pardoned.iter().map(|it| it.public_key().into()));
+            let keys = pardoned.iter().map(|it| it.public_key().into());
+            let next = epoch.settling(thawed, Pardon::after(&epoch, keys, open.terms.nonce));
             let (next, proposer) = (next.unwrap().into(), alice.public_key());
             let thaw = Proposal { next, proposer, terms: open.terms }.sign(&alice);
             fleet.answer(&Request::Propose(thaw.into()))

@@ -61,7 +61,7 @@ async fn two_reports_hold_every_payment_and_the_thaw_that_revokes_pays_only_the_
     config.members.retain(|member| member.key != stolen);
     config.revoke(stolen);
     assert_eq!(
-        enact(frozen.settling(config, []).unwrap()).await.unwrap().outcome,
+        enact(frozen.settling(config, None).unwrap()).await.unwrap().outcome,
         Outcome::Executed
     );
     let paid = paid(&desk);

@@ -231,7 +231,10 @@ fn a_running_signer_does_not_take_an_epoch_for_a_lost_one_of_its_number() {
         // The first may come before the signer's stream has told of the epoch.
         for _ in 0..2 {
             let id = desk.id("quorate decision open treasury pay");
-            let is_verdict = |it: &Value| it["id"] == *id && it["failure"]["error"] != "unknown";
+            // It tries again after any failure but a refusal.
+            let is_verdict = |it: &Value| {
+                it["id"] == *id && (it["failure"].is_null() || it["failure"]["error"] == "refused")
+            };
             let verdict = std::iter::repeat_with(|| signer.next()).find(is_verdict).unwrap();
             assert_eq!(verdict["action"], "reject", "{verdict}");
         }

@@ -2,7 +2,9 @@
 
 use super::{chain, check, config, endorse, epochs, genesis, key, rotation, trust};
 use quorate_protocol::ledger::{Filing, Head, Record};
-use quorate_protocol::{Config, Epoch, Fingerprint, Link, Pardon, Report, Reported, Suspect};
+use quorate_protocol::{
+    Config, Epoch, Fingerprint, Link, Nonce, Pardon, Report, Reported, Suspect,
+};
 use serde_json::{Value, json};
 
 const VOTERS: &[&str] = &["alice", "bob", "carol"];
@@ -14,7 +16,11 @@ fn reported(stolen: &str, by: &[&str]) -> Option<Reported> {
 
 fn pardon(epoch: u64, who: &str) -> Option<Pardon> {
     let stranger = Suspect::Fingerprint(Fingerprint::of(&key("mallory").public_key()));
-    Some(Pardon { epoch, keys: [key(who).public_key().into(), stranger].into() })
+    Some(Pardon { epoch, keys: [key(who).public_key().into(), stranger].into(), nonce: None })
+}
+
+fn with_nonce(pardon: Option<Pardon>, byte: u8) -> Option<Pardon> {
+    pardon.map(|it| Pardon { nonce: Some(Nonce([byte; 16])), ..it })
 }
 
 /// Unlike a successor, it carries on nothing by itself.
@@ -74,6 +80,8 @@ fn chains(first: &Epoch) -> Vec<Value> {
         two.iter().for_each(|who| revoke(it, who));
     };
     let needs_all = &rotate(&[], &|it| (it.threshold, it.rotation_threshold) = (3, 3));
+    let [given, lost] = &[1, 2].map(|n| thawing(&|it| it.pardon = with_nonce(pardon(3, "bob"), n)));
+    let halt_as_of = |links| then(given, stop(&last(given), &last(links), two, as_it_is));
     let cases = [
         ("two of three stop it", stopped.clone(), true),
         ("one of three", halt(&[], &["alice"], as_it_is), false),
@@ -145,6 +153,14 @@ fn chains(first: &Epoch) -> Vec<Value> {
             rotate(&halt(pardoned, two, as_it_is), &thaw),
             false,
         ),
+        ("reports that name a pardon by its hash", halt_as_of(given), true),
+        ("reports that name a pardon with another nonce", halt_as_of(lost), false),
+        ("reports that name only the number of a pardon with a nonce", halt_as_of(pardoned), false),
+        (
+            "a pardon's nonce is changed",
+            rotate(given, &|it| it.pardon = with_nonce(it.pardon.take(), 2)),
+            false,
+        ),
     ];
     let judge = |(what, links, valid): (&str, Vec<Link>, bool)| {
         let chain = chain(&Vec::from_iter([&founding].into_iter().chain(&links)), "node");
@@ -161,7 +177,8 @@ fn reports() {
         child(first, |it| (it.stop_threshold, it.pardon) = (Some(1), pardon(2, "carol")));
     let stops = [first, &pardoning].map(|it| stop(it, it, &["alice", "carol"], |_| {}));
     let whole = stops[1].epoch();
-    let epochs = [stops[0].epoch(), &pardoning, whole].map(
+    let unique = child(first, |it| it.pardon = with_nonce(pardon(2, "carol"), 1));
+    let epochs = [stops[0].epoch(), &pardoning, whole, &unique].map(
         |it| json!({"epoch": it, "bytes": hex::encode(it.canonical_bytes()), "hash": it.hash()}),
     );
     let invalid = [
@@ -179,8 +196,9 @@ fn reports() {
         assert!(serde_json::from_value::<Epoch>(epoch.clone()).is_err(), "{what}");
         json!({"what": what, "epoch": epoch})
     });
-    let signed = [(first, "alice", "carol"), (&pardoning, "carol", "bob")]
-        .map(|(epoch, by, stolen)| Report::sign(epoch, key(stolen).public_key(), &key(by)));
+    let signed =
+        [(first, "alice", "carol"), (&pardoning, "carol", "bob"), (&unique, "alice", "bob")]
+            .map(|(epoch, by, stolen)| Report::sign(epoch, key(stolen).public_key(), &key(by)));
     let Report { committee, since, stolen, reporter, signature, .. } = signed[0].clone();
     let filing =
         Filing { committee, since, stolen: stolen.into(), reporter, signature: Some(signature) };

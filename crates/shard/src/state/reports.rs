@@ -107,7 +107,8 @@ impl ShardState {
         if live.has_revoked(&report.stolen) {
             return Ok((slot, false));
         }
-        if since != live.reports_since() {
+        // The number is not enough: a restore may have lost a pardon, and another been given in its place.
+        if since != live.reports_since() || report.pardon != live.pardon_hash() {
             return Err(Refusal::Stale { named: since, live: live.number() });
         }
         let stolen = report.stolen.into();

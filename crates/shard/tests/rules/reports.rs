@@ -6,6 +6,7 @@ use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
 use quorate_shard::state::{Answering, Clocks, Command, Draft, FORMAT, Room};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 pub const DELAY_MS: Millis = 16 * LIFE_MS;
 
@@ -91,7 +92,10 @@ fn propose_bare(shard: &mut Shard, next: Config) -> Result<Item, Refusal> {
 }
 
 fn pardon(shard: &mut Shard, keys: Vec<Suspect>, next: Config) -> Result<Item, Refusal> {
-    let next = shard.live().settling(next, keys).unwrap();
+    static DRAWN: AtomicU64 = AtomicU64::new(0);
+    let nonce = Nonce(u128::from(DRAWN.fetch_add(1, Ordering::Relaxed)).to_be_bytes());
+    let live = shard.live();
+    let next = live.settling(next, Pardon::after(&live, keys, nonce)).unwrap();
     submit(shard, 'a', next, None)
 }
 
@@ -207,7 +211,7 @@ fn a_thaw_must_revoke_or_pardon_each_reported_key() {
     assert!(report(&mut shard, "abc", 'e') && report(&mut shard, "a", 'd'));
     shard.restart();
     assert_eq!(
-        shard.live().settling(config("abcde", 3), []),
+        shard.live().settling(config("abcde", 3), None),
         Err(EpochError::Reported(public('e')))
     );
     assert_eq!(propose_bare(&mut shard, config("abcde", 3)), barred_by("de"));
@@ -496,22 +500,46 @@ fn after_a_restore_no_client_thaws_until_the_lost_reports_are_pardoned() {
 }
 
 #[test]
-#[should_panic(expected = "open bug C25: ")]
 fn a_pardon_ends_the_reports_that_followed_one_which_a_restore_lost() {
     let give_pardon = |shard: &mut Shard, keys| {
         let item = pardon(shard, suspects(keys), config("abc", 2)).unwrap();
         assert_eq!(shard.approve(&item, "ab"), Outcome::Executed);
     };
-    let (mut lost, mut shard) = (Shard::new("abc", 2), Shard::new("abc", 2));
-    give_pardon(&mut lost, "b");
-    let earlier = ['a', 'b'].map(|by| signed(&mut lost, by, 'c'));
-    let restored = Command::Restored { taken_ms: shard.now, until_ms: shard.now + 1 };
-    for command in [restored, Command::CloseProving] {
-        shard.log(Draft::new(Clocks::default(), vec![command]));
+    // The second time, the two pardons differ in nothing but their nonces.
+    for lost_keys in ["b", "c"] {
+        let (mut lost, mut shard) = (Shard::new("abc", 2), Shard::new("abc", 2));
+        give_pardon(&mut lost, lost_keys);
+        let earlier = ['a', 'b'].map(|by| signed(&mut lost, by, 'c'));
+        let restored = Command::Restored { taken_ms: shard.now, until_ms: shard.now + 1 };
+        for command in [restored, Command::CloseProving] {
+            shard.log(Draft::new(Clocks::default(), vec![command]));
+        }
+        // At no point is a reporter left to think that it has counted.
+        assert_eq!(send(&mut shard, &earlier[0]), Err(Refusal::WrongEpoch { epoch: 1 }));
+        give_pardon(&mut shard, "c");
+        for report in earlier {
+            assert_eq!(send(&mut shard, &report), Err(Refusal::Stale { named: 2, live: 2 }));
+            for pardon in [None, shard.live().pardon_hash()] {
+                let altered = Report { pardon, ..report.clone() };
+                assert_eq!(send(&mut shard, &altered), Err(Refusal::BadSignature));
+            }
+        }
+        assert_eq!(standing(&mut shard).keys, []);
+        assert!(report(&mut shard, "ab", 'c'));
     }
-    give_pardon(&mut shard, "c");
-    let refusals = earlier.map(|report| send(&mut shard, &report).err());
-    assert!(!shard.live().config().frozen, "open bug C25: {refusals:?}");
+}
+
+#[test]
+fn no_proposal_gives_a_pardon_without_a_nonce() {
+    let mut shard = Shard::new("abc", 2);
+    let pardon = Pardon { epoch: 2, keys: [public('c').into()].into(), nonce: None };
+    let next = shard.live().settling(config("abc", 2), Some(pardon)).unwrap();
+    let proposal = Proposal { next: next.into(), proposer: public('a'), terms: shard.terms() };
+    let proposal = proposal.sign(key('a'));
+    let whole = Approved::by(proposal.clone(), ['a', 'b'].map(key));
+    for request in [Request::Propose(proposal.into()), Request::Enact(whole.into())] {
+        assert_eq!(shard.run(request), Err(Refusal::invalid(EpochError::PardonNonce)));
+    }
 }
 
 #[test]

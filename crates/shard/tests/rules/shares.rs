@@ -215,7 +215,7 @@ impl Littered {
     }
 
     fn proposal(&mut self, by: usize, next: Config) -> Signed<Proposal> {
-        let (next, by) = (self.live.settling(next, []).unwrap().into(), &self.keys[by]);
+        let (next, by) = (self.live.settling(next, None).unwrap().into(), &self.keys[by]);
         Proposal { next, proposer: by.public_key(), terms: self.shard.terms() }.sign(by)
     }
 

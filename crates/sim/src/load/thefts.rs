@@ -5,11 +5,13 @@ use crate::keys::secret;
 use crate::{World, pick};
 use quorate_crypto::PublicKey;
 use quorate_protocol::{
-    Approved, Config, Epoch, Name, Proposal, Report, Request, Signed, Succession, Suspect,
+    Approved, Config, Epoch, Name, Nonce, Pardon, Proposal, Report, Request, Signed, Succession,
+    Suspect,
 };
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// So that no reporter comes to a limit, which the checker would not excuse.
 const MOST_REPORTED: usize = 12;
@@ -39,6 +41,7 @@ impl Load {
         };
         if let Some(stolen) = stolen {
             suspects.insert(stolen);
+            let epoch = self.with_rival_pardon(world, &epoch).unwrap_or(epoch);
             let share = pick(&mut world.rng, &[0.0, 0.3, 1.0]);
             let within_ms = pick(&mut world.rng, &[5, 100, 2000]);
             let mut reporters = Vec::from_iter(epoch.keys().copied());
@@ -56,6 +59,18 @@ impl Load {
         }
         self.client.send(world, 300, Request::Reports { committee });
         true
+    }
+
+    /// Now and then, an epoch whose pardon is another of the same number. A restore lost it, or it lost a race.
+    fn with_rival_pardon(&mut self, world: &mut World, live: &Epoch) -> Option<Arc<Epoch>> {
+        let is_rival = |it: &&Arc<Epoch>| {
+            (it.genesis(), it.reports_since()) == (live.genesis(), live.reports_since())
+                && it.config().pardon != live.config().pardon
+        };
+        let rival = self.epochs.values().filter(is_rival).choose(&mut world.rng);
+        let rival = rival.filter(|_| world.rng.random_bool(0.4))?;
+        self.client.summary.add("runs", "rival_pardons", 1);
+        Some(rival.clone())
     }
 
     /// A calm one pardons all that might bar it. Another may pardon all, some or none.
@@ -86,9 +101,9 @@ impl Load {
         let pardons_loss =
             thaws && world.restores > 0 && (self.is_calm || world.rng.random_bool(0.7));
         let pardoned = pardoned.into_iter().map(Suspect::Key);
-        epoch
-            .settling(config, pardoned.chain(pardons_loss.then_some(Suspect::LOST)))
-            .expect("a valid epoch")
+        let pardoned = pardoned.chain(pardons_loss.then_some(Suspect::LOST));
+        let nonce = Nonce((self.items.len() as u128).to_be_bytes());
+        epoch.settling(config, Pardon::after(epoch, pardoned, nonce)).expect("a valid epoch")
     }
 
     /// It may come with its approvals, or now and then with too few.
