@@ -1,17 +1,21 @@
 //! Wraps `quorate_client_core::surface`. Other Python threads run while the core verifies.
 
-use pyo3::exceptions::PyException;
+mod files;
+
 use pyo3::prelude::*;
 use quorate_client_core::surface::{self, Step};
 use std::sync::Mutex;
 
-pyo3::create_exception!(_core, CoreError, PyException, "Its one argument is the core's JSON.");
-
 /// A shorter call takes less time than it does to win the interpreter back.
 const LONG_CALL_BYTES: usize = 1024;
 
+/// The package makes its own exception of the core's JSON.
 fn raise(error: quorate_client_core::Error) -> PyErr {
-    CoreError::new_err(error.to_json())
+    Python::attach(|py| {
+        let errors = py.import("quorate.errors");
+        let made = errors.and_then(|it| it.call_method1("from_core", (error.to_json(),)));
+        made.map_or_else(|why| why, PyErr::from_value)
+    })
 }
 
 #[pyfunction]
@@ -59,5 +63,7 @@ impl Task {
 #[pymodule]
 mod _core {
     #[pymodule_export]
-    use super::{CoreError, Session, Task, call};
+    use super::files::{read_private_key, read_public_key, read_tokens, read_toml};
+    #[pymodule_export]
+    use super::{Session, Task, call};
 }

@@ -127,6 +127,17 @@ def test_a_history_names_its_gaps_and_fails_if_asked_for_more(cause, error, prox
         proxied.history(since_ms=999)
 
 
+def test_a_history_whose_page_has_failed_does_not_seem_to_end(monkeypatch, proxy, proxied, alice):
+    monkeypatch.setattr("quorate.lists.PAGE", 1)
+    opened = {proxied.open(payload, alice).id for payload in (b"one", b"two")}
+    history = proxied.history()
+    first = next(history)
+    script(proxy, "/history", LOCKED_OUT | {"code": "forbidden"}, honest)
+    with pytest.raises(Refused):
+        next(history)
+    assert {first.id, *(view.id for view in history)} == opened
+
+
 def test_a_try_that_was_not_admitted_puts_no_refusal_in_doubt(proxy, proxied, alice):
     frozen = {"error": "refused", "code": "frozen", "message": "frozen", "details": {"epoch": 1}}
     script(proxy, "/decisions", NOT_ADMITTED, frozen)

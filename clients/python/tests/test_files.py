@@ -99,8 +99,14 @@ def test_a_public_key_loads_as_the_command_line_loads_it(tmp_path, cli, algorith
 def test_a_key_that_cannot_be_used_is_refused_by_its_true_cause(tmp_path):
     private = make_key(tmp_path, "ssh-keygen -t ed25519 -N secret -Z 3des-cbc -f key")
     public = tmp_path / "key.pub"
-    with pytest.raises(Invalid, match=r"3des-cbc.*ssh-keygen -p"):
-        PrivateKey.load(private, "secret")
+    assert PrivateKey.load(private, "secret").public_key == load_public_key(public)
+    legacy = "openssl ecparam -name prime256v1 -genkey | openssl ec -aes256 -passout pass:secret"
+    make_key(tmp_path, legacy + " -out legacy")
+    with pytest.raises(Invalid, match=r"cipher.*openssl pkcs8"):
+        PrivateKey.load(tmp_path / "legacy", "secret")
+    for load in (PrivateKey.load, load_public_key, Cluster.load):
+        with pytest.raises(FileNotFoundError, match="absent"):
+            load(tmp_path / "absent")
     with pytest.raises(Invalid, match="this is a public key"):
         PrivateKey.load(public)
     with pytest.raises(Invalid, match="this is a private key"):

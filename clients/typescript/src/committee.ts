@@ -6,7 +6,6 @@ import { Failure, Invalid } from "./errors.js";
 import { Decision, type DecisionItem, type ProposalItem, Rotation, signed } from "./items.js";
 import { type Signer, signatureBy } from "./keys.js";
 import { type Portable, VerifiedCertificate, type WithRoster, portable } from "./proofs.js";
-import { checked } from "./reports.js";
 import type { Abortable } from "./waiting.js";
 import type * as wire from "./wire.js";
 import { after, orThrow, unsent } from "./writes.js";
@@ -160,9 +159,8 @@ export class Committee {
   }
 
   /** What a thaw must settle. Its epoch is verified, and the rest is the server's word. */
-  async reports(options?: Abortable): Promise<wire.Reports> {
-    const path = `/committees/${this.name}/reports`;
-    return checked(this, await this.client.session.transport.get(path, options), options);
+  reports(options?: Abortable): Promise<wire.Reports> {
+    return this.run("reports", {}, options);
   }
 
   /** @internal */
@@ -173,6 +171,7 @@ export class Committee {
   async #signProposal(next: wire.Epoch, proposer: Signer, options: Timed) {
     call("check_new", { epoch: next });
     await this.run("check_next", { next }, options);
+    await this.run("check_added_keys", { next }, options);
     const terms = await this.#terms("proposal", options);
     const body = { next, proposer: proposer.publicKey, terms: terms() };
     const { id, message } = call<Digest>("proposal", { proposal: body });

@@ -6,8 +6,8 @@
 
 import { compiled } from "#host";
 import { type ErrorBody, Failure, Invalid, Refused, Unrecognized, failureOf } from "./errors.js";
-import { PATIENCE_MS, type Transport } from "./transport.js";
-import { type Abortable, Attempts, Mailbox, sleep } from "./waiting.js";
+import type { Transport } from "./transport.js";
+import { type Abortable, Attempts, Mailbox, PATIENCE_MS, sleep } from "./waiting.js";
 
 /** The exports of `binding/lib.rs`. */
 interface Binding {

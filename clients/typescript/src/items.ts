@@ -81,13 +81,8 @@ export class Decision extends Question {
 
   /** The votes so far, on the server's word. */
   status(options?: Abortable): Promise<wire.DecisionView> {
-    const { name, client } = this.committee;
-    const signedFor = this.request.terms.generation_id;
-    const query = signedFor ? `?generation_id=${signedFor}` : "";
-    return client.session.transport.get(
-      `/committees/${name}/decisions/${this.id}${query}`,
-      options,
-    );
+    const item = { id: this.id, generation_id: this.request.terms.generation_id };
+    return this.committee.run("status", { subject: this.subject, item }, options);
   }
 
   /**

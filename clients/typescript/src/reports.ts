@@ -57,7 +57,7 @@ export async function reportAll(
 }
 
 /** Only the epoch can be checked. The rest is the server's word. */
-export async function checked(of: Committee, reports: Reports, options?: Abortable) {
+async function checked(of: Committee, reports: Reports, options?: Abortable) {
   const { epoch } = reports;
   await of.run("check_activated", { number: epoch.number, hash: hashOf(epoch) }, options);
   return reports;

@@ -1,31 +1,29 @@
 /**
  * HTTP with failover.
  *
- * Every request is safe to repeat and any node takes any request. So it stays with one node while that
- * answers, and on anything but a result or a refusal sends the same bytes to the next. The core judges
- * whether the refusal of a write holds for its earlier copies too.
+ * It stays with one node while that answers. The core says what each failure means, and unless one is
+ * final the same bytes go to the next node.
  */
 
 import { connector } from "#host";
 import { createParser } from "eventsource-parser";
 import type { Cluster } from "./cluster.js";
 import type { Connector } from "./connector.js";
+import { call } from "./core.js";
 import { type ErrorBody, Failure, Invalid, Refused, Unknown } from "./errors.js";
 import { failureOf, messageOf } from "./errors.js";
 import { Nodes } from "./nodes.js";
-import { type Abortable, Attempts, LONGEST_PAUSE_MS, onAbort } from "./waiting.js";
+import { type Abortable, Attempts, LONGEST_PAUSE_MS, PATIENCE_MS, onAbort } from "./waiting.js";
 import type { NetworkView } from "./wire.js";
 
-/** A node answers within about 2 s, plus any wait, and sends something on a stream each second. */
-export const PATIENCE_MS = 3000;
 const FOLLOW_NODES_EVERY_MS = 20_000;
 const MAX_ANSWER_BYTES = 256 << 20;
 
-/** HTTP's own refusals come before the service sees a request, so another node may differ. */
-const TURNED_AWAY = [
-  ...["unauthenticated", "foreign_origin", "no_such_route", "wrong_method"],
-  ...["too_slow", "too_large", "not_json", "wrong_network"],
-];
+type Verdict = Record<"is_final" | "leaves_doubt" | "replaces_earlier", boolean>;
+
+function judge(failure: Failure, is_write = false, earlier?: Failure): Verdict {
+  return call("failed", { attempt: { failure, is_write, earlier } });
+}
 
 /** No connection opened, so nothing was sent. */
 class Unreached extends Unknown {}
@@ -91,7 +89,7 @@ export class Transport {
   async send(path: string, sending: Sending): Promise<string> {
     const { body, signal, waitMs = 0, attempts = new Attempts(this.timeoutMs + waitMs) } = sending;
     const turnedAway = new Set<string>();
-    let unknown: Unknown | undefined, refusal: Refused | undefined;
+    let toReport: Failure | undefined;
     // A slow shard answers slowly, so an attempt that ran out of time gives the next one more.
     let patienceMs = Math.max(PATIENCE_MS, 2 * this.#lastTookMs);
     for (;;) {
@@ -103,24 +101,20 @@ export class Transport {
         this.#followNodes(node);
         return answer;
       } catch (error) {
-        if (error instanceof Unknown) {
-          // An id that is not on record is most likely mistyped.
-          if (error.code === "unsettled" && !body) throw error;
-          if (!(error instanceof Unreached)) {
-            patienceMs = Math.max(patienceMs, 2 * (performance.now() - began - waitMs));
-            if (error.code !== "not_admitted") sending.onDoubt?.();
-          }
-          // A node's own account of the trouble says more than a later timeout.
-          if (!unknown || error.code !== "disconnected") unknown = error;
-          // It may have left the roster, so the next node to answer is asked for that.
-          if (error.code === "disconnected") this.#followAt = 0;
-        } else if (error instanceof Refused && TURNED_AWAY.includes(error.code)) {
-          turnedAway.add(node);
-          refusal = error;
-        } else throw error;
+        if (!(error instanceof Failure)) throw error;
+        const verdict = judge(error, Boolean(body), toReport);
+        if (verdict.is_final) throw error;
+        if (verdict.replaces_earlier) toReport = error;
+        if (!(error instanceof Unreached)) {
+          patienceMs = Math.max(patienceMs, 2 * (performance.now() - began - waitMs));
+          if (verdict.leaves_doubt) sending.onDoubt?.();
+        }
+        if (error instanceof Refused) turnedAway.add(node);
+        // It may have left the roster, so the next node to answer is asked for that.
+        if (error.code === "disconnected") this.#followAt = 0;
         this.#nodes.leave(node);
         if (turnedAway.size >= this.#nodes.count || !(await attempts.again(signal))) {
-          throw (body ? unknown : refusal) ?? unknown ?? error;
+          throw toReport ?? error;
         }
       }
     }
@@ -143,9 +137,9 @@ export class Transport {
         }
         throw new Unknown("disconnected", `${node}: the stream ended`);
       } catch (error) {
-        const mayPass = error instanceof Refused && TURNED_AWAY.includes(error.code);
+        const mayPass = error instanceof Failure && !judge(error).is_final;
         this.#nodes.leave(node);
-        if (!(mayPass || error instanceof Unknown) || !(await attempts.again(signal))) throw error;
+        if (!mayPass || !(await attempts.again(signal))) throw error;
       }
     }
   }

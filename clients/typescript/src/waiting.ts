@@ -6,6 +6,8 @@ import { Failure, Unknown } from "./errors.js";
 const READS_AT_ONCE = 8;
 const FIRST_PAUSE_MS = 20;
 export const LONGEST_PAUSE_MS = 1000;
+/** A node answers within about 2 s, plus any wait, and sends something on a stream each second. */
+export const PATIENCE_MS = 3000;
 
 export interface Abortable {
   signal?: AbortSignal | undefined;

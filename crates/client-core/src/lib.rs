@@ -24,6 +24,7 @@ pub mod feed;
 pub mod guards;
 pub mod plan;
 pub mod retirement;
+mod returners;
 mod service;
 pub mod surface;
 mod trust;

@@ -16,6 +16,13 @@ pub struct Error {
     pub problem: Problem,
 }
 
+impl Error {
+    /// Whether what was given for a path may be the secret itself, and so is not quoted.
+    pub fn hides_subject(&self) -> bool {
+        self.subject == crate::misplaced::NOT_SHOWN
+    }
+}
+
 /// What can go wrong with a key file, an agent or a command.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]

@@ -10,10 +10,13 @@
 
 #![warn(missing_docs)]
 
+#[cfg(feature = "signers")]
 mod agent;
+#[cfg(feature = "signers")]
 mod command;
 mod error;
 mod misplaced;
+#[cfg(feature = "signers")]
 mod outside;
 mod pem;
 mod public;
@@ -21,15 +24,16 @@ mod secret;
 mod text;
 mod unnamed_curve;
 
+#[cfg(feature = "signers")]
 pub use agent::Agent;
 pub use error::{Error, Problem, Result};
 pub use misplaced::{conceal, holds_secret_key, redact, shown};
-pub use public::{parse_public_key, read_public_key};
+pub use public::{parse_public_key, read_public_key, read_public_key_file};
 pub use secret::{public_key_path, read_secret_key, write_secret_key};
 pub use text::{parse_toml, read_text, read_toml, tokens};
 
 use quorate_crypto::{PublicKey, SecretKey, Signature};
-use std::{io, path::Path};
+use std::io;
 
 /// Something that signs with one key. Signing may block, on a process or on a person.
 pub trait Signer: Send + Sync {
@@ -63,6 +67,7 @@ impl Signer for SecretKey {
 /// - the path of a private key file; `passphrase` is called only if it is encrypted;
 /// - `agent:KEY`, a key in the `ssh-agent` at `SSH_AUTH_SOCK`, named as for [`read_public_key`];
 /// - `command:PROGRAM ARGS`, a program that answers `public-key`, and `sign` or a wallet's `sign-typed-data`.
+#[cfg(feature = "signers")]
 pub fn open_signer(
     spec: &str,
     passphrase: impl FnOnce() -> io::Result<String>,
@@ -75,7 +80,7 @@ pub fn open_signer(
     } else if spec.contains(pem::BEGIN) || holds_secret_key(spec) {
         return Err(Error { subject: "the signer given".into(), problem: Problem::SecretForPath });
     } else {
-        Box::new(read_secret_key(Path::new(spec), passphrase)?)
+        Box::new(read_secret_key(spec, passphrase)?)
     })
 }
 

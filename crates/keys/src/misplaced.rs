@@ -5,6 +5,7 @@ use std::path::Path;
 
 /// Enough base64 to tell a key's form by, and less than the shortest key takes.
 const TELLING_DIGITS: usize = 48;
+pub(crate) const NOT_SHOWN: &str = "(not shown, since it may be a secret)";
 
 /// Whether `text` holds a private key: in PEM, as that block's base64, or as the whole file in base64.
 pub fn holds_secret_key(text: &str) -> bool {
@@ -23,8 +24,11 @@ pub fn conceal(message: String) -> String {
 pub fn shown(typed: &str) -> String {
     let folder = Path::new(typed).ancestors().find(|it| it.exists());
     let unfound = &typed[folder.map_or(0, |it| it.as_os_str().len())..];
-    if holds_secret_key(typed) || looks_random(unfound.trim_start_matches('/').trim()) {
-        "(not shown, since it may be a secret)".into()
+    if typed.contains(pem::BEGIN)
+        || holds_secret_key(typed)
+        || looks_random(unfound.trim_start_matches('/').trim())
+    {
+        NOT_SHOWN.into()
     } else {
         redact(typed)
     }

@@ -6,7 +6,7 @@ use pkcs8::der::{Decode, asn1::AnyRef};
 use pkcs8::{AssociatedOid, ObjectIdentifier, SubjectPublicKeyInfoRef};
 use quorate_crypto::{Algorithm, KeyError, PublicKey};
 use ssh_key::public::{EcdsaPublicKey, KeyData};
-use std::fs::File;
+use std::{fs::File, path::Path};
 
 const ED25519_OID: ObjectIdentifier = ObjectIdentifier::new_unwrap("1.3.101.112");
 
@@ -17,8 +17,14 @@ pub fn read_public_key(source: &str) -> Result<PublicKey> {
         // Not quoted in the error, in case a private key was pasted by mistake.
         about("the public key given", || parse_public_key(source.as_bytes()))
     } else {
-        about(source, || parse_public_key(&text::read_key_bytes(File::open(source)?)?))
+        read_public_key_file(source)
     }
+}
+
+/// Reads a public key from a file.
+pub fn read_public_key_file(path: impl AsRef<Path>) -> Result<PublicKey> {
+    let path = path.as_ref();
+    about(path.display(), || parse_public_key(&text::read_key_bytes(File::open(path)?)?))
 }
 
 fn is_literal(source: &str) -> bool {

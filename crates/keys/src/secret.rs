@@ -8,7 +8,6 @@ use quorate_crypto::{Algorithm, KeyError, SecretKey};
 use ssh_key::private::{EcdsaKeypair, KeypairData};
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use zeroize::Zeroizing;
 
@@ -61,8 +60,20 @@ fn from_pkcs8(der: &[u8]) -> Result<SecretKey, Problem> {
         Ok(info) if unnamed_curve::is_used_by(&info.algorithm) => {
             unnamed_curve::secret_key(info.private_key.as_bytes())
         }
+        Ok(info) if info.algorithm.parameters_oid() == Ok(p256::NistP256::OID) => {
+            let inner = sec1::EcPrivateKey::try_from(info.private_key.as_bytes()).ok();
+            Ok(match inner.and_then(|it| without_sign(it.private_key)) {
+                Some(scalar) => SecretKey::from_bytes(Algorithm::P256, scalar)?,
+                None => SecretKey::from_pkcs8_der(der)?,
+            })
+        }
         _ => Ok(SecretKey::from_pkcs8_der(der)?),
     }
+}
+
+/// Some tools write a P-256 scalar as a signed number, which may put a zero before its 32 bytes.
+fn without_sign(scalar: &[u8]) -> Option<&[u8]> {
+    scalar.strip_prefix(&[0]).filter(|it| it.len() == 32)
 }
 
 fn from_encrypted_pkcs8(der: &[u8], passphrase: impl Passphrase) -> Result<SecretKey, Problem> {
@@ -77,7 +88,9 @@ fn from_encrypted_pkcs8(der: &[u8], passphrase: impl Passphrase) -> Result<Secre
 fn from_sec1(der: &[u8]) -> Result<SecretKey, Problem> {
     let key = sec1::EcPrivateKey::try_from(der).ok();
     match key.and_then(|key| Some((key.parameters?.named_curve()?, key.private_key))) {
-        Some((p256::NistP256::OID, scalar)) => Ok(SecretKey::from_bytes(Algorithm::P256, scalar)?),
+        Some((p256::NistP256::OID, scalar)) => {
+            Ok(SecretKey::from_bytes(Algorithm::P256, without_sign(scalar).unwrap_or(scalar))?)
+        }
         Some(_) => Err(KeyError::UnknownAlgorithm.into()),
         None => unnamed_curve::secret_key(der),
     }
@@ -149,7 +162,10 @@ fn to_pem(key: &SecretKey, passphrase: Option<&str>) -> Zeroizing<String> {
 
 /// Creates a file, durably and with its final mode from the start, or leaves nothing behind.
 fn create(path: &Path, mode: u32, contents: &str) -> Result<(), Problem> {
-    let mut file = match File::options().write(true).create_new(true).mode(mode).open(path) {
+    let mut options = File::options();
+    #[cfg(unix)]
+    std::os::unix::fs::OpenOptionsExt::mode(&mut options, mode);
+    let mut file = match options.write(true).create_new(true).open(path) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Err(Problem::Exists),
         opened => opened?,
     };

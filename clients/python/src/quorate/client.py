@@ -90,14 +90,14 @@ class Client:
 
     def committees(self, key: str | None = None, *, partial: bool = False) -> Listing:
         """All committees, or those that hold `key`. Unless `partial`, every shard must answer."""
-        return all_committees(self.transport, None if key is None else check_key(key), partial)
+        return all_committees(self.core, None if key is None else check_key(key), partial)
 
     def proposals(self, key: str | None = None, *, alarming: bool = False) -> list[ProposalView]:
         """All open proposals, or those whose old or new epoch holds `key`, on the server's word.
 
         With `alarming`, only those that wait, are recoveries or have a veto.
         """
-        return all_proposals(self.transport, None if key is None else check_key(key), alarming)
+        return all_proposals(self.core, None if key is None else check_key(key), alarming)
 
     def inbox(self, key: str, *, partial: bool = False) -> Pending:
         """What `key` can still vote on, soonest deadline first.

@@ -3,20 +3,18 @@
 from __future__ import annotations
 
 import os
-import re
 import ssl
 from ipaddress import ip_address
 from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
-import tomli
 from msgspec import Meta, Struct
 from urllib3.util import parse_url
 
+from . import _core
 from .encoding import Address, Hash, PublicKey
 from .errors import Invalid
-from .misplaced import secret_file
 from .verify import Trust
 
 
@@ -44,8 +42,8 @@ class Cluster(Struct, forbid_unknown_fields=True):
     def load(cls, path: str | os.PathLike[str]) -> Cluster:
         """Does not open the files that it names, which an offline verifier may lack."""
         try:
-            cluster = msgspec.convert(tomli.loads(secret_file(path).read_text("utf-8-sig")), cls)
-        except (tomli.TOMLDecodeError, msgspec.ValidationError, UnicodeError) as error:
+            cluster = msgspec.json.decode(_core.read_toml(path), type=cls)
+        except msgspec.ValidationError as error:
             raise Invalid(f"{path}: {error}") from None
         if cluster.token and cluster.token_file:
             raise Invalid(f"{path}: give token or token_file, not both")
@@ -84,10 +82,8 @@ class Cluster(Struct, forbid_unknown_fields=True):
 
 def _first_token(path: str) -> str:
     """A node's file has several while its token is being changed, and may have comments."""
-    for line in secret_file(path).read_text("utf-8-sig").splitlines():
-        token = re.sub(r"\s#.*", "", line).strip()
-        if any(map(str.isalnum, token)) and not token.startswith(("#", ";", "//")):
-            return token
+    if tokens := _core.read_tokens(path):
+        return tokens[0]
     raise Invalid(f"{path} holds no token")
 
 

@@ -15,9 +15,9 @@ from typing import TYPE_CHECKING, Any, Generic, TypeVar, cast
 from msgspec import UNSET, Raw, Struct
 from msgspec.structs import replace
 
-from .core import call, decode
+from .core import call
 from .encoding import check_id
-from .epochs import MAX_REVOKED, MILLISECOND, Epoch
+from .epochs import MILLISECOND, Epoch
 from .errors import Failure, Invalid, Unknown
 from .items import Decision, DecisionItem, ProposalItem, Rotation
 from .keys import Signer, signature_by
@@ -61,7 +61,6 @@ class Committee:
         self.client = client
         self.name = trusted.committee
         self.genesis = trusted.genesis_hash
-        self._path = f"/committees/{self.name}"
         self._head = trusted
         self._handle = client.core.tie(
             _handle or client.core.run("trusting", int, epoch=trusted), self
@@ -78,8 +77,7 @@ class Committee:
     def epoch(self) -> Epoch:
         """The last verified epoch. Save it, and pass it as `trusted` on the next run."""
         known = self._head
-        newer = self._run("head", Raw, unless=known.hash)
-        self._head = head = known if bytes(newer) == b"null" else decode(newer, Epoch)
+        self._head = head = self._poll("head", Epoch, unless=known.hash) or known
         return head
 
     def refresh(self) -> Epoch:
@@ -217,21 +215,14 @@ class Committee:
 
     def reports(self) -> Reports:
         """What a thaw must settle. Its epoch is verified, and the rest is the server's word."""
-        reports = self.client.transport.get(f"{self._path}/reports", Reports)
-        self.check_activated(reports.epoch.number, reports.epoch.hash)
-        return reports
+        return self._run("reports", Reports)
 
     def check_added_keys(self, next: Epoch) -> None:
         """Raises `Invalid` if it seats a key that a full list of revoked keys stands for.
 
         The service refuses that too, but a node of release 0.5.0 does not.
         """
-        if len(next.config.revoked) < MAX_REVOKED:
-            return
-        *earlier, parent = (link.epoch.config for link in self.chain().links[: next.number - 1])
-        added = set(next.config.keys) - set(parent.keys)
-        if len(parent.revoked) == MAX_REVOKED and any(added & set(it.keys) for it in earlier):
-            raise Invalid("a key that left under a full list can never have a seat again")
+        self._run("check_added_keys", bool, next=next)
 
     def rotation(self, id: str) -> Rotation:
         """Fetches and verifies a proposal, to review and vote on."""
@@ -252,7 +243,7 @@ class Committee:
         With `since_ms` it holds at least all that opened from then on, or raises `PastRetention`
         or `Interrupted`.
         """
-        return History(self.client.transport, self.name, since_ms)
+        return History(self.client.core, self.name, since_ms)
 
     def watch(self) -> Watch:
         """Events from now on."""
@@ -300,3 +291,6 @@ class Committee:
 
     def _run(self, operation: str, kind: type[T], **arguments: Any) -> T:
         return self.client.core.run(operation, kind, committee=self._handle, **arguments)
+
+    def _poll(self, operation: str, kind: type[T], **arguments: Any) -> T | None:
+        return self.client.core.poll(operation, kind, committee=self._handle, **arguments)

@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from msgspec import Raw, Struct, json
 
 from . import _core
-from .errors import CursorExpired, ErrorBody, Failure, Invalid, QuorateError, Unrecognized
+from .errors import ErrorBody, Failure, Invalid
 
 if TYPE_CHECKING:
     from .transport import Transport
@@ -24,12 +24,6 @@ T = TypeVar("T")
 
 GLANCE_S = 3.0
 """As long as one node is waited for, so that a thaw is seen over a slow link too."""
-
-
-class _Error(Struct):
-    kind: str
-    message: str
-    details: dict[str, Any]
 
 
 class _Ask(Struct):
@@ -48,20 +42,9 @@ def _encode(arguments: object) -> bytes:
         raise Invalid(f"that is not text: {error.args[-1]}") from None
 
 
-def _raised(error: _core.CoreError) -> QuorateError:
-    it = json.decode(error.args[0], type=_Error)
-    if it.kind == "gap":
-        return CursorExpired("cursor_expired", f"{it.message}; allow_gaps=True goes on", it.details)
-    return (Unrecognized if it.kind == "unrecognized" else Invalid)(it.message)
-
-
 def call(operation: str, kind: type[T], /, **arguments: object) -> T:
     """An operation that needs no read. A check gives `True`, or raises `Invalid`."""
-    try:
-        result = _core.call(operation, _encode(arguments))
-    except _core.CoreError as error:
-        raise _raised(error) from None
-    return decode(result, kind)
+    return decode(_core.call(operation, _encode(arguments)), kind)
 
 
 def decode(result: bytes | Raw, kind: type[T]) -> T:
@@ -79,14 +62,16 @@ class Session:
     """What one client has verified of its network. Threads may share it."""
 
     def __init__(self, transport: Transport, trust: object) -> None:
-        self._transport = transport
-        try:
-            self._session = _core.Session(_encode(trust))
-        except _core.CoreError as error:
-            raise _raised(error) from None
+        self.transport = transport
+        self._session = _core.Session(_encode(trust))
 
     def run(self, operation: str, kind: type[T], /, **arguments: object) -> T:
         return decode(Task(self, operation, arguments).finish(), kind)
+
+    def poll(self, operation: str, kind: type[T], /, **arguments: object) -> T | None:
+        """Runs an operation that may have nothing to give."""
+        result = Task(self, operation, arguments).finish()
+        return None if result == b"null" else decode(result, kind)
 
     def tie(self, handle: int, owner: object) -> int:
         """The core keeps what a handle names for as long as its owner lives."""
@@ -98,7 +83,7 @@ class Task:
     """An operation under way. If it has several requests at once, each gets a thread."""
 
     def __init__(self, session: Session, operation: str, arguments: object) -> None:
-        self._transport = session._transport
+        self._transport = session.transport
         self._task = session._session.start(operation, _encode(arguments))
         self._answers: queue.SimpleQueue[tuple[int, bytes | Exception]] = queue.SimpleQueue()
         self._under_way, self._may_block = 0, False
@@ -132,10 +117,7 @@ class Task:
         return self._step(id, answer)
 
     def _step(self, *answer: Any) -> bytes | None:
-        try:
-            kind, output = self._task.step(*answer)
-        except _core.CoreError as error:
-            raise _raised(error) from None
+        kind, output = self._task.step(*answer)
         if kind == "failed":
             raise decode(output, ErrorBody).failure()
         if kind == "done":

@@ -12,7 +12,6 @@ from msgspec import Meta
 
 from .core import call
 from .errors import Invalid
-from .misplaced import quoted
 
 T = TypeVar("T")
 
@@ -69,7 +68,9 @@ def check_id(id: str) -> str:
 
 def _check(pattern: re.Pattern[str], value: str, what: str) -> str:
     if not pattern.fullmatch(value):
-        raise Invalid(f"{quoted(value)} is not {what}")
+        # It may be a secret in the wrong place, and errors end up in logs.
+        shown = repr(value) if len(value) < 32 else f"a text of {len(value)} characters"
+        raise Invalid(f"{shown} is not {what}")
     return value
 
 

@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+import warnings
+from collections.abc import Iterable, Mapping
 from typing import TYPE_CHECKING, Any, Literal
 
-from msgspec import Struct
+from msgspec import Struct, json
 
 if TYPE_CHECKING:
     from .messages import Request
@@ -26,6 +27,19 @@ class Unrecognized(Invalid):
 
 class UnrecognizedWarning(UserWarning):
     """Something that only a newer release can read was left out of a list or a stream."""
+
+
+LeftOut = tuple[str | None, str | None, str]
+"""The committee and id of something that only a newer release can read, and why."""
+
+
+def warn_of(what: str, why: object) -> None:
+    warnings.warn(UnrecognizedWarning(f"{what} is left out: {str(why)!a}"), stacklevel=2)
+
+
+def warn_of_all(left_out: Iterable[LeftOut]) -> None:
+    for committee, id, why in left_out:
+        warn_of(ascii(id or committee), f"it needs a newer release of the client: {why}")
 
 
 class StillOpen(QuorateError, TimeoutError):
@@ -141,3 +155,12 @@ class ErrorBody(Struct):
         elif self.code == "proposal_ended" and self.details.get("outcome") == "stale":
             kind = Stale
         return kind(self.code, self.message, self.details)
+
+
+def from_core(text: str) -> QuorateError:
+    """The extension raises what this makes of the core's JSON."""
+    it = json.decode(text)
+    if it["kind"] == "gap":
+        message = f"{it['message']}; allow_gaps=True goes on"
+        return CursorExpired("cursor_expired", message, it["details"])
+    return (Unrecognized if it["kind"] == "unrecognized" else Invalid)(it["message"])

@@ -19,9 +19,8 @@ from msgspec import UNSET, Raw, Struct
 from .committee import Committee
 from .core import decode
 from .epochs import Epoch
-from .errors import Held, Invalid
+from .errors import Held, Invalid, warn_of
 from .messages import DecisionOutcome, Endorsement, SignedOpen
-from .novel import warn_of
 from .proofs import Certificate
 from .roster import RosterHistory
 
@@ -181,11 +180,11 @@ class Feed:
                 self._ready = None
                 return page
             take, self._to_take, now_ms = self._to_take, None, time.monotonic_ns() // 1_000_000
-            given = self._core.run("next_page", Raw, feed=self._handle, now_ms=now_ms, take=take)
-            if bytes(given) == b"null":
-                self._await_a_fetch()
+            given = self._core.poll("next_page", _Page, feed=self._handle, now_ms=now_ms, take=take)
+            if given:
+                self._ready = given.whole()
             else:
-                self._ready = decode(given, _Page).whole()
+                self._await_a_fetch()
         raise StopIteration
 
     def _await_a_fetch(self) -> None:

@@ -10,10 +10,9 @@ from msgspec import Struct
 
 from .committee import Committee
 from .encoding import check_key
-from .errors import Invalid
+from .errors import Invalid, warn_of
 from .guard import Guard
 from .items import Decision, DecisionItem, ProposalItem, Rotation
-from .novel import warn_of
 
 if TYPE_CHECKING:
     from .client import Client

@@ -11,10 +11,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, ClassVar, Generic, TypeVar, cast
 
-from msgspec import UNSET, Raw, Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
-from .core import decode
 from .epochs import Epoch
 from .errors import Held, StillOpen
 from .keys import Signer, signature_by
@@ -73,17 +72,12 @@ class _Item(Generic[Body, Count]):
     def _vote(self, choice: Choice, signer: Signer) -> Count:
         return cast(Count, self.committee.client.submit(self.sign_vote(choice, signer)))
 
+    def _sought(self, wait_ms: int = 0) -> dict[str, object]:
+        signed_for = self.request.terms.generation_id
+        return {"id": self.id, "generation_id": signed_for, "wait_ms": wait_ms}
+
     def _read(self, kind: type[View]) -> View:
-        path = f"/committees/{self.committee.name}/{self.subject}s/{self.id}"
-        return self.committee.client.transport.get(path, kind, generation_id=self._signed_for)
-
-    @property
-    def _signed_for(self) -> str | None:
-        return self.request.terms.generation_id
-
-    def _await(self, operation: str, kind: type[View], wait_ms: int) -> View:
-        item = {"id": self.id, "generation_id": self._signed_for, "wait_ms": wait_ms}
-        return self.committee._run(operation, kind, item=item)
+        return self.committee._run("status", kind, subject=self.subject, item=self._sought())
 
     def _waits_ms(self, timeout: float | None) -> Iterator[int]:
         deadline = float("inf") if timeout is None else time.monotonic() + timeout
@@ -148,10 +142,9 @@ class Decision(_Item[Open, Tally]):
 
         Raises `Held` for an approval that must not be acted on now.
         """
-        waits_ms, given = self._waits_ms(timeout), Raw(b"null")
-        while bytes(given) == b"null":
-            given = self._await("ending", Raw, next(waits_ms))
-        ending = decode(given, _Ending)
+        waits_ms, ending = self._waits_ms(timeout), None
+        while not ending:
+            ending = self.committee._poll("ending", _Ending, item=self._sought(next(waits_ms)))
         certificate = replace(ending.proof, roster=ending.roster or UNSET)
         if ending.clearance in ("frozen", "revoked"):
             raise Held(certificate, ending.clearance)
@@ -191,6 +184,6 @@ class Rotation(_Item[Proposal, ProposalView]):
         """Waits for the end. If it is `executed`, `next` was found in the verified chain."""
         waits_ms = self._waits_ms(timeout)
         while True:
-            it = self._await("rotation", ProposalItem, next(waits_ms))
+            it = self.committee._run("rotation", ProposalItem, item=self._sought(next(waits_ms)))
             if it.seen.outcome != "open":
                 return it.seen

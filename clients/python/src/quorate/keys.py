@@ -4,12 +4,12 @@ from __future__ import annotations
 
 import os
 from functools import lru_cache
-from typing import TYPE_CHECKING, Literal, Protocol
+from typing import TYPE_CHECKING, Literal, Protocol, cast
 
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, utils
 
-from . import keyfiles
+from . import _core
 from .core import call
 from .encoding import check_key
 from .errors import Invalid
@@ -21,6 +21,7 @@ MAX_CACHED_KEYS = 16_384
 
 _MAX_DER_BYTES = 72
 _ECDSA = ec.ECDSA(hashes.SHA256())
+_Key = ed25519.Ed25519PrivateKey | ec.EllipticCurvePrivateKey
 
 
 class Signer(Protocol):
@@ -37,7 +38,7 @@ class Signer(Protocol):
 class PrivateKey:
     """An Ed25519 or P-256 key in memory."""
 
-    def __init__(self, key: ed25519.Ed25519PrivateKey | ec.EllipticCurvePrivateKey) -> None:
+    def __init__(self, key: _Key) -> None:
         self.public_key = _text_of(key.public_key())
         self._key = key
 
@@ -52,14 +53,8 @@ class PrivateKey:
     @classmethod
     def load(cls, path: str | os.PathLike[str], passphrase: str | None = None) -> PrivateKey:
         """Reads a PKCS#8, SEC1 or OpenSSH file."""
-        data = keyfiles.read(path)
-        try:
-            key = keyfiles.private_key(data, passphrase.encode() if passphrase else None)
-        except keyfiles.UNREADABLE as error:
-            raise Invalid(f"cannot read a private key from {path}: {error}") from None
-        if not isinstance(key, ed25519.Ed25519PrivateKey | ec.EllipticCurvePrivateKey):
-            raise Invalid(f"{path} is neither an Ed25519 nor a P-256 key")
-        return cls(key)
+        der = _core.read_private_key(path, passphrase or None)
+        return cls(cast(_Key, serialization.load_der_private_key(der, None)))
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes unencrypted PKCS#8 to a new file that only its owner can read."""
@@ -89,14 +84,7 @@ class PrivateKey:
 
 def load_public_key(path: str | os.PathLike[str]) -> str:
     """Reads a file in Quorate's text form, an OpenSSH line, or any SubjectPublicKeyInfo."""
-    data = keyfiles.read(path)
-    try:
-        found = keyfiles.public_key(data)
-        key = found if isinstance(found, str) else _text_of(found)
-        check_enrollable(key)
-    except keyfiles.UNREADABLE as error:
-        raise Invalid(f"cannot read a public key from {path}: {error}") from None
-    return key
+    return _core.read_public_key(path)
 
 
 def signature_by(signer: Signer, message: bytes, open: Open | None = None) -> str:

@@ -2,20 +2,20 @@
 
 from __future__ import annotations
 
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
+from msgspec import Raw, Struct
 from msgspec.structs import replace
 
-from .encoding import ZERO_HASH
+from .core import Session, call, decode
 from .epochs import Epoch
-from .errors import Interrupted, PastRetention, Unknown
-from .transport import Transport, attempts
+from .errors import Interrupted, LeftOut, PastRetention, Unknown, warn_of_all
 from .views import CommitteePage, Gap, ItemPage, ItemView, ProposalPage, ProposalView
 
 PAGE = 1_000
-_END = ZERO_HASH + "f" * 16
 
 
 @dataclass(frozen=True)
@@ -27,18 +27,36 @@ class Listing:
     """Shards whose committees a partial listing may lack."""
 
 
+class _Listed(Struct):
+    page: Raw
+    left_out: list[LeftOut]
+
+
+class _Period(Struct):
+    after: str | None
+    gaps: tuple[Gap, ...]
+    lack: Gap | None
+
+
+T = TypeVar("T")
 Page = TypeVar("Page", CommitteePage, ProposalPage)
 
 
+def _page(core: Session, operation: str, kind: type[T], **arguments: object) -> T:
+    listed = core.run(operation, _Listed, **arguments)
+    warn_of_all(listed.left_out)
+    return decode(listed.page, kind)
+
+
 def _pages_of_all_shards(
-    transport: Transport, path: str, kind: type[Page], partial: bool, **query: Any
+    core: Session, operation: str, kind: type[Page], partial: bool, **query: Any
 ) -> list[Page]:
     def page_after(after: str | None) -> Page:
-        for _ in attempts(transport.deadline()):
-            page = transport.get(path, kind, 0, **query, after=after, limit=PAGE)
+        for _ in core.transport.attempts():
+            page = _page(core, operation, kind, query=query | {"after": after, "limit": PAGE})
             if partial or not page.unreachable:
                 return page
-            transport.move_on()
+            core.transport.move_on()
         raise Unknown("incomplete", "some shards did not answer", {"shards": page.unreachable})
 
     pages = [page_after(None)]
@@ -47,41 +65,25 @@ def _pages_of_all_shards(
     return pages
 
 
-def all_committees(transport: Transport, key: str | None, partial: bool) -> Listing:
-    pages = _pages_of_all_shards(transport, "/committees", CommitteePage, partial, key=key)
+def all_committees(core: Session, key: str | None, partial: bool) -> Listing:
+    pages = _pages_of_all_shards(core, "committees", CommitteePage, partial, key=key)
     unreachable = {shard for page in pages for shard in page.unreachable}
     return Listing([epoch for page in pages for epoch in page.epochs], tuple(sorted(unreachable)))
 
 
-def all_proposals(
-    transport: Transport, key: str | None, alarming: bool, partial: bool = False
-) -> list[ProposalView]:
-    query = {"key": key, "alarming": "true" if alarming else None}
-    pages = _pages_of_all_shards(transport, "/proposals", ProposalPage, partial, **query)
+def all_proposals(core: Session, key: str | None, alarming: bool) -> list[ProposalView]:
+    query = {"key": key, "alarming": bool(alarming)}
+    pages = _pages_of_all_shards(core, "proposals", ProposalPage, False, **query)
     return [view for page in pages for view in page.proposals]
-
-
-def item_pages(transport: Transport, path: str, since_ms: int = 0) -> Iterator[ItemPage]:
-    """Starts with what could be submitted at `since_ms`, and so holds all that opened since."""
-    after = f"{ZERO_HASH}{(since_ms << 16) - 1:016x}" if since_ms > 0 else None
-    while True:
-        page = transport.get(path, ItemPage, limit=PAGE, after=after)
-        yield page
-        if not (after := page.next):
-            return
 
 
 class History(Iterator[ItemView]):
     """A committee's decisions and proposals, on the server's word."""
 
-    def __init__(self, transport: Transport, committee: str, since_ms: int | None) -> None:
-        self._since_ms, path = since_ms, f"/committees/{committee}/history"
-        dating = transport.get(path, ItemPage, limit=1, after=_END).dating if since_ms else None
-        if since_ms and dating:
-            since_ms = dating.earliest_date_ms(since_ms - dating.slow_by_ms())
-        self._pages = item_pages(transport, path, since_ms or 0)
-        self._gaps: tuple[Gap, ...] = ()
-        self._items = self._take(next(self._pages))
+    def __init__(self, core: Session, committee: str, since_ms: int | None) -> None:
+        self._core, self._committee = core, committee
+        self._since_ms = since_ms and max(since_ms, 0)
+        self._take(self._read(None)[1].after if self._since_ms else None)
 
     @property
     def gaps(self) -> tuple[Gap, ...]:
@@ -90,20 +92,24 @@ class History(Iterator[ItemView]):
 
     def __next__(self) -> ItemView:
         while (item := next(self._items, None)) is None:
-            self._items = self._take(next(self._pages))
+            if not self._after:
+                raise StopIteration
+            self._take(self._after)
         return item
 
-    def _take(self, page: ItemPage) -> Iterator[ItemView]:
-        slow_ms = page.dating.slow_by_ms() if page.dating else 0
-        self._gaps = tuple(
-            replace(gap, until_ms=gap.until_ms + slow_ms) if gap.is_certain else gap
-            for gap in page.gaps
-        )
-        for gap in reversed(self._gaps):
-            if self._since_ms is not None and gap.is_certain and gap.until_ms >= self._since_ms:
-                message = f"the history is complete only from {gap.until_ms + 1} ms"
-                details = {"complete_from_ms": gap.until_ms + 1}
-                if gap.cause == "retention":
-                    raise PastRetention("past_retention", message, details)
-                raise Interrupted("interrupted", message, details)
-        return iter(page.items)
+    def _read(self, query: dict[str, object] | None) -> tuple[ItemPage, _Period]:
+        page = _page(self._core, "history", ItemPage, name=self._committee, query=query)
+        bare, now_ms = replace(page, decisions=(), proposals=()), time.time_ns() // 1_000_000
+        return page, call("period", _Period, page=bare, now_ms=now_ms, since_ms=self._since_ms)
+
+    def _take(self, after: str | None) -> None:
+        page, period = self._read({"after": after, "limit": PAGE})
+        self._gaps: tuple[Gap, ...] = period.gaps
+        if gap := period.lack:
+            message = f"the history is complete only from {gap.until_ms + 1} ms"
+            details = {"complete_from_ms": gap.until_ms + 1}
+            if gap.cause == "retention":
+                raise PastRetention("past_retention", message, details)
+            raise Interrupted("interrupted", message, details)
+        self._items: Iterator[ItemView] = iter(page.items)
+        self._after: str | None = page.next

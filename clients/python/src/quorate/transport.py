@@ -1,8 +1,7 @@
 """HTTP with failover.
 
-Every request is safe to repeat and any node takes any request, so the whole policy is: stay with
-one node while it answers, and on anything but a result or a refusal send the same bytes to the
-next. Whether the refusal of a write holds for its earlier copies too is for the core to judge.
+It stays with one node while that answers. The core says what each failure means, and unless one is
+final the same bytes go to the next node.
 """
 
 from __future__ import annotations
@@ -15,20 +14,13 @@ from typing import Any, TypeVar
 from urllib.parse import urlencode
 
 import urllib3
-from msgspec import Raw
+from msgspec import Raw, Struct
 
 from .cluster import Cluster
+from .core import call
 from .encoding import from_json
-from .errors import (
-    ErrorBody,
-    Failure,
-    Invalid,
-    Refused,
-    Unknown,
-    Unrecognized,
-)
+from .errors import ErrorBody, Failure, Invalid, Refused, Unknown
 from .nodes import Node, Nodes
-from .novel import read
 from .views import Network
 
 T = TypeVar("T")
@@ -43,29 +35,20 @@ SILENCE_S = 2.5
 """A node sends something on a stream each second."""
 MAX_ANSWER_BYTES = 256 << 20
 
-# HTTP's own refusals come before the service sees a request, so another node may differ.
-TURNED_AWAY = {
-    "unauthenticated",
-    "foreign_origin",
-    "no_such_route",
-    "wrong_method",
-    "too_slow",
-    "too_large",
-    "not_json",
-    "wrong_network",
-}
-MAY_PASS = {*TURNED_AWAY, "limit_reached"}
-NOT_ADMITTED = "not_admitted"
-"""The one unknown whose copy has had no effect, and never will."""
-
 
 class Unreached(Unknown):
     """No connection opened, so nothing was sent."""
 
 
-def most_telling(earlier: Unknown | None, later: Unknown) -> Unknown:
-    """A node's own account of the trouble says more than a later timeout."""
-    return earlier if earlier and later.code == "disconnected" else later
+class _Verdict(Struct):
+    is_final: bool
+    leaves_doubt: bool
+    replaces_earlier: bool
+
+
+def _judge(failure: Failure, is_write: bool = False, earlier: Failure | None = None) -> _Verdict:
+    attempt = {"failure": failure.body(), "earlier": earlier and earlier.body()}
+    return call("failed", _Verdict, attempt={**attempt, "is_write": is_write})
 
 
 def attempts(deadline: float) -> Iterator[float]:
@@ -137,7 +120,7 @@ class Transport:
                         was_served = True
                         yield events
                 except Failure as failure:
-                    if isinstance(failure, Refused) and failure.code not in MAY_PASS:
+                    if failure.code != "limit_reached" and _judge(failure).is_final:
                         raise
                     last = failure
                 self._nodes.leave(node)
@@ -179,31 +162,30 @@ class Transport:
         wait: float,
         on_doubt: Callable[[], None] = lambda: None,
     ) -> T:
-        unknown: Unknown | None = None
-        turned_away: dict[Node, Refused] = {}
+        to_report: Failure | None = None
+        turned_away: set[Node] = set()
         # A slow shard answers slowly, so an attempt that ran out of time gives the next one more.
         patience = max(PATIENCE_S, 2 * self._last_took_s)
         for left in attempts(deadline):
             node, began = self._nodes.current, time.monotonic()
             try:
                 answer = self._attempt(node, path, body, kind, wait + min(left, patience))
-            except Unknown as failure:
-                if failure.code == "unsettled" and body is None:
-                    raise  # An id that is not on record is most likely mistyped.
+            except Failure as failure:
+                verdict = _judge(failure, body is not None, to_report)
+                if verdict.is_final:
+                    raise
+                to_report = failure if verdict.replaces_earlier else to_report
                 if not isinstance(failure, Unreached):
                     patience = max(patience, 2 * (time.monotonic() - began - wait))
-                    if failure.code != NOT_ADMITTED:
+                    if verdict.leaves_doubt:
                         on_doubt()
-                unknown = most_telling(unknown, failure)
-                if failure.code == "disconnected":
+                if isinstance(failure, Refused):
+                    turned_away.add(node)
+                elif failure.code == "disconnected":
                     # It may have left the roster, so the next node to answer is asked for that.
                     self._follow_at = 0
                 else:
                     self._follow_nodes(node)
-            except Refused as failure:
-                if failure.code not in TURNED_AWAY:
-                    raise
-                turned_away[node] = failure
             else:
                 if not wait:
                     self._last_took_s = time.monotonic() - began
@@ -212,15 +194,14 @@ class Transport:
             self._nodes.leave(node)
             if len(turned_away) >= len(self._nodes):
                 break
-        if unknown and (body is not None or not turned_away):
-            raise unknown
-        raise turned_away.popitem()[1]
+        assert to_report, "there is at least one attempt"
+        raise to_report
 
     def _follow_nodes(self, node: Node) -> None:
         if time.monotonic() >= self._follow_at:
             self._follow_at = time.monotonic() + FOLLOW_NODES_EVERY_S
             # The list is a hint, and the caller's own answer must not be lost for it.
-            with suppress(Failure, Unrecognized):
+            with suppress(Failure):
                 self._nodes.follow(self._attempt(node, "/network", None, Network, LONGEST_PAUSE_S))
 
     def _attempt(self, node: Node, path: str, body: bytes | None, kind: type[T], limit: float) -> T:
@@ -242,7 +223,7 @@ class Transport:
                 response.close()
                 raise Invalid("the answer is too large")
             if response.status == 200:
-                return read(data, kind)
+                return from_json(data, kind)
             failure = from_json(data, ErrorBody).failure()
         except urllib3.exceptions.ConnectTimeoutError as error:
             # A refused connection and an unknown host are kinds of this.
@@ -250,8 +231,6 @@ class Transport:
         except urllib3.exceptions.HTTPError as error:
             failure = Unknown("disconnected", f"{node.host}:{node.port}: {error}")
         except Invalid as error:
-            if body is None and isinstance(error, Unrecognized):
-                raise
             # A proxy's error page, say. The request may have run all the same.
             failure = Unknown("bad_answer", f"{node.host}:{node.port}: {error}")
         raise failure

@@ -3,11 +3,10 @@
 from __future__ import annotations
 
 from itertools import compress
-from typing import Literal, get_args
+from typing import Any, Literal, get_args
 
 from msgspec import Struct
 
-from .dating import Dating
 from .encoding import Address, GenerationId, Hash, Id, Name, PublicKey, Suspect
 from .epochs import Clearance, Epoch
 from .errors import Invalid
@@ -206,7 +205,8 @@ class ItemPage(Struct, frozen=True):
     cursor: Cursor
     next: Id | None = None
     gaps: tuple[Gap, ...] = ()
-    dating: Dating | None = None
+    dating: dict[str, Any] | None = None
+    """Only the core reads it."""
 
     @property
     def items(self) -> tuple[ItemView, ...]:

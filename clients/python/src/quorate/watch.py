@@ -6,11 +6,10 @@ import time
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
-from msgspec import Raw, Struct
+from msgspec import Struct
 
-from .core import Task, call, decode
-from .errors import CursorExpired, Refused, Unknown
-from .novel import warn_of
+from .core import Task, call
+from .errors import CursorExpired, LeftOut, Refused, Unknown, warn_of_all
 from .views import Cursor, DecisionView, Event, ProposalView
 
 if TYPE_CHECKING:
@@ -42,15 +41,14 @@ class Pending:
     position: Position
     unreachable: tuple[int, ...] = ()
     """Shards that a partial inbox leaves out."""
-    left_out: tuple[tuple[str | None, str | None, str], ...] = ()
+    left_out: tuple[LeftOut, ...] = ()
     """The committee and id of each item that only a newer release can read, and why."""
 
 
 def pending(client: Client, *, partial: bool = False, **topic: str) -> Pending:
     shards = len(client.network.shards)
     found = client.core.run("pending", Pending, shards=shards, partial=partial, **topic)
-    for committee, id, why in found.left_out:
-        warn_of(ascii(id or committee), f"it needs a newer release of the client: {why}")
+    warn_of_all(found.left_out)
     return found
 
 
@@ -109,8 +107,7 @@ class Watch:
 
     def _take(self) -> Event | None:
         now_ms = time.monotonic_ns() // 1_000_000
-        given = self._core.run("next_event", Raw, watch=self._handle, now_ms=now_ms)
-        it = _Unread() if bytes(given) == b"null" else decode(given, _Unread)
+        it = self._core.poll("next_event", _Unread, watch=self._handle, now_ms=now_ms) or _Unread()
         if it.missed:
             message = "some of what happened since this position is lost, or past the retention"
             raise CursorExpired("cursor_expired", message, it.missed)

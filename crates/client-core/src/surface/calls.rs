@@ -41,7 +41,9 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
             routine: Vec<PublicKey>
         ) => successor(&epoch, config, Pardon::after(&epoch, pardon, nonce), &routine)?,
         "shard_of"(committee: Name, shards: u32) => committee.shard(shards),
-        "earliest_date"(dating: dating::Dating, time_ms: Millis) => dating.earliest_date_ms(time_ms),
+        "period"(page: reply::Items, now_ms: Millis, since_ms: Option<Millis>) =>
+            super::pages::Period::of(page, now_ms, since_ms),
+        "failed"(attempt: super::attempts::Attempt) => attempt.verdict(),
         "check_position"(position: super::positions::Saved) => position.open().map(|_| true)?,
         "check_reference"(reference: Reference) => reference,
 

@@ -132,6 +132,32 @@ impl Reader<Host> {
         Ok(found.into())
     }
 
+    /// The votes so far, on the server's word.
+    pub(super) async fn status(
+        &self,
+        of: &Committee,
+        subject: Subject,
+        sought: Sought,
+    ) -> Result<Value, Error> {
+        let host = &self.service;
+        Ok(match subject {
+            Subject::Decision => {
+                json!(host.get::<DecisionView>(sought.ask(of, "decisions")).await?)
+            }
+            Subject::Proposal => {
+                json!(host.get::<ProposalView>(sought.ask(of, "proposals")).await?)
+            }
+        })
+    }
+
+    /// What a thaw must settle. Its epoch is verified, and the rest is the server's word.
+    pub(super) async fn standing_reports(&self, of: &Committee) -> Result<Reports, Error> {
+        let path = format!("/committees/{}/reports", of.name());
+        let reports: Reports = self.service.get(Ask::get(path, Value::Null)).await?;
+        self.check_activated(of, reports.epoch.number(), reports.epoch.hash()).await?;
+        Ok(reports)
+    }
+
     pub(super) async fn ending(
         &self,
         of: &Committee,

@@ -14,6 +14,7 @@
 //! The tables in `calls.rs` and `session.rs` list each operation with its arguments. Values have the
 //! JSON form of the HTTP API, and bytes are hex.
 
+mod attempts;
 mod calls;
 mod feeds;
 mod http;
@@ -21,6 +22,7 @@ mod inboxes;
 mod items;
 mod lists;
 mod newer;
+mod pages;
 mod positions;
 mod review;
 mod saved;

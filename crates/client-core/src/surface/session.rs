@@ -13,11 +13,12 @@ use crate::{Committee, Committees, Error, Reader, Roster, lock};
 use futures_util::FutureExt;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::proof::Certificate;
-use quorate_protocol::reply::Opened;
+use quorate_protocol::reply::{self, Opened};
 use quorate_protocol::{
-    Epoch, EpochNumber, Id, Millis, Name, Open, Proposal, Reference, ShardId, Signed, Subject,
+    Epoch, EpochNumber, Id, Millis, Name, Open, Proposal, Proposals, Reference, ShardId, Signed,
+    Subject,
 };
-use serde_json::json;
+use serde_json::{Value, json};
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock, Mutex};
@@ -95,6 +96,8 @@ impl Session {
                 reader.verify(vec![(pin(committee)?, certificate)]).await?[0].outcome,
             "check_next"(committee: Handle, next: Epoch) =>
                 reader.check_next(&pin(committee)?, &next).await.map(|()| true)?,
+            "check_added_keys"(committee: Handle, next: Epoch) =>
+                reader.check_added_keys(&pin(committee)?, &next).await.map(|()| true)?,
             "check_proposal"(committee: Handle, proposal: Signed<Proposal>) =>
                 reader.check_proposal(&pin(committee)?, &proposal).await.map(|()| true)?,
 
@@ -108,6 +111,9 @@ impl Session {
                 reader.find(&pin(committee)?, reference).await?,
             "rotation"(committee: Handle, item: Sought) =>
                 Item::Proposal { seen: reader.rotation(&pin(committee)?, item).await? },
+            "status"(committee: Handle, subject: Subject, item: Sought) =>
+                reader.status(&pin(committee)?, subject, item).await?,
+            "reports"(committee: Handle) => reader.standing_reports(&pin(committee)?).await?,
             // It gives null if the decision is still open after the wait.
             "ending"(committee: Handle, item: Sought) =>
                 reader.ending(&pin(committee)?, item).await?,
@@ -115,6 +121,12 @@ impl Session {
                 reader.review(&pin(committee)?, subject, item, &voter).await?,
             // At most one batch. `writes.rs` says how to answer its asks.
             "submit"(writes: Vec<Outgoing>) => writes::submit(&reader, writes).await?,
+
+            // A page of a list, as `pages.rs` gives it. The query is that of the HTTP API.
+            "committees"(query: Value) =>
+                reader.service.page::<reply::Committees>("/committees", query).await?,
+            "proposals"(query: Value) => reader.service.page::<Proposals>("/proposals", query).await?,
+            "history"(name: Name, query: Option<Value>) => reader.service.history(name, query).await?,
 
             // The host follows `/inbox`, and passes on the data of its events.
             "inbox"(pinned: Option<Vec<Handle>>, geneses: Option<Geneses>) => hold(Inbox::new(pins(pinned, geneses)?)),

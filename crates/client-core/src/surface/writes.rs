@@ -139,7 +139,7 @@ impl Sending {
     }
 
     fn is_settled(&self) -> bool {
-        self.reply.is_some() || self.failure.as_ref().is_some_and(|it| it.error == "refused")
+        self.reply.is_some() || self.failure.as_ref().is_some_and(ErrorBody::is_refusal)
     }
 
     fn record(&mut self, told: Told) {
@@ -147,7 +147,7 @@ impl Sending {
             Ok(reply) => return (self.reply, self.failure) = (Some(reply), None),
             Err(failure) => failure,
         };
-        self.in_doubt |= failure.error != "refused" && failure.code != "not_admitted";
+        self.in_doubt |= failure.leaves_doubt();
         let doubted = failure.failure().with_copy_in_flight(&self.request);
         if self.in_doubt && doubted != failure.failure() {
             failure = (&doubted).into();
@@ -196,7 +196,7 @@ pub(super) async fn submit(
             if let Err(why) = &mut told
                 && is_batch_refused
                 && it.in_doubt
-                && why.error == "refused"
+                && why.is_refusal()
             {
                 *why = (&Failure::from(Unknown::Unsettled { reason: why.message.clone() })).into();
             }

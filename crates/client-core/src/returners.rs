@@ -1,0 +1,30 @@
+//! A full list of revoked keys stands for every key without a seat, so no such key may come back.
+
+use crate::error::require;
+use crate::{Committee, Error, Reader, Service};
+use quorate_protocol::{Epoch, MAX_REVOKED};
+
+impl<S: Service> Reader<S> {
+    /// Fails if `next` seats a key that a full list stands for. The service refuses that too, but a node
+    /// of release 0.5.0 does not, and nobody should sign what is of no use.
+    pub async fn check_added_keys(&self, committee: &Committee, next: &Epoch) -> Result<(), Error> {
+        let is_full = |it: &Epoch| it.config().revoked.len() == MAX_REVOKED;
+        if !is_full(next) || next.number() == 1 {
+            return Ok(());
+        }
+        let parent = self.epoch(committee, next.number() - 1).await?;
+        let added = Vec::from_iter(next.config().holders().filter(|it| !parent.holds(it.1)));
+        if !is_full(&parent) || added.is_empty() {
+            return Ok(());
+        }
+        let earlier = self.ancestors(parent, 1).await?;
+        for (name, key) in added {
+            require!(
+                earlier.iter().all(|it| !it.holds(key)),
+                "the key of {name} has left, and counts as revoked since the list of those is full; \
+                 it can never have a seat again"
+            );
+        }
+        Ok(())
+    }
+}
