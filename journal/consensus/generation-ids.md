@@ -66,7 +66,7 @@ The mistake was to look only for ways to tell the two cases apart. A shard that 
 | A read with the present `generation_id` | `no_such_item` | `no_such_item` |
 | A read with another | `interrupted` | `interrupted` |
 | A read with none | `unsettled` | `interrupted` |
-| A vote | `no_such_item` | `interrupted` |
+| A vote | `no_such_item` at first, and [now `unsettled`](repeated-numbers.md) | `interrupted` |
 
 `interrupted` promises that the item will never run. So it is not said while the item could still arrive, and it waits at the gate as `too_late` does.
 Clients of every release are safe without a change. The Python client's items and the bench send the wide id. The other shipped readers hold only ids of items that they have seen, which are either found or lost.
@@ -75,7 +75,7 @@ Clients of every release are safe without a change. The Python client's items an
 |---|---|
 | Doubt only ids that are due within a day of the generation's beginning | It rests on clocks. A machine that is put back with its clock is the likeliest to repeat a number, and its lost time can be longer than a day |
 | A new refusal for "not on record" | Clients of 0.7.0 would stop at it, in every fleet that has been upgraded |
-| `unsettled` for a vote that is in time | Votes follow their opens without waiting. Each vote for a refused open would be retried for a minute, just when the shard is full. The refusal of a vote says that it had no effect and may yet have one, which is true in both cases |
+| `unsettled` for a vote that is in time | Votes follow their opens without waiting. Each vote for a refused open would be retried for a minute, just when the shard is full. The refusal of a vote says that it had no effect and may yet have one, which is true in both cases. [That was wrong](repeated-numbers.md#votes), and this is now built |
 
 The price is that a mistyped id no longer gets 404 once its shard has restarted as a whole. That was already so for every id from before the restart.
 Clients at first asked again until their deadline, as after any unknown outcome. They now report a read's `unsettled` at once.

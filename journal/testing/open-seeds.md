@@ -119,7 +119,7 @@ One more stalled for good, two were slow, and two were the judges' faults. The s
 
 | Seed | Whose fault | Cause | What became of it |
 |---|---|---|---|
-| 170026369 | Product, a wrong refusal | Under slow clocks, a second restore drew a lost generation's number. A vote on a lost proposal then got `no_such_item` instead of `interrupted` | It is part of [B20](../consensus/bugs/b20-generation-repeats.md) |
+| 170026369 | Product, a wrong refusal | Under slow clocks, a second restore drew a lost generation's number. A vote on a lost proposal then got `no_such_item` instead of `interrupted` | It was part of B20, and is [mended since](../consensus/repeated-numbers.md) |
 | 170009876 | Product, a wrong freeze | A report named a pardon that a restore had lost. It counted after a new pardon in an epoch of the same number | [C25](../rules/bugs/c25-a-report-outlives-a-pardon.md) |
 | 170092751 | Product, a stall | A voter that could not start never asked the stand-in that had its lost entries | [J28](../fleet/bugs/j28-a-repair-overlooks-a-stand-in.md) |
 | 170092192 | Product, slow | Opens with references waited for a new leader's backlog of checkpoints | [J27](../fleet/bugs/j27-a-successor-with-checkpoints-to-store.md) |

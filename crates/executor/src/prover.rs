@@ -13,7 +13,9 @@ use quorate_crypto::{BulkVerifier, Hash};
 use quorate_protocol::proof::{Certificate, ProofError, Trust};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::Ending;
-use quorate_protocol::{Epoch, EpochNumber, Failure, Generation, Id, Millis, Name, Refusal};
+use quorate_protocol::{
+    Epoch, EpochNumber, Failure, Generation, GenerationId, Id, Millis, Name, Refusal,
+};
 use serde_json::json;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap};
@@ -39,7 +41,7 @@ pub struct Prover<'a, H> {
     pasts: RefCell<HashMap<Name, Arc<Past>>>,
     epochs: Cell<usize>,
     /// In which each of those was last read.
-    generations: RefCell<HashMap<Name, Generation>>,
+    generations: RefCell<HashMap<Name, (Generation, Option<GenerationId>)>>,
     /// When each epoch that holds an approval was activated, and whether its shard has lost data.
     times: RefCell<HashMap<Hash, (Millis, bool)>>,
     pool: Arc<Pool<Claim, Result<Proven, ProofError>>>,
@@ -100,10 +102,10 @@ impl<'a, H: Host> Prover<'a, H> {
             && let view = self.host.client().committee(committee).await?
             && view.epoch == *known.live()
         {
-            (known, view.generation)
+            (known, (view.generation, view.generation_id))
         } else {
             let view = Box::pin(self.host.live(committee)).await?;
-            (self.keep(Past(vec![view.epoch])), view.generation)
+            (self.keep(Past(vec![view.epoch])), (view.generation, view.generation_id))
         };
         self.generations.borrow_mut().insert(committee, generation);
         Ok(past)
@@ -111,7 +113,8 @@ impl<'a, H: Host> Prover<'a, H> {
 
     fn word_of(&self, past: &Past) -> Word {
         let live = past.live();
-        Word::of(live, self.generations.borrow()[&live.committee()])
+        let (generation, generation_id) = self.generations.borrow()[&live.committee()];
+        Word::of(live, generation, generation_id)
     }
 
     fn keep(&self, past: Past) -> Arc<Past> {

@@ -379,6 +379,15 @@ pub struct Events {
     pub bookmark: Bookmark,
 }
 
+impl Events {
+    /// Whether a cursor from before this page is of another generation, which may have had the same number.
+    pub fn is_past(&self, earlier: Cursor) -> bool {
+        let origin = Cursor::origin(self.cursor.generation, self.bookmark.trail.tag);
+        earlier.generation != origin.generation
+            || origin.sequence != 0 && !(origin..=self.cursor).contains(&earlier)
+    }
+}
+
 /// One page of live epochs, by name.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Committees {

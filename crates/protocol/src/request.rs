@@ -2,7 +2,7 @@
 
 use crate::fleet::SignedOrder;
 use crate::proof::Chain;
-use crate::stream::{Bookmark, FeedQuery, Subscription};
+use crate::stream::{Bookmark, FeedQuery, Subscription, Tag};
 use crate::{
     Approved, Endorsement, EpochNumber, Generation, GenerationId, Id, Link, Name, Open, Proposal,
     Reference, Report, ShardId, Signed, Subject, Vote,
@@ -117,8 +117,16 @@ impl Topic {
 pub struct Cursor {
     /// A cursor of another generation has expired.
     pub generation: Generation,
-    /// Counts the shard's events.
+    /// Counts the shard's events, from its generation's [origin](Self::origin).
     pub sequence: u64,
+}
+
+impl Cursor {
+    /// What the cursors of a generation count from. A lost generation may have had its number, and as many
+    /// events. So each counts from a place of its own, which is low enough for every reader of JSON.
+    pub fn origin(generation: Generation, tag: Tag) -> Self {
+        Self { generation, sequence: if generation == 0 { 0 } else { u64::from(tag) << 4 } }
+    }
 }
 
 /// Who can answer a request.

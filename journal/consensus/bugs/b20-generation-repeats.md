@@ -19,10 +19,10 @@ A wider generation would make a repeat negligible, but it is part of every id an
 **Since 0.8.0,** requests sign a [wide id](../generation-ids.md) beside the number, which ends this for them. `a_generation_that_is_drawn_again_runs_no_request_without_its_id_twice` is expected to fail.
 A [read by id](../generation-ids.md#reads-by-id) no longer denies a lost item, whatever it signed.
 
-A vote still does, while its item is in time, since it names no generation's id and looks just like one that has overtaken its open. Seed 170026369 at `06be4e2e` met that.
+A vote still did, while its item was in time, since it names no generation's id and looks just like one that has overtaken its open. Seed 170026369 at `06be4e2e` met that.
 A restored fleet's clocks fell 15 s behind, which began a generation. Most then fell another 4 s behind, and a second restore began its generation in the same quarter of a second by those clocks.
 So it drew the same number, and a vote on a lost proposal got `no_such_item`. The vote has no effect, and the proposal cannot run again, but promise F asks for `interrupted`.
-`a_vote_in_time_is_not_told_that_its_lost_item_does_not_exist` is expected to fail. A vote that carried the generation's id would mend it.
+[That is mended](../repeated-numbers.md), with four more faults of its kind.
 
 **Test.** `what_the_command_line_signs_can_be_submitted_for_a_minute_at_most`, on processes. The tester's script passes: generations still repeat, and nothing runs again.
 

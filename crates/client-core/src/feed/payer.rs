@@ -224,8 +224,9 @@ impl Payer {
         shard: ShardId,
         after: Bookmark,
     ) -> Result<Option<Wait>, Error> {
-        let generation = reader.live(committee).await?.generation;
-        let wait = Word::of(&committee.head(), generation).wait(Some(&after));
+        let live = reader.live(committee).await?;
+        let wait =
+            Word::of(&committee.head(), live.generation, live.generation_id).wait(Some(&after));
         if wait != Some(Wait::Feed) {
             return Ok(wait);
         }

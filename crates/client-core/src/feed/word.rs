@@ -5,7 +5,7 @@
 
 use quorate_crypto::Hash;
 use quorate_protocol::stream::Bookmark;
-use quorate_protocol::{Epoch, EpochNumber, Generation, Millis};
+use quorate_protocol::{Epoch, EpochNumber, Generation, GenerationId, Millis};
 
 /// How often a committee that is owed is asked whether it has thawed.
 pub const LOOK_EVERY_MS: Millis = 1000;
@@ -21,6 +21,8 @@ pub struct Word {
     pub is_frozen: bool,
     /// Its shard's, when it was read.
     pub generation: Generation,
+    /// That generation's id. A lost generation may have had its number.
+    pub generation_id: Option<GenerationId>,
 }
 
 /// What all of a committee's approvals wait for. They keep their order meanwhile.
@@ -35,9 +37,9 @@ pub enum Wait {
 
 impl Word {
     /// That of a read in which `live` was the live epoch.
-    pub fn of(live: &Epoch, generation: Generation) -> Self {
+    pub fn of(live: &Epoch, generation: Generation, generation_id: Option<GenerationId>) -> Self {
         let is_frozen = live.config().frozen;
-        Self { number: live.number(), hash: live.hash(), is_frozen, generation }
+        Self { number: live.number(), hash: live.hash(), is_frozen, generation, generation_id }
     }
 
     /// Nothing, if an approval that rests on no revoked key may start now. `feed` is how far the payer
@@ -51,6 +53,6 @@ impl Word {
 
     /// Whether a loss may lie between the payer's place in the feed and this read.
     pub fn is_beyond(&self, feed: Option<&Bookmark>) -> bool {
-        feed.is_some_and(|it| it.generation != self.generation)
+        feed.is_some_and(|it| !it.is_in(self.generation, self.generation_id))
     }
 }

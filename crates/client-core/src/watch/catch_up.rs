@@ -285,7 +285,8 @@ impl<S: Source> Reader<S> {
     async fn recover_until(&self, old: Option<Cursor>, start: Events) -> Result<Finding, Failure> {
         let (cursor, live) = (start.cursor, self.live_epochs(self.listing.now()).await?);
         let is_only_listed = old.is_some() && !self.memory.is_whole && self.memory.since_ms > 0;
-        let recovery = Recovery { cursor, since: self.locate(old, &live).await?, is_only_listed };
+        let recovery =
+            Recovery { cursor, since: self.locate(old, &start, &live).await?, is_only_listed };
         let mut open = BTreeMap::<_, Vec<_>>::new();
         for item in self.open(&live).await? {
             open.entry(item.committee).or_default().push(item);
@@ -312,7 +313,7 @@ impl<S: Source> Reader<S> {
         }
 
         // The retention may have moved on while we read.
-        let Located { gap, from_ms, .. } = self.locate(old, &live).await?;
+        let Located { gap, from_ms, .. } = self.locate(old, &start, &live).await?;
         let end = self.end_of(start.bookmark.trail.tag).await?;
         let cause = gap.filter(|it| *it != GapCause::Restart);
         let period =
@@ -331,9 +332,19 @@ impl<S: Source> Reader<S> {
         })
     }
 
-    async fn locate(&self, old: Option<Cursor>, live: &[Arc<Epoch>]) -> Result<Located, Failure> {
+    async fn locate(
+        &self,
+        old: Option<Cursor>,
+        now: &Events,
+        live: &[Arc<Epoch>],
+    ) -> Result<Located, Failure> {
         let time_ms = self.memory.since_ms;
-        if let Some(Cursor { generation, .. }) = old {
+        if let Some(old @ Cursor { generation, .. }) = old {
+            // No log has a number twice, and the shard could find a bare cursor only by that.
+            let is_lost = generation == now.cursor.generation && now.is_past(old);
+            if is_lost && self.memory.bookmark.is_none() {
+                return Ok(Located { gap: Some(GapCause::Loss), ..Located::default() });
+            }
             let bare = Bookmark { generation, time_ms, ..Bookmark::default() };
             let mut since =
                 self.client.locate(self.topic, self.memory.bookmark.unwrap_or(bare)).await?;

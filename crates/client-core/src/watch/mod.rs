@@ -220,7 +220,7 @@ impl<S: Source> Watch<S> {
             lookout.abort();
         }
         let before = std::mem::replace(start, Start::After(cursor));
-        let restarted = matches!(before, Start::After(old) if old.generation != cursor.generation);
+        let restarted = matches!(before, Start::After(old) if finding.page.is_past(old));
         let progress = Progress { restarted, ..Arc::make_mut(memory).take(*finding) };
         self.poll(place);
         Ok(progress)

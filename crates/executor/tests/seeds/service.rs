@@ -5,7 +5,10 @@ use quorate_executor::machine::{Proofs, Proven, Trouble, Word};
 use quorate_executor::record::Hold;
 use quorate_protocol::reply::{GapCause, Outcome, Tally};
 use quorate_protocol::stream::{Bookmark, Ending, Outcomes, Proof, Tag, Trail};
-use quorate_protocol::{Endorsement, EpochNumber, Id, Millis, Name, Open, Payload, ShardId, Terms};
+use quorate_protocol::{
+    Endorsement, EpochNumber, Generation, GenerationId, Id, Millis, Name, Open, Payload, ShardId,
+    Terms,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
@@ -91,6 +94,15 @@ static PROOF: LazyLock<Proof> = LazyLock::new(|| {
         voted_ms: Vec::new(),
     }
 });
+
+/// Every second rollback draws the number of the generation that it loses.
+fn generation(cuts: &[usize]) -> Generation {
+    cuts.len().div_ceil(2) as _
+}
+
+fn generation_id(cuts: &[usize]) -> GenerationId {
+    GenerationId((cuts.len() as u128 + 1).to_le_bytes())
+}
 
 impl Service {
     pub fn found(&mut self, temper: Temper) -> Name {
@@ -198,7 +210,7 @@ impl Service {
         let Shard { feed, dropped, cuts, .. } = &self.shards[shard as usize];
         let after = after.unwrap_or_default();
         let (mut from, mut gap) = (after.number as usize, None);
-        if let Some(left) = cuts[after.generation as usize..].iter().min() {
+        if let Some(left) = cuts[after.term as usize..].iter().min() {
             (from, gap) = (from.min(*left), Some(GapCause::Loss));
         }
         if from < *dropped {
@@ -220,10 +232,11 @@ impl Service {
             Ending { number, committee, id: id.unwrap_or(Id::ZERO), tally, opened_ms: 0, proof }
         };
         let wanted = (from..end).filter(|at| only.is_none_or(|it| it == feed[*at].0));
-        let trail = Trail { tag: Tag::of(&(cuts.len() + 1).to_le_bytes()), ..Trail::default() };
+        let trail = Trail { tag: Tag::from(generation_id(cuts)), ..Trail::default() };
         let bookmark = Bookmark {
             number: end as u64,
-            generation: cuts.len() as _,
+            generation: generation(cuts),
+            term: cuts.len() as _,
             trail,
             ..Bookmark::default()
         };
@@ -239,16 +252,18 @@ impl Service {
 
     pub fn has_more(&self, shard: ShardId, after: &Bookmark) -> bool {
         let Shard { feed, cuts, .. } = &self.shards[shard as usize];
-        (after.number as usize, after.generation as usize) != (feed.len(), cuts.len())
+        (after.number as usize, after.term as usize) != (feed.len(), cuts.len())
     }
 
     pub fn word(&self, committee: Name) -> Result<Word, Trouble> {
         let it = &self.committees[&committee];
+        let cuts = &self.shards[self.shard_of(committee) as usize].cuts;
         let word = Word {
             number: it.epoch,
             hash: Hash([it.restores; 32]),
             is_frozen: it.frozen_since.is_some(),
-            generation: self.shards[self.shard_of(committee) as usize].cuts.len() as _,
+            generation: generation(cuts),
+            generation_id: Some(generation_id(cuts)),
         };
         it.is_pinned.then_some(word).ok_or(Trouble::Unpinned)
     }

@@ -6,7 +6,7 @@
 use super::{Ending, Selection, Start, Tag, Trail};
 use crate::prefixes::fingerprint;
 use crate::stored::append;
-use crate::{Generation, Id, Millis, Name, Prefixes, Refusal, ShardId};
+use crate::{Generation, GenerationId, Id, Millis, Name, Prefixes, Refusal, ShardId};
 use quorate_crypto::Hash;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -89,6 +89,13 @@ impl Bookmark {
     /// Whether it lies at or after the outcome with this number.
     pub fn has_passed(&self, number: u64) -> bool {
         self.inherited.is_none() && self.number >= number
+    }
+
+    /// Whether it is of the generation that a read of a committee has shown. A lost one may have had the
+    /// same number, so that decides only where an earlier release has said no more.
+    pub fn is_in(&self, generation: Generation, id: Option<GenerationId>) -> bool {
+        let is_other = |id| ![Tag::UNSTATED, Tag::from(id)].contains(&self.trail.tag);
+        self.generation == generation && !id.is_some_and(is_other)
     }
 
     /// The same place, which any feed accepts.

@@ -29,6 +29,12 @@ impl From<GenerationId> for Tag {
     }
 }
 
+impl From<Tag> for u64 {
+    fn from(Tag(bytes): Tag) -> Self {
+        bytes.into_iter().fold(0, |number, byte| number << 8 | Self::from(byte))
+    }
+}
+
 /// How far a history followed one generation.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {

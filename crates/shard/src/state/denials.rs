@@ -10,7 +10,7 @@ use quorate_protocol::{Failure, Id, Millis, Refusal, Request, Unknown};
 const MAY_BE_EITHER: &str = "this id is not on record; it may be mistyped, on its way, or lost";
 
 impl ShardState {
-    /// Whether a read of this id alone stays unsettled only because the log's time is behind.
+    /// Whether a vote or a read with this id alone stays unsettled only because the log's time is behind.
     pub(super) fn tick_would_settle(&self, id: &Id, now_ms: Millis) -> bool {
         self.saved.generation != 0
             && self.could_be_accepted(id)
@@ -33,8 +33,6 @@ impl ShardState {
                 let reveals = if is_present { self.saved.ledger.mark_of_term() } else { 0 };
                 return Gated { answer: Refusal::Interrupted.into(), reveals };
             }
-            // A vote often overtakes its open. The refusal says that it had no effect and may yet have one.
-            None if request.is_write() => Refusal::NoSuchItem.into(),
             None => Unknown::Unsettled { reason: MAY_BE_EITHER.into() }.into(),
         };
         Gated::open(answer)

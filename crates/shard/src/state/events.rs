@@ -202,7 +202,8 @@ impl ShardState {
 
     /// The cursor of the newest event.
     pub fn cursor(&self) -> Cursor {
-        Cursor { generation: self.saved.generation, sequence: self.saved.events }
+        let origin = Cursor::origin(self.saved.generation, self.generation_id().into());
+        Cursor { sequence: origin.sequence + self.saved.events, ..origin }
     }
 
     /// Every event after `cursor`, with its own cursor.
@@ -218,7 +219,7 @@ impl ShardState {
         cursor: Cursor,
     ) -> Result<impl Iterator<Item = (Cursor, &EventRecord)>, Refusal> {
         let records = &self.events.records;
-        let newer = self.saved.events.checked_sub(cursor.sequence);
+        let newer = self.cursor().sequence.checked_sub(cursor.sequence);
         let newer = newer.filter(|_| cursor.generation == self.saved.generation);
         let first = newer.and_then(|newer| records.len().checked_sub(newer as usize));
         let cursors =

@@ -93,8 +93,7 @@ fn a_read_by_id_denies_nothing_of_a_generation_that_is_drawn_again() {
     let bare = reads(again.name, ids, None);
     for (named, bare) in named.iter().zip(&bare) {
         assert_eq!(again.run(named.clone()), Err(Refusal::Interrupted));
-        let answer = again.run_unchecked(bare).unwrap();
-        assert!(matches!(answer, Err(Failure::Unknown(Unknown::Unsettled { .. }))), "{answer:?}");
+        assert_unsettled(&mut again, bare);
     }
     again.wait(2 * 60_000);
     let votes = [Subject::Decision, Subject::Proposal].into_iter().zip(ids);
@@ -105,14 +104,30 @@ fn a_read_by_id_denies_nothing_of_a_generation_that_is_drawn_again() {
 }
 
 #[test]
-#[should_panic(expected = "open bug B20: ")]
 fn a_vote_in_time_is_not_told_that_its_lost_item_does_not_exist() {
     let [mut lost, mut again] = twins();
     let open = opening(&mut lost);
     let id = lost.submit_open(&open).unwrap().id;
     let vote = Vote::sign(Subject::Decision, &lost.live(), id, Approve, key('a'));
-    let answer = again.run_unchecked(&Request::Vote(vote)).unwrap();
-    assert!(answer != Err(Refusal::NoSuchItem.into()), "open bug B20: a lost decision is denied");
+    assert_unsettled(&mut again, &Request::Vote(vote));
+}
+
+#[track_caller]
+fn assert_unsettled(shard: &mut Shard, request: &Request) {
+    let answer = shard.run_unchecked(request).unwrap();
+    assert!(matches!(answer, Err(Failure::Unknown(Unknown::Unsettled { .. }))), "{answer:?}");
+}
+
+#[test]
+fn a_late_vote_on_an_unknown_id_is_settled_though_the_shard_is_idle() {
+    for subject in [Subject::Decision, Subject::Proposal] {
+        let [mut lost, mut again] = twins();
+        let vote =
+            Vote::sign(subject, &again.live(), opening(&mut lost).body.id(), Approve, key('a'));
+        again.now += 60_000;
+        let answer = again.run_unchecked(&Request::Vote(vote));
+        assert_eq!(answer, Some(Err(Refusal::Interrupted.into())));
+    }
 }
 
 #[test]
@@ -122,7 +137,8 @@ fn an_item_that_is_yet_to_come_is_denied_only_to_a_reader_who_names_its_generati
     let [coming, never] = opens.each_ref().map(|it| it.body.id());
     let (name, signed_for) = (shard.name, opens[0].body.terms.generation_id);
     let early = Vote::sign(Subject::Decision, &shard.live(), coming, Approve, key('a'));
-    for request in reads(name, [coming; 2], signed_for).into_iter().chain([Request::Vote(early)]) {
+    assert_unsettled(&mut shard, &Request::Vote(early));
+    for request in reads(name, [coming; 2], signed_for) {
         assert_eq!(shard.run(request), Err(Refusal::NoSuchItem));
     }
     assert!(shard.submit_open(&opens[0]).is_ok());

@@ -196,3 +196,35 @@ fn a_payer_pays_all_that_is_due_once_and_nothing_that_is_held() {
     let reached = Vec::from_iter((0..seeds).map(run));
     assert!((0..2).all(|case| reached.iter().any(|it| it[case])), "a case was never drawn");
 }
+
+/// The fleet goes back with its clocks, until it draws a number again. A freeze may have been lost.
+#[test]
+fn a_payer_meets_the_loss_of_a_generation_whose_number_is_drawn_again() {
+    let (story, rng) = (Story::new(3, 1000).into(), StdRng::seed_from_u64(0).into());
+    let (network, all) = (Network { story, rng, is_calm: true.into() }, [0, 1, 2]);
+    let step = |program: &mut Program| {
+        let polled = std::pin::pin!(program.step(0)).poll(&mut Context::from_waker(Waker::noop()));
+        let Poll::Ready(result) = polled else { panic!("a calm network answers at once") };
+        result
+    };
+    let disks = all.map(|id| network.story.borrow_mut().script.world.machine(id).disk.snapshot());
+    let (copied_at, mut owing) = (network.story.borrow().script.world.now(), BTreeMap::new());
+    let start_again = |_| {
+        let mut story = network.story.borrow_mut();
+        story.script.cut_power(&all);
+        let world = &mut story.script.world;
+        world.drop_frames();
+        for (id, disk) in (0..).zip(&disks) {
+            world.machine(id).disk.restore(disk);
+            world.machine(id).clock_error_ms = copied_at as i64 - world.now() as i64;
+            world.start(id);
+        }
+        let number = story.decide(1, 2).open.body.terms.generation;
+        drop(story);
+        let mut program = Program::start(&network, None);
+        assert_eq!(step(&mut program).unwrap(), None);
+        owing.insert(number, program)
+    };
+    let result = step(&mut (0..400).find_map(start_again).unwrap());
+    assert!(matches!(result, Err(Error::Gap { cause: GapCause::Loss, .. })), "{result:?}");
+}
