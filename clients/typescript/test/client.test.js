@@ -36,6 +36,17 @@ test("a decision is judged by the epoch that it captured", async () => {
   assert.deepEqual([outcome, [...payload], text], ["approved", [255, 0], undefined]);
 });
 
+test("no seat is proposed for a key that a full list of revoked keys stands for", async () => {
+  const committee = await foundOn(client);
+  const strangers = await Promise.all(Array.from({ length: 1000 }, () => PrivateKey.generate()));
+  await enact(committee, { revoke: strangers.map((it) => it.publicKey).sort() });
+  await enact(committee, { remove: ["bob"] });
+  await assert.rejects(enact(committee, { add: [voter("bob", bob.publicKey)] }, bob), {
+    name: "Invalid",
+    message: /never have a seat again/,
+  });
+});
+
 test("a reference opens once", async () => {
   const [committee, opening] = [await foundOn(client), { payload: "pay", reference: "../w.17" }];
   const { id } = await committee.open(opening, alice);
