@@ -53,6 +53,8 @@ pub struct Fleet {
     pub crashed: Vec<NodeId>,
     /// So a node may have to mend its ledgers, and then start anew.
     pub is_damaged: bool,
+    /// The node that has a peer's segment. It may set that aside, or the one before it.
+    pub foreign: Option<NodeId>,
     elapsed_ms: u64,
     starts: u64,
 }
@@ -85,6 +87,7 @@ impl Fleet {
             running: BTreeMap::new(),
             crashed: Vec::new(),
             is_damaged: false,
+            foreign: None,
             elapsed_ms: 0,
             starts: 0,
         }
@@ -182,8 +185,11 @@ impl Fleet {
             assert!(self.elapsed_ms < give_up_at, "the fleet does not settle: {all:#?}");
         }
         // Peers would refill a store that was set aside, and hide that it could not be read.
-        for (path, _) in self.disks.values().flat_map(SimDisk::files) {
-            assert!(!path.contains(".aside"), "{path} was set aside");
+        for (&id, disk) in &self.disks {
+            for (path, _) in disk.files().into_iter().filter(|it| it.0.contains(".aside")) {
+                let is_excused = self.foreign == Some(id) && path.ends_with(".log.aside");
+                assert!(is_excused, "{path} of node {id} was set aside");
+            }
         }
     }
 

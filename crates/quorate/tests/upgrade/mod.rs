@@ -10,6 +10,7 @@
 //! Version 1 is by the same program as it stood at commit 573e66b, in `fixtures/v1-fleet/made-by.rs`, on release 0.1.0.
 
 mod fleet;
+mod foreign_segments;
 mod rules_and_reports;
 
 use fleet::{Fleet, key_of};
