@@ -5,6 +5,7 @@ use quorate_protocol::ledger::Placement;
 use quorate_protocol::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A consensus group. A shard gets a new one if it is rebuilt with no replica left.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,6 +30,11 @@ impl Group {
     /// Whether a later order, or a rival one, has given its shard another log.
     pub fn is_superseded_by(self, placement: &Placement) -> bool {
         self.lineage <= placement.lineage && self.lineage != placement.log()
+    }
+
+    /// Of the nodes that could stand in for a dead replica, every leader of the shard prefers the lowest.
+    pub fn rank_as_stand_in(self, node: NodeId) -> u64 {
+        xxh3_64_with_seed(&node.to_le_bytes(), self.shard.into())
     }
 
     /// One of its memberships, in the fleet's terms.

@@ -1,13 +1,12 @@
 //! The schedules of random seeds that once stalled.
 
 use crate::script::Script;
-use quorate_core::{LOG_DIR, give_up};
+use quorate_core::LOG_DIR;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Choice, Reply, Request, Topic};
 use quorate_sim::{Lane, Scenario, World, node, operator};
 use quorate_store::Disk;
-use std::sync::Arc;
 
 #[test]
 fn a_leader_whose_slow_disk_only_searches_for_references_hands_over() {
@@ -54,10 +53,20 @@ fn a_successor_that_has_checkpoints_to_store_does_not_hold_up_references() {
     assert!(took_ms < 1500, "open bug J27: it took {took_ms} ms instead of {usual_ms}");
 }
 
-/// The voter cannot read its membership, and the absent one left before there was a stand-in.
 #[test]
-#[should_panic(expected = "open bug J28: ")]
 fn a_voter_that_cannot_start_repairs_its_log_from_a_stand_in() {
+    assert_eq!(left_damaged_beside_a_stand_in(1), 0);
+}
+
+/// The first segment has two entries from after the absent voter left, and before the stand-in's checkpoint.
+#[test]
+fn such_a_voter_waits_only_for_the_entries_that_no_running_node_has() {
+    assert_eq!(left_damaged_beside_a_stand_in(0), 2);
+}
+
+/// The voter loses its sealed segments, but for the first `kept`. So it cannot read its membership, and the
+/// absent one left before there was a stand-in. The leader returns only if some records stay damaged.
+fn left_damaged_beside_a_stand_in(kept: usize) -> u32 {
     let mut scenario = Scenario { has_one_zone: true, ..Scenario::calm(6, 3, 1) };
     (scenario.tuning.heal_after_ms, scenario.tuning.checkpoint_ms) = (1500, 300);
     (scenario.tuning.spare_log_bytes, scenario.tuning.consensus.tail_bytes) = (0, 0);
@@ -81,25 +90,29 @@ fn a_voter_that_cannot_start_repairs_its_log_from_a_stand_in() {
     script.world.machine(voter).slow_lanes_ms.clear();
     let disk = script.world.machine(voter).disk.clone();
     let is_segment = |it: &String| it.starts_with(&format!("{LOG_DIR}/0")) && it.ends_with(".log");
-    let lost = disk.files().into_iter().map(|it| it.0).filter(is_segment).rev().skip(1);
-    lost.for_each(|path| disk.remove(&path).unwrap());
-    script.start(&[absent, voter]);
+    let segments = Vec::from_iter(disk.files().into_iter().map(|it| it.0).filter(is_segment));
+    segments[kept..segments.len() - 1].iter().for_each(|path| disk.remove(path).unwrap());
+    // A stand-in that had kept running would take itself for a leaver, and be asked as one.
+    let survivors = script.others(&[leader]);
+    survivors.iter().for_each(|id| script.world.kill(*id));
+    script.start(&survivors);
     let damaged = |script: &mut Script| {
         script.world.sleep(30_000);
         script.world.metrics(voter).unwrap().health.damaged
     };
     let unaided = damaged(&mut script);
 
-    script.order(absent, Order::WriteOff { nodes: [leader].into() }).unwrap();
-    script.world.kill(voter);
-    give_up::log(Arc::new(disk), 0).unwrap();
-    script.start(&[voter]);
+    match unaided {
+        0 => drop(script.order(absent, Order::WriteOff { nodes: [leader].into() }).unwrap()),
+        _ => script.start(&[leader]),
+    }
     assert_eq!(damaged(&mut script), 0);
     for item in items {
-        let Ok(Reply::Opened(opened)) = script.insist(absent, item.request) else { panic!() };
+        let answer = script.insist(absent, item.request);
+        let Ok(Reply::Opened(opened)) = answer else { panic!("{answer:?}") };
         assert_eq!(opened.tally.outcome, Outcome::Approved);
     }
-    assert!(unaided == 0, "open bug J28: {unaided} records stay damaged");
+    unaided
 }
 
 /// Founder 2 reaches only the newcomers, so it cannot have the founders witness anything.

@@ -366,6 +366,7 @@ fn a_peers_cut_entry_is_never_read_lent_or_salvaged_even_if_the_next_segment_has
         };
         let mut store = start_withholding(&disk);
         assert_hidden(&store);
+        store.suspect(&path);
         mend(&mut store, &peer).unwrap();
         assert_hidden(&store);
         assert_eq!(contents(&disk, &path), foreign);
