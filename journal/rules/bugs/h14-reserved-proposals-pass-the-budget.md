@@ -66,3 +66,11 @@ A pool of its own would avoid it, but each revoked key also makes every wait lar
 Three tests of shares failed as well, one of them because a bystander's growth was refused on a shard whose memory had been lowered.
 
 So H14 stays. Its bound is twelve times what the safeguarded committees hold, and only keeping waiting proposals on disk would remove it at no cost to honest users.
+
+## Three more ideas, none built
+
+| Idea | Why it is no fix |
+|---|---|
+| Waive the room only for a removal or a thaw | The test would pass, since it changes only thresholds. But whoever holds a quorum's keys can make every wait a removal |
+| Keep a waiting proposal as a difference from its parent epoch | Its approvals remain, a signature for each seat. That lowers the factor of twelve, and still comes on top of the budget |
+| End the longest wait when memory is short | It breaks promise L, and lets one tenant cancel another's recovery |
