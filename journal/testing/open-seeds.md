@@ -125,7 +125,20 @@ One more stalled for good, two were slow, and two were the judges' faults. The s
 | 170092192 | Product, slow | Opens with references waited for a new leader's backlog of checkpoints | [J27](../fleet/bugs/j27-a-successor-with-checkpoints-to-store.md) |
 | 170027367 | Product, slow | A follower that had been starved refused polls, so an election took 1.7 s | [J26](../fleet/bugs/j26-patience-outlasts-starvation.md) |
 | 170048173 | Judge | A proposal was committed and not yet answered when all disks were copied. A power cut with one old disk dropped it, and its retry was refused as `stale`. Then every disk went back, and it read `interrupted`. Promise R does not reach that far | The checker allows that after a rollback of the fleet, if another copy was unanswered (`712b4a3c`). A second model checked the change. The manual had allowed it of a proposal that "went stale", and now names the refusal too |
-| 170076192 | Judge | Old disks left no replica with a shard's history. So a page passed over an outcome and told of a `loss`, as promise O asks. A later rollback brought that history back, and the judge holds that a reader is owed all that the shard has in the end | The judge is unchanged, since an excuse for what follows a `loss` could hide a real omission |
+| 170076192 | Judge | Old disks left no replica with a shard's history. So a page passed over an outcome and told of a `loss`, as promise O asks. A later rollback brought that history back, and the judge holds that a reader is owed all that the shard has in the end | An excuse for all that follows a `loss` could hide a real omission. So the judge now excuses only a number that such a page passed over while a history was given up, and only if disks went back afterwards. The seed then passes with the same trace. A second model checked the change |
+
+## Three seeds of 0.4.0
+
+Of 100,000 seeds at `ea2da43`, three failed. That commit is not in the history, so for four releases we held that they could not be replayed, and that one may have been a wrong answer.
+That was a wrong guess. `git log -S` finds the commit that first listed them, `b6cdb875`, and all three fail there as described.
+
+| Seed | Whose fault | Cause | What became of it |
+|---|---|---|---|
+| 42700326 | Judge | The leader was paused from 5.5 to 9.1 s, and its successor acknowledged a decision at 6.8 s. On waking, the old leader answered two polls for news before it stepped down. News needs no quorum, so its pages ended before that decision, and so did their cursor. The judge took the second page for the present. The rot and the wipes that we had suspected played no part | A decision now falls due only at a poll that no deposed leader can answer. With that change alone the seed passes there, and the very next poll tells of the decision, at 10.0 s |
+| 43802919 | Simulator | As in 30900390 below. Two voters were wiped, and the third lost the segment with entries 31 to 60. It advised `--give-up-history`, which the simulator's operator did not know | The operator has since learned that step. With it alone the seed passes there |
+| 43406106 | Judge, and a gap in the manual | As in 31601808 below. One founder missed the growth, one lost its disk and its list of peers, and the third was written off, while the later nodes were cut off. The first two then denied a rotation that had executed. Their [twin](../consensus/twins.md) is a fleet that never grew | The manual had lost that exception in a rewrite, and has it again. The simulator still takes the case for a failure. That has cost two false alarms in all, and an excuse could hide a real rewind |
+
+For the first, we could have had each poll wait for a quorum. That would cost a round of consensus for each page of each node, and the inbox would have heard no sooner.
 
 ## Not mended
 
@@ -138,16 +151,6 @@ Of 100,000 seeds at f028d34, eight failed. Three are above. These five were trac
 | 31601743 | Judge | Entry 3 rotted after its node had started and read it. The node waited for entry 12, which nobody had. After 20 s the judge opened a copy of the disk, found entry 3 too, and blamed the node for damage that it had not yet met. Given 40 s, the node repairs it and the seed passes | Have the operator wait for a pass of the scrubber |
 | 30902485 | Product | A leader's disk stuck, and consensus handed over by itself, to the first voter with every entry. Unlike the rebalancer it does not know who is catching up. That voter had just had a full disk for 130 s, and its stored checkpoints were 100 entries behind. Its index waits for them, so an open with a reference waited too, for 720 ms when the judge stopped it. We first guessed that another shard's checkpoint hid the backlog; it did not | Let the host tell consensus which successors to prefer. It is now [J27](../fleet/bugs/j27-a-successor-with-checkpoints-to-store.md) |
 | 31601808 | Judge | In a growth, founders 2 and 3 missed it, 1 lost its list of peers, 0 and 4 were wiped, destroyed and written off, and the later nodes were cut off. [promises.md](../../docs/promises.md) lists that case, whose twin is a fleet that never grew. The simulator's bounds do not know it, so it reports P1 | Teach the bounds that case |
-
-Of 100,000 more at `ea2da43`, three fail:
-
-| Seed | What happens |
-|---|---|
-| 43406106 | By its trace it is like 31601808. One founder missed the growth, one lost its list of peers, and the third was wiped and written off while the later nodes were cut off |
-| 42700326 | An inbox was never told of an item, beside rot and a wipe. Not traced, and it may be a wrong answer |
-| 43802919 | A follower's damage is never repaired, in a fleet that has lost disks. Not traced |
-
-Both of the last two pass at `0a2ef924`. That shows little: seeds shift, and `ea2da43` is no longer in the history, so their schedules cannot be replayed.
 
 Of 5,000 at `0a2ef924` with the fixes of L2, L3 and N9, one fails, as it does without them. In 82002086 a restored fleet loses 5% of its frames and delays 20%. A sweep needs everyone, and nine tries in a row miss the node that started last.
 The tenth hears it, and then starts again because that start is news, so the shard serves nothing for over 10 s. Why each try missed that node was not traced.

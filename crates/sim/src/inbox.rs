@@ -2,6 +2,7 @@
 
 use crate::World;
 use crate::client::Client;
+use quorate_consensus::Role;
 use quorate_observer::Upset;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::stream::{Addressed, Notice, Notices, Subscription, Withheld};
@@ -22,13 +23,15 @@ pub(crate) struct Inbox {
     /// Decisions that were signed since its first cursor, and of which it has not been told.
     untold: BTreeMap<Id, (Name, Stage)>,
     told: BTreeSet<Id>,
+    /// The highest that any replica was seen to have.
+    newest_term: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Signed,
     Opened,
-    /// It had opened before the present poll was sent.
+    /// It had opened before the present poll was sent, and no leader that may lack it was left by then.
     Due,
     /// That poll has reached the present without it, so it must have ended.
     Passed,
@@ -65,6 +68,7 @@ impl Inbox {
                 if let Some((_, stage @ Stage::Signed)) = self.untold.get_mut(&open.body.id()) {
                     *stage = Stage::Opened;
                 }
+                self.note_terms(world);
             }
             (Request::Item { wait_ms: CHECK_WAIT_MS, .. }, Ok(Reply::Decision(view))) => {
                 let is_passed = matches!(self.untold.remove(&view.id), Some((_, Stage::Passed)));
@@ -116,9 +120,24 @@ impl Inbox {
         }
     }
 
+    fn note_terms(&mut self, world: &World) {
+        let terms = world.ids().filter_map(|id| world.replica(id, self.shard)).map(|it| it.term());
+        self.newest_term = terms.fold(self.newest_term, u64::max);
+    }
+
+    /// News needs no quorum. So a leader that wakes from a pause can give a page that ends before its
+    /// successor's decisions. The cursor ends there too, and the next poll after it has stepped down owes them.
+    fn may_lag(&mut self, world: &World) -> bool {
+        self.note_terms(world);
+        let mut replicas = world.ids().filter_map(|id| world.replica(id, self.shard));
+        replicas.any(|it| it.role() == Role::Leader && it.term() < self.newest_term)
+    }
+
     fn poll(&mut self, world: &mut World, client: &mut Client) {
-        let opened = self.untold.values_mut().filter(|(_, stage)| *stage == Stage::Opened);
-        opened.for_each(|(_, stage)| *stage = Stage::Due);
+        if !self.may_lag(world) {
+            let opened = self.untold.values_mut().filter(|(_, stage)| *stage == Stage::Opened);
+            opened.for_each(|(_, stage)| *stage = Stage::Due);
+        }
         let (shard, after, withheld) = (self.shard, self.cursor, self.withheld.clone());
         let subscription =
             Subscription { shard, after, withheld, wait_ms: 2000, ..Subscription::default() };
