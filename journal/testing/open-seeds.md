@@ -115,7 +115,7 @@ With these cures, near `cb44f9fa`, none of 10,000 seeds from 160000000 fails. At
 
 Of the 100,000 seeds from 170000000 to 170099999 at `06be4e2e`, 99,993 passed and seven failed. Each was replayed and traced.
 The aim was no wrong answer, and the run missed it: two seeds contradict the manual. Neither lost data, approved anything or ran a request twice.
-One more stalled for good, two were slow, and two were the judges' faults. The service was not changed for any of them, so all but 170048173 still fail.
+One more stalled for good, two were slow, and two were the judges' faults.
 
 | Seed | Whose fault | Cause | What became of it |
 |---|---|---|---|
@@ -153,7 +153,7 @@ Of 100,000 seeds at f028d34, eight failed. Three are above. These five were trac
 | 31601808 | Judge | In a growth, founders 2 and 3 missed it, 1 lost its list of peers, 0 and 4 were wiped, destroyed and written off, and the later nodes were cut off. [promises.md](../../docs/promises.md) lists that case, whose twin is a fleet that never grew. The simulator's bounds do not know it, so it reports P1 | Teach the bounds that case |
 
 Of 5,000 at `0a2ef924` with the fixes of L2, L3 and N9, one fails, as it does without them. In 82002086 a restored fleet loses 5% of its frames and delays 20%. A sweep needs everyone, and nine tries in a row miss the node that started last.
-The tenth hears it, and then starts again because that start is news, so the shard serves nothing for over 10 s. Why each try missed that node was not traced.
+The tenth hears it, and then starts again because that start is news, so the shard serves nothing for over 10 s. That is the stall of 65007448, [since mended](#the-four-stalls-of-070). The seed passes there if that cure alone is switched on 1.6 s into the stall.
 
 Of 19,000 from 7006000, at two commits near `d36b6602`, none fails.
 
