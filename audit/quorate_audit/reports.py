@@ -37,15 +37,19 @@ class Theft:
         frozen, thief = wire.without_nulls(frozen), [self._thief]
         if frozen["config"]["frozen"]:
             await self._enact(configs.settled(frozen, [], []), self._honest)
-            await self._enact(configs.settled(frozen, [], thief), self._honest)
+            await self._enact(rival := configs.settled(frozen, [], thief), self._honest)
             await self._enact(configs.settled(frozen, thief, []), self._honest[:2])
             ways = ([], [*thief, self._honest[0]]) if pardons else (thief, [])
-            await self._enact(configs.settled(frozen, *ways), self._honest)
+            await self._enact(thawed := configs.settled(frozen, *ways), self._honest)
+            if pardons:
+                # The rival's pardon has the same number, as one that a restore lost may have.
+                await asyncio.gather(*(self._report(self._thief, by, rival) for by in self._honest))
+                await self._report(self._honest[1], self._thief, thawed)
         await asyncio.gather(*(self._report(self._thief, key) for key in self._honest))
         await self._send("chain", {"from": 1})
 
-    async def _report(self, stolen: str, reporter: str) -> None:
-        await self._send("report", self._keys.report(self._first, stolen, reporter))
+    async def _report(self, stolen: str, reporter: str, epoch: Json = None) -> None:
+        await self._send("report", self._keys.report(epoch or self._first, stolen, reporter))
 
     async def _enact(self, proposed: Json, approvers: list[str]) -> None:
         while True:

@@ -29,7 +29,12 @@ def check(record: Record, findings: Findings) -> None:
             taken = {_word(each) for each in reports if _is_taken_before(each, call)}
             sent = {_word(each) for each in reports if each.sent < call.received}
             if call.done and call.kind in ("report", "reports"):
-                _check_standing(findings, call, first, taken, sent)
+                if call.reply["epoch"]["number"] < THAWED:
+                    _check_standing(findings, call, first, taken, sent)
+                else:
+                    _check_after_thaw(findings, call, reports)
+            elif call.refusal and call.kind == "report" and call.request.get("pardon"):
+                findings.expect(Rule.REPORT_KEPT, not _names_a_given_pardon(call, calls), call)
             elif call.settled and call.kind == "enact":
                 _check_thaw(findings, call, first, taken, sent)
             elif call.done and call.kind == "chain":
@@ -55,19 +60,34 @@ def _suffice(first: Json, words: set[Word]) -> bool:
     )
 
 
+def _listed(call: Call) -> set[Word]:
+    return {(each["key"], by) for each in call.reply["keys"] for by in each["by"]}
+
+
 def _check_standing(
     findings: Findings, call: Call, first: Json, taken: set[Word], sent: set[Word]
 ) -> None:
+    is_frozen = call.reply["epoch"]["config"]["frozen"]
+    findings.expect(Rule.REPORT_KEPT, taken <= _listed(call) <= sent, call)
+    is_due = _suffice(first, sent) if is_frozen else not _suffice(first, taken)
+    findings.expect(Rule.STOP_DUE, is_due, call)
+
+
+def _check_after_thaw(findings: Findings, call: Call, reports: list[Call]) -> None:
+    """The thaw settled every report but the one that names its pardon, which is too few."""
     epoch = call.reply["epoch"]
-    listed = {(each["key"], by) for each in call.reply["keys"] for by in each["by"]}
-    is_frozen = epoch["config"]["frozen"]
-    if epoch["number"] < THAWED:
-        findings.expect(Rule.REPORT_KEPT, taken <= listed <= sent, call)
-        is_due = _suffice(first, sent) if is_frozen else not _suffice(first, taken)
-        findings.expect(Rule.STOP_DUE, is_due, call)
-    else:
-        # Every report here was signed before the thaw that settled it.
-        findings.expect(Rule.STOP_DUE, not is_frozen and not listed, call)
+    pardon = wire.pardon_hash(epoch)
+    later = [each for each in reports if pardon and each.request.get("pardon") == pardon]
+    is_settled = not epoch["config"]["frozen"] and _listed(call) <= set(map(_word, later))
+    findings.expect(Rule.STOP_DUE, is_settled, call)
+    if call in later:
+        findings.expect(Rule.REPORT_KEPT, _word(call) in _listed(call), call)
+
+
+def _names_a_given_pardon(report: Call, calls: list[Call]) -> bool:
+    thaws = (each for each in calls if each.kind == "enact" and each.done)
+    given = (wire.pardon_hash(each.request["proposal"]["body"]["next"]) for each in thaws)
+    return report.request["pardon"] in given
 
 
 def _check_thaw(

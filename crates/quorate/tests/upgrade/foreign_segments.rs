@@ -47,7 +47,7 @@ fn upgrade_after(version: u32, (to, from, path): (NodeId, NodeId, String)) {
 fn every_answer_is_as_before_and_no_other_node_sets_anything_aside() {
     for version in [1, 2, 3] {
         let all = swaps(&Fleet::unpack(version));
-        // Each takes a second or two, and there are about 250.
+        // Each takes a second or two, and there are nearly 200.
         for at in [all.len() / 3, 2 * all.len() / 3] {
             upgrade_after(version, all[at].clone());
         }
