@@ -46,7 +46,7 @@ It knows that client by its gRPC user agent. `.ci/old-clients` checks with 0.7.0
 
 ## What is left
 
-- A request that signs no id keeps the old risks of B20 and C19.
+- A request that signs no id is guarded only by dates. [B20](bugs/b20-generation-repeats.md#requests-that-sign-no-id) and [C19](../storage/bugs/c19-a-fast-backup-refuses-a-proof.md) say how far that reaches.
 
 ## Reads by id
 

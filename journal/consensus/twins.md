@@ -18,7 +18,8 @@ T is the moment at which the disks were copied. A is a shard's leader, and B to 
 | A withdrawn item passes | T, the withdrawal, all disks go back, the votes come | The power fails at T, and nobody withdrew it | D, and F's price: it can be approved |
 | A stale proposal executes, or a rejected one goes stale | T, it ends, all disks go back, other votes come first | The power fails at T, and only those were ever cast | P3 |
 | An expired decision passes | T, fast clocks expire it, all disks go back, the clocks are right | The power fails at T, and the clocks were always right | D |
-| A request of a lost generation runs again | A life of the disks from T runs it. Another draws the same number, within the request's submit-by time | There was no first life, and a client signs those bytes now | It is a valid request |
+| A request that [signs no generation's id](bugs/b20-generation-repeats.md#requests-that-sign-no-id) runs again | A life of the disks from T runs it. Another draws the same number, a minute or more before the request's submit-by time | There was no first life, and a client signs those bytes now | Clients of 0.7.0 must work after a restart |
+| Such a rotation [cannot be proved](../storage/bugs/c19-a-fast-backup-refuses-a-proof.md) | The clocks are fast at a restart and at a backup. They are corrected, and it executes | It is vetoed, the fleet restarts on old disks and is backed up, and a lost node's key vouches for it | L, and the rule that only what could have run after the backup is proved |
 | A tail from release 0.1.0 counts | Cut off, A logs x. T. B overwrites x, and all disks go back | A, B and C acknowledged x. The power fails, and B and C come back on older disks | D |
 | A history's gap ends early | The disks go back after an hour, with clocks an hour slow | A power cut of a second | Otherwise every power cut would make all later history suspect |
 | Old requests run on an empty fleet | Every disk and every `node.peers.json` is lost | The first start | A founding must work |

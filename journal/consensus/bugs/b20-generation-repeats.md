@@ -16,7 +16,7 @@ state, and the second demands that the request runs. Refusing, for a minute afte
 requests after every power cut and covers no longer window. So the exception stays, for requests whose `submit_by_ms` is still ahead at the start on old disks. Its remedy is now true.
 A wider generation would make a repeat negligible, but it is part of every id and signature, so no released client could sign a request.
 
-**Since 0.8.0,** requests sign a [wide id](../generation-ids.md) beside the number, which ends this for them. `a_generation_that_is_drawn_again_runs_no_request_without_its_id_twice` is expected to fail.
+**Since 0.8.0,** requests sign a [wide id](../generation-ids.md) beside the number, which ends this for them.
 A [read by id](../generation-ids.md#reads-by-id) no longer denies a lost item, whatever it signed.
 
 A vote still did, while its item was in time, since it names no generation's id and looks just like one that has overtaken its open. Seed 170026369 at `06be4e2e` met that.
@@ -27,3 +27,32 @@ So it drew the same number, and a vote on a lost proposal got `no_such_item`. Th
 **Test.** `what_the_command_line_signs_can_be_submitted_for_a_minute_at_most`, on processes. The tester's script passes: generations still repeat, and nothing runs again.
 
 **Cost.** A token must be touched within a minute. A signer whose clock was over a minute slow got `too_late`, until [U1](../../clients/bugs/u1-slow-clock-cannot-freeze.md). A request in doubt can be retried into effect for one minute, not ten.
+
+## Requests that sign no id
+
+The service now does what "keep the fleet off for a minute" asked of operators. We had rejected that above, but in the wrong form, which refused every request with under a minute *to go*.
+The right test is whether `submit_by_ms` is less than a minute after the generation *began*. A lost request was signed before that beginning, and a new one after it, since its client had to read the number.
+So 0.7.0's clients are served at once with their defaults. The others get `on_hold`, which can clear, so a client in doubt reports nothing. Once it is too late, they get `interrupted` in place of `too_late`.
+
+The rule holds only after an outage of 30 s, since the clock gives no number twice in less. The outage counts from the last time known to be committed, and a second restart does not end the rule.
+Only the leader applies it, so old logs replay as they did. It costs an old client up to a minute after such an outage, if its items live under a minute, or for as many seconds as its clock is slow.
+Our own tests were such clients: 26 failed until they signed the id or waited.
+
+What is left needs a rollback of the fleet or a second restore, the same number, and a request that signs no id. It also needs one of these, and each has a twin.
+
+| Case | The twin | Why the nodes must take the request there |
+|---|---|---|
+| The clocks went back with the disks, or the signer's was fast | The same disks and clocks after a power cut, and a client signs those bytes now | They could otherwise never serve an old client after a restart, and the upgrade itself is one |
+| It had longer to be submitted, up to a day if signed by file | The same. In its last minute it is, byte for byte, a new request with the default minute | They would otherwise refuse every old client for a day after each power cut and after the upgrade |
+
+No design closes the first. An old client signs only 16 bits that the service chooses, so two of any 65,537 starts with the same disks and clocks give it the same ones.
+The second could be traded for the first. We weighed these, and built none:
+
+| Design | Why not |
+|---|---|
+| A number for each three seconds, so that right clocks repeat none within a day | Machines that go back with their clocks would then repeat it nearly always. Disks that are over a day old would still need the day's refusal |
+| Take no request without an id that has over a minute to go | It ends 0.7.0's signing by file, on fleets that never had a fault |
+| Draw the number at random | With clocks that went back, that is the best possible. But with right clocks two restores within two hours now never collide, and would then |
+
+A second model checked both twins, and agreed. It noted that the second is one only because 0.7.0's signing by file must keep working.
+The row stays among the known issues, and `a_generation_that_is_drawn_again_runs_no_request_twice_that_had_over_a_minute` is expected to fail.

@@ -10,4 +10,17 @@
 
 **Test.** `restores::a_rotation_that_followed_the_correction_of_fast_clocks_can_be_proved` failed before.
 
-**Left.** With no sign, the proof is still refused. In the twin the clocks were right, and the proposal had lapsed before the backup, so it must not be revived. Since 0.8.0 that holds only for a proposal that signs no [generation's id](../../consensus/generation-ids.md), or a backup of a generation that an older release began. `a_rotation_without_a_generation_id_can_be_proved_after_a_misdated_backup` is expected to fail. If the machine that took the backup was fast too, the lost time seems shorter than it was, and a rotation with a time lock may have to be proposed again.
+**With no sign,** the proof was still refused, unless its proposal signed a [generation's id](../../consensus/generation-ids.md). We thought that its twin was a proposal that had lapsed before the backup, under right clocks.
+That was too wide. Such a proposal names a generation that the log has had, and is refused for that.
+One that the log never had either followed the backup, or was abandoned by a rollback or restore before the backup's own generation began. So the backup's date is not needed.
+
+**Second fix.** Such a proposal is also taken if it is dated over a day after that beginning, and after the last hold. The day is the longest that an abandoned request can have been in time.
+This is tried last, so old entries replay as they did. The test that was expected to fail now passes, and `a_rotation_without_a_generation_id_that_a_rollback_abandoned_stays_lost` holds the other side.
+
+**Left.** The clocks were fast at the backup, and the rotation is dated before it and no more than a day after the last restart. In the twin the clocks were right, that restart was on old disks, and the proposal was vetoed in the time that it abandoned.
+The restored shard and the chain are the same in both, if whoever has a lost node's key signs the receipt, and the second must be refused: by promise L if it has a time lock, and always because it cannot have run after the backup. A chain could state each link's generation, but that too would be only the lost node's word.
+So the shard refuses, while the fleet is still on hold. The refusal no longer claims that the proposal was not open: it says "if the clocks were right", and tells the user to propose it again. Its test, `…_though_the_last_restart_was_misdated_too`, is expected to fail.
+If the machine that took the backup was fast too, the lost time seems shorter than it was, and a rotation with a time lock may also have to be proposed again.
+
+**Cost.** An abandoned proposal without an id could always be proved if fast clocks had dated it after the backup. Now it is enough that they dated it a day after the rollback.
+A second model checked this argument, and found a third kind of unknown generation: that of a copy which ran beside the fleet, as in a drill. Its rotations without an id were taken if dated after the backup, and now also if dated before.

@@ -21,6 +21,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+const NOT_OPEN: &str = "its proposal was not open between the backup and the restore";
+const NOT_OPEN_BY_DATES: &str = "if the clocks were right, its proposal was not open between the backup \
+    and the restore. No generation_id can tell. If it was, propose it again as soon as proving is closed";
+
 /// The time between one backup and its restore. Version 3 stores it as it is.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct LostPeriod {
@@ -62,7 +66,7 @@ impl LostPeriod {
         let longest_wait_ms = match self.open.get(&proposal.id()) {
             Some(longest_ms) => *longest_ms,
             None if could_be_submitted => self.length_ms,
-            None => return Err("its proposal was not open between the backup and the restore"),
+            None => return Err(NOT_OPEN),
         };
         match Succession::of(parent, proposal).delay_ms() {
             Some(delay_ms) if delay_ms > longest_wait_ms => {
@@ -216,12 +220,15 @@ impl ShardState {
         };
         let (saved, generation) = (&self.saved, proposal.body.terms.generation);
         let is_known = generation == saved.generation || saved.recovery.used.contains(&generation);
-        let (id, mut why) = (proposal.body.id(), "");
+        let (id, mut why, mut ids_cannot_tell) = (proposal.body.id(), "", false);
         // Release 0.6.0 allowed for no time that was set back, and a replay must find the period that it did.
         let periods = saved.lost_periods.iter().enumerate().skip(among.start);
         let as_logged = periods.clone().map(|(at, it)| (at, it, it.time_ms));
-        let if_set_back = periods.map(|(at, it)| (at, it, self.earliest_after_backup(it.time_ms)));
-        for (at, period, set_back_to_ms) in as_logged.chain(if_set_back) {
+        let if_set_back =
+            periods.clone().map(|(at, it)| (at, it, self.earliest_after_backup(it.time_ms)));
+        let if_misdated =
+            periods.map(|(at, it)| (at, it, self.earliest_after_generation(it.generation)));
+        for (at, period, set_back_to_ms) in as_logged.chain(if_set_back).chain(if_misdated) {
             let (could_be_submitted, descent) =
                 match saved.v6.backups.kinship(period.generation, link, shown) {
                     Kinship::Same => {
@@ -230,6 +237,7 @@ impl ShardState {
                     Kinship::Descendant(descent) => (true, descent),
                     Kinship::Stranger => (false, Vec::new()),
                     Kinship::Unknown => {
+                        ids_cannot_tell = true;
                         (period.is_dated_within(&id, is_known, set_back_to_ms), Vec::new())
                     }
                 };
@@ -240,7 +248,8 @@ impl ShardState {
                 Err(flaw) => why = flaw,
             }
         }
-        Err(refusal(link, why))
+        let is_by_dates = why == NOT_OPEN && ids_cannot_tell && !is_known;
+        Err(refusal(link, if is_by_dates { NOT_OPEN_BY_DATES } else { why }))
     }
 
     /// All that release 0.2.0 asked of a link.

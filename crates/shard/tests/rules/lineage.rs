@@ -13,6 +13,7 @@ use quorate_shard::state::{Adoption, Clocks, Command, Draft, FORMAT};
 fn approve(shard: &mut Shard) -> Id {
     let mut open = shard.opening('a').body;
     open.terms.generation = shard.state.cursor().generation;
+    open.terms.generation_id = shard.generation_id();
     let item = shard.submit_open(&open.sign(key('a'))).unwrap();
     shard.approve(&item, "a");
     item.id

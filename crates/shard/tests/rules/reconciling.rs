@@ -16,6 +16,7 @@ fn generation(shard: &mut Shard) -> Generation {
 pub fn is_held(shard: &mut Shard, reference: &str) -> bool {
     let mut open = Open { reference: reference.parse().ok(), ..shard.opening('a').body };
     open.terms.generation = generation(shard);
+    open.terms.generation_id = shard.generation_id();
     match shard.submit_open(&open.sign(key('a'))) {
         Ok(_) => false,
         Err(Refusal::OnHold { .. }) => true,
@@ -60,6 +61,7 @@ pub fn rotate(shard: &mut Shard) {
     };
     let mut proposal = signed.body;
     proposal.terms.generation = generation(shard);
+    proposal.terms.generation_id = shard.generation_id();
     item.id = proposal.id();
     shard.run(Request::Propose(proposal.sign(key('a')).into())).unwrap();
     assert_eq!(shard.approve(&item, "a"), Outcome::Executed);

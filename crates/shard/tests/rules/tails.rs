@@ -8,6 +8,7 @@ use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{FeedQuery, Selection};
 use quorate_protocol::*;
 use quorate_shard::state::{Adoption, Answering, Clocks, Command, Draft};
+use std::sync::Arc;
 
 /// Logs a request in an entry that says nothing of the witnesses.
 fn log_unwitnessed(shard: &mut Shard, request: &Request) {
@@ -125,9 +126,7 @@ fn a_new_term_shows_itself_to_the_witnesses_before_it_says_too_late() {
 fn a_generation_that_is_drawn_again_denies_nothing_that_was_too_late_by_then() {
     let [mut lost, mut again] = [0, 1 << 16].map(|later_ms| {
         let mut shard = Shard::new("abc", 2);
-        let mut draft = shard.draft([].into_iter());
-        draft.settle(shard.now);
-        shard.log(draft);
+        shard.settle_time();
         shard.now += later_ms;
         shard.lose_power();
         shard
@@ -162,7 +161,6 @@ fn a_generation_that_is_drawn_again_denies_nothing_that_was_too_late_by_then() {
 
 /// The same disks are started twice, 32,768 ms apart. The request is still in time, and signs no id.
 #[test]
-#[should_panic(expected = "open bug B20: ")]
 fn a_generation_that_is_drawn_again_runs_no_request_without_its_id_twice() {
     let [mut lost, mut again] = [0, 1 << 15].map(|later_ms| {
         let mut shard = Shard::new("abc", 2);
@@ -176,7 +174,37 @@ fn a_generation_that_is_drawn_again_runs_no_request_without_its_id_twice() {
     let open = open.sign(key('a'));
     let item = lost.submit_open(&open).unwrap();
     assert_eq!(lost.approve(&item, "ab"), Outcome::Approved);
-    assert!(again.submit_open(&open).is_err(), "open bug B20: an approved decision opens again");
+    let next = Arc::new(lost.live().successor(config("ab", 2)).unwrap());
+    let proposal = Proposal { next, proposer: key('a').public_key(), terms: open.body.terms };
+    let replays = [Request::Open(open.into()), Request::Propose(proposal.sign(key('a')).into())];
+    for replay in replays.clone() {
+        assert!(matches!(again.run(replay), Err(Refusal::OnHold { .. })));
+    }
+    again.wait(1);
+    assert_eq!(open_without_id(&mut again, 60_000), Ok(()));
+    again.wait(60_000);
+    assert_eq!(replays.map(|it| again.run(it).unwrap_err()), [const { Refusal::Interrupted }; 2]);
+    assert_eq!(open_without_id(&mut again, 1000), Ok(()));
+}
+
+fn open_without_id(shard: &mut Shard, window_ms: Millis) -> Result<(), Refusal> {
+    let mut open = shard.opening('a').body;
+    open.terms.generation = shard.state.bookmark().generation;
+    [open.terms.submit_by_ms, open.terms.deadline_ms] = [shard.now + window_ms; 2];
+    shard.submit_open(&open.sign(key('a'))).map(drop)
+}
+
+#[test]
+fn only_an_outage_in_which_a_number_can_recur_holds_up_requests_without_an_id() {
+    for (outage_ms, is_held) in [(20_000, false), (40_000, true)] {
+        let mut shard = Shard::new("abc", 2);
+        for down_ms in [outage_ms, 1000] {
+            shard.settle_time();
+            shard.now += down_ms;
+            shard.lose_power();
+            assert_eq!(open_without_id(&mut shard, 1000).is_err(), is_held);
+        }
+    }
 }
 
 /// Or the witnesses' head would vouch for a log whose tail the later term had overwritten.
@@ -192,4 +220,18 @@ fn two_terms_that_activate_the_same_link_have_different_ledgers() {
         shard.state.ledger().head()
     });
     assert_ne!(heads[0], heads[1]);
+}
+
+/// As one that is signed by file. So can any other without an id, if the clocks have gone back too.
+#[test]
+#[should_panic(expected = "open bug B20: ")]
+fn a_generation_that_is_drawn_again_runs_no_request_twice_that_had_over_a_minute() {
+    let [mut lost, mut again] = [0, 1 << 15].map(|later_ms| {
+        let mut shard = Shard::new("abc", 2);
+        shard.now += later_ms;
+        shard.lose_power();
+        shard
+    });
+    assert_eq!(open_without_id(&mut lost, 600_000 + (1 << 15)), Ok(()));
+    assert!(open_without_id(&mut again, 600_000).is_err(), "open bug B20: it opens again");
 }

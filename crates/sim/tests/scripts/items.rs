@@ -49,11 +49,12 @@ pub fn outcome_of(reply: Reply) -> Outcome {
 
 impl Script {
     fn terms_for(&mut self, node: NodeId, life_ms: u64) -> Terms {
-        let (generation, now) = (self.read(node).1, self.world.time_of_day());
+        let (view, now) = (self.view(node), self.world.time_of_day());
         let (submit_by_ms, deadline_ms) = (now + life_ms.min(60_000), now + life_ms);
         Terms {
-            generation,
-            generation_id: None,
+            generation: view.generation,
+            // So both forms are in use. After an outage, a short life needs the id.
+            generation_id: view.generation_id.filter(|_| view.generation != 0),
             nonce: Nonce(self.world.rng.random()),
             submit_by_ms,
             deadline_ms,

@@ -4,7 +4,7 @@
 //! `REPEAT_SEEDS=0..10000` runs more than the usual share.
 
 use crate::items::outcome_of;
-use crate::script::Script;
+use crate::script::{Script, signer};
 use quorate_protocol::reply::{Events, GapCause, Outcome};
 use quorate_protocol::*;
 use quorate_sim::{Backup, Scenario};
@@ -136,4 +136,33 @@ fn a_generation_that_repeats_a_number_passes_for_the_lost_one_in_no_answer() {
     let seeds = first.parse().unwrap()..end.parse().unwrap();
     let failed = Vec::from_iter(seeds.filter(|seed| catch_unwind(|| play(*seed)).is_err()));
     assert!(failed.is_empty(), "{} seeds failed: {failed:?}", failed.len());
+}
+
+fn open_without_id(script: &mut Script, window_ms: Millis) -> Request {
+    let Request::Open(mut open) = script.sign_open(0, window_ms).request else { unreachable!() };
+    open.body.terms.generation_id = None;
+    Request::Open(open.body.sign(signer(&script.epoch)).into())
+}
+
+/// Such a request from before the outage would have been signed for this number too, had it repeated.
+#[test]
+fn after_a_long_outage_a_request_without_an_id_must_have_been_signed_since() {
+    for is_restored in [false, true] {
+        let (mut script, all) = (Script::new(Scenario::calm(3, 3, 1)), [0, 1, 2]);
+        let backup = Backup::take(&mut script.world, 0).unwrap();
+        script.cut_power(&all);
+        script.world.sleep(32_000);
+        if is_restored {
+            all.iter().for_each(|id| script.world.machine(*id).disk.wipe());
+            backup.restore(&mut script.world, &[]);
+        }
+        script.start(&all);
+        let older = open_without_id(&mut script, 55_000);
+        let refusal = script.send(0, older.clone()).unwrap_err();
+        assert!(refusal.can_clear(&older) && refusal.to_string().contains("upgrade"), "{refusal}");
+        let fresh = open_without_id(&mut script, 60_000);
+        assert_eq!(script.send(0, fresh), Ok(Outcome::Open));
+        script.world.sleep(55_000);
+        assert_eq!(script.send(0, older), Err(Refusal::Interrupted));
+    }
 }

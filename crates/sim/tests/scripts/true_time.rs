@@ -184,7 +184,9 @@ impl Play {
         let now_ms = page.dating.unwrap().now_ms;
         let terms = Terms {
             generation: page.cursor.generation,
-            generation_id: None,
+            generation_id: self
+                .leader()
+                .and_then(|it| self.script.world.core(it)?.generation_id(0)),
             nonce: Nonce(self.rng.random()),
             submit_by_ms: now_ms + 10_000,
             deadline_ms: now_ms + life_ms,
@@ -271,7 +273,8 @@ impl Play {
         let (since_ms, page) = (self.script.world.time_of_day() - 10_000, self.history().unwrap());
         let is_past = |gap: &Gap| gap.cause == GapCause::Restart || gap.until_ms < since_ms;
         assert!(page.gaps.iter().all(is_past), "at {since_ms}: {:?}", page.gaps);
-        assert!(page.dating.unwrap().earliest_date_ms(since_ms) + 4500 > since_ms);
+        let dating = page.dating.unwrap();
+        assert!(dating.earliest_date_ms(since_ms) + 4500 > since_ms, "{since_ms}: {dating:?}");
 
         let topic = Topic::Committee(self.script.name);
         let events = self.script.insist(0, Request::Events { topic, after: None, wait_ms: 0 });
