@@ -36,7 +36,7 @@ pub mod written;
 pub use changes::{ChangeError, Changes};
 pub use doubts::Doubts;
 pub use error::Error;
-pub use service::{Live, Service};
+pub use service::{Live, Place, Service};
 pub use trust::{Committee, Committees, Learned, Reader, Roster, VerifiedCertificate};
 
 use std::sync::{Mutex, MutexGuard};

@@ -5,8 +5,9 @@ use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::{CommitteeView, GapCause};
 use quorate_protocol::stream::FeedQuery;
-use quorate_protocol::{EpochNumber, Generation, GenerationId, Id, Name};
+use quorate_protocol::{Epoch, EpochNumber, Generation, GenerationId, Id, Name};
 use serde::{Deserialize, Serialize};
+use std::cmp::Ordering;
 
 /// Which epoch of a committee is live.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +19,34 @@ pub struct Live {
     pub genesis: Hash,
     pub generation: Generation,
     pub generation_id: Option<GenerationId>,
+}
+
+/// Where an epoch that is said to be live stands to one that was verified before the question was asked.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Place {
+    /// It is that epoch.
+    Same,
+    /// It may follow that one. The chain between them has yet to be verified.
+    Later,
+    /// The service has gone back, since the verified epoch had already been reported.
+    Earlier,
+    /// It is another epoch with the same number.
+    Rival,
+    /// It is of another committee with the same name.
+    OtherGenesis,
+}
+
+impl Live {
+    /// Take `known` before this is read, or a rotation between the two would look like a rewind.
+    pub fn against(&self, known: &Epoch) -> Place {
+        match self.epoch.cmp(&known.number()) {
+            _ if self.genesis != known.genesis() => Place::OtherGenesis,
+            Ordering::Less => Place::Earlier,
+            Ordering::Equal if self.hash == known.hash() => Place::Same,
+            Ordering::Equal => Place::Rival,
+            Ordering::Greater => Place::Later,
+        }
+    }
 }
 
 impl From<CommitteeView> for Live {

@@ -1,13 +1,67 @@
 //! Configurations and their changes, in words. Names and keys are plain ASCII, so none of it needs escaping.
 
 use quorate_crypto::PublicKey;
-use quorate_protocol::{Choice, Clause, Config, Member, Millis, Name, Rule, Suspect, Weight};
-use std::{collections::BTreeSet, fmt::Display, time::Duration};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{
+    Choice, Clause, Config, Epoch, Id, Member, Millis, Name, Rule, Suspect, Weight,
+};
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::time::Duration;
 
 const DAY_MS: Millis = 86_400_000;
 
 /// A mark, a subject and a detail.
 pub type Row = [String; 3];
+
+/// Enough of an id that two in one committee do not share them by chance.
+pub const SHOWN_DIGITS: usize = 12;
+
+/// The digits of an id that people are shown.
+pub fn short(id: Id) -> String {
+    format!("{id:.SHOWN_DIGITS$}")
+}
+
+/// Such as `node 3` or `nodes 0,1,5-9`, which the fleet's commands also read.
+pub fn numbered(noun: &str, numbers: &[u32]) -> String {
+    format!("{noun}{} {}", if numbers.len() == 1 { "" } else { "s" }, ranges(numbers))
+}
+
+/// Such as `0,1,5-9`, of numbers that are in order.
+pub fn ranges(numbers: &[u32]) -> String {
+    let run = |run: &[u32]| match run {
+        [first, _, .., last] => format!("{first}-{last}"),
+        _ => list(run).replace(' ', ""),
+    };
+    let runs: Vec<_> = numbers.chunk_by(|a, b| b.checked_sub(*a) == Some(1)).map(run).collect();
+    runs.join(",")
+}
+
+/// The name that a key has in the first of `epochs` that holds it. If another of them gives that
+/// name to another key, this says which of the two it is.
+pub fn holder<'a>(key: &PublicKey, epochs: impl IntoIterator<Item = &'a Epoch>) -> String {
+    let epochs: Vec<_> = epochs.into_iter().collect();
+    let Some((own, name)) = epochs.iter().find_map(|it| Some((it, it.name_of(key)?))) else {
+        return key.to_string();
+    };
+    let is_namesake = |other: (Name, &PublicKey)| other.0 == name && other.1 != key;
+    match epochs.iter().find(|epoch| epoch.config().holders().any(is_namesake)) {
+        Some(other) if other.number() > own.number() => format!("{name} (old key)"),
+        Some(_) => format!("{name} (new key)"),
+        None => name.to_string(),
+    }
+}
+
+/// What must follow an outcome, lest it be taken for more than it is.
+pub fn caveat(outcome: Outcome) -> &'static str {
+    match outcome {
+        Outcome::Interrupted => {
+            "; it has ended, but most of its shard restarted while it was open, so the service cannot vouch for how"
+        }
+        Outcome::Unrecognized => "; it has ended in a way that needs a newer release of quorate",
+        _ => "",
+    }
+}
 
 /// Joined by commas, or `none`.
 pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {

@@ -3,6 +3,7 @@
 use quorate_protocol::*;
 use std::time::SystemTime;
 
-pub(crate) fn now_ms() -> Millis {
+/// This machine's time of day.
+pub fn now_ms() -> Millis {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as Millis
 }

@@ -46,6 +46,7 @@ mod watch;
 pub use approvals::{Approvals, Owing, Turn};
 pub use bulk::{BulkReceiver, BulkSender, Submission};
 pub use client::{Client, SUBMIT_WINDOW_MS, nonce, terms};
+pub use clock::now_ms;
 pub use cluster_file::{ClusterFile, ConfigError, NodeEntry, tls_trusting};
 pub use feed::Feed;
 pub use inbox::InboxStream;
@@ -54,8 +55,8 @@ pub use options::Options;
 pub use quorate_client_core::feed::{Bookmarks, FeedOptions, why_gone};
 pub use quorate_client_core::watch::{Missing, Position, Progress};
 pub use quorate_client_core::{
-    ChangeError, Changes, Committee, Error, Reader, VerifiedCertificate, guards, plan, retirement,
-    visible, words, written,
+    ChangeError, Changes, Committee, Error, Live, Place, Reader, VerifiedCertificate, guards, plan,
+    retirement, visible, words, written,
 };
 pub use tray::Finished;
 pub use watch::Watch;

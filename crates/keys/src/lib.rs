@@ -88,3 +88,30 @@ pub fn open_signer(
 pub fn no_passphrase() -> io::Result<String> {
     Err(io::Error::other("none can be asked for here"))
 }
+
+/// The public half of a public key or of a [signer](open_signer), with a passphrase only as the last resort.
+pub fn public_half(
+    spec: &str,
+    passphrase: impl FnOnce() -> io::Result<String>,
+) -> Result<PublicKey> {
+    if spec.starts_with("command:") {
+        return Ok(open_signer(spec, passphrase)?.public_key());
+    }
+    match read_public_key(spec.strip_prefix("agent:").unwrap_or(spec)) {
+        Err(_) if std::path::Path::new(spec).is_file() => {}
+        public => return public,
+    }
+    let beside = public_key_path(spec);
+    match read_secret_key(spec, no_passphrase) {
+        Ok(key) => Ok(key.public_key()),
+        Err(why) => match why.problem {
+            Problem::NoPassphrase(_) if beside.is_file() => {
+                public_half(&beside.to_string_lossy(), passphrase)
+            }
+            Problem::NoPassphrase(_) => Ok(open_signer(spec, passphrase)?.public_key()),
+            // Not a private key either, so say what is wrong with it as a public one.
+            Problem::NoSecretKey => read_public_key(spec),
+            _ => Err(why),
+        },
+    }
+}

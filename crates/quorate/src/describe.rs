@@ -1,44 +1,24 @@
 //! Epochs, changes, payloads and times, in words.
 
-use crate::clock::now_ms;
 use crate::terminal::{indent, table};
-use quorate_client::{visible, words};
+use quorate_client::{now_ms, visible, words};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{Cast, DecisionView, LockView, Outcome, ProposalView, Tally};
 use quorate_protocol::{
-    Choice, ClauseCount, Clearance, Epoch, Id, JointTally, Millis, Name, Payload, ReportedKey,
-    Succession, Suspect, Terms,
+    Choice, ClauseCount, Clearance, Epoch, JointTally, Millis, Payload, ReportedKey, Succession,
+    Suspect, Terms,
 };
 use unicode_width::UnicodeWidthChar;
 
 pub use quorate_export::dates::{exact_time, gap, is_certain, time};
 pub use words::{
-    change_summary, changes, count, life, list, losses_survived, quorum, rule, suspect, verb,
+    caveat, change_summary, changes, count, holder, life, list, losses_survived, numbered, quorum,
+    ranges, rule, short, suspect, verb,
 };
 
-/// Enough of an id that two in one committee do not share them by chance.
-pub const SHOWN_DIGITS: usize = 12;
 /// Narrow enough that a terminal does not wrap a payload out from behind its margin.
 const PAYLOAD_COLUMNS: usize = 72;
 const PREVIEW_COLUMNS: usize = 40;
-
-pub fn short(id: Id) -> String {
-    format!("{id:.SHOWN_DIGITS$}")
-}
-
-/// Such as `node 3` or `nodes 0,1,5-9`, which the fleet's commands also read.
-pub fn numbered(noun: &str, numbers: &[u32]) -> String {
-    format!("{noun}{} {}", if numbers.len() == 1 { "" } else { "s" }, ranges(numbers))
-}
-
-pub fn ranges(numbers: &[u32]) -> String {
-    let run = |run: &[u32]| match run {
-        [first, _, .., last] => format!("{first}-{last}"),
-        _ => list(run).replace(' ', ""),
-    };
-    let runs: Vec<_> = numbers.chunk_by(|a, b| b.checked_sub(*a) == Some(1)).map(run).collect();
-    runs.join(",")
-}
 
 /// Such as `in 3h` or `5min ago`.
 pub fn from_now(at: Millis) -> String {
@@ -71,21 +51,6 @@ pub fn votes(cast: &[Cast], name: impl Fn(&PublicKey) -> String) -> String {
         Choice::Approve => name(&cast.key),
         other => format!("{} ({})", name(&cast.key), verb(other)),
     }))
-}
-
-/// The name that a key has in the first of `epochs` that holds it. If another of them gives that
-/// name to another key, this says which of the two it is.
-pub fn holder<'a>(key: &PublicKey, epochs: impl IntoIterator<Item = &'a Epoch>) -> String {
-    let epochs: Vec<_> = epochs.into_iter().collect();
-    let Some((own, name)) = epochs.iter().find_map(|it| Some((it, it.name_of(key)?))) else {
-        return key.to_string();
-    };
-    let is_namesake = |other: (Name, &PublicKey)| other.0 == name && other.1 != key;
-    match epochs.iter().find(|epoch| epoch.config().holders().any(is_namesake)) {
-        Some(other) if other.number() > own.number() => format!("{name} (old key)"),
-        Some(_) => format!("{name} (new key)"),
-        None => name.to_string(),
-    }
 }
 
 /// The name that a key had in `then`, which says so if the key has left since.
@@ -171,17 +136,6 @@ pub fn hold(clearance: Clearance) -> Option<&'static str> {
         Clearance::Clear => None,
         Clearance::Frozen => Some("the committee is frozen"),
         Clearance::Revoked => Some("it rests on a revoked key"),
-    }
-}
-
-/// What must follow an outcome, lest it be taken for more than it is.
-pub fn caveat(outcome: Outcome) -> &'static str {
-    match outcome {
-        Outcome::Interrupted => {
-            "; it has ended, but most of its shard restarted while it was open, so the service cannot vouch for how"
-        }
-        Outcome::Unrecognized => "; it has ended in a way that needs a newer release of quorate",
-        _ => "",
     }
 }
 

@@ -1,18 +1,16 @@
 //! How a command fails: one exit code and one JSON form for each kind of error.
 
-mod votes;
+pub use quorate_session::error::{Stop, failure, label, unverified, usage};
 
-pub use quorate_pins::unverified;
-pub use votes::{KeyVote, Votes};
-
-use crate::terminal;
+use crate::{results, terminal};
 use quorate_api::ErrorBody;
 use quorate_export::Refused;
 use quorate_keys::conceal;
 use quorate_pins::Distrust;
 use quorate_protocol::{Failure, Refusal};
 use serde_json::{Value, json};
-use std::{io, process::ExitCode};
+use std::io;
+use std::process::ExitCode;
 
 pub const HELP: &str = "\
 Exit codes:
@@ -29,41 +27,20 @@ pub const HELD: u8 = 11;
 /// What a shell reports for a program whose reader went away.
 const BROKEN_PIPE: u8 = 141;
 
-/// The errors of the command line itself that scripts can tell apart.
+/// A result that lists this failure has been printed.
 #[derive(Debug, thiserror::Error)]
-pub enum Stop {
-    #[error("{0}")]
-    Usage(String),
-    #[error("{0}")]
-    NotApproved(String),
-    /// What is known does not settle the question.
-    #[error("{0}")]
-    Undecided(String),
-    #[error("nothing was signed")]
-    Declined,
-    /// The service has no record of a request, and cannot say that it never had one.
-    #[error(
-        "it MAY HAVE TAKEN EFFECT if a copy was sent before, and a retry will not tell; find out before you sign it anew ({0})"
-    )]
-    Untraceable(Refusal),
-    #[error("no vote is known to have counted:\n{0}")]
-    NoVoteCounted(Votes),
-    /// A result that lists this failure has been printed.
-    #[error("{summary}")]
-    Partly { code: u8, summary: String },
-}
-
-pub fn usage(why: impl ToString) -> anyhow::Error {
-    Stop::Usage(why.to_string()).into()
-}
-
-pub fn failure(why: impl Into<Failure>) -> anyhow::Error {
-    why.into().into()
+#[error("{summary}")]
+pub struct Partly {
+    pub code: u8,
+    pub summary: String,
 }
 
 fn classify(error: &anyhow::Error) -> (u8, &'static str) {
     if let Some(failure) = error.downcast_ref() {
         return (quorate_api::exit_code(failure), quorate_api::code(failure));
+    }
+    if let Some(Partly { code, .. }) = error.downcast_ref() {
+        return (*code, "partly_done");
     }
     match error.downcast_ref() {
         Some(Stop::Usage(_)) => (USAGE, "usage"),
@@ -72,7 +49,7 @@ fn classify(error: &anyhow::Error) -> (u8, &'static str) {
         Some(Stop::NotApproved(_)) => (8, "not_approved"),
         Some(Stop::Undecided(_)) => (UNKNOWN, "undecided"),
         Some(Stop::Declined) => (9, "declined"),
-        Some(Stop::Partly { code, .. }) => (*code, "partly_done"),
+        Some(Stop::Incomplete(_)) => (UNKNOWN, "partly_done"),
         None => match error.downcast_ref() {
             Some(Refused::Usage(_)) => (USAGE, "usage"),
             Some(Refused::Incomplete(why)) => (REFUSED, quorate_api::code(&why.clone().into())),
@@ -91,11 +68,6 @@ pub fn code(error: &anyhow::Error) -> u8 {
 
 pub fn code_of<T>(result: &Result<T, anyhow::Error>) -> u8 {
     result.as_ref().map_or_else(code, |_| 0)
-}
-
-/// For one failure in a list of results.
-pub fn label(error: &anyhow::Error) -> &'static str {
-    if code(error) == UNKNOWN { "UNKNOWN" } else { "FAILED" }
 }
 
 /// The exit code of several requests. A refusal's code says that nothing took effect, so it is
@@ -117,7 +89,7 @@ pub fn conclude(codes: impl IntoIterator<Item = u8>) -> anyhow::Result<()> {
     let summary = format!("{failed} of {} did not wholly succeed", codes.len());
     match overall(codes) {
         0 => Ok(()),
-        code => Err(Stop::Partly { code, summary }.into()),
+        code => Err(Partly { code, summary }.into()),
     }
 }
 
@@ -130,7 +102,7 @@ pub fn to_json(error: &anyhow::Error) -> Value {
         _ if matches!(error.downcast_ref(), Some(Refused::Incomplete(_))) => bare("refused"),
         (_, Some(Stop::NoVoteCounted(votes))) => {
             let mut body = to_json(votes.gravest());
-            body["keys"] = votes.json();
+            body["keys"] = results::votes_json(votes);
             body
         }
         _ => bare("local"),
@@ -144,7 +116,8 @@ pub fn report(result: anyhow::Result<()>, json: bool) -> ExitCode {
     if error.downcast_ref().is_some_and(|why: &io::Error| why.kind() == io::ErrorKind::BrokenPipe) {
         return BROKEN_PIPE.into();
     }
-    let printed = matches!(error.downcast_ref(), Some(Stop::Partly { .. } | Stop::NotApproved(_)));
+    let printed = error.is::<Partly>()
+        || matches!(error.downcast_ref(), Some(Stop::Incomplete(_) | Stop::NotApproved(_)));
     if json && !printed {
         // The message on standard error is enough if this fails.
         terminal::print_json(&to_json(&error)).ok();

@@ -1,26 +1,18 @@
-//! What every signer's command starts from: the options, the cluster, the keys and the pins.
-//! Each is opened when first needed, so an offline command touches no socket and asks no passphrase.
+//! The options that every signer's command has, and the session that they describe.
 
-use crate::exit::{PARTLY_DONE, Stop, unverified, usage};
-use crate::profiles::{Profile, Profiles};
-use crate::signing::Unsettled;
+use crate::exit::{PARTLY_DONE, Partly, Stop, usage};
+use crate::profiles::Profiles;
 use crate::{edits, terminal};
 use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, stream};
-use quorate_client::{Client, ClusterFile};
-use quorate_crypto::{BulkVerifier, Hash, PublicKey};
-use quorate_keys::{Problem, Signer};
-use quorate_pins::Pins;
-use quorate_protocol::{Epoch, Millis, Name, NodeId};
+use quorate_crypto::{Hash, PublicKey};
+use quorate_keys::Signer;
+use quorate_protocol::{Name, NodeId};
+use quorate_session::Settings;
 use serde::Serialize;
-use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{env, io};
-
-/// Requests that one command keeps in flight.
-pub const IN_FLIGHT: usize = 128;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Common options")]
@@ -53,21 +45,18 @@ pub struct Options {
     pub via: Option<NodeId>,
 }
 
+/// The library's session, with the options that say how to ask and to print.
 pub struct Session {
     pub options: Options,
-    pub home: PathBuf,
-    pub pins: Pins,
-    /// Set by a command that will meet the keys of its chains again.
-    pub verifier: OnceLock<Arc<BulkVerifier>>,
-    /// Opens that have taken effect, of which the command has yet to tell.
-    pub unreported: Mutex<Vec<Unsettled>>,
-    profile: Profile,
-    cluster: OnceLock<ClusterFile>,
-    client: OnceLock<Client>,
-    /// The newest version of the roster that is among the pins, or was asked for.
-    roster_kept: AtomicU64,
-    signers: OnceLock<Vec<Arc<dyn Signer>>>,
-    max_life_ms: tokio::sync::OnceCell<Millis>,
+    key_specs: Vec<String>,
+    inner: quorate_session::Session,
+}
+
+impl std::ops::Deref for Session {
+    type Target = quorate_session::Session;
+    fn deref(&self) -> &Self::Target {
+        &self.inner
+    }
 }
 
 impl Session {
@@ -78,120 +67,34 @@ impl Session {
             .context("there is no home folder; set QUORATE_HOME")?;
         let profiles = Profiles::load(&home)?;
         let chosen = options.profile.or(profiles.current);
-        Ok(Self {
-            profile: chosen
-                .map(|name| profiles.get(name).cloned())
-                .transpose()?
-                .unwrap_or_default(),
-            pins: Pins { folder: home.join("pins"), demanded: options.genesis },
-            options,
-            home,
-            cluster: OnceLock::new(),
-            client: OnceLock::new(),
-            verifier: OnceLock::new(),
-            unreported: Mutex::default(),
-            roster_kept: AtomicU64::new(0),
-            signers: OnceLock::new(),
-            max_life_ms: Default::default(),
-        })
-    }
-
-    pub fn cluster_path(&self) -> Result<&Path> {
-        self.options.cluster.as_deref().or(self.profile.cluster.as_deref()).ok_or_else(|| {
-            usage(
-                "no cluster is chosen: pass --cluster FILE, or save one with `quorate profile add`",
-            )
-        })
-    }
-
-    pub fn cluster(&self) -> Result<&ClusterFile> {
-        once(&self.cluster, || Ok(ClusterFile::load(self.cluster_path()?)?))
-    }
-
-    /// It waits out its credential's rate, which must never keep a freeze or a removal from its end.
-    pub fn client(&self) -> Result<&Client> {
-        once(&self.client, || self.connect())
-    }
-
-    fn connect(&self) -> Result<Client> {
-        let Options { timeout: deadline, via, .. } = self.options;
-        let options = quorate_client::Options { deadline, via, ..Default::default() };
-        let file = self.cluster()?;
-        let client = Client::remembering(file, self.pins.roster(file), options)?;
-        self.roster_kept.store(client.known_history().map_or(0, |it| it.version()), Relaxed);
-        Ok(client.outlasting_limits())
-    }
-
-    /// The network's limit, read once.
-    pub async fn max_life_ms(&self) -> Result<Millis> {
-        let read = async || Ok(self.client()?.network().await?.limits.max_life_ms);
-        self.max_life_ms.get_or_try_init(read).await.copied()
+        let profile =
+            chosen.map(|name| profiles.get(name).cloned()).transpose()?.unwrap_or_default();
+        let mut key_specs = options.keys.clone();
+        if key_specs.is_empty() {
+            key_specs.extend(env::var("QUORATE_KEY").ok().or(profile.key));
+        }
+        let Options { genesis, timeout, via, .. } = options;
+        let (cluster, specs) = (options.cluster.clone().or(profile.cluster), key_specs.clone());
+        let inner =
+            quorate_session::Session::new(Settings { home, cluster, genesis, timeout, via })
+                .opening_keys(move || any(&specs)?.iter().map(|spec| open_signer(spec)).collect())
+                .with_peer_probe(|nodes| Box::pin(quorate_cluster::check_fleet_is_off(nodes)))
+                .observed_by(terminal::Narrator);
+        Ok(Self { options, key_specs, inner })
     }
 
     /// Fails if any list was short of something that only a newer release can read.
     pub fn tell_left_out(&self) -> Result<()> {
-        let left_out = self.client.get().map(Client::take_left_out).unwrap_or_default();
+        let left_out = self.take_left_out();
         left_out.iter().for_each(|element| terminal::note(format!("LEFT OUT: {element}")));
         let summary = "this is incomplete; upgrade quorate".into();
-        ensure!(left_out.is_empty(), Stop::Partly { code: PARTLY_DONE, summary });
+        ensure!(left_out.is_empty(), Partly { code: PARTLY_DONE, summary });
         Ok(())
-    }
-
-    /// Keeps the roster's history if it has grown, so that later commands find the nodes and know
-    /// their keys even when all those of the cluster file have gone.
-    pub async fn remember_roster(&self) -> Result<()> {
-        let client = self.client()?;
-        let mentioned = client.roster_version();
-        if self.roster_kept.fetch_max(mentioned, Relaxed) >= mentioned {
-            return Ok(());
-        }
-        // The caller has its answer, and the next command tries again.
-        let Ok((history, _)) = client.roster().await else { return Ok(()) };
-        self.pins.keep_roster(self.cluster()?, &history)
-    }
-
-    /// Never empty.
-    fn key_specs(&self) -> Result<Vec<String>> {
-        if !self.options.keys.is_empty() {
-            return Ok(self.options.keys.clone());
-        }
-        let spec = env::var("QUORATE_KEY").ok().or_else(|| self.profile.key.clone());
-        spec.map(|spec| vec![spec]).ok_or_else(|| {
-            usage("no key is chosen: pass --key KEY, or save one with `quorate profile add`")
-        })
-    }
-
-    /// Never empty.
-    pub fn signers(&self) -> Result<&[Arc<dyn Signer>]> {
-        let open = || self.key_specs()?.iter().map(|spec| open_signer(spec)).collect();
-        once(&self.signers, open).map(Vec::as_slice)
-    }
-
-    pub fn signing_keys(&self) -> Result<Vec<PublicKey>> {
-        Ok(self.signers()?.iter().map(|signer| signer.public_key()).collect())
-    }
-
-    /// Whether the cluster file, if there is one, names the genesis of `epoch`, as it does the fleet's.
-    pub fn in_cluster_file(&self, epoch: &Epoch) -> Result<bool> {
-        if self.cluster_path().is_err() {
-            return Ok(false);
-        }
-        let cluster = self.cluster()?;
-        let is_fleet = epoch.committee() == Name::fleet();
-        if epoch.network() != cluster.network
-            || is_fleet != (epoch.genesis() == cluster.fleet_genesis)
-        {
-            return Err(unverified(format!(
-                "this {} is not of the cluster file's network",
-                epoch.committee()
-            )));
-        }
-        Ok(is_fleet)
     }
 
     /// The one key that this command is about. Its public half is enough.
     pub fn public_key(&self) -> Result<PublicKey> {
-        match self.key_specs()?.as_slice() {
+        match any(&self.key_specs)? {
             [spec] => public_key(spec),
             _ => Err(usage("this command takes one --key")),
         }
@@ -211,49 +114,22 @@ impl Session {
     }
 }
 
-/// Works on many committees at once, with progress, and keeps their order.
-pub async fn each<T, F: Future>(
-    what: &str,
-    items: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>,
-    work: impl FnMut(T) -> F,
-) -> Vec<F::Output> {
-    let items = items.into_iter();
-    let progress = terminal::progress(what, Some(items.len()));
-    stream::iter(items).map(work).buffered(IN_FLIGHT).inspect(|_| progress.inc(1)).collect().await
-}
-
-fn once<T>(cell: &OnceLock<T>, make: impl FnOnce() -> Result<T>) -> Result<&T> {
-    match cell.get() {
-        Some(value) => Ok(value),
-        None => make().map(|value| cell.get_or_init(|| value)),
-    }
+fn any(specs: &[String]) -> Result<&[String]> {
+    let none = "no key is chosen: pass --key KEY, or save one with `quorate profile add`";
+    ensure!(!specs.is_empty(), usage(none));
+    Ok(specs)
 }
 
 fn open_signer(spec: &str) -> Result<Arc<dyn Signer>> {
-    let ask = || passphrase(&format!("Passphrase of {}: ", terminal::escape(spec, |_| false)));
-    Ok(quorate_keys::open_signer(spec, ask)?.into())
+    Ok(quorate_keys::open_signer(spec, || passphrase_of(spec))?.into())
 }
 
-/// The public half of whatever `spec` names, with a passphrase only as the last resort.
 pub fn public_key(spec: &str) -> Result<PublicKey> {
-    if spec.starts_with("command:") {
-        return Ok(open_signer(spec)?.public_key());
-    }
-    match quorate_keys::read_public_key(spec.strip_prefix("agent:").unwrap_or(spec)) {
-        Err(_) if Path::new(spec).is_file() => {}
-        public => return Ok(public?),
-    }
-    let beside = quorate_keys::public_key_path(spec);
-    match quorate_keys::read_secret_key(spec, quorate_keys::no_passphrase) {
-        Ok(key) => Ok(key.public_key()),
-        Err(why) => match why.problem {
-            Problem::NoPassphrase(_) if beside.is_file() => public_key(&beside.to_string_lossy()),
-            Problem::NoPassphrase(_) => Ok(open_signer(spec)?.public_key()),
-            // Not a private key either, so say what is wrong with it as a public one.
-            Problem::NoSecretKey => Ok(quorate_keys::read_public_key(spec)?),
-            _ => Err(why.into()),
-        },
-    }
+    Ok(quorate_keys::public_half(spec, || passphrase_of(spec))?)
+}
+
+fn passphrase_of(spec: &str) -> io::Result<String> {
+    passphrase(&format!("Passphrase of {}: ", terminal::escape(spec, |_| false)))
 }
 
 pub fn passphrase(prompt: &str) -> io::Result<String> {

@@ -1,6 +1,7 @@
 //! The only way to the terminal. Results go to standard output; reviews, prompts and progress go
 //! to standard error. Nothing that passes through here can move the cursor or reorder text.
 
+mod narrator;
 mod outlet;
 
 use anyhow::Result;
@@ -13,6 +14,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 use unicode_width::UnicodeWidthStr;
 
+pub use narrator::Narrator;
 pub use quorate_client::visible::escape;
 
 /// Each is set once that stream may no longer block.

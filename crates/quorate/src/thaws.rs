@@ -3,60 +3,8 @@
 use crate::describe;
 use crate::exit::{failure, usage};
 use crate::session::Session;
-use crate::signing::{Act, Signable};
 use anyhow::Result;
-use quorate_protocol::{Choice, Config, Epoch, Name, Pardon, Refusal, ReportedKey, Suspect};
-use std::{collections::BTreeMap, sync::Arc};
-
-/// The keys that the files of one `submit` say are stolen, each with the epoch under which they say so.
-///
-/// The service never hears of an item that is unsigned, stale or lost on its way. So only the command
-/// can keep the thaw beside it from paying the thief.
-pub struct Suspicions(BTreeMap<Name, Vec<(Arc<Epoch>, Suspect)>>);
-
-/// The epoch that it proposes or approves.
-fn backed_by(item: &Signable) -> Option<&Epoch> {
-    let backs = matches!(
-        item.act,
-        Act::Propose { .. } | Act::VoteOnProposal { choice: Choice::Approve, .. }
-    );
-    item.next().filter(|_| backs)
-}
-
-impl Suspicions {
-    pub fn in_items(items: &[Signable]) -> Self {
-        let mut all = BTreeMap::<_, Vec<_>>::new();
-        for item in items {
-            let revoked = backed_by(item).into_iter().flat_map(|next| {
-                let keys = item.epoch.keys().chain(&next.config().revoked);
-                keys.filter(|key| next.has_revoked(key) && !item.epoch.has_revoked(key))
-            });
-            let reported = if let Act::Report { stolen } = &item.act { Some(stolen) } else { None };
-            let suspects =
-                revoked.chain(reported).map(|key| (item.epoch.clone(), Suspect::Key(*key)));
-            all.entry(item.epoch.committee()).or_default().extend(suspects);
-        }
-        Self(all)
-    }
-
-    /// Fails if `item` furthers a thaw that neither revokes nor pardons one of them.
-    pub fn check(&self, item: &Signable) -> Result<()> {
-        let (live, committee) = (&item.epoch, item.epoch.committee());
-        let Some(next) = backed_by(item).filter(|it| it.must_settle(live)) else { return Ok(()) };
-        let stands = |(epoch, key): &&(Arc<Epoch>, Suspect)| {
-            (live.reports_since()..=live.number()).contains(&epoch.number())
-                && !next.settlement().covers(key)
-        };
-        let Some((_, key)) = self.0.get(&committee).into_iter().flatten().find(stands) else {
-            return Ok(());
-        };
-        Err(usage(format!(
-            "{committee}: the thaw was not sent, since {} is reported as stolen beside it; \
-             a thaw must revoke or pardon {key}",
-            describe::suspect(key, live.config())
-        )))
-    }
-}
+use quorate_protocol::{Config, Epoch, Pardon, Refusal, ReportedKey, Suspect};
 
 impl Session {
     /// The successor of `live`. If the service would refuse it for a report, this says so before anybody signs.

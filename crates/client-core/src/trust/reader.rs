@@ -2,7 +2,7 @@
 
 use super::check_giver;
 use crate::error::{invalid, require};
-use crate::{Committee, Error, Learned, Live, Roster, Service, VerifiedCertificate};
+use crate::{Committee, Error, Learned, Live, Place, Roster, Service, VerifiedCertificate};
 use futures_util::future::try_join;
 use quorate_crypto::{BulkVerifier, Hash, PublicKey};
 use quorate_protocol::fleet::RosterHistory;
@@ -80,8 +80,12 @@ impl<S: Service> Reader<S> {
         let known = committee.head();
         let (name, reached) = (known.committee(), known.number());
         let live @ Live { epoch, genesis, .. } = self.service.live(name).await?;
-        require!(genesis == known.genesis(), "{name} has another genesis, {genesis}");
-        require!(epoch >= reached, "{name} is said to be at epoch {epoch}, but reached {reached}");
+        let place = live.against(&known);
+        require!(place != Place::OtherGenesis, "{name} has another genesis, {genesis}");
+        require!(
+            place != Place::Earlier,
+            "{name} is said to be at epoch {epoch}, but reached {reached}"
+        );
         self.check_activated(committee, epoch, live.hash).await?;
         Ok(live)
     }

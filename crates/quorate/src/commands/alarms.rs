@@ -1,12 +1,14 @@
 //! Proposals that wait, recoveries, and proposals with a veto. All of it is the server's word.
 
-use super::{all_reached, nothing};
+use super::nothing;
 use crate::describe::{self, short};
-use crate::session::{IN_FLIGHT, Session};
+use crate::session::Session;
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use quorate_protocol::reply::ProposalView;
 use quorate_protocol::{Epoch, Name, Proposals, Reports};
+use quorate_session::IN_FLIGHT;
+use quorate_session::error::all_reached;
 use serde_json::json;
 use std::time::Duration;
 

@@ -1,6 +1,6 @@
 //! `quorate audit export`. `quorate-export` writes the file, and this says whom to trust.
 
-use super::{all_reached, verify};
+use super::verify;
 use crate::describe::{self, count};
 use crate::exit::usage;
 use crate::session::Session;
@@ -12,8 +12,11 @@ use quorate_export::{Coverage, Export, Host, Summary, dates};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::{Millis, Name};
+use quorate_session::error::all_reached;
 use serde_json::json;
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::Arc;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -95,7 +98,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
                 .map(|it| it.committee())
                 .filter(|it| it.as_str().starts_with(start)),
         );
-        session.verifier.get_or_init(Default::default);
+        session.share_verifier(Default::default);
     }
     if names.is_empty() {
         return Err(usage("this credential can read no such committee"));

@@ -1,28 +1,28 @@
 //! `quorate decision`.
 
-use super::{
-    Ballot, List, Target, Wait, missing_from_list, none_missing, not_held, print_done, succeeded,
-};
+use super::{Ballot, List, Target, Wait, missing_from_list, none_missing, not_held, print_done};
 use crate::describe::{self, fields, holder, moment, past_holder, short};
-use crate::equal_opens::Turn;
-use crate::exit::{failure, unverified, usage};
-use crate::hindsight::{self, Hindsight};
+use crate::exit::usage;
 use crate::session::Session;
-use crate::signing::{Act, MINUTE_MS, Offline, Signable};
+use crate::signing::Offline;
 use crate::{edits, files, terminal};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use quorate_client::guards::{Hindsight, may_open};
 use quorate_crypto::PublicKey;
 use quorate_protocol::proof::Certificate;
-use quorate_protocol::reply::{Cast, DecisionView, Gap, Items, Outcome, Tally};
+use quorate_protocol::reply::{DecisionView, Gap, Items, Outcome, Tally};
 use quorate_protocol::{
-    Choice, Clearance, Epoch, EpochNumber, Failure, MAX_PAYLOAD_BYTES, Millis, Name, Payload,
-    Reference, Refusal, Subject,
+    Choice, Clearance, Epoch, EpochNumber, MAX_PAYLOAD_BYTES, Millis, Name, Payload, Reference,
+    Subject,
 };
+use quorate_session::decisions::{NewDecision, votes};
+use quorate_session::error::succeeded;
 use serde_json::{Value, json};
-use std::io::Read;
-use std::{collections::BTreeMap, fs::File, io, path::PathBuf, sync::Arc};
-
-const USUAL_LIFE_MS: Millis = 24 * 60 * MINUTE_MS;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::PathBuf;
+use std::sync::Arc;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -103,17 +103,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         Command::Open(args) => open(session, args).await,
         Command::Show(target) => print(session, &fetch(session, &target).await?).await,
         Command::Find { committee, reference } => {
-            let id = match session.client()?.referenced(committee, reference.clone()).await {
-                Err(why @ Failure::Refused(Refusal::Interrupted)) => {
-                    let loss = "no decision that is left has this reference, but a lost one may have had it";
-                    return Err(failure(why).context(loss));
-                }
-                found => found?.id,
-            };
-            let certificate = session.decision(committee, id).await?;
-            let has_it = certificate.open.body.reference == Some(reference);
-            ensure!(has_it, unverified("the decision that the server shows has another reference"));
-            print(session, &certificate).await
+            print(session, &session.find(committee, reference).await?).await
         }
         Command::Approve(ballot) => vote(session, ballot, Choice::Approve).await,
         Command::Reject(ballot) => vote(session, ballot, Choice::Reject).await,
@@ -124,9 +114,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             // A fleet that has gone back before the pin is not worth waiting for.
             session.live(committee).await?;
             wait.bound(session.client()?.wait_decision(committee, id)).await?;
-            let certificate = session.decision(committee, id).await?;
-            // Read last, so that it shows every freeze and revocation that was reported by now.
-            let live = session.live(committee).await?.epoch;
+            let (certificate, live) = session.decision_and_live(committee, id).await?;
             let json = with_hindsight(&certificate, &live);
             session.print(&json, || headline(&certificate, &live))?;
             succeeded(certificate.outcome).and(not_held(certificate.clearance(&live)))
@@ -207,53 +195,16 @@ impl Open {
 
 async fn open(session: &Session, args: Open) -> Result<()> {
     let payload = args.payload()?;
-    let view = session.live(args.committee).await?;
-    // A reference still finds its decision after a freeze, or once its rule has ended.
-    if args.reference.is_none() {
-        if view.epoch.config().frozen {
-            let refusal = Refusal::Frozen { epoch: view.epoch.number() };
-            return Err(failure(refusal).context(args.committee));
-        }
-        view.epoch.rule_number(args.rule.as_ref()).map_err(failure).context(args.committee)?;
-    }
-    let _turn = match args.reference {
-        None => Turn::take(session, &view.epoch, &payload).await,
-        Some(_) => None,
-    };
-    let terms = args.offline.terms(session, &view, args.life, USUAL_LIFE_MS).await?;
-    let item = Signable::new(
-        view.epoch,
-        Act::Open { terms, payload, reference: args.reference, rule: args.rule },
-    );
-    session.refuse_if_unsettled(&item)?;
+    let Open { committee, reference, rule, life: life_ms, .. } = args;
+    let new = NewDecision { committee, payload, reference, rule, life_ms };
+    let (item, _turn) = session.draft_open(new, args.offline.signing()).await?;
     print_done(session, session.start(item, "", args.approve, &args.offline).await?)
 }
 
 async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
     let certificate = fetch(session, &ballot.target).await?;
-    let cast = votes(&certificate);
-    if certificate.outcome != Outcome::Open && !session.repeats(&cast, choice, &ballot.offline)? {
-        return Err(failure(Refusal::DecisionEnded { tally: certificate.tally() }));
-    }
-    let Hindsight { live, approvals } = session.hindsight(&certificate).await?;
-    let mut item =
-        Signable::new(certificate.epoch, Act::VoteOnDecision { choice, open: certificate.open });
-    item.learn(&live, &approvals);
-    print_done(session, session.carry_out_one(item, "", &ballot.offline).await?)
-}
-
-pub fn votes(certificate: &Certificate) -> Vec<Cast> {
-    let by_choice = [
-        (Choice::Approve, certificate.approvals.as_slice()),
-        (Choice::Reject, &certificate.rejections),
-        (Choice::Withdraw, certificate.withdrawal.as_slice()),
-    ];
-    let cast =
-        |choice, key| Some(Cast { voter: certificate.epoch.member(&key)?.name, key, choice });
-    by_choice
-        .into_iter()
-        .flat_map(|(choice, all)| all.iter().filter_map(move |by| cast(choice, by.key)))
-        .collect()
+    let item = session.draft_vote(certificate, choice, ballot.offline.signing()).await?;
+    print_done(session, session.ask_and_send_one(item, "", &ballot.offline).await?)
 }
 
 fn request_json(open: &quorate_protocol::Open, epoch: &Epoch, opened_ms: u64) -> Value {
@@ -304,7 +255,7 @@ pub fn with_hindsight(certificate: &Certificate, live: &Epoch) -> Value {
     json["live_epoch"] = live.number().into();
     json["frozen"] = live.config().frozen.into();
     json["clearance"] = json!(certificate.clearance(live));
-    json["opener_retired"] = (!hindsight::may_open(live, &certificate.open.body.opener)).into();
+    json["opener_retired"] = (!may_open(live, &certificate.open.body.opener)).into();
     for (place, cast) in votes(certificate).iter().enumerate() {
         json["votes"][place]["retired"] = (!live.decides(&cast.key)).into();
     }
@@ -362,7 +313,8 @@ fn table(
             view.tally.epoch.to_string(),
             describe::approvals(view),
             describe::time(view.opened_ms),
-            hindsight::opener(view, captured).map_or(view.opener.to_string(), |it| name(&it.key)),
+            quorate_session::lingering::opener(view, captured)
+                .map_or(view.opener.to_string(), |it| name(&it.key)),
             describe::votes(&view.votes, name),
         ]
     };

@@ -1,15 +1,17 @@
 //! `quorate inbox`. It only points at things: each is verified and shown again before it is signed.
 
-use super::{all_reached, nothing};
+use super::nothing;
 use crate::describe::{self, count, from_now, short};
-use crate::hindsight::Hindsight;
-use crate::session::{IN_FLIGHT, Session};
+use crate::session::Session;
 use crate::terminal;
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use quorate_client::Client;
+use quorate_client::guards::Hindsight;
 use quorate_protocol::Failure;
 use quorate_protocol::reply::{DecisionView, ProposalView};
+use quorate_session::IN_FLIGHT;
+use quorate_session::error::all_reached;
 use serde_json::{Value, json};
 
 #[derive(clap::Args)]

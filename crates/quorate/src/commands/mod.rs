@@ -18,14 +18,15 @@ pub mod signer;
 pub mod verify;
 pub mod watch;
 
-use crate::exit::Stop;
+use crate::exit::Partly;
 use crate::session::Session;
-use crate::signing::{Done, Offline};
-use crate::verified::IdPrefix;
-use crate::{describe, edits, terminal};
+use crate::signing::Offline;
+use crate::{describe, edits, results, terminal};
 use anyhow::Result;
-use quorate_protocol::reply::{Gap, Items, Outcome};
+use quorate_protocol::reply::{Gap, Items};
 use quorate_protocol::{Clearance, Id, MAX_PAGE, Name, Subject, Topic};
+use quorate_session::signing::Done;
+use quorate_session::verified::IdPrefix;
 use std::time::Duration;
 
 /// One decision or proposal.
@@ -125,52 +126,22 @@ fn missing_from_list(gaps: &[Gap]) -> String {
 fn none_missing<'a>(gaps: impl IntoIterator<Item = &'a Gap>) -> Result<()> {
     let Some(gap) = gaps.into_iter().find(|gap| describe::is_certain(gap)) else { return Ok(()) };
     let summary = format!("this is incomplete: {}", describe::gap(gap));
-    Err(Stop::Partly { code: crate::exit::UNKNOWN, summary }.into())
+    Err(Partly { code: crate::exit::UNKNOWN, summary }.into())
 }
 
 /// Prints the result, unless a file was written in its place.
 fn print_done(session: &Session, done: Option<Done>) -> Result<()> {
-    done.map_or(Ok(()), |done| done.print(session))
-}
-
-fn succeeded(outcome: Outcome) -> Result<()> {
-    match outcome {
-        Outcome::Approved | Outcome::Executed => Ok(()),
-        other => {
-            let summary = format!("its outcome is `{other}`{}", describe::caveat(other));
-            // A lost history may have approved it, so no script may take it for turned down.
-            Err(match other {
-                Outcome::Interrupted => Stop::Partly { code: crate::exit::UNKNOWN, summary },
-                _ => Stop::NotApproved(summary),
-            }
-            .into())
-        }
-    }
+    done.map_or(Ok(()), |done| results::print(session, &done))
 }
 
 /// Follows a printed result, on whose exit code a script may pay.
 pub fn not_held(clearance: Option<Clearance>) -> Result<()> {
     let Some(why) = clearance.and_then(describe::hold) else { return Ok(()) };
     let summary = format!("do not act on this approval: {why}");
-    Err(Stop::Partly { code: crate::exit::HELD, summary }.into())
+    Err(Partly { code: crate::exit::HELD, summary }.into())
 }
 
 /// What stands for an empty list. Only a complete one may claim that there is nothing.
 fn nothing(claim: &'static str, unreachable: &[quorate_protocol::ShardId]) -> &'static str {
     if unreachable.is_empty() { claim } else { "the shards that answered list none" }
-}
-
-/// Follows a list that was printed in part.
-fn all_reached(unreachable: &[quorate_protocol::ShardId]) -> Result<()> {
-    if unreachable.is_empty() {
-        return Ok(());
-    }
-    Err(Stop::Partly {
-        code: crate::exit::UNKNOWN,
-        summary: format!(
-            "this is incomplete: {} did not answer",
-            describe::numbered("shard", unreachable)
-        ),
-    }
-    .into())
 }

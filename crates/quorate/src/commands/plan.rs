@@ -1,22 +1,24 @@
 //! `quorate plan`, and what `sign`, `submit` and `committee pin` do with its file.
 
-use super::{offline, succeeded};
+use super::offline;
 use crate::describe::{self, count, list};
-use crate::exit::{self, failure, unverified, usage};
-use crate::session::{Session, each};
-use crate::signing::{MINUTE_MS, Offline};
+use crate::exit::{self, unverified, usage};
+use crate::session::Session;
+use crate::signing::Offline;
 use crate::terminal::{self, indent, table};
 use crate::{edits, files};
 use anyhow::{Context, Result};
 use quorate_client::plan::{Group, Plan, Review, Step, is_unchanged};
 use quorate_client::written::{Layout, List, People, next_config};
-use quorate_protocol::{Config, Epoch, Failure, Millis, Name, Refusal, Reply, Request, Suspect};
+use quorate_protocol::{Config, Epoch, Failure, Millis, Name, Refusal, Suspect};
+use quorate_session::Task;
+use quorate_session::plans::Enacted;
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 /// A proposal brings its approvals, so it needs to live only until it is submitted.
-const LIFE_MS: Millis = 24 * 60 * MINUTE_MS;
+const LIFE_MS: Millis = 24 * 60 * 60_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,8 +43,8 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     let compare = async |(name, layout): (&Name, _)| {
         (*name, args.step(session, *name, layout, &people).await)
     };
-    session.verifier.get_or_init(Default::default);
-    let results = each("comparing committees", &layouts, compare).await;
+    session.share_verifier(Default::default);
+    let results = session.each(Task::ComparingCommittees, &layouts, compare).await;
     let steps = Vec::from_iter(results.iter().filter_map(|(_, it)| it.as_ref().ok()?.clone()));
     let failures =
         Vec::from_iter(results.iter().filter_map(|(name, it)| Some((*name, it.as_ref().err()?))));
@@ -108,7 +110,9 @@ impl Args {
             .await?
             .lines()
             .for_each(|it| terminal::note(format!("{name}: {it}")));
-        let terms = Offline { out: self.out.clone() }.terms(session, &view, None, LIFE_MS).await?;
+        let terms = session
+            .terms(&view, None, LIFE_MS, Offline { out: self.out.clone() }.signing())
+            .await?;
         Step::rotation(view.epoch, next, terms, &self.away).map(Some).map_err(usage)
     }
 }
@@ -163,13 +167,9 @@ pub async fn sign(session: &Session, mut plan: Plan, path: &Path, only_review: b
     let keys = if only_review { Vec::new() } else { session.signing_keys()? };
     let steps = if only_review { plan.steps().iter().collect() } else { plan.steps_of(&keys) };
     anyhow::ensure!(!steps.is_empty(), usage("these keys have no say in this plan"));
-    let (mut warnings, mut unpinned) = (Vec::new(), Vec::new());
-    for step in &steps {
-        let (is_pinned, warning) =
-            offline::check_pin(session, step.next(), step.parent().is_none())?;
-        warnings.extend(warning.map(|it| (step.next().committee(), format!("WARNING: each {it}"))));
-        unpinned.extend((!is_pinned).then(|| (*step).clone()));
-    }
+    let pins = session.check_steps(&steps)?;
+    let warning = |&(name, it)| (name, format!("WARNING: each {}", offline::pin_warning(name, it)));
+    let warnings = pins.warnings.iter().map(warning);
     let review = Review::of(steps.iter().copied());
     let (json, shown) = (json!(review), describe_all(review) + &together(warnings));
     if only_review {
@@ -177,18 +177,7 @@ pub async fn sign(session: &Session, mut plan: Plan, path: &Path, only_review: b
     }
     terminal::note(shown);
     session.confirm(&format!("Sign for {}?", count(steps.len(), "committee")))?;
-    for (signer, key) in session.signers()?.iter().zip(keys) {
-        if let Some(message) = plan.message(&key) {
-            plan.add(quorate_protocol::Endorsement { key, signature: signer.sign(&message)? })?;
-        }
-    }
-    // Others may have signed the file during the review, and their signatures stay.
-    let lock = files::lock(path)?;
-    plan.merge(&quorate_keys::read_text(path)?)
-        .context("the file has changed, so your signature was not saved")?;
-    files::write(path, plan.to_json())?;
-    drop(lock);
-    pin(session, &unpinned).await?;
+    session.sign_plan(&mut plan, path, pins).await?;
     let awaited = BTreeSet::from_iter(plan.steps().iter().flat_map(|step| plan.awaited(step)));
     session.print(&json!({"file": path.to_string_lossy(), "complete": awaited.is_empty(), "awaited": awaited}), || {
         match awaited.is_empty() {
@@ -198,59 +187,33 @@ pub async fn sign(session: &Session, mut plan: Plan, path: &Path, only_review: b
     })
 }
 
-/// The genesis of a founding is pinned as chosen, so that its approvals may be paid.
-pub async fn pin(session: &Session, steps: &[Step]) -> Result<()> {
-    let pin = async |step: &Step| {
-        session.in_cluster_file(step.next())?;
-        let (epoch, is_founding) = (step.next().clone(), step.parent().is_none());
-        session.pins.write(move |pins| pins.pin_genesis(&epoch, is_founding)).await
-    };
-    each("pinning", steps, pin).await.into_iter().collect()
-}
-
 pub async fn submit(session: &Session, mut plan: Plan, copies: &[PathBuf]) -> Result<()> {
     for path in copies {
         plan.merge(&quorate_keys::read_text(path)?)
             .map_err(unverified)
             .with_context(|| files::shown(path))?;
     }
-    session.in_cluster_file(plan.steps()[0].next())?;
-    session.verifier.get_or_init(Default::default);
-    let steps = plan.steps().iter().zip(plan.requests());
-    let results =
-        each("submitting", steps, async |(step, it)| (step.next(), send(session, step, it).await))
-            .await;
+    let results = session.submit_plan(&plan).await?;
     let json = results.iter().map(|(epoch, result)| match result {
         Ok(state) => {
-            json!({"committee": epoch.committee(), "genesis": epoch.genesis(), "state": state})
+            json!({"committee": epoch.committee(), "genesis": epoch.genesis(), "state": word(state)})
         }
         Err(why) => json!({"committee": epoch.committee(), "failure": exit::to_json(why)}),
     });
     session.print(&json!({"results": Value::from_iter(json)}), || {
         let state =
-            |result: &Result<&str>| result.as_ref().map_or_else(failed_by, ToString::to_string);
+            |result: &Result<Enacted>| result.as_ref().map_or_else(failed_by, |it| word(it).into());
         together(results.iter().map(|(epoch, result)| (epoch.committee(), state(result))))
     })?;
     exit::conclude(results.iter().map(|(_, it)| exit::code_of(it)))
 }
 
-async fn send(
-    session: &Session,
-    step: &Step,
-    request: Result<Request, Vec<Name>>,
-) -> Result<&'static str> {
-    let request = request
-        .map_err(|it| usage(format!("not sent, since it needs some or all of {}", list(it))))?;
-    let (next, reply) =
-        (step.next().clone(), session.client()?.call(request).await.answer.map_err(failure)?);
-    let Reply::Proposal(view) = reply else {
-        return session.pins.write(move |pins| pins.pin_verified(&next)).await.map(|()| "founded");
-    };
-    if view.is_waiting() {
-        return Ok("waiting");
+fn word(enacted: &Enacted) -> &'static str {
+    match enacted {
+        Enacted::Founded => "founded",
+        Enacted::Waiting => "waiting",
+        Enacted::Executed => "executed",
     }
-    succeeded(view.outcome)?;
-    session.pin_executed(next.committee()).await.map(|()| "executed")
 }
 
 fn failed_by(why: &anyhow::Error) -> String {

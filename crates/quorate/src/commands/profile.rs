@@ -30,8 +30,8 @@ pub struct Named {
 
 pub async fn run(session: &Session, command: Command) -> Result<()> {
     let is_change = !matches!(command, Command::List);
-    let _lock = is_change.then(|| Profiles::lock(&session.home)).transpose()?;
-    let mut all = Profiles::load(&session.home)?;
+    let _lock = is_change.then(|| Profiles::lock(session.home())).transpose()?;
+    let mut all = Profiles::load(session.home())?;
     match command {
         Command::Add(Named { name }) => {
             update(all.profiles.entry(name).or_default(), session)?;
@@ -45,7 +45,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         }
         Command::List => return print(session, &all),
     }
-    all.save(&session.home)?;
+    all.save(session.home())?;
     print(session, &all)
 }
 

@@ -1,25 +1,25 @@
 //! `quorate rotation`.
 
-use super::{Ballot, List, Target, Wait, missing_from_list, none_missing, print_done, succeeded};
+use super::{Ballot, List, Target, Wait, missing_from_list, none_missing, print_done};
 use crate::describe::{self, fields, holder, moment, past_holder, short};
 use crate::edits::{self, Edits};
-use crate::exit::{failure, unverified, usage};
-use crate::hindsight::{Lingering, may_open};
+use crate::exit::{unverified, usage};
 use crate::session::Session;
-use crate::signing::{Act, MINUTE_MS, Offline, Signable};
-use crate::terminal;
-use crate::verified::IdPrefix;
+use crate::signing::Offline;
+use crate::{results, terminal};
 use anyhow::Result;
+use quorate_client::guards::may_open;
 use quorate_client::retirement::has_voted;
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Gap, Outcome, ProposalView};
 use quorate_protocol::{
-    Choice, Epoch, Member, Millis, Name, Refusal, Subject, Succession, Suspect,
+    Choice, Epoch, Failure, Member, Millis, Name, Subject, Succession, Suspect,
 };
+use quorate_session::error::succeeded;
+use quorate_session::signing::{Act, Signable};
+use quorate_session::verified::IdPrefix;
 use serde_json::json;
 use std::sync::Arc;
-
-pub const USUAL_LIFE_MS: Millis = 3 * 24 * 60 * MINUTE_MS;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -167,7 +167,7 @@ async fn propose(session: &Session, args: &Propose) -> Result<()> {
     }
     let warnings = lingering_votes(session, &view.epoch, &next).await?
         + &session.thaw_warnings(&view.epoch, &next).await?;
-    let terms = args.offline.terms(session, &view, args.life, USUAL_LIFE_MS).await?;
+    let terms = session.proposal_terms(&view, args.life, args.offline.signing()).await?;
     let by_file = args.approve && args.offline.out.is_some();
     let mut item = Signable::new(view.epoch.clone(), Act::Propose { terms, next });
     if by_file {
@@ -180,49 +180,16 @@ async fn propose(session: &Session, args: &Propose) -> Result<()> {
 }
 
 async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
-    let (item, warnings) = prepare_vote(session, &ballot, choice).await?;
-    print_done(session, session.carry_out_one(item, &warnings, &ballot.offline).await?)
-}
-
-/// The vote, and the warnings to show with it.
-async fn prepare_vote(
-    session: &Session,
-    ballot: &Ballot,
-    choice: Choice,
-) -> Result<(Signable, String)> {
     let (view, parent) = fetch(session, &ballot.target).await?;
-    if view.outcome != Outcome::Open && !session.repeats(&view.votes, choice, &ballot.offline)? {
-        return Err(
-            failure(Refusal::ProposalEnded { outcome: view.outcome }).context(headline(&view))
-        );
-    }
-    let succession = Succession::of(&parent, &view.proposal.body);
-    let only_a_veto_stops_it = view.is_waiting()
-        || succession.is_recovery() && !has_a_say(session, succession, &ballot.offline)?;
-    match choice {
-        Choice::Veto if succession.delay_ms().is_none() => {
-            return Err(usage(
-                "this proposal does not have to wait, so it takes no veto; reject it",
-            ));
-        }
-        Choice::Reject if only_a_veto_stops_it => {
-            return Err(usage(
-                "a rejection cannot stop this proposal; use `quorate rotation veto`",
-            ));
-        }
-        _ => {}
-    }
+    let item = session.draft_rotation_vote(&view, parent.clone(), choice, ballot.offline.signing());
+    let item =
+        item.map_err(|why| if why.is::<Failure>() { why.context(headline(&view)) } else { why })?;
     let next = &view.proposal.body.next;
     let mut warnings = lingering_votes(session, &parent, next).await?;
     if choice == Choice::Approve {
         warnings += &session.thaw_warnings(&parent, next).await?;
     }
-    Ok((Signable::vote_on(parent, &view, choice), warnings))
-}
-
-/// Whoever signs a file may have one.
-fn has_a_say(session: &Session, succession: Succession<'_>, offline: &Offline) -> Result<bool> {
-    Ok(offline.out.is_some() || session.signing_keys()?.iter().any(|key| succession.has_a_say(key)))
+    print_done(session, session.ask_and_send_one(item, &warnings, &ballot.offline).await?)
 }
 
 /// A majority can approve hundreds of proposals at once, and each needs its own vetoes.
@@ -234,8 +201,8 @@ async fn veto_all(session: &Session, committee: Name, offline: &Offline) -> Resu
     if items.is_empty() {
         return session.print(&json!({"results": []}), || "no pending proposal has to wait".into());
     }
-    let results = session.carry_out(items, "", offline).await?;
-    results.map_or(Ok(()), |results| session.print_results(results))
+    let results = session.ask_and_send(items, "", offline).await?;
+    results.map_or(Ok(()), |results| results::print_all(session, results))
 }
 
 /// A decision is judged by the epoch that it captured, so a key that leaves keeps its part in those now open.
@@ -247,7 +214,7 @@ async fn lingering_votes(session: &Session, old: &Arc<Epoch>, new: &Epoch) -> Re
     let keys: Vec<_> = leaving.iter().map(|member| member.key).collect();
     let lingering = session.lingering(old, &keys).await?;
     let warning = |member: &&Member| {
-        Lingering::warning(&lingering, member.name, &member.key).unwrap_or_else(|| {
+        crate::lingering::warning(&lingering, member.name, &member.key).unwrap_or_else(|| {
             format!("The key that {} holds now counts on no open decision.\n", member.name)
         })
     };

@@ -1,19 +1,20 @@
 //! `quorate verify`: checks proofs against the cluster file and the pins, with no network.
 
-use super::{decision, not_held, succeeded};
+use super::{decision, not_held};
 use crate::describe::{self, count, fields, short};
-use crate::hindsight::Hindsight;
 use crate::session::Session;
-use crate::verified::timeline;
-use crate::{files, terminal};
+use crate::{files, terminal, timeline};
 use anyhow::Result;
+use quorate_client::guards::Hindsight;
 use quorate_crypto::PublicKey;
 use quorate_export::timeline::{Signers, When};
 use quorate_export::verify::{Findings, Held, Verified};
 use quorate_protocol::{Clearance, Id, Link, Name};
+use quorate_session::error::succeeded;
 use serde_json::json;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 /// A report names this many.
 const MOST_NAMED: usize = 20;

@@ -1,11 +1,11 @@
 //! What a signer reads before signing. It is drawn from the parts that the signature binds, apart
 //! from what has happened since a decision or proposal opened.
 
-use super::{Act, Signable};
 use crate::describe::{self, fields, holder, list, moment, numbered, past_holder, verb};
 use crate::terminal::{escape, indent, table};
 use quorate_protocol::fleet::{Node, Order};
 use quorate_protocol::{Choice, Succession, Terms};
+use quorate_session::signing::{Act, Signable};
 
 pub fn review(items: &[Signable]) -> String {
     let parts: Vec<_> = items.iter().map(title_and_details).collect();

@@ -6,7 +6,7 @@ mod operator;
 
 use crate::commands::decision;
 use crate::describe::count;
-use crate::exit::{self, Stop, unverified, usage};
+use crate::exit::{self, Partly, unverified, usage};
 use crate::session::Session;
 use crate::{daemon, edits, terminal};
 use anyhow::{Error, Result, bail, ensure};
@@ -15,13 +15,18 @@ use quorate_client::Client;
 use quorate_crypto::BulkVerifier;
 use quorate_executor::machine::{Census, Rules};
 use quorate_executor::record::{Followed, Obstacle};
-use quorate_executor::{Executor, Halt, Host, Options, Progress, store::Location};
+use quorate_executor::store::Location;
+use quorate_executor::{Executor, Halt, Host, Options, Progress};
 use quorate_export::dates::bounds;
 use quorate_pins::proof_error;
 use quorate_protocol::proof::{Certificate, ProofError};
 use quorate_protocol::reply::CommitteeView;
 use quorate_protocol::{Epoch, EpochNumber, Millis, Name, Reply, Request};
-use std::{cell::Cell, ffi::OsString, net::SocketAddr, path::PathBuf, sync::Arc};
+use std::cell::Cell;
+use std::ffi::OsString;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -97,9 +102,7 @@ pub async fn run(session: &Session, mut args: Args) -> Result<()> {
         None => execute(session, args).await,
     };
     ended.map_err(|why| match why.downcast_ref() {
-        Some(Halt::Gap(_)) => {
-            Stop::Partly { code: exit::UNKNOWN, summary: format!("{why:#}") }.into()
-        }
+        Some(Halt::Gap(_)) => Partly { code: exit::UNKNOWN, summary: format!("{why:#}") }.into(),
         Some(Halt::Usage(_)) => usage(format!("{why:#}")),
         Some(Halt::Unverified(_)) => unverified(format!("{why:#}")),
         None => why,
@@ -137,10 +140,10 @@ async fn execute(session: &Session, args: Args) -> Result<()> {
     let path = args.state.expect("it is required without a subcommand");
     let (state, is_meant) = (Location::of(&path)?, once && (from_now || args.from_start));
     if !state.exists() && !is_meant {
-        known_states::check_first(&session.home, &path, follows)?;
+        known_states::check_first(session.home(), &path, follows)?;
     }
     let executor = Executor::open(&state, options, daemon::guard::command())?;
-    known_states::note(&session.home, &path, follows)?;
+    known_states::note(session.home(), &path, follows)?;
     if let Some(address) = args.listen {
         let address = daemon::monitor::serve(host.monitor.clone(), address).await?;
         terminal::note(format!("health and metrics are at http://{address}"));
@@ -151,7 +154,7 @@ async fn execute(session: &Session, args: Args) -> Result<()> {
     let stopped = daemon::until_stopped(std::future::pending());
     let Some(left) = executor.run(&host, stopped).await? else {
         let summary = "it was stopped before it had done all that it could; run it again".into();
-        ensure!(!once, Stop::Partly { code: exit::PARTLY_DONE, summary });
+        ensure!(!once, Partly { code: exit::PARTLY_DONE, summary });
         return Ok(());
     };
     if left.unpinned > 0 {
@@ -160,9 +163,9 @@ async fn execute(session: &Session, args: Args) -> Result<()> {
     }
     ensure!(!host.lacks_every_genesis(&left), usage(NO_GENESIS));
     let summary = "a shard has restarted, and approvals still wait; run it again".into();
-    ensure!(left.failing == 0, Stop::Partly { code: exit::UNKNOWN, summary });
+    ensure!(left.failing == 0, Partly { code: exit::UNKNOWN, summary });
     let summary = "approvals are held; `quorate executor status` lists them".into();
-    ensure!(left.frozen + left.held == 0, Stop::Partly { code: exit::HELD, summary });
+    ensure!(left.frozen + left.held == 0, Partly { code: exit::HELD, summary });
     Ok(())
 }
 
@@ -206,7 +209,7 @@ impl Host for Chains<'_> {
     }
 
     fn verifier(&self) -> Arc<BulkVerifier> {
-        self.session.verifier.get_or_init(|| BulkVerifier::default().growing().into()).clone()
+        self.session.share_verifier(|| BulkVerifier::default().growing()).clone()
     }
 
     fn is_chosen(&self, committee: Name) -> Result<bool> {

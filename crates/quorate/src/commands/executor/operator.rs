@@ -1,19 +1,19 @@
 //! An operator's commands for an executor: see what waits, and release or skip it.
 
-use crate::clock::now_ms;
 use crate::commands::decision;
 use crate::describe::{count, short};
 use crate::exit::{Stop, usage};
-use crate::hindsight::Hindsight;
 use crate::session::Session;
-use crate::verified::IdPrefix;
 use crate::{edits, terminal};
 use anyhow::{Result, ensure};
+use quorate_client::guards::Hindsight;
+use quorate_client::now_ms;
 use quorate_executor::Past;
 use quorate_executor::machine::Stay;
 use quorate_executor::record::{Approval, Obstacle, Order, Record, Ruling};
 use quorate_executor::store::{Location, Overview};
 use quorate_protocol::{Failure, Id, Name, Refusal, Subject};
+use quorate_session::verified::IdPrefix;
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

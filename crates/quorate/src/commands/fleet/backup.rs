@@ -1,7 +1,7 @@
 //! `quorate fleet backup`.
 
 use crate::describe::{count, time};
-use crate::exit::{PARTLY_DONE, Stop};
+use crate::exit::{PARTLY_DONE, Partly};
 use crate::session::Session;
 use crate::terminal;
 use anyhow::{Result, ensure};
@@ -45,6 +45,6 @@ pub fn run(session: &Session, Args { out, verify }: Args) -> Result<()> {
         }
     })?;
     let summary = "the backup is incomplete; a restore brings back the rest".into();
-    ensure!(is_whole, Stop::Partly { code: PARTLY_DONE, summary });
+    ensure!(is_whole, Partly { code: PARTLY_DONE, summary });
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use super::{Numbers, numbers};
 use crate::describe::numbered;
-use crate::exit::{Stop, usage};
+use crate::exit::{Partly, usage};
 use crate::session::Session;
 use crate::{edits, terminal};
 use anyhow::Result;
@@ -60,7 +60,7 @@ pub async fn run(session: &Session, Args { nodes, wipe, wait }: Args) -> Result<
     if !verdict.can_stop {
         let code = quorate_api::exit_code(&Unknown::TimedOut.into());
         let summary = "see `quorate fleet status` for what is missing".into();
-        return Err(Stop::Partly { code, summary }.into());
+        return Err(Partly { code, summary }.into());
     }
     Ok(())
 }

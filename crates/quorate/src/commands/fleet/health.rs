@@ -1,7 +1,7 @@
 //! `quorate fleet status`: what an operator must act on.
 
 use crate::describe::{count, fields, numbered, ranges};
-use crate::exit::Stop;
+use crate::exit::Partly;
 use crate::session::Session;
 use crate::{edits, terminal};
 use anyhow::Result;
@@ -47,7 +47,7 @@ pub async fn run(session: &Session, Args { wait, healthy }: Args) -> Result<()> 
     session.print(&health, || describe(&health))?;
     if (healthy || wait.is_some()) && !will_do(&health) {
         let code = quorate_api::exit_code(&Unknown::TimedOut.into());
-        return Err(Stop::Partly { code, summary: shortfall.into() }.into());
+        return Err(Partly { code, summary: shortfall.into() }.into());
     }
     Ok(())
 }

@@ -10,23 +10,22 @@ mod retention;
 mod trust;
 mod upgrade;
 
-use crate::clock::now_ms;
 use crate::describe::numbered;
 use crate::exit::{failure, usage};
-use crate::session::{IN_FLIGHT, Session};
-use crate::signing::{Act, Offline, Signable};
-use crate::{edits, files, terminal};
+use crate::session::Session;
+use crate::signing::Offline;
+use crate::{edits, files, results, terminal};
 use anyhow::{Context, Result};
-use futures_util::{StreamExt, stream};
+use quorate_client::now_ms;
 use quorate_cluster::{Health, Numbers, numbers};
 use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::{Node, Order};
 use quorate_protocol::reply::{FleetView, NetworkView};
-use quorate_protocol::{Epoch, Millis, Name, NodeId, Refusal, Unknown};
-use std::{collections::BTreeMap, collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
-
-/// How long a node gets to show that it is alive.
-const PROBE_TIME: Duration = Duration::from_secs(2);
+use quorate_protocol::{Epoch, Millis, Name, NodeId, Unknown};
+use quorate_session::signing::{Act, Signable};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -324,8 +323,8 @@ async fn give(
     let items = orders
         .into_iter()
         .map(|order| Signable::new(fleet.clone(), Act::Order { order, deadline_ms, restore }));
-    match session.carry_out(items.collect(), warnings, &how.offline).await? {
-        Some(results) => session.print_results(results),
+    match session.ask_and_send(items.collect(), warnings, &how.offline).await? {
+        Some(results) => results::print_all(session, results),
         None => Ok(()),
     }
 }
@@ -393,42 +392,6 @@ fn write_off_warning(network: &NetworkView, nodes: &[NodeId]) -> String {
         );
     }
     text
-}
-
-impl Session {
-    /// Those of these nodes that answer this client, whether or not the fleet hears them.
-    async fn reachable(&self, nodes: &[NodeId]) -> Result<Vec<NodeId>> {
-        let client = self.client()?.with_deadline(PROBE_TIME);
-        let _progress = terminal::progress("making sure that the nodes are down", None);
-        let probe = async |node: &NodeId| client.reaches(*node).await.then_some(*node);
-        let answers = stream::iter(nodes).map(probe).buffered(4 * IN_FLIGHT);
-        Ok(answers.filter_map(async |it| it).collect().await)
-    }
-
-    /// A write-off or a revival must be true: a shard that is only cut off would go on beside its rebuilt self.
-    /// The fleet may not hear a node that we can, or the other way round, so both are asked.
-    pub async fn refuse_if_answering(&self, fleet: &FleetView, order: &Order) -> Result<()> {
-        let successors = if let Order::Revive { nodes, .. } = order { &nodes[..] } else { &[] };
-        let has_successor = |id: &NodeId, is_like: fn(&Node, &Node) -> bool| {
-            let pair =
-                successors.iter().find(|it| it.id == *id).zip(find(&fleet.network, *id).ok());
-            pair.is_some_and(|(new, listed)| is_like(new, listed))
-        };
-        // It may be the new machine that answers: once the order is in force, or at the old address.
-        let nodes = order.gives_up().into_iter().filter(|id| !has_successor(id, |a, b| a == b));
-        let reported = |node: &NodeId| fleet.reports.iter().any(|report| report.node == *node);
-        let (mut alive, mut silent): (Vec<_>, Vec<_>) = nodes.partition(reported);
-        silent.retain(|id| !has_successor(id, |a, b| a.client_address == b.client_address));
-        alive.extend(self.reachable(&silent).await?);
-        alive.sort_unstable();
-        if alive.is_empty() {
-            return Ok(());
-        }
-        Err(failure(Refusal::order(format!(
-            "still answering: {}; a node that runs leaves by `quorate fleet remove`",
-            numbered("node", &alive)
-        ))))
-    }
 }
 
 #[test]

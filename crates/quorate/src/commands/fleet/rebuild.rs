@@ -1,7 +1,7 @@
 //! Chooses the nodes on which lost shards start again.
 
 use crate::describe::numbered;
-use crate::exit::{Stop, failure, usage};
+use crate::exit::{Partly, failure, usage};
 use anyhow::Result;
 use quorate_protocol::fleet::{Chooser, Order};
 use quorate_protocol::reply::FleetView;
@@ -34,7 +34,7 @@ pub fn check_none_left_out(fleet: &FleetView) -> Result<()> {
         "this leaves out {}, which may be lost too; see `quorate fleet status`",
         numbered("shard", &left_out)
     );
-    Err(Stop::Partly { code, summary }.into())
+    Err(Partly { code, summary }.into())
 }
 
 /// Orders for `shards`, or for every lost shard if none is named.

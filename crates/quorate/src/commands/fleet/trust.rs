@@ -5,13 +5,12 @@
 
 use crate::exit::failure;
 use crate::session::Session;
-use crate::verified::chain_error;
 use crate::{files, terminal};
 use anyhow::{Context, Result};
 use quorate_client::{ClusterFile, NodeEntry};
-use quorate_cluster::check_fleet_is_off;
 use quorate_protocol::reply::{FleetView, NetworkView};
-use quorate_protocol::{Name, Refusal, Unknown, fleet::Node};
+use quorate_protocol::{Name, Unknown};
+use quorate_session::error::chain_error;
 use serde_json::json;
 
 pub async fn run(session: &Session, prune: bool) -> Result<()> {
@@ -99,35 +98,4 @@ pub async fn run(session: &Session, prune: bool) -> Result<()> {
     session.print(&json, || {
         format!("{} {}", path.display(), if changed { "is updated" } else { "is up to date" })
     })
-}
-
-impl Session {
-    /// The roster of a restored fleet still names the nodes that its own stand in for.
-    pub async fn refuse_if_old_fleet_answers(&self) -> Result<()> {
-        let client = self.client()?;
-        let (history, _) = client.roster().await.map_err(chain_error)?;
-        let (mut old, map) = (history.nodes(), client.network().await?);
-        old.retain(|node| map.nodes.iter().all(|it| it.key != node.key));
-        check_fleet_is_off(old).await.map_err(|why| failure(Refusal::order(why.to_string())))
-    }
-
-    /// For nodes that an accepted order of the fleet committee names, so that the file stays a good
-    /// place to start from.
-    pub fn trust_nodes(&self, nodes: &[Node]) -> Result<()> {
-        if nodes.is_empty() {
-            return Ok(());
-        }
-        let path = self.cluster_path()?;
-        let _lock = files::lock(path)?;
-        let old = ClusterFile::load(path)?;
-        let (mut file, balancer) = (old.clone(), old.balancer());
-        file.add_nodes(nodes);
-        file.keep_gateways(&old, |entry| balancer == Some(&entry.address));
-        match files::write(path, file.to_toml()) {
-            Ok(()) => {}
-            // Clients follow the order all the same.
-            Err(why) => terminal::note(format!("the cluster file stays as it was: {why:#}")),
-        }
-        Ok(())
-    }
 }

@@ -1,16 +1,17 @@
 //! Finding the open proposals that are a [`Threat`], and voting against them.
 
-use super::each;
 use super::plan::Planner;
 use crate::describe::{self, short};
-use crate::signing::{Done, Signable};
 use anyhow::{Context, Result};
 use quorate_client::retirement::{Retirement, Threat};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Outcome, ProposalView};
 use quorate_protocol::{Choice, Epoch, Id, Name, Proposals, ShardId};
+use quorate_session::Task;
+use quorate_session::signing::{Done, Signable};
 use serde_json::{Value, json};
-use std::{collections::HashSet, sync::Arc};
+use std::collections::HashSet;
+use std::sync::Arc;
 
 pub struct Admission {
     parent: Arc<Epoch>,
@@ -43,7 +44,7 @@ impl Planner<'_> {
     ) -> Result<Admissions> {
         let (client, mut unexamined) = (self.session.client()?, Vec::new());
         let list = async |name: &Name| client.proposals_of(*name, false).await.context(*name);
-        for more in each("listing proposals", committees, list).await {
+        for more in self.session.each(Task::ListingProposals, committees, list).await {
             listed.proposals.extend(more.map_err(|why| unexamined.push(why)).unwrap_or_default());
         }
         let mut seen = HashSet::new();
@@ -52,7 +53,9 @@ impl Planner<'_> {
         let suspects = listed.proposals.iter().filter(|it| self.goal.may_threaten(it));
         let examine = |view| self.examine(view, &removals);
         let mut all = Admissions { found: Vec::new(), unexamined, unreachable: listed.unreachable };
-        for examined in each("checking proposals", Vec::from_iter(suspects), examine).await {
+        for examined in
+            self.session.each(Task::CheckingProposals, Vec::from_iter(suspects), examine).await
+        {
             match examined {
                 Ok(admission) => all.found.extend(admission),
                 Err(why) => all.unexamined.push(why),

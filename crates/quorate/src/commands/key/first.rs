@@ -5,21 +5,22 @@
 //! The question is asked of the list of committees alone, and from then on none waits for another.
 
 use super::admissions::Admission;
-use super::each;
 use super::lanes::Lanes;
 use super::plan::{Plan, Planner};
 use super::retire::review;
 use super::steps::{self, Steps};
 use crate::describe::count;
-use crate::session::IN_FLIGHT;
-use crate::signing::Done;
 use crate::terminal;
 use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesUnordered};
 use quorate_protocol::{Epoch, Name, Proposals};
+use quorate_session::signing::Done;
+use quorate_session::{IN_FLIGHT, Task};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 /// How long a step waits for the one before, whose stragglers then follow when they can.
@@ -61,7 +62,9 @@ impl First {
         let found = planner.admissions_among(offers.await?, &[]).await?.found;
         let found = Vec::from_iter(found.into_iter().filter(Admission::has_votes));
         first.confirm(planner, review(planner, &[], &found))?;
-        first.opposition.extend(each("opposing", &found, |it| planner.oppose(it)).await);
+        first
+            .opposition
+            .extend(planner.session.each(Task::Opposing, &found, |it| planner.oppose(it)).await);
         first.opposed.extend(found);
         Ok(first)
     }

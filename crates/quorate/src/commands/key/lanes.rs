@@ -1,9 +1,10 @@
 //! Work on many committees, in which a shard that is away keeps no other waiting.
 
 use crate::exit::failure;
-use crate::session::{IN_FLIGHT, Session};
+use crate::session::Session;
 use anyhow::Result;
 use quorate_protocol::{Failure, Name, ShardId, Unknown};
+use quorate_session::IN_FLIGHT;
 use std::cell::Cell;
 use tokio::sync::Semaphore;
 

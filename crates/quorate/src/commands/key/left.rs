@@ -1,13 +1,13 @@
 //! The ways in that the key still has, looked for anew once everything is signed.
 
 use super::admissions::Admissions;
-use super::each;
 use super::forms::OtherForms;
 use super::plan::Planner;
 use crate::describe::{self, count};
-use crate::exit::{self, Stop};
+use crate::exit::{self, Partly};
 use anyhow::{Result, ensure};
 use quorate_protocol::{Epoch, Name};
+use quorate_session::Task;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -28,7 +28,10 @@ impl Left {
         let holders = client.committees(Some(planner.goal.old)).await?;
         admissions.unreachable.extend(holders.unreachable);
         // One that cannot be read is among the admissions that could not be examined.
-        let others = each("checking again", seatless, |name| client.committee(*name)).await;
+        let others = planner
+            .session
+            .each(Task::CheckingAgain, seatless, |name| client.committee(*name))
+            .await;
         let live =
             holders.epochs.into_iter().chain(others.into_iter().flatten().map(|it| it.epoch));
         let live = live.filter(|epoch| !planner.goal.is_done(epoch));
@@ -87,13 +90,13 @@ impl Left {
         none_left(open.count() + self.admitted.len())?;
         let paying = self.unstopped(planner).len();
         let summary = format!("the key is not yet stopped in {}", count(paying, "committee"));
-        ensure!(paying == 0, Stop::Partly { code: exit::PARTLY_DONE, summary });
+        ensure!(paying == 0, Partly { code: exit::PARTLY_DONE, summary });
         Ok(())
     }
 }
 
 pub fn none_left(ways_in: usize) -> Result<()> {
     let summary = format!("the key still has {} to a seat or to power", count(ways_in, "way"));
-    ensure!(ways_in == 0, Stop::Partly { code: exit::PARTLY_DONE, summary });
+    ensure!(ways_in == 0, Partly { code: exit::PARTLY_DONE, summary });
     Ok(())
 }

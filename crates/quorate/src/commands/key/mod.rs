@@ -13,7 +13,7 @@ mod signed;
 mod steps;
 
 use crate::exit::usage;
-use crate::session::{self, Session, each};
+use crate::session::{self, Session};
 use anyhow::Result;
 use quorate_crypto::{Algorithm, SecretKey};
 use serde_json::json;

@@ -1,16 +1,16 @@
 //! What retiring a key takes in one committee: the reads behind a [`Retirement`], and the items to sign.
 
-use crate::commands::rotation::USUAL_LIFE_MS;
 use crate::describe::{self, count};
 use crate::exit::{self, usage};
-use crate::hindsight::Lingering;
 use crate::session::Session;
-use crate::signing::{Act, Offline, Signable};
+use crate::signing::Offline;
 use anyhow::Result;
 use quorate_client::retirement::Retirement;
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{CommitteeView, ProposalView};
 use quorate_protocol::{Choice, Epoch, Millis, Name, Succession, Topic};
+use quorate_session::lingering::Lingering;
+use quorate_session::signing::{Act, Signable};
 use std::sync::Arc;
 
 pub struct Planner<'a> {
@@ -57,7 +57,7 @@ impl Planner<'_> {
         }
         let pending = self.session.client()?.pending(Topic::Committee(live.committee())).await?;
         plan.lingering = self.session.lingering_among(live, &pending.decisions, &[old]).await?;
-        let warning = |name| Lingering::warning(&plan.lingering, name, &old);
+        let warning = |name| crate::lingering::warning(&plan.lingering, name, &old);
         plan.warnings.extend(live.name_of(&old).and_then(warning));
         if self.reject_opened {
             plan.rejections = self.rejections(plan).await?;
@@ -147,7 +147,8 @@ impl Planner<'_> {
         let approve = |it: &&ProposalView| Signable::vote_on(live.clone(), it, Choice::Approve);
         plan.votes = removal.approve.iter().map(approve).collect();
         if removal.propose {
-            let terms = self.offline.terms(self.session, view, self.life, USUAL_LIFE_MS).await?;
+            let terms =
+                self.session.proposal_terms(view, self.life, self.offline.signing()).await?;
             let proposal = Signable::new(live.clone(), Act::Propose { terms, next });
             plan.votes.push(Signable { approve: true, ..proposal });
         } else if removal.leading.is_some_and(|it| it.proposal.body.proposer == self.goal.old) {

@@ -8,18 +8,21 @@ use super::first::First;
 use super::forms::OtherForms;
 use super::left::{Left, none_left};
 use super::plan::{Plan, Planner};
+use super::scope;
 use super::steps::{Steps, failed, result_json, result_text};
-use super::{each, scope};
-use crate::commands::{all_reached, nothing};
+use crate::commands::nothing;
 use crate::describe::count;
-use crate::exit::{self, Stop, usage};
+use crate::exit::{self, Partly, usage};
 use crate::session::Session;
-use crate::signing::{Bundle, Offline};
+use crate::signing::Offline;
 use crate::{edits, files, terminal};
 use anyhow::{Result, ensure};
 use quorate_client::retirement::Retirement;
 use quorate_crypto::PublicKey;
 use quorate_protocol::{Millis, Name};
+use quorate_session::Task;
+use quorate_session::error::all_reached;
+use quorate_session::signing::Bundle;
 use serde_json::{Value, json};
 use std::collections::{BTreeSet, HashSet};
 use std::io::{self, IsTerminal};
@@ -153,7 +156,7 @@ async fn run(planner: Planner<'_>, also_in: &[Name], common: &Common) -> Result<
         true => {
             let summary =
                 "run this with a credential that sees all committees, or pass --within-scope";
-            Err(Stop::Partly { code: exit::UNKNOWN, summary: summary.into() }.into())
+            Err(Partly { code: exit::UNKNOWN, summary: summary.into() }.into())
         }
         false => Ok(()),
     };
@@ -165,8 +168,10 @@ async fn run(planner: Planner<'_>, also_in: &[Name], common: &Common) -> Result<
     let names = holders.iter().map(|epoch| epoch.committee());
     let names = names.chain(first.steps.keys().copied());
     let names = Vec::from_iter(BTreeSet::from_iter(names.chain(seatless.iter().copied())));
-    let mut plans =
-        each("checking committees", &names, |name| first.rest_of(&planner, *name)).await;
+    let mut plans = planner
+        .session
+        .each(Task::CheckingCommittees, &names, |name| first.rest_of(&planner, *name))
+        .await;
     for plan in plans.iter_mut().flatten().filter(|it| filed.contains(&it.live.committee())) {
         (plan.report, plan.warnings) = (None, String::new());
     }
@@ -215,12 +220,14 @@ async fn run(planner: Planner<'_>, also_in: &[Name], common: &Common) -> Result<
         is_declined = true;
         opposed.clear();
     }
-    let opposition = each("opposing", &opposed, |it| planner.oppose(it)).await;
-    let results = each("signing", plans, async |plan| match is_declined {
-        true => Ok(Steps::declined(plan?)),
-        false => Ok(Steps::carry_out(&planner, plan?).await),
-    })
-    .await;
+    let opposition = planner.session.each(Task::Opposing, &opposed, |it| planner.oppose(it)).await;
+    let results = planner
+        .session
+        .each(Task::Signing, plans, async |plan| match is_declined {
+            true => Ok(Steps::declined(plan?)),
+            false => Ok(Steps::carry_out(&planner, plan?).await),
+        })
+        .await;
     let mut results =
         Vec::from_iter(names.iter().zip(results).map(|(name, it)| first.joined(*name, it)));
     await_freezes(&planner, &mut results, common.wait(session)).await;
@@ -289,7 +296,10 @@ async fn file_reports(
 ) -> Result<BTreeSet<Name>> {
     let client = planner.session.client()?;
     let mut listed = client.committees(Some(planner.goal.old)).await?.epochs;
-    let named = each("checking committees", also_in, |name| client.committee(*name)).await;
+    let named = planner
+        .session
+        .each(Task::CheckingCommittees, also_in, |name| client.committee(*name))
+        .await;
     listed.extend(named.into_iter().flatten().map(|it| it.epoch));
     let mut filed = BTreeSet::new();
     let plans = listed.into_iter().map(|it| planner.outline(it));
@@ -320,7 +330,7 @@ async fn await_freezes(planner: &Planner<'_>, all: &mut [Result<Steps>], wait: D
         let stopped = HashSet::<_>::from_iter(stopped.map(|it| it.committee()));
         waiting.retain(|it| stopped.contains(&it.plan.live.committee()));
         drop(progress);
-        each("signing", waiting, |it| it.resume(planner)).await;
+        planner.session.each(Task::Signing, waiting, |it| it.resume(planner)).await;
     }
 }
 
@@ -328,7 +338,7 @@ fn all_examined<'a>(failures: impl Iterator<Item = &'a anyhow::Error>) -> Result
     let whys = Vec::from_iter(failures.map(|why| format!("{why:#}")));
     let summary =
         format!("the key may have seats or proposals that could not be read: {}", whys.join("; "));
-    ensure!(whys.is_empty(), Stop::Partly { code: exit::UNKNOWN, summary });
+    ensure!(whys.is_empty(), Partly { code: exit::UNKNOWN, summary });
     Ok(())
 }
 

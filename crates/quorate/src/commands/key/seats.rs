@@ -1,12 +1,13 @@
 //! Where the old key sits or once sat, and where our own keys do.
 
-use super::each;
 use super::forms::is_same;
 use super::plan::Planner;
-use crate::commands::all_reached;
 use anyhow::{Context, Result, ensure};
 use quorate_protocol::{Epoch, MAX_PAGE, Name};
-use std::{collections::BTreeMap, sync::Arc};
+use quorate_session::Task;
+use quorate_session::error::all_reached;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 impl Planner<'_> {
     /// Where our keys sit, on the server's word. A seat takes its key's consent, so neither a thief nor
@@ -27,7 +28,10 @@ impl Planner<'_> {
     pub async fn former_seats_anywhere(&self) -> Result<Vec<Name>> {
         let all = self.session.client()?.committees(None).await?;
         all_reached(&all.unreachable)?;
-        let found = each("reading chains", &all.epochs, |live| self.former_seat(live)).await;
+        let found = self
+            .session
+            .each(Task::ReadingChains, &all.epochs, |live| self.former_seat(live))
+            .await;
         found.into_iter().filter_map(Result::transpose).map(|it| Ok(it?.committee())).collect()
     }
 

@@ -1,12 +1,10 @@
 //! `quorate key signed`: everything that the service holds with one key's signature.
 
-use super::each;
 use super::forms::is_same;
-use crate::commands::{all_reached, missing_from_list, none_missing, nothing};
+use crate::commands::{missing_from_list, none_missing, nothing};
 use crate::describe::{self, short, verb};
 use crate::session::Session;
-use crate::verified::chain_error;
-use crate::{edits, hindsight, terminal};
+use crate::{edits, terminal};
 use anyhow::Result;
 use quorate_crypto::PublicKey;
 use quorate_pins::epoch_in;
@@ -14,6 +12,8 @@ use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::Chain;
 use quorate_protocol::reply::{Cast, DecisionView, Gap, Outcome};
 use quorate_protocol::{Choice, Endorsement, EpochNumber, Id, Link, MAX_PAGE, Millis, Name};
+use quorate_session::Task;
+use quorate_session::error::{all_reached, chain_error};
 use serde::Serialize;
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -53,7 +53,8 @@ pub async fn run(session: &Session, Args { signer, mut committees }: Args) -> Re
         }
     }
     let (mut rows, mut gaps) = (Vec::new(), BTreeMap::new());
-    let found = each("reading histories", &committees, |name| search(session, *name, &signer));
+    let found =
+        session.each(Task::ReadingHistories, &committees, |name| search(session, *name, &signer));
     for (name, found) in committees.iter().zip(found.await) {
         let (more, missing) = found?;
         rows.extend(more);
@@ -101,7 +102,9 @@ async fn search(
     let chain = client.chain_with_times(committee).await.map_err(chain_error)?;
     let opened = |view: &DecisionView| {
         let captured = epoch_in(&chain, view.tally.epoch);
-        captured.and_then(|it| hindsight::opener(view, it)).is_some_and(|it| is_same(&it.key, key))
+        captured
+            .and_then(|it| quorate_session::lingering::opener(view, it))
+            .is_some_and(|it| is_same(&it.key, key))
     };
     let gaps = loop {
         let page = client.history(committee, after, MAX_PAGE).await?;

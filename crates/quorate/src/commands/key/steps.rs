@@ -3,11 +3,12 @@
 use super::plan::{Plan, Planner};
 use crate::describe::count;
 use crate::exit::{self, Stop};
-use crate::signing::{Act, Done, Signable};
+use crate::results;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, future, stream};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Failure, Name, Refusal, Reply};
+use quorate_session::signing::{Act, Done, Signable};
 use serde_json::{Value, json};
 use std::mem;
 
@@ -132,7 +133,7 @@ impl Steps {
 
     /// Nothing if there was nothing to do.
     pub fn code(&self) -> Option<u8> {
-        let codes = self.results().map(|it| it.as_ref().map_or_else(exit::code, Done::code));
+        let codes = self.results().map(|it| it.as_ref().map_or_else(exit::code, results::code));
         let codes: Vec<_> = codes.chain(self.plan.obstacle.as_ref().map(exit::code)).collect();
         (!codes.is_empty()).then(|| exit::overall(codes))
     }
@@ -231,11 +232,11 @@ pub fn failed(committee: Name, why: &anyhow::Error) -> String {
 
 pub fn result_json(committee: Name, result: &Result<Done>) -> Value {
     match result {
-        Ok(done) => done.json(),
+        Ok(done) => results::json(done),
         Err(why) => json!({"committee": committee, "failure": exit::to_json(why)}),
     }
 }
 
 pub fn result_text(committee: Name, result: &Result<Done>) -> String {
-    result.as_ref().map_or_else(|why| failed(committee, why), Done::text)
+    result.as_ref().map_or_else(|why| failed(committee, why), results::text)
 }

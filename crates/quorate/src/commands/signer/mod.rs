@@ -10,35 +10,42 @@
 
 mod cast;
 mod direct;
+mod epochs;
 mod fresh;
 mod monitor;
 mod policy;
 
 use super::decision;
-use crate::clock::now_ms;
 use crate::daemon::{self, FIRST_PAUSE, LONGEST_PAUSE, pauses};
 use crate::describe::{self, short};
 use crate::exit::{self, usage};
-use crate::hindsight::Hindsight;
-use crate::session::{IN_FLIGHT, Session};
-use crate::verified::epochs::Epochs;
+use crate::session::Session;
 use crate::{edits, terminal};
 use anyhow::{Context, Result};
+use epochs::Epochs;
 use fresh::FreshEpochs;
 use futures_util::future::{self, LocalBoxFuture};
-use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use monitor::Monitor;
 use policy::Policy;
+use quorate_client::guards::Hindsight;
+use quorate_client::now_ms;
 use quorate_crypto::BulkVerifier;
 use quorate_keys::Signer;
 use quorate_programs::Guard;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::stream::{Invitation, Notice};
 use quorate_protocol::{Choice, Epoch, EpochNumber, Failure, Id, Name, Refusal, ShardId, Topic};
+use quorate_session::IN_FLIGHT;
+use quorate_session::error::all_reached;
 use serde_json::json;
+use std::cell::RefCell;
 use std::collections::{HashMap, HashSet};
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::{cell::RefCell, net::SocketAddr, rc::Rc, sync::Arc};
 use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::time::sleep;
 
@@ -170,7 +177,7 @@ impl Daemon<'_> {
                 .await
         }))
         .await;
-        super::all_reached(&inbox.unreachable)?;
+        all_reached(&inbox.unreachable)?;
         let acted = |result: &&Result<Verdict>| matches!(result, Ok(Verdict::Voted(_)) | Err(_));
         exit::conclude(results.iter().filter(acted).map(exit::code_of))
     }
@@ -404,7 +411,8 @@ impl Daemon<'_> {
     async fn judge(&self, committee: Name, id: Id) -> Result<Option<Verdict>> {
         let certificate = self.session.decision(committee, id).await?;
         let key = self.signer.public_key();
-        let voted = decision::votes(&certificate).iter().any(|cast| cast.key == key);
+        let voted =
+            quorate_session::decisions::votes(&certificate).iter().any(|cast| cast.key == key);
         let has_vote = certificate.jury().is_ok_and(|jury| jury.has(&key));
         if certificate.outcome != Outcome::Open || voted || !has_vote {
             return Ok(Some(Verdict::Needless));

@@ -1,8 +1,8 @@
 //! The signer's `/healthz` and `/metrics`.
 
-use crate::clock::now_ms;
 use crate::daemon::monitor::{self, Monitored, Sample};
 use anyhow::Result;
+use quorate_client::now_ms;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};

@@ -7,7 +7,7 @@ mod seats;
 mod standing;
 mod webhook;
 
-use crate::exit::{self, Stop, usage};
+use crate::exit::{self, Partly, usage};
 use crate::files::{self, Version};
 use crate::session::Session;
 use crate::{daemon, edits, terminal};
@@ -25,7 +25,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use standing::{Standing, Watched};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{ffi::OsString, path::PathBuf, time::Duration};
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
 /// Events wait so long for their epochs to be pinned. After that it goes on beside them.
@@ -158,7 +160,7 @@ async fn follow(session: &Session, args: Args, guard: Option<Guard>) -> Result<(
         }
         if !is_gapless && pager.queue.is_done() {
             let summary = "some outcomes cannot be recovered; run this again to go on without them";
-            return Err(Stop::Partly { code: exit::UNKNOWN, summary: summary.into() }.into());
+            return Err(Partly { code: exit::UNKNOWN, summary: summary.into() }.into());
         }
         // It may come again at each start, so what was read before it is paged first.
         if let Some(why) = failure.take_if(|_| !pager.queue.has_news()) {

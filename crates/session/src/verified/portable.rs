@@ -1,7 +1,7 @@
 //! Proofs that travel. One whose receipt is by a later node carries the roster's history, so that
 //! it verifies offline against any cluster file of its network.
 
-use super::chain_error;
+use crate::error::chain_error;
 use crate::session::Session;
 use anyhow::Result;
 use quorate_protocol::Clearance;
@@ -23,6 +23,7 @@ pub struct Portable<'a, T> {
 }
 
 impl Session {
+    /// A proof whose one receipt is `by`, ready to be saved.
     pub async fn portable<'a, T>(&self, proof: &'a T, by: &Receipt) -> Result<Portable<'a, T>> {
         Ok(Portable { proof, roster: self.history_for(by).await?, clearance: None })
     }

@@ -1,24 +1,24 @@
 //! The core's verified reads, tied to the pins on disk. Each result descends from the pinned genesis.
 
-pub mod epochs;
-pub mod portable;
-pub mod timeline;
+mod ids;
+mod portable;
 
-use crate::describe::SHOWN_DIGITS;
-use crate::exit::{self, failure, unverified, usage};
+pub use ids::IdPrefix;
+pub use portable::Portable;
+
+use crate::error::{chain_error, is_unknown, unverified, usage};
 use crate::session::Session;
-use crate::terminal;
+use crate::{Notice, Task};
 use anyhow::{Context, Result};
-use quorate_client::{ChainError, Committee, Error};
-use quorate_pins::{contradiction, epoch_in, last_epoch, proof_error};
+use quorate_client::{ChainError, Committee, Error, Live, Place};
+use quorate_pins::{contradiction, epoch_in, last_epoch};
 use quorate_protocol::proof::{Certificate, Chain};
-use quorate_protocol::reply::{CommitteeView, GapCause, Items, ProposalView};
-use quorate_protocol::{Epoch, EpochNumber, Id, MAX_PAGE, Name, Refusal, Subject, Topic};
-use std::{str::FromStr, sync::Arc};
+use quorate_protocol::reply::{CommitteeView, ProposalView};
+use quorate_protocol::{Epoch, EpochNumber, Id, Name};
+use std::sync::Arc;
 
-/// Verifying more links than this takes long enough to show a spinner.
+/// Verifying more links than this takes long enough to tell the observer.
 const LONG_CHAIN: EpochNumber = 500;
-const LEAST_PREFIX_DIGITS: usize = 4;
 
 impl Session {
     /// The live epoch. It costs one round trip when the committee has not rotated since last time.
@@ -32,19 +32,19 @@ impl Session {
         let is_confirmed = self.pins.demanded.is_some()
             && !self.pins.is_chosen(view.epoch.network(), committee)?;
         let known = pin.and_then(|pin| pin.verified);
-        match &known {
-            Some(known) if *known == view.epoch && is_confirmed => {
-                return self.pins.pin_verified(known).map(|()| view);
+        if let Some(known) = &known {
+            match Live::from(view.clone()).against(known) {
+                Place::Same if is_confirmed => return self.pins.pin_verified(known).map(|()| view),
+                Place::Same => return Ok(view),
+                Place::Later => {}
+                Place::Earlier | Place::Rival | Place::OtherGenesis => {
+                    return Err(contradiction(&view.epoch, known));
+                }
             }
-            Some(known) if *known == view.epoch => return Ok(view),
-            Some(known) if known.number() >= view.epoch.number() => {
-                return Err(contradiction(&view.epoch, known));
-            }
-            _ => {}
         }
         let behind = view.epoch.number() - known.as_ref().map_or(0, |known| known.number());
         let _progress = (behind > LONG_CHAIN)
-            .then(|| terminal::progress(format!("verifying {behind} epochs of {committee}"), None));
+            .then(|| self.observer.begin(Task::VerifyingEpochs(committee, behind), None));
         let chain = self.fetch_chain(committee, known).await?;
         let epoch = last_epoch(&chain)?;
         if epoch.genesis() != view.epoch.genesis() || epoch.number() < view.epoch.number() {
@@ -57,7 +57,7 @@ impl Session {
     /// From the genesis. With `times`, each link says when it was activated.
     pub async fn whole_chain(&self, committee: Name, times: bool) -> Result<Chain> {
         let pin = self.pins.get(self.cluster()?.network, committee)?;
-        let progress = terminal::progress(format!("verifying the chain of {committee}"), None);
+        let progress = self.observer.begin(Task::VerifyingChain(committee), None);
         let chain = match times {
             true => {
                 self.accept(committee, self.client()?.chain_with_times(committee).await).await?
@@ -91,6 +91,7 @@ impl Session {
         Ok(chain)
     }
 
+    /// Fails unless `epoch` is of this committee, in the network of the cluster file.
     pub fn check_name(&self, epoch: &Epoch, committee: Name) -> Result<()> {
         if epoch.committee() != committee {
             return Err(unverified(format!("asked for {committee}, and got another committee")));
@@ -101,7 +102,7 @@ impl Session {
     async fn pin(&self, chain: Chain, was_pinned: bool) -> Result<()> {
         let epoch = &last_epoch(&chain)?;
         if !was_pinned && !self.in_cluster_file(epoch)? {
-            terminal::note(first_use(epoch));
+            self.observer.notice(Notice::FirstUse(epoch));
         }
         self.pins.write(move |pins| pins.pin_chain(&chain)).await
     }
@@ -122,7 +123,7 @@ impl Session {
         }
         let (reader, pin) = (self.client()?.reader(), Committee::trusting(anchor));
         let epoch = reader.epoch(&pin, number).await.map_err(read_error);
-        if epoch.as_ref().is_err_and(|why| exit::code(why) != exit::UNKNOWN) {
+        if epoch.as_ref().is_err_and(|why| !is_unknown(why)) {
             // The fleet may have lost the pinned epoch, and then this says so.
             Box::pin(self.live(committee)).await?;
         }
@@ -161,115 +162,11 @@ impl Session {
         }
         Ok((view, parent))
     }
-
-    /// As many digits as are shown fit a second item only by design, so the search ends at the first.
-    pub async fn resolve(&self, committee: Name, subject: Subject, id: &IdPrefix) -> Result<Id> {
-        self.resolve_among(committee, subject, id, id.0.len() < SHOWN_DIGITS).await
-    }
-
-    /// Looks among what is pending first, and then through the history: `all` of it, or up to a match.
-    pub async fn resolve_among(
-        &self,
-        committee: Name,
-        subject: Subject,
-        id: &IdPrefix,
-        all: bool,
-    ) -> Result<Id> {
-        if let Ok(id) = id.0.parse() {
-            return Ok(id);
-        }
-        let client = self.client()?;
-        let mut found = match subject {
-            Subject::Decision => id.among(
-                &client.pending(Topic::Committee(committee)).await.context(committee)?,
-                subject,
-            ),
-            // A veto must not have to page through a flood of decisions.
-            Subject::Proposal => {
-                let open = client.proposals_of(committee, false).await.context(committee)?;
-                open.iter().map(|view| view.id).filter(|it| id.starts(*it)).collect()
-            }
-        };
-        let mut missing = None;
-        if all || found.is_empty() {
-            let _progress = terminal::progress("searching the history", None);
-            let mut after = None;
-            loop {
-                let page = client.history(committee, after, MAX_PAGE).await?;
-                found.extend(id.among(&page, subject));
-                missing = missing.or(page.gaps.iter().find_map(|gap| match gap.cause {
-                    GapCause::Retention => Some(Refusal::PastRetention),
-                    GapCause::Loss => Some(Refusal::Interrupted),
-                    GapCause::Restart => None,
-                }));
-                after = page.next;
-                if after.is_none() || !(all || found.is_empty()) {
-                    break;
-                }
-            }
-        }
-        found.sort_unstable();
-        found.dedup();
-        match found.as_slice() {
-            [id] => Ok(*id),
-            // A prefix does not say when its item opened, so it may lie in any gap.
-            [] => Err(match missing {
-                Some(why) => failure(why).context(format!(
-                    "{committee} {}: no id that is still kept starts so, and only a whole id tells more",
-                    id.0
-                )),
-                None => failure(Refusal::NoSuchItem).context(format!("{committee} {}", id.0)),
-            }),
-            _ => Err(usage(format!("{} ids start with {}; give more digits", found.len(), id.0))),
-        }
-    }
-}
-
-/// An id, or its first digits.
-#[derive(Clone)]
-pub struct IdPrefix(String);
-
-impl IdPrefix {
-    pub fn starts(&self, id: Id) -> bool {
-        id.to_string().starts_with(&self.0)
-    }
-
-    fn among(&self, items: &Items, subject: Subject) -> Vec<Id> {
-        let mut ids: Vec<_> = match subject {
-            Subject::Decision => items.decisions.iter().map(|item| item.id).collect(),
-            Subject::Proposal => items.proposals.iter().map(|item| item.id).collect(),
-        };
-        ids.retain(|id| self.starts(*id));
-        ids
-    }
-}
-
-impl FromStr for IdPrefix {
-    type Err = String;
-    fn from_str(text: &str) -> Result<Self, String> {
-        let (digits, most) = (text.trim().to_lowercase(), 2 * size_of::<Id>());
-        let valid = (LEAST_PREFIX_DIGITS..=most).contains(&digits.len())
-            && digits.bytes().all(|byte| byte.is_ascii_hexdigit());
-        valid
-            .then_some(Self(digits))
-            .ok_or(format!("an id is {LEAST_PREFIX_DIGITS} to {most} hex digits"))
-    }
-}
-
-pub fn first_use(epoch: &Epoch) -> String {
-    format!("first use of {}: pinned its genesis {}", epoch.committee(), epoch.genesis())
 }
 
 fn read_error(why: Error) -> anyhow::Error {
     match why {
         Error::Invalid(why) => unverified(why),
         other => chain_error(other.into()),
-    }
-}
-
-pub fn chain_error(why: ChainError) -> anyhow::Error {
-    match why {
-        ChainError::Failure(why) => failure(why),
-        ChainError::Proof(why) => proof_error(why),
     }
 }

@@ -4,10 +4,10 @@
 //! was shown, so a signature over a false epoch or payload is of no use for the true one.
 
 use super::foreseen;
-use crate::describe;
-use crate::exit::{unverified, usage};
-use crate::hindsight::Hindsight;
+use crate::error::{unverified, usage};
 use anyhow::Result;
+use quorate_client::guards::Hindsight;
+use quorate_client::words;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_keys::Signer;
 use quorate_protocol::fleet::{Order, SignedOrder};
@@ -22,12 +22,15 @@ use std::sync::Arc;
 /// The start of a nonce. A field would make the file unreadable on a signer's machine with an earlier release.
 const ANY_PROPOSER: &[u8] = b"anyone:";
 
+/// An act, the epoch that it belongs to, and its signatures so far.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Signable {
+    /// What is signed.
     pub act: Act,
     /// The epoch that is founded, that judges the act, or that was live when an open was prepared.
     pub epoch: Arc<Epoch>,
+    /// At most one by each key.
     pub signatures: Vec<Endorsement>,
     /// For a vote on a decision, if the committee has rotated since it opened.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -43,10 +46,13 @@ pub struct Signable {
     pub whole: bool,
 }
 
+/// What a signature does.
+#[allow(missing_docs, reason = "the fields are those of the protocol's requests")]
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[allow(clippy::large_enum_variant, reason = "the epoch beside each is far larger")]
 pub enum Act {
+    /// The signers found the committee.
     Found,
     /// The signer becomes the opener.
     Open {
@@ -58,22 +64,14 @@ pub enum Act {
         rule: Option<Name>,
     },
     /// The signer becomes the proposer.
-    Propose {
-        terms: Terms,
-        next: Arc<Epoch>,
-    },
-    VoteOnDecision {
-        choice: Choice,
-        open: Signed<Open>,
-    },
-    VoteOnProposal {
-        choice: Choice,
-        proposal: Signed<Proposal>,
-    },
+    Propose { terms: Terms, next: Arc<Epoch> },
+    /// The signers vote on the decision that `open` began.
+    VoteOnDecision { choice: Choice, open: Signed<Open> },
+    /// The signers vote on a rotation, or consent to join by it.
+    VoteOnProposal { choice: Choice, proposal: Signed<Proposal> },
     /// The signers say that this key is stolen.
-    Report {
-        stolen: PublicKey,
-    },
+    Report { stolen: PublicKey },
+    /// The signers, who are of the fleet committee, give the nodes an order.
     Order {
         order: Order,
         deadline_ms: Millis,
@@ -83,6 +81,7 @@ pub enum Act {
 }
 
 impl Signable {
+    /// With no signature yet.
     pub fn new(epoch: Arc<Epoch>, act: Act) -> Self {
         Self {
             act,
@@ -95,6 +94,7 @@ impl Signable {
         }
     }
 
+    /// A vote on a proposal that would replace `parent`.
     pub fn vote_on(parent: Arc<Epoch>, view: &ProposalView, choice: Choice) -> Self {
         let act = Act::VoteOnProposal { choice, proposal: view.proposal.clone() };
         Self { approved_ms: view.lock.and_then(|lock| lock.approved_ms), ..Self::new(parent, act) }
@@ -148,7 +148,7 @@ impl Signable {
         {
             Some(by) => Err(unverified(format!(
                 "the signature of {} is not for this request",
-                describe::holder(&by.key, self.epochs())
+                words::holder(&by.key, self.epochs())
             ))),
             None => Ok(()),
         }
@@ -202,7 +202,7 @@ impl Signable {
 
     /// Whether a guardian may be its proposer. Not in a file that retires a key, where that would
     /// turn an urgent change into one that waits.
-    pub(super) fn may_be_recovery(&self) -> bool {
+    pub fn may_be_recovery(&self) -> bool {
         let is_marked = |terms: &Terms| terms.nonce.0.starts_with(ANY_PROPOSER);
         matches!(&self.act, Act::Propose { terms, .. } if !self.approve || is_marked(terms))
     }
@@ -240,22 +240,24 @@ impl Signable {
         let weight = self.epoch.weight_among(keys);
         Err(usage(match self.act {
             Act::Found if !absent().is_empty() => {
-                format!("every founder must sign; missing: {}", describe::list(absent()))
+                format!("every founder must sign; missing: {}", words::list(absent()))
             }
             Act::Order { .. } if weight < config.threshold => format!(
                 "the order has {weight} of the {} approvals that it needs; not yet signed: {}",
                 config.threshold,
-                describe::list(absent())
+                words::list(absent())
             ),
             _ if keys.is_empty() => "it is not signed".into(),
             _ => return Ok(()),
         }))
     }
 
+    /// The keys that have signed.
     pub fn signed_by(&self) -> Vec<PublicKey> {
         self.signatures.iter().map(|by| by.key).collect()
     }
 
+    /// Adds a signature, unless it has this key's, or has its one author.
     pub fn sign(&mut self, signer: &dyn Signer) -> Result<()> {
         let key = signer.public_key();
         if self.takes(&key) {

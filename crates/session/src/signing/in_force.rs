@@ -1,9 +1,9 @@
 //! Waits for an order that each shard must follow by itself. One that is cut off goes on without it.
 
-use crate::describe::numbered;
-use crate::exit::failure;
+use crate::error::failure;
 use crate::session::Session;
 use anyhow::{Context, Result};
+use quorate_client::words::numbered;
 use quorate_protocol::{ShardId, Unknown};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -24,7 +24,7 @@ impl Session {
             }
             if behind.is_empty() {
                 return Ok(());
-            } else if started.elapsed() >= self.options.timeout {
+            } else if started.elapsed() >= self.settings.timeout {
                 return Err(failure(Unknown::TimedOut).context(format!(
                     "the old limits may hold on {} until `quorate fleet status` is healthy",
                     numbered("shard", &Vec::from_iter(behind))

@@ -2,23 +2,22 @@
 
 use super::done::{self, Done};
 use super::{Act, Signable};
-use crate::describe::holder;
-use crate::exit::{self, KeyVote, Stop, Votes, failure};
+use crate::Task;
+use crate::error::{KeyVote, Stop, Votes, failure, unverified};
 use crate::session::{IN_FLIGHT, Session};
-use crate::terminal;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
+use quorate_client::words::holder;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Failure, Name, Refusal, Reply, Request};
-use serde_json::json;
 
 impl Session {
     /// One result for each item, in order.
     pub async fn submit(&self, items: &[Signable]) -> Vec<Result<Done>> {
         let progress =
-            (items.len() > 1).then(|| terminal::progress("submitting", Some(items.len())));
+            (items.len() > 1).then(|| self.observer.begin(Task::Submitting, Some(items.len())));
         let goes_first = |item: &Signable| {
             matches!(
                 item.act,
@@ -38,7 +37,7 @@ impl Session {
         }
         stream::iter(results)
             .chain(stream::iter(items).map(|item| self.submit_one(item)).buffered(IN_FLIGHT))
-            .inspect(|_| progress.iter().for_each(|bar| bar.inc(1)))
+            .inspect(|_| progress.iter().for_each(|it| it.advance()))
             .collect()
             .await
     }
@@ -104,7 +103,7 @@ impl Session {
         let certificate = self.decision(done.item.epoch.committee(), id).await?;
         let first = &certificate.open.body;
         let is_same = (&first.payload, &first.reference, &first.rule) == (payload, reference, rule);
-        ensure!(is_same, exit::unverified("it has another payload, reference or rule"));
+        ensure!(is_same, unverified("it has another payload, reference or rule"));
         Ok(Some(certificate))
     }
 
@@ -145,7 +144,7 @@ impl Session {
         });
         match &result {
             Ok(_) => self.settle(unsettled),
-            Err(why) if !is_unknown(why) => unsettled.forget(),
+            Err(why) if !is_unanswered(why) => unsettled.forget(),
             Err(_) => {
                 let what = item.item().map_or("it".into(), |(_, id)| id.to_string());
                 return result.context(match saved {
@@ -179,24 +178,8 @@ impl Session {
             }
         }
     }
-
-    /// Prints each result, and fails if any did.
-    pub fn print_results(&self, results: Vec<Result<Done>>) -> Result<()> {
-        let json = |result: &Result<Done>| match result {
-            Ok(done) => done.json(),
-            Err(why) => json!({"failure": exit::to_json(why)}),
-        };
-        let text = |result: &Result<Done>| match result {
-            Ok(done) => done.text(),
-            Err(why) => format!("{} {why:#}\n", exit::label(why)),
-        };
-        let all = json!({"results": results.iter().map(json).collect::<Vec<_>>()});
-        self.print(&all, || results.iter().map(text).collect())?;
-        self.forget_reported();
-        exit::conclude(results.iter().map(|it| it.as_ref().map_or_else(exit::code, Done::code)))
-    }
 }
 
-fn is_unknown(why: &anyhow::Error) -> bool {
+fn is_unanswered(why: &anyhow::Error) -> bool {
     matches!(why.downcast_ref(), Some(Failure::Unknown(_)))
 }

@@ -4,8 +4,8 @@
 //! runs. So the later one waits to learn whether the earlier reports or dies. No answer rests on this: an open
 //! that gets no turn still looks for what is unsettled.
 
+use crate::Notice;
 use crate::session::Session;
-use crate::terminal;
 use quorate_crypto::Hash;
 use quorate_protocol::{Epoch, Payload};
 use std::fs::{self, File, TryLockError};
@@ -23,21 +23,21 @@ pub struct Turn {
 
 impl Turn {
     /// Nothing if the home cannot be written, or one open keeps its turn for the whole timeout.
-    pub async fn take(session: &Session, epoch: &Epoch, payload: &Payload) -> Option<Self> {
+    pub(crate) async fn take(session: &Session, epoch: &Epoch, payload: &Payload) -> Option<Self> {
         let name = Hash::of(&[&epoch.genesis().0[..], &payload.0].concat());
-        let (path, mut has_told) = (session.home.join(format!("opening/{name:.32}")), false);
-        crate::files::create_at_home(path.parent()?).ok()?;
+        let (path, mut has_told) = (session.home().join(format!("opening/{name:.32}")), false);
+        quorate_files::private::create_at_home(path.parent()?).ok()?;
         loop {
             let file = File::options().append(true).create(true).mode(0o600).open(&path).ok()?;
             let began = Instant::now();
             while let Err(why) = file.try_lock() {
                 if matches!(why, TryLockError::Error(_))
-                    || began.elapsed() > session.options.timeout
+                    || began.elapsed() > session.settings.timeout
                 {
                     return None;
                 }
                 if !std::mem::replace(&mut has_told, true) {
-                    terminal::note("waiting for another open of this payload to end");
+                    session.observer.notice(Notice::AwaitingEqualOpen);
                 }
                 tokio::time::sleep(LOOK_EVERY).await;
             }

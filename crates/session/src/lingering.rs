@@ -1,20 +1,15 @@
-//! Reads what has changed since a decision opened, and shows the open decisions of keys that leave.
+//! Reads what has changed since a decision opened, and finds the open decisions of keys that leave.
 
-use crate::describe::{self, count, list, short};
 use crate::session::Session;
-use crate::terminal::{indent, table};
 use anyhow::{Context, Result};
-pub use quorate_client::guards::{Hindsight, may_open};
+use quorate_client::guards::Hindsight;
 use quorate_crypto::PublicKey;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::DecisionView;
-use quorate_protocol::{Choice, Epoch, EpochNumber, Id, MAX_PAGE, Member, Name, Topic};
+use quorate_protocol::{Choice, Epoch, EpochNumber, Id, MAX_PAGE, Member, Topic};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-
-/// Open decisions that a review names for each key that leaves.
-const MOST_NAMED: usize = 20;
 
 /// A listed decision's opener, whom the list gives only by name.
 pub fn opener<'a>(view: &DecisionView, captured: &'a Epoch) -> Option<&'a Member> {
@@ -24,13 +19,19 @@ pub fn opener<'a>(view: &DecisionView, captured: &'a Epoch) -> Option<&'a Member
 /// An open decision in which a key that is leaving has a part.
 #[derive(Serialize)]
 pub struct Lingering {
+    /// The decision.
     pub id: Id,
-    key: PublicKey,
+    /// The key that leaves.
+    pub key: PublicKey,
+    /// Whether the key opened it.
     pub opened: bool,
-    approved: bool,
-    may_vote: bool,
+    /// Whether the key has approved it.
+    pub approved: bool,
+    /// Whether the key can still vote on it.
+    pub may_vote: bool,
+    /// The decision as it was listed.
     #[serde(skip)]
-    view: DecisionView,
+    pub view: DecisionView,
     /// On the server's word.
     #[serde(skip)]
     pub captured: Arc<Epoch>,
@@ -52,35 +53,10 @@ impl Lingering {
             captured: captured.clone(),
         })
     }
-
-    fn row(&self) -> [String; 4] {
-        let parts =
-            [(self.opened, "opened"), (self.approved, "approved"), (self.may_vote, "can vote")];
-        [
-            short(self.id),
-            list(parts.iter().filter(|(has, _)| *has).map(|(_, part)| part)),
-            describe::tally(&self.view.tally),
-            format!("expires {}", describe::from_now(self.view.deadline_ms)),
-        ]
-    }
-
-    /// Those of `all` in which `key` has a part, or nothing if there are none.
-    pub fn warning(all: &[Self], name: Name, key: &PublicKey) -> Option<String> {
-        let own: Vec<_> = all.iter().filter(|it| it.key == *key).collect();
-        let committee = own.first()?.view.committee;
-        let mut rows = table(own.iter().take(MOST_NAMED).map(|it| it.row()));
-        if own.len() > MOST_NAMED {
-            rows += &format!("... see `quorate decision list {committee}`");
-        }
-        Some(format!(
-            "WARNING: the key that {name} holds now counts on {} of {committee}, also after the rotation:\n{}",
-            count(own.len(), "open decision"),
-            indent(&rows),
-        ))
-    }
 }
 
 impl Session {
+    /// What has changed in a decision's committee since it opened, by a verified read.
     pub async fn hindsight(&self, certificate: &Certificate) -> Result<Hindsight> {
         Ok(Hindsight::of(certificate, self.live(certificate.epoch.committee()).await?.epoch))
     }
@@ -94,6 +70,7 @@ impl Session {
         self.lingering_among(live, &open, keys).await
     }
 
+    /// The same, among decisions that have been listed already.
     pub async fn lingering_among(
         &self,
         live: &Arc<Epoch>,

@@ -2,7 +2,7 @@
 //! a key again, but a node of release 0.5.0 does not, and nobody should sign a file that is of no use.
 
 use super::{Act, Signable};
-use crate::exit::usage;
+use crate::error::usage;
 use crate::session::Session;
 use anyhow::Result;
 use quorate_protocol::{Choice, MAX_REVOKED};

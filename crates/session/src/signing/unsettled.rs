@@ -4,8 +4,7 @@
 //! it is sent, since the command may be killed at any moment from then on.
 
 use super::{Act, Bundle, Signable};
-use crate::exit::Stop;
-use crate::files;
+use crate::error::Stop;
 use crate::session::Session;
 use anyhow::Result;
 use quorate_crypto::Hash;
@@ -27,7 +26,7 @@ impl Unsettled {
     pub fn save(&self, item: &Signable) -> Result<()> {
         Bundle::keep(&self.path, item)?;
         let Some(note) = &self.note else { return Ok(()) };
-        files::write_at_home(note, &*self.path.to_string_lossy())
+        quorate_files::private::write_at_home(note, &*self.path.to_string_lossy())
     }
 
     pub fn forget(self) {
@@ -47,11 +46,11 @@ impl Session {
     pub(super) fn unsettled(&self, item: &Signable) -> Unsettled {
         let digest = Hash::of(&item.message(item.signatures[0].key));
         let name = item.item().map_or(digest, |(_, id)| Hash::of(&id.0));
-        let path = self.home.join(format!("unsettled/{name:.16}.json"));
+        let path = self.home().join(format!("unsettled/{name:.16}.json"));
         let note = payload_name(item).map(|payload| {
             // An earlier release named it for the payload alone.
             let left = self.notes_of(&payload).find(|(noted, _)| *noted == path.to_string_lossy());
-            left.map_or(self.home.join(format!("{NOTES}/{payload}-{name:.16}")), |(_, note)| note)
+            left.map_or(self.home().join(format!("{NOTES}/{payload}-{name:.16}")), |(_, note)| note)
         });
         Unsettled { was_sent_before: path.exists(), path, note }
     }
@@ -64,21 +63,22 @@ impl Session {
         }
     }
 
-    /// The command has printed what became of its requests.
+    /// Call it once what became of this session's opens has been shown or recorded. Until then this
+    /// home refuses to open their payloads again, unless they have a reference.
     pub fn forget_reported(&self) {
         self.unreported.lock().expect("no holder panics").drain(..).for_each(Unsettled::forget);
     }
 
     /// The notes of a payload, each after the path that it holds.
     fn notes_of(&self, payload: &str) -> impl Iterator<Item = (String, PathBuf)> {
-        let notes = fs::read_dir(self.home.join(NOTES)).into_iter().flatten().flatten();
+        let notes = fs::read_dir(self.home().join(NOTES)).into_iter().flatten().flatten();
         let notes = notes.filter(move |it| it.file_name().to_string_lossy().starts_with(payload));
         // One that has gone since it was listed has been reported.
         notes.filter_map(|it| Some((fs::read_to_string(it.path()).ok()?, it.path())))
     }
 
     /// To sign it again would make a second decision, and both could be paid.
-    pub fn refuse_if_unsettled(&self, item: &Signable) -> Result<()> {
+    pub(crate) fn refuse_if_unsettled(&self, item: &Signable) -> Result<()> {
         let Some(name) = payload_name(item) else { return Ok(()) };
         let Some((path, note)) = self.notes_of(&name).next() else { return Ok(()) };
         Err(Stop::Undecided(format!(

@@ -1,0 +1,119 @@
+//! Finds decisions, and drafts what opens one or votes on one.
+
+use crate::Session;
+use crate::error::{failure, unverified};
+use crate::signing::{Act, MINUTE_MS, Signable, Signing, Turn};
+use anyhow::{Context, Result, ensure};
+use quorate_client::guards::Hindsight;
+use quorate_protocol::proof::Certificate;
+use quorate_protocol::reply::{Cast, Outcome};
+use quorate_protocol::{Choice, Epoch, Failure, Id, Millis, Name, Payload, Reference, Refusal};
+use std::sync::Arc;
+
+const USUAL_LIFE_MS: Millis = 24 * 60 * MINUTE_MS;
+
+/// A decision that is to be opened.
+#[derive(Debug, Clone)]
+pub struct NewDecision {
+    /// Who decides.
+    pub committee: Name,
+    /// What they decide on.
+    pub payload: Payload,
+    /// The opener's own id for it. At most one decision with a reference is ever approved.
+    pub reference: Option<Reference>,
+    /// The rule that judges it, if the committee has rules.
+    pub rule: Option<Name>,
+    /// How long it stays open. The default is a day, or as long as the epoch allows.
+    pub life_ms: Option<Millis>,
+}
+
+impl Session {
+    /// The latest decision that has a reference, verified.
+    pub async fn find(&self, committee: Name, reference: Reference) -> Result<Certificate> {
+        let id = match self.client()?.referenced(committee, reference.clone()).await {
+            Err(why @ Failure::Refused(Refusal::Interrupted)) => {
+                let loss =
+                    "no decision that is left has this reference, but a lost one may have had it";
+                return Err(failure(why).context(loss));
+            }
+            found => found?.id,
+        };
+        let certificate = self.decision(committee, id).await?;
+        let has_it = certificate.open.body.reference == Some(reference);
+        ensure!(has_it, unverified("the decision that the server shows has another reference"));
+        Ok(certificate)
+    }
+
+    /// A verified decision, and the epoch by which to judge its [clearance](Certificate::clearance).
+    pub async fn decision_and_live(
+        &self,
+        committee: Name,
+        id: Id,
+    ) -> Result<(Certificate, Arc<Epoch>)> {
+        let certificate = self.decision(committee, id).await?;
+        // Read last, so that it shows every freeze and revocation that was reported by now.
+        Ok((certificate, self.live(committee).await?.epoch))
+    }
+
+    /// It fails if an earlier open of this payload, with no reference, may have gone through.
+    /// Keep the turn until [`Self::forget_reported`], so that an equal open waits for this one's result.
+    pub async fn draft_open(
+        &self,
+        new: NewDecision,
+        signing: Signing,
+    ) -> Result<(Signable, Option<Turn>)> {
+        let NewDecision { committee, payload, reference, rule, life_ms } = new;
+        let view = self.live(committee).await?;
+        // A reference still finds its decision after a freeze, or once its rule has ended.
+        if reference.is_none() {
+            if view.epoch.config().frozen {
+                let refusal = Refusal::Frozen { epoch: view.epoch.number() };
+                return Err(failure(refusal).context(committee));
+            }
+            view.epoch.rule_number(rule.as_ref()).map_err(failure).context(committee)?;
+        }
+        let turn = match reference {
+            None => Turn::take(self, &view.epoch, &payload).await,
+            Some(_) => None,
+        };
+        let terms = self.terms(&view, life_ms, USUAL_LIFE_MS, signing).await?;
+        let item = Signable::new(view.epoch, Act::Open { terms, payload, reference, rule });
+        self.refuse_if_unsettled(&item)?;
+        Ok((item, turn))
+    }
+
+    /// A vote on a [verified decision](Self::decision). Its [`Signable::hindsight`] has any reason to hold back.
+    pub async fn draft_vote(
+        &self,
+        certificate: Certificate,
+        choice: Choice,
+        signing: Signing,
+    ) -> Result<Signable> {
+        let cast = votes(&certificate);
+        if certificate.outcome != Outcome::Open && !self.repeats(&cast, choice, signing)? {
+            return Err(failure(Refusal::DecisionEnded { tally: certificate.tally() }));
+        }
+        let Hindsight { live, approvals } = self.hindsight(&certificate).await?;
+        let mut item = Signable::new(
+            certificate.epoch,
+            Act::VoteOnDecision { choice, open: certificate.open },
+        );
+        item.learn(&live, &approvals);
+        Ok(item)
+    }
+}
+
+/// All the votes in a certificate, with the names of their keys.
+pub fn votes(certificate: &Certificate) -> Vec<Cast> {
+    let by_choice = [
+        (Choice::Approve, certificate.approvals.as_slice()),
+        (Choice::Reject, &certificate.rejections),
+        (Choice::Withdraw, certificate.withdrawal.as_slice()),
+    ];
+    let cast =
+        |choice, key| Some(Cast { voter: certificate.epoch.member(&key)?.name, key, choice });
+    by_choice
+        .into_iter()
+        .flat_map(|(choice, all)| all.iter().filter_map(move |by| cast(choice, by.key)))
+        .collect()
+}

@@ -1,0 +1,68 @@
+//! Brings a committee of a restored fleet up to an epoch that it had reached.
+
+use crate::Session;
+use crate::error::{Stop, failure};
+use anyhow::{Context, Result};
+use quorate_pins::{epoch_in, last_epoch};
+use quorate_protocol::proof::Chain;
+use quorate_protocol::{Epoch, EpochNumber, Failure, Name, Refusal};
+use std::sync::Arc;
+
+/// How far a chain was taken.
+#[derive(Debug)]
+pub struct Proved {
+    /// The epoch that is live now.
+    pub live: EpochNumber,
+    /// Why the rest was refused, if only a part was taken.
+    pub refusal: Option<Refusal>,
+}
+
+impl Session {
+    /// Shows a restored fleet the epochs that its backup lacked, and pins them. The caller has verified `chain`.
+    pub async fn prove(&self, chain: Chain) -> Result<Proved> {
+        let last = last_epoch(&chain)?;
+        let pin = self.pins.get(last.network(), last.committee())?;
+        self.pins.check(&last, pin.as_ref())?;
+        // A pin that this chain lacks stays, so that the next read is held to it.
+        let known = pin.and_then(|pin| pin.verified);
+        let goes_on = known.is_none_or(|known| epoch_in(&chain, known.number()) == Some(&known));
+        // A credential may be allowed to prove and not to read.
+        let before = self.unverified_live(last.committee()).await.ok().flatten();
+        let mut answer = self.client()?.prove(chain.clone()).await;
+        if let Err(Failure::Refused(Refusal::Interrupted)) = answer {
+            // Only a second try says why the rest is refused.
+            answer = self.client()?.prove(chain.clone()).await;
+        }
+        let view = match answer {
+            // Links are taken one at a time, and proving may be closed between two.
+            Err(Failure::Refused(why @ Refusal::Invalid { .. })) => {
+                let after = self.unverified_live(last.committee()).await.map_err(|unread| {
+                    Stop::Undecided(format!(
+                        "{why}; a part of the chain may have been taken ({unread:#})"
+                    ))
+                })?;
+                let is_proved = |it: &Arc<Epoch>| {
+                    Some(it) != before.as_ref() && epoch_in(&chain, it.number()) == Some(it)
+                };
+                return match after.filter(is_proved) {
+                    Some(reached) => Ok(Proved { live: reached.number(), refusal: Some(why) }),
+                    None => Err(failure(why)),
+                };
+            }
+            view => view?,
+        };
+        if goes_on {
+            self.pins
+                .pin_chain(&chain)
+                .context("the chain was taken, but this machine cannot pin it")?;
+        }
+        Ok(Proved { live: view.epoch.number(), refusal: None })
+    }
+
+    async fn unverified_live(&self, committee: Name) -> Result<Option<Arc<Epoch>>> {
+        match self.client()?.committee(committee).await {
+            Err(Failure::Refused(Refusal::NoSuchCommittee)) => Ok(None),
+            view => Ok(Some(view?.epoch)),
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Adds signatures to a file. It needs no network, and judges by the pins alone.
+
+use crate::error::{unverified, usage};
+use crate::signing::{Act, Bundle, Signable};
+use crate::{Notice, Session};
+use anyhow::{Context, Result, ensure};
+use quorate_client::plan::Plan;
+use quorate_crypto::Hash;
+use quorate_protocol::{Epoch, Name};
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+/// What a file to be signed holds.
+pub enum Contents {
+    /// Changes to many committees, which each person signs once.
+    Plan(Plan),
+    /// Those of a [`Bundle`].
+    Items(Vec<Signable>),
+}
+
+impl Contents {
+    /// Reads a file of either kind, and checks the signatures that it has.
+    pub fn read(path: &Path) -> Result<Self> {
+        let text = quorate_keys::read_text(path)?;
+        match Plan::from_json(&text)
+            .map_err(unverified)
+            .with_context(|| quorate_keys::shown(&path.to_string_lossy()))?
+        {
+            Some(plan) => Ok(Self::Plan(plan)),
+            None => Bundle::parse(path, &text).map(Self::Items),
+        }
+    }
+}
+
+/// Why a signer must compare a committee's genesis before signing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PinWarning {
+    /// Nothing on this machine vouches for it.
+    Unknown,
+    /// To sign its founding drops the pin of an earlier draft, which has this genesis.
+    Replaces(Hash),
+}
+
+/// The items of a file, compared with this machine's pins and ready to be shown.
+pub struct SigningFile<'a> {
+    session: &'a Session,
+    path: &'a Path,
+    items: Vec<Signable>,
+    unpinned: BTreeMap<Hash, Arc<Epoch>>,
+    warnings: Vec<(Name, PinWarning)>,
+}
+
+impl<'a> SigningFile<'a> {
+    /// `items` were read from `path`. It fails if a pin says that one is of an impostor.
+    pub fn new(session: &'a Session, path: &'a Path, mut items: Vec<Signable>) -> Result<Self> {
+        ensure!(!items.is_empty(), usage("there is nothing to sign"));
+        let mut warnings = Vec::new();
+        let mut unpinned = BTreeMap::new();
+        for item in &mut items {
+            let pin = session.pins.get(item.epoch.network(), item.epoch.committee())?;
+            pin.iter().flat_map(|pin| &pin.verified).for_each(|known| item.learn(known, &[]));
+            let Signable { act, epoch, .. } = &*item;
+            let (is_pinned, warning) = session.check_pin(epoch, *act == Act::Found)?;
+            if !is_pinned && unpinned.insert(epoch.genesis(), epoch.clone()).is_none() {
+                warnings.extend(warning.map(|it| (epoch.committee(), it)));
+            }
+        }
+        Ok(Self { session, path, items, unpinned, warnings })
+    }
+
+    /// With what the pins know of later epochs.
+    pub fn items(&self) -> &[Signable] {
+        &self.items
+    }
+
+    /// At most one for each genesis.
+    pub fn warnings(&self) -> &[(Name, PinWarning)] {
+        &self.warnings
+    }
+
+    /// Fails if our keys can sign none of it.
+    pub fn check_keys(&self) -> Result<()> {
+        let (items, keys) = (&self.items, self.session.signing_keys()?);
+        // A file for many committees has items in which these keys have no say.
+        if items.iter().all(|item| item.check_signers(&keys).is_err()) {
+            items[0].check_signers(&keys)?;
+        }
+        Ok(())
+    }
+
+    /// Signs, saves the file, and pins each genesis. It returns the items as they were saved.
+    pub fn sign(self) -> Result<Vec<Signable>> {
+        let Self { session, path, mut items, unpinned, .. } = self;
+        let (keys, count_read) = (session.signing_keys()?, items.len());
+        let unsigned =
+            Vec::from_iter((0..items.len()).filter(|at| items[*at].signatures.is_empty()));
+        items.iter_mut().try_for_each(|item| session.sign_confirmed(item))?;
+        session.add_approvals(&mut items, &unsigned)?;
+        save_signed(path, &mut items, count_read)?;
+        for epoch in unpinned.into_values() {
+            let is_ours = |it: &&Signable| it.signed_by().iter().any(|key| keys.contains(key));
+            let is_founder =
+                items.iter().filter(is_ours).any(|it| it.act == Act::Found && it.epoch == epoch);
+            session.pins.pin_genesis(&epoch, is_founder)?;
+            if !session.in_cluster_file(&epoch)? {
+                session.observer.notice(Notice::FirstUse(&epoch));
+            }
+        }
+        Ok(items)
+    }
+}
+
+impl Session {
+    /// Fails if the pin is of another committee. Says whether there is one, and what a signer must be told.
+    pub(crate) fn check_pin(
+        &self,
+        epoch: &Epoch,
+        is_founding: bool,
+    ) -> Result<(bool, Option<PinWarning>)> {
+        let mut pin = self.pins.get(epoch.network(), epoch.committee())?;
+        // A founder may be handed a second draft. Only a committee that was seen to exist is fixed.
+        let draft = pin.take_if(|it| is_founding && it.verified.is_none()).map(|it| it.genesis);
+        let known = self.pins.check(epoch, pin.as_ref())? | self.in_cluster_file(epoch)?;
+        let warning = match draft.filter(|it| *it != epoch.genesis()) {
+            Some(other) => Some(PinWarning::Replaces(other)),
+            None if known || is_founding => None,
+            None => Some(PinWarning::Unknown),
+        };
+        Ok((pin.is_some(), warning))
+    }
+
+    /// A proposal has no id until it is signed, so only then can its approval join the file.
+    fn add_approvals(&self, items: &mut Vec<Signable>, unsigned_before: &[usize]) -> Result<()> {
+        for &at in unsigned_before {
+            let proposal = &items[at];
+            if let Some(mut vote) =
+                proposal.approval(proposal.epoch.clone()).filter(|_| proposal.approve)
+            {
+                self.sign_confirmed(&mut vote)?;
+                items.push(vote);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Others may have signed the file during the review, and their signatures stay.
+fn save_signed(path: &Path, items: &mut [Signable], count_read: usize) -> Result<()> {
+    let _lock = quorate_files::lock(path)?;
+    let present = Bundle::read(path)?;
+    let absorbs = |(ours, theirs): (&mut Signable, &Signable)| {
+        let (is_same, kept) = (ours.merge(theirs), ours.signed_by());
+        is_same && theirs.signed_by().iter().all(|key| kept.contains(key))
+    };
+    ensure!(
+        present.len() == count_read && items.iter_mut().zip(&present).all(absorbs),
+        "{} has changed during the review, so your signature was not saved; run this again",
+        path.display()
+    );
+    Bundle::write(path, items)
+}
