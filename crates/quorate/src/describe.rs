@@ -16,6 +16,9 @@ pub use words::{
     ranges, rule, short, suspect, verb,
 };
 
+pub const UNSEEN: &str =
+    "WARNING: this credential's scope hides some committees, and they were NOT searched";
+
 /// Narrow enough that a terminal does not wrap a payload out from behind its margin.
 const PAYLOAD_COLUMNS: usize = 72;
 const PREVIEW_COLUMNS: usize = 40;

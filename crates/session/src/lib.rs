@@ -27,6 +27,9 @@
 //! | [`verified`] | Epochs, chains and certificates, tied to the pins on disk |
 //! | [`decisions`], [`lingering`] | What to sign for an open or a vote, and what a rotation leaves open |
 //! | [`signing`] | Checks, signs and sends that, at once or by way of a file |
+//! | [`plans`] | Changes to many committees, which each person signs once |
+//! | [`retiring`] | Replaces or revokes a key in every committee |
+//! | [`fleet`] | The orders that change the nodes, and the cluster file that follows them |
 //! | [`error`] | The failures that a caller can tell apart |
 //!
 //! Signing may block on a device or a person, and some futures are not `Send`. Run them with `block_on`,
@@ -36,10 +39,12 @@
 
 pub mod decisions;
 pub mod error;
+pub mod fleet;
 pub mod lingering;
 mod observer;
 pub mod plans;
 mod proving;
+pub mod retiring;
 mod rotations;
 mod session;
 pub mod signing;

@@ -71,7 +71,7 @@ impl Session {
     }
 
     /// The same, among decisions that have been listed already.
-    pub async fn lingering_among(
+    pub(crate) async fn lingering_among(
         &self,
         live: &Arc<Epoch>,
         open: &[DecisionView],

@@ -23,6 +23,8 @@ pub enum Notice<'a> {
     FirstUse(&'a Epoch),
     /// An open waits for another of the same payload, from the same home.
     AwaitingEqualOpen,
+    /// A search of all committees begins, and the credential's scope hides some.
+    ScopedSearch,
     /// New nodes could not be written to the cluster file. Clients follow the roster all the same.
     ClusterFileUnchanged(&'a anyhow::Error),
 }
@@ -60,6 +62,8 @@ pub enum Task {
     Opposing,
     /// Signs and sends the steps of a key's retirement.
     Signing,
+    /// Waits for other members to report a key, in so many committees.
+    AwaitingReports(usize),
 }
 
 pub(crate) struct Nobody;

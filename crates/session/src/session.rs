@@ -168,7 +168,7 @@ impl Session {
 
     /// Keeps the roster's history if it has grown, so that later commands find the nodes and know
     /// their keys even when all those of the cluster file have gone.
-    pub async fn remember_roster(&self) -> Result<()> {
+    pub(crate) async fn remember_roster(&self) -> Result<()> {
         let client = self.client()?;
         let mentioned = client.roster_version();
         if self.roster_kept.fetch_max(mentioned, Relaxed) >= mentioned {
@@ -185,7 +185,7 @@ impl Session {
     }
 
     /// Whether the cluster file, if there is one, names the genesis of `epoch`, as it does the fleet's.
-    pub fn in_cluster_file(&self, epoch: &Epoch) -> Result<bool> {
+    pub(crate) fn in_cluster_file(&self, epoch: &Epoch) -> Result<bool> {
         if self.cluster_path().is_err() {
             return Ok(false);
         }

@@ -92,7 +92,7 @@ impl Session {
     }
 
     /// Fails unless `epoch` is of this committee, in the network of the cluster file.
-    pub fn check_name(&self, epoch: &Epoch, committee: Name) -> Result<()> {
+    pub(crate) fn check_name(&self, epoch: &Epoch, committee: Name) -> Result<()> {
         if epoch.committee() != committee {
             return Err(unverified(format!("asked for {committee}, and got another committee")));
         }

@@ -1,6 +1,7 @@
 //! The notes and spinners for what a session tells of its work.
 
 use super::{note, progress};
+use crate::describe::{self, count};
 use indicatif::ProgressBar;
 use quorate_session::{Notice, Observer, Progress, Task};
 
@@ -12,6 +13,7 @@ impl Observer for Narrator {
             Notice::FirstUse(it) => {
                 format!("first use of {}: pinned its genesis {}", it.committee(), it.genesis())
             }
+            Notice::ScopedSearch => describe::UNSEEN.into(),
             Notice::AwaitingEqualOpen => "waiting for another open of this payload to end".into(),
             Notice::ClusterFileUnchanged(why) => {
                 format!("the cluster file stays as it was: {why:#}")
@@ -36,6 +38,9 @@ impl Observer for Narrator {
             Task::ReadingHistories => "reading histories",
             Task::Opposing => "opposing",
             Task::Signing => "signing",
+            Task::AwaitingReports(left) => {
+                &format!("waiting for the others' reports in {}", count(left, "committee"))
+            }
         };
         Box::new(Spinner(progress(what, steps)))
     }

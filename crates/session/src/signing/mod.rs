@@ -125,7 +125,7 @@ impl Session {
     /// For an open or proposal that is now signed and sent at once. It gets no longer than the libraries
     /// give one, since a fleet that starts on old disks within that time might run it again.
     /// A slow clock here must not use that time up, or this machine could not even freeze.
-    pub async fn shorten_window(&self, item: &mut Signable) -> Result<()> {
+    pub(crate) async fn shorten_window(&self, item: &mut Signable) -> Result<()> {
         if let Act::Open { terms, .. } | Act::Propose { terms, .. } = &mut item.act {
             let now_ms = self.shard_time(item.epoch.committee()).await?.max(now_ms());
             terms.submit_by_ms = terms.submit_by_ms.min(now_ms + quorate_client::SUBMIT_WINDOW_MS);
@@ -145,7 +145,7 @@ impl Session {
     }
 
     /// Signs with each of our keys that has a say in it.
-    pub fn sign_confirmed(&self, item: &mut Signable) -> Result<()> {
+    pub(crate) fn sign_confirmed(&self, item: &mut Signable) -> Result<()> {
         for signer in self.signers()? {
             if item.may_sign(&signer.public_key()).is_ok() {
                 item.sign(signer.as_ref())?;

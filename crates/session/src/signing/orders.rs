@@ -26,7 +26,7 @@ impl Session {
 
     /// A write-off or a revival must be true: a shard that is only cut off would go on beside its rebuilt self.
     /// The fleet may not hear a node that we can, or the other way round, so both are asked.
-    pub async fn refuse_if_answering(&self, fleet: &FleetView, order: &Order) -> Result<()> {
+    pub(crate) async fn refuse_if_answering(&self, fleet: &FleetView, order: &Order) -> Result<()> {
         let successors = if let Order::Revive { nodes, .. } = order { &nodes[..] } else { &[] };
         let has_successor = |id: &NodeId, is_like: fn(&Node, &Node) -> bool| {
             let pair = successors

@@ -9,7 +9,7 @@ use quorate_protocol::{Choice, MAX_REVOKED};
 
 impl Session {
     /// Refuses to propose or approve a seat for a key that an earlier epoch held, once the list is full.
-    pub async fn refuse_returners(&self, item: &Signable) -> Result<()> {
+    pub(crate) async fn refuse_returners(&self, item: &Signable) -> Result<()> {
         let next = match &item.act {
             Act::Propose { next, .. } => next,
             Act::VoteOnProposal { choice: Choice::Approve, proposal } => &proposal.body.next,

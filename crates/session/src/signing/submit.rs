@@ -43,7 +43,7 @@ impl Session {
     }
 
     /// Fails only if no part of `item` is known to have taken effect.
-    pub async fn deliver(&self, item: &Signable) -> Result<Done> {
+    pub(crate) async fn deliver(&self, item: &Signable) -> Result<Done> {
         let committee = item.epoch.committee();
         item.check_complete(&item.signed_by()).context(committee)?;
         self.in_cluster_file(&item.epoch)?;
@@ -66,7 +66,8 @@ impl Session {
         Ok(Done { item: item.clone(), reply, votes, setback: None })
     }
 
-    /// [Delivers](Self::deliver) it, and then brings this machine up to date with what it did.
+    /// Sends it, and then brings this machine up to date with what it did. It fails only if no part of it is
+    /// known to have taken effect.
     pub async fn submit_one(&self, item: &Signable) -> Result<Done> {
         let mut done = self.deliver(item).await?;
         let afterwards = match &item.act {
@@ -162,7 +163,7 @@ impl Session {
     }
 
     /// `verify` and `sign` judge by the pin, and so does this machine of a restored fleet.
-    pub async fn pin_executed(&self, committee: Name) -> Result<()> {
+    pub(crate) async fn pin_executed(&self, committee: Name) -> Result<()> {
         match self.live(committee).await {
             // A credential that may only write carries files, and can verify nothing.
             Err(why)

@@ -1,12 +1,12 @@
 //! `quorate fleet limits`: what any one member, committee or shard may use.
 
-use super::{How, confirmed, give};
+use super::{How, give};
 use crate::describe::fields;
 use crate::exit::usage;
 use crate::session::Session;
 use anyhow::Result;
+use quorate_protocol::Limits;
 use quorate_protocol::fleet::Order;
-use quorate_protocol::{Limits, Name};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,7 +28,7 @@ fn setting(text: &str) -> Result<(String, u64), String> {
 }
 
 pub async fn run(session: &Session, Args { changes, how }: Args) -> Result<()> {
-    let network = confirmed(session).await?.network;
+    let network = session.fleet().confirmed().await?.network;
     if changes.is_empty() {
         let rows = network.limits.named().map(|(name, value)| (name, value.to_string()));
         return session.print(&network.limits, || fields(rows));
@@ -38,5 +38,5 @@ pub async fn run(session: &Session, Args { changes, how }: Args) -> Result<()> {
     let limits = serde_json::from_value(limits)
         .map_err(|why| usage(format!("a limit is too large: {why}")))?;
     let order = Order::SetLimits { from_version: network.roster_version, limits };
-    give(session, session.live(Name::fleet()).await?.epoch, vec![order], "", &how).await
+    give(session, session.fleet().orders(vec![order]).await?, "", &how).await
 }

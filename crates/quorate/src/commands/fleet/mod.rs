@@ -5,27 +5,24 @@ mod can_stop;
 mod forks;
 mod health;
 mod limits;
-mod rebuild;
+
 mod retention;
 mod trust;
 mod upgrade;
 
 use crate::describe::numbered;
-use crate::exit::{failure, usage};
 use crate::session::Session;
 use crate::signing::Offline;
 use crate::{edits, files, results, terminal};
-use anyhow::{Context, Result};
-use quorate_client::now_ms;
+use anyhow::Result;
 use quorate_cluster::{Health, Numbers, numbers};
 use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::{Node, Order};
 use quorate_protocol::reply::{FleetView, NetworkView};
-use quorate_protocol::{Epoch, Millis, Name, NodeId, Unknown};
-use quorate_session::signing::{Act, Signable};
+use quorate_protocol::{Millis, NodeId};
+use quorate_session::fleet::{Orders, WriteOffCost, check_none_left_out, lost_by_revival};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::sync::Arc;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -150,80 +147,58 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     if let Command::Backup(args) = command {
         return backup::run(session, args);
     }
-    let client = session.client()?;
+    let (client, fleet) = (session.client()?, session.fleet());
     match command {
         Command::Backup(_) => unreachable!("it has been run"),
         Command::Status(args) => health::run(session, args).await,
         Command::CanStop(args) => can_stop::run(session, args).await,
         Command::Retention(args) => retention::run(session, args).await,
         Command::Limits(args) => limits::run(session, args).await,
-        Command::Nodes => nodes(session, &confirmed(session).await?),
+        Command::Nodes => nodes(session, &session.fleet().confirmed().await?),
         Command::Add { files, how } => {
             let lists: Vec<Vec<Node>> =
                 files.iter().map(|path| files::read_json(path)).collect::<Result<_>>()?;
-            let (network, put) = (current_network(session).await?, lists.concat());
-            if let Some(node) = put.iter().find(|node| node.id < network.next_node) {
-                let (id, next) = (node.id, network.next_node);
-                return Err(usage(format!("the number {id} is taken; new nodes start at {next}")));
-            }
-            change_roster(session, &network, put, Vec::new(), &how).await
+            give(session, fleet.add(lists.concat(), how.allow_fatal_zone).await?, "", &how.how)
+                .await
         }
         Command::Remove { nodes, how } => {
-            let network = current_network(session).await?;
-            change_roster(session, &network, Vec::new(), in_roster(&network, nodes)?, &how).await
+            give(session, fleet.remove(each_once(nodes), how.allow_fatal_zone).await?, "", &how.how)
+                .await
         }
         Command::Rekey { node, new, how } => {
-            let network = current_network(session).await?;
-            let node = Node { key: new, ..find(&network, node)?.clone() };
-            let how = HowChanged { allow_fatal_zone: false, how };
-            change_roster(session, &network, vec![node], Vec::new(), &how).await
+            give(session, fleet.rekey(node, new).await?, "", &how).await
         }
         Command::Revive { file, how } => {
-            let (nodes, fleet): (Vec<Node>, _) = (files::read_json(&file)?, client.fleet().await?);
-            nodes.iter().try_for_each(|node| find(&fleet.network, node.id).map(drop))?;
-            let mut orders = fleet.network.revive(&nodes);
-            let dead = orders[0].gives_up();
-            session.refuse_if_answering(&fleet, &orders[0]).await?;
-            if let Some(Order::ChangeRoster { put, .. }) = orders.last_mut() {
-                list_stand_ins(session, &fleet.network, put, &[]).await?;
-            }
-            let warning = revival_warning(&fleet.network, &dead) + &left_out_warning(&fleet, &dead);
-            give(session, order_epoch(session, &fleet)?, orders, &warning, &how).await
+            let (nodes, view): (Vec<Node>, _) = (files::read_json(&file)?, client.fleet().await?);
+            let orders = fleet.revive(&view, &nodes).await?;
+            let dead = orders.gives_up();
+            let warning = revival_warning(&view.network, &dead) + &left_out_warning(&view, &dead);
+            give(session, orders, &warning, &how).await
         }
         Command::Drain { nodes, span_ms, how } => {
-            let (fleet, made_ms) = (client.fleet().await?, now_ms());
-            let (nodes, until_ms) = (in_roster(&fleet.network, nodes)?, made_ms + span_ms);
-            let orders = vec![Order::Drain { nodes, made_ms, until_ms }];
-            give(session, order_epoch(session, &fleet)?, orders, "", &how).await
+            give(session, fleet.drain(each_once(nodes), span_ms).await?, "", &how).await
         }
         Command::WriteOff { nodes, how } => {
-            let fleet = client.fleet().await?;
-            // A removed node can die while a shard still needs it.
-            let nodes = Vec::from_iter(BTreeSet::from_iter(nodes.into_iter().flatten()));
-            if let Some(node) = nodes.iter().find(|node| **node >= fleet.network.next_node) {
-                return Err(usage(format!("node {node} is not in the roster")));
-            }
-            let warning =
-                write_off_warning(&fleet.network, &nodes) + &left_out_warning(&fleet, &nodes);
-            let orders = vec![Order::WriteOff { nodes }];
-            session.refuse_if_answering(&fleet, &orders[0]).await?;
-            give(session, order_epoch(session, &fleet)?, orders, &warning, &how).await
+            let view = client.fleet().await?;
+            let orders = fleet.write_off(&view, each_once(nodes)).await?;
+            let dead = orders.gives_up();
+            let warning = write_off_warning(&view.network, &dead) + &left_out_warning(&view, &dead);
+            give(session, orders, &warning, &how).await
         }
         Command::Rebuild { shards, how, .. } => {
-            let fleet = client.fleet().await?;
-            let named = Vec::from_iter(shards.into_iter().flatten());
-            let orders = rebuild::plan(&fleet, &named)?;
-            // Only a majority finds a shard lost.
-            if orders.is_empty() && 2 * fleet.reports.len() > fleet.network.nodes.len() {
+            let (view, named) =
+                (client.fleet().await?, Vec::from_iter(shards.into_iter().flatten()));
+            let Some(orders) = fleet.rebuild(&view, &named)? else {
                 return session
                     .print(&serde_json::json!({"results": []}), || "no shard is lost".into());
-            }
-            give(session, order_epoch(session, &fleet)?, orders, "", &how).await?;
-            if named.is_empty() { rebuild::check_none_left_out(&fleet) } else { Ok(()) }
+            };
+            give(session, orders, "", &how).await?;
+            if named.is_empty() { check_none_left_out(&view) } else { Ok(()) }
         }
         Command::CloseProving { how } => {
-            let epoch = order_epoch(session, &client.fleet().await?)?;
-            give(session, epoch, vec![Order::CloseProving {}], "", &how).await
+            let orders =
+                fleet.while_ailing(&client.fleet().await?, vec![Order::CloseProving {}])?;
+            give(session, orders, "", &how).await
         }
         Command::FinishUpgrade { how } => upgrade::finish(session, &how).await,
         Command::Trust { prune } => trust::run(session, prune).await,
@@ -244,93 +219,14 @@ fn nodes(session: &Session, FleetView { network, reports, .. }: &FleetView) -> R
     session.print(&json, || terminal::listing(headings, network.nodes.iter().map(row), ""))
 }
 
-async fn confirmed(session: &Session) -> Result<FleetView> {
-    let fleet = session.client()?.confirmed_fleet().await;
-    fleet.context("the roster cannot be confirmed; see `quorate fleet status`")
+fn each_once(nodes: Vec<Numbers>) -> BTreeSet<NodeId> {
+    nodes.into_iter().flatten().collect()
 }
 
-/// A fleet of one gives no status while its node holds the wrong key. That node has missed no order.
-async fn current_network(session: &Session) -> Result<NetworkView> {
-    match confirmed(session).await {
-        Ok(fleet) => Ok(fleet.network),
-        Err(why) => {
-            Some(session.client()?.network().await?).filter(|it| it.nodes.len() == 1).ok_or(why)
-        }
-    }
-}
-
-fn find(network: &NetworkView, id: NodeId) -> Result<&Node> {
-    let node = network.nodes.iter().find(|node| node.id == id);
-    node.ok_or_else(|| usage(format!("node {id} is not in the roster")))
-}
-
-/// Sorted, and each named once.
-fn in_roster(network: &NetworkView, nodes: Vec<Numbers>) -> Result<Vec<NodeId>> {
-    let ids: BTreeSet<_> = nodes.into_iter().flatten().collect();
-    ids.into_iter().map(|id| Ok(find(network, id)?.id)).collect()
-}
-
-async fn change_roster(
-    session: &Session,
-    network: &NetworkView,
-    mut put: Vec<Node>,
-    remove: Vec<NodeId>,
-    HowChanged { allow_fatal_zone, how }: &HowChanged,
-) -> Result<()> {
-    list_stand_ins(session, network, &mut put, &remove).await?;
-    let order = Order::ChangeRoster { from_version: network.roster_version, put, remove };
-    let leave = order.allowing_a_fatal_zone().filter(|_| *allow_fatal_zone);
-    let orders = leave.into_iter().chain([order]).collect();
-    give(session, session.live(Name::fleet()).await?.epoch, orders, "", how).await
-}
-
-async fn list_stand_ins(
-    session: &Session,
-    network: &NetworkView,
-    put: &mut Vec<Node>,
-    remove: &[NodeId],
-) -> Result<()> {
-    // A node with the wrong key may show no history. The service refuses an order that needed it.
-    if let Ok((history, trust)) = session.client()?.roster().await {
-        let stand_ins = history.stand_ins_to_list(network, put, remove);
-        // The map is one node's word, and must bring in no key.
-        put.extend(stand_ins.into_iter().filter(|node| trust.accepts(&node.key)));
-    }
-    Ok(())
-}
-
-/// The fleet committee's chain may be unreadable just when it is needed, so this epoch is checked
-/// as one in a file is: by its genesis. An order signed for a false epoch is of no use to anyone.
-fn order_epoch(session: &Session, fleet: &FleetView) -> Result<Arc<Epoch>> {
-    let epoch = fleet.order_epoch.clone().ok_or_else(|| {
-        let shard = Name::fleet().shard(fleet.network.shards.len() as u32);
-        failure(Unknown::WaitingForWitnesses { shard })
-            .context("an order needs most nodes to be up")
-    })?;
-    session.check_name(&epoch, Name::fleet())?;
-    session.pins.check(&epoch, None)?;
-    Ok(epoch)
-}
-
-async fn give(
-    session: &Session,
-    fleet: Arc<Epoch>,
-    orders: Vec<Order>,
-    warnings: &str,
-    how: &How,
-) -> Result<()> {
-    let (deadline_ms, restore) = (now_ms() + how.life, session.cluster()?.id_in_orders());
-    let items = orders
-        .into_iter()
-        .map(|order| Signable::new(fleet.clone(), Act::Order { order, deadline_ms, restore }));
-    match session.ask_and_send(items.collect(), warnings, &how.offline).await? {
-        Some(results) => results::print_all(session, results),
-        None => Ok(()),
-    }
-}
-
-fn is_majority(replicas: &[NodeId], counts: impl Fn(&NodeId) -> bool) -> bool {
-    replicas.iter().filter(|node| counts(node)).count() * 2 > replicas.len()
+async fn give(session: &Session, orders: Orders, warnings: &str, how: &How) -> Result<()> {
+    let results =
+        session.ask_and_send(orders.into_items(session, how.life)?, warnings, &how.offline).await?;
+    results.map_or(Ok(()), |results| results::print_all(session, results))
 }
 
 fn left_out_warning(fleet: &FleetView, named: &[NodeId]) -> String {
@@ -344,9 +240,7 @@ fn left_out_warning(fleet: &FleetView, named: &[NodeId]) -> String {
 }
 
 fn revival_warning(network: &NetworkView, nodes: &[NodeId]) -> String {
-    let is_lost = |node: &NodeId| nodes.contains(node) || network.written_off.contains(node);
-    let shards = (0..).zip(&network.shards).filter(|(_, it)| is_majority(&it.replicas, is_lost));
-    match Vec::from_iter(shards.map(|(shard, _)| shard)) {
+    match lost_by_revival(network, nodes) {
         shards if shards.is_empty() => String::new(),
         shards => format!(
             "WARNING: this gives up most disks of {}. The decisions that no other replica holds are lost. If those machines are only cut off, they may go on answering.\n",
@@ -356,22 +250,7 @@ fn revival_warning(network: &NetworkView, nodes: &[NodeId]) -> String {
 }
 
 fn write_off_warning(network: &NetworkView, nodes: &[NodeId]) -> String {
-    let gone: BTreeSet<_> = network.written_off.iter().chain(nodes).collect();
-    let (mut lost, mut moving, mut bare) = (Vec::new(), Vec::new(), Vec::new());
-    let usual = network.replicas as usize;
-    for (shard, view) in (0..).zip(&network.shards) {
-        let left = view.replicas.iter().filter(|node| !gone.contains(node)).count();
-        if !view.replicas.iter().any(|node| nodes.contains(node)) {
-            continue;
-        } else if view.replicas.len() > usual && view.replicas.len() - left > usual / 2 {
-            // These are the old voters and the new together.
-            moving.push(shard);
-        } else if is_majority(&view.replicas, |node| gone.contains(node)) {
-            lost.push(shard);
-        } else if left == view.replicas.len() / 2 + 1 {
-            bare.push(shard);
-        }
-    }
+    let WriteOffCost { lost, moving, bare } = WriteOffCost::of(network, nodes);
     let mut text = String::new();
     if !lost.is_empty() {
         text += &format!(

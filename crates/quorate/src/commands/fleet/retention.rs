@@ -1,10 +1,9 @@
 //! `quorate fleet retention`: how long the whole network keeps what has ended.
 
-use super::{How, confirmed, give};
+use super::{How, give};
 use crate::session::Session;
 use anyhow::Result;
 use quorate_cluster::Retention;
-use quorate_protocol::Name;
 use quorate_protocol::fleet::Order;
 
 #[derive(clap::Args)]
@@ -17,7 +16,7 @@ pub struct Args {
 }
 
 pub async fn run(session: &Session, Args { new, how }: Args) -> Result<()> {
-    let network = confirmed(session).await?.network;
+    let network = session.fleet().confirmed().await?.network;
     let old = Retention(network.retention_ms);
     let Some(new) = new else {
         let shown = serde_json::json!({"retention_ms": old.0});
@@ -30,5 +29,5 @@ pub async fn run(session: &Session, Args { new, how }: Args) -> Result<()> {
         false => String::new(),
     };
     let order = Order::SetRetention { from_version: network.roster_version, retention_ms: new.0 };
-    give(session, session.live(Name::fleet()).await?.epoch, vec![order], &warning, &how).await
+    give(session, session.fleet().orders(vec![order]).await?, &warning, &how).await
 }

@@ -1,6 +1,6 @@
 //! `quorate fleet finish-upgrade`, and what the status says of a rolling upgrade.
 
-use super::{How, give, order_epoch};
+use super::{How, give};
 use crate::describe::numbered;
 use crate::session::Session;
 use anyhow::Result;
@@ -9,11 +9,11 @@ use quorate_protocol::fleet::Order;
 
 pub async fn finish(session: &Session, how: &How) -> Result<()> {
     let fleet = session.client()?.fleet().await?;
-    let (health, epoch) = (Health::of(&fleet), order_epoch(session, &fleet)?);
+    let health = Health::of(&fleet);
+    let raise = health.upgrade.iter().map(|it| Order::RaiseLevel { level: it.level });
+    let orders = session.fleet().while_ailing(&fleet, raise.collect())?;
     match health.upgrade {
-        Some(Upgrade { level, .. }) => {
-            give(session, epoch, vec![Order::RaiseLevel { level }], "", how).await
-        }
+        Some(_) => give(session, orders, "", how).await,
         None => session.print(&serde_json::json!({"results": []}), || {
             format!(
                 "the fleet is at level {}, and no node that answers speaks a higher one",

@@ -1,16 +1,8 @@
 //! `quorate key`.
 
-mod admissions;
-mod first;
-mod forms;
-mod lanes;
-mod left;
-mod plan;
 mod retire;
-mod scope;
-mod seats;
+mod shown;
 mod signed;
-mod steps;
 
 use crate::exit::usage;
 use crate::session::{self, Session};

@@ -1,22 +1,15 @@
 //! `quorate key signed`: everything that the service holds with one key's signature.
 
-use super::forms::is_same;
 use crate::commands::{missing_from_list, none_missing, nothing};
-use crate::describe::{self, short, verb};
+use crate::describe::{self, short};
 use crate::session::Session;
 use crate::{edits, terminal};
 use anyhow::Result;
 use quorate_crypto::PublicKey;
-use quorate_pins::epoch_in;
-use quorate_protocol::fleet::RosterHistory;
-use quorate_protocol::proof::Chain;
-use quorate_protocol::reply::{Cast, DecisionView, Gap, Outcome};
-use quorate_protocol::{Choice, Endorsement, EpochNumber, Id, Link, MAX_PAGE, Millis, Name};
-use quorate_session::Task;
-use quorate_session::error::{all_reached, chain_error};
-use serde::Serialize;
+use quorate_protocol::Name;
+use quorate_session::error::all_reached;
+use quorate_session::retiring::{Row, Trail};
 use serde_json::json;
-use std::collections::BTreeMap;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,43 +21,8 @@ pub struct Args {
     committees: Vec<Name>,
 }
 
-#[derive(Serialize)]
-struct Row {
-    committee: Name,
-    kind: &'static str,
-    id: Option<Id>,
-    /// The epoch that it founded, proposed or captured.
-    epoch: EpochNumber,
-    /// When a decision opened or an epoch was activated. For a proposal that did not execute, the
-    /// time by which it had to be submitted.
-    time_ms: Option<Millis>,
-    signed: Vec<&'static str>,
-    outcome: Outcome,
-}
-
-pub async fn run(session: &Session, Args { signer, mut committees }: Args) -> Result<()> {
-    let mut unreachable = Vec::new();
-    if committees.is_empty() {
-        let all = session.client()?.committees(None).await?;
-        committees.extend(all.epochs.iter().map(|epoch| epoch.committee()));
-        unreachable = all.unreachable;
-        if super::scope::is_limited(session, signer, &unreachable).await? {
-            terminal::note(super::scope::UNSEEN);
-        }
-    }
-    let (mut rows, mut gaps) = (Vec::new(), BTreeMap::new());
-    let found =
-        session.each(Task::ReadingHistories, &committees, |name| search(session, *name, &signer));
-    for (name, found) in committees.iter().zip(found.await) {
-        let (more, missing) = found?;
-        rows.extend(more);
-        gaps.extend(Some((*name, missing)).filter(|(_, missing)| !missing.is_empty()));
-    }
-    if committees.contains(&Name::fleet()) {
-        let (roster, _) = session.client()?.roster().await.map_err(chain_error)?;
-        rows.extend(orders(&roster, &signer));
-    }
-    rows.sort_by_key(|row| row.time_ms);
+pub async fn run(session: &Session, Args { signer, committees }: Args) -> Result<()> {
+    let Trail { rows, gaps, unreachable, .. } = session.signed_by(signer, committees).await?;
     session.print(&json!({"signed": rows, "gaps": gaps, "unreachable": unreachable}), || {
         let cells = |row: &Row| {
             [
@@ -85,116 +43,4 @@ pub async fn run(session: &Session, Args { signer, mut committees }: Args) -> Re
             + &missing.map(|(name, text)| format!("{name}: {text}")).collect::<String>()
     })?;
     all_reached(&unreachable).and(none_missing(gaps.values().flatten()))
-}
-
-/// A key that a committee never held may still have consented to a proposal that failed, so every
-/// history is read.
-async fn search(
-    session: &Session,
-    committee: Name,
-    key: &PublicKey,
-) -> Result<(Vec<Row>, Vec<Gap>)> {
-    let client = session.client()?;
-    let (mut decisions, mut proposals, mut after) = (Vec::new(), Vec::new(), None);
-    let choices = |votes: &[Cast]| -> Vec<_> {
-        votes.iter().filter(|cast| is_same(&cast.key, key)).map(|cast| verb(cast.choice)).collect()
-    };
-    let chain = client.chain_with_times(committee).await.map_err(chain_error)?;
-    let opened = |view: &DecisionView| {
-        let captured = epoch_in(&chain, view.tally.epoch);
-        captured
-            .and_then(|it| quorate_session::lingering::opener(view, it))
-            .is_some_and(|it| is_same(&it.key, key))
-    };
-    let gaps = loop {
-        let page = client.history(committee, after, MAX_PAGE).await?;
-        let rows = page.decisions.iter().map(|view| Row {
-            committee,
-            kind: "decision",
-            id: Some(view.id),
-            epoch: view.tally.epoch,
-            time_ms: Some(view.opened_ms),
-            signed: opened(view)
-                .then_some("open")
-                .into_iter()
-                .chain(choices(&view.votes))
-                .collect(),
-            outcome: view.tally.outcome,
-        });
-        decisions.extend(rows.filter(|row| !row.signed.is_empty()));
-        proposals.extend(page.proposals.iter().map(|view| {
-            let body = &view.proposal.body;
-            let proposed = is_same(&body.proposer, key).then_some("propose");
-            Row {
-                committee,
-                kind: "proposal",
-                id: Some(view.id),
-                epoch: body.next.number(),
-                time_ms: Some(body.terms.submit_by_ms),
-                signed: proposed.into_iter().chain(choices(&view.votes)).collect(),
-                outcome: view.outcome,
-            }
-        }));
-        proposals.retain(|row| !row.signed.is_empty());
-        after = page.next;
-        if after.is_none() {
-            break page.gaps;
-        }
-    };
-    // The chain outlasts the history, and has the times. The history also has rejections.
-    for link in links(&chain, key) {
-        match proposals.iter_mut().find(|row| row.id == link.id) {
-            Some(row) => row.time_ms = link.time_ms,
-            None => decisions.extend(Some(link).filter(|row| !row.signed.is_empty())),
-        }
-    }
-    decisions.append(&mut proposals);
-    Ok((decisions, gaps))
-}
-
-/// Those that changed the roster. Write-offs and rebuilds are not in its history.
-fn orders<'a>(roster: &'a RosterHistory, key: &'a PublicKey) -> impl Iterator<Item = Row> + 'a {
-    let signed =
-        roster.orders.iter().filter(|it| it.approvals.iter().any(|by| is_same(&by.key, key)));
-    signed.map(|order| {
-        let mut epochs = roster.fleet.iter().map(|link| link.epoch());
-        Row {
-            committee: Name::fleet(),
-            kind: "order",
-            id: None,
-            epoch: epochs.find(|it| it.hash() == order.epoch_hash).map_or(1, |it| it.number()),
-            time_ms: None,
-            signed: vec![verb(Choice::Approve)],
-            outcome: Outcome::Executed,
-        }
-    })
-}
-
-fn links<'a>(chain: &'a Chain, key: &'a PublicKey) -> impl Iterator<Item = Row> + 'a {
-    chain.links.iter().map(move |link| {
-        let is_among = |all: &[Endorsement]| all.iter().any(|by| is_same(&by.key, key));
-        let (kind, id, deeds) = match &**link {
-            Link::Genesis { founders, .. } => {
-                ("genesis", None, vec![("found", is_among(founders))])
-            }
-            Link::Stop { reports, .. } => ("stop", None, vec![("report", is_among(reports))]),
-            Link::Rotation { proposal, approvals, wait, .. } => {
-                let deeds = vec![
-                    ("propose", is_same(&proposal.body.proposer, key)),
-                    (verb(Choice::Approve), is_among(approvals)),
-                    (verb(Choice::Veto), wait.as_ref().is_some_and(|it| is_among(&it.vetoes))),
-                ];
-                ("proposal", Some(proposal.body.id()), deeds)
-            }
-        };
-        Row {
-            committee: link.epoch().committee(),
-            kind,
-            id,
-            epoch: link.epoch().number(),
-            time_ms: link.activated_ms(),
-            signed: deeds.into_iter().filter_map(|(deed, did)| did.then_some(deed)).collect(),
-            outcome: Outcome::Executed,
-        }
-    })
 }

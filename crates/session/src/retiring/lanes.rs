@@ -1,10 +1,10 @@
 //! Work on many committees, in which a shard that is away keeps no other waiting.
 
-use crate::exit::failure;
+use crate::IN_FLIGHT;
+use crate::error::failure;
 use crate::session::Session;
 use anyhow::Result;
 use quorate_protocol::{Failure, Name, ShardId, Unknown};
-use quorate_session::IN_FLIGHT;
 use std::cell::Cell;
 use tokio::sync::Semaphore;
 

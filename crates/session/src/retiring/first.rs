@@ -6,17 +6,15 @@
 
 use super::admissions::Admission;
 use super::lanes::Lanes;
-use super::plan::{Plan, Planner};
-use super::retire::review;
+use super::plan::Plan;
 use super::steps::{self, Steps};
-use crate::describe::count;
-use crate::terminal;
+use super::{Planner, Question};
+use crate::signing::Done;
+use crate::{IN_FLIGHT, Task};
 use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesUnordered};
 use quorate_protocol::{Epoch, Name, Proposals};
-use quorate_session::signing::Done;
-use quorate_session::{IN_FLIGHT, Task};
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
@@ -40,14 +38,14 @@ pub struct First {
 
 impl First {
     /// What cannot be read here is left to the search of all committees, which reports it.
-    pub async fn send(planner: &Planner<'_>, also_in: &[Name]) -> Result<Self> {
+    pub async fn send(planner: &Planner<'_>) -> Result<Self> {
         let (mut first, goal) = (Self::default(), planner.goal);
         let own = planner.own_committees().await;
         let own = own.map_err(|why| first.unexamined.push(why)).unwrap_or_default();
-        let (mut urgent, others): (Vec<_>, Vec<_>) = own
-            .into_iter()
-            .filter(|it| !goal.is_done(it))
-            .partition(|it| it.holds(&goal.old) || also_in.contains(&it.committee()));
+        let (mut urgent, others): (Vec<_>, Vec<_>) =
+            own.into_iter().filter(|it| !goal.is_done(it)).partition(|it| {
+                it.holds(&goal.old) || planner.options.also_in.contains(&it.committee())
+            });
 
         let search = stream::iter(&others).map(|it| planner.former_seat(it));
         let mut search = pin!(search.buffer_unordered(IN_FLIGHT).fuse());
@@ -61,7 +59,7 @@ impl First {
         let offers = offers_of_a_seat(planner, others.iter().map(|it| it.committee()).collect());
         let found = planner.admissions_among(offers.await?, &[]).await?.found;
         let found = Vec::from_iter(found.into_iter().filter(Admission::has_votes));
-        first.confirm(planner, review(planner, &[], &found))?;
+        first.confirm(planner, planner.review(&[], &found))?;
         first
             .opposition
             .extend(planner.session.each(Task::Opposing, &found, |it| planner.oppose(it)).await);
@@ -81,9 +79,9 @@ impl First {
             return Ok(());
         }
         let plans = Vec::from_iter(listed.into_iter().map(|it| planner.outline(it)));
-        self.confirm(planner, review(planner, &Vec::from_iter(&plans), &[]))?;
+        self.confirm(planner, planner.review(&Vec::from_iter(&plans), &[]))?;
         let lanes = &Lanes::new(planner.session).await?;
-        let progress = terminal::progress("signing", Some(2 * plans.len()));
+        let progress = planner.session.observer.begin(Task::Signing, Some(2 * plans.len()));
 
         let report = async |plan: Plan| {
             let mut steps = Steps::new(plan);
@@ -92,7 +90,7 @@ impl First {
                 steps.report =
                     Some(lanes.run(live.committee(), steps::report(planner, item)).await);
             }
-            progress.inc(1);
+            progress.advance();
             steps
         };
         let mut reporting = FuturesUnordered::from_iter(plans.into_iter().map(report));
@@ -116,7 +114,7 @@ impl First {
                 Ok(())
             };
             let result = lanes.run(name, work).await;
-            progress.inc(1);
+            progress.advance();
             (name, steps, opposed, result)
         };
         let all = stream::iter(reported).chain(reporting).map(remove_and_oppose);
@@ -134,11 +132,7 @@ impl First {
 
     fn confirm(&mut self, planner: &Planner<'_>, committees: usize) -> Result<()> {
         if committees > 0 && !self.is_confirmed {
-            let opened = if planner.reject_opened { ", and rejects what it opened" } else { "" };
-            terminal::note(format!(
-                "Without asking again, this then votes against proposals that would give the key power{opened}."
-            ));
-            planner.session.confirm(&format!("Sign in {}?", count(committees, "committee")))?;
+            planner.reviewer.confirm(planner, Question { committees, covers_later_votes: true })?;
             self.is_confirmed = true;
         }
         Ok(())

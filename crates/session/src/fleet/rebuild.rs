@@ -1,8 +1,8 @@
 //! Chooses the nodes on which lost shards start again.
 
-use crate::describe::numbered;
-use crate::exit::{Partly, failure, usage};
-use anyhow::Result;
+use crate::error::{Stop, failure, usage};
+use anyhow::{Result, ensure};
+use quorate_client::words::numbered;
 use quorate_protocol::fleet::{Chooser, Order};
 use quorate_protocol::reply::FleetView;
 use quorate_protocol::{NodeId, Refusal, ShardId, Unknown};
@@ -28,13 +28,13 @@ fn cannot_tell(shard: ShardId) -> anyhow::Error {
 /// Fails if a plan for every lost shard may have missed some.
 pub fn check_none_left_out(fleet: &FleetView) -> Result<()> {
     let left_out = Vec::from_iter(in_doubt(fleet));
-    let Some(&shard) = left_out.first() else { return Ok(()) };
-    let code = quorate_api::exit_code(&Unknown::WaitingForWitnesses { shard }.into());
+
     let summary = format!(
         "this leaves out {}, which may be lost too; see `quorate fleet status`",
         numbered("shard", &left_out)
     );
-    Err(Partly { code, summary }.into())
+    ensure!(left_out.is_empty(), Stop::Incomplete(summary));
+    Ok(())
 }
 
 /// Orders for `shards`, or for every lost shard if none is named.
@@ -122,9 +122,16 @@ mod tests {
             drained: Vec::new(),
             on_hold: false,
         };
-        let code_for = |shard| plan(&fleet, &[shard]).err().map(|it| crate::exit::code(&it));
+        let code_for = |shard| {
+            plan(&fleet, &[shard])
+                .err()
+                .map(|it| quorate_api::exit_code(it.downcast_ref().unwrap()))
+        };
         assert_eq!([0, 1, 2].map(code_for), [None, Some(3), Some(6)]);
-        assert_eq!(crate::exit::code(&check_none_left_out(&fleet).unwrap_err()), 6);
+        assert!(matches!(
+            check_none_left_out(&fleet).unwrap_err().downcast(),
+            Ok(Stop::Incomplete(_))
+        ));
         fleet.network.shards.pop();
         check_none_left_out(&fleet).unwrap();
     }

@@ -1,43 +1,49 @@
 //! Finding the open proposals that are a [`Threat`], and voting against them.
 
-use super::plan::Planner;
-use crate::describe::{self, short};
+use super::Planner;
+use crate::Task;
+use crate::signing::{Done, Signable};
 use anyhow::{Context, Result};
 use quorate_client::retirement::{Retirement, Threat};
+use quorate_client::words::short;
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Outcome, ProposalView};
 use quorate_protocol::{Choice, Epoch, Id, Name, Proposals, ShardId};
-use quorate_session::Task;
-use quorate_session::signing::{Done, Signable};
-use serde_json::{Value, json};
 use std::collections::HashSet;
 use std::sync::Arc;
 
+/// A verified open proposal that would give the retiring key a seat, or power.
 pub struct Admission {
-    parent: Arc<Epoch>,
-    view: ProposalView,
-    threat: Threat,
+    /// The epoch that it would replace.
+    pub parent: Arc<Epoch>,
+    /// The proposal, and its votes.
+    pub view: ProposalView,
+    /// What it would do for the key.
+    pub threat: Threat,
     /// What to sign against it, each with those of our keys that can.
-    votes: Vec<(Choice, Vec<PublicKey>)>,
+    pub votes: Vec<(Choice, Vec<PublicKey>)>,
 }
 
+/// What a search for such proposals has found.
 #[derive(Default)]
 pub struct Admissions {
+    /// Those that were verified.
     pub found: Vec<Admission>,
     /// Proposals that hold the key and could not be verified. None of them may stop the rest.
     pub unexamined: Vec<anyhow::Error>,
+    /// Shards whose proposals are not among them.
     pub unreachable: Vec<ShardId>,
 }
 
 impl Planner<'_> {
     /// `seatless` are the committees where the key is to be marked though it has left. Their proposals do not name it.
-    pub async fn admissions(&self, seatless: &[Name]) -> Result<Admissions> {
+    pub(crate) async fn admissions(&self, seatless: &[Name]) -> Result<Admissions> {
         let listed = self.session.client()?.proposals(Some(self.goal.old), false).await?;
         self.admissions_among(listed, seatless).await
     }
 
     /// Among those that are `listed`, and those of `committees`.
-    pub async fn admissions_among(
+    pub(crate) async fn admissions_among(
         &self,
         mut listed: Proposals,
         committees: &[Name],
@@ -65,7 +71,7 @@ impl Planner<'_> {
     }
 
     /// Those of one committee that can be read. The search of all committees tells of the others.
-    pub async fn admissions_in(&self, committee: Name) -> Result<Vec<Admission>> {
+    pub(crate) async fn admissions_in(&self, committee: Name) -> Result<Vec<Admission>> {
         let open = self.session.client()?.proposals_of(committee, false).await?;
         let (removals, mut found) = (self.removals_among(&open), Vec::new());
         for view in open.iter().filter(|it| self.goal.may_threaten(it)) {
@@ -97,7 +103,7 @@ impl Planner<'_> {
     }
 
     /// Each result is that of one kind of vote.
-    pub async fn oppose(&self, admission: &Admission) -> Vec<Result<Done>> {
+    pub(crate) async fn oppose(&self, admission: &Admission) -> Vec<Result<Done>> {
         let mut results = Vec::new();
         for ((_, keys), mut item) in admission.votes.iter().zip(admission.signables()) {
             let submit = async {
@@ -123,80 +129,28 @@ fn committee_of(view: &ProposalView) -> Name {
 }
 
 impl Admission {
+    /// The committee that it would change.
     pub fn committee(&self) -> Name {
         committee_of(&self.view)
     }
 
+    /// The proposal's id.
     pub fn id(&self) -> Id {
         self.view.id
     }
 
-    pub fn is_noise(&self, goal: &Retirement) -> bool {
+    pub(crate) fn is_noise(&self, goal: &Retirement) -> bool {
         goal.is_noise(&self.view, &self.parent)
     }
 
-    pub fn has_votes(&self) -> bool {
+    pub(crate) fn has_votes(&self) -> bool {
         !self.votes.is_empty()
     }
 
+    /// The votes against it, unsigned.
     pub fn signables(&self) -> impl Iterator<Item = Signable> {
         self.votes
             .iter()
             .map(|(choice, _)| Signable::vote_on(self.parent.clone(), &self.view, *choice))
-    }
-
-    /// The columns of a review, like those of a plan.
-    pub fn row(&self) -> [String; 5] {
-        let (parent, next) = (&*self.parent, &self.view.proposal.body.next);
-        let verbs = Vec::from_iter(self.votes.iter().map(|(choice, _)| describe::verb(*choice)));
-        [
-            self.committee().to_string(),
-            format!("genesis {:.12}", parent.genesis()),
-            format!("epoch {} -> {}", parent.number(), next.number()),
-            format!("proposal {}", short(self.id())),
-            format!(
-                "{}: {}",
-                verbs.join(" and "),
-                describe::change_summary(parent.config(), next.config())
-            ),
-        ]
-    }
-
-    /// What it would do, and what can still stop it.
-    pub fn warning(&self, goal: &Retirement) -> String {
-        let (next, old) = (&self.view.proposal.body.next, &goal.old);
-        let harm = match self.threat {
-            Threat::Admits => "would ADMIT the key".into(),
-            Threat::IsTheKeys => {
-                let change = describe::change_summary(self.parent.config(), next.config());
-                format!("is THE KEY'S OWN, and can execute ({change})")
-            }
-            Threat::Thaws => "would THAW the committee on the key's own vote".into(),
-            Threat::Outruns if next.holds(old) => {
-                "would KEEP the key, and make its removal stale".into()
-            }
-            Threat::Outruns if !self.parent.holds(old) => "would make the revocation stale".into(),
-            Threat::Outruns => "would drop the key UNMARKED, and make its revocation stale".into(),
-        };
-        let remedy = match goal.remedy(&self.view, &self.parent) {
-            Some(Choice::Withdraw) => {
-                "its proposer withdraws it, or the committee rotates first".into()
-            }
-            Some(choice) => format!("enough members {} it", describe::verb(choice)),
-            None => "the committee rotates first, as by a freeze".into(),
-        };
-        format!(
-            "WARNING: in {}, proposal {} {harm}, unless {remedy}. It is {}.\n",
-            self.committee(),
-            short(self.id()),
-            describe::standing(&self.view)
-        )
-    }
-
-    pub fn json(&self, goal: &Retirement) -> Value {
-        json!({
-            "committee": self.committee(), "id": self.id(), "lock": self.view.lock,
-            "remedy": goal.remedy(&self.view, &self.parent),
-        })
     }
 }

@@ -1,15 +1,14 @@
 //! Carrying out one committee's [`Plan`], while other members do the same.
 
-use super::plan::{Plan, Planner};
-use crate::describe::count;
-use crate::exit::{self, Stop};
-use crate::results;
+use super::Planner;
+use super::plan::Plan;
+use crate::error::{Stop, is_unknown};
+use crate::signing::{Act, Done, Signable};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, future, stream};
+use quorate_client::words::count;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Failure, Name, Refusal, Reply};
-use quorate_session::signing::{Act, Done, Signable};
-use serde_json::{Value, json};
+use quorate_protocol::{Failure, Refusal, Reply};
 use std::mem;
 
 /// Enough for a proposal and a look at its rivals, both before a freeze and after it.
@@ -19,18 +18,20 @@ const MOST_PLANS: usize = 5;
 pub struct Steps {
     /// The latest.
     pub plan: Plan,
+    /// Nothing if no report was sent.
     pub report: Option<Result<Done>>,
     /// Nothing if there was no proposal to sign.
-    rotation: Option<Result<Done>>,
+    pub rotation: Option<Result<Done>>,
+    /// One for each decision that was to be rejected.
     pub rejections: Vec<Result<Done>>,
 }
 
 impl Steps {
-    pub fn new(plan: Plan) -> Self {
+    pub(crate) fn new(plan: Plan) -> Self {
         Self { plan, report: None, rotation: None, rejections: Vec::new() }
     }
 
-    pub fn declined(plan: Plan) -> Self {
+    pub(crate) fn declined(plan: Plan) -> Self {
         let rotation = plan.rotates().then(|| Err(Stop::Declined.into()));
         let left = count(plan.rejections.len(), "decision");
         let left = format!("you have NOT REJECTED {left} that the key opened");
@@ -38,7 +39,7 @@ impl Steps {
         Self { rotation, rejections: Vec::from_iter(rejections), ..Self::new(plan) }
     }
 
-    pub async fn carry_out(planner: &Planner<'_>, mut plan: Plan) -> Self {
+    pub(crate) async fn carry_out(planner: &Planner<'_>, mut plan: Plan) -> Self {
         let to_reject = mem::take(&mut plan.rejections);
         let mut steps = Self::new(plan);
         // Together, since under a rate a thief's thousand decisions would hold up the freeze for minutes.
@@ -48,7 +49,7 @@ impl Steps {
     }
 
     /// Reads the committee afresh, and signs what is left.
-    pub async fn resume(&mut self, planner: &Planner<'_>) {
+    pub(crate) async fn resume(&mut self, planner: &Planner<'_>) {
         self.plan_again(planner).await;
         self.advance(planner).await;
     }
@@ -101,7 +102,7 @@ impl Steps {
         }
     }
 
-    pub fn fail(&mut self, why: anyhow::Error) {
+    pub(crate) fn fail(&mut self, why: anyhow::Error) {
         match (&mut self.rotation, &self.report) {
             (Some(Ok(done)), _) => done.setback = Some(why),
             (Some(Err(_)), _) | (None, Some(Err(_))) => {}
@@ -119,53 +120,20 @@ impl Steps {
         matches!(self.report, Some(Ok(_))) && planner.goal.awaits_freeze(&self.plan.live)
     }
 
-    pub fn is_unknown(&self) -> bool {
-        self.code() == Some(exit::UNKNOWN)
+    pub(crate) fn is_unknown(&self) -> bool {
+        let is_open = |it: &Result<Done>| {
+            it.as_ref().map_or_else(is_unknown, |done| done.failures().any(is_unknown))
+        };
+        self.results().any(is_open)
     }
 
     fn has_executed(&self) -> bool {
         self.rotation.as_ref().is_some_and(is_executed)
     }
 
-    fn results(&self) -> impl Iterator<Item = &Result<Done>> {
+    /// Those of the report, the rotation and the rejections.
+    pub fn results(&self) -> impl Iterator<Item = &Result<Done>> {
         self.report.iter().chain(&self.rotation).chain(&self.rejections)
-    }
-
-    /// Nothing if there was nothing to do.
-    pub fn code(&self) -> Option<u8> {
-        let codes = self.results().map(|it| it.as_ref().map_or_else(exit::code, results::code));
-        let codes: Vec<_> = codes.chain(self.plan.obstacle.as_ref().map(exit::code)).collect();
-        (!codes.is_empty()).then(|| exit::overall(codes))
-    }
-
-    pub fn json(&self, committee: Name) -> Value {
-        let result = |result| result_json(committee, result);
-        let skipped = || json!({"committee": committee, "skipped": self.plan.skipped});
-        let mut json = self.rotation.as_ref().map_or_else(skipped, result);
-        json["frozen"] = self.plan.live.config().frozen.into();
-        json["lingering"] = json!(self.plan.lingering);
-        if let Some(report) = &self.report {
-            json["report"] = result(report);
-        }
-        if !self.rejections.is_empty() {
-            json["rejections"] = self.rejections.iter().map(result).collect();
-        }
-        if let Some(why) = &self.plan.obstacle {
-            json["cannot"] = format!("{why:#}").into();
-        }
-        json
-    }
-
-    pub fn text(&self, committee: Name) -> String {
-        let mut text: String = self.results().map(|it| result_text(committee, it)).collect();
-        match &self.plan.obstacle {
-            Some(why) => text += &failed(committee, why),
-            None if self.rotation.is_none() && self.report.is_none() => {
-                text += &format!("{committee} is skipped: {}\n", self.plan.skipped);
-            }
-            None => {}
-        }
-        text
     }
 }
 
@@ -205,7 +173,7 @@ async fn vote(planner: &Planner<'_>, items: Vec<Signable>) -> Option<Result<Done
             (_, done) if is_executed(&done) => return Some(done),
             (_, Ok(done)) if done.is_waiting() => return Some(Ok(done)),
             (Some(Ok(done)), Err(why)) => Ok(Done { setback: Some(why), ..done }),
-            (Some(Err(earlier)), Err(_)) if exit::code(&earlier) == exit::UNKNOWN => Err(earlier),
+            (Some(Err(earlier)), Err(_)) if is_unknown(&earlier) => Err(earlier),
             (_, latest) => latest,
         });
     }
@@ -224,19 +192,4 @@ async fn sign_and_submit(planner: &Planner<'_>, mut item: Signable) -> Result<Do
         item.sign(proposer.as_ref())?;
     }
     session.submit_and_approve(&item).await
-}
-
-pub fn failed(committee: Name, why: &anyhow::Error) -> String {
-    format!("{committee} {}: {why:#}\n", exit::label(why))
-}
-
-pub fn result_json(committee: Name, result: &Result<Done>) -> Value {
-    match result {
-        Ok(done) => results::json(done),
-        Err(why) => json!({"committee": committee, "failure": exit::to_json(why)}),
-    }
-}
-
-pub fn result_text(committee: Name, result: &Result<Done>) -> String {
-    result.as_ref().map_or_else(|why| failed(committee, why), results::text)
 }

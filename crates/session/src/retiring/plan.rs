@@ -1,31 +1,50 @@
 //! What retiring a key takes in one committee: the reads behind a [`Retirement`], and the items to sign.
 
-use crate::describe::{self, count};
-use crate::exit::{self, usage};
-use crate::session::Session;
-use crate::signing::Offline;
+use super::Planner;
+use crate::error::usage;
+use crate::lingering::Lingering;
+use crate::signing::{Act, Signable};
 use anyhow::Result;
-use quorate_client::retirement::Retirement;
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{CommitteeView, ProposalView};
-use quorate_protocol::{Choice, Epoch, Millis, Name, Succession, Topic};
-use quorate_session::lingering::Lingering;
-use quorate_session::signing::{Act, Signable};
+use quorate_protocol::{Choice, Epoch, Name, Succession, Topic};
 use std::sync::Arc;
 
-pub struct Planner<'a> {
-    pub session: &'a Session,
-    pub goal: Retirement,
-    pub reject_opened: bool,
-    /// The user has said that the key was not stolen.
-    pub is_routine: bool,
-    /// Who will sign. Unknown if the plan goes to a file.
-    pub keys: Option<Vec<PublicKey>>,
-    pub life: Option<Millis>,
-    pub offline: &'a Offline,
+/// Why our keys have no vote to cast for a removal.
+#[derive(Debug)]
+pub enum Skipped {
+    /// The key is retired here already.
+    Done,
+    /// They have no say in it.
+    NoVote,
+    /// This proposal would do it, and only waits for vetoes.
+    Waiting(ProposalView),
+    /// They have voted on this proposal, which leads.
+    Voted(ProposalView),
+    /// They can only consent, and no voter has proposed it.
+    Unproposed,
 }
 
+/// What a signer should know of one committee's plan.
+#[derive(Debug)]
+pub enum Warning {
+    /// The committee is frozen, and this does not thaw it.
+    Frozen,
+    /// It would be no valid committee without the key, for this reason.
+    CannotDrop(String),
+    /// It cannot rotate without the old key's own vote.
+    NeedsOldKey,
+    /// The removal makes a proposal stale that is approved and waits.
+    StalesWaiting,
+    /// Only the old key has proposed its removal, and it can withdraw that.
+    ProposedByOldKey,
+    /// The key of this member still counts on the [lingering](Plan::lingering) decisions.
+    Lingers(Name),
+}
+
+/// What our keys would sign in one committee.
 pub struct Plan {
+    /// The epoch that it was made for.
     pub live: Arc<Epoch>,
     /// That the key is stolen.
     pub report: Option<Signable>,
@@ -34,39 +53,42 @@ pub struct Plan {
     /// Approvals of that, and last any proposal of our own.
     pub votes: Vec<Signable>,
     /// Why there are none.
-    pub skipped: String,
+    pub skipped: Skipped,
     /// Why the key cannot be retired here.
     pub obstacle: Option<anyhow::Error>,
+    /// Of the open decisions that the key opened, if those were asked for.
     pub rejections: Vec<Signable>,
+    /// The open decisions in which the key has a part.
     pub lingering: Vec<Lingering>,
-    pub warnings: String,
+    /// To be shown before it is signed.
+    pub warnings: Vec<Warning>,
 }
 
 impl Planner<'_> {
-    pub async fn plan(&self, committee: Name) -> Result<Plan> {
+    pub(crate) async fn plan(&self, committee: Name) -> Result<Plan> {
         let mut plan = self.rotation(committee).await?;
         self.add_decisions(&mut plan).await?;
         Ok(plan)
     }
 
     /// A thief chooses how long this takes, by how many he opens.
-    pub async fn add_decisions(&self, plan: &mut Plan) -> Result<()> {
+    pub(crate) async fn add_decisions(&self, plan: &mut Plan) -> Result<()> {
         let (live, old) = (&plan.live.clone(), self.goal.old);
-        if self.goal.is_done(live) && !self.reject_opened {
+        if self.goal.is_done(live) && !self.options.reject_opened {
             return Ok(());
         }
         let pending = self.session.client()?.pending(Topic::Committee(live.committee())).await?;
         plan.lingering = self.session.lingering_among(live, &pending.decisions, &[old]).await?;
-        let warning = |name| crate::lingering::warning(&plan.lingering, name, &old);
+        let warning = |name| plan.lingering.first().map(|_| Warning::Lingers(name));
         plan.warnings.extend(live.name_of(&old).and_then(warning));
-        if self.reject_opened {
+        if self.options.reject_opened {
             plan.rejections = self.rejections(plan).await?;
         }
         Ok(())
     }
 
     /// A plan that leaves out the open decisions.
-    pub async fn rotation(&self, committee: Name) -> Result<Plan> {
+    pub(crate) async fn rotation(&self, committee: Name) -> Result<Plan> {
         let view = self.session.live(committee).await?;
         let mut plan = self.outline(view.epoch.clone());
         if let Some(next) = plan.next.clone().filter(|_| !self.goal.awaits_freeze(&view.epoch)) {
@@ -77,20 +99,20 @@ impl Planner<'_> {
     }
 
     /// All of a plan that follows from the epoch alone.
-    pub fn outline(&self, live: Arc<Epoch>) -> Plan {
-        let (goal, config, committee) = (self.goal, live.config(), live.committee());
+    pub(crate) fn outline(&self, live: Arc<Epoch>) -> Plan {
+        let (goal, config) = (self.goal, live.config());
         let mut plan = Plan::idle(live.clone());
-        if config.frozen && (!goal.is_done(&live) || self.reject_opened) {
-            plan.warnings += &format!("WARNING: {committee} is FROZEN, and stays so.\n");
+        if config.frozen && (!goal.is_done(&live) || self.options.reject_opened) {
+            plan.warnings.push(Warning::Frozen);
         }
         if goal.is_done(&live) {
             return plan;
         }
-        plan.skipped = "you have no vote in it".into();
+        plan.skipped = Skipped::NoVote;
         if goal.revoke && self.any_of_ours(|key| live.holds(key)) {
             plan.report = Some(Signable::new(live.clone(), Act::Report { stolen: goal.old }));
         }
-        if config.frozen && !goal.revoke && !self.is_routine {
+        if config.frozen && !goal.revoke && !self.options.is_routine {
             let why = "it is frozen, so say whether the key was stolen: pass --revoke or --routine";
             plan.obstacle = Some(usage(why));
             return plan;
@@ -104,21 +126,19 @@ impl Planner<'_> {
                         "; use `key replace --revoke`, or `rotation propose --revoke` with a lower threshold"
                     }
                 };
-                plan.warnings +=
-                    &format!("WARNING: {committee} CANNOT drop this key: {why}{instead}.\n");
+                plan.warnings.push(Warning::CannotDrop(format!("{why}{instead}")));
                 // Whoever asked for a freeze has what they came for.
                 plan.obstacle =
                     (!goal.freeze).then(|| usage(format!("the key stays: {why}{instead}")));
             }
         }
         if config.total_weight() - live.weight_of(&goal.old) < config.rotation_threshold {
-            plan.warnings +=
-                &format!("WARNING: {committee} cannot rotate without the old key's own vote.\n");
+            plan.warnings.push(Warning::NeedsOldKey);
         }
         plan
     }
 
-    /// Whoever signs a file may have any key.
+    /// Whether any key that will sign `can`. Whoever signs a file may have any key.
     pub fn any_of_ours(&self, can: impl Fn(&PublicKey) -> bool) -> bool {
         self.keys.as_ref().is_none_or(|keys| keys.iter().any(can))
     }
@@ -130,16 +150,15 @@ impl Planner<'_> {
         next: Arc<Epoch>,
         open: &[ProposalView],
     ) -> Result<()> {
-        let (live, committee) = (&view.epoch, view.epoch.committee());
+        let live = &view.epoch;
         let removal = self.goal.removal(live, &next, open, self.keys.as_deref());
         if let Some(waiting) = removal.leading.filter(|it| it.is_waiting()) {
-            plan.skipped = format!("it is {}", describe::standing(waiting));
+            plan.skipped = Skipped::Waiting(waiting.clone());
             return Ok(());
         }
         let rotation = Succession::by_vote(live, &next);
         if rotation.delay_ms().is_none() && open.iter().any(ProposalView::is_waiting) {
-            plan.warnings +=
-                &format!("WARNING: in {committee} this makes a waiting proposal stale.\n");
+            plan.warnings.push(Warning::StalesWaiting);
         }
         if !self.any_of_ours(|key| rotation.has_a_say(key)) {
             return Ok(());
@@ -148,17 +167,15 @@ impl Planner<'_> {
         plan.votes = removal.approve.iter().map(approve).collect();
         if removal.propose {
             let terms =
-                self.session.proposal_terms(view, self.life, self.offline.signing()).await?;
+                self.session.proposal_terms(view, self.options.life_ms, self.signing()).await?;
             let proposal = Signable::new(live.clone(), Act::Propose { terms, next });
             plan.votes.push(Signable { approve: true, ..proposal });
         } else if removal.leading.is_some_and(|it| it.proposal.body.proposer == self.goal.old) {
-            plan.warnings += &format!(
-                "WARNING: in {committee} only the old key has proposed this, and it can withdraw. Run this again after another voter has.\n"
-            );
+            plan.warnings.push(Warning::ProposedByOldKey);
         }
         plan.skipped = match removal.leading {
-            Some(view) => format!("you have voted, and it is {}", describe::standing(view)),
-            None => "a voter must propose the swap before the new key consents".into(),
+            Some(view) => Skipped::Voted(view.clone()),
+            None => Skipped::Unproposed,
         };
         if let Some(item) = plan.votes.last() {
             self.session.refuse_returners(item).await?;
@@ -190,17 +207,17 @@ impl Planner<'_> {
 }
 
 impl Plan {
-    pub fn idle(live: Arc<Epoch>) -> Self {
+    pub(crate) fn idle(live: Arc<Epoch>) -> Self {
         Self {
             live,
             report: None,
             next: None,
             votes: Vec::new(),
-            skipped: "it no longer holds the old key".into(),
+            skipped: Skipped::Done,
             obstacle: None,
             rejections: Vec::new(),
             lingering: Vec::new(),
-            warnings: String::new(),
+            warnings: Vec::new(),
         }
     }
 
@@ -209,35 +226,8 @@ impl Plan {
         self.report.is_some() || !self.votes.is_empty()
     }
 
+    /// All that it would sign.
     pub fn items(&self) -> impl Iterator<Item = &Signable> {
         self.votes.iter().chain(&self.report).chain(&self.rejections)
-    }
-
-    pub fn code(&self) -> u8 {
-        self.obstacle.as_ref().map_or(0, exit::code)
-    }
-
-    /// What signing would do, on one line.
-    pub fn summary(&self, planner: &Planner<'_>) -> String {
-        let is_first = planner.goal.reports_first(&self.live);
-        let report = |now, text: &str| self.report.as_ref().filter(|_| now).map(|_| text.into());
-        let mut steps = Vec::from_iter(report(is_first, "report it, to freeze"));
-        // A file holds only what could be planned.
-        let may_follow = self.report.is_some() && planner.keys.is_some();
-        if let Some(next) = self.next.as_ref().filter(|_| may_follow || !self.votes.is_empty()) {
-            let verb = match self.votes.last().map(|it| &it.act) {
-                Some(Act::Propose { .. }) => "propose and approve",
-                _ => "approve",
-            };
-            let change = describe::change_summary(self.live.config(), next.config());
-            steps.push(format!("{verb}: {change}"));
-            let delay_ms = Succession::by_vote(&self.live, next).delay_ms();
-            steps.extend(delay_ms.map(|ms| format!("it then waits {}", describe::life(ms))));
-        }
-        steps.extend(report(!is_first, "unless that executes, report it, to freeze"));
-        if !self.rejections.is_empty() {
-            steps.push(format!("reject {}", count(self.rejections.len(), "decision")));
-        }
-        steps.join("; ")
     }
 }

@@ -1,18 +1,18 @@
 //! Where the old key sits or once sat, and where our own keys do.
 
+use super::Planner;
 use super::forms::is_same;
-use super::plan::Planner;
+use crate::Task;
+use crate::error::all_reached;
 use anyhow::{Context, Result, ensure};
 use quorate_protocol::{Epoch, MAX_PAGE, Name};
-use quorate_session::Task;
-use quorate_session::error::all_reached;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 impl Planner<'_> {
     /// Where our keys sit, on the server's word. A seat takes its key's consent, so neither a thief nor
     /// a stranger can add to these. The stolen key's are left out, unless we have no other.
-    pub async fn own_committees(&self) -> Result<Vec<Arc<Epoch>>> {
+    pub(crate) async fn own_committees(&self) -> Result<Vec<Arc<Epoch>>> {
         let mut keys =
             Vec::from_iter(self.keys.iter().flatten().filter(|it| **it != self.goal.old));
         keys.extend(keys.is_empty().then_some(&self.goal.old));
@@ -25,7 +25,7 @@ impl Planner<'_> {
     }
 
     /// A whole network's chains are slow to read, so this is for when nothing more urgent is left.
-    pub async fn former_seats_anywhere(&self) -> Result<Vec<Name>> {
+    pub(crate) async fn former_seats_anywhere(&self) -> Result<Vec<Name>> {
         let all = self.session.client()?.committees(None).await?;
         all_reached(&all.unreachable)?;
         let found = self
@@ -36,7 +36,7 @@ impl Planner<'_> {
     }
 
     /// `live`, if the old key once had a seat there and is not yet revoked. What it signed may be still unpaid.
-    pub async fn former_seat(&self, live: &Arc<Epoch>) -> Result<Option<Arc<Epoch>>> {
+    pub(crate) async fn former_seat(&self, live: &Arc<Epoch>) -> Result<Option<Arc<Epoch>>> {
         let (name, old, mut from) = (live.committee(), &self.goal.old, 1);
         let holds = |epoch: &Epoch| epoch.keys().any(|key| is_same(key, old));
         while from < live.number() && !holds(live) && !self.goal.is_done(live) {
@@ -52,11 +52,11 @@ impl Planner<'_> {
     }
 
     /// Where the key is out already, and what it opened may still lack our rejections.
-    pub async fn left_to_reject(&self) -> Result<Vec<Name>> {
+    pub(crate) async fn left_to_reject(&self) -> Result<Vec<Name>> {
         let seats =
             self.keys.as_ref().map_or(vec![None], |keys| keys.iter().copied().map(Some).collect());
         let mut names = Vec::new();
-        for key in seats.into_iter().filter(|_| self.reject_opened) {
+        for key in seats.into_iter().filter(|_| self.options.reject_opened) {
             let listed = self.session.client()?.committees(key).await?;
             all_reached(&listed.unreachable)?;
             let done = listed.epochs.iter().filter(|it| self.goal.is_done(it));
