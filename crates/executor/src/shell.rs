@@ -529,10 +529,7 @@ async fn persist<T>(
 
 /// A limit that is reached says as little, and passes by itself.
 pub fn is_unanswered(why: &Error) -> bool {
-    matches!(
-        why.downcast_ref(),
-        Some(Failure::Unknown(_) | Failure::Refused(Refusal::LimitReached { .. }))
-    )
+    why.downcast_ref().is_some_and(Failure::is_transient)
 }
 
 fn why_gone(why: &Error) -> Option<GapCause> {

@@ -189,6 +189,11 @@ impl Refusal {
 }
 
 impl Failure {
+    /// Whether waiting may be all that it takes: there was no answer, or a limit was in the way.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unknown(_) | Self::Refused(Refusal::LimitReached { .. }))
+    }
+
     /// What to report for `request` while another copy of it has no answer.
     ///
     /// An open is delayed in the network, its retry is refused as frozen, the committee thaws, and

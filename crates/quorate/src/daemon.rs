@@ -1,14 +1,14 @@
 //! What the commands that run for ever share.
 
 pub mod guard;
-pub mod monitor;
 
+use crate::terminal;
 use anyhow::Result;
+use quorate_daemons::monitor::{Monitored, serve};
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
-
-pub const FIRST_PAUSE: Duration = Duration::from_millis(500);
-pub const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 /// Runs `work` until it ends, or the process is told to stop. SIGHUP does nothing: each new
 /// connection reads the token and the authorities afresh.
@@ -23,7 +23,11 @@ pub async fn until_stopped(work: impl Future<Output = Result<()>>) -> Result<()>
     }
 }
 
-/// Between the tries of something that keeps failing.
-pub fn pauses() -> impl Iterator<Item = Duration> {
-    std::iter::successors(Some(FIRST_PAUSE), |pause| Some(LONGEST_PAUSE.min(*pause * 2)))
+/// Serves its health and metrics, if an address was given.
+pub async fn listen(readings: Arc<impl Monitored>, address: Option<SocketAddr>) -> Result<()> {
+    if let Some(address) = address {
+        let address = serve(readings, address).await?;
+        terminal::note(format!("health and metrics are at http://{address}"));
+    }
+    Ok(())
 }

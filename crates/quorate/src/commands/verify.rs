@@ -60,7 +60,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     let only = latest.filter(|_| seen.len() == 1);
     let json = json!({
         "committees": committees.values().collect::<Vec<_>>(),
-        "decision": only.as_ref().map(decision::to_json),
+        "decision": only.as_ref().map(quorate_daemons::lines::to_json),
         "unproven": unproven,
         "held": held,
     });

@@ -1,7 +1,5 @@
-//! `quorate executor`: the command line of [`quorate_executor`], and the pinned chains that it pays by.
+//! `quorate executor`: the arguments and the exit codes of [`quorate_daemons::executor`].
 
-mod known_states;
-mod monitor;
 mod operator;
 
 use crate::commands::decision;
@@ -10,9 +8,9 @@ use crate::exit::{self, Partly, unverified, usage};
 use crate::session::Session;
 use crate::{daemon, edits, terminal};
 use anyhow::{Error, Result, bail, ensure};
-use monitor::{Monitor, NO_GENESIS};
 use quorate_client::Client;
 use quorate_crypto::BulkVerifier;
+use quorate_daemons::executor::{Left, NO_GENESIS, PinnedExecutor, Setup};
 use quorate_executor::machine::{Census, Rules};
 use quorate_executor::record::{Followed, Obstacle};
 use quorate_executor::store::Location;
@@ -112,23 +110,13 @@ pub async fn run(session: &Session, mut args: Args) -> Result<()> {
 async fn execute(session: &Session, args: Args) -> Result<()> {
     let Args { committee, prefix, trust_prefix, part, from_now, once, allow_gaps, .. } = args;
     let follows = Followed { network: session.cluster()?.network, committee, prefix, part };
-    let (client, monitor) = (session.client()?, Arc::default());
-    let host =
-        Chains { session, client, follows, trust_prefix, has_choice: trust_prefix.into(), monitor };
-    if let Some(committee) = committee {
-        let ask = format!(
-            "nobody has given the genesis of {committee} here; get it from a member, and pass it once with --genesis"
-        );
-        ensure!(session.pins.demanded.is_some() || host.is_chosen(committee)?, usage(ask));
-    }
+
     let rules = match (args.long_lived, args.batches) {
         (false, _) => Rules::per_payment(args.jobs.into()),
         (true, false) => Rules::long_lived(),
         (true, true) => Rules::batches(),
     };
-    if committee.is_none() && !trust_prefix {
-        check_choices(session, follows)?;
-    }
+
     let options = Options {
         follows,
         from_now,
@@ -137,22 +125,19 @@ async fn execute(session: &Session, args: Args) -> Result<()> {
         program: args.program,
         is_long_lived: args.long_lived,
     };
-    let path = args.state.expect("it is required without a subcommand");
-    let (state, is_meant) = (Location::of(&path)?, once && (from_now || args.from_start));
-    if !state.exists() && !is_meant {
-        known_states::check_first(session.home(), &path, follows)?;
-    }
-    let executor = Executor::open(&state, options, daemon::guard::command())?;
-    known_states::note(session.home(), &path, follows)?;
-    if let Some(address) = args.listen {
-        let address = daemon::monitor::serve(host.monitor.clone(), address).await?;
-        terminal::note(format!("health and metrics are at http://{address}"));
-    }
+    let state = args.state.expect("it is required without a subcommand");
+    let setup =
+        Setup { state, trust_prefix, may_follow_another: once && (from_now || args.from_start) };
+    let executor =
+        PinnedExecutor::open(session, options, setup, daemon::guard::command(), &|text| {
+            terminal::note(text)
+        })?;
+    daemon::listen(executor.monitor(), args.listen).await?;
     if !once {
         terminal::never_block_on_notes();
     }
     let stopped = daemon::until_stopped(std::future::pending());
-    let Some(left) = executor.run(&host, stopped).await? else {
+    let Some(Left { census: left, lacks_every_genesis }) = executor.run(stopped).await? else {
         let summary = "it was stopped before it had done all that it could; run it again".into();
         ensure!(!once, Partly { code: exit::PARTLY_DONE, summary });
         return Ok(());
@@ -161,102 +146,10 @@ async fn execute(session: &Session, args: Args) -> Result<()> {
         let committees = count(left.unpinned, "committee");
         terminal::note(format!("left alone: {committees} {}", Obstacle::Unpinned));
     }
-    ensure!(!host.lacks_every_genesis(&left), usage(NO_GENESIS));
+    ensure!(!lacks_every_genesis, usage(NO_GENESIS));
     let summary = "a shard has restarted, and approvals still wait; run it again".into();
     ensure!(left.failing == 0, Partly { code: exit::UNKNOWN, summary });
     let summary = "approvals are held; `quorate executor status` lists them".into();
     ensure!(left.frozen + left.held == 0, Partly { code: exit::HELD, summary });
     Ok(())
-}
-
-/// To leave these committees alone would stop their payments, with nothing to show for it but a note.
-fn check_choices(session: &Session, follows: Followed) -> Result<()> {
-    let doubted = session.pins.doubted(follows.network, |it| follows.selection().covers(it));
-    let names = Vec::from_iter(doubted.iter().map(Name::as_str)).join(" ");
-    let ask = format!(
-        "the pins of an earlier release do not prove that you chose a committee. Get each genesis from a member and run \
-         `quorate committee show NAME --genesis HASH`, or else `quorate committee forget NAME`, for: {names}"
-    );
-    ensure!(doubted.is_empty(), usage(ask));
-    Ok(())
-}
-
-struct Chains<'a> {
-    session: &'a Session,
-    client: &'a Client,
-    follows: Followed,
-    trust_prefix: bool,
-    /// It has been seen to have a committee to act for.
-    has_choice: Cell<bool>,
-    monitor: Arc<Monitor>,
-}
-
-impl Chains<'_> {
-    /// Anyone may be able to found a committee, so one that is left alone is no trouble by itself.
-    fn lacks_every_genesis(&self, census: &Census) -> bool {
-        let Self { session, follows, has_choice, .. } = self;
-        let covers = |it: &Name| follows.selection().covers(it);
-        census.unpinned > 0 && {
-            has_choice.set(has_choice.get() || session.pins.has_choice(follows.network, covers));
-            !has_choice.get()
-        }
-    }
-}
-
-impl Host for Chains<'_> {
-    fn client(&self) -> &Client {
-        self.client
-    }
-
-    fn verifier(&self) -> Arc<BulkVerifier> {
-        self.session.share_verifier(|| BulkVerifier::default().growing()).clone()
-    }
-
-    fn is_chosen(&self, committee: Name) -> Result<bool> {
-        Ok(self.trust_prefix
-            || self.session.pins.is_chosen(self.client.trust().network, committee)?)
-    }
-
-    fn pinned(&self, committee: Name) -> Result<Option<Arc<Epoch>>> {
-        let pin = self.session.pins.get(self.client.trust().network, committee)?;
-        Ok(pin.and_then(|it| it.verified))
-    }
-
-    async fn live(&self, committee: Name) -> Result<CommitteeView> {
-        self.session.live(committee).await
-    }
-
-    async fn ancestors(&self, child: Arc<Epoch>, number: EpochNumber) -> Result<Vec<Arc<Epoch>>> {
-        self.session.ancestors(child, number).await
-    }
-
-    async fn activated_ms(&self, epoch: &Epoch) -> Result<Millis> {
-        let (committee, from) = (epoch.committee(), epoch.number());
-        let request = Request::Chain { committee, from, limit: 1, times: true };
-        let Reply::Chain(page) = self.client.call(request).await.answer? else {
-            bail!("the answer is of the wrong kind")
-        };
-        let link = page.links.first().filter(|it| **it.epoch() == *epoch);
-        Ok(*bounds(link.ok_or_else(|| unverified("the chain has another epoch in its place"))?)
-            .start())
-    }
-
-    fn describe(certificate: &Certificate) -> serde_json::Value {
-        decision::without_votes(certificate)
-    }
-
-    fn unproven(why: ProofError) -> Error {
-        proof_error(why)
-    }
-
-    fn note(&self, text: &str) {
-        terminal::note(text);
-    }
-
-    fn report(&self, progress: Progress) {
-        if let Progress::Counted(census) = &progress {
-            self.monitor.set_lacks_every_genesis(self.lacks_every_genesis(census));
-        }
-        self.monitor.record(progress);
-    }
 }

@@ -8,19 +8,19 @@ use crate::{edits, terminal};
 use anyhow::{Result, ensure};
 use quorate_client::guards::Hindsight;
 use quorate_client::now_ms;
+use quorate_daemons::executor::Operator;
 use quorate_executor::Past;
 use quorate_executor::machine::Stay;
 use quorate_executor::record::{Approval, Obstacle, Order, Record, Ruling};
 use quorate_executor::store::{Location, Overview};
-use quorate_protocol::{Failure, Id, Name, Refusal, Subject};
+use quorate_protocol::proof::Certificate;
+use quorate_protocol::{Epoch, Failure, Id, Name, Refusal, Subject};
 use quorate_session::verified::IdPrefix;
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
-
-/// How long a skip waits for the executor to end a payment that has started.
-const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -108,45 +108,8 @@ fn status(session: &Session, path: &Path) -> Result<()> {
 }
 
 impl Choice {
-    /// The state is asked first, since the service may have lost what the executor still holds. An opener
-    /// can make two ids with the digits that are shown, so those must fit nothing else in the history.
-    async fn ids(&self, session: &Session, overview: &Overview) -> Result<Vec<Id>> {
-        let network = session.cluster()?.network;
-        let follows = overview.follows.filter(|it| it.network == network);
-        let follows = follows.ok_or_else(|| usage("that state file is of another network"))?;
-        let (committee, own) = (self.committee, overview.committees.get(&self.committee));
-        let held = Vec::from_iter(own.iter().flat_map(|it| &it.held).map(|(it, _)| it.id));
-        let Some((prefix, _)) = &self.id else {
-            ensure!(!held.is_empty(), usage(format!("no approval of {committee} is held")));
-            return Ok(held);
-        };
-        let known = held.into_iter().chain(own.iter().flat_map(|it| &it.waiting).map(|it| it.id));
-        match Vec::from_iter(known.filter(|id| prefix.starts(*id)))[..] {
-            [id] => {
-                let whole = || format!("to mean the one in this state, give its whole id, {id}");
-                match session.resolve_among(committee, Subject::Decision, prefix, true).await {
-                    Ok(found) if found != id => {
-                        Err(usage(format!("another id starts so too; {}", whole())))
-                    }
-                    Err(why) if !is_absent(&why) => Err(why.context(whole())),
-                    _ => Ok(vec![id]),
-                }
-            }
-            _ => {
-                // A wrong state or a mistyped id must not look like a payment that was stopped.
-                let shard = committee.shard(session.client()?.network().await?.shards.len() as u32);
-                let other = format!(
-                    "that state's executor does not pay for {committee}, of shard {shard}; see its --committee, --prefix and --part"
-                );
-                ensure!(
-                    follows.selection().covers(&committee) && follows.takes(shard),
-                    usage(other)
-                );
-                let id = session.resolve_among(committee, Subject::Decision, prefix, true).await?;
-                session.client()?.decision(committee, id).await?;
-                Ok(vec![id])
-            }
-        }
+    async fn ids(&self, operator: &Operator<'_>) -> Result<Vec<Id>> {
+        operator.resolve(self.committee, self.id.as_ref().map(|(prefix, _)| prefix)).await
     }
 
     fn confirm(&self, session: &Session, verb: &str, approvals: usize) -> Result<()> {
@@ -154,27 +117,21 @@ impl Choice {
     }
 
     /// Returns once the order is stored, and a skipped payment no longer runs.
-    fn order(&self, session: &Session, state: &Location, orders: &[Order]) -> Result<()> {
+    fn order(&self, session: &Session, operator: &Operator<'_>, orders: &[Order]) -> Result<()> {
         let (ids, ruling) = (Vec::from_iter(orders.iter().map(|it| it.id)), orders[0].ruling);
         let committee = self.committee;
         let done = if ruling == Ruling::Skipped { "skipped" } else { "released" };
-        let (mut store, began) = (state.open()?, Instant::now());
-        let found = store.order(orders)?;
-        let has_started = |found: &[Approval]| found.iter().any(|it| it.may_have_started);
-        if found.len() < ids.len() {
+        let stored = operator.order(orders)?;
+        if !stored.all_wait {
             terminal::note(
                 "WARNING: it does not wait in this executor: it is yet to come, or WAS ALREADY PAID",
             );
         }
-        if ruling == Ruling::Skipped && has_started(&found) {
+        if stored.may_be_paid {
             terminal::note(
                 "WARNING: the program may have been given it, so it MAY ALREADY BE PAID",
             );
-            while has_started(&store.find(orders)?) && state.try_lock()?.is_none() {
-                let late = "the skip is stored, but the executor has yet to end that payment";
-                ensure!(began.elapsed() < PATIENCE, Stop::Undecided(late.into()));
-                std::thread::sleep(Duration::from_millis(20));
-            }
+            stored.await_payments()?;
         }
         session.print(&json!({"committee": committee, done: ids}), || {
             ids.iter()
@@ -184,74 +141,42 @@ impl Choice {
     }
 }
 
-fn is_absent(why: &anyhow::Error) -> bool {
-    use Refusal::{Interrupted, NoSuchCommittee, NoSuchItem, PastRetention};
-    matches!(
-        why.downcast_ref(),
-        Some(Failure::Refused(Interrupted | NoSuchCommittee | NoSuchItem | PastRetention))
-    )
-}
-
 async fn release(session: &Session, choice: Choice) -> Result<()> {
-    let state = Location::of(&choice.which.state)?;
-    let overview = Overview::of(&state)?;
-    let ids = choice.ids(session, &overview).await?;
-    let committee = choice.committee;
-    let live = session.live(committee).await?.epoch;
-    let (ruling, at_ms) = (Ruling::ReleasedIn(live.number()), session.shard_time(committee).await?);
-    let held = overview.committees.get(&committee).into_iter().flat_map(|it| &it.held);
-    let held = BTreeMap::from_iter(held.map(|(it, hold)| (it.id, hold)));
-    let (mut orders, mut past) = (Vec::new(), Past(vec![live.clone()]));
-    for id in ids {
-        ensure!(!overview.skips(id), usage(format!("{id} has been skipped, and that is final")));
-        let certificate = session.decision(committee, id).await?;
-        terminal::note(decision::show(&certificate, &Hindsight::of(&certificate, live.clone())));
-        let excused = Some(Vec::from_iter(certificate.revoked_keys(&live)));
-        let (oldest, captured) = (past.oldest().clone(), certificate.epoch.number());
-        past.0.extend(session.ancestors(oldest, captured).await?);
-        let answered = Some(past.grounds_for_holding(&certificate));
-        let order = Order { committee, id, ruling, at_ms, excused, answered };
-        orders.push(held.get(&id).into_iter().fold(order, |order, hold| order.answering(hold)));
-    }
+    let operator = Operator::open(session, &choice.which.state)?;
+    let ids = choice.ids(&operator).await?;
+    let show = |it: &Certificate, live: &Arc<Epoch>| {
+        terminal::note(decision::show(it, &Hindsight::of(it, live.clone())))
+    };
+    let orders = operator.draft_releases(choice.committee, ids, show).await?;
     choice.confirm(session, "Release", orders.len())?;
-    choice.order(session, &state, &orders)
+    choice.order(session, &operator, &orders)
 }
 
 async fn skip(session: &Session, choice: Choice) -> Result<()> {
-    let state = Location::of(&choice.which.state)?;
-    let overview = Overview::of(&state)?;
+    let operator = Operator::open(session, &choice.which.state)?;
     let confirm = |approvals| choice.confirm(session, "Skip for good", approvals);
     // To search a long history takes longer than a payment.
     let stay = match &choice.id {
         Some((_, digits)) if digits.parse::<Id>().is_err() => {
             confirm(1)?;
-            let stay = state.stay(&Stay { committee: choice.committee, digits: digits.clone() });
+            let stay = operator.stay(choice.committee, digits);
             Some(stay.inspect_err(|why| {
                 terminal::note(format!("{why:#}; it may be paid during the search"))
             }))
         }
         _ => None,
     };
-    let ids = choice.ids(session, &overview).await?;
+    let ids = choice.ids(&operator).await?;
     if stay.is_none() {
         confirm(ids.len())?;
     }
-    let (committee, ruling, at_ms) = (choice.committee, Ruling::Skipped, now_ms());
-    let order = |id| Order { committee, id, ruling, at_ms, excused: None, answered: None };
-    choice.order(session, &state, &Vec::from_iter(ids.into_iter().map(order)))
+    choice.order(session, &operator, &Operator::draft_skips(choice.committee, ids))
 }
 
 fn rescope(session: &Session, path: &Path) -> Result<()> {
-    let state = Location::of(path)?;
-    let (mut store, _lock, mut changes) = (state.open()?, state.lock()?, Vec::new());
-    session.confirm("Pass over whatever the old scope hid, and the new one hides?")?;
-    store.read(|record| {
-        if let Record::Bookmark(shard, bookmark) = record {
-            let record = Record::Bookmark(shard, bookmark.unnamed().starting_here().into());
-            changes.push((record.key(), Some(record)));
-        }
+    Operator::rescope(path, || {
+        session.confirm("Pass over whatever the old scope hid, and the new one hides?")
     })?;
-    store.save(changes)?;
     session.print(&json!({"state": path}), || {
         format!("{} now suits any scope, until its next run", path.display())
     })

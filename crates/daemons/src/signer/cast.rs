@@ -1,6 +1,6 @@
 //! Signs a vote and sends it. Nothing waits between an approval and the last look at its committee.
 
-use super::{Daemon, Verdict};
+use super::{Case, Daemon, Policy, Verdict};
 use anyhow::Result;
 use quorate_protocol::{Choice, Epoch, Failure, Open, Refusal, Request, Subject, Vote};
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 /// After so many refusals by a limit, the failure is logged and the decision is judged anew.
 const MOST_REFUSALS: usize = 16;
 
-impl Daemon<'_> {
+impl<P: Policy> Daemon<'_, P> {
     /// `None` if `live`, which an approval rests on, has been replaced by the time that it could be sent.
     pub(super) async fn cast(
         &self,

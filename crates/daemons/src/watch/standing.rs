@@ -3,7 +3,8 @@
 //! The history from which a watch catches up holds no reports. So a watch that is new, or has lost its
 //! cursor, reads those that stand. It does so beside its events, which must not wait for thousands of reads.
 
-use crate::{daemon, terminal};
+use super::Audience;
+use crate::retry;
 use anyhow::{Result, ensure};
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, StreamExt, stream};
@@ -16,9 +17,12 @@ use std::time::Duration;
 
 const FAN_OUT: usize = 4;
 
+/// What a watch follows.
 #[derive(Clone, Copy)]
 pub enum Watched {
+    /// One committee.
     Committee(Name),
+    /// Every committee in which this key has a say.
     Key(PublicKey),
 }
 
@@ -61,15 +65,15 @@ impl Standing {
     }
 
     /// What one try has found. Dropping the future loses nothing.
-    pub async fn next(&mut self) -> Vec<Event> {
+    pub async fn next(&mut self, audience: &dyn Audience) -> Vec<Event> {
         let Some(search) = &mut self.search else { return std::future::pending().await };
         let Found { events, left } = search.await;
-        let pause = (self.pause * 2).clamp(daemon::FIRST_PAUSE, daemon::LONGEST_PAUSE);
+        let pause = (self.pause * 2).clamp(retry::FIRST_PAUSE, retry::LONGEST_PAUSE);
         match left {
             Ok(left) if left.is_empty() => self.search = None,
             Ok(left) => self.search_after(pause, Some(left)),
             Err(why) => {
-                terminal::note(format!("still looking for reports of stolen keys: {why:#}"));
+                audience.note(&format!("still looking for reports of stolen keys: {why:#}"));
                 self.search_after(pause, None);
             }
         }

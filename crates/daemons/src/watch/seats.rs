@@ -2,7 +2,7 @@
 //!
 //! A seat takes the key's consent. An invitation takes none, so a stranger can raise any number.
 
-use crate::daemon;
+use crate::retry;
 use futures_util::{StreamExt, stream};
 use quorate_client::Client;
 use quorate_crypto::PublicKey;
@@ -101,7 +101,7 @@ impl Seats {
 
 /// Goes on until every shard has answered, or the watch has ended.
 async fn list(client: Client, key: PublicKey, seats: watch::Sender<Option<BTreeSet<Name>>>) {
-    for pause in daemon::pauses().take_while(|_| !seats.is_closed()) {
+    for pause in retry::pauses().take_while(|_| !seats.is_closed()) {
         if let Ok(found) = client.committees(Some(key)).await {
             let names = found.epochs.iter().map(|it| it.committee());
             seats.send_modify(|all| all.get_or_insert_default().extend(names));

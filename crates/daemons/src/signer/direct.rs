@@ -2,15 +2,14 @@
 //!
 //! That is enough only while its captured epoch is the live one, since then no key in it is retired.
 
-use super::{Daemon, Verdict};
-use crate::commands::decision;
-use crate::exit::unverified;
+use super::{Case, Daemon, Policy, Verdict};
 use anyhow::{Result, ensure};
 use quorate_client::guards::check_open;
 use quorate_protocol::stream::Invitation;
+use quorate_session::error::unverified;
 use std::sync::Arc;
 
-impl Daemon<'_> {
+impl<P: Policy> Daemon<'_, P> {
     /// By the newest that the inbox has told, which is good enough for a policy but not for a key.
     fn seems_live(&self, invitation: &Invitation) -> bool {
         self.live.borrow().get(&invitation.open.body.committee) == Some(&invitation.epoch)
@@ -36,7 +35,7 @@ impl Daemon<'_> {
         let judgment = tokio::spawn(async move {
             ensure!(asked.open.body.id() == id, unverified("the inbox shows another id"));
             check_open(&asked.open, &epoch, &verifier).map_err(unverified)?;
-            policy.ask(id, &decision::invitation_json(&asked, &epoch)).await
+            policy.ask(Case::Invited { invitation: &asked, captured: &epoch }).await
         });
         let Some(choice) = judgment.await?? else { return Ok(Some(Verdict::Abstained)) };
         let live = self.live_for(committee, choice).await?;

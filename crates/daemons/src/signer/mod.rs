@@ -1,4 +1,4 @@
-//! `quorate signer`: follows one key's inbox and votes on each decision as a policy program says.
+//! Follows one key's inbox, and votes on each decision as a [`Policy`] says.
 //!
 //! It keeps nothing on disk, because the service already knows what this key has yet to vote on.
 //! Its inbox begins with that whenever it connects. Seeing a decision twice is harmless: votes are
@@ -14,21 +14,20 @@ mod epochs;
 mod fresh;
 mod monitor;
 mod policy;
+mod program;
 
-use super::decision;
-use crate::daemon::{self, FIRST_PAUSE, LONGEST_PAUSE, pauses};
-use crate::describe::{self, short};
-use crate::exit::{self, usage};
-use crate::session::Session;
-use crate::{edits, terminal};
-use anyhow::{Context, Result};
+pub use policy::{Case, Policy};
+pub use program::{Program, ProgramPolicy};
+
+use crate::monitor::Monitored;
+use crate::retry::{FIRST_PAUSE, LONGEST_PAUSE, pauses};
+use anyhow::{Context, Result, ensure};
 use epochs::Epochs;
 use fresh::FreshEpochs;
 use futures_util::future::{self, LocalBoxFuture};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use monitor::Monitor;
-use policy::Policy;
 use quorate_client::guards::Hindsight;
 use quorate_client::now_ms;
 use quorate_crypto::BulkVerifier;
@@ -37,8 +36,8 @@ use quorate_programs::Guard;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::stream::{Invitation, Notice};
 use quorate_protocol::{Choice, Epoch, EpochNumber, Failure, Id, Name, Refusal, ShardId, Topic};
-use quorate_session::IN_FLIGHT;
-use quorate_session::error::all_reached;
+use quorate_session::error::{all_reached, is_unknown, usage};
+use quorate_session::{IN_FLIGHT, Session};
 use serde_json::json;
 use std::cell::RefCell;
 use std::collections::{HashMap, HashSet};
@@ -58,28 +57,33 @@ const DIRECT_PER_COMMITTEE: usize = 256;
 /// A decision that must wait for its committee's turn keeps no larger payload, but reads it again.
 const KEPT_PAYLOAD_BYTES: usize = 2048;
 
-#[derive(clap::Args)]
-pub struct Args {
-    /// Vote only in this committee; may be repeated [default: all]
-    #[arg(long = "committee", value_name = "NAME", value_parser = edits::name)]
-    committees: Vec<Name>,
-    /// Policy programs run at once, and signatures made at once
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
-    jobs: u16,
-    /// Judge what is waiting now, and exit
-    #[arg(long)]
-    once: bool,
-    /// Approve as the policy says even if a key that opened or approved has since left, unless it was revoked
-    // It saves sending a departed member's open decisions to people. It is off because a policy that
-    // trusts names would finish a thief's decision after a key was replaced and not revoked. Turn it on
-    // if the policy ignores who signed, or reads `opener_retired`. See `journal/clients/what-a-signer-sees.md`.
-    #[arg(long)]
-    trust_policy: bool,
-    /// Serve /healthz and /metrics here, such as 127.0.0.1:9400
-    #[arg(long, value_name = "ADDRESS", conflicts_with = "once")]
-    listen: Option<SocketAddr>,
-    #[command(flatten)]
-    policy: policy::Args,
+/// How a signer works.
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// It votes only in these, or in all if there are none.
+    pub committees: Vec<Name>,
+    /// Questions that are with the policy at once, and signatures that are made at once.
+    pub jobs: u16,
+    /// Approve as the policy says even if a key that opened or approved has since left, unless it was revoked.
+    ///
+    /// It saves sending a departed member's decisions to people. It is off because a policy that trusts
+    /// names would finish a thief's decision. Turn it on if the policy ignores who signed.
+    /// See `journal/clients/what-a-signer-sees.md`.
+    pub trust_policy: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { committees: Vec::new(), jobs: 8, trust_policy: false }
+    }
+}
+
+/// Is told what a signer does.
+pub trait Log {
+    /// One try at a decision has ended. If this fails, so does the try.
+    fn judged(&self, committee: Name, id: Id, result: &Result<Verdict>) -> Result<()>;
+    /// A line for its operator, such as that the cluster does not answer.
+    fn note(&self, text: &str);
 }
 
 struct Found {
@@ -93,22 +97,29 @@ struct Found {
 /// since a thief may have left any number of them.
 type Hold = (Name, EpochNumber);
 
-enum Verdict {
+/// What a signer did with a decision.
+pub enum Verdict {
     /// It has ended, or has this key's vote.
     Needless,
+    /// The policy gave no choice.
     Abstained,
+    /// This vote was counted.
     Voted(Choice),
     /// The policy would approve. Another epoch may end the doubts.
     HeldBack {
+        /// For people.
         doubts: Vec<String>,
+        /// The epoch that they rest on.
         live: EpochNumber,
     },
 }
 
-struct Daemon<'a> {
+/// A signer that has yet to run.
+pub struct Daemon<'a, P> {
+    log: &'a dyn Log,
     session: &'a Session,
     signer: Arc<dyn Signer>,
-    args: Args,
+    options: Options,
     /// Decisions being fetched, judged or voted on.
     active: Semaphore,
     /// Of those, the ones with the policy or the key.
@@ -118,7 +129,7 @@ struct Daemon<'a> {
     single_file: Mutex<()>,
     /// Each committee's places in the queues for those, so that committees take turns.
     places: RefCell<HashMap<Name, Rc<Semaphore>>>,
-    policy: Arc<Policy>,
+    policy: Arc<P>,
     epochs: Epochs<'a>,
     fresh: FreshEpochs,
     verifier: Arc<BulkVerifier>,
@@ -127,49 +138,46 @@ struct Daemon<'a> {
     monitor: Arc<Monitor>,
 }
 
-pub async fn run(session: &Session, args: Args) -> Result<()> {
-    daemon::guard::over(async |guard| vote(session, args, guard).await).await
-}
-
-async fn vote(session: &Session, args: Args, guard: Guard) -> Result<()> {
-    let [signer] = session.signers()? else { return Err(usage("a signer takes one --key")) };
-    let jobs = Semaphore::new(args.jobs.into());
-    let active = Semaphore::new(IN_FLIGHT.max(args.jobs.into()));
-    let daemon = Daemon {
-        session,
-        signer: signer.clone(),
-        policy: Policy::start(args.policy.clone(), guard)?.into(),
-        args,
-        active,
-        jobs,
-        direct: Semaphore::new(MOST_DIRECT),
-        single_file: Mutex::default(),
-        places: RefCell::default(),
-        epochs: Epochs::new(session),
-        fresh: FreshEpochs::default(),
-        verifier: Arc::default(),
-        live: RefCell::default(),
-        monitor: Arc::default(),
-    };
-    if daemon.args.once {
-        return daemon.run_once().await;
+impl<'a, P: Policy> Daemon<'a, P> {
+    /// The session must have exactly one key.
+    pub fn new(
+        session: &'a Session,
+        policy: P,
+        options: Options,
+        log: &'a dyn Log,
+    ) -> Result<Self> {
+        let [signer] = session.signers()? else { return Err(usage("a signer takes one --key")) };
+        ensure!(options.jobs > 0, usage("a signer needs at least one job"));
+        Ok(Self {
+            session,
+            log,
+            signer: signer.clone(),
+            policy: policy.into(),
+            active: Semaphore::new(IN_FLIGHT.max(options.jobs.into())),
+            jobs: Semaphore::new(options.jobs.into()),
+            options,
+            direct: Semaphore::new(MOST_DIRECT),
+            single_file: Mutex::default(),
+            places: RefCell::default(),
+            epochs: Epochs::new(session),
+            fresh: FreshEpochs::default(),
+            verifier: Arc::default(),
+            live: RefCell::default(),
+            monitor: Arc::default(),
+        })
     }
-    terminal::never_block_on_notes();
-    if let Some(address) = daemon.args.listen {
-        terminal::note(format!(
-            "health and metrics are at http://{}",
-            daemon.monitor.serve(address).await?
-        ));
-    }
-    daemon::until_stopped(daemon.run_for_ever()).await
-}
 
-impl Daemon<'_> {
+    /// Its health and metrics, to be [served](crate::monitor::serve).
+    pub fn monitor(&self) -> Arc<impl Monitored + use<P>> {
+        self.monitor.clone()
+    }
+
     fn covers(&self, committee: Name) -> bool {
-        self.args.committees.is_empty() || self.args.committees.contains(&committee)
+        self.options.committees.is_empty() || self.options.committees.contains(&committee)
     }
 
-    async fn run_once(&self) -> Result<()> {
+    /// Tries once at each decision that waits now. It fails if a shard did not say what waits.
+    pub async fn run_once(&self) -> Result<Vec<Result<Verdict>>> {
         let inbox = self.session.client()?.inbox(self.signer.public_key()).await?;
         let found = inbox.decisions.iter().filter(|view| self.covers(view.committee));
         let results = future::join_all(found.map(async |view| {
@@ -178,22 +186,22 @@ impl Daemon<'_> {
         }))
         .await;
         all_reached(&inbox.unreachable)?;
-        let acted = |result: &&Result<Verdict>| matches!(result, Ok(Verdict::Voted(_)) | Err(_));
-        exit::conclude(results.iter().filter(acted).map(exit::code_of))
+        Ok(results)
     }
 
-    async fn run_for_ever(&self) -> Result<()> {
+    /// Returns only if the service turns it away. To stop it, drop the future.
+    pub async fn run_for_ever(&self) -> Result<()> {
         let client = self.session.client()?;
         let shards = loop {
             match client.network().await {
-                Err(
-                    why @ (Failure::Unknown(_) | Failure::Refused(Refusal::LimitReached { .. })),
-                ) => terminal::note(format!("waiting for the cluster: {why}")),
+                Err(why) if why.is_transient() => {
+                    self.log.note(&format!("waiting for the cluster: {why}"))
+                }
                 network => break network?.shards.len() as ShardId,
             }
             sleep(FIRST_PAUSE).await;
         };
-        terminal::note(format!("following the inbox of {}", self.signer.public_key()));
+        self.log.note(&format!("following the inbox of {}", self.signer.public_key()));
         let (sender, mut found) = mpsc::channel(1024);
         let (told, mut rotated) = mpsc::unbounded_channel();
         let mut follower = Box::pin(self.follow(shards, sender.clone(), told));
@@ -235,16 +243,14 @@ impl Daemon<'_> {
         found: mpsc::Sender<Found>,
         rotated: mpsc::UnboundedSender<Name>,
     ) -> Result<()> {
-        let followed = self.args.committees.iter().map(|name| name.shard(shards)).collect();
+        let followed = self.options.committees.iter().map(|name| name.shard(shards)).collect();
         let inbox = self.session.client()?.follow_inbox(&[self.signer.public_key()]);
         let (mut inbox, monitor) = (inbox.on_shards(followed), &self.monitor);
         let mut complaints = HashSet::new();
         loop {
             let notices = match inbox.next().await {
-                Err(
-                    why @ (Failure::Unknown(_) | Failure::Refused(Refusal::LimitReached { .. })),
-                ) => {
-                    terminal::note(format!("waiting for the cluster: {why}"));
+                Err(why) if why.is_transient() => {
+                    self.log.note(&format!("waiting for the cluster: {why}"));
                     continue;
                 }
                 notices => notices?,
@@ -256,7 +262,7 @@ impl Daemon<'_> {
                     && let Some(why) = inbox.last_break()
                     && complaints.insert(why.to_string())
                 {
-                    terminal::note(format!("its inbox ended before it had caught up: {why}"));
+                    self.log.note(&format!("its inbox ended before it had caught up: {why}"));
                 }
                 self.live.take();
             }
@@ -264,7 +270,7 @@ impl Daemon<'_> {
                 match notice {
                     Notice::Decision(invitation) if self.covers(invitation.open.body.committee) => {
                         let (committee, id) = (invitation.open.body.committee, invitation.id);
-                        let invitation = self.args.policy.long_lived.then_some(invitation);
+                        let invitation = self.policy.takes_invitations().then_some(invitation);
                         found.send(Found { committee, id, invitation }).await?;
                     }
                     Notice::Epoch(epoch) => {
@@ -279,13 +285,13 @@ impl Daemon<'_> {
                     Notice::CaughtUp {} => {
                         monitor.is_caught_up.store(true, Relaxed);
                         if !std::mem::take(&mut complaints).is_empty() {
-                            terminal::note("its inbox has caught up");
+                            self.log.note("its inbox has caught up");
                         }
                     }
                     Notice::Unrecognized { committee: Some(committee) } => {
                         // It may have been an epoch, so each decision is read before the policy sees it.
                         self.live.borrow_mut().remove(&committee);
-                        terminal::note(format!(
+                        self.log.note(&format!(
                             "{committee}: a notice needs a newer release of quorate"
                         ));
                     }
@@ -318,9 +324,12 @@ impl Daemon<'_> {
     }
 
     fn places_of(&self, committee: Name) -> Rc<Semaphore> {
-        let Args { policy, jobs, .. } = &self.args;
         // Twice the jobs keeps them busy while other decisions are read or voted on.
-        let count = if policy.long_lived { DIRECT_PER_COMMITTEE } else { 2 * usize::from(*jobs) };
+        let count = if self.policy.takes_invitations() {
+            DIRECT_PER_COMMITTEE
+        } else {
+            2 * usize::from(self.options.jobs)
+        };
         let mut places = self.places.borrow_mut();
         places.entry(committee).or_insert_with(|| Semaphore::new(count).into()).clone()
     }
@@ -338,7 +347,7 @@ impl Daemon<'_> {
     /// Hands on the committee's open decisions that lack this key's vote.
     async fn find_again(&self, committee: Name, found: &mpsc::Sender<Found>) {
         let list = async || Ok(self.session.client()?.pending(Topic::Committee(committee)).await?);
-        let (key, open) = (self.signer.public_key(), persist(list).await);
+        let (key, open) = (self.signer.public_key(), persist(self.log, list).await);
         for view in open.iter().flat_map(|it| &it.decisions) {
             if view.votes.iter().all(|cast| cast.key != key) {
                 _ = found.send(Found { committee, id: view.id, invitation: None }).await;
@@ -352,7 +361,7 @@ impl Daemon<'_> {
             let _active = self.active.acquire().await?;
             self.read_live(committee).await
         };
-        persist(read).await;
+        persist(self.log, read).await;
     }
 
     async fn judge_and_log(&self, found @ &Found { committee, id, .. }: &Found) -> Result<Verdict> {
@@ -366,29 +375,7 @@ impl Daemon<'_> {
         };
         counter.inspect(|count| _ = count.fetch_add(1, Relaxed));
         self.monitor.is_failing.store(result.is_err(), Relaxed);
-        let mut json = json!({"time_ms": now_ms(), "committee": committee, "id": id});
-        let mut act = |action: &str| {
-            json["action"] = action.into();
-            action.to_string()
-        };
-        let text = match &result {
-            Ok(Verdict::Needless) => return result,
-            Ok(Verdict::Abstained) => act("abstain"),
-            Ok(Verdict::Voted(choice)) => act(describe::verb(*choice)),
-            Ok(Verdict::HeldBack { doubts, .. }) => {
-                let text = format!("{}: {}", act("abstain"), doubts.join("; "));
-                json["warnings"] = json!(doubts);
-                text
-            }
-            Err(why) => {
-                json["failure"] = exit::to_json(why);
-                let unknown = exit::code(why) == exit::UNKNOWN;
-                format!("{}: {why:#}", if unknown { "no answer" } else { "no vote" })
-            }
-        };
-        self.session.print(&json, || {
-            format!("{} {committee} {} {text}", describe::time(now_ms()), short(id))
-        })?;
+        self.log.judged(committee, id, &result)?;
         result
     }
 
@@ -418,9 +405,9 @@ impl Daemon<'_> {
             return Ok(Some(Verdict::Needless));
         }
         let shown = Hindsight::of(&certificate, self.read_live(committee).await?);
-        let input = decision::with_hindsight(&certificate, &shown.live);
+        let case = Case::Read { certificate: &certificate, live: &shown.live };
         let job = self.jobs.acquire().await?;
-        let Some(choice) = self.policy.ask(id, &input).await? else {
+        let Some(choice) = self.policy.ask(case).await? else {
             return Ok(Some(Verdict::Abstained));
         };
         drop(job);
@@ -430,7 +417,7 @@ impl Daemon<'_> {
             // Others may have approved it while the policy ran.
             let now = Hindsight::of(&self.session.decision(committee, id).await?, live.clone());
             let objection = now.objection(captured, opener, &key);
-            if let Some(it) = objection.filter(|it| it.is_incident || !self.args.trust_policy) {
+            if let Some(it) = objection.filter(|it| it.is_incident || !self.options.trust_policy) {
                 return Ok(Some(Verdict::HeldBack { doubts: it.doubts, live: it.live }));
             }
             if now.doubts(captured, opener) != shown.doubts(captured, opener) {
@@ -451,16 +438,13 @@ impl Daemon<'_> {
 }
 
 /// Tries for as long as there is no answer, or a limit is in the way.
-async fn persist<T>(attempt: impl AsyncFn() -> Result<T>) -> Option<T> {
+async fn persist<T>(log: &dyn Log, attempt: impl AsyncFn() -> Result<T>) -> Option<T> {
     for pause in pauses() {
         match attempt().await {
-            Err(why)
-                if exit::code(&why) == exit::UNKNOWN
-                    || refusal(&why).is_some() && !is_final(&why) =>
-            {
+            Err(why) if is_unknown(&why) || refusal(&why).is_some() && !is_final(&why) => {
                 sleep(pause).await
             }
-            result => return result.map_err(|why| terminal::note(format!("{why:#}"))).ok(),
+            result => return result.map_err(|why| log.note(&format!("{why:#}"))).ok(),
         }
     }
     None
@@ -479,6 +463,5 @@ fn is_turned_away(error: &anyhow::Error) -> bool {
 }
 
 fn is_final(error: &anyhow::Error) -> bool {
-    refusal(error).is_some_and(|why| !matches!(why, Refusal::LimitReached { .. }))
-        && !is_turned_away(error)
+    error.downcast_ref().is_some_and(|why: &Failure| !why.is_transient()) && !is_turned_away(error)
 }

@@ -1,6 +1,6 @@
 //! The executor's health and metrics.
 
-use crate::daemon::monitor::{Monitored, Sample};
+use crate::monitor::{Monitored, Sample};
 use quorate_executor::{Progress, machine::Census};
 use quorate_protocol::{Millis, ShardId};
 use std::collections::HashMap;
@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 /// A quiet shard answers every 20 s.
 const STALE: Duration = Duration::from_secs(30);
 const SLOW_PROGRAM: Millis = 60_000;
+/// What an executor that [lacks every genesis](super::Left::lacks_every_genesis) says of its health.
 pub const NO_GENESIS: &str = "approvals wait, and it has the genesis of no committee, so it pays nothing; \
     get each from a member, and run `quorate committee show NAME --genesis HASH`";
 

@@ -1,9 +1,12 @@
 //! Verified epochs in memory, for a command that meets thousands of decisions a second.
 
-use crate::session::Session;
 use anyhow::Result;
 use quorate_protocol::{Epoch, EpochNumber, Name};
-use std::{cell::RefCell, collections::HashMap, rc::Rc, sync::Arc};
+use quorate_session::Session;
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::rc::Rc;
+use std::sync::Arc;
 use tokio::sync::{OnceCell, Semaphore};
 
 /// Past this, they are all forgotten and read again as they are needed.

@@ -1,26 +1,30 @@
 //! Verifies and pins the epochs that a watch is told, so that this machine refuses an older chain.
 
-use crate::session::Session;
-use crate::{daemon, terminal};
+use super::Audience;
+use crate::retry;
 use futures_util::future::LocalBoxFuture;
-use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use quorate_pins::Distrust;
 use quorate_protocol::{Failure, Name, Refusal};
-use std::collections::{BTreeMap, btree_map::Entry};
+use quorate_session::Session;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 /// A committee whose chain does not verify, and why.
 pub type Contradiction = (Name, String);
 
 pub struct Pinner<'a> {
     session: &'a Session,
+    audience: &'a dyn Audience,
     /// Those that are being read, and whether an epoch was told since that read began.
     due: BTreeMap<Name, bool>,
     reads: FuturesUnordered<LocalBoxFuture<'a, (Name, Option<String>)>>,
 }
 
 impl<'a> Pinner<'a> {
-    pub fn new(session: &'a Session) -> Self {
-        Self { session, due: BTreeMap::new(), reads: FuturesUnordered::new() }
+    pub fn new(session: &'a Session, audience: &'a dyn Audience) -> Self {
+        Self { session, audience, due: BTreeMap::new(), reads: FuturesUnordered::new() }
     }
 
     pub fn due(&self) -> Vec<Name> {
@@ -37,7 +41,9 @@ impl<'a> Pinner<'a> {
             Entry::Vacant(new) => {
                 new.insert(false);
                 self.reads.push(
-                    pin(self.session, committee).map(move |it| (committee, it)).boxed_local(),
+                    pin(self.session, self.audience, committee)
+                        .map(move |it| (committee, it))
+                        .boxed_local(),
                 );
             }
         }
@@ -56,16 +62,14 @@ impl<'a> Pinner<'a> {
 }
 
 /// Tries until the live epoch is pinned, or says why it does not verify.
-async fn pin(session: &Session, committee: Name) -> Option<String> {
-    for pause in daemon::pauses() {
+async fn pin(session: &Session, audience: &dyn Audience, committee: Name) -> Option<String> {
+    for pause in retry::pauses() {
         let why = session.live(committee).await.err()?;
         if let Some(Distrust::Unverified(_)) = why.downcast_ref() {
             return Some(format!("{why:#}"));
         }
-        terminal::note(format!("cannot pin {committee}: {why:#}"));
-        if let Some(Failure::Refused(refusal)) = why.downcast_ref()
-            && !matches!(refusal, Refusal::LimitReached { .. })
-        {
+        audience.note(&format!("cannot pin {committee}: {why:#}"));
+        if why.downcast_ref().is_some_and(|it: &Failure| !it.is_transient()) {
             break;
         }
         tokio::time::sleep(pause).await;

@@ -1,14 +1,19 @@
 //! Hands the queue's news, one at a time, to the program that tells a person, or to a webhook.
 
 use super::news::{News, Unread};
-use crate::terminal;
+use super::{Audience, Delivery};
 use anyhow::Result;
 use quorate_delivery::{Queue, Webhook};
 use quorate_programs::{Ended, Guard, Tree};
 use serde_json::Value;
+use std::ffi::OsString;
 use std::io::{self, Read};
-use std::{ffi::OsString, process::Stdio, sync::Arc, time::Duration};
-use tokio::{process::Command, task::JoinSet, time::Instant};
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::process::Command;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 /// A program that hangs would silence every later alarm.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -26,6 +31,7 @@ pub struct Pager {
     /// At most one.
     running: JoinSet<Result<Tried>>,
     reads_resume: Instant,
+    audience: Arc<dyn Audience>,
 }
 
 struct Tried {
@@ -35,17 +41,14 @@ struct Tried {
 
 impl Pager {
     /// With no program, it takes everything.
-    pub fn new(program: Vec<OsString>, owed: Vec<Value>) -> Self {
+    pub fn new(delivery: Delivery, owed: Vec<Value>, audience: Arc<dyn Audience>) -> Self {
+        let (program, guard, webhook) = match delivery {
+            Delivery::None => (Vec::new(), None, None),
+            Delivery::Program(program, guard) => (program, guard, None),
+            Delivery::Webhook(webhook) => (Vec::new(), None, Some(webhook.into())),
+        };
         let (queue, running) = (Queue::new(owed), JoinSet::new());
-        Self { queue, program, guard: None, webhook: None, running, reads_resume: Instant::now() }
-    }
-
-    pub fn guarded(self, guard: Option<Guard>) -> Self {
-        Self { guard, ..self }
-    }
-
-    pub fn posting_to(self, webhook: Option<Webhook>) -> Self {
-        Self { webhook: webhook.map(Arc::new), ..self }
+        Self { queue, program, guard, webhook, audience, running, reads_resume: Instant::now() }
     }
 
     /// A webhook counts as one.
@@ -73,15 +76,16 @@ impl Pager {
             let unread = unread.filter(|_| Instant::now() >= self.reads_resume);
             let (program, guard, webhook) =
                 (self.program.clone(), self.guard.clone(), self.webhook.clone());
+            let audience = self.audience.clone();
             self.running.spawn(async move {
                 let (began, mut has_read_stalled) = (Instant::now(), false);
                 if let Some(unread) = unread {
-                    body = unread.read().await.json;
+                    body = unread.read(&*audience).await.json;
                     has_read_stalled = body["proposal"].is_null() && began.elapsed() >= SLOW_READ;
                 }
                 let is_taken = match webhook {
-                    Some(webhook) => post(&webhook, body).await,
-                    None => offer(&program, guard, &body).await?,
+                    Some(webhook) => post(&webhook, body, &*audience).await,
+                    None => offer(&program, guard, &body, &audience).await?,
                 };
                 Ok(Tried { is_taken, has_read_stalled })
             });
@@ -107,17 +111,22 @@ impl Pager {
 }
 
 /// Returns whether the receiver took it.
-async fn post(webhook: &Webhook, body: Value) -> bool {
+async fn post(webhook: &Webhook, body: Value, audience: &dyn Audience) -> bool {
     let tell = |why| {
-        terminal::note(format!("the webhook has yet to take an event ({why:#}); trying again"))
+        audience.note(&format!("the webhook has yet to take an event ({why:#}); trying again"))
     };
     webhook.deliver(body).await.map_err(tell).is_ok()
 }
 
 /// Returns whether the program took it.
-async fn offer(program: &[OsString], guard: Option<Guard>, body: &Value) -> Result<bool> {
+async fn offer(
+    program: &[OsString],
+    guard: Option<Guard>,
+    body: &Value,
+    audience: &Arc<dyn Audience>,
+) -> Result<bool> {
     let Some((name, arguments)) = program.split_first() else { return Ok(true) };
-    let (output, line) = (relay()?, format!("{body}\n"));
+    let (output, line) = (relay(audience.clone())?, format!("{body}\n"));
     let mut command = Command::new(name);
     command.args(arguments).stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output);
     let mut tree = Tree::start(command, guard)?;
@@ -128,18 +137,17 @@ async fn offer(program: &[OsString], guard: Option<Guard>, body: &Value) -> Resu
         },
         Err(_) => "it did not end in time".into(),
     };
-    terminal::note(format!("{} did not take an alarm ({why}); trying again", name.display()));
+    audience.note(&format!("{} did not take an alarm ({why}); trying again", name.display()));
     Ok(false)
 }
 
-/// Leads to standard error, since standard output is for the events alone. A write to it succeeds
-/// even if the terminal has closed or the log's disk is full.
-fn relay() -> io::Result<io::PipeWriter> {
+/// Leads to the audience. A write to it succeeds even if the terminal has closed or the log's disk is full.
+fn relay(audience: Arc<dyn Audience>) -> io::Result<io::PipeWriter> {
     let (mut reader, writer) = io::pipe()?;
     std::thread::Builder::new().spawn(move || {
         let mut bytes = [0; 4096];
         while let Ok(count @ 1..) = reader.read(&mut bytes) {
-            terminal::note_trusted(&bytes[..count]);
+            audience.relay(&bytes[..count]);
         }
     })?;
     Ok(writer)

@@ -1,6 +1,6 @@
 //! The signer's `/healthz` and `/metrics`.
 
-use crate::daemon::monitor::{self, Monitored, Sample};
+use crate::monitor::{self, Monitored, Sample};
 use anyhow::Result;
 use quorate_client::now_ms;
 use std::net::SocketAddr;
@@ -23,13 +23,6 @@ pub struct Monitor {
     pub is_caught_up: AtomicBool,
     /// The last decision that it tried got no vote and no abstention.
     pub is_failing: AtomicBool,
-}
-
-impl Monitor {
-    /// Returns the address that it serves on.
-    pub async fn serve(self: &Arc<Self>, address: SocketAddr) -> Result<SocketAddr> {
-        monitor::serve(self.clone(), address).await
-    }
 }
 
 impl Monitored for Monitor {

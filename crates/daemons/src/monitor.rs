@@ -8,6 +8,7 @@ use tokio::net::TcpListener;
 /// A name, its help and its value. A name that ends in `_total` is a counter, and any other a gauge.
 pub type Sample = (&'static str, &'static str, u64);
 
+/// The readings of one daemon.
 pub trait Monitored: Send + Sync + 'static {
     /// What its metrics are named for.
     const DAEMON: &str;
@@ -15,6 +16,7 @@ pub trait Monitored: Send + Sync + 'static {
     /// Why it is not healthy.
     fn trouble(&self) -> Option<&'static str>;
 
+    /// Its metrics, as of now.
     fn samples(&self) -> Vec<Sample>;
 }
 

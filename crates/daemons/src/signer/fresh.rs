@@ -3,10 +3,14 @@
 //! The last epoch that an inbox has told is no such thing. Pause the node that serves the stream, and
 //! freeze the committee through another: for seconds the stream is silent, and looks up to date.
 
-use crate::session::Session;
 use anyhow::Result;
 use quorate_protocol::{Epoch, Name};
-use std::{cell::RefCell, collections::HashMap, rc::Rc, sync::Arc, time::Instant};
+use quorate_session::Session;
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Instant;
 use tokio::sync::Mutex;
 
 /// When a committee's last read began, and what it found.
