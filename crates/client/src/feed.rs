@@ -4,11 +4,12 @@ use crate::client::{ask, of_kind};
 use crate::limits::time_per_request;
 use crate::{Client, FeedOptions};
 use futures_util::future::{BoxFuture, join_all, try_join_all};
-use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Located, Outcomes, Proof};
-use quorate_protocol::{Failure, Refusal, Reply, Request, ShardId, Topic};
+use quorate_protocol::{Failure, Reply, Request, ShardId, Topic};
 use std::collections::{BTreeMap, BTreeSet};
 
 const WAIT_MS: u32 = 20_000;
@@ -86,9 +87,7 @@ impl Client {
                 });
                 Ok(())
             }
-            Err(Failure::Refused(
-                Refusal::PastRetention | Refusal::Interrupted | Refusal::NoSuchItem,
-            )) => Ok(()),
+            Err(why) if crate::why_gone(&why).is_some() => Ok(()),
             Err(failure) => Err(failure),
         }
     }

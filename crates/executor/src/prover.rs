@@ -8,7 +8,7 @@ use crate::shell::is_unanswered;
 use crate::{Halt, Host};
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
-use quorate_client::ChainError;
+use quorate_client::{ChainError, VerifiedCertificate};
 use quorate_crypto::{BulkVerifier, Hash};
 use quorate_protocol::proof::{Certificate, ProofError, Trust};
 use quorate_protocol::reply::{GapCause, Outcome};
@@ -59,15 +59,16 @@ impl<'a, H: Host> Prover<'a, H> {
         let threads = thread::available_parallelism().map_or(1, |it| MOST_THREADS.min(it.get()));
         let verifier: Arc<BulkVerifier> = host.verifier();
         let verify = move |claims: Vec<Claim>| {
-            let all = Vec::from_iter(
-                claims.iter().map(|it| (&it.certificate, &*it.trust, it.captured())),
-            );
-            let verdicts = Certificate::verify_all(&all, &verifier);
-            let prove = |claim: &Claim| claim.prove::<H>(with_certificate, upgraded_ms);
-            claims
-                .iter()
-                .zip(verdicts)
-                .map(|(claim, verdict)| verdict.map(|_| prove(claim)))
+            let (certificates, grounds): (Vec<_>, Vec<_>) =
+                claims.into_iter().map(|it| (it.certificate, (it.trust, it.past))).unzip();
+            let all = certificates.into_iter().zip(&grounds).map(|(it, (trust, past))| {
+                let captured = past.epoch(it.epoch.number()).expect("it was reached");
+                (it, &**trust, &**captured)
+            });
+            let verdicts = VerifiedCertificate::check_each(all.collect(), &verifier).into_iter();
+            verdicts
+                .zip(&grounds)
+                .map(|(it, (_, past))| Ok(proven::<H>(&it?, past, with_certificate, upgraded_ms)))
                 .collect()
         };
         Self {
@@ -253,27 +254,24 @@ enum Evidence {
     Fetched(Box<Certificate>),
 }
 
-impl Claim {
-    fn captured(&self) -> &Epoch {
-        self.past.epoch(self.certificate.epoch.number()).expect("it was reached")
+fn proven<H: Host>(
+    certificate: &VerifiedCertificate,
+    past: &Past,
+    with_certificate: bool,
+    upgraded_ms: Option<Millis>,
+) -> Proven {
+    let (live, mut line) = (&**past.live(), H::describe(certificate));
+    let has_rotated = live.hash() != certificate.epoch.hash();
+    let is_retired = |(deed, key): &(Deed, _)| has_rotated && !deed.is_allowed(live, key);
+    let retired = Vec::from_iter(Deed::all_in(certificate).filter(is_retired));
+    line["live_epoch"] = live.number().into();
+    line["opener_retired"] = retired.iter().any(|(deed, _)| *deed == Deed::Opened).into();
+    line["retired_keys"] = json!(BTreeSet::from_iter(retired.iter().map(|(_, key)| key)));
+    if with_certificate {
+        line["certificate"] = json!(certificate);
     }
-
-    fn prove<H: Host>(&self, with_certificate: bool, upgraded_ms: Option<Millis>) -> Proven {
-        let (captured, Self { certificate, past, .. }) = (self.captured(), self);
-        let (live, mut line) = (&**past.live(), H::describe(certificate));
-        let has_rotated = live.hash() != captured.hash();
-        let is_retired = |(deed, key): &(Deed, _)| has_rotated && !deed.is_allowed(live, key);
-        let retired = Vec::from_iter(Deed::all_in(certificate).filter(is_retired));
-        line["live_epoch"] = live.number().into();
-        line["opener_retired"] = retired.iter().any(|(deed, _)| *deed == Deed::Opened).into();
-        line["retired_keys"] = json!(BTreeSet::from_iter(retired.iter().map(|(_, key)| key)));
-        if with_certificate {
-            line["certificate"] = json!(certificate);
-        }
-        let is_inherited = upgraded_ms.is_some_and(|it| certificate.opened_ms < it + CLOCK_MARGIN);
-        let inferred = past.unmarked_incident(certificate, is_inherited);
-        let hold =
-            inferred.into_iter().chain(past.revocation(certificate)).max_by_key(|it| it.since);
-        Proven { line: line.to_string(), hold }
-    }
+    let is_inherited = upgraded_ms.is_some_and(|it| certificate.opened_ms < it + CLOCK_MARGIN);
+    let inferred = past.unmarked_incident(certificate, is_inherited);
+    let hold = inferred.into_iter().chain(past.revocation(certificate)).max_by_key(|it| it.since);
+    Proven { line: line.to_string(), hold }
 }

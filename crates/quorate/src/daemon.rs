@@ -7,7 +7,6 @@ use anyhow::Result;
 use quorate_daemons::monitor::{Monitored, serve};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Runs `work` until it ends, or the process is told to stop. SIGHUP does nothing: each new

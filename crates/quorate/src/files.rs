@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-pub use quorate_files::json::{read_checked, read_json, write_checked, write_json};
+pub use quorate_files::json::{read_json, write_json};
 pub use quorate_files::private::{create_at_home, write, write_at_home};
 pub use quorate_files::{Version, lock};
 pub use quorate_node::config::read_toml;

@@ -4,6 +4,7 @@ use crate::Session;
 use crate::error::{failure, unverified};
 use crate::signing::{Act, MINUTE_MS, Signable, Signing, Turn};
 use anyhow::{Context, Result, ensure};
+use quorate_client::VerifiedCertificate;
 use quorate_client::guards::Hindsight;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Cast, Outcome};
@@ -29,7 +30,7 @@ pub struct NewDecision {
 
 impl Session {
     /// The latest decision that has a reference, verified.
-    pub async fn find(&self, committee: Name, reference: Reference) -> Result<Certificate> {
+    pub async fn find(&self, committee: Name, reference: Reference) -> Result<VerifiedCertificate> {
         let id = match self.client()?.referenced(committee, reference.clone()).await {
             Err(why @ Failure::Refused(Refusal::Interrupted)) => {
                 let loss =
@@ -49,7 +50,7 @@ impl Session {
         &self,
         committee: Name,
         id: Id,
-    ) -> Result<(Certificate, Arc<Epoch>)> {
+    ) -> Result<(VerifiedCertificate, Arc<Epoch>)> {
         let certificate = self.decision(committee, id).await?;
         // Read last, so that it shows every freeze and revocation that was reported by now.
         Ok((certificate, self.live(committee).await?.epoch))
@@ -85,10 +86,11 @@ impl Session {
     /// A vote on a [verified decision](Self::decision). Its [`Signable::hindsight`] has any reason to hold back.
     pub async fn draft_vote(
         &self,
-        certificate: Certificate,
+        certificate: VerifiedCertificate,
         choice: Choice,
         signing: Signing,
     ) -> Result<Signable> {
+        let certificate = certificate.into_inner();
         let cast = votes(&certificate);
         if certificate.outcome != Outcome::Open && !self.repeats(&cast, choice, signing)? {
             return Err(failure(Refusal::DecisionEnded { tally: certificate.tally() }));

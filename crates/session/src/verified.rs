@@ -10,9 +10,9 @@ use crate::error::{chain_error, is_unknown, unverified, usage};
 use crate::session::Session;
 use crate::{Notice, Task};
 use anyhow::{Context, Result};
-use quorate_client::{ChainError, Committee, Error, Live, Place};
+use quorate_client::{ChainError, Committee, Error, Live, Place, VerifiedCertificate};
 use quorate_pins::{contradiction, epoch_in, last_epoch};
-use quorate_protocol::proof::{Certificate, Chain};
+use quorate_protocol::proof::Chain;
 use quorate_protocol::reply::{CommitteeView, ProposalView};
 use quorate_protocol::{Epoch, EpochNumber, Id, Name};
 use std::sync::Arc;
@@ -140,13 +140,13 @@ impl Session {
     }
 
     /// A decision, with its payload and its votes so far.
-    pub async fn decision(&self, committee: Name, id: Id) -> Result<Certificate> {
+    pub async fn decision(&self, committee: Name, id: Id) -> Result<VerifiedCertificate> {
         let certificate = self.client()?.certificate(committee, id).await?;
         let pin = Committee::trusting(self.epoch(committee, certificate.epoch.number()).await?);
         let reader = self.client()?.reader();
         let verified = reader.check_certificate(&pin, id, certificate).await.map_err(read_error)?;
         self.remember_roster().await?;
-        Ok(verified.into_inner())
+        Ok(verified)
     }
 
     /// A proposal and the epoch that it would replace. Its outcome and votes are the server's word.

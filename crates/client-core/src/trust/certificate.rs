@@ -4,6 +4,7 @@ use super::check_giver;
 use crate::Error;
 use crate::error::require;
 use quorate_crypto::{BulkVerifier, Hash};
+use quorate_protocol::Epoch;
 use quorate_protocol::proof::{Certificate, ProofError, Trust};
 use serde::Serialize;
 use std::ops::Deref;
@@ -25,14 +26,31 @@ impl VerifiedCertificate {
         for (it, activated) in &all {
             require!(*activated == Some(it.epoch.hash()), "the captured epoch is not in the chain");
         }
-        let claims = Vec::from_iter(all.iter().map(|(it, _)| (it, trust, &*it.epoch)));
-        for ((it, _), verdict) in all.iter().zip(Certificate::verify_all(&claims, verifier)) {
-            check_giver(trust, &it.receipt)?;
+        let receipts = Vec::from_iter(all.iter().map(|(it, _)| it.receipt.clone()));
+        let epochs = Vec::from_iter(all.iter().map(|(it, _)| it.epoch.clone()));
+        let claims = all.into_iter().zip(&epochs).map(|((it, _), epoch)| (it, trust, &**epoch));
+        let explain = |(verdict, receipt): (Result<Self, _>, _)| {
+            check_giver(trust, &receipt)?;
             // Its giver is trusted, so only its signature can be at fault.
-            let forged = ProofError::BadSignature(it.receipt.key);
-            verdict.map_err(|why| if why == ProofError::Receipt { forged } else { why })?;
-        }
-        Ok(all.into_iter().map(|(it, _)| Self(it)).collect())
+            let forged = ProofError::BadSignature(receipt.key);
+            Ok(verdict.map_err(|why| if why == ProofError::Receipt { forged } else { why })?)
+        };
+        Self::check_each(claims.collect(), verifier)
+            .into_iter()
+            .zip(receipts)
+            .map(explain)
+            .collect()
+    }
+
+    /// Judges each by itself, with no reads, for a caller that keeps its own verified chains.
+    /// Each comes with the epoch that such a chain has at the number that it names.
+    pub fn check_each(
+        all: Vec<(Certificate, &Trust, &Epoch)>,
+        verifier: &BulkVerifier,
+    ) -> Vec<Result<Self, ProofError>> {
+        let claims = Vec::from_iter(all.iter().map(|(it, trust, epoch)| (it, *trust, *epoch)));
+        let verdicts = Certificate::verify_all(&claims, verifier);
+        all.into_iter().zip(verdicts).map(|((it, ..), verdict)| verdict.map(|_| Self(it))).collect()
     }
 
     /// The certificate, to keep or to hand on.

@@ -1,6 +1,6 @@
 //! Signs a vote and sends it. Nothing waits between an approval and the last look at its committee.
 
-use super::{Case, Daemon, Policy, Verdict};
+use super::{Daemon, Policy, Verdict};
 use anyhow::Result;
 use quorate_protocol::{Choice, Epoch, Failure, Open, Refusal, Request, Subject, Vote};
 use std::sync::Arc;

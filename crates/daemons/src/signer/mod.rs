@@ -32,16 +32,13 @@ use quorate_client::guards::Hindsight;
 use quorate_client::now_ms;
 use quorate_crypto::BulkVerifier;
 use quorate_keys::Signer;
-use quorate_programs::Guard;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::stream::{Invitation, Notice};
 use quorate_protocol::{Choice, Epoch, EpochNumber, Failure, Id, Name, Refusal, ShardId, Topic};
 use quorate_session::error::{all_reached, is_unknown, usage};
 use quorate_session::{IN_FLIGHT, Session};
-use serde_json::json;
 use std::cell::RefCell;
 use std::collections::{HashMap, HashSet};
-use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -415,7 +412,8 @@ impl<'a, P: Policy> Daemon<'a, P> {
         let (captured, opener) = (&certificate.epoch, &certificate.open.body.opener);
         if let Some(live) = live.as_ref().filter(|live| *live != captured) {
             // Others may have approved it while the policy ran.
-            let now = Hindsight::of(&self.session.decision(committee, id).await?, live.clone());
+            let latest = self.session.decision(committee, id).await?;
+            let now = Hindsight::of(&latest, live.clone());
             let objection = now.objection(captured, opener, &key);
             if let Some(it) = objection.filter(|it| it.is_incident || !self.options.trust_policy) {
                 return Ok(Some(Verdict::HeldBack { doubts: it.doubts, live: it.live }));

@@ -1,11 +1,9 @@
 //! The signer's `/healthz` and `/metrics`.
 
-use crate::monitor::{self, Monitored, Sample};
-use anyhow::Result;
+use crate::monitor::{Monitored, Sample};
 use quorate_client::now_ms;
-use std::net::SocketAddr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 /// A node sends something each second, and one that does not is left within three.
 const STALE_MS: u64 = 5000;

@@ -2,7 +2,7 @@
 
 use crate::lines;
 use anyhow::Result;
-use quorate_protocol::proof::Certificate;
+use quorate_client::VerifiedCertificate;
 use quorate_protocol::stream::Invitation;
 use quorate_protocol::{Choice, Epoch, Id, Open};
 use serde_json::Value;
@@ -37,7 +37,7 @@ pub enum Case<'a> {
     /// It has been read.
     Read {
         /// It has the votes so far.
-        certificate: &'a Certificate,
+        certificate: &'a VerifiedCertificate,
         /// The committee's live epoch, which may be later than the captured one.
         live: &'a Epoch,
     },

@@ -7,7 +7,7 @@ use super::{Case, Policy};
 use anyhow::{Context, Result, bail, ensure};
 use quorate_executor::program::Coprocess;
 use quorate_programs::{Ended, Guard, Tree};
-use quorate_protocol::{Choice, Id};
+use quorate_protocol::Choice;
 use quorate_session::error::usage;
 use serde_json::Value;
 use std::env;

@@ -6,7 +6,7 @@ use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use quorate_pins::Distrust;
-use quorate_protocol::{Failure, Name, Refusal};
+use quorate_protocol::{Failure, Name};
 use quorate_session::Session;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;

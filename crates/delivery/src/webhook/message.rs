@@ -21,7 +21,7 @@ pub const SEEN_MS: &str = "seen_ms";
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The events among which a receiver can choose.
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
     /// A decision or a proposal has opened
     Opens,

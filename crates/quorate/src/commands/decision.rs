@@ -1,13 +1,14 @@
 //! `quorate decision`.
 
 use super::{Ballot, List, Target, Wait, missing_from_list, none_missing, not_held, print_done};
-use crate::describe::{self, fields, holder, moment, past_holder, short};
+use crate::describe::{self, fields, moment, past_holder, short};
 use crate::exit::usage;
 use crate::session::Session;
 use crate::signing::Offline;
 use crate::{edits, files, terminal};
 use anyhow::{Context, Result};
-use quorate_client::guards::{Hindsight, may_open};
+use quorate_client::VerifiedCertificate;
+use quorate_client::guards::Hindsight;
 use quorate_crypto::PublicKey;
 use quorate_daemons::lines::with_hindsight;
 use quorate_protocol::proof::Certificate;
@@ -18,7 +19,7 @@ use quorate_protocol::{
 };
 use quorate_session::decisions::{NewDecision, votes};
 use quorate_session::error::succeeded;
-use serde_json::{Value, json};
+use serde_json::json;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
@@ -159,12 +160,12 @@ struct Listed<'a> {
     gaps: &'a [Gap],
 }
 
-async fn print(session: &Session, certificate: &Certificate) -> Result<()> {
+async fn print(session: &Session, certificate: &VerifiedCertificate) -> Result<()> {
     let hindsight = session.hindsight(certificate).await?;
     session.print(&with_hindsight(certificate, &hindsight.live), || show(certificate, &hindsight))
 }
 
-async fn fetch(session: &Session, target: &Target) -> Result<Certificate> {
+async fn fetch(session: &Session, target: &Target) -> Result<VerifiedCertificate> {
     session.decision(target.committee, target.resolve(session, Subject::Decision).await?).await
 }
 

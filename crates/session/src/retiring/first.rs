@@ -138,7 +138,7 @@ impl First {
         Ok(())
     }
 
-    /// Whatever fails after a signature, the command goes on to say what it has done.
+    /// Whatever fails after a signature, the retirement goes on to say what it has done.
     pub fn outlast<T: Default>(&mut self, result: Result<T>) -> Result<T> {
         match self.is_confirmed {
             true => Ok(result.map_err(|why| self.unexamined.push(why)).unwrap_or_default()),

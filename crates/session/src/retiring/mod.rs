@@ -1,7 +1,7 @@
 //! Replaces or revokes one key, in every committee that holds it. Begin with a [`Planner`].
 //!
 //! Committees share nothing, so each has its own [`Plan`] and its own result. A plan looks at what
-//! is pending before it proposes, which makes the command safe to run again and the same for everyone.
+//! is pending before it proposes, which makes a retirement safe to run again and the same for everyone.
 
 mod admissions;
 mod first;

@@ -186,7 +186,7 @@ impl Planner<'_> {
     /// For each open decision that the old key opened, and on which we can still vote.
     async fn rejections(&self, plan: &Plan) -> Result<Vec<Signable>> {
         let reject = async |opened: &Lingering| -> Result<_> {
-            let found = self.session.decision(plan.live.committee(), opened.id).await?;
+            let found = self.session.decision(plan.live.committee(), opened.id).await?.into_inner();
             let voted =
                 |key| found.approvals.iter().chain(&found.rejections).any(|by| by.key == key);
             let can_vote =

@@ -76,7 +76,7 @@ impl Planner<'_> {
         let opposition = Vec::from_iter(
             opposition.flat_map(|(it, all)| all.into_iter().map(|vote| (it.committee(), vote))),
         );
-        // What was done is printed even if this fails.
+        // What was done is returned even if this fails.
         let left = Left::find(self, &names, &seatless).await.unwrap_or_else(|why| Left {
             admissions: Admissions { unexamined: vec![why], ..<_>::default() },
             ..<_>::default()

@@ -17,21 +17,21 @@ mod submit;
 mod suspicions;
 mod unsettled;
 
-use crate::Session;
-use crate::error::{failure, usage};
-use anyhow::{Context, Result};
 pub use batch::Batch;
 pub use bundle::Bundle;
 pub use by_file::{Contents, PinWarning, SigningFile};
 pub use done::Done;
 pub use equal_opens::Turn;
+pub use signable::{Act, Signable};
+pub(crate) use unsettled::Unsettled;
+
+use crate::Session;
+use crate::error::{failure, usage};
+use anyhow::{Context, Result};
 use quorate_client::{now_ms, words};
 use quorate_protocol::reply::{Cast, CommitteeView, Outcome};
 use quorate_protocol::stream::{Bookmark, FeedQuery, Selection};
 use quorate_protocol::{Choice, MAX_SUBMIT_WINDOW_MS, Millis, Name, Refusal, Reply, Terms};
-pub use signable::{Act, Signable};
-
-pub(crate) use unsettled::Unsettled;
 
 pub(crate) const MINUTE_MS: Millis = 60_000;
 

@@ -105,7 +105,7 @@ impl Session {
         let first = &certificate.open.body;
         let is_same = (&first.payload, &first.reference, &first.rule) == (payload, reference, rule);
         ensure!(is_same, unverified("it has another payload, reference or rule"));
-        Ok(Some(certificate))
+        Ok(Some(certificate.into_inner()))
     }
 
     async fn send(&self, request: &Request) -> Result<Reply> {

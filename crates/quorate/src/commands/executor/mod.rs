@@ -2,29 +2,19 @@
 
 mod operator;
 
-use crate::commands::decision;
 use crate::describe::count;
 use crate::exit::{self, Partly, unverified, usage};
 use crate::session::Session;
 use crate::{daemon, edits, terminal};
-use anyhow::{Error, Result, bail, ensure};
-use quorate_client::Client;
-use quorate_crypto::BulkVerifier;
+use anyhow::{Result, ensure};
 use quorate_daemons::executor::{Left, NO_GENESIS, PinnedExecutor, Setup};
-use quorate_executor::machine::{Census, Rules};
+use quorate_executor::machine::Rules;
 use quorate_executor::record::{Followed, Obstacle};
-use quorate_executor::store::Location;
-use quorate_executor::{Executor, Halt, Host, Options, Progress};
-use quorate_export::dates::bounds;
-use quorate_pins::proof_error;
-use quorate_protocol::proof::{Certificate, ProofError};
-use quorate_protocol::reply::CommitteeView;
-use quorate_protocol::{Epoch, EpochNumber, Millis, Name, Reply, Request};
-use std::cell::Cell;
+use quorate_executor::{Halt, Options};
+use quorate_protocol::Name;
 use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]

@@ -2,25 +2,19 @@
 
 use crate::commands::decision;
 use crate::describe::{count, short};
-use crate::exit::{Stop, usage};
 use crate::session::Session;
 use crate::{edits, terminal};
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use quorate_client::guards::Hindsight;
-use quorate_client::now_ms;
 use quorate_daemons::executor::Operator;
-use quorate_executor::Past;
-use quorate_executor::machine::Stay;
-use quorate_executor::record::{Approval, Obstacle, Order, Record, Ruling};
+use quorate_executor::record::{Obstacle, Order, Ruling};
 use quorate_executor::store::{Location, Overview};
 use quorate_protocol::proof::Certificate;
-use quorate_protocol::{Epoch, Failure, Id, Name, Refusal, Subject};
+use quorate_protocol::{Epoch, Id, Name};
 use quorate_session::verified::IdPrefix;
 use serde_json::json;
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

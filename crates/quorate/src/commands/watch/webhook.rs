@@ -2,6 +2,7 @@
 
 use crate::exit::usage;
 use anyhow::Result;
+use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use quorate_client::Client;
 use quorate_crypto::PublicKey;
 use quorate_delivery::{Address, Kind, Secrets, Webhook};
@@ -17,8 +18,20 @@ pub struct Args {
     #[arg(long, value_name = "FILE", requires = "webhook")]
     webhook_secret: Option<PathBuf>,
     /// The events to post, with commas between them [default: all]
-    #[arg(long, value_name = "KINDS", value_delimiter = ',', requires = "webhook")]
+    #[arg(long, value_name = "KINDS", value_delimiter = ',', value_parser = kinds(), requires = "webhook")]
     events: Vec<Kind>,
+}
+
+fn kinds() -> impl TypedValueParser<Value = Kind> {
+    const ALL: [(Kind, &str, &str); 5] = [
+        (Kind::Opens, "opens", "A decision or a proposal has opened"),
+        (Kind::Outcomes, "outcomes", "One has ended"),
+        (Kind::Epochs, "epochs", "Any new epoch"),
+        (Kind::Freezes, "freezes", "Only the epochs that freeze or thaw"),
+        (Kind::Alarms, "alarms", "Recoveries, waits, vetoes, and reports of stolen keys"),
+    ];
+    PossibleValuesParser::new(ALL.map(|(_, name, help)| PossibleValue::new(name).help(help)))
+        .map(|name| ALL.iter().find(|it| it.1 == name).expect("it is a possible value").0)
 }
 
 impl Args {
