@@ -3,7 +3,7 @@
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
-    Choice, Clause, Config, Epoch, Id, Member, Millis, Name, Rule, Suspect, Weight,
+    Choice, Clause, Config, Epoch, Id, Member, Millis, Name, ReportedKey, Rule, Suspect, Weight,
 };
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -61,6 +61,21 @@ pub fn caveat(outcome: Outcome) -> &'static str {
         Outcome::Unrecognized => "; it has ended in a way that needs a newer release of quorate",
         _ => "",
     }
+}
+
+/// Who says that which key is stolen.
+pub fn report(reported: &ReportedKey, live: &Epoch) -> String {
+    if reported.key == Suspect::LOST {
+        return "REPORTS MAY BE LOST with part of the history, as in a restore. Ask the members which keys \
+            were stolen. A thaw must then revoke those, and pass `--pardon lost`"
+            .into();
+    }
+    let mut by = Vec::from_iter(&reported.by);
+    by.extend(reported.implied_by.iter().filter(|it| !reported.by.contains(it)));
+    let mut by = Vec::from_iter(by.into_iter().map(|key| holder(key, [live])));
+    by.sort();
+    let whose = suspect(&reported.key, live.config());
+    format!("{whose} is reported as stolen by {}: {}", list(by), reported.key)
 }
 
 /// Joined by commas, or `none`.

@@ -5,15 +5,14 @@ use quorate_client::{now_ms, visible, words};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{Cast, DecisionView, LockView, Outcome, ProposalView, Tally};
 use quorate_protocol::{
-    Choice, ClauseCount, Clearance, Epoch, JointTally, Millis, Payload, ReportedKey, Succession,
-    Suspect, Terms,
+    Choice, ClauseCount, Clearance, Epoch, JointTally, Millis, Payload, Succession, Suspect, Terms,
 };
 use unicode_width::UnicodeWidthChar;
 
 pub use quorate_export::dates::{exact_time, gap, is_certain, time};
 pub use words::{
     caveat, change_summary, changes, count, holder, life, list, losses_survived, numbered, quorum,
-    ranges, rule, short, suspect, verb,
+    ranges, report, rule, short, suspect, verb,
 };
 
 pub const UNSEEN: &str =
@@ -63,20 +62,6 @@ pub fn past_holder(key: &PublicKey, then: &Epoch, live: &Epoch) -> String {
         None if live.number() > then.number() => format!("{} (retired key)", holder(key, [then])),
         _ => holder(key, [then]),
     }
-}
-
-pub fn report(reported: &ReportedKey, live: &Epoch) -> String {
-    if reported.key == Suspect::LOST {
-        return "REPORTS MAY BE LOST with part of the history, as in a restore. Ask the members which keys \
-            were stolen. A thaw must then revoke those, and pass `--pardon lost`"
-            .into();
-    }
-    let mut by = Vec::from_iter(&reported.by);
-    by.extend(reported.implied_by.iter().filter(|it| !reported.by.contains(it)));
-    let mut by = Vec::from_iter(by.into_iter().map(|key| holder(key, [live])));
-    by.sort();
-    let whose = suspect(&reported.key, live.config());
-    format!("{whose} is reported as stolen by {}: {}", list(by), reported.key)
 }
 
 /// One of the [`fields`], if a proposal to replace `parent` accuses a key in its nonce.

@@ -40,6 +40,7 @@
 pub mod decisions;
 pub mod error;
 pub mod fleet;
+mod history;
 pub mod lingering;
 mod observer;
 pub mod plans;

@@ -1,14 +1,18 @@
-//! Signs and submits a [`Plan`], which changes any number of committees with one signature by each person.
+//! Drafts, signs and submits a [`Plan`], which changes any number of committees with one signature by each person.
 
-use crate::error::{failure, succeeded, usage};
-use crate::signing::PinWarning;
+use crate::error::{failure, succeeded, unverified, usage};
+use crate::signing::{MINUTE_MS, PinWarning, Signing};
 use crate::{Session, Task};
 use anyhow::{Context, Result};
-use quorate_client::plan::{Plan, Step};
+use quorate_client::Error;
+use quorate_client::plan::{Plan, Step, is_unchanged};
 use quorate_client::words::list;
-use quorate_protocol::{Epoch, Name, Reply, Request};
+use quorate_protocol::{Config, Epoch, Failure, Millis, Name, Refusal, Reply, Request, Suspect};
 use std::path::Path;
 use std::sync::Arc;
+
+/// A proposal brings its approvals, so it needs to live only until it is submitted.
+const LIFE_MS: Millis = 24 * 60 * MINUTE_MS;
 
 /// What this machine's pins say of some steps of a plan.
 pub struct CheckedSteps {
@@ -29,6 +33,46 @@ pub enum Enacted {
 }
 
 impl Session {
+    /// The step that gives a committee the configuration that is `wanted`, or nothing if it has that.
+    ///
+    /// `wanted` is given the live configuration, or an empty one if the committee is yet to be founded.
+    /// Members who are `away` propose nothing. `review` sees both epochs of a rotation, and should look
+    /// for [dropped reports](Self::dropped_reports).
+    pub async fn draft_step(
+        &self,
+        name: Name,
+        wanted: impl FnOnce(&Config) -> Result<Config, Error>,
+        pardon: &[Suspect],
+        away: &[Name],
+        signing: Signing,
+        review: impl AsyncFnOnce(&Epoch, &Epoch) -> Result<()>,
+    ) -> Result<Option<Step>> {
+        let network = self.cluster()?.network;
+        let view = match self.live(name).await {
+            Err(why) if why.downcast_ref() == Some(&Failure::Refused(Refusal::NoSuchCommittee)) => {
+                if self.pins.get(network, name)?.is_some_and(|pin| pin.verified.is_some()) {
+                    return Err(unverified(
+                        "it is pinned here, but the fleet lacks it; see `quorate committee prove`",
+                    ));
+                }
+                let config = wanted(&Config::new(Vec::new(), 1)).map_err(usage)?;
+                return Ok(Some(Step::Found(
+                    Epoch::first(network, name, config).map_err(usage)?.into(),
+                )));
+            }
+            view => view?,
+        };
+        let (live, config) = (&view.epoch, wanted(view.epoch.config()).map_err(usage)?);
+        if is_unchanged(live.config(), &config) {
+            return Ok(None);
+        }
+        let pardon = if live.config().frozen { pardon } else { &[] };
+        let next = self.successor(live, config, pardon).await?;
+        review(live, &next).await?;
+        let terms = self.terms(&view, None, LIFE_MS, signing).await?;
+        Step::rotation(view.epoch, next, terms, away).map(Some).map_err(usage)
+    }
+
     /// Fails if a pin says that one of them is of an impostor.
     pub fn check_steps(&self, steps: &[&Step]) -> Result<CheckedSteps> {
         let (mut warnings, mut unpinned) = (Vec::new(), Vec::new());

@@ -1,16 +1,81 @@
 //! Drafts what proposes a rotation or votes on one.
 
 use crate::Session;
-use crate::error::{failure, usage};
+use crate::error::{failure, unverified, usage};
 use crate::signing::{MINUTE_MS, Signable, Signing};
 use anyhow::Result;
+use quorate_client::words;
 use quorate_protocol::reply::{CommitteeView, Outcome, ProposalView};
-use quorate_protocol::{Choice, Epoch, Millis, Refusal, Succession, Terms};
+use quorate_protocol::{
+    Choice, Config, Epoch, Id, Millis, Name, Pardon, Refusal, ReportedKey, Succession, Suspect,
+    Terms,
+};
 use std::sync::Arc;
 
 const USUAL_LIFE_MS: Millis = 3 * 24 * 60 * MINUTE_MS;
 
 impl Session {
+    /// The successor of `live`. If the service would refuse it for a report, this says so before anybody signs.
+    pub async fn successor(
+        &self,
+        live: &Epoch,
+        config: Config,
+        pardon: &[Suspect],
+    ) -> Result<Epoch> {
+        let given = Pardon::after(live, pardon.iter().copied(), quorate_client::nonce());
+        let make = |config| live.settling(config, given.clone()).map_err(usage);
+        if live.config().frozen && !config.frozen || !pardon.is_empty() {
+            let reports = self.client()?.reports(live.committee()).await?;
+            let mut keys = reports.unsettled_by(&make(Config { frozen: true, ..config.clone() })?);
+            // A loss bars only the thaw itself.
+            keys.retain(|it| *it != Suspect::LOST || !config.frozen);
+            let bars = reports.keys.iter().filter(|it| keys.contains(&it.key));
+            let bars = String::from_iter(bars.map(|it| format!("  {}\n", words::report(it, live))));
+            if !keys.is_empty() {
+                return Err(failure(Refusal::Reported { keys }).context(format!(
+                    "{} has reports that stand:\n{bars}\
+                     Pass --revoke KEY for each key that was stolen, and --pardon KEY for each that was not.\n\
+                     It would be refused",
+                    live.committee()
+                )));
+            }
+        }
+        make(config)
+    }
+
+    /// The reports that `next` would end by revoking all who made them, though it neither revokes nor
+    /// pardons their keys. What those keys signed would be paid, so a signer must be told.
+    pub async fn dropped_reports(&self, live: &Epoch, next: &Epoch) -> Result<Vec<ReportedKey>> {
+        if next.config().revoked == live.config().revoked {
+            return Ok(Vec::new());
+        }
+        let is_dropped = |it: &ReportedKey| {
+            let mut reporters = it.by.iter().chain(&it.implied_by);
+            !next.settlement().covers(&it.key) && reporters.all(|by| next.has_revoked(by))
+        };
+        Ok(self
+            .client()?
+            .reports(live.committee())
+            .await?
+            .keys
+            .into_iter()
+            .filter(is_dropped)
+            .collect())
+    }
+
+    /// A proposal that is called executed only if the verified chain holds its epoch.
+    pub async fn proven_proposal(&self, committee: Name, id: Id) -> Result<ProposalView> {
+        let (view, _) = self.proposal(committee, id).await?;
+        let next = &view.proposal.body.next;
+        if view.outcome == Outcome::Executed && self.epoch(committee, next.number()).await? != *next
+        {
+            return Err(unverified(
+                "the server says that it was executed, but the chain holds another epoch",
+            ));
+        }
+        Ok(view)
+    }
+
     /// The terms of a proposal. By default it stays open for three days, or as long as the epoch allows.
     pub async fn proposal_terms(
         &self,

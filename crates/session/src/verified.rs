@@ -164,7 +164,7 @@ impl Session {
     }
 }
 
-fn read_error(why: Error) -> anyhow::Error {
+pub(crate) fn read_error(why: Error) -> anyhow::Error {
     match why {
         Error::Invalid(why) => unverified(why),
         other => chain_error(other.into()),

@@ -9,7 +9,7 @@ mod standing;
 pub use news::{Details, Story};
 pub use standing::Watched;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use news::{News, Unread};
 use pager::Pager;
 use pinner::{Contradiction, Pinner};
@@ -103,6 +103,8 @@ pub async fn run(
     delivery: Delivery,
     audience: Arc<dyn Audience>,
 ) -> Result<()> {
+    let is_kept = options.state.is_some() || matches!(delivery, Delivery::None);
+    ensure!(is_kept, usage("a watch that delivers needs a state, or a crash would lose alarms"));
     let (client, network) = (session.client()?, session.cluster()?.network);
     let (about, key) = match options.watched {
         Watched::Committee(committee) => (committee.to_string(), None),

@@ -24,9 +24,10 @@ use crate::signing::Offline;
 use crate::{describe, edits, results, terminal};
 use anyhow::Result;
 use quorate_protocol::reply::{Gap, Items};
-use quorate_protocol::{Clearance, Id, MAX_PAGE, Name, Subject, Topic};
+use quorate_protocol::{Clearance, Id, Name, Subject, Topic};
 use quorate_session::signing::Done;
 use quorate_session::verified::IdPrefix;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 /// One decision or proposal.
@@ -102,17 +103,11 @@ impl List {
             return Ok(Vec::new());
         }
         let _progress = terminal::progress("reading the history", None);
-        let mut after = None;
-        loop {
-            let page = client.history(self.committee, after, MAX_PAGE).await?;
-            after = page.next;
-            // Gaps only grow, so the last page's cover the rest.
-            let gaps = page.gaps.clone();
+        let take = |page| {
             take(page);
-            if after.is_none() {
-                return Ok(gaps);
-            }
-        }
+            ControlFlow::Continue(())
+        };
+        session.read_history(self.committee, take).await
     }
 }
 

@@ -4,21 +4,18 @@ use super::offline;
 use crate::describe::{self, count, list};
 use crate::exit::{self, unverified, usage};
 use crate::session::Session;
-use crate::signing::Offline;
 use crate::terminal::{self, indent, table};
 use crate::{edits, files};
 use anyhow::{Context, Result};
-use quorate_client::plan::{Group, Plan, Review, Step, is_unchanged};
+use quorate_client::plan::{Group, Plan, Review, Step};
 use quorate_client::written::{Layout, List, People, next_config};
-use quorate_protocol::{Config, Epoch, Failure, Millis, Name, Refusal, Suspect};
+use quorate_protocol::{Config, Epoch, Name, Suspect};
 use quorate_session::Task;
 use quorate_session::plans::Enacted;
+use quorate_session::signing::Signing;
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-
-/// A proposal brings its approvals, so it needs to live only until it is submitted.
-const LIFE_MS: Millis = 24 * 60 * 60_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -84,36 +81,13 @@ impl Args {
             let listed = layout.config(people, &edits::keys_beside(&self.list), live.frozen)?;
             next_config(live, Some(listed), &self.incident.changes(), self.incident.routine)
         };
-        let network = session.cluster()?.network;
-        let view = match session.live(name).await {
-            Err(why) if why.downcast_ref() == Some(&Failure::Refused(Refusal::NoSuchCommittee)) => {
-                if session.pins.get(network, name)?.is_some_and(|pin| pin.verified.is_some()) {
-                    return Err(unverified(
-                        "it is pinned here, but the fleet lacks it; see `quorate committee prove`",
-                    ));
-                }
-                let config = wanted(&Config::new(Vec::new(), 1)).map_err(usage)?;
-                return Ok(Some(Step::Found(
-                    Epoch::first(network, name, config).map_err(usage)?.into(),
-                )));
-            }
-            view => view?,
+        let signing = if self.out.is_some() { Signing::ByFile } else { Signing::Now };
+        let warn = async |live: &Epoch, next: &Epoch| {
+            let warnings = super::rotation::thaw_warnings(session, live, next).await?;
+            warnings.lines().for_each(|it| terminal::note(format!("{name}: {it}")));
+            Ok(())
         };
-        let (live, config) = (&view.epoch, wanted(view.epoch.config()).map_err(usage)?);
-        if is_unchanged(live.config(), &config) {
-            return Ok(None);
-        }
-        let pardon = if live.config().frozen { &self.pardon[..] } else { &[] };
-        let next = session.successor(live, config, pardon).await?;
-        session
-            .thaw_warnings(live, &next)
-            .await?
-            .lines()
-            .for_each(|it| terminal::note(format!("{name}: {it}")));
-        let terms = session
-            .terms(&view, None, LIFE_MS, Offline { out: self.out.clone() }.signing())
-            .await?;
-        Step::rotation(view.epoch, next, terms, &self.away).map(Some).map_err(usage)
+        session.draft_step(name, wanted, &self.pardon, &self.away, signing, warn).await
     }
 }
 

@@ -3,7 +3,7 @@
 use super::{Ballot, List, Target, Wait, missing_from_list, none_missing, print_done};
 use crate::describe::{self, fields, holder, moment, past_holder, short};
 use crate::edits::{self, Edits};
-use crate::exit::{unverified, usage};
+use crate::exit::usage;
 use crate::session::Session;
 use crate::signing::Offline;
 use crate::{results, terminal};
@@ -122,15 +122,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             let (committee, id) =
                 (wait.target.committee, wait.resolve(session, Subject::Proposal).await?);
             wait.bound(session.client()?.wait_proposal(committee, id)).await?;
-            let (view, _) = session.proposal(committee, id).await?;
-            let next = &view.proposal.body.next;
-            if view.outcome == Outcome::Executed
-                && session.epoch(committee, next.number()).await? != *next
-            {
-                return Err(unverified(
-                    "the server says that it was executed, but the chain holds another epoch",
-                ));
-            }
+            let view = session.proven_proposal(committee, id).await?;
             session.print(&view, || headline(&view))?;
             succeeded(view.outcome)
         }
@@ -166,7 +158,7 @@ async fn propose(session: &Session, args: &Propose) -> Result<()> {
         return Err(usage("this changes nothing; pass --drill if that is what you want"));
     }
     let warnings = lingering_votes(session, &view.epoch, &next).await?
-        + &session.thaw_warnings(&view.epoch, &next).await?;
+        + &thaw_warnings(session, &view.epoch, &next).await?;
     let terms = session.proposal_terms(&view, args.life, args.offline.signing()).await?;
     let by_file = args.approve && args.offline.out.is_some();
     let mut item = Signable::new(view.epoch.clone(), Act::Propose { terms, next });
@@ -187,7 +179,7 @@ async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
     let next = &view.proposal.body.next;
     let mut warnings = lingering_votes(session, &parent, next).await?;
     if choice == Choice::Approve {
-        warnings += &session.thaw_warnings(&parent, next).await?;
+        warnings += &thaw_warnings(session, &parent, next).await?;
     }
     print_done(session, session.ask_and_send_one(item, &warnings, &ballot.offline).await?)
 }
@@ -203,6 +195,17 @@ async fn veto_all(session: &Session, committee: Name, offline: &Offline) -> Resu
     }
     let results = session.ask_and_send(items, "", offline).await?;
     results.map_or(Ok(()), |results| results::print_all(session, results))
+}
+
+pub async fn thaw_warnings(session: &Session, live: &Epoch, next: &Epoch) -> Result<String> {
+    let warning = |it| {
+        format!(
+            "WARNING: {}. This revokes whoever said so, which ENDS THAT REPORT. If it was true, revoke that key too.\n",
+            describe::report(it, live)
+        )
+    };
+    let dropped = session.dropped_reports(live, next).await?;
+    Ok(dropped.iter().map(warning).collect())
 }
 
 /// A decision is judged by the epoch that it captured, so a key that leaves keeps its part in those now open.

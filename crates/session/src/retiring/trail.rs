@@ -9,12 +9,11 @@ use quorate_crypto::PublicKey;
 use quorate_pins::epoch_in;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::Chain;
-use quorate_protocol::reply::{Cast, DecisionView, Gap, Outcome};
-use quorate_protocol::{
-    Choice, Endorsement, EpochNumber, Id, Link, MAX_PAGE, Millis, Name, ShardId,
-};
+use quorate_protocol::reply::{Cast, DecisionView, Gap, Items, Outcome};
+use quorate_protocol::{Choice, Endorsement, EpochNumber, Id, Link, Millis, Name, ShardId};
 use serde::Serialize;
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 /// What a key has signed, and what the search could not see.
 pub struct Trail {
@@ -86,7 +85,7 @@ async fn search(
     key: &PublicKey,
 ) -> Result<(Vec<Row>, Vec<Gap>)> {
     let client = session.client()?;
-    let (mut decisions, mut proposals, mut after) = (Vec::new(), Vec::new(), None);
+    let (mut decisions, mut proposals) = (Vec::new(), Vec::new());
     let choices = |votes: &[Cast]| -> Vec<_> {
         votes.iter().filter(|cast| is_same(&cast.key, key)).map(|cast| verb(cast.choice)).collect()
     };
@@ -97,8 +96,7 @@ async fn search(
             .and_then(|it| crate::lingering::opener(view, it))
             .is_some_and(|it| is_same(&it.key, key))
     };
-    let gaps = loop {
-        let page = client.history(committee, after, MAX_PAGE).await?;
+    let take = |page: Items| {
         let rows = page.decisions.iter().map(|view| Row {
             committee,
             kind: "decision",
@@ -127,11 +125,9 @@ async fn search(
             }
         }));
         proposals.retain(|row| !row.signed.is_empty());
-        after = page.next;
-        if after.is_none() {
-            break page.gaps;
-        }
+        ControlFlow::Continue(())
     };
+    let gaps = session.read_history(committee, take).await?;
     // The chain outlasts the history, and has the times. The history also has rejections.
     for link in links(&chain, key) {
         match proposals.iter_mut().find(|row| row.id == link.id) {

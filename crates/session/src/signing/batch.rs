@@ -6,7 +6,7 @@ use crate::error::{failure, usage};
 use crate::signing::{Act, Done, Signable};
 use anyhow::{Result, ensure};
 use quorate_crypto::Hash;
-use quorate_protocol::{Choice, Failure, Succession, Unknown};
+use quorate_protocol::{Failure, Succession, Unknown};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Signed items from any number of files.
@@ -128,9 +128,5 @@ fn qualify(result: Result<Done>, item: &Signable) -> Result<Done> {
 }
 
 fn would_revoke(item: &Signable) -> bool {
-    let is_for = matches!(
-        item.act,
-        Act::Propose { .. } | Act::VoteOnProposal { choice: Choice::Approve, .. }
-    );
-    is_for && item.next().is_some_and(|next| next.config().revoked != item.epoch.config().revoked)
+    item.backed().is_some_and(|next| next.config().revoked != item.epoch.config().revoked)
 }

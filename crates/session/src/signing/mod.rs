@@ -11,7 +11,6 @@ mod done;
 mod equal_opens;
 mod in_force;
 mod orders;
-mod returners;
 mod signable;
 mod submit;
 mod suspicions;
@@ -28,7 +27,7 @@ pub(crate) use unsettled::Unsettled;
 use crate::Session;
 use crate::error::{failure, usage};
 use anyhow::{Context, Result};
-use quorate_client::{now_ms, words};
+use quorate_client::{Committee, now_ms, words};
 use quorate_protocol::reply::{Cast, CommitteeView, Outcome};
 use quorate_protocol::stream::{Bookmark, FeedQuery, Selection};
 use quorate_protocol::{Choice, MAX_SUBMIT_WINDOW_MS, Millis, Name, Refusal, Reply, Terms};
@@ -73,6 +72,14 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Refuses to propose or approve a seat for a key that a full list of revoked keys stands for.
+    pub(crate) async fn refuse_returners(&self, item: &Signable) -> Result<()> {
+        let Some(next) = item.backed() else { return Ok(()) };
+        let (reader, parent) = (self.client()?.reader(), Committee::trusting(item.epoch.clone()));
+        let found = reader.returner(&parent, next).await.map_err(crate::verified::read_error)?;
+        found.map_or(Ok(()), |why| Err(usage(why)))
     }
 
     /// Fails unless our keys could also approve this open or proposal.

@@ -119,6 +119,15 @@ impl Signable {
         }
     }
 
+    /// The epoch that it proposes or approves.
+    pub(super) fn backed(&self) -> Option<&Epoch> {
+        let backs = matches!(
+            self.act,
+            Act::Propose { .. } | Act::VoteOnProposal { choice: Choice::Approve, .. }
+        );
+        self.next().filter(|_| backs)
+    }
+
     /// Where the names of its signers are found.
     pub fn epochs(&self) -> impl Iterator<Item = &Epoch> {
         std::iter::once(&*self.epoch).chain(self.next())

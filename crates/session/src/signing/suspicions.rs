@@ -4,7 +4,7 @@ use crate::error::usage;
 use crate::signing::{Act, Signable};
 use anyhow::Result;
 use quorate_client::words;
-use quorate_protocol::{Choice, Epoch, Name, Suspect};
+use quorate_protocol::{Epoch, Name, Suspect};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -14,20 +14,11 @@ use std::sync::Arc;
 /// can keep the thaw beside it from paying the thief.
 pub struct Suspicions(BTreeMap<Name, Vec<(Arc<Epoch>, Suspect)>>);
 
-/// The epoch that it proposes or approves.
-fn backed_by(item: &Signable) -> Option<&Epoch> {
-    let backs = matches!(
-        item.act,
-        Act::Propose { .. } | Act::VoteOnProposal { choice: Choice::Approve, .. }
-    );
-    item.next().filter(|_| backs)
-}
-
 impl Suspicions {
     pub fn in_items(items: &[Signable]) -> Self {
         let mut all = BTreeMap::<_, Vec<_>>::new();
         for item in items {
-            let revoked = backed_by(item).into_iter().flat_map(|next| {
+            let revoked = item.backed().into_iter().flat_map(|next| {
                 let keys = item.epoch.keys().chain(&next.config().revoked);
                 keys.filter(|key| next.has_revoked(key) && !item.epoch.has_revoked(key))
             });
@@ -42,7 +33,7 @@ impl Suspicions {
     /// Fails if `item` furthers a thaw that neither revokes nor pardons one of them.
     pub fn check(&self, item: &Signable) -> Result<()> {
         let (live, committee) = (&item.epoch, item.epoch.committee());
-        let Some(next) = backed_by(item).filter(|it| it.must_settle(live)) else { return Ok(()) };
+        let Some(next) = item.backed().filter(|it| it.must_settle(live)) else { return Ok(()) };
         let stands = |(epoch, key): &&(Arc<Epoch>, Suspect)| {
             (live.reports_since()..=live.number()).contains(&epoch.number())
                 && !next.settlement().covers(key)

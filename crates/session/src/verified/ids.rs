@@ -5,7 +5,8 @@ use crate::{Session, Task};
 use anyhow::{Context, Result};
 use quorate_client::words::SHOWN_DIGITS;
 use quorate_protocol::reply::{GapCause, Items};
-use quorate_protocol::{Id, MAX_PAGE, Name, Refusal, Subject, Topic};
+use quorate_protocol::{Id, Name, Refusal, Subject, Topic};
+use std::ops::ControlFlow;
 use std::str::FromStr;
 
 const LEAST_PREFIX_DIGITS: usize = 4;
@@ -74,20 +75,20 @@ impl Session {
         let mut missing = None;
         if all || found.is_empty() {
             let _progress = self.observer.begin(Task::SearchingHistory, None);
-            let mut after = None;
-            loop {
-                let page = client.history(committee, after, MAX_PAGE).await?;
+            let search = |page: Items| {
                 found.extend(id.among(&page, subject));
-                missing = missing.or(page.gaps.iter().find_map(|gap| match gap.cause {
+                missing = missing.take().or(page.gaps.iter().find_map(|gap| match gap.cause {
                     GapCause::Retention => Some(Refusal::PastRetention),
                     GapCause::Loss => Some(Refusal::Interrupted),
                     GapCause::Restart => None,
                 }));
-                after = page.next;
-                if after.is_none() || !(all || found.is_empty()) {
-                    break;
+                if all || found.is_empty() {
+                    ControlFlow::Continue(())
+                } else {
+                    ControlFlow::Break(())
                 }
-            }
+            };
+            self.read_history(committee, search).await?;
         }
         found.sort_unstable();
         found.dedup();
