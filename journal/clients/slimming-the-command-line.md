@@ -78,3 +78,5 @@ Three things are still written twice.
 | The executor's check of certificates in bulk | It runs on a pool of threads, around the same `Certificate::verify_all` |
 
 Python's `messages`, `epochs`, `guard` and `dating` were read for copies too. They are typed records that call the core, so nothing was deleted there.
+
+The rest [moved later](libraries-under-the-command-line.md), and the goal was then met.
