@@ -53,7 +53,7 @@ impl Committee {
     /// Most of its shard's disks are lost.
     pub fn shake(&mut self, moment: &Moment) {
         if moment.upset_since(Upset::FleetLoss, moment.sent) {
-            self.decisions.values_mut().for_each(|decision| decision.item.note_fleet_loss());
+            self.decisions.values_mut().for_each(|decision| decision.item.note_fleet_loss(moment));
         }
         self.decisions.values_mut().for_each(|decision| decision.shake(moment));
         self.proposals.values_mut().for_each(|proposal| proposal.shake(moment));

@@ -340,3 +340,15 @@ fn only_a_withdrawal_that_the_fleet_lost_can_come_back_after_an_approval() {
     approve_then_withdraw(withdrawn()).passes();
     approve_then_withdraw(pending()).breaks(F);
 }
+
+#[test]
+fn only_an_expiry_that_the_fleet_lost_can_come_back_after_an_approval() {
+    let approve_then_expire = |story: &mut Story, kind| {
+        story.vote("", ITEM, approve(2), voted(&one(), Approved, 2));
+        story.upset(kind).wait(999).read(ITEM, shown(Expired, &[1])).clone()
+    };
+    approve_then_expire(pending().upset(Clocks).upset(FleetLoss), FleetLoss).passes();
+    approve_then_expire(pending().upset(Clocks).upset(FleetLoss), Loss).breaks(F);
+    approve_then_expire(pending().upset(FleetLoss).upset(Clocks), FleetLoss).breaks(F);
+    approve_then_expire(pending().upset(Clocks), FleetLoss).breaks(F);
+}
