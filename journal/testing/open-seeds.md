@@ -127,6 +127,10 @@ One more stalled for good, two were slow, and two were the judges' faults.
 | 170048173 | Judge | A proposal was committed and not yet answered when all disks were copied. A power cut with one old disk dropped it, and its retry was refused as `stale`. Then every disk went back, and it read `interrupted`. Promise R does not reach that far | The checker allows that after a rollback of the fleet, if another copy was unanswered (`712b4a3c`). A second model checked the change. The manual had allowed it of a proposal that "went stale", and now names the refusal too |
 | 170076192 | Judge | Old disks left no replica with a shard's history. So a page passed over an outcome and told of a `loss`, as promise O asks. A later rollback brought that history back, and the judge holds that a reader is owed all that the shard has in the end | An excuse for all that follows a `loss` could hide a real omission. So the judge now excuses only a number that such a page passed over while a history was given up, and only if disks went back afterwards. The seed then passes with the same trace. A second model checked the change |
 
+Of 3,000 from 180000000 near `9d5c83e9`, one failed, by the judge's fault. In 180001852 a decision read `approved` and later `expired`. Logging each ending showed that it had expired first, at 52.0 s, with nobody looking.
+All disks went back, and it passed at 73.9 s under clocks that were set back, as the manual allows. Another rollback then brought back disks of the first timeline.
+The checker knew that order only for withdrawals. It now allows it for an expiry too, if the fleet lost its disks both before and after the approval, and clocks were wrong. See `only_an_expiry_that_the_fleet_lost_can_come_back_after_an_approval`.
+
 ## Three seeds of 0.4.0
 
 Of 100,000 seeds at `ea2da43`, three failed. That commit is not in the history, so for four releases we held that they could not be replayed, and that one may have been a wrong answer.

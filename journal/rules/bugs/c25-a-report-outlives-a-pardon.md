@@ -44,4 +44,4 @@ We read every field and map that holds an epoch's number, in the protocol and in
 
 `reports::a_pardon_ends_the_reports_that_followed_one_which_a_restore_lost` has the schedule, also with two pardons that differ only in their nonces.
 Chance had met it once in 100,000 seeds. The simulator's members now aim at it: they sign some reports for another pardon of the live one's number, which a restore or a race has lost.
-The checker tells reports apart by the pardon's hash. The planted bug is `rules-report-outlives-a-lost-pardon`.
+The checker tells reports apart by the pardon's hash. With the planted bug `rules-report-outlives-a-lost-pardon`, 15 of the first 300 seeds fail.
