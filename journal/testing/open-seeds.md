@@ -129,7 +129,7 @@ One more stalled for good, two were slow, and two were the judges' faults.
 
 Of 3,000 from 180000000 near `9d5c83e9`, one failed, by the judge's fault. In 180001852 a decision read `approved` and later `expired`. Logging each ending showed that it had expired first, at 52.0 s, with nobody looking.
 All disks went back, and it passed at 73.9 s under clocks that were set back, as the manual allows. Another rollback then brought back disks of the first timeline.
-The checker knew that order only for withdrawals. It now allows it for an expiry too, if the fleet lost its disks both before and after the approval, and clocks were wrong. See `only_an_expiry_that_the_fleet_lost_can_come_back_after_an_approval`.
+The checker knew that order only for withdrawals. It now allows it for an expiry too, if the fleet lost its disks both before and after the approval, and clocks were wrong. A second model checked that, and the manual now names this order too. See `only_an_expiry_that_the_fleet_lost_can_come_back_after_an_approval`.
 
 ## Three seeds of 0.4.0
 
