@@ -16,6 +16,9 @@ impl Run {
     pub(super) fn prove_vetting(&mut self) {
         let world = &mut self.world;
         let mut nodes = Vec::from_iter(world.ids());
+        // An upgrade starts every node, and the stage before may have left one dead.
+        nodes.retain(|id| world.machines[*id as usize].stopped.is_none());
+        nodes.iter().for_each(|id| world.start(*id));
         let share = if world.rng.random() { 1.0 } else { 0.3 };
         nodes.retain(|id| {
             world.metrics(*id).is_some_and(|it| it.ready && it.shards > 0)
