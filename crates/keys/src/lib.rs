@@ -90,6 +90,7 @@ pub fn no_passphrase() -> io::Result<String> {
 }
 
 /// The public half of a public key or of a [signer](open_signer), with a passphrase only as the last resort.
+#[cfg(feature = "signers")]
 pub fn public_half(
     spec: &str,
     passphrase: impl FnOnce() -> io::Result<String>,
