@@ -165,20 +165,24 @@ fn a_reader_that_hears_no_majority_stops_no_reads() {
 
 /// The same for a newcomer, while the shard is still with the founders' roster.
 #[test]
-#[should_panic(expected = "open bug: ")]
 fn a_reader_that_hears_no_majority_stops_no_newcomers_reads() {
-    let mut world = World::founded(1, 5, 1);
-    let new = world.add_host();
-    world.start(new);
-    world.order_roster(&[new], &[]);
-    world.expect_within(10_000, "admission", World::has_converged);
-    assert!(world.refresh(new, 0).is_some());
-    world.set_links(move |a, b| {
-        if a.min(b) > 0 || [0, new].contains(&a.max(b)) { Link::Open } else { Link::Cut }
-    });
-    world.run(5_000);
-    assert!(world.refresh(1, 0).is_some());
-    assert!((0..5).any(|_| world.refresh(new, 0).is_some()), "open bug: it reads nothing");
+    for (nodes, cut) in [5, 15].into_iter().flat_map(|nodes| (0..nodes).map(move |it| (nodes, it)))
+    {
+        let mut world = World::founded(1, nodes, 1);
+        let new = world.add_host();
+        world.start(new);
+        world.order_roster(&[new], &[]);
+        world.expect_within(10_000, "admission", World::has_converged);
+        let head = world.refresh(new, 0).expect("a read with no fault");
+        world.set_links(move |a, b| {
+            let is_open = a == b || ![a, b].contains(&cut) || [a, b].contains(&new);
+            if is_open { Link::Open } else { Link::Cut }
+        });
+        world.run(5_000);
+        for asker in [(cut + 1) % nodes, new, new, new] {
+            assert_eq!(world.refresh(asker, 0), Some(head), "node {asker}, past {cut} of {nodes}");
+        }
+    }
 }
 
 /// The first rotation waits for a restarted witness, which must catch up to the second.
