@@ -153,7 +153,7 @@ Of 100,000 seeds at f028d34, eight failed. Three are above. These five were trac
 | 31800321 | Product | Five of eleven nodes were written off, and an order then removed two *living* ones. It was accepted, though it left four standing in a roster of nine, which can witness nothing. The moves hung. After the next power cut no sweep could end, so no shard served and no further order could be given. At first only `fleet remove` refused this | **Mended since,** as [J8](../fleet/bugs/j8-roster-without-a-majority.md): the node where the order enters refuses it. A write-off that races the order gains nothing, since silent nodes count against the majority too. `six_nodes_of_eleven_cannot_remove_two_of_their_own` has this schedule and that race, and fails without the check |
 | 30900390 | Simulator, and a gap in the product | A node lost the segment with entries 5 to 23, and the other two voters were wiped. It stayed unready and advised `--give-up-history`, as documented, but the simulator's operator knows only the other two ways to give up. With that step added, the seed passes. Meanwhile the node leads, and says `busy` of a certificate: of a lost run of entries, only the first counts as lost | The operator has since learned that step |
 | 31601743 | Judge | Entry 3 rotted after its node had started and read it. The node waited for entry 12, which nobody had. After 20 s the judge opened a copy of the disk, found entry 3 too, and blamed the node for damage that it had not yet met. Given 40 s, the node repairs it and the seed passes | Have the operator wait for a pass of the scrubber |
-| 30902485 | Product | A leader's disk stuck, and consensus handed over by itself, to the first voter with every entry. Unlike the rebalancer it does not know who is catching up. That voter had just had a full disk for 130 s, and its stored checkpoints were 100 entries behind. Its index waits for them, so an open with a reference waited too, for 720 ms when the judge stopped it. We first guessed that another shard's checkpoint hid the backlog; it did not | Let the host tell consensus which successors to prefer. It is now [J27](../fleet/bugs/j27-a-successor-with-checkpoints-to-store.md) |
+| 30902485 | Product | A leader's disk stuck, and consensus handed over by itself, to the first voter with every entry. Unlike the rebalancer it does not know who is catching up. That voter had just had a full disk for 130 s, and its stored checkpoints were 100 entries behind. Its index waits for them, so an open with a reference waited too, for 720 ms when the judge stopped it. We first guessed that another shard's checkpoint hid the backlog; it did not | **Mended since,** as [J27](../fleet/bugs/j27-a-successor-with-checkpoints-to-store.md) |
 | 31601808 | Judge | In a growth, founders 2 and 3 missed it, 1 lost its list of peers, 0 and 4 were wiped, destroyed and written off, and the later nodes were cut off. [promises.md](../../docs/promises.md) lists that case, whose twin is a fleet that never grew. The simulator's bounds do not know it, so it reports P1 | Teach the bounds that case |
 
 Of 5,000 at `0a2ef924` with the fixes of L2, L3 and N9, one fails, as it does without them. In 82002086 a restored fleet loses 5% of its frames and delays 20%. A sweep needs everyone, and nine tries in a row miss the node that started last.

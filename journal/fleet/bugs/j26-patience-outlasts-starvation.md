@@ -1,13 +1,20 @@
-# J26: a node that was starved delays the next failover (open)
+# J26: a node that had been starved delayed the next failover
 
 **Found by** the simulator, in seed 170027367 at `06be4e2e`.
 
 **How it showed.** Every node had waited for a core for under a second. Four seconds later, the leader of a dozing shard of three died silently. The election took 1.7 s, though the manual promises one within a second.
 
-**Cause.** A starved node stretches its timeouts, and the wait that it goes by halves only every three seconds. One follower's timeouts were still doubled. So it refused the other's polls for 0.8 s, since its leader did not yet seem late.
+**Cause.** A starved node stretches its timeouts, and the wait that it went by halved only every three seconds. One follower's timeouts were still doubled. So it refused the other's polls for 0.8 s, since its leader did not yet seem late.
+The loop reports its wait in every tick, but a report that it had not waited counted for nothing.
 
-**Why it is open.** That memory is what keeps a starved fleet from electing again and again. A shorter one would have to be measured on such a fleet, and we found this in the last check of 0.8.0.
-The delay ends by itself, since the longest wait is forgotten in twelve seconds. A shard is delayed only if it has no majority without such a node.
+**Fix.** A node forgets its old waits once every report for a whole second was of 25 ms or less. It is then like a node that was never starved, and its next long wait stretches its timeouts again.
+A node that still waits a little keeps the slow fading, which is what stops a starved fleet from electing again and again.
 
-**Test.** `past_seeds::a_follower_that_was_starved_does_not_delay_the_next_failover` is expected to fail. A second after waits of up to 600 ms, its failover takes 2,858 ms instead of 660.
-The simulator's judge could wait until no timeout is stretched, but that would hide a real delay. It is unchanged, so the seed still fails.
+| Other option | Why it was not built |
+|---|---|
+| A shorter half-life | It also forgets sooner while the node is still starved |
+| Forget after a second with no long wait, whether or not anything was reported | A loop that waits for 1.5 s reports only afterwards. Its first step would have forgotten everything, just when it is most starved |
+| Answer polls by the unstretched clock | That mends this seed. But the node that was starved may be the one that must stand, and its witness would still be slow to pass a dead relay |
+
+**Test.** `past_seeds::a_follower_that_was_starved_does_not_delay_the_next_failover` was expected to fail, and now passes. A second after waits of up to 600 ms, its failover had taken 2,858 ms instead of 660.
+The simulator had reported only the waits of starved nodes. Its nodes now also report that they have not waited, as real ones always did.

@@ -1,14 +1,30 @@
-# J27: a new leader with checkpoints to store holds up references (open)
+# J27: a leader with checkpoints to store held up references
 
 **Found by** the simulator, in seed 170092192 at `06be4e2e`. [Seed 30902485](../../testing/open-seeds.md#not-mended) had shown the same after a handover, and got no test.
 
 **How it showed.** Some of a follower's disk jobs had been slow for 130 s. Six seconds after that ended, the leader was wiped, and that follower won the election.
 Votes, reads and plain opens went on. But an open with a reference got `busy` after 1.8 s, and another was still waiting when the judge stopped.
 
-**Cause.** The index of references waits for the store's backlog of checkpoints. The node said throughout that it was catching up, but an election takes no notice of that.
-A new leader hands over if it has checkpoints to encode, and not if they only wait to be stored.
+**Cause.** The index of references holds only so much that is in no table, and it writes a table only once that table's checkpoints are stored. So it waits for the store's whole backlog.
+The node said throughout that it was catching up, so no leader would have handed it a shard. But an election takes no notice of that, and neither did the node once it led.
 
-**Why it is open.** The wait ends with the backlog. Counting that backlog as a reason to hand over should mend it, but a change to handovers needs a long run of seeds, and we found this in the last check of 0.8.0.
+**Fix.** A leader hands over if its store has such a backlog and an open has just found the index not ready. Its heir must have the whole history and no backlog.
+That also covers a leader whose own checkpoints fall behind while it leads.
 
-**Test.** `past_seeds::a_successor_that_has_checkpoints_to_store_does_not_hold_up_references` is expected to fail, since its open takes about 5 s.
-Of eight schedules with various lags and rests, it was the only one to take over 1.5 s. In six of them, another node soon led.
+| Other option | Why it was not built |
+|---|---|
+| Hand over at any backlog | A node would give up all its shards, also those that hold nothing up |
+| Hand over whenever the index is not ready | If no replica's index is ready, the shard would go round, and votes would wait too |
+| Let the index run ahead of the stored checkpoints | It would need a queue of tables in memory, each of them searched. A mistake there pays a reference twice, while a needless handover costs a moment |
+| Have such a node stand last in an election | It may have the only complete log, and a leader can fall behind without any election |
+
+If every replica has a backlog, opens with references still wait for a disk.
+
+**Test.** `past_seeds::a_successor_that_has_checkpoints_to_store_does_not_hold_up_references` was expected to fail. It passes, with two more schedules.
+
+| The node whose checkpoints took 700 ms each | The open takes |
+|---|---|
+| None, and the leader is wiped | 273 ms |
+| The successor, until 15 decisions before the wipe | 355 ms, and about 5 s before the fix |
+| The successor, up to the wipe | 822 ms |
+| The leader, which is not wiped | 69 ms |

@@ -77,6 +77,7 @@ pub(super) struct Screens {
     took_ms: u64,
     /// For a batch, and for reads of the archive.
     retry_at: [u64; 2],
+    has_index_failed: bool,
 }
 
 impl Screens {
@@ -150,6 +151,7 @@ impl Screens {
 
     pub fn finish(&mut self, now: u64, screen: Screen, queue: &mut Queue) {
         let Screen { opens, has_failed_to_look, failed_at, .. } = screen;
+        self.has_index_failed = failed_at.is_some();
         if has_failed_to_look {
             self.retry_at[1] = now + RETRY_MS;
         }
@@ -164,6 +166,11 @@ impl Screens {
                 self.returned.push((pending, true));
             }
         }
+    }
+
+    /// Whether the last batch found the index not ready.
+    pub fn awaits_index(&self) -> bool {
+        self.has_index_failed
     }
 
     /// When the next batch is due.

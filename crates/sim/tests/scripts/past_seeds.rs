@@ -27,30 +27,37 @@ fn a_leader_whose_slow_disk_only_searches_for_references_hands_over() {
 }
 
 #[test]
-#[should_panic(expected = "open bug J27: ")]
 fn a_successor_that_has_checkpoints_to_store_does_not_hold_up_references() {
-    let [usual_ms, took_ms] = [0, 700].map(|lag_ms| {
+    for (lag_ms, rested, is_wiped) in
+        [(0, 15, true), (700, 15, true), (700, 0, true), (700, 0, false)]
+    {
         let mut scenario = Scenario { sync_ms: 50, ..Scenario::calm(5, 5, 2) };
         (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (300, 500);
         let mut script = Script::new(scenario);
         script.turn_to(0);
         let [leader, next, other, ..] = script.replicas(0)[..] else { panic!("five replicas") };
-        for (prefix, count, lag_ms) in [("w", 300, lag_ms), ("x", 15, 0)] {
-            script.world.machine(next).slow_lanes_ms.insert(Lane::Background, lag_ms);
+        for (prefix, count, lag_ms) in [("w", 300, lag_ms), ("x", rested, 0)] {
+            script
+                .world
+                .machine(if is_wiped { next } else { leader })
+                .slow_lanes_ms
+                .insert(Lane::Background, lag_ms);
             for number in 0..count {
                 script.ended(other, &format!("{prefix}/{number}"), Choice::Approve);
                 script.world.sleep(300);
             }
         }
         let item = script.refer(other, "last", "pay");
-        script.wipe_disks(&[leader]);
-        script.world.start(leader);
+        if is_wiped {
+            script.wipe_disks(&[leader]);
+            script.world.start(leader);
+        }
         let began = script.world.now();
         assert!(matches!(script.insist(other, item.request), Ok(Reply::Opened(_))));
-        script.world.now() - began
-    });
-    assert!(usual_ms < 1500, "it took {usual_ms} ms");
-    assert!(took_ms < 1500, "open bug J27: it took {took_ms} ms instead of {usual_ms}");
+        let took_ms = script.world.now() - began;
+        println!("{took_ms} ms after a lag of {lag_ms} and {rested} rests, wiped: {is_wiped}");
+        assert!(took_ms < 1500);
+    }
 }
 
 #[test]
@@ -173,7 +180,6 @@ fn a_follower_that_started_on_a_slow_disk_does_not_delay_the_next_failover() {
 }
 
 #[test]
-#[should_panic(expected = "open bug J26: ")]
 fn a_follower_that_was_starved_does_not_delay_the_next_failover() {
     let [usual_ms, took_ms] = [0, 600].map(|starved_ms| {
         let mut script = Script::new(Scenario { refusals: false, ..Scenario::calm(3, 3, 1) });
@@ -188,7 +194,7 @@ fn a_follower_that_was_starved_does_not_delay_the_next_failover() {
         script.world.now() - began
     });
     assert!(usual_ms < 1500, "it took {usual_ms} ms");
-    assert!(took_ms < 1500, "open bug J26: it took {took_ms} ms instead of {usual_ms}");
+    assert!(took_ms < 1500, "it took {took_ms} ms instead of {usual_ms}");
 }
 
 /// Its patience takes twelve seconds to fade, and meanwhile each lost frame cost a sweep several of them.
