@@ -37,7 +37,22 @@ Now a stream that has had no notice, debt or alarm from that shard just joins th
 | List the shard again, and end only the streams whose epochs have moved | No list shows an alarm whose proposal has ended |
 | Stop ending streams for a shard that is out of reach | Another node may reach it |
 
+## One shard begins anew inside a stream
+
+A stream that had heard from the shard still ended, and so began anew on all shards. Its end was the only way to tell a reader that it might have missed an epoch or an alarm.
+A reader can now ask to `rejoin`. Its stream then gives the notice `missed` with the shard's number, lists that shard again, and says `caught_up` once more. The other shards' notices go on meanwhile.
+The shipped signer and the bench ask for that. Clients of 0.7.0 do not, so their streams end as before.
+
+| Question | Chosen, and why |
+|---|---|
+| What becomes of that shard's unsent notices? | They are dropped, but for the alarms. An old epoch that came after `missed` would pass for the live one, and no list would correct it if the key had since been removed |
+| What if the node misses news again before the shard has caught up? | The stream ends. That is what moves a reader off a node which is too slow |
+| Could every stream get the notice? | No. A signer of 0.7.0 forgets its epochs only when its stream ends |
+| Could the clients open one stream for each shard instead? | That needs no new notice. But each stream takes a place on the node and a copy of its keys, and HTTP would need a connection for each shard |
+
+`inbox/tests/rejoins.rs` has 40 random schedules on two shards, with slow readers and little memory. The calm shard's decisions must each come exactly once, and no epoch from before a miss may follow its notice.
+
 ## What is left
 
-Not built: letting one shard begin anew inside a stream. A stream ends so that its reader knows that it may have missed an epoch, and today's clients know no other sign of that. It needs a new kind of notice, which a reader asks for.
-Meanwhile a signer can limit the harm by following its shards on separate streams, with `shards`.
+A stream still ends when its node dies, or has had no answer from a shard for four seconds. Each node ends a credential's streams for that at most once in 20 s.
+The node cannot tell whether the shard is down or only cut from it, and in the second case only a move helps. To move that shard alone, each client would have to join several streams into one.

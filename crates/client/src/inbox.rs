@@ -38,6 +38,7 @@ impl Client {
             keys: keys.iter().map(Wire::to_wire).collect(),
             shards: Vec::new(),
             references: true,
+            rejoin: false,
         };
         // The chosen node needs no map, which is large, and thousands of streams may begin at once.
         let chosen = self.dialer.listed().iter().filter(|it| Some(it.id) == self.via);
@@ -59,6 +60,16 @@ impl InboxStream {
     /// Follows only these shards. With none it follows all.
     pub fn on_shards(mut self, shards: Vec<ShardId>) -> Self {
         self.query.shards = shards;
+        self
+    }
+
+    /// If its node misses some of a shard's news, only that shard begins anew. The stream then gives
+    /// [`Notice::Missed`], and [`Self::connections`] does not rise.
+    ///
+    /// That spares it a new list from every shard. It is off by default, since a reader that knows only
+    /// that count would keep an old epoch. See `journal/serving/missed-notices.md`.
+    pub fn rejoining(mut self) -> Self {
+        self.query.rejoin = true;
         self
     }
 

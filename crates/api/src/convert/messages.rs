@@ -287,7 +287,8 @@ oneofs! {
     }
     Notice in notice {
         Epoch, Decision, Proposal;
-        CaughtUp {},
+        CaughtUp {}
+        Missed { shard },
         not Unrecognized
     }
     Change in change {;

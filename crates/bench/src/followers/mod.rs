@@ -133,7 +133,7 @@ impl Followers {
                 if !(1..=MAX_INBOX_KEYS).contains(&keys.len()) {
                     bail!("--signers must give each connection from 1 to {MAX_INBOX_KEYS} operators");
                 }
-                let stream = client.via(node.id).follow_inbox(&keys).on_shards(self.shards.clone());
+                let stream = client.via(node.id).follow_inbox(&keys).rejoining().on_shards(self.shards.clone());
                 signers.spawn(self.clone().hear(connection, stream, *clock));
             }
             let end = async {

@@ -242,7 +242,7 @@ impl<'a, P: Policy> Daemon<'a, P> {
     ) -> Result<()> {
         let followed = self.options.committees.iter().map(|name| name.shard(shards)).collect();
         let inbox = self.session.client()?.follow_inbox(&[self.signer.public_key()]);
-        let (mut inbox, monitor) = (inbox.on_shards(followed), &self.monitor);
+        let (mut inbox, monitor) = (inbox.on_shards(followed).rejoining(), &self.monitor);
         let mut complaints = HashSet::new();
         loop {
             let notices = match inbox.next().await {
@@ -284,6 +284,10 @@ impl<'a, P: Policy> Daemon<'a, P> {
                         if !std::mem::take(&mut complaints).is_empty() {
                             self.log.note("its inbox has caught up");
                         }
+                    }
+                    Notice::Missed { shard } => {
+                        monitor.is_caught_up.store(false, Relaxed);
+                        self.live.borrow_mut().retain(|name, _| name.shard(shards) != shard);
                     }
                     Notice::Unrecognized { committee: Some(committee) } => {
                         // It may have been an epoch, so each decision is read before the policy sees it.

@@ -124,10 +124,10 @@ impl Services {
     async fn inbox(&self, grant: &Arc<Grant>, body: Body) -> Result<Response, Status> {
         let (message, _share) = self.read(grant, body).await?;
         let query = body::parse(message, grant, decode_inbox_query).await.map_err(status)?;
-        let pb::InboxQuery { keys, shards, references: _ } = query.map_err(status)?;
+        let pb::InboxQuery { keys, shards, references: _, rejoin } = query.map_err(status)?;
         let keys = Wire::from_wire(keys);
         let keys = keys.map_err(|why| Status::invalid_argument(format!("keys: {why}")))?;
-        let batches = self.inboxes.follow(grant, keys, shards, Form::Protobuf);
+        let batches = self.inboxes.follow(grant, keys, shards, Form::Protobuf, rejoin);
         let encode = |batch: Result<_, Unknown>| {
             Ok(framing::encode(&pb::NoticeBatch { notices: batch.map_err(status)? }))
         };

@@ -38,6 +38,9 @@ const MOST_SHARDS: usize = 128;
 pub(super) struct InboxParameters {
     /// With commas between them.
     keys: String,
+    /// If the node misses some of a shard's news, send `missed` and do not end the stream.
+    #[serde(default)]
+    rejoin: bool,
     /// It has no effect: a decision that has a reference comes like any other.
     #[serde(default, rename = "references")]
     _references: bool,
@@ -143,10 +146,10 @@ pub(super) async fn inbox(
     headers: HeaderMap,
     RawQuery(query): RawQuery,
 ) -> Result<Response, Problem> {
-    let InboxParameters { keys, .. } =
+    let InboxParameters { keys, rejoin, .. } =
         parse_parameters([], &query.unwrap_or_default()).map_err(Problem::of)?;
     let keys = parse_list("keys", &keys, |key| Ok(key.parse()?))?;
-    Ok(match app.inboxes.follow(&grant, keys, Vec::new(), Form::Events).await {
+    Ok(match app.inboxes.follow(&grant, keys, Vec::new(), Form::Events, rejoin).await {
         Ok(batches) => respond(batches.map(|batch| {
             batch.map_or_else(|why| failure_event(&why.into(), None), |it| it.concat())
         })),

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_protocol::stream::{Notice, Owed, Stretch};
 use quorate_protocol::{Name, ShardId};
-use std::{collections::VecDeque, sync::Arc};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 /// A batch ends with the notice that takes it past this size.
 const BATCH_BYTES: usize = 64 << 10;
@@ -36,6 +37,8 @@ pub(super) struct Mailbox {
     /// The part of those that is alarms.
     alarm_bytes: usize,
     start: Start,
+    /// The shards that it has rejoined since the last batch. The next says so first.
+    missed: BTreeSet<ShardId>,
 }
 
 /// How far it is from `caught_up`.
@@ -55,6 +58,7 @@ struct Arrears {
     owed: VecDeque<Name>,
     is_asking: bool,
     has_alarmed: bool,
+    follows_miss: bool,
 }
 
 #[derive(Default)]
@@ -70,9 +74,9 @@ impl Mailbox {
     pub fn new(form: Form, shards: &[ShardId]) -> Self {
         let joining =
             |shard: &ShardId| (*shard, Arrears { is_joining: true, ..Arrears::default() });
-        let (in_order, lanes, turns, letter_bytes, alarm_bytes) = Default::default();
+        let (in_order, lanes, turns, letter_bytes, alarm_bytes, missed) = Default::default();
         let (arrears, start) = (shards.iter().map(joining).collect(), Start::Joining);
-        Self { form, in_order, lanes, turns, arrears, letter_bytes, alarm_bytes, start }
+        Self { form, in_order, lanes, turns, arrears, letter_bytes, alarm_bytes, start, missed }
     }
 
     pub fn letter_bytes(&self) -> usize {
@@ -93,7 +97,7 @@ impl Mailbox {
     }
 
     pub fn has_mail(&self) -> bool {
-        self.letter_bytes > 0 || self.start == Start::Lanes(0)
+        self.letter_bytes > 0 || self.start == Start::Lanes(0) || !self.missed.is_empty()
     }
 
     pub fn post(&mut self, draft: &mut Draft) {
@@ -158,12 +162,16 @@ impl Mailbox {
 
     /// Turns its letters back into debts, but for the alarms.
     pub fn drop_letters(&mut self) {
+        self.drop_letters_of(|_| true);
+    }
+
+    fn drop_letters_of(&mut self, is_dropped: impl Fn(ShardId) -> bool) {
         self.sort_into_lanes();
         for committee in std::mem::take(&mut self.turns) {
             let lane = self.lanes.get_mut(&committee).expect("it has a turn");
             for letter in std::mem::take(&mut lane.letters) {
                 self.letter_bytes -= letter.bytes.len();
-                match letter.is_alarm {
+                match letter.is_alarm || !is_dropped(letter.label.shard) {
                     true => self.put(letter),
                     false => self.owe(letter.label),
                 }
@@ -175,6 +183,24 @@ impl Mailbox {
     pub fn has_had_nothing_from(&self, shard: ShardId) -> bool {
         let arrears = self.arrears.get(&shard);
         arrears.is_some_and(|it| it.is_joining && it.owed.is_empty() && !it.has_alarmed)
+    }
+
+    /// Forgets all that the shard has told it but the alarms, and waits for a new list.
+    ///
+    /// An epoch that was left would be sent after [`Notice::Missed`], and so pass for the live one.
+    pub fn rejoin(&mut self, shard: ShardId) {
+        self.start = Start::Joining;
+        self.drop_letters_of(|it| it == shard);
+        let anew = Arrears { is_joining: true, follows_miss: true, ..Arrears::default() };
+        for committee in self.arrears.insert(shard, anew).unwrap_or_default().owed {
+            self.lanes.entry(committee).and_modify(|lane| lane.owed = Owed::NOTHING);
+            self.close_if_done(committee);
+        }
+        self.missed.insert(shard);
+    }
+
+    pub fn is_rejoining(&self, shard: ShardId) -> bool {
+        self.arrears.get(&shard).is_some_and(|it| it.follows_miss)
     }
 
     /// The shard has said what it owes.
@@ -265,6 +291,8 @@ impl Mailbox {
         }
         self.letter_bytes -= bytes;
         self.alarm_bytes -= alarm_bytes;
+        let missed = std::mem::take(&mut self.missed).into_iter();
+        batch.splice(..0, missed.map(|shard| self.form.encode(&Notice::Missed { shard })));
         if self.start == Start::Lanes(0) {
             self.start = Start::Told;
             batch.push(self.form.encode(&Notice::CaughtUp {}));

@@ -117,6 +117,7 @@ struct Stream {
     noted_debts: usize,
     moved_at: Instant,
     last_post: u64,
+    may_rejoin: bool,
     /// Why it gets nothing more.
     ended: Option<&'static str>,
 }
@@ -229,10 +230,16 @@ impl Mailboxes {
             noted_debts: 0,
             moved_at: Instant::now(),
             last_post: 0,
+            may_rejoin: false,
             ended: None,
         };
         self.by_id.insert(self.last_id, stream);
         self.last_id
+    }
+
+    /// Its reader understands [`Notice::Missed`](quorate_protocol::stream::Notice::Missed).
+    pub fn let_rejoin(&mut self, id: StreamId) {
+        self.by_id.entry(id).and_modify(|stream| stream.may_rejoin = true);
     }
 
     pub fn close(&mut self, id: StreamId) {
@@ -378,12 +385,19 @@ impl Mailboxes {
         streams.for_each(|stream| stream.end(reason, &mut self.books));
     }
 
-    /// Ends the streams that have had any word from the shard. Returns its others, oldest first.
-    pub fn end_those_told_by(&mut self, shard: ShardId, reason: &'static str) -> Vec<StreamId> {
+    /// Each stream that has had any word from the shard rejoins it, or ends. Returns those that are left, oldest first.
+    ///
+    /// One that has not got over the last miss ends, since this node may be too slow ever to catch up.
+    pub fn note_missed_news(&mut self, shard: ShardId) -> Vec<StreamId> {
         let streams = self.by_id.values_mut().filter(|it| it.follows(shard));
         for stream in streams.filter(|it| !it.mailbox.has_had_nothing_from(shard)) {
-            stream.end(reason, &mut self.books);
+            if stream.may_rejoin && !stream.mailbox.is_rejoining(shard) {
+                stream.change(&mut self.books, |mailbox| mailbox.rejoin(shard));
+            } else {
+                stream.end("the node has missed some of a shard's news", &mut self.books);
+            }
         }
+        self.books.askers.entry(shard).and_modify(|it| it.streams.clear());
         let mut untold = Vec::from_iter(self.on_shard(shard));
         untold.sort_unstable();
         untold

@@ -62,13 +62,14 @@ impl Inboxes {
     }
 
     /// Batches of encoded notices. An empty one is a sign of life, and a failure is the last.
-    /// No `shards` means all.
+    /// No `shards` means all. Unless it `may_rejoin` a shard whose news the node has missed, it then ends.
     pub async fn follow(
         &self,
         grant: &Arc<Grant>,
         mut keys: Vec<PublicKey>,
         mut shards: Vec<ShardId>,
         form: Form,
+        may_rejoin: bool,
     ) -> Result<impl Stream<Item = Result<Vec<Bytes>, Unknown>> + use<>, Failure> {
         if !(1..=MAX_INBOX_KEYS).contains(&keys.len()) {
             return Err(Refusal::invalid(format!("give from 1 to {MAX_INBOX_KEYS} keys")).into());
@@ -92,7 +93,7 @@ impl Inboxes {
         let held = (for_query, Connection::current().hold(SHARD_BYTES * followed));
         let places = 1 + keys.len() / KEYS_PER_PLACE;
         let evicted = self.places.take_for(&grant.account, places).ok_or(Unknown::SHED)?;
-        let batches = self.tenant(grant).open(keys, (shards, count), form);
+        let batches = self.tenant(grant).open(keys, (shards, count), form, may_rejoin);
         Ok(batches.take_until(async move { (evicted.await, held).0 }))
     }
 

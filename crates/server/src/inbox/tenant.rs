@@ -130,11 +130,15 @@ impl Tenant {
         keys: Vec<PublicKey>,
         (shards, count): (Vec<ShardId>, ShardId),
         form: Form,
+        may_rejoin: bool,
     ) -> impl Stream<Item = Result<Vec<Bytes>, Unknown>> {
         let followed = if shards.is_empty() { (0..count).collect() } else { shards.clone() };
         let mut state = self.lock();
         let State { mailboxes, subscribers, new_shards, is_running, .. } = &mut *state;
         let id = mailboxes.open(keys, shards, &followed, form);
+        if may_rejoin {
+            mailboxes.let_rejoin(id);
+        }
         subscribers.resize_with(count as usize, Subscriber::default);
         for shard in followed {
             mailboxes.bell(shard).notify_one();

@@ -313,6 +313,7 @@ fn no_request_at_its_limits_stops_a_node_or_a_bystander_or_the_next_start() {
         keys: (10_000..10_000 + MAX_INBOX_KEYS).map(|it| key(it).public_key().to_wire()).collect(),
         shards: (0..4).collect(),
         references: true,
+        rejoin: true,
     };
 
     act_as(0);
