@@ -41,7 +41,7 @@ Now a stream that has had no notice, debt or alarm from that shard just joins th
 
 A stream that had heard from the shard still ended, and so began anew on all shards. Its end was the only way to tell a reader that it might have missed an epoch or an alarm.
 A reader can now ask to `rejoin`. Its stream then gives the notice `missed` with the shard's number, lists that shard again, and says `caught_up` once more. The other shards' notices go on meanwhile.
-The shipped signer and the bench ask for that. Clients of 0.7.0 do not, so their streams end as before.
+The signer, the bench, and the Python and TypeScript clients ask for that. Clients of 0.7.0 do not, so their streams end as before.
 
 | Question | Chosen, and why |
 |---|---|

@@ -47,7 +47,7 @@ export async function* followInbox(
       ? new Decision(committee(it.request.committee), it, inbox)
       : new Rotation(committee(it.seen.proposal.body.next.committee), it.seen);
 
-  const path = `/inbox?keys=${keys.join()}`;
+  const path = `/inbox?keys=${keys.join()}&rejoin=true`;
   for (;;) {
     try {
       for await (const events of session.transport.events(path, options.signal)) {

@@ -16,5 +16,15 @@ A node that still waits a little keeps the slow fading, which is what stops a st
 | Forget after a second with no long wait, whether or not anything was reported | A loop that waits for 1.5 s reports only afterwards. Its first step would have forgotten everything, just when it is most starved |
 | Answer polls by the unstretched clock | That mends this seed. But the node that was starved may be the one that must stand, and its witness would still be slow to pass a dead relay |
 
-**Test.** `past_seeds::a_follower_that_was_starved_does_not_delay_the_next_failover` was expected to fail, and now passes. A second after waits of up to 600 ms, its failover had taken 2,858 ms instead of 660.
+**Cost.** We looked for one where that memory matters most, in the founding of 3,000 nodes on a quiet 32-core machine. These are three pairs in turn of `measure/boot.py --nodes 3000 --once`, against `45e6f430`.
+No difference exceeds the noise, and no node dialled more peers. We did not measure a restart.
+
+| | Before | After |
+|---|---|---|
+| Seconds until it serves | 39.0; 29.8; 45.4 | 34.9; 33.8; 41.5 |
+| GB | 33.6; 33.0; 33.4 | 33.2; 33.4; 33.7 |
+| One node's handshakes | 63.5; 62.8; 63.7 | 62.9; 63.3; 63.1 |
+| MB that one node sent | 1.61; 1.55; 1.61 | 1.58; 1.70; 1.65 |
+
+**Test.** `past_seeds::a_follower_that_was_starved_does_not_delay_the_next_failover` was expected to fail, and now passes. A second after waits of up to 600 ms, its failover took 2,858 ms. It now takes 653, against 660 with no starvation.
 The simulator had reported only the waits of starved nodes. Its nodes now also report that they have not waited, as real ones always did.

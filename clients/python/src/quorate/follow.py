@@ -61,5 +61,6 @@ def follow_inbox(
     checked = [check_key(key) for key in keys]
     if not 1 <= len(checked) <= MAX_KEYS:
         raise Invalid(f"give from 1 to {MAX_KEYS} keys")
-    with closing(client.transport.events("/inbox", keys=",".join(checked))) as batches:
+    stream = client.transport.events("/inbox", keys=",".join(checked), rejoin="true")
+    with closing(stream) as batches:
         yield from map(Inbox(client, pinned).hear, batches)
