@@ -28,3 +28,6 @@ No difference exceeds the noise, and no node dialled more peers. We did not meas
 
 **Test.** `past_seeds::a_follower_that_was_starved_does_not_delay_the_next_failover` was expected to fail, and now passes. A second after waits of up to 600 ms, its failover took 2,858 ms. It now takes 653, against 660 with no starvation.
 The simulator had reported only the waits of starved nodes. Its nodes now also report that they have not waited, as real ones always did.
+
+We hoped that the fix would let us delete the direct questions of a patient roll call. Without them, a fleet that was starved at its start serves after 1,915 ms at the median, and with them after 915. So they stay.
+Their test allowed 2,000 ms and would no longer have missed them, so it now allows 1,500.

@@ -197,7 +197,7 @@ fn a_follower_that_was_starved_does_not_delay_the_next_failover() {
     assert!(took_ms < 1500, "it took {took_ms} ms instead of {usual_ms}");
 }
 
-/// Its patience takes twelve seconds to fade, and meanwhile each lost frame cost a sweep several of them.
+/// Its patience outlasts the starvation by a second, and a lost frame must not cost a sweep all of that.
 #[test]
 fn a_fleet_that_was_starved_at_its_start_soon_serves_though_frames_are_lost() {
     let time_to_serve = |seed| {
@@ -222,7 +222,7 @@ fn a_fleet_that_was_starved_at_its_start_soon_serves_though_frames_are_lost() {
     let mut times_ms = Vec::from_iter((0..200).map(time_to_serve));
     times_ms.sort_unstable();
     let [median, worst] = [100, 199].map(|at| times_ms[at]);
-    assert!(median < 2000 && worst < 8000, "the median is {median} ms, and the worst {worst}");
+    assert!(median < 1500 && worst < 8000, "the median is {median} ms, and the worst {worst}");
 }
 
 /// An idle leader measures few round trips, so the first long ones show late.
