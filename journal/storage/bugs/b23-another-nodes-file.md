@@ -224,7 +224,7 @@ and start five sound nodes of which none can vouch for itself. Random seeds now 
 `so_it_is_if_that_segment_begins_with_an_election` demanded that a store tell two disks apart that hold the same evidence. `a_peers_cut_entry_is_never_read_lent_or_salvaged_even_if_the_next_segment_has_no_head` replaces it, and no longer lets the cut entry be read even once.
 
 One of the first 1,500 seeds failed, 230000520. The stage before had left a replica dead, so another rightly waited for its answer. The new stage now starts every node first.
-The second model also swapped every shared sealed segment between the nodes of the fixtures of versions 1 to 3, about 250 swaps. Every answer was right. In 14, the sound segment before the foreign one was fetched again too, and kept aside.
+The second model also swapped sealed segments between the nodes of the fixtures of versions 1 to 4, in 252 ways. Every answer was right. In 14, the sound segment before the foreign one was fetched again too, and kept aside.
 
 **Cost.** The first start reads two entries of each group in each such segment. Every store of an earlier release also replays one shard from its checkpoint, to look for a restore.
 If a segment needs the peers and one is absent, its entries wait until that one is back or written off. If they lie after the checkpoint, so does the replica.
@@ -234,4 +234,4 @@ If a segment needs the peers and one is absent, its entries wait until that one 
 - If no other replica has that entry any more, and nothing on the disk speaks against it, it passes. A sound store looks the same, and must not lose its last copy.
 - An entry that an earlier release had already copied out of a foreign segment, by a refill, a repair or a backup, now lies in a file of that store's own. It is found only if it happens to end a vetted segment.
 - A restore appends a few entries in the backup's term. So a term does not tell them from the lost fleet's, if a segment is copied from that fleet into the restored one.
-- A foreign segment that ends a shard's log passes, for consensus to cut. It can then have the sound one before it set aside, and the replica may wait for an operator. We only read this. To believe both instead would let a log that no leader wrote win an election.
+- A foreign segment that ends a shard's log passes, for consensus to cut. It can then have the sound one before it set aside, and the replica waits for an operator, which is [J29](j29-a-foreign-segment-ends-the-log.md). To believe both instead would let a log that no leader wrote win an election.

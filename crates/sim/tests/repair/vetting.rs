@@ -1,14 +1,24 @@
 //! B23: a segment that ends in an entry of another log, in stores that may have shared their numbers.
 
+use crate::script::Script;
 use crate::{ALL, Aged, open_copy};
 use bytes::Bytes;
 use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Order;
+use quorate_sim::Scenario;
 use quorate_store::{Disk, Options, Store, Supply};
 use std::sync::Arc;
 
 /// More than a checkpoint lists.
 const MANY_ELECTIONS: usize = 66;
+
+/// An entry begins with a version, and with its index and term as varints.
+fn in_another_term(entry: &[u8]) -> Bytes {
+    let mut entry = entry.to_vec();
+    let index_ends = 1 + entry[1..].iter().position(|byte| *byte < 128).unwrap();
+    entry[index_ends + 1] ^= 1;
+    entry.into()
+}
 
 /// Five stopped nodes. Each has a segment that ends at `index`, and an election right after it.
 struct Fleet {
@@ -60,11 +70,8 @@ impl Fleet {
         let (group, want) = store.wants().remove(0);
         assert_eq!(want.entries().end, self.index + 1);
         let Supply::Entries(mut entries) = before.lend(group, &want).run() else { panic!() };
-        // An entry begins with a version, and with its index and term as varints.
-        let mut last = entries.pop().unwrap().to_vec();
-        let index_ends = 1 + last[1..].iter().position(|byte| *byte < 128).unwrap();
-        last[index_ends + 1] ^= 1;
-        entries.push(last.into());
+        let last = entries.pop().unwrap();
+        entries.push(in_another_term(&last));
         assert!(store.supply(group, &want, Supply::Entries(entries)));
         store.flush().unwrap();
         self.file(node, "")
@@ -162,4 +169,44 @@ fn such_segments_wait_for_an_absent_replica_until_it_is_written_off() {
     fleet.aged.script.order(0, Order::WriteOff { nodes: [4].into() }).unwrap();
     assert_eq!(damaged(&mut fleet.aged), 0);
     fleet.aged.assert_all_reads();
+}
+
+/// All its entries have another term, and no checkpoint reaches the sound segment before it.
+#[test]
+#[should_panic(expected = "open bug J29: ")]
+fn a_replica_whose_log_ends_in_a_foreign_segment_mends_itself() {
+    let mut scenario = Scenario::calm(5, 5, 1);
+    (scenario.tuning.segment_bytes, scenario.tuning.checkpoint_ms) = (16 << 10, 600_000);
+    let mut aged = Aged { script: Script::new(scenario), approved: Vec::new() };
+    (0..60).for_each(|_| aged.decide());
+    aged.script.cut_power(&ALL);
+    let (disk, path) = (aged.disk(0), aged.files(0, "log", ".log").pop().unwrap().0);
+    let open = |opening| {
+        let options = Options { opening, ..Options::default() };
+        let mut store = Store::open(Arc::new(disk.clone()), "log", options).unwrap().0;
+        store.flush().map(|()| store).unwrap()
+    };
+    Store::doubt(&disk, "log").unwrap();
+    drop(open(1));
+    let before = open_copy(&disk, "log");
+    [&path.replace(".log", ".twin"), &path].iter().for_each(|path| disk.remove(path).unwrap());
+    let mut store = open(0);
+    let (group, want) = store.wants().remove(0);
+    let Supply::Entries(entries) = before.lend(group, &want).run() else { panic!() };
+    let foreign = Supply::Entries(entries.iter().map(|it| in_another_term(it)).collect());
+    assert!(store.supply(group, &want, foreign));
+    store.flush().unwrap();
+
+    aged.script.start(&ALL);
+    aged.wait_for_the_scrubber();
+    let unaided = aged.damaged();
+    if unaided != [0; 5] {
+        aged.script.world.kill(0);
+        disk.remove(&path).unwrap();
+        aged.script.start(&[0]);
+        aged.wait_for_the_scrubber();
+    }
+    assert_eq!(aged.damaged(), [0; 5]);
+    aged.assert_all_reads();
+    assert!(unaided == [0; 5], "open bug J29: it waits for {} records", unaided[0]);
 }

@@ -1,0 +1,45 @@
+# Trying to break the last fixes of 0.8.0
+
+> A model that wrote none of them read each fix, and attacked it. It found a hang in sound fleets before that landed, and one wait that is now a known issue.
+
+## The problem
+
+Four known wrong answers and three stalls were mended after the [last check](the-last-check-of-080.md). That check had caught a fix which could destroy the last good copy of an entry.
+So the question for each fix was whether it can lose data, or do worse than its bug. A check below is by reading alone unless it says that something ran.
+
+## The fixes
+
+| Fix | What we tried | Result |
+|---|---|---|
+| [B23](../storage/bugs/b23-another-nodes-file.md#withheld-until-it-is-vouched-for), as first written | Fleets with no foreign file, of one to five replicas, with stranded tails and power cuts during the vetting | **58 of 200 seeds hung,** all with one replica. The vetting waited for a sure witness, which waited for the withheld entries. With that wait removed, 1,500 seeds pass. The script is now `repair::sound_fleets` |
+| B23, as it landed | 252 swaps of a sealed segment between two nodes, in the fleets that releases 0.1.0 to 0.4.0 wrote | Every answer was right, and no other node set anything aside. In 14 the sound segment before the foreign one was fetched again too. Six of the swaps are now a test |
+| The same | A foreign segment that ends the log | Its replica waits for an operator. That is [J29](../storage/bugs/j29-a-foreign-segment-ends-the-log.md). We first proposed to believe both segments, which would have been unsafe |
+| [C25](../rules/bugs/c25-a-report-outlives-a-pardon.md) | On real nodes, reports that name a rival pardon of the same number, and one that names the live pardon | The first are refused, and the last counts. With the fix taken out, the same run broke promise T 73 times. The independent check had never reported after a pardon, and now does |
+| [B20](../consensus/bugs/b20-generation-repeats.md), for votes, cursors and payers | Whether a payer can wait for ever in a generation that an older release began | It cannot, since the upgrade begins another. An executor of 0.7.0 went on after a real upgrade, and paid each approval once |
+| B20, for requests that sign no id | Its `interrupted` takes the place of `too_late`, and skips that refusal's gate | No leader of that generation logs such a request, so no overwritten tail holds it. The code now says so |
+| [J28](../fleet/bugs/j28-a-repair-overlooks-a-stand-in.md) | Whether a node outside the placement can supply a wrong entry, or make a replica give one up | It can lend only what a checksum or a shared prefix proves, and has no say in a verdict |
+| The command line's work moved into libraries | 63 commands on real nodes, of which 39 fail in eight ways, with the builds from before and after | The exit codes and both outputs were the same, but for ids and times |
+| The libraries' payer and the executor share one rule | A freeze and a loss in either order | The payer now hears of the loss at the thaw, or from the feed's next page. It pays nothing in between |
+
+## What is said to be past mending
+
+Both cases need a request that signs no `generation_id`, and both stay listed.
+
+| Case | Verdict |
+|---|---|
+| B20, if a clock was wrong | Its twin holds. Sixteen bits cannot tell all starts of one disk apart |
+| B20, if the request had over a minute | Its twin holds only because 0.7.0's signing by file must go on working. Refusing such requests would close it |
+| C19, within a day of the last restart | Its twin holds. Promise L forbids that twin only for a rotation that had to wait. For the others it is the manual's rule that a proved epoch could have run after the backup |
+
+The guard for B20 has a price. After an outage of 30 s, the upgrade included, a client of 0.7.0 whose items live under a minute is refused for up to a minute.
+
+## Changed tests and judges
+
+| Change | Verdict |
+|---|---|
+| The tests of B23, C25 and J28 that were expected to fail | Each is replaced by a stricter one. J28's old schedule is kept as a second test |
+| Scripts past generation 0 sign the generation's id | Their assertions are the same. `repeats` and `.ci/old-clients` still send requests without one |
+| The readers' judge excuses what a page passed over with a `loss`, if older disks then bring it back | It is more lenient, and promise O allows it |
+| The inbox's judge waits until a deposed leader has stepped down | A skipped decision is still caught at the next poll, unless it has ended by then |
+| The checker lets a second rollback of the fleet bring back an expiry after an approval | It was more lenient than the manual, which named only the other order. Those disks never saw the approval, so the manual now says it too |
+| Python refuses keys under OpenSSL's old encryption, and takes OpenSSH's 3DES | The test follows a change for users, which has an upgrade step |
