@@ -73,6 +73,7 @@ These copies went:
 ## How it was checked
 
 - No test of the binary was changed. One unit test of rebuilds moved, and now names the error where it named its exit code.
+- Ten planted bugs moved with their code. Each was planted again, and its test caught it.
 - All 89 pages of `--help` are the same, byte for byte.
 - A script ran 78 commands against the old binary and the new, half with `--json`. Many were meant to fail. With hashes and times masked, their 514 lines of output and exit codes were the same.
 - A comparison of all string literals found seven gone. Six were reworded only in their placeholders, and one was an `expect`.
