@@ -20,11 +20,12 @@ That also covers a leader whose own checkpoints fall behind while it leads.
 
 If every replica has a backlog, opens with references still wait for a disk.
 
-**Test.** `past_seeds::a_successor_that_has_checkpoints_to_store_does_not_hold_up_references` was expected to fail. It passes, with two more schedules.
+**Tests.** `past_seeds::a_successor_that_has_checkpoints_to_store_does_not_hold_up_references` was expected to fail. Its passing at first proved nothing: the other changes had shifted its one schedule, which then took 823 ms with the fix switched off.
+It now has eight seeds, and `a_leader_that_has_checkpoints_to_store…` has no election. These are the open's waits, in one build with the fix switched off and on.
 
-| The node whose checkpoints took 700 ms each | The open takes |
-|---|---|
-| None, and the leader is wiped | 273 ms |
-| The successor, until 15 decisions before the wipe | 355 ms, and about 5 s before the fix |
-| The successor, up to the wipe | 822 ms |
-| The leader, which is not wiped | 69 ms |
+| The node whose checkpoints took 700 ms each | Seeds | Off, ms | On, ms |
+|---|---|---|---|
+| The successor, up to the leader's wipe | 8 | 277 to 1,063 | The same |
+| The successor, until 15 decisions before that | 8 | 716 to 5,575, and four were over 5,000 | 322 to 858 |
+| The successor, until 25 decisions before that | 8 | 678 to 1,354 | 325 to 514 |
+| The leader, which is not wiped | 1 | No answer in 30 s | 69 |

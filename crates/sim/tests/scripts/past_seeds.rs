@@ -26,38 +26,48 @@ fn a_leader_whose_slow_disk_only_searches_for_references_hands_over() {
     }
 }
 
+/// A shard of five whose `nth` replica has stored its checkpoints slowly, until `rested` decisions ago.
+fn with_backlog_of_checkpoints(seed: u64, nth: usize, rested: u32) -> Script {
+    let mut scenario = Scenario { sync_ms: 50, ..Scenario::calm(5, 5, 2) };
+    (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (300, 500);
+    let mut script = Script::seeded(scenario, seed);
+    script.turn_to(0);
+    let replicas = script.replicas(0);
+    for (prefix, count, lag_ms) in [("w", 300, 700), ("x", rested, 0)] {
+        script.world.machine(replicas[nth]).slow_lanes_ms.insert(Lane::Background, lag_ms);
+        for number in 0..count {
+            script.ended(replicas[2], &format!("{prefix}/{number}"), Choice::Approve);
+            script.world.sleep(300);
+        }
+    }
+    script
+}
+
+fn time_to_open_a_reference(mut script: Script, wipes_leader: bool) -> u64 {
+    let [leader, _, other, ..] = script.replicas(0)[..] else { panic!("five replicas") };
+    let item = script.refer(other, "last", "pay");
+    if wipes_leader {
+        script.wipe_disks(&[leader]);
+        script.world.start(leader);
+    }
+    let began = script.world.now();
+    assert!(matches!(script.insist(other, item.request), Ok(Reply::Opened(_))));
+    script.world.now() - began
+}
+
 #[test]
 fn a_successor_that_has_checkpoints_to_store_does_not_hold_up_references() {
-    for (lag_ms, rested, is_wiped) in
-        [(0, 15, true), (700, 15, true), (700, 0, true), (700, 0, false)]
-    {
-        let mut scenario = Scenario { sync_ms: 50, ..Scenario::calm(5, 5, 2) };
-        (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (300, 500);
-        let mut script = Script::new(scenario);
-        script.turn_to(0);
-        let [leader, next, other, ..] = script.replicas(0)[..] else { panic!("five replicas") };
-        for (prefix, count, lag_ms) in [("w", 300, lag_ms), ("x", rested, 0)] {
-            script
-                .world
-                .machine(if is_wiped { next } else { leader })
-                .slow_lanes_ms
-                .insert(Lane::Background, lag_ms);
-            for number in 0..count {
-                script.ended(other, &format!("{prefix}/{number}"), Choice::Approve);
-                script.world.sleep(300);
-            }
-        }
-        let item = script.refer(other, "last", "pay");
-        if is_wiped {
-            script.wipe_disks(&[leader]);
-            script.world.start(leader);
-        }
-        let began = script.world.now();
-        assert!(matches!(script.insist(other, item.request), Ok(Reply::Opened(_))));
-        let took_ms = script.world.now() - began;
-        println!("{took_ms} ms after a lag of {lag_ms} and {rested} rests, wiped: {is_wiped}");
-        assert!(took_ms < 1500);
+    // In about half of all schedules, another node soon leads anyway.
+    for seed in 0..8 {
+        let took_ms = time_to_open_a_reference(with_backlog_of_checkpoints(seed, 1, 15), true);
+        assert!(took_ms < 1500, "seed {seed} took {took_ms} ms");
     }
+}
+
+#[test]
+fn a_leader_that_has_checkpoints_to_store_does_not_hold_up_references() {
+    let took_ms = time_to_open_a_reference(with_backlog_of_checkpoints(1, 0, 0), false);
+    assert!(took_ms < 1500, "it took {took_ms} ms");
 }
 
 #[test]
