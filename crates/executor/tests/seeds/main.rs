@@ -9,7 +9,7 @@ mod plot;
 mod service;
 mod world;
 
-use quorate_executor::machine::{Machine, PATIENCE, Rules};
+use quorate_executor::machine::{Effect, Machine, PATIENCE, Rules};
 use quorate_executor::record::{Approval, Backlog, Key, Record};
 use quorate_protocol::stream::Bookmark;
 use service::{Service, Temper};
@@ -249,4 +249,33 @@ fn a_page_from_before_a_rollback_does_not_pass_for_what_came_after() {
         stored.is_none_or(|(_, it)| it.is_some_and(is_behind)),
         "the new approval is passed over"
     );
+}
+
+/// The rollback keeps the approval and repeats the generation's number. It may have taken a freeze.
+#[test]
+fn no_payment_starts_on_a_read_from_beyond_a_loss_that_the_feed_has_not_told() {
+    for is_rolled_back in [false, true] {
+        let mut service = Service { shards: vec![Default::default()], ..Service::default() };
+        let committee = service.found(Temper::Sound);
+        service.approve(committee, 0);
+        let claims = [(service.committees[&committee].approvals[0], true)];
+        let mut machine = Machine::new(Rules::per_payment(1));
+        machine.start(0);
+        machine.handle_page(service.page(0, None, None, 10), |_| true);
+        if is_rolled_back {
+            service.lose_newest(0, 0);
+        }
+        let (word, mut has_started) = (service.word(committee).unwrap(), false);
+        while let Some(effect) = machine.poll_effect() {
+            match effect {
+                Effect::Save(_) => machine.handle_saved(Vec::new()),
+                Effect::Ask(_) => machine.handle_word(committee, Ok(word)),
+                Effect::Prove(..) => {
+                    machine.handle_proofs(committee, Ok(service.prove(word, &claims)))
+                }
+                other => has_started |= matches!(other, Effect::Start(..)),
+            }
+        }
+        assert_eq!(has_started, !is_rolled_back);
+    }
 }

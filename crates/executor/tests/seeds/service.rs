@@ -97,7 +97,7 @@ static PROOF: LazyLock<Proof> = LazyLock::new(|| {
 
 /// Every second rollback draws the number of the generation that it loses.
 fn generation(cuts: &[usize]) -> Generation {
-    cuts.len().div_ceil(2) as _
+    (cuts.len() / 2) as _
 }
 
 fn generation_id(cuts: &[usize]) -> GenerationId {
