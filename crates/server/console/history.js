@@ -73,7 +73,7 @@ export function historyPage(committee, { query }) {
   let last = null;
   async function read() {
     const live = await committee.live();
-    const [under, atMs] = [`${live.generation} ${live.epoch}`, performance.now()];
+    const [under, atMs] = [`${live.generation_id} ${live.epoch}`, performance.now()];
     if (last?.under !== under || atMs - last.atMs >= SEARCH_EVERY_MS)
       last = { under, atMs, found: await latestItems(committee, "/history", before, PAGE) };
     const { items, more, gaps } = last.found;

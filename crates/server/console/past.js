@@ -119,7 +119,9 @@ export class Endings {
   async #catchUp() {
     /** @type {Events} */
     const { cursor } = await this.committee.get("/events");
-    const since = this.#cursor?.generation === cursor.generation ? this.#cursor.sequence : null;
+    const old = this.#cursor?.generation === cursor.generation ? this.#cursor.sequence : Infinity;
+    // A lost generation may have had the same number.
+    const since = old <= cursor.sequence ? old : null;
     const { endings, reached } = await this.#endingsBetween(since ?? 0, cursor);
     if (since === null || reached > since) this.#latest = [];
     // Unless events fill the list, the history must supply what they no longer hold.
