@@ -50,3 +50,12 @@ Requests that sign no id have [their own entry](bugs/b20-generation-repeats.md).
 `crates/sim/tests/scripts/repeats.rs` puts one copy of a fleet's disks back, or restores one backup, together with the clocks, until a number repeats.
 It then shows the new generation every request, vote, cursor and bookmark of the lost one. So every seed meets the case.
 In the executor's seeds, every second rollback now repeats a number. Each row of the first table has a planted bug.
+The executor's survived at first: its random seeds never judged whether a payment starts beyond an untold loss. A scripted test now does.
+The console's two lists could also keep a lost generation's rows for a while. That is mended, and has no test of its own.
+
+At `58e768b2`, 3,000 of those seeds pass. So do 2,999 of 3,000 ordinary ones from 180000000.
+In 180001852 the whole fleet was rolled back many times under wrong clocks, and an approved decision then read `expired`.
+With the checker of `bb2ee972`, which allows for an expiry that a second rollback brings back, the seed gives the same answer and passes.
+
+A fleet of three real nodes was founded by 0.7.0, stopped for 32 s and upgraded. The old command line opened, approved and watched at once, and an open with a life of 20 s was refused at first and taken some 46 s later.
+What `unsettled` votes cost under overload was not measured.
