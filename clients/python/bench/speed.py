@@ -47,7 +47,7 @@ def main(client: Client, seats: int, threshold: int, size: int, count: int) -> N
         tallies = client.batch(it.sign_vote("approve", key) for it, key in ballots)
     assert all(it.approvals for it in tallies)
 
-    for most in (1, 256):
+    for most in (1, 4, 16, 256):
         paid, options = [], {"pinned": [committee], "approvals_per_page": most}
         feed = client.feed(committee=committee.name, **options)
         with timed(f"feed, {most} to a page", count), feed:

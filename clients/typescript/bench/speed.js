@@ -59,7 +59,7 @@ const tallies = await timed("votes in bulk", count * threshold - IN_TURN, async 
 });
 assert.ok(tallies.every((it) => it.approvals));
 
-for (const approvalsPerPage of [1, 256]) {
+for (const approvalsPerPage of [1, 4, 16, 256]) {
   const paid = [];
   await timed(`feed, ${approvalsPerPage} to a page`, count, async () => {
     for await (const page of await client.feed({

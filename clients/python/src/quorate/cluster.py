@@ -7,10 +7,10 @@ import ssl
 from ipaddress import ip_address
 from pathlib import Path
 from typing import Annotated, Literal
+from urllib.parse import urlsplit
 
 import msgspec
 from msgspec import Meta, Struct
-from urllib3.util import parse_url
 
 from . import _core
 from .encoding import Address, Hash, PublicKey
@@ -89,7 +89,7 @@ def _first_token(path: str) -> str:
 
 def _is_loopback(address: str) -> bool:
     try:
-        host = (parse_url(f"http://{address}").host or "").strip("[]")
+        host = urlsplit(f"//{address}").hostname or ""
         return host == "localhost" or ip_address(host.removeprefix("::ffff:")).is_loopback
     except ValueError:
         return False

@@ -1,6 +1,6 @@
 """Connects to whichever of a name's addresses answers, as RFC 8305 describes.
 
-urllib3 tries them in turn, so one that drops packets would use up every attempt's time.
+`socket.create_connection` tries them in turn, so one that drops packets would use up all the time.
 """
 
 from __future__ import annotations
@@ -13,9 +13,6 @@ import time
 from collections import Counter
 from contextlib import ExitStack
 from typing import Any, cast
-
-import urllib3
-from urllib3.connection import HTTPConnection, HTTPSConnection
 
 HEAD_START_S = 0.1
 
@@ -65,26 +62,3 @@ def _by_turns(addresses: list[Any]) -> list[Any]:
         return seen[address[0]]
 
     return sorted(addresses, key=turn)
-
-
-class _Racing(HTTPConnection):
-    def _new_conn(self) -> socket.socket:
-        assert isinstance(self.timeout, (int, float)), "every request has a timeout"
-        try:
-            connection = race(self._dns_host, self.port, self.timeout)
-        except (OSError, UnicodeError) as error:
-            raise urllib3.exceptions.NewConnectionError(self, f"cannot connect: {error}") from error
-        connection.settimeout(self.timeout)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        return connection
-
-
-class _RacingTls(_Racing, HTTPSConnection):
-    pass
-
-
-def pool(url: str, **options: Any) -> urllib3.HTTPConnectionPool:
-    """Connections to one node."""
-    node = urllib3.connection_from_url(url, **options)
-    node.ConnectionCls = _RacingTls if node.scheme == "https" else _Racing
-    return node

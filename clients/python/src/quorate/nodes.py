@@ -3,18 +3,19 @@
 from __future__ import annotations
 
 import random
+import ssl
 import threading
 
-import urllib3
-
-from . import dialing
 from .cluster import Cluster
+from .connections import Node
 from .errors import Invalid
 from .views import Network
 
-IDLE_CONNECTIONS_PER_NODE = 64
-
-Node = urllib3.HTTPConnectionPool
+HEADERS = {
+    "Content-Type": "application/json",
+    "Accept-Encoding": "identity",
+    "User-Agent": "quorate-python",
+}
 
 
 class Nodes:
@@ -22,6 +23,7 @@ class Nodes:
 
     def __init__(self, cluster: Cluster, via: int | None) -> None:
         self._tls, self._uses_tls = cluster.tls_context(), cluster.uses_tls
+        self._headers = cluster.headers() | HEADERS
         self._changing = threading.Lock()
         self._by_id = {node.id: self._connect(node.address) for node in cluster.nodes}
         self._listed_at: dict[int, str] = {}
@@ -68,7 +70,8 @@ class Nodes:
                 self.current = random.choice(list(by_id.values()))
 
     def _connect(self, address: str) -> Node:
-        scheme, options = (
-            ("https", {"ssl_context": self._tls}) if self._uses_tls(address) else ("http", {})
-        )
-        return dialing.pool(f"{scheme}://{address}", maxsize=IDLE_CONNECTIONS_PER_NODE, **options)
+        if not self._uses_tls(address):
+            return Node(address, None, self._headers)
+        self._tls = self._tls or ssl.create_default_context()
+        self._tls.set_alpn_protocols(["http/1.1"])
+        return Node(address, self._tls, self._headers)

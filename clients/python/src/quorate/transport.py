@@ -9,18 +9,18 @@ from __future__ import annotations
 import random
 import time
 from collections.abc import Callable, Generator, Iterator
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import Any, TypeVar
 from urllib.parse import urlencode
 
-import urllib3
 from msgspec import Raw, Struct
 
 from .cluster import Cluster
+from .connections import Node, NotConnected
 from .core import call
 from .encoding import from_json
 from .errors import ErrorBody, Failure, Invalid, Refused, Unknown
-from .nodes import Node, Nodes
+from .nodes import Nodes
 from .views import Network
 
 T = TypeVar("T")
@@ -51,6 +51,17 @@ def _judge(failure: Failure, is_write: bool = False, earlier: Failure | None = N
     return call("failed", _Verdict, attempt={**attempt, "is_write": is_write})
 
 
+def _whole(parts: Generator[tuple[int, bytes], None, None]) -> tuple[int, bytes]:
+    with closing(parts):
+        status, first = next(parts, (0, b""))
+        body = bytearray(first)
+        for _, part in parts:
+            body += part
+            if len(body) >= MAX_ANSWER_BYTES:
+                raise Invalid("the answer is too large")
+    return status, bytes(body)
+
+
 def attempts(deadline: float) -> Iterator[float]:
     """Yields the time left before each attempt, pausing longer each time. Yields at least once."""
     pause = FIRST_PAUSE_S
@@ -66,7 +77,6 @@ def attempts(deadline: float) -> Iterator[float]:
 class Transport:
     def __init__(self, cluster: Cluster, timeout: float, via: int | None) -> None:
         self._timeout = timeout
-        self._headers = {**cluster.headers(), "Content-Type": "application/json"}
         self._nodes = Nodes(cluster, via)
         self._follow_at = 0.0
         self._last_took_s = 0.0
@@ -134,21 +144,20 @@ class Transport:
         if self._closed:
             raise RuntimeError("the client is closed")
         try:
-            options: dict[str, Any] = {"retries": False, "redirect": False, "timeout": SILENCE_S}
-            with node.urlopen(
-                "GET", target, None, self._headers, preload_content=False, **options
-            ) as response:
-                if response.status != 200:
-                    raise from_json(response.read(MAX_ANSWER_BYTES), ErrorBody).failure()
+            with closing(node.exchange(target, None, SILENCE_S)) as parts:
                 unread = b""
-                for chunk in response.stream(None):
-                    *events, unread = (unread + chunk).split(b"\n\n")
+                for status, part in parts:
+                    if status != 200:
+                        raise from_json(part + _whole(parts)[1], ErrorBody).failure()
+                    if not part:
+                        break
+                    *events, unread = (unread + part).split(b"\n\n")
                     self._follow_nodes(node)
                     yield [it.removeprefix(b"data: ") for it in events if it.startswith(b"data: ")]
             reason = "the stream ended"
-        except (urllib3.exceptions.HTTPError, Invalid) as error:
+        except (OSError, Invalid) as error:
             reason = str(error)
-        raise Unknown("disconnected", f"{node.host}:{node.port}: {reason}")
+        raise Unknown("disconnected", f"{node.address}: {reason}")
 
     def move_on(self) -> None:
         self._nodes.leave(self._nodes.current)
@@ -208,29 +217,14 @@ class Transport:
         if self._closed:
             raise RuntimeError("the client is closed")
         try:
-            response = node.urlopen(
-                "GET" if body is None else "POST",
-                "/v1" + path,
-                body,
-                self._headers,
-                retries=False,
-                redirect=False,
-                timeout=urllib3.Timeout(total=limit, connect=PATIENCE_S),
-                preload_content=False,
-            )
-            data = response.read(MAX_ANSWER_BYTES)
-            if len(data) == MAX_ANSWER_BYTES:
-                response.close()
-                raise Invalid("the answer is too large")
-            if response.status == 200:
+            status, data = _whole(node.exchange("/v1" + path, body, limit))
+            if status == 200:
                 return from_json(data, kind)
             failure = from_json(data, ErrorBody).failure()
-        except urllib3.exceptions.ConnectTimeoutError as error:
-            # A refused connection and an unknown host are kinds of this.
-            failure = Unreached("disconnected", f"{node.host}:{node.port}: {error}")
-        except urllib3.exceptions.HTTPError as error:
-            failure = Unknown("disconnected", f"{node.host}:{node.port}: {error}")
+        except OSError as error:
+            unknown = Unreached if isinstance(error, NotConnected) else Unknown
+            failure = unknown("disconnected", f"{node.address}: {error}")
         except Invalid as error:
             # A proxy's error page, say. The request may have run all the same.
-            failure = Unknown("bad_answer", f"{node.host}:{node.port}: {error}")
+            failure = Unknown("bad_answer", f"{node.address}: {error}")
         raise failure
