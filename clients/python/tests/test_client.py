@@ -245,7 +245,7 @@ def free_port_pair():
             return port
 
 
-def test_tls_and_token(tmp_path):
+def test_tls_and_token(tmp_path, config, alice, bob, carol):
     cli = Cli(tmp_path, tmp_path / "net/cluster.toml")
     machine = f'host = "127.0.0.1"\nzone = "a"\nbase_port = {free_port_pair()}'
     (tmp_path / "fleet.toml").write_text(f"replicas = 1\nshards = 1\n[[machine]]\n{machine}\n")
@@ -262,6 +262,9 @@ def test_tls_and_token(tmp_path):
     try:
         cli("cluster", "up", "--dir", "net/machines/127.0.0.1")
         assert read().epoch.number == 1
+        with Client(cli.cluster, timeout=30) as client:
+            large = client.found("vault", config, [alice, bob, carol]).open(bytes(100_000), alice)
+            assert next(filter(None, client.follow_inbox([bob.public_key])))[0].id == large.id
         with pytest.raises(Refused, match="unauthenticated"):
             read(token_file=tmp_path / "other/client.token")
         with pytest.raises(Refused, match="wrong_network"):
