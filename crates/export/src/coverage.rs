@@ -1,9 +1,9 @@
 //! Of which time an export holds every decision.
 
-use crate::dates::{self, exact_time, is_certain, now_ms};
+use crate::dates::{self, exact_time, is_certain};
 use crate::{Entry, Refused};
 use anyhow::{Result, bail};
-use quorate_client::Client;
+use quorate_client::{Client, now_ms};
 use quorate_protocol::dating::Dating;
 use quorate_protocol::reply::{Gap, GapCause, Items};
 use quorate_protocol::stream::Bookmark;

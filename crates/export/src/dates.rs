@@ -9,10 +9,6 @@ use std::time::{Duration, SystemTime};
 /// The last moment of the year 9999.
 const LATEST_TIME_MS: Millis = 253_402_300_799_999;
 
-pub(crate) fn now_ms() -> Millis {
-    Timestamp::now().as_millisecond().max(0) as Millis
-}
-
 /// Reads a time that a person typed. With no offset, it is in UTC.
 pub fn parse(text: &str) -> Result<Millis, &'static str> {
     let text = text.trim();

@@ -7,7 +7,7 @@
 //! the disk in order; those that the feed did not give are then fetched one by one.
 
 use crate::coverage::Period;
-use crate::dates::{self, now_ms};
+use crate::dates;
 use crate::{Coverage, Export, Host, Refused, listing, spans};
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream};
@@ -246,7 +246,7 @@ impl Export {
             .await?
             .bookmark;
         // Our own clock counts in case the shard's time is ahead, and is then set back.
-        let began_ms = began.time_ms.min(now_ms());
+        let began_ms = began.time_ms.min(quorate_client::now_ms());
         let chain = host.chain(committee).await?;
         let epochs = chain.links.len();
         let period = match previous {

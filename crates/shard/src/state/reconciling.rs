@@ -77,7 +77,7 @@ impl ShardState {
         let (saved, continuity) = (&self.saved, &self.saved.recovery.continuity);
         // Only version 4 lists a generation as spent, and its restores waited for the fleet committee.
         let was_restored = continuity.follows_restore() && !saved.has_v4_entry
-            || continuity.restores().any(|(it, _)| !saved.spent_generations.contains(&it));
+            || continuity.restores().any(|it| !saved.spent_generations.contains(&it));
         let position = match saved.salvaged_at {
             None if !self.has_lost_some() => return,
             None if was_restored => u64::MAX,

@@ -71,6 +71,7 @@ fn a_reader_is_given_a_deposed_leaders_tail_that_a_rollback_brings_back() {
         shard.log(draft);
         shard
     });
+    let settled_ms = deposed.now;
     let unseen = approve(&mut deposed);
     let opened_ms = deposed.now;
     live.state.apply_election(EntryId { term: 2, index: 0 }, Election::Ordinary);
@@ -82,6 +83,28 @@ fn a_reader_is_given_a_deposed_leaders_tail_that_a_rollback_brings_back() {
     assert_eq!((next.gap, ids(&next.endings)), (Some(Loss), vec![unseen]));
     let since = locate(&mut deposed, live.state.bookmark());
     assert!(since.from_ms <= opened_ms && since.is_new(&unseen, opened_ms), "{since:?}");
+    assert_eq!(since.from_ms, settled_ms, "it lists what both branches are known to share");
+}
+
+#[test]
+fn a_reader_starts_over_on_a_shard_that_is_behind_it_in_the_same_generation() {
+    let [mut wiped, mut founded_again] = copies();
+    approve(&mut wiped);
+    let next = page(&mut founded_again, wiped.state.bookmark().without_trail());
+    assert_eq!((next.gap, next.endings.len()), (Some(Loss), 1));
+}
+
+#[test]
+fn a_time_that_is_set_back_makes_no_item_new_that_a_reader_had_passed() {
+    let [mut shard] = copies();
+    let (old, old_ms) = (approve(&mut shard), shard.now);
+    shard.wait(1000);
+    let bookmark = shard.state.bookmark();
+    shard.now -= 60_000;
+    shard.command(Command::SetTimeBack);
+    let new = approve(&mut shard);
+    let since = locate(&mut shard, bookmark);
+    assert!(since.is_new(&new, shard.now) && !since.is_new(&old, old_ms), "{since:?}");
 }
 
 #[test]
