@@ -51,6 +51,8 @@ The signer, the bench, and the Python and TypeScript clients ask for that. Clien
 | Could the clients open one stream for each shard instead? | That needs no new notice. But each stream takes a place on the node and a copy of its keys, and HTTP would need a connection for each shard |
 
 `inbox/tests/rejoins.rs` has 40 random schedules on two shards, with slow readers and little memory. The calm shard's decisions must each come exactly once, and no epoch from before a miss may follow its notice.
+On three real nodes with six shards of one replica, we restarted the node that held two shards. A plain stream of twelve committees ended. One that rejoins was told again of only the five on those shards.
+We have not rerun the faulted bench, so the gain in missed notices is not measured.
 
 ## What is left
 

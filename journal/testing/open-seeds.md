@@ -144,6 +144,8 @@ That was a wrong guess. `git log -S` finds the commit that first listed them, `b
 
 For the first, we could have had each poll wait for a quorum. That would cost a round of consensus for each page of each node, and the inbox would have heard no sooner.
 
+J26 and J27 were mended before the release, and so was [a newcomer's fallback read](bugs/a-newcomer-reads-through-one-founder.md). With those three changes to `45e6f430`, all 3,000 seeds from 201000000 pass.
+
 ## Not mended
 
 Of 100,000 seeds at f028d34, eight failed. Three are above. These five were traced, and not mended then. The first was the gravest.

@@ -70,6 +70,7 @@ The aim was less code and fewer docs for time, gaps and resuming than in 0.7.0. 
 
 A search for public items of those files that no shipped code names found none about time. What remains of the dated gaps is needed to replay and rewrite the checkpoints of earlier formats.
 The guesses did go, with some 350 lines, but `--after`, `locate`, the fence and the table of dates are new, and the docs must describe them.
+A [later attempt](../rules/shortening-time-and-resuming.md) switched off nineteen parts in turn, and could delete none.
 
 ## Clocks in the promises
 
