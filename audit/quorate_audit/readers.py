@@ -141,8 +141,8 @@ class Readers:
 
     async def _keep_streaming_inboxes(self, committee: Committee) -> None:
         while True:
-            keys = {"keys": committee.some_keys()}
-            request = Request("notices", committee.name, "", keys, reader=next(self._names))
+            query = {"keys": committee.some_keys(), "rejoin": self._rng.random() < 0.5}
+            request = Request("notices", committee.name, "", query, reader=next(self._names))
             seconds = self._rng.uniform(0, 2 * STREAM_MEAN_S)
             await self._client.follow(request, self._client.pick_node(), seconds)
             await asyncio.sleep(0.1)

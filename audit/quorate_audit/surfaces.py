@@ -118,6 +118,8 @@ class Surfaces:
         is_feed = call.kind == "outcomes"
         url = f"{self._urls[call.node]}/v1/{'outcomes' if is_feed else 'inbox'}"
         query = call.request["stream"] if is_feed else {"keys": ",".join(call.request["keys"])}
+        if call.request.get("rejoin"):
+            query["rejoin"] = "true"
         async with self._session(call).get(
             url, params=query, headers=self._headers(call), timeout=aiohttp.ClientTimeout()
         ) as response:

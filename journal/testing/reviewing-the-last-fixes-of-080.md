@@ -18,6 +18,9 @@ So the question for each fix was whether it can lose data, or do worse than its 
 | [B20](../consensus/bugs/b20-generation-repeats.md), for votes, cursors and payers | Whether a payer can wait for ever in a generation that an older release began | It cannot, since the upgrade begins another. An executor of 0.7.0 went on after a real upgrade, and paid each approval once |
 | B20, for requests that sign no id | Its `interrupted` takes the place of `too_late`, and skips that refusal's gate | No leader of that generation logs such a request, so no overwritten tail holds it. The code now says so |
 | [J28](../fleet/bugs/j28-a-repair-overlooks-a-stand-in.md) | Whether a node outside the placement can supply a wrong entry, or make a replica give one up | It can lend only what a checksum or a shared prefix proves, and has no say in a verdict |
+| [J26](../fleet/bugs/j26-patience-outlasts-starvation.md), [J27](../fleet/bugs/j27-a-successor-with-checkpoints-to-store.md), and a newcomer's read | Whether the simulator's new report of no wait is true of real nodes, and whether two leaders can pass a shard back and forth | A real loop reports its wait in every tick. An heir must have no backlog. All three change only timing and routes |
+| An inbox stream rejoins one shard | Half the independent check's streams now ask for that, and each is judged as a new stream from `missed` on | They passed, in a run with 27 batches that said `missed` |
+| Python's own connections | Whether a write that was sent can pass for unsent, or an answer for that of the next request | Only a failed connection or handshake counts as unsent. A connection is used again only after one whole answer |
 | The command line's work moved into libraries | 63 commands on real nodes, of which 39 fail in eight ways, with the builds from before and after | The exit codes and both outputs were the same, but for ids and times |
 | The libraries' payer and the executor share one rule | A freeze and a loss in either order | The payer now hears of the loss at the thaw, or from the feed's next page. It pays nothing in between |
 
@@ -33,6 +36,13 @@ Both cases need a request that signs no `generation_id`, and both stay listed.
 
 The guard for B20 has a price. After an outage of 30 s, the upgrade included, a client of 0.7.0 whose items live under a minute is refused for up to a minute.
 
+## The independent check failed on that guard
+
+We had told the guard's author that the check always signs the id. That was wrong: it leaves the id out of one request in four. So a short run, with the seed 922192, broke the rule on `interrupted` 291 times.
+The case that we traced was such a request, signed seven seconds into a generation that a correction of the clocks had begun. Fast clocks then made it late, and it got `interrupted` in place of `too_late`, as the guard intends.
+
+The check now allows that only for a request with no id, past generation 0, that is too late and was due within a minute of its generation's first read. With that alone, the same record passes.
+
 ## Changed tests and judges
 
 | Change | Verdict |
@@ -42,4 +52,6 @@ The guard for B20 has a price. After an outage of 30 s, the upgrade included, a 
 | The readers' judge excuses what a page passed over with a `loss`, if older disks then bring it back | It is more lenient, and promise O allows it |
 | The inbox's judge waits until a deposed leader has stepped down | A skipped decision is still caught at the next poll, unless it has ended by then |
 | The checker lets a second rollback of the fleet bring back an expiry after an approval | It was more lenient than the manual, which named only the other order. Those disks never saw the approval, so the manual now says it too |
+| The simulator starts every node before it vets their stores | The stage had broken its own premise. The wait for an absent replica has a test of its own |
+| The tests of J26, J27, a newcomer's read and a patient roll call | They have the same limits or lower ones, on the same schedules or more |
 | Python refuses keys under OpenSSL's old encryption, and takes OpenSSH's 3DES | The test follows a change for users, which has an upgrade step |

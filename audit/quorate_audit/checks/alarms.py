@@ -6,9 +6,9 @@ from math import inf
 from .. import wire
 from ..record import Call
 from ..wire import Json
-from .feed import by_reader
 from .history import History, Item
 from .rules import Findings, Rule
+from .streams import unbroken
 from .watches import watched_spans
 
 
@@ -33,7 +33,7 @@ def check(history: History, findings: Findings) -> None:
     for call in history.record.calls:
         if call.done and call.kind == "alarms":
             _check_list(history, findings, call)
-    for batches in by_reader(history, "notices"):
+    for batches in unbroken(history):
         _check_stream(history, findings, batches)
     for watch in history.record.late_watches:
         findings.expect(Rule.ALARM_STANDS, set(watch.heard) == set(watch.due), watch)

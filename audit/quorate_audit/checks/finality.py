@@ -9,6 +9,7 @@ from .history import History, Item, precedes
 from .rules import Findings, Rule
 
 ABOUT_TO_EXPIRE_S_PER_SHARD = 0.05
+OLD_CLIENTS_WINDOW_S = 60
 
 
 def check(history: History, findings: Findings) -> None:
@@ -95,14 +96,23 @@ def _may_be_forgotten(history: History, item: Item, call: Call, reads: list[Call
     later = next((read for read in reads if read.sent > call.received), None)
     if later is None or later.reply["generation"] != wire.generation_of(item.id):
         return True
-    # By wrong clocks it can have been too late before its own generation began.
     began = next(read for read in reads if read.reply["generation"] == later.reply["generation"])
+    if _may_be_a_replay(item, began) and history.is_due(item, "submit_by_ms", call):
+        return True
+    # By wrong clocks it can have been too late before its own generation began.
     return any(
         wrong.start < began.received < wrong.end
         and item.first_sent < wrong.end
         and item.body["terms"]["submit_by_ms"] / 1000 < began.received + wrong.ahead_s
         for wrong in history.upsets(item.committee, "clocks")
     )
+
+
+def _may_be_a_replay(item: Item, began: Call) -> bool:
+    """It signs only a drawn number, and may be older than the first read that showed that."""
+    terms = item.body["terms"]
+    is_early = terms["submit_by_ms"] / 1000 < began.received + OLD_CLIENTS_WINDOW_S
+    return bool(is_early and terms["generation"] and "generation_id" not in terms)
 
 
 def _check_stays_interrupted(history: History, findings: Findings, item: Item) -> None:

@@ -1,5 +1,7 @@
 """An inbox stream shows what its keys can vote on: all of it, only that, and in the log's order."""
 
+from collections.abc import Iterator
+from dataclasses import replace
 from math import inf
 
 from .. import proofs, wire
@@ -11,8 +13,28 @@ from .inboxes import has_a_vote
 from .rules import Findings, Rule
 
 
-def check(history: History, findings: Findings) -> None:
+def unbroken(history: History) -> Iterator[list[Call]]:
+    """Each stream's batches. One that has `missed` its committee's shard begins anew."""
     for batches in by_reader(history, "notices"):
+        own = wire.shard_of(batches[0].committee, history.record.trust.shards)
+        run: list[Call] = []
+        for batch in batches:
+            notices = batch.reply["notices"]
+            if not any("missed" in each for each in notices):
+                run.append(batch)
+                continue
+            for notice in notices:
+                if "missed" not in notice:
+                    run.append(replace(batch, reply={"notices": [notice]}))
+                elif notice["missed"]["shard"] == own and run:
+                    yield run
+                    run = []
+        if run:
+            yield run
+
+
+def check(history: History, findings: Findings) -> None:
+    for batches in unbroken(history):
         stream = _Stream(history, findings, batches[0], batches[-1])
         for batch in batches:
             for notice in batch.reply["notices"]:
@@ -36,7 +58,7 @@ class _Stream:
     def take(self, batch: Call, notice: Json) -> None:
         [(kind, content)] = notice.items()
         if kind == "caught_up":
-            self._caught_up = batch.received
+            self._caught_up = min(self._caught_up, batch.received)
             self._check_told_until(batch.sent, batch)
         elif kind == "epoch":
             self._take_epoch(batch, content)
