@@ -1,6 +1,6 @@
 # What Python still repeated, and why it has not halved
 
-> The package lost every copy of a rule, and 299 lines. It is still about 1,100 lines over half of 0.7.0's.
+> The package lost its copies of the safety rules, and 299 lines. It has 3,886 since [its own connections](python-feed.md) came, and half of 0.7.0's is 2,674.
 
 ## The problem
 
@@ -11,6 +11,8 @@ The aim was half of 0.7.0's 5,348 lines, which is 2,674. After the move to [the 
 | Where a reader began; resuming a watch; when a signer abstains; checking a thaw | No copy |
 | Paying after a thaw | No copy. The second was [the executor's](one-rule-for-a-thaw.md) |
 | Whether a refusal is final | Both listed HTTP's own refusals, knew that `not_admitted` leaves no doubt, and chose which failure to report. That is now `surface/attempts.rs`, which they call only after a failure |
+
+TypeScript still parses cluster and token files itself. Each client has its own test of whether an address is loopback, and both HTTP clients follow the roster.
 
 ## What went
 
@@ -35,6 +37,8 @@ The core and the binding grew by about 260 lines for this, so the project as a w
 Python has lost one thing that the manual never promised. It read SEC1 under OpenSSL's old encryption, and now gives the command that converts such a file.
 
 ## What remains
+
+These are the 3,770 lines that were left by this change.
 
 | Part | Lines | Why it stays |
 |---|---:|---|
