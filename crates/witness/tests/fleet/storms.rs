@@ -1,6 +1,7 @@
 //! What a storm of rotations costs each witness, and what becomes of it without its collector.
 
 use quorate_protocol::NodeId;
+use rand::Rng;
 
 use crate::world::{Link, Traffic, World};
 
@@ -76,4 +77,24 @@ fn a_storm_passes_although_its_collector_is_dead_or_deaf_or_mute() {
         world.expect_within(200, "the first rotation", |it| it.shards[1].is_at_rest());
         assert!(storm(&mut world, 500) < 500, "fault {fault}");
     }
+}
+
+/// Nearly every block has a slow disk, so none is complete. Relays used to linger for it at each level in turn.
+#[test]
+fn a_slow_disk_in_every_block_does_not_slow_a_rotation() {
+    let mut world = fleet(300);
+    let waits = |world: &mut World| {
+        let lone = (0..10).map(|shard| {
+            world.run(501);
+            let began = world.now;
+            world.rotate_and_wait(shard);
+            world.now - began
+        });
+        [lone.max().unwrap(), storm(world, 100)]
+    };
+    let even = waits(&mut world);
+    world.sync_ms = |rng| if rng.random_ratio(1, 20) { 60 } else { 2 };
+    let uneven = waits(&mut world);
+    println!("{even:?} ms became {uneven:?}");
+    assert!([0, 1].iter().all(|&at| 2 * uneven[at] <= 3 * even[at]));
 }

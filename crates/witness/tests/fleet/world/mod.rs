@@ -15,8 +15,6 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use shard::Shard;
 
-const DISK_MS: u64 = 2;
-
 /// What becomes of packets on one link, in one direction.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Link {
@@ -34,6 +32,8 @@ pub struct Host {
     life: u32,
     wakes_at: u64,
     pub paused_until: u64,
+    /// How far its clock is ahead when it takes inputs and polls.
+    pub ahead_ms: u64,
     /// The nodes of each roster that it has known. This outlives its disk.
     recalled: Vec<NodeId>,
     /// The running nodes that it has sent to.
@@ -70,6 +70,7 @@ pub struct World {
     pub noise: f64,
     /// How long a host gathers inputs before it polls.
     pub tick_ms: u64,
+    pub sync_ms: fn(&mut SmallRng) -> u64,
     /// For the witnesses that start from now on.
     pub always_storms: bool,
     /// The events that the world does not act on itself.
@@ -94,6 +95,7 @@ impl World {
             traffic: Traffic::default(),
             noise: 0.0,
             tick_ms: 0,
+            sync_ms: |_| 2,
             always_storms: false,
             events: Vec::new(),
             links: Box::new(|_, _| Link::Open),
@@ -126,6 +128,7 @@ impl World {
             life: 0,
             wakes_at: 0,
             paused_until: 0,
+            ahead_ms: 0,
             recalled: Vec::new(),
             peers,
         });
@@ -310,16 +313,17 @@ impl World {
             self.schedule(later, node, input);
             return None;
         }
+        let clock = now + host.ahead_ms;
         match input {
             Input::Wake => return Some(node),
             Input::Packet(from, packet) => {
                 for message in postcard::from_bytes::<Vec<Message>>(&packet).unwrap() {
-                    witness.handle_message(now, from, message).unwrap();
+                    witness.handle_message(clock, from, message).unwrap();
                 }
             }
             Input::PeerDown(peer) => witness.peer_down(peer),
             Input::Disk(life, job) if life == host.life => {
-                witness.handle_disk(now, job.run()).unwrap()
+                witness.handle_disk(clock, job.run()).unwrap()
             }
             Input::ReadIndex { life, shard, term, token } if life == host.life => {
                 self.finish_read_index(node, shard, term, token);
@@ -343,14 +347,15 @@ impl World {
         let deadline = loop {
             let host = &mut self.hosts[node as usize];
             let (life, witness) = (host.life, host.witness.as_mut().unwrap());
-            match witness.poll_effect(self.now).unwrap() {
+            match witness.poll_effect(self.now + host.ahead_ms).unwrap() {
                 Some(Effect::Send { to, message }) => packets.entry(to).or_default().push(message),
                 Some(Effect::Disk(job)) => {
                     self.traffic.syncs += 1;
-                    self.schedule(self.now + DISK_MS, node, Input::Disk(life, job))
+                    let done = self.now + (self.sync_ms)(&mut self.rng);
+                    self.schedule(done, node, Input::Disk(life, job))
                 }
                 Some(Effect::Event(event)) => self.handle_event(node, event),
-                None => break witness.next_deadline(),
+                None => break witness.next_deadline() - host.ahead_ms,
             }
         };
         assert!(deadline > self.now, "node {node} asks to be polled for ever");

@@ -1,0 +1,88 @@
+//! Times rotations at the gate, on a fleet held in memory whose syncs vary as real ones did.
+//!
+//! `cargo run --release -p quorate-witness --example waits -- NODES [STALLED_PERCENT [DEAD_PERCENT]]`
+//!
+//! Times are simulated. A hop takes 1 ms, and CPU and bytes are free. Nodes share machines in thirties.
+//! Each machine stands still for `STALLED_PERCENT` of the time, 1 to 19 ms at once, and `DEAD_PERCENT`
+//! of the nodes are silently dead.
+
+#[expect(dead_code, reason = "the tests use the rest")]
+#[path = "../tests/fleet/world/mod.rs"]
+mod world;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use world::{Traffic, World};
+
+const SHARDS: u32 = 50;
+const NODES_PER_MACHINE: usize = 30;
+const MEAN_STALL_MS: u64 = 10;
+/// Of a thousand writes, how many took up to each time, on eight-core machines with 30 witnesses each.
+const MEASURED_SYNCS: [(u32, u64); 5] = [(582, 5), (822, 10), (942, 20), (994, 50), (1000, 100)];
+
+fn main() {
+    let mut numbers = std::env::args().skip(1).map(|text| text.parse().expect("a number"));
+    let nodes: u32 = numbers.next().expect("usage: waits NODES [STALLED_PERCENT [DEAD_PERCENT]]");
+    let [stalled, dead] = [(); 2].map(|()| numbers.next().unwrap_or(0));
+    let mut world = World::founded(1, nodes, SHARDS);
+    (0..SHARDS).for_each(|shard| _ = world.rotate(shard));
+    for host in &mut world.hosts {
+        host.ahead_ms = world.rng.random_range(0..128);
+    }
+    // A node expects slow round trips for a while after it starts.
+    world.run(20_000);
+    world.sync_ms = measured_sync_ms;
+    let leads = |node| world.shards.iter().any(|shard| shard.leader == Some(node));
+    let gone = world.nodes().filter(|&node| !leads(node)).take((nodes * dead / 100) as usize);
+    world.isolate(Vec::from_iter(gone));
+
+    println!("rotations/s  median ms  longest  packets/s  syncs/s");
+    for (per_second, seconds) in [(5, 10), (100, 1), (500, 2)] {
+        if dead > 0 {
+            // Finding out who is dead is not counted.
+            rotate(&mut world, per_second, seconds, stalled);
+        }
+        world.traffic = Traffic::default();
+        let waits = rotate(&mut world, per_second, seconds, stalled);
+        let (median, longest) = (waits[waits.len() / 2], waits[waits.len() - 1]);
+        let [packets, syncs] = [world.traffic.packets, world.traffic.syncs]
+            .map(|count| count as f64 / f64::from(nodes * seconds));
+        println!("{per_second:>11}{median:>11}{longest:>9}{packets:>11.1}{syncs:>9.1}");
+    }
+}
+
+/// Returns how long each rotation waited, the shortest first.
+fn rotate(world: &mut World, per_second: u32, seconds: u32, stalled_percent: u32) -> Vec<u64> {
+    let (began, mut started, mut waiting, mut waits) = (world.now, 0, Vec::new(), Vec::new());
+    let count = per_second * seconds;
+    while waits.len() < count as usize {
+        while started < count.min((world.now - began) as u32 * per_second / 1000) {
+            let shard = started % SHARDS;
+            waiting.push((shard as usize, world.rotate(shard).length, world.now));
+            started += 1;
+        }
+        stall(world, stalled_percent);
+        world.run(1);
+        let passed = waiting.extract_if(.., |it| world.shards[it.0].reported.length >= it.1);
+        waits.extend(passed.map(|(.., since)| world.now - since));
+    }
+    waits.sort_unstable();
+    waits
+}
+
+fn measured_sync_ms(rng: &mut SmallRng) -> u64 {
+    let rank = rng.random_range(0..1000);
+    let class = MEASURED_SYNCS.partition_point(|&(count, _)| count <= rank);
+    let above = class.checked_sub(1).map_or(1, |below| MEASURED_SYNCS[below].1);
+    rng.random_range(above + 1..=MEASURED_SYNCS[class].1)
+}
+
+fn stall(world: &mut World, percent: u32) {
+    for machine in world.hosts.chunks_mut(NODES_PER_MACHINE) {
+        let runs = machine[0].paused_until < world.now;
+        if runs && world.rng.random_ratio(percent, (100 - percent) * MEAN_STALL_MS as u32) {
+            let until = world.now + world.rng.random_range(1..2 * MEAN_STALL_MS);
+            machine.iter_mut().for_each(|host| host.paused_until = until);
+        }
+    }
+}
