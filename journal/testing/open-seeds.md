@@ -144,7 +144,7 @@ That was a wrong guess. `git log -S` finds the commit that first listed them, `b
 
 For the first, we could have had each poll wait for a quorum. That would cost a round of consensus for each page of each node, and the inbox would have heard no sooner.
 
-J26 and J27 were mended before the release, and so was [a newcomer's fallback read](bugs/a-newcomer-reads-through-one-founder.md). With those three changes to `45e6f430`, all 3,000 seeds from 201000000 pass.
+J26 and J27 were mended before the release, and so was [a newcomer's fallback read](bugs/a-newcomer-reads-through-one-founder.md). With those three changes to `45e6f430`, all 3,000 seeds from 201000000 pass. So do 3,000 from 201003000 at `3add6b9e`.
 
 ## Not mended
 
