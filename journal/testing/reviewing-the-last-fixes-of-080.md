@@ -41,7 +41,8 @@ The guard for B20 has a price. After an outage of 30 s, the upgrade included, a 
 We had told the guard's author that the check always signs the id. That was wrong: it leaves the id out of one request in four. So a short run, with the seed 922192, broke the rule on `interrupted` 291 times.
 The case that we traced was such a request, signed seven seconds into a generation that a correction of the clocks had begun. Fast clocks then made it late, and it got `interrupted` in place of `too_late`, as the guard intends.
 
-The check now allows that only for a request with no id, past generation 0, that is too late and was due within a minute of its generation's first read. With that alone, the same record passes.
+The check now allows that only for an open or a proposal with no id, past generation 0, that is too late and was due within a minute of its generation's first read.
+Our first allowance, with which that record passed, also excused reads. One of the check's own lies caught that.
 
 ## Changed tests and judges
 

@@ -97,7 +97,8 @@ def _may_be_forgotten(history: History, item: Item, call: Call, reads: list[Call
     if later is None or later.reply["generation"] != wire.generation_of(item.id):
         return True
     began = next(read for read in reads if read.reply["generation"] == later.reply["generation"])
-    if _may_be_a_replay(item, began) and history.is_due(item, "submit_by_ms", call):
+    is_guarded = call.kind in ("open", "propose") and _may_be_a_replay(item, began)
+    if is_guarded and history.is_due(item, "submit_by_ms", call):
         return True
     # By wrong clocks it can have been too late before its own generation began.
     return any(
