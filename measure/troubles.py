@@ -11,7 +11,7 @@
                         drop an open that is not admitted
 
 Options follow a comma, as in `overload,RATE=90000,SCALE=0.5`.
-They are also the processes' environment.
+They are also the processes' environment. `EXPLAIN=1` adds what the metrics and the logs say.
 Each line gives the calm p99, which is the median second's before the trouble, and then the p99 of
 each later second. Both are in ms, and of the worst among opens, outcomes and reads.
 """
@@ -32,6 +32,7 @@ from unittest.mock import patch
 
 from compare import WORKLOADS, confined
 from local_cluster import LocalCluster
+from recorder import Recorder
 
 TROUBLE_S, END_S, LEAD_S = 6, 15, 6
 OVERLOAD_FROM_S, OVERLOAD_END_S = 10, 28
@@ -136,6 +137,14 @@ def describe(name: str, report: dict[str, Any]) -> str:
     )
 
 
+def explain(name: str, report: dict[str, Any], recorder: Recorder) -> list[str]:
+    seconds = range(1, OVERLOAD_END_S) if name in OVERLOADS else range(TROUBLE_S, END_S)
+    rows = report["timeline"]["p99_ms_by_kind"] | report["timeline"]
+    kinds = ("decisions", "vote") if name in OVERLOADS else ("open", "outcome", "read")
+    lines = [" ".join([kind, *(f"{rows[kind][it]:.0f}" for it in seconds)]) for kind in kinds]
+    return [*lines, *recorder.explain(report["start_unix_s"], seconds)]
+
+
 def measure(binary: str, trouble: str, seed: int) -> str:
     name, *options = trouble.split(",")
     cores = sorted(os.sched_getaffinity(0))
@@ -154,7 +163,10 @@ def measure(binary: str, trouble: str, seed: int) -> str:
             with confined(cores[split:]):
                 cluster.up(5, None)
             with confined(cores[: split or None]):
-                return describe(name, play(name, cluster, seed))
+                recorder = Recorder(cluster) if "EXPLAIN" in os.environ else None
+                report = play(name, cluster, seed)
+            notes = explain(name, report, recorder) if recorder else []
+            return "\n  ".join([describe(name, report), *notes])
         except RuntimeError as error:
             return f"failed: {error}"
         finally:
