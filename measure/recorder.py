@@ -12,7 +12,7 @@ from itertools import pairwise
 from local_cluster import LocalCluster
 
 EVERY_S = 0.5
-LONG_WAIT_S = 0.1
+LONG_WAIT_S = 0.05
 LOG_LINES = 12
 BUCKET = re.compile(r'wait_seconds_bucket\{(?=.*stage="(\w+)")(?=.*le="([\d.]+)")')
 LOG_LINE = re.compile(r"(?m)^(\S+Z) +\w+ (.*)$")
@@ -24,7 +24,8 @@ def long_waits(before: Metrics, after: Metrics) -> str:
     """For each stage that had a long wait in between, the top of that wait's bucket in ms."""
     highest: dict[str, tuple[float, float]] = {}
     for name, count in after.items():
-        if bucket := BUCKET.search(name):
+        # A busy front's turn is long without any request waiting for it.
+        if (bucket := BUCKET.search(name)) and bucket[1] != "turn":
             rank = (count - before.get(name, 0), -float(bucket[2]))
             highest[bucket[1]] = max(highest.get(bucket[1], rank), rank)
     tops = ((stage, -top) for stage, (_, top) in highest.items())
