@@ -14,7 +14,7 @@ from local_cluster import LocalCluster
 EVERY_S = 0.5
 LONG_WAIT_S = 0.05
 LOG_LINES = 12
-BUCKET = re.compile(r'wait_seconds_bucket\{(?=.*stage="(\w+)")(?=.*le="([\d.]+)")')
+BUCKET = re.compile(r'wait_seconds_bucket\{(?=.*stage="([\w-]+)")(?=.*le="([\d.]+)")')
 LOG_LINE = re.compile(r"(?m)^(\S+Z) +\w+ (.*)$")
 
 Metrics = dict[str, float]
