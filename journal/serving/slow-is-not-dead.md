@@ -106,4 +106,4 @@ The earlier runs kept no logs, so we only infer that theirs were the same.
 ## The release's code
 
 Seed 1 on `f8557b0a` had a calm of 20 to 24 ms. Its first second, and its worst later one, were 27 and 32 for a kill, 48 and 39 for a wipe, 225 and 31 for a pause, and 253 and 36 for a cut.
-Slow syncs gave 206 and **50**, and starvation **346** and **87**. The host withheld 16 s of CPU during the last three runs. Those misses were not traced.
+Slow syncs gave 206 and **50**, and starvation **346** and **87**. The host withheld 16 s of CPU during the last three runs. [Later runs traced those misses](noticing-starvation.md).
