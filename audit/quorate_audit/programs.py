@@ -163,7 +163,18 @@ async def join_the_feed(stage: Stage, state: str) -> None:
     """Leaves the state of an executor that has caught up, and that then stays off."""
     options = ("--cluster", stage.cluster.file, "--state", stage.cluster.beside(state))
     joining = ("executor", *options, *_FOLLOWED, "--from-now", "--once", "--", "true")
-    await stage.expect("the executor joins", stage.cluster.quorate(*joining))
+
+    async def join() -> None:
+        """An approval that rests on a revoked key may come while it runs."""
+        try:
+            await stage.cluster.quorate(*joining)
+        except CommandFailed as failure:
+            if failure.exit_code != HELD:
+                raise
+            await _release(stage, state)
+            await join()
+
+    await stage.expect("the executor joins", join())
 
 
 async def wipe_shard_before_the_executor(stage: Stage) -> None:

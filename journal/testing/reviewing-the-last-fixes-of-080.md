@@ -20,6 +20,7 @@ So the question for each fix was whether it can lose data, or do worse than its 
 | [J28](../fleet/bugs/j28-a-repair-overlooks-a-stand-in.md) | Whether a node outside the placement can supply a wrong entry, or make a replica give one up | It can lend only what a checksum or a shared prefix proves, and has no say in a verdict |
 | [J26](../fleet/bugs/j26-patience-outlasts-starvation.md), [J27](../fleet/bugs/j27-a-successor-with-checkpoints-to-store.md), and a newcomer's read | Whether the simulator's new report of no wait is true of real nodes, and whether two leaders can pass a shard back and forth | A real loop reports its wait in every tick. An heir must have no backlog. All three change only timing and routes |
 | An inbox stream rejoins one shard | Half the independent check's streams now ask for that, and each is judged as a new stream from `missed` on | They passed, in a run with 27 batches that said `missed` |
+| [A relay reports at half its block](../fleet/early-majorities.md) | Whether a gate can open on fewer answers | Only the time of a report changes |
 | Python's own connections | Whether a write that was sent can pass for unsent, or an answer for that of the next request | Only a failed connection or handshake counts as unsent. A connection is used again only after one whole answer |
 | The command line's work moved into libraries | 63 commands on real nodes, of which 39 fail in eight ways, with the builds from before and after | The exit codes and both outputs were the same, but for ids and times |
 | The libraries' payer and the executor share one rule | A freeze and a loss in either order | The payer now hears of the loss at the thaw, or from the feed's next page. It pays nothing in between |
@@ -44,6 +45,9 @@ The case that we traced was such a request, signed seven seconds into a generati
 The check now allows that only for an open or a proposal with no id, past generation 0, that is too late and was due within a minute of its generation's first read.
 Our first allowance, with which that record passed, also excused reads. One of the check's own lies caught that.
 
+A full rehearsal, with the seed 749444, then met a race in the check itself. It starts an executor for half a second, only to leave a state, and took any exit code but 0 for a failure.
+In that half second a decision was approved with a revoked key's vote, so the executor rightly exited with 11. That step now releases the hold and runs again, as the check's other executors do.
+
 ## Changed tests and judges
 
 | Change | Verdict |
@@ -55,4 +59,5 @@ Our first allowance, with which that record passed, also excused reads. One of t
 | The checker lets a second rollback of the fleet bring back an expiry after an approval | It was more lenient than the manual, which named only the other order. Those disks never saw the approval, so the manual now says it too |
 | The simulator starts every node before it vets their stores | The stage had broken its own premise. The wait for an absent replica has a test of its own |
 | The tests of J26, J27, a newcomer's read and a patient roll call | They have the same limits or lower ones, on the same schedules or more |
+| A script lets one order to rebuild be refused, if a wiped replica has heard of a term since the status was read | It names that refusal, and the next order must pass. Its seeds 367 and 383 fail on older code too: they sign for the generation that a fallback read shows, before the rebuilt shard has begun the next |
 | Python refuses keys under OpenSSL's old encryption, and takes OpenSSH's 3DES | The test follows a change for users, which has an upgrade step |
