@@ -2,6 +2,7 @@
 
 use crate::client::{ask, of_kind};
 use crate::limits::time_per_request;
+use crate::rounds::Rounds;
 use crate::{Client, FeedOptions};
 use futures_util::future::{BoxFuture, join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
@@ -11,6 +12,7 @@ use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Located, Outcomes, Proof};
 use quorate_protocol::{Failure, Reply, Request, ShardId, Topic};
 use std::collections::{BTreeMap, BTreeSet};
+use tokio::time::{Instant, sleep_until};
 
 const WAIT_MS: u32 = 20_000;
 /// A reader with so many outcomes to go is served by a follower.
@@ -31,6 +33,7 @@ pub struct Feed {
     /// Those that will start from a later "now" than the reader did, unless that is allowed.
     late: Option<BTreeSet<ShardId>>,
     withheld: Vec<Ending>,
+    rounds: Rounds,
     asked: FuturesUnordered<BoxFuture<'static, Answered>>,
 }
 
@@ -101,6 +104,7 @@ impl Client {
             shards,
             newest: BTreeMap::new(),
             withheld: Vec::new(),
+            rounds: Rounds::new(Instant::now()),
             asked: FuturesUnordered::new(),
         };
         for &shard in &feed.shards {
@@ -137,6 +141,15 @@ impl Feed {
         self.asked.push(async { Answered { query, page: page.await, ahead: ahead.await } }.boxed());
     }
 
+    fn ask_at(&self, time: Instant, query: FeedQuery) {
+        let client = self.client.clone();
+        let answered = async move {
+            sleep_until(time).await;
+            Answered { page: client.start_page(query.clone()).await, query, ahead: Vec::new() }
+        };
+        self.asked.push(answered.boxed());
+    }
+
     /// The next page of any shard. Look at its `gap`. After a failure the feed goes on where it was,
     /// and dropping the future loses nothing.
     pub async fn next(&mut self) -> Result<Outcomes, Failure> {
@@ -166,8 +179,11 @@ impl Feed {
         page.newest = page.newest.max(known.copied().unwrap_or(0));
         self.newest.insert(query.shard, page.newest);
         (query.after, query.wait_ms, query.may_lag) = (Some(page.bookmark), WAIT_MS, true);
+        let rest = self.rounds.handle_page(Instant::now(), page.endings.len());
         if page.newest.saturating_sub(page.bookmark.number) >= FAR_BEHIND {
             self.ask(&self.client.via_follower(0), query, Vec::new());
+        } else if let Some(until) = rest.filter(|_| page.is_caught_up()) {
+            self.ask_at(until, query);
         } else {
             self.ask(&self.client, query, starts_ahead(&page, span));
         }
