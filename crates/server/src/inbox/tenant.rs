@@ -26,6 +26,10 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 /// each stream that was last woken, within these bounds.
 const LINGER_PER_STREAM: Duration = Duration::from_micros(150);
 const LINGER: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(5));
+/// While mail keeps coming, wake-ups are so far apart for each stream that they woke, up to the most.
+/// See `journal/speed/fewer-writes.md`.
+const SPACING_PER_STREAM: Duration = Duration::from_micros(300);
+const MOST_SPACING: Duration = Duration::from_millis(12);
 /// With no more streams than this, a shard is asked again as soon as it has answered. The request
 /// then waits at the leader, and is answered by the next entry.
 const FEW_STREAMS: usize = 50;
@@ -247,13 +251,14 @@ impl Tenant {
 
     /// Wakes the streams that have mail or are due a sign of life.
     async fn deliver(&self) {
-        let (mut tick_at, mut linger) = (Instant::now(), LINGER.0);
+        let (mut tick_at, mut earliest, mut linger) = (Instant::now(), Instant::now(), LINGER.0);
         loop {
             if timeout(TICK, self.has_mail.notified()).await.is_ok() {
-                sleep(linger).await;
+                sleep_until(earliest.max(Instant::now() + linger)).await;
             }
             let Some(wakers) = self.take_wakers(&mut tick_at) else { return };
             linger = (LINGER_PER_STREAM * wakers.len() as u32).clamp(LINGER.0, LINGER.1);
+            earliest = Instant::now() + MOST_SPACING.min(SPACING_PER_STREAM * wakers.len() as u32);
             let due = price::WAKE * wakers.len();
             for (nth, waker) in (1..).zip(wakers) {
                 waker.wake();
