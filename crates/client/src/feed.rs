@@ -182,7 +182,7 @@ impl Feed {
         let rest = self.rounds.handle_page(Instant::now(), page.endings.len());
         if page.newest.saturating_sub(page.bookmark.number) >= FAR_BEHIND {
             self.ask(&self.client.via_follower(0), query, Vec::new());
-        } else if let Some(until) = rest.filter(|_| page.is_caught_up() && trial(0)) {
+        } else if let Some(until) = rest.filter(|_| page.is_caught_up()) {
             self.ask_at(until, query);
         } else {
             self.ask(&self.client, query, starts_ahead(&page, span));
@@ -279,5 +279,3 @@ mod tests {
         assert_eq!([starts_ahead(&page(920, 1000), 80), starts_ahead(&page(0, 0), 0)], [[0; 0]; 2]);
     }
 }
-
-include!("../../trial.rs");

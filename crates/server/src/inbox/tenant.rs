@@ -87,16 +87,11 @@ struct State {
     round_ends: Option<Instant>,
     /// What the account was last told that the mailboxes hold.
     charged_bytes: usize,
-    woken: usize,
 }
 
 impl State {
     fn end_of_round(&mut self) -> Option<Instant> {
-        let further = if trial(2) && self.woken > 20 {
-            120
-        } else {
-            self.mailboxes.len().checked_sub(FEW_STREAMS + 1)? as u32 + 1
-        };
+        let further = self.mailboxes.len().checked_sub(FEW_STREAMS + 1)? as u32 + 1;
         let (now, round) = (Instant::now(), LONGEST_ROUND.min(ROUND_PER_STREAM * further));
         // The first round after a pause is short, since nothing shows yet that more is coming.
         let ends = match self.round_ends {
@@ -264,10 +259,6 @@ impl Tenant {
             let Some(wakers) = self.take_wakers(&mut tick_at) else { return };
             linger = (LINGER_PER_STREAM * wakers.len() as u32).clamp(LINGER.0, LINGER.1);
             earliest = Instant::now() + MOST_SPACING.min(SPACING_PER_STREAM * wakers.len() as u32);
-            if !trial(1) {
-                earliest = Instant::now();
-            }
-            self.lock().woken = wakers.len();
             let due = price::WAKE * wakers.len();
             for (nth, waker) in (1..).zip(wakers) {
                 waker.wake();
@@ -339,5 +330,3 @@ fn take_slice(
     mailboxes.shed();
     due
 }
-
-include!("../../../trial.rs");
