@@ -7,6 +7,7 @@
 mod letter;
 mod mailbox;
 mod mailboxes;
+mod pace;
 mod subscriber;
 mod tenant;
 #[cfg(test)]

@@ -6,6 +6,7 @@
 use super::Shared;
 use super::letter::Form;
 use super::mailboxes::{Mailboxes, StreamId};
+use super::pace::Woken;
 use super::subscriber::{Step, Subscriber};
 use crate::account::{Account, Pool};
 use crate::credential::{Credential, Grant};
@@ -22,14 +23,6 @@ use std::{collections::BTreeMap, task::Waker, time::Duration};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-/// Notices wait for others to share their write, which costs far more than they do: so long for
-/// each stream that was last woken, within these bounds.
-const LINGER_PER_STREAM: Duration = Duration::from_micros(150);
-const LINGER: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(5));
-/// While mail keeps coming, wake-ups are so far apart for each stream that they woke, up to the most.
-/// See `journal/speed/fewer-writes.md`.
-const SPACING_PER_STREAM: Duration = Duration::from_micros(300);
-const MOST_SPACING: Duration = Duration::from_millis(12);
 /// With no more streams than this, a shard is asked again as soon as it has answered. The request
 /// then waits at the leader, and is answered by the next entry.
 const FEW_STREAMS: usize = 50;
@@ -251,14 +244,14 @@ impl Tenant {
 
     /// Wakes the streams that have mail or are due a sign of life.
     async fn deliver(&self) {
-        let (mut tick_at, mut earliest, mut linger) = (Instant::now(), Instant::now(), LINGER.0);
+        let mut tick_at = Instant::now();
+        let mut woken = Woken { at: tick_at, streams: 0 };
         loop {
             if timeout(TICK, self.has_mail.notified()).await.is_ok() {
-                sleep_until(earliest.max(Instant::now() + linger)).await;
+                sleep_until(woken.next(Instant::now())).await;
             }
             let Some(wakers) = self.take_wakers(&mut tick_at) else { return };
-            linger = (LINGER_PER_STREAM * wakers.len() as u32).clamp(LINGER.0, LINGER.1);
-            earliest = Instant::now() + MOST_SPACING.min(SPACING_PER_STREAM * wakers.len() as u32);
+            woken = Woken { at: Instant::now(), streams: wakers.len() as u32 };
             let due = price::WAKE * wakers.len();
             for (nth, waker) in (1..).zip(wakers) {
                 waker.wake();
