@@ -6,6 +6,7 @@
 
 use crate::memory::Budget;
 use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
+use rustix::param::page_size;
 use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
 use std::{ffi::c_long, ops::Range, time::Duration};
 
@@ -26,8 +27,8 @@ pub(crate) struct HugePages {
     are_allowed: bool,
     load: Load,
     calm_purge_delay_ms: c_long,
-    /// The addresses of the heap's pieces that are still in small pages.
-    small: Vec<usize>,
+    /// The addresses of the heap's pieces whose pages do not yet have the size that the load calls for.
+    unmoved: Vec<usize>,
 }
 
 impl HugePages {
@@ -41,7 +42,7 @@ impl HugePages {
             are_allowed: !were_off && budget.bytes >= LEAST_BUDGET_BYTES,
             load: Load::Calm,
             calm_purge_delay_ms: mimalloc::option_get(mi_option_purge_delay),
-            small: Vec::new(),
+            unmoved: Vec::new(),
         }
     }
 
@@ -67,22 +68,34 @@ impl HugePages {
         };
         mimalloc::option_set(mi_option_purge_delay, delay_ms);
         mimalloc::option_set(mi_option_arena_purge_min_size, least_kib);
-        self.small.clear();
-        if is_on {
-            let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
-            for arena in maps.lines().filter_map(arena) {
+        self.unmoved.clear();
+        let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
+        for arena in maps.lines().filter_map(arena) {
+            if is_on {
                 advise(arena.clone(), libc::MADV_HUGEPAGE);
-                let pieces = arena.step_by(HUGE_PAGE_BYTES);
-                self.small.extend(pieces.filter(|piece| is_in_use(*piece)));
             }
+            let pieces = arena.step_by(HUGE_PAGE_BYTES);
+            self.unmoved.extend(pieces.filter(|piece| first_page_in_use(*piece).is_some()));
         }
     }
 
-    /// The work of moving one more piece of the heap, which takes milliseconds. What the heap touches
+    /// The work of moving one more piece of the heap, which takes milliseconds. What a busy heap touches
     /// later is huge from the start. The kernel would move the rest too, but only 16 MiB in ten seconds.
     pub fn next_move(&mut self) -> Option<impl FnOnce() + use<>> {
-        let piece = self.small.pop()?;
-        Some(move || advise(piece..piece + HUGE_PAGE_BYTES, MADV_COLLAPSE))
+        let (piece, are_on) = (self.unmoved.pop()?, self.are_on());
+        Some(move || if are_on { collapse(piece) } else { split(piece) })
+    }
+}
+
+fn collapse(piece: usize) {
+    advise(piece..piece + HUGE_PAGE_BYTES, MADV_COLLAPSE);
+}
+
+/// The allocator cannot give back the parts of a huge page that it never touched, since it does not know that
+/// it holds them. This advice on a part makes Linux split the page, and since 6.12 that frees the parts that are zero.
+fn split(piece: usize) {
+    if let Some(page) = first_page_in_use(piece) {
+        advise(page..page + page_size(), libc::MADV_COLD);
     }
 }
 
@@ -121,17 +134,17 @@ const MADV_COLLAPSE: libc::c_int = 25;
 
 #[allow(unsafe_code, reason = "no library that we use gives advice on memory that it does not own")]
 fn advise(pages: Range<usize>, advice: libc::c_int) {
-    assert!([libc::MADV_HUGEPAGE, MADV_COLLAPSE].contains(&advice));
-    // SAFETY: neither advice changes what any address holds, and both fail where nothing is mapped.
+    assert!([libc::MADV_HUGEPAGE, MADV_COLLAPSE, libc::MADV_COLD].contains(&advice));
+    // SAFETY: none of these changes what any address holds, and all fail where nothing is mapped.
     unsafe { libc::madvise(pages.start as *mut _, pages.len(), advice) };
 }
 
 #[allow(unsafe_code, reason = "no library that we use has this call")]
-fn is_in_use(piece: usize) -> bool {
+fn first_page_in_use(piece: usize) -> Option<usize> {
     let mut pages = [0_u8; HUGE_PAGE_BYTES / 4096];
     // SAFETY: it writes one byte for each page of the piece, and no page is smaller than 4 KiB.
     unsafe { libc::mincore(piece as *mut _, HUGE_PAGE_BYTES, pages.as_mut_ptr()) };
-    pages.iter().any(|page| page & 1 == 1)
+    pages.iter().position(|page| page & 1 == 1).map(|nth| piece + nth * page_size())
 }
 
 #[cfg(test)]
@@ -166,13 +179,21 @@ mod tests {
 
         let mut heap = vec![0_u8; 2 * LEAST_ARENA_BYTES];
         let used = std::ptr::from_mut(&mut heap[LEAST_ARENA_BYTES]).addr();
+        let piece = used - used % HUGE_PAGE_BYTES;
         *std::hint::black_box(&mut heap[LEAST_ARENA_BYTES]) = 1;
         disable_transparent_huge_pages(false).unwrap();
         let mut pages = HugePages::turn_off(large);
         pages.follow(second, second);
-        assert!(!are_off() && pages.small.contains(&(used - used % HUGE_PAGE_BYTES)));
+        assert!(!are_off() && pages.unmoved.contains(&piece));
+        let move_piece = |pages: &mut HugePages| {
+            pages.unmoved.retain(|it| *it == piece);
+            pages.next_move().expect("the piece is to be moved")();
+        };
+        move_piece(&mut pages);
         pages.follow(Duration::ZERO, CALM_FOR);
-        assert!(are_off() && pages.next_move().is_none());
+        move_piece(&mut pages);
+        assert!(are_off());
+        assert_eq!(std::hint::black_box(&heap)[LEAST_ARENA_BYTES..][..2], [1, 0]);
         assert_eq!(mimalloc::option_get(mi_option_purge_delay), pages.calm_purge_delay_ms);
     }
 
@@ -190,10 +211,10 @@ mod tests {
         let mut memory = vec![0_u8; LEAST_ARENA_BYTES];
         let skipped = memory.as_ptr().addr().wrapping_neg() % HUGE_PAGE_BYTES + 8 * HUGE_PAGE_BYTES;
         let piece = memory.as_ptr().addr() + skipped;
-        assert!(!is_in_use(piece));
+        assert_eq!(first_page_in_use(piece), None);
         *std::hint::black_box(&mut memory[skipped + 5000]) = 7;
-        assert!(is_in_use(piece));
-        advise(piece..piece + HUGE_PAGE_BYTES, MADV_COLLAPSE);
+        assert!(first_page_in_use(piece).is_some());
+        collapse(piece);
         assert_eq!(memory[skipped + 5000], 7);
     }
 }
