@@ -130,6 +130,11 @@ impl InternalCommands {
         self.lock_clock.probes_since().is_some()
     }
 
+    /// Whether a step of age waits for a read of the fleet, or for the followers' clocks.
+    pub fn is_measuring_age(&self) -> bool {
+        self.lived.is_some() || self.age_clock.probes_since().is_some()
+    }
+
     /// The reads of the fleet that its clocks wait for.
     pub fn awaited_reads(
         &self,
