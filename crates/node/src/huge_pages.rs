@@ -13,8 +13,8 @@ use std::{ffi::c_long, ops::Range, time::Duration};
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// They add under a tenth to a budget of this size.
 const LEAST_BUDGET_BYTES: u64 = 1 << 30;
-/// In cores. A node passes the first at about a tenth of the peak.
-const BUSY_FROM: f64 = 0.25;
+/// In cores. A lone writer costs a third of a core in wake-ups, which huge pages do not shorten.
+const BUSY_FROM: f64 = 0.5;
 const CALM_BELOW: f64 = 0.1;
 /// Huge pages outlast a pause that is shorter than this.
 const CALM_FOR: Duration = Duration::from_secs(20);
@@ -157,8 +157,8 @@ mod tests {
         let after = |load: Load, cores, seconds| {
             (0..seconds).fold(load, |load, _| load.after(second.mul_f64(cores), second))
         };
-        assert_eq!(after(Load::Calm, 0.2, 100), Load::Calm);
-        let busy = after(Load::Calm, 0.3, 1);
+        assert_eq!(after(Load::Calm, 0.4, 100), Load::Calm);
+        let busy = after(Load::Calm, 0.6, 1);
         assert_ne!(busy, Load::Calm);
         assert_eq!(after(busy, 0.2, 100), busy);
         assert_eq!(after(after(busy, 0.0, 19), 0.2, 1), busy);
