@@ -38,6 +38,8 @@ const STRAY_READS: f64 = 0.25;
 const USUAL_SIZE: f64 = 18.0;
 /// Each of its votes is answered with the whole proposal, which is decoded and checked.
 const DECISIONS_PER_PROPOSAL: f64 = 10.0;
+/// So many reads cost a lane as much as a decision, since half of them bring a whole committee to decode.
+const READS_PER_DECISION: f64 = 3.0;
 /// The most by which a node's clock may differ from the bench's, unless a fault sets it wrong.
 const CLOCK_ERROR: Micros = 2 * SECOND;
 const ROTATION_HINTS: usize = 1024;
@@ -390,7 +392,7 @@ impl Args {
             .fold(0.0, f64::max);
         let size = f64::from(workload.size.least() + workload.size.most()) / 2.0;
         let items = workload.highest_rate() + proposals_per_s * DECISIONS_PER_PROPOSAL;
-        let load = items * (size / USUAL_SIZE).max(1.0) + workload.reads_per_s / 10.0;
+        let load = items * (size / USUAL_SIZE).max(1.0) + workload.reads_per_s / READS_PER_DECISION;
         let wanted = load / f64::from(parts) / LANE_PER_S;
         let fitting = (wanted.ceil() as usize).min(thread::available_parallelism()?.get());
         Ok(self.threads.map_or(fitting, usize::from))
