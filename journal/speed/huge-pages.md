@@ -43,3 +43,5 @@ The huge pages and the slower giving back were not measured apart. By the first 
 
 One node on a crowded machine carried 15% of the peak for 12 s, and was then left alone. It started with 28 MiB, as 0.7.0 did. It had 494 MiB after the load, turned huge pages off within 30 s, and settled at 131.
 0.7.0 had 415, and settled at 106 half a minute sooner. These are single runs. Part of the 25 MiB is probably free memory that a collapse made resident, which the allocator does not know that it holds.
+
+That was later confirmed. A calm node now [splits its huge pages](three-regressions.md), and a node is busy only from half a core.

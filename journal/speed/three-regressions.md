@@ -1,0 +1,67 @@
+# Three regressions from 0.7.0
+
+> A lone writer and an idle node paid for huge pages that came too early and never left. The long tail of `readers.toml` was the generator's.
+
+[Single pairs](figures-of-080.md) had shown three losses against `0984e731`. Unless it says otherwise, each run here had five nodes on a quiet 32-core machine without IFMA. *Before* is `f8557b0a`.
+
+## A lone HTTP writer
+
+We first counted work. Both builds take 15 steps, 19 wake-ups of loops, 10 writes to peers and 5 syncs for a request. In a profile on a crowded machine the loops cost 5% more, spread over some thirty functions.
+When warm clusters took turns of 0.2 s, there was no loss at all: 461 and 460 requests a second. But the loss had been seen in the first 3 s of a fresh cluster, and there it repeated.
+
+| Build, in three rounds in a drawn order | Requests a second | µs each | p99, ms | MiB in huge pages |
+|---|---|---|---|---|
+| 0.7.0 | 514; 499; 416 | 2,716; 2,803; 3,395 | 2.7; 3.0; 3.9 | 0 |
+| Before | 436; 400; 391 | 3,252; 3,495; 3,584 | 4.0; 4.3; 4.3 | 8 |
+| Before, with huge pages forbidden | 497; 458; 375 | 2,818; 3,034; 3,717 | 3.0; 3.2; 4.5 | 0 |
+| With huge pages, and leaders that settle | 531; 537; 505 | 2,621; 2,540; 2,715 | 2.9; 2.8; 2.9 | 4 to 8 |
+
+**One writer costs each node 0.28 of a core, and a quarter counted as busy.** So the nodes collapsed their heaps under it. A collapse took 4 ms for each 2 MiB on the crowded machine.
+Once warm, that writer gains nothing from huge pages: 2,919 µs with them, and 2,927 without. A node is now busy from half a core.
+
+**Leaders that settle.** The profile also showed an old waste. A node that does not beat may seal at every step, so every step advanced every shard that it led. That was about 56 advances for a request that concerns one shard.
+Now a leader that could have sealed, and was left with no work, waits until something touches it, its deadline comes, or the node ticks 100 ms later.
+By itself, on warm clusters, that took the loops from 1,557 to 1,334 µs a request, and the rate from 460 to 486.
+
+The first version, which those figures are of, let any idle leader settle, and three tests of the retention failed. A slice of age ends on a read of the fleet, which reaches the node without touching the shard.
+So a leader does not settle while it dozes, or while a time lock or a retention is measured, and it gains nothing there. The price elsewhere is that it may see a new roster up to a tick later.
+
+## An idle node
+
+The nodes played `smoke.toml` side by side, and were measured 45 s later, in one run. These are means for a node.
+
+| Build | CPU, ms a second | Resident, MiB | Anonymous | In huge pages |
+|---|---|---|---|---|
+| 0.7.0 | 13.7 | 31.7 | 9.6 | 0 |
+| Before | 3.6 | 54.6 | 30.1 | 24 |
+| Before, with huge pages forbidden | 4.2 | 34.7 | 10.4 | 0 |
+| With splitting alone, still from a quarter of a core | 4.2 | 35.6 | 10.7 | 0 |
+
+A calm node took no new huge pages, but kept those that it had. The allocator gives back only what it has used and freed, and a collapse also makes resident what it never touched.
+Now a node that turns calm gives `MADV_COLD` for one small page of each piece. Linux then splits the huge page, and frees the parts that are all zero. We chose that because it cannot change what an address holds.
+A split took 0.7 ms on the crowded machine. There, 90 s after 60 times the load, the anonymous memory was 42.6 MiB for 0.7.0, 51.8 without splitting and 48.5 with it.
+
+**What is left.** A node that was never loaded has 32.2 MiB against 27.3. Of the difference, 4.3 are pages of the program, which grew from 38 to 45 MiB, and which all nodes of a machine share.
+The other 0.5 are the heap, the stack and relocations. Unmapping the program's pages would lower the figure and free nothing, so we did not.
+
+## `readers.toml`
+
+Profiles at a fifth of the rate showed no new cost in reads. They did show the generator's one socket thread at a fifth of a core. So we crossed the builds, in one run each of `--duration 10 --ttl 3`.
+
+| Nodes | Generator | Lanes | Its busiest thread, % of a core | Busiest loop | Vote p50 | Vote p99 | Mean sync, ms |
+|---|---|---|---|---|---|---|---|
+| 0.7.0 | 0.7.0 | 1 | 78 | 45 | 7.9 | 84 | 1.4 |
+| Before | 0.7.0 | 1 | 72 | 45 | 7.6 | 19 | 1.3 |
+| Before | Before | 1 | 91 | 52 | 16.0 | 44 | 2.6 |
+| 0.7.0 | 0.7.0 | 3 | 42 | 46 | 7.2 | 13 | 1.4 |
+| Before | Before | 3 | 52 | 53 | 10.3 | 23 | 2.5 |
+
+The new generator gave no report on nodes of 0.7.0. In its two runs every thread and the disk were slower, and the host kept the machine waiting for 7 and 8 s in those rounds. Side by side on the crowded machine, the two generators cost themselves and the nodes the same.
+
+The bench counted ten reads as one decision, which put this workload at exactly one lane's limit. But half of the reads bring a whole committee, to be decoded and hashed. A socket thread that is nearly full takes long to clear any stall,
+and the bench's test for a void run does not see that queue. It now counts three reads as a decision. **That mends the measurement, and makes no node faster,** so comparisons with 0.7.0 must give both the same `--threads`.
+
+## Wrong guesses
+
+- That dozing shards slowed the lone writer, or that its node led fewer shards. The counts of steps are equal, and it led four in every run.
+- That huge pages went by themselves once they were turned off.
