@@ -126,9 +126,7 @@ impl Log {
         if self.idle_since.0 != self.staged() {
             self.idle_since = (self.staged(), now_ms);
         }
-        self.must_write |= !self.is_capped && now_ms >= self.idle_since.1 + CAP_AFTER_MS
-            && (now_ms >= self.idle_since.1 + 2000 + self.staged.segment % 8000
-                || !std::env::var_os("QXCAP").is_some_and(|it| std::path::Path::new(&it).exists()));
+        self.must_write |= !self.is_capped && now_ms >= self.idle_since.1 + CAP_AFTER_MS;
     }
 
     /// Ends the segment with the staged batch.
