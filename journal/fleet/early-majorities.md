@@ -55,6 +55,22 @@ Roll calls and reads, which may need everyone, are as before.
 
 Among 3,000 the storm's packets rose from 86 to 94 a second, and its disk jobs from 40 to 42. `a_slow_disk_in_every_block_does_not_slow_a_rotation` fails without the change.
 
+## On real processes it showed no gain, and a cost
+
+300 nodes in 20 shards shared a quiet 32-core machine and its one disk, in three pairs in turn. Committees had 5 to 9 members. The CPUs waited 136 s in all for their host.
+
+| Rotations a second | Early reports | Rotations' median, ms | Their p99, ms | One node's frames in the run |
+|---:|---|---|---|---|
+| 5 | Off | 46; 43; 45 | 89; 86; 114 | 109; 105; 107 |
+| 5 | On | 44; 40; 44 | 85; 87; 103 | 117; 112; 108 |
+| 200 | Off | 506; 496; 578 | 713; 713; 1,843 | 622; 667; 726 |
+| 200 | On | 498; **688; 659** | 909; 1,393; 1,245 | **855; 898; 890** |
+
+The higher rate overloads that machine. The change then costs 23 to 37% more frames, where the model said 7, and the median was worse in two pairs of three.
+My guesses are that syncs on one disk end together, so that there is no straggler to leave behind, and that lingering had gathered the waves into fewer turns. I tested neither.
+
+I kept the change, since a real fleet has many disks, and the histograms of 100 machines show the wait that it removes. But its gain rests on the model alone.
+
 ## What this leaves
 
 **The change has not run on many machines, and I do not expect it to meet the storm's goals there.** The model gives 71 ms of the calm gate's 90, but only 162 of the storm's 450 or more. The rest is what the model leaves out.
@@ -73,5 +89,8 @@ Among 3,000 the storm's packets rose from 86 to 94 a second, and its disk jobs f
 The status had shown four survivors, and within 13 ms three wiped replicas had heard of a term, and so counted too. The order then left out survivors, and the refusal told the operator to make it again.
 The code before this change fails seed 65 in the same way. So the test demanded too much. It now allows that one refusal, only if a survivor has appeared that the order leaves out, and the second order must pass.
 
-Two things are left. An empty replica that only knows a term counts as much as one with the whole log when a rebuild chooses its nodes, which I have not followed further.
-And in seeds beyond those that CI runs, the proposal just after a rebuild is refused as `interrupted`: 3 of 400 with this change, and 4 of 1,000 without, of which 367 and 383 fail in both. I have not traced those.
+A second model read that change, and found it as strict.
+
+Two things are left. An empty replica that only knows a term counts as much as one with the whole log when a rebuild chooses its nodes. That matters only if the holders outnumber the replicas and every live voter is empty.
+Sorting the other holders by what they have applied should mend it, and was not done.
+And in seeds beyond those that CI runs, the proposal just after a rebuild is refused as `interrupted`: 3 of 400 with this change, and 4 of 1,000 without, of which 367 and 383 fail in both. In those two the test signs for the generation that a fallback read shows before the shard serves, so the refusal is right.

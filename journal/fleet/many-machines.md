@@ -111,12 +111,33 @@ That explains a part, and I cannot say how much. A generator that lost only 1% s
 The beat costs something for sure: on one quiet machine it took the p99 of 60 nodes from 25 ms to 34. Here an entry waited 5 ms for its beat, 15 for its commit, and a rotation 90 more at the gate.
 Next time, put an older build and a fleet of three nodes a machine on the same cluster.
 
+### How much of that is the light nodes' pace
+
+Probably under 10 ms of the 92 to 111. With 30 nodes on eight cores, a node's pace is 8 ms anyway. After the second peak, 40 leaders sealed every 16 ms and ten every 8.
+Only 0.015% of the batches were queued for over 20 ms. A request can meet the pace three times: at its front's turn, at the seal if that turn was late, and at a second round if a follower is slow.
+So the longer pace adds at most 24 ms, and the p99 would be over 65 without it.
+
+The simulator gave one shard of a fleet of 45 an open every millisecond. In the right-hand columns, its writes took as long as the logs' did in the second peak: 23% over 5 ms, 8% over 10 and 2% over 20.
+It has no fronts, and its CPU is free. There were three seeds, and waits are in milliseconds.
+
+| Longest pace | Median and p99 with writes of up to 1 ms | Medians with the measured writes | Their p99 |
+|---|---|---|---|
+| No longer than a busy node's | 3; 4 | 17; 16; 17 | 66; 48; 51 |
+| 8 ms | 6; 10 | 17; 17; 16 | 51; 55; 54 |
+| 16 ms | 10; 18 | 20; 19; 19 | 48; 50; 52 |
+| 16 ms, and a second round need not wait for the seal | 10; 18 | 19; 19; 20 | 53; 57; 58 |
+
+With quick writes, only one seed of the three began to beat at the longer paces, and that one is shown. So the pace costs up to 14 ms on a quick disk, which fits the 9 that real nodes showed.
+But **those disks alone take the whole 50 ms,** and on them the pace adds 3 ms to the median and nothing that shows to the p99. I had expected an earlier second round to help, and it did not. The pace stays.
+
 ### The storm
 
 The servers were 48 to 62% busy in its two full seconds, and another 13% was stolen. That is about 260 to 370 cores above the load alone, tunnels included. The p99 of a second follows the servers' CPU, with a correlation of 0.92 to 0.97.
 The collector hands all 30 nodes of a machine the same records at the same instant, so I think that each turn fills the eight cores for a while, and the two or three replicas queue behind 27 witnesses. No profile was taken.
 The logs agree: in the worst storm and the founding before it, 18 nodes found themselves starved and 21 handed a shard over for lack of CPU. That storm had 36 elections and the others 6, so handovers to machines that fare alike may make it worse.
 Three things are untried: a lower priority for a node that holds no replica, no handover for load during a storm, and a cheaper record than 80 µs.
+
+A [later look at the histograms](early-majorities.md) showed that most of the wait was at the gate, and not for a core.
 
 The opens that were refused waited 11 s, and ended as `too_late`. By their code they are those [whose signer was removed while a copy was in doubt](bugs/needless-doubt.md). No request of another kind waited 1.9 s.
 

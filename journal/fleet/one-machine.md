@@ -54,6 +54,24 @@ I did not try a slower beat for the logs of such a machine, which would leave th
 
 Where opens wait 10 s, they end as `too_late`. That fits those [whose signer was removed while a copy was in doubt](bugs/needless-doubt.md), and runs with more elections had more of them.
 
+### Counting the syncs
+
+A trace of one witness shows **four syncs for a lone rotation,** and so 12,000 in this fleet. The record's batch is synced in the segment, and then in [its twin](../storage/bugs/b11-one-bad-sector.md).
+Between 0.3 and 0.7 s later the idle store adds an empty batch, with two more. A pileup of 40 proposals makes one wave, so none is wasted.
+
+These runs had `dc884280`, and a switch that put the empty batch off by 2 to 10 s, differently for each store ("Try a later empty batch, and a switch for the relays' early reports"). The five on the disk shared a fleet, and took turns. Time ran out before the sixth.
+
+| Data on | Empty batch | Votes' p99, ms | Opens' p99, ms | Rotations' median, ms | Mean job of a witness's disk, ms | Writes of all logs, thousands | Elections |
+|---|---|---|---|---|---|---|---|
+| The disk | After 0.3 s | 2,998; 1,106; 1,450 | 3,473; 1,212; 1,827 | 1,835; 1,204; 1,098 | 516; 328; 457 | 132; 131; 150 | 122; 34; 46 |
+| The disk | Later | 522; 1,139 | 565; 1,663 | 623; 655 | 210; 284 | 132; 142 | 27; 32 |
+| Memory, only as a diagnosis | After 0.3 s | 27 | 34 | 69 | 0.1 | 180 | 14 |
+
+So it is the disk again. The empty batches of the quick witnesses compete with the first writes of the slow ones, and putting them off about halves a rotation. The goal of 250 ms is still missed at least twofold.
+
+**No sync was removed.** The twin's tells a damaged last batch from a torn one. The empty batch does the same once the twin is lost too, and a later one would leave that case open for seconds. I would not pay that for a gain
+that needs thousands of nodes on one disk.
+
 ## A light load
 
 60 nodes in 20 shards played a tenth of `peak.toml` for 18 s. The two builds ran in turn.
