@@ -157,8 +157,9 @@ class Client:
 
 
 def _is_answered(call: Call) -> bool:
-    """A read that names no generation is rightly unsettled for as long as its item may yet come."""
-    if call.kind not in _READS_BY_ID or "generation_id" in (call.request or {}):
+    """A vote, or a read that names no generation, is rightly unsettled while its item may come."""
+    if call.settled or not isinstance(call.reply, dict) or call.reply.get("code") != "unsettled":
         return call.settled
-    is_unsettled = isinstance(call.reply, dict) and call.reply.get("code") == "unsettled"
-    return call.settled or (is_unsettled and call.sent * 1000 < submit_by_ms_of(call.item))
+    is_bare = call.kind in _READS_BY_ID and "generation_id" not in (call.request or {})
+    is_early = call.kind == "vote" and "not on record" in call.reply["details"]["reason"]
+    return (is_bare or is_early) and call.sent * 1000 < submit_by_ms_of(call.item)

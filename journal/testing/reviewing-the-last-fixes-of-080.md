@@ -48,6 +48,9 @@ Our first allowance, with which that record passed, also excused reads. One of t
 A full rehearsal, with the seed 749444, then met a race in the check itself. It starts an executor for half a second, only to leave a state, and took any exit code but 0 for a failure.
 In that half second a decision was approved with a revoked key's vote, so the executor rightly exited with 11. That step now releases the hold and runs again, as the check's other executors do.
 
+The same rehearsal crashed in a script whose proposal the guard had held. Its shard had been down for three seconds, but idle before that. The script now signs anew, as the refusal advises.
+And a vote for a refused proposal is now `unsettled` for as long as that proposal is in time, which in the check can be an hour. So the check no longer sends such a vote again.
+
 ## Changed tests and judges
 
 | Change | Verdict |
