@@ -1,6 +1,6 @@
 # Trying to break the last fixes of 0.8.0
 
-> A model that wrote none of them read each fix, and attacked it. It found a hang in sound fleets before that landed, and one wait that is now a known issue.
+> A model that wrote none of them read each fix, and attacked it. It found a hang in sound fleets before that landed, answers that crossed after a fork, and one wait that is now a known issue.
 
 ## The problem
 
@@ -22,6 +22,8 @@ So the question for each fix was whether it can lose data, or do worse than its 
 | An inbox stream rejoins one shard | Half the independent check's streams now ask for that, and each is judged as a new stream from `missed` on | They passed, in a run with 27 batches that said `missed` |
 | [A relay reports at half its block](../fleet/early-majorities.md) | Whether a gate can open on fewer answers | Only the time of a report changes |
 | Python's own connections | Whether a write that was sent can pass for unsent, or an answer for that of the next request | Only a failed connection or handshake counts as unsent. A connection is used again only after one whole answer |
+| The same, as a user | Names, ids, references, tokens and addresses with line breaks, spaces and accents. Expired, misnamed and untrusted certificates. A fork | Bad input and bad certificates were refused before anything was sent, and a token is cut at its first line. **After a fork, 26 of 8,215 reads gave the other process's answer,** since both used one connection. A child now drops those that it inherits, and none of 3,420 did |
+| Later speed changes | A leader with no work rests, a stall ends a reading of the load, busy feeds and streams are paced, and huge pages are split | Each changes only when something happens |
 | The command line's work moved into libraries | 63 commands on real nodes, of which 39 fail in eight ways, with the builds from before and after | The exit codes and both outputs were the same, but for ids and times |
 | The libraries' payer and the executor share one rule | A freeze and a loss in either order | The payer now hears of the loss at the thaw, or from the feed's next page. It pays nothing in between |
 

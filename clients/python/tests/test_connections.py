@@ -1,5 +1,6 @@
 """HTTP as proxies and dying nodes speak it."""
 
+import os
 import socket
 import threading
 from contextlib import contextmanager, suppress
@@ -73,6 +74,13 @@ def test_a_stream_that_is_left_closes_its_connection():
         stream = node.exchange("/", None, 30)
         next(stream)
         stream.close()
+        assert ask(node) == (200, b"{}")
+
+
+def test_a_forked_process_uses_none_of_its_parents_connections(monkeypatch):
+    with serving([PLAIN, PLAIN.replace(b"{}", b"[]")], [PLAIN]) as (node, _):
+        ask(node)
+        monkeypatch.setattr(os, "getpid", os.getppid)
         assert ask(node) == (200, b"{}")
 
 

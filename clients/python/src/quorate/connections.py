@@ -6,6 +6,7 @@ A payer makes one request for each approval, and urllib3 took as long over it as
 
 from __future__ import annotations
 
+import os
 import socket
 import ssl
 import weakref
@@ -77,6 +78,7 @@ class Node:
         self.address, self.scheme, self._tls = address.lower(), "https" if tls else "http", tls
         self._headers = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
         self._idle: deque[socket.socket] = deque()
+        self._process = os.getpid()
         self._closing = weakref.finalize(self, _close_all, self._idle)
 
     def close(self) -> None:
@@ -109,6 +111,10 @@ class Node:
 
     def _reuse(self) -> socket.socket | None:
         """A write on a connection that the node has closed would be in doubt for no reason."""
+        if self._process != os.getpid():
+            # After a fork, either process could read the other's answer.
+            _close_all(self._idle)
+            self._process = os.getpid()
         with suppress(IndexError):
             while connection := self._idle.pop():
                 try:
