@@ -22,7 +22,10 @@ fn paths(cluster: &LocalCluster, node: NodeId) -> Result<(PathBuf, PathBuf)> {
 
 pub fn wipe(cluster: &LocalCluster, node: NodeId) -> Result<()> {
     let (data, _) = paths(cluster, node)?;
-    remove(&data)?;
+    match std::env::var_os("SET_ASIDE") {
+        Some(_) => fs::rename(&data, data.with_extension("wiped"))?,
+        None => remove(&data)?,
+    }
     Ok(fs::create_dir(&data)?)
 }
 
