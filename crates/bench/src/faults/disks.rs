@@ -22,10 +22,7 @@ fn paths(cluster: &LocalCluster, node: NodeId) -> Result<(PathBuf, PathBuf)> {
 
 pub fn wipe(cluster: &LocalCluster, node: NodeId) -> Result<()> {
     let (data, _) = paths(cluster, node)?;
-    match std::env::var_os("SET_ASIDE") {
-        Some(_) => fs::rename(&data, data.with_extension("wiped"))?,
-        None => remove(&data)?,
-    }
+    remove(&data)?;
     Ok(fs::create_dir(&data)?)
 }
 
