@@ -30,7 +30,7 @@ We logged every reading, with "Add switches for paired runs of the pacer's floor
 
 The run of 257 ms did not log its readings, so we only infer that the first two were its cause. The third would explain the earlier run's later seconds of 87 ms.
 
-**The wrong guess** was that a stop which falls in a sleep goes unseen. After the first, every reading of a starved node showed at least 66% lost.
+**The wrong guess** was that a stop which falls in a sleep goes unseen. After the first, every reading of a starved node showed at least 64% lost.
 
 ## What we tried
 
