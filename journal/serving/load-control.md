@@ -143,5 +143,5 @@ The runs that kept 67 to 85% had shared the machine with a second cluster. These
 
 We had guessed that nodes spend their time refusing retries. That was wrong: retrying clients are refused half as often. Neither change to the window beat the noise. Their code is in "Add switches for paired runs of the beat, handovers and the opens' window".
 
-The two runs that missed 90% had the most elections. We suspect handovers for lack of CPU, which gain nothing among nodes that share their cores, but they could as well be an effect. That is the next thing to switch off.
+The two runs that missed 90% had the most elections. We suspect handovers for lack of CPU, which gain nothing among nodes that share their cores, but they could as well be an effect. [Later runs](pacer-floor.md) point to the pacer instead.
 With retries, 57,000 to 95,000 decisions also expired in each run, against about 240 without.

@@ -44,3 +44,23 @@ The run of 257 ms did not log its readings, so we only infer that the first two 
 The runs on the crowded machine were side by side, at loads of 60 to 118 and a twenty-fifth of the peak. There neither the old rule nor the chosen one ever called the starved node starved, so the third cause stays.
 
 The meter reads the scheduler, and is outside the simulator. The simulator's `Crowding` already gives the core a starved reading at any moment, with no delay.
+
+## Measured again
+
+These are seeds 1 to 3, in ms. The two rows are from two quiet machines of one kind, so they are not pairs.
+
+| | Noticed after | Last new leader after | First second | Worst later second | Calm |
+|---|---|---|---|---|---|
+| Before | 154; 257; 152 | 195; 325; 169 | 226; 348; 195 | 27; 28; 31 | 20; 18; 21 |
+| After | 73; 74; 74 | 93; 94; 93 | **136; 89; 103** | 29; 26; 29 | 26; 18; 19 |
+
+## The wipe still misses
+
+A wipe's first second cost 47 to 79 ms, and a kill's 26 to 30. The node is down for all of that second in both, so the refill is not the cost: no later second passed twice calm.
+The one difference is that the bench then deletes the node's folder, on the disk that the other four sync to. We infer that this is the cause. In one traced run the new leaders stood after 31 ms, and yet all four nodes had commits of over 100.
+That run, and its control that only renamed the folder, were on the host that withheld CPU, so they prove nothing. We tried no change to the service for it, and left the test as it is.
+
+## Slow disks and blocked logs
+
+On the same starting code, the scripts for [Y22 and Y23](slow-is-not-dead.md) passed three times of three, at loads of about 30 to 50. So did Y22's with syncs of 1 s, where a freeze must get through beside ten decisions a second.
+That script slows one needed node, and does not look at the answers to those decisions. The script that starves or pauses one node passed once each way with the new rule, at a tenth of the peak and a load of 70 to 80. Its worst seconds were 199 and 295 ms, against a limit of 1,500.
