@@ -34,3 +34,9 @@ The old order had to keep its meaning, since shards that earlier releases rebuil
 - **Survivors of both ends of a move** can be a sure majority of the new voters. They waited three seconds for an ordinary election that no log allowed. By reading, they would also have passed for an intact quorum. Both rules now ask that the log names the voters.
 
 The scripts are in `rebuilds.rs`, and the simulator's operator gives whichever order is due.
+
+## More survivors than places
+
+A review found by reading that a shard which is lost in a move can have more holders of its log than it has replicas. The command took the old voters, and then the other holders by number.
+If those were all empty, it left out the only full copy. None of 300 seeds drew that. It now takes the other holders by how much they have applied, and a unit test holds that order.
+The service still only counts the survivors in an order, so an order written by hand can choose worse. A learner that has stored more than it has applied can also rank too low.

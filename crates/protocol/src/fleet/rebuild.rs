@@ -3,6 +3,7 @@
 use super::{Node, Order};
 use crate::reply::{FleetView, NetworkView, NodeReport};
 use crate::{NodeId, ShardId};
+use std::cmp::Reverse;
 
 impl NodeReport {
     /// Whether its replica of `shard` may hold any of the log.
@@ -12,13 +13,18 @@ impl NodeReport {
 }
 
 impl FleetView {
-    /// The nodes that hold what is left of a lost shard, its last voters first. A rebuild must name
-    /// as many of them as it has room for.
+    /// The nodes that hold what is left of a lost shard: its last voters, and then those that have
+    /// applied most. A rebuild must name as many of them as it has room for.
     pub fn survivors(&self, shard: ShardId) -> Vec<NodeId> {
-        let holders = self.reports.iter().filter(|it| it.holds_log_of(shard)).map(|it| it.node);
-        let mut nodes = Vec::from_iter(holders.filter(|it| !self.network.written_off.contains(it)));
-        nodes.sort_by_key(|it| !self.network.shards[shard as usize].replicas.contains(it));
-        nodes
+        let (voters, gone) =
+            (&self.network.shards[shard as usize].replicas, &self.network.written_off);
+        let holders = self.reports.iter().filter(|it| it.holds_log_of(shard));
+        let mut holders = Vec::from_iter(holders.filter(|it| !gone.contains(&it.node)));
+        holders.sort_by_key(|report| {
+            let replicas = report.replicas.iter().filter(|it| it.shard == shard);
+            (!voters.contains(&report.node), Reverse(replicas.map(|it| it.applied).max()))
+        });
+        holders.iter().map(|it| it.node).collect()
     }
 
     /// The order that rebuilds `shard` on `replicas`.
@@ -43,5 +49,39 @@ impl NetworkView {
         let (nodes, replaces): (Vec<_>, _) = nodes.iter().filter_map(with_old_key).unzip();
         let revival = (!nodes.is_empty()).then_some(Order::Revive { nodes, replaces });
         revival.into_iter().chain([Order::ChangeRoster { from_version, put, remove }]).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::reply::{ReplicaReport, ShardView};
+
+    #[test]
+    fn a_full_learner_comes_before_empty_ones_so_that_a_rebuild_has_room_for_it() {
+        let report = |(node, applied)| {
+            let replicas = vec![ReplicaReport { term: 1, applied, ..Default::default() }];
+            NodeReport { node, replicas, ..Default::default() }
+        };
+        let fleet = FleetView {
+            network: NetworkView {
+                network: quorate_crypto::Hash::ZERO,
+                limits: Default::default(),
+                retention_ms: None,
+                replicas: 3,
+                roster_version: 1,
+                next_node: 6,
+                nodes: Vec::new(),
+                written_off: vec![0, 1],
+                shards: vec![ShardView { lineage: 0, log: 0, lost: true, replicas: vec![0, 1, 2] }],
+            },
+            reports: [(2, 0), (3, 0), (4, 0), (5, 90)].map(report).into(),
+            down: Vec::new(),
+            order_epoch: None,
+            older_rosters: Vec::new(),
+            drained: Vec::new(),
+            on_hold: false,
+        };
+        assert_eq!(fleet.survivors(0), [2, 5, 3, 4]);
     }
 }
