@@ -103,7 +103,11 @@ With committees of 5 to 31, one run of an earlier build reached only 1,462, and 
 
 So a turn costs about 1 ms, and a record about 80 µs.
 
-At five rotations a second, three pairs gave 0.7.0 a median of 10, 10 and 10 ms, and this build 11, 12 and 10. But the slowest of about 30 took 14, 17 and 19 ms against **26, 21 and 38.** I have not traced that.
+At five rotations a second, three pairs gave 0.7.0 a median of 10, 10 and 10 ms, and this build 11, 12 and 10. But the slowest of about 30 took 14, 17 and 19 ms against **26, 21 and 38.**
+
+The likely cause is the light nodes' pace. Each of those rotations brings about 40 votes within 100 ms, which can start its leader's beat, and the last vote then waits up to 16 ms for a seal.
+On a busy machine, 69, 94 and 98 of about 2,100 batches were queued for over 5 ms, against 4, 1 and 0 with `QUORATE_PACE_MS=4`. The waits themselves were too noisy there to compare.
+That pace is what halves the cost of a light load, so it stays.
 
 ## A collector that has died
 
