@@ -11,6 +11,11 @@ fn count_files(world: &World, id: NodeId, ending: &str) -> usize {
     world.machines[id as usize].disk.files().iter().filter(|it| it.0.ends_with(ending)).count()
 }
 
+fn has_segments(world: &World, id: NodeId) -> bool {
+    let files = world.machines[id as usize].disk.files();
+    files.iter().any(|(path, _)| path.starts_with(LOG_DIR) && path.ends_with(".log"))
+}
+
 impl Run {
     /// No segment is a peer's. So each must be vouched for, and none set aside.
     pub(super) fn prove_vetting(&mut self) {
@@ -25,16 +30,22 @@ impl Run {
                 && world.rng.random_bool(share)
         });
         let aside = Vec::from_iter(nodes.iter().map(|id| count_files(world, *id, ".log.aside")));
+        // A wiped node may have only replicas that never wrote. It has nothing to vet, and leaves no note.
+        let mut empty = Vec::new();
         for &id in &nodes {
             world.kill(id);
+            if !has_segments(world, id) {
+                empty.push(id);
+            }
             Store::doubt(&world.machine(id).disk, LOG_DIR).expect("the faults are over");
             world.start(id);
             let asks = world.metrics(id).is_some_and(|it| it.health.damaged > 0);
+            assert!(!(asks && empty.contains(&id)), "node {id} finds damage in an empty store");
             self.load.client.summary.add("vettings", if asks { "by_peers" } else { "alone" }, 1);
         }
         let deadline = world.now() + PATIENCE_MS;
         for (id, aside) in nodes.into_iter().zip(aside) {
-            while count_files(world, id, "/vetted") == 0 {
+            while !empty.contains(&id) && count_files(world, id, "/vetted") == 0 {
                 assert!(world.now() < deadline, "node {id} withholds a sound segment");
                 world.sleep(100);
             }
