@@ -26,6 +26,34 @@ fn a_leader_whose_slow_disk_only_searches_for_references_hands_over() {
     }
 }
 
+/// The search ends before ten ticks have seen it. The sync after it is young at the next tick, and passes for fast.
+#[test]
+#[should_panic(expected = "open bug J30: ")]
+fn a_slow_search_and_the_slow_sync_after_it_add_up() {
+    let [plain_ms, took_ms] = [false, true].map(|has_reference| {
+        let mut script = Script::new(Scenario::calm(5, 5, 1));
+        script.ended(0, "first", Choice::Approve);
+        script.world.sleep(3 * script.world.scenario.tuning.checkpoint_ms);
+        let [leader, other, ..] = script.replicas(0)[..] else { panic!("five replicas") };
+        let open = match has_reference {
+            true => script.refer(other, "second", "pay").request,
+            false => script.decision(other).0,
+        };
+        let later = [750, 1500, 2250].map(|after_ms| (after_ms, script.decision(other).0));
+        script.world.machine(leader).slow_disk_ms = 700;
+        for (after_ms, open) in [(0, open)].into_iter().chain(later) {
+            script.world.submit_after(after_ms, other, after_ms, open);
+        }
+        let began = script.world.now();
+        while script.world.replica(other, 0).unwrap().leader() == Some(leader) {
+            assert!(script.world.now() < began + 3000, "it never hands over");
+            script.world.sleep(10);
+        }
+        script.world.now() - began
+    });
+    assert!(took_ms < plain_ms + 300, "open bug J30: it took {took_ms} ms instead of {plain_ms}");
+}
+
 /// A shard of five whose `nth` replica has stored its checkpoints slowly, until `rested` decisions ago.
 fn with_backlog_of_checkpoints(seed: u64, nth: usize, rested: u32) -> Script {
     let mut scenario = Scenario { sync_ms: 50, ..Scenario::calm(5, 5, 2) };
