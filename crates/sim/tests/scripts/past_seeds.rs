@@ -54,6 +54,37 @@ fn a_slow_search_and_the_slow_sync_after_it_add_up() {
     assert!(took_ms < plain_ms + 300, "open bug J30: it took {took_ms} ms instead of {plain_ms}");
 }
 
+/// An idle node goes on telling its peers of its last syncs, however old they are.
+#[test]
+#[should_panic(expected = "open bug J31: ")]
+fn a_slow_leader_hands_over_though_its_idle_peers_were_once_slower() {
+    let [usual_ms, took_ms] = [0, 2000].map(|earlier_ms| {
+        let mut script = Script::new(Scenario::calm(6, 3, 2));
+        let (replicas, shard) = (script.replicas(0), script.name.shard(2));
+        let others = script.others(&replicas);
+        script.turn_to(1 - shard);
+        others.iter().for_each(|id| script.world.machine(*id).slow_disk_ms = earlier_ms);
+        script.decide(others[0]);
+        others.iter().for_each(|id| script.world.machine(*id).slow_disk_ms = 0);
+        script.turn_to(shard);
+        let mut opens = [(); 300].map(|()| script.decision(replicas[0]).0).into_iter();
+        // The leader hears those nodes because requests enter there.
+        let mut entries = others.iter().cycle();
+        script.world.sleep(10_000);
+        script.world.machine(replicas[0]).slow_disk_ms = 700;
+        let began = script.world.now();
+        while script.world.replica(replicas[1], shard).unwrap().leader() == Some(replicas[0]) {
+            assert!(script.world.now() < began + 60_000, "it never hands over");
+            let node = *entries.next().unwrap();
+            script.world.submit(node, script.world.now() << 20, opens.next().unwrap());
+            script.world.sleep(200);
+        }
+        script.world.now() - began
+    });
+    assert!(usual_ms < 3000, "it took {usual_ms} ms");
+    assert!(took_ms < 3000, "open bug J31: it took {took_ms} ms instead of {usual_ms}");
+}
+
 /// A shard of five whose `nth` replica has stored its checkpoints slowly, until `rested` decisions ago.
 fn with_backlog_of_checkpoints(seed: u64, nth: usize, rested: u32) -> Script {
     let mut scenario = Scenario { sync_ms: 50, ..Scenario::calm(5, 5, 2) };
