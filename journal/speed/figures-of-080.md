@@ -4,6 +4,7 @@
 
 The aims were 1.5 times the decisions per core of 0.7.0 for the plain build, twice for the optimised one, half the CPU with signers, and nothing slower or larger. **All four are missed.**
 [Performance](../../docs/performance.md) has the peak's table, and this page has the rest. Unless it says otherwise, runs are of `f8557b0a` and `0984e731`, on a quiet machine with 32 virtual Zen 3 cores and no IFMA.
+The losses on `readers`, a lone writer and an idle node were [traced later](three-regressions.md).
 
 ## The peak
 

@@ -1,6 +1,6 @@
 # Three regressions from 0.7.0
 
-> A lone writer and an idle node paid for huge pages that came too early and never left. The long tail of `readers.toml` was the generator's.
+> A lone writer and an idle node paid for huge pages that came too early and never left. The long tail of `readers.toml` did not repeat, and was probably the generator's.
 
 [Single pairs](figures-of-080.md) had shown three losses against `0984e731`. Unless it says otherwise, each run here had five nodes on a quiet 32-core machine without IFMA. *Before* is `f8557b0a`.
 
@@ -25,6 +25,7 @@ By itself, on warm clusters, that took the loops from 1,557 to 1,334 µs a reque
 
 The first version, which those figures are of, let any idle leader settle, and three tests of the retention failed. A slice of age ends on a read of the fleet, which reaches the node without touching the shard.
 So a leader does not settle while it dozes, or while a time lock or a retention is measured, and it gains nothing there. The price elsewhere is that it may see a new roster up to a tick later.
+The version that was kept is `88f5fce2`. In one warm run on the crowded machine, with all these changes, the loops took 883 µs against 1,092 before and 987 for 0.7.0.
 
 ## An idle node
 
@@ -60,6 +61,37 @@ The new generator gave no report on nodes of 0.7.0. In its two runs every thread
 
 The bench counted ten reads as one decision, which put this workload at exactly one lane's limit. But half of the reads bring a whole committee, to be decoded and hashed. A socket thread that is nearly full takes long to clear any stall,
 and the bench's test for a void run does not see that queue. It now counts three reads as a decision. **That mends the measurement, and makes no node faster,** so comparisons with 0.7.0 must give both the same `--threads`.
+
+## Where it ended
+
+These are three pairs in turn of 0.7.0 and the plain `7fa28f8f`, in a drawn order and with fresh seeds, on a quiet Zen 3 machine. No run had a violation, missed anything or was void.
+The four lightest workloads shared the machine with each other, as did the last two, and idle clusters ran beside them. Most runs lasted 5 to 11 s, and the peak's 16.
+
+| Workload | µs a decision, 0.7.0 | Now | Writes p99, 0.7.0 | Now | Largest node, MiB, 0.7.0 | Now |
+|---|---|---|---|---|---|---|
+| `peak` | 184; 179; 186 | 170; 161; 159 | 21.9; 21.2; 24.8 | 21.2; 17.4; 18.4 | 343 to 362 | 378 to 406 |
+| `readers --threads 3` | 895; 936; 867 | 841; 876; 813 | 13.8; 13.6; 13.8 | 12.4; 13.4; 12.9 | 108 to 116 | 159 to 166 |
+| `readers`, with one lane and now three | 800; 760; 813 | 843; 926; 854 | 60.9; 14.1; 16.3 | 15.6; 13.6; 13.0 | 92 to 107 | 155 to 171 |
+| `smoke` | 7,001; 6,317; 6,820 | 6,758; 6,966; 7,304 | 13.9; 11.8; 11.8 | 12.8; 14.0; 14.3 | 31 | 35 |
+| `locks` | 15,188; 14,184; 13,822 | 13,483; 14,491; 13,782 | 16.2; 13.2; 13.8 | 13.2; 14.7; 13.1 | 34 | 37 |
+| `pileup` | 3,874; 3,817; 4,016 | 3,585; 3,815; 3,892 | 14.1; 13.8; 14.1 | 11.8; 11.6; 12.6 | 43 to 45 | 46 to 49 |
+| `everything` | 16,795; 18,185; 17,544 | 15,291; 18,252; 17,050 | 15.0; 14.0; 12.5 | 12.1; 12.5; 14.3 | 37 to 40 | 40 to 43 |
+| `quiet` | 449; 452; 482 | 403; 458; 435 | 13.0; 12.4; 13.2 | 11.5; 14.2; 16.9 | 494 to 499 | 552 to 565 |
+| 2,500 a second beside 6,000 reads, a fifth of them lists | 1,034; 1,079; 1,038 | 1,045; 1,058; 1,035 | 12.4; 14.3; 13.4 | 13.2; 11.3; 11.1 | 56 to 57 | 92 to 104 |
+
+Three lanes cost the nodes of 0.7.0 more than one does too, so only the first row of `readers` compares CPU fairly. `smoke` and `quiet` had the longer p99 in two pairs of three.
+**A node that serves many reads holds 35 to 80 MiB more while it is busy.** We take that for huge pages, but did not run it without them. The other eleven files were not run again, and `newcomers.toml` still has no pair.
+
+| | 0.7.0 | Now |
+|---|---|---|
+| A lone writer on a fresh cluster, requests a second | 560; 573; 580 | 550; 573; 576 |
+| µs each | 2,524; 2,525; 2,455 | 2,480; 2,426; 2,396 |
+| p99, ms | 2.5; 2.4; 2.3 | 2.7; 2.4; 2.5 |
+| An idle node after `smoke.toml`, CPU in ms a second | 13.2; 14.6; 12.2 | 3.8; 4.1; 3.0 |
+| Resident, MiB | 32.0; 31.6; 31.7 | 35.3; 35.3; 35.1 |
+| Anonymous | 10.0; 9.7; 9.7 | 10.3; 10.4; 10.1 |
+
+The lone writer is level, and the lead that it had in the first rounds did not repeat. **An idle node still holds 3.5 MiB more,** of which 3 are pages of files.
 
 ## Wrong guesses
 
