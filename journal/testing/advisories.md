@@ -15,6 +15,8 @@
 humantime parses every duration that users write. The advisory names no fault in it, and suggests jiff. A different parser could give `6months` another length or refuse it, and that may be a retention or a recovery delay.
 So the change needs a comparison of both parsers first, and was not made for a warning.
 
+A second run at `db03f51b`, with the same database, found only that warning.
+
 Not checked: later advisories, yanked crates, and `fuzz/`, which has no lock file. `npm audit` and `pip-audit` were tried, but neither could reach its database, so **the Node.js and Python dependencies are unchecked.**
 
 ## At 0.1.0
