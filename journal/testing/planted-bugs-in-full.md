@@ -53,10 +53,22 @@ A test of a whole story stops guarding a mechanism once a second mechanism cover
 
 ## The last run
 
-All 523 planted bugs were caught.
+After those mendings, all 523 planted bugs were caught. Seventeen more were then added, and the command line's guards moved to `session` and `daemons`.
+So all 540 were judged again on `db03f51b`, which has the last change to the product. That took six cores of a busy 32-core machine for about 25 minutes.
+538 were caught at once, and the other two after the mendings below.
 
-| How | Patches | Tests that caught their bug |
+| How | Patches | Tests that caught their bug at once |
 |---|---|---|
-| The one build, on the released code but for its last changes to `server` | 512 | 567 of 567 |
-| Again after those changes, for the tests that can reach `server` | | 72 of 72 |
-| `mutants/run`, for the patches that cannot be woven, up to an hour before the last change | 11 | 12 of 12 |
+| The one build | 529 | 583 of 584 |
+| `mutants/run`, for the patches that the script cannot weave | 11 | 11 of 12 |
+
+Nine of the eleven were also put into the one build by plain substitution, and their ten verdicts agreed.
+Under a bug, the scratch tree ran the 300 seeds one at a time and stopped at the first that failed. It began at the seed that had failed in a rehearsal. Without a bug, all 300 ran as usual.
+
+| Planted bug | What happened | The mending |
+|---|---|---|
+| `witness-reads-by-rank` | It survived, although the same script had caught it on `65207ac9`, half an hour earlier. The script depends on lucky timing: in 192 runs of variants of it, the bug showed in 8 | A test of the read itself, with a copy that outranks the answer and does not hold it. It was judged in the one build. The script stays |
+| `ledger-is-cut-when-nobody-lends` | It still applied but did not build, since an enum's variant had gained a field. `mutants/run --check` builds nothing, and so cannot see that | The patch names the field, and its old test catches it through `mutants/run` |
+
+One run of `mutants/run` gave `BAD TEST` for `quorate-stored-fields-reordered`, because the unpatched build did not link. An earlier build in that scratch folder had been killed halfway.
+With that crate's incremental cache deleted, it linked, and the bug was caught. The table counts that second run.
