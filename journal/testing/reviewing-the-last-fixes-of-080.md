@@ -1,6 +1,6 @@
 # Trying to break the last fixes of 0.8.0
 
-> A model that wrote none of them read each fix, and attacked it. It found a hang in sound fleets before that landed, answers that crossed after a fork, and one wait that is now a known issue.
+> A model that wrote none of them read each fix, and attacked it. It found a hang in sound fleets before that landed, answers that crossed after a fork, and one wait that is now a known issue. The final code broke no rule.
 
 ## The problem
 
@@ -51,7 +51,7 @@ A full rehearsal, with the seed 749444, then met a race in the check itself. It 
 In that half second a decision was approved with a revoked key's vote, so the executor rightly exited with 11. That step now releases the hold and runs again, as the check's other executors do.
 
 The same rehearsal crashed in a script whose proposal the guard had held. Its shard had been down for three seconds, but idle before that. The script now signs anew, as the refusal advises.
-And a vote for a refused proposal is now `unsettled` for as long as that proposal is in time, which in the check can be an hour. So the check no longer sends such a vote again.
+And a vote for a refused proposal is now `unsettled` for as long as that proposal is in time, which in the check can be an hour. So the check no longer sends such a vote again. A second model read these four changes.
 
 ## Changed tests and judges
 
@@ -65,4 +65,44 @@ And a vote for a refused proposal is now `unsettled` for as long as that proposa
 | The simulator starts every node before it vets their stores | The stage had broken its own premise. The wait for an absent replica has a test of its own |
 | The tests of J26, J27, a newcomer's read and a patient roll call | They have the same limits or lower ones, on the same schedules or more |
 | A script lets one order to rebuild be refused, if a wiped replica has heard of a term since the status was read | It names that refusal, and the next order must pass. Its seeds 367 and 383 fail on older code too: they sign for the generation that a fallback read shows, before the rebuilt shard has begun the next |
+| The simulator expects no note of vetting from a store with no segment | Only the judge makes that case. Every other store is judged as before |
 | Python refuses keys under OpenSSL's old encryption, and takes OpenSSH's 3DES | The test follows a change for users, which has an upgrade step |
+
+## The runs on the final code
+
+Each ran once, on a release build of `db03f51b`. They were pinned to eight cores of a busy 32-core machine, and other work shared those cores.
+
+`audit/run --jobs 3` drew the seed 958103, and took 20 minutes. It made 1,299,442 calls under 99 faults, and **all 100 rules held**. No node's log has a panic.
+Its record has 113 reports that name a pardon, 215 batches that say `missed`, and 1,638 refusals by the guard on requests with no id.
+
+| Promise | Rules | Checks made |
+|---|---:|---:|
+| P1 to P5 | 19 | 5,589,900 |
+| D | 4 | 1,359,332 |
+| R | 4 | 400,140 |
+| F | 6 | 443,968 |
+| L | 7 | 101,102 |
+| W, and inbox streams | 8 | 621,906 |
+| I | 4 | 7,814 |
+| O | 7 | 1,506,506 |
+| U | 6 | 70,425 |
+| S | 11 | 1,090,062 |
+| T | 5 | 2,389 |
+| Backups and outages | 8 | 31,267 |
+| Access, replies and proofs | 10 | 1,429,559 |
+| Recovery within 45 s | 1 | 1,367 |
+
+It still [does not judge](the-last-check-of-080.md#what-is-promised-and-what-the-check-does-not-judge) a repeated generation's number, a misdated backup or a foreign segment. Nor has it a rule on when the guard may say `on_hold`.
+
+`quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` found **no violation in 23,074,074 records** under 51 faults, and left nothing unanswered.
+It approved 643,509 decisions and executed 310 rotations, while 1,502 decisions expired, 3,574 were interrupted and 652 came too late. Its generator was 522 ms late at p99, so it called its own rates and waits void.
+The run before had 3,790 expired, 51 interrupted and 9 too late. We did not trace that difference.
+
+`quorate demo` exited with 0.
+
+A running cluster of 0.7.0, with five nodes and about 60,000 decisions, was then stopped and upgraded. It was healthy two seconds after its start.
+
+- Three certificates from before were the same afterwards. Open decisions passed with a vote from either release's client, and an open proposal executed. One that was waiting read `interrupted`.
+- An executor went on from its old state, and in all paid each of 217 approvals once. An old reference found its decision.
+- Each disk in turn was wiped and refilled. An export then still verified, with all 217.
+- The bench of each release found no violation on it, and 0.7.0's backup restored.

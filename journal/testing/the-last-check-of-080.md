@@ -9,7 +9,7 @@ A rule that turns a failed run into a pass needs a second reader. So did a new r
 
 ## The runs on the final code
 
-Each ran once, on a release build of `f8557b0a`. They were pinned to eight cores of a busy 32-core machine, which tests of a lower priority shared at first.
+Each ran once, on a release build of `f8557b0a`. They were pinned to eight cores of a busy 32-core machine, which tests of a lower priority shared at first. Further fixes followed, and so the runs were [made again](reviewing-the-last-fixes-of-080.md#the-runs-on-the-final-code).
 
 `audit/run --jobs 3` drew the seed 230363, and took 14 minutes. It made 1,184,363 calls under 99 faults, and **all 100 rules held**. No node's log has a panic.
 
