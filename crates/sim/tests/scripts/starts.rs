@@ -94,3 +94,29 @@ fn an_earlier_start_is_no_witness_for_nodes_that_were_cut_off_before_the_later_o
     script.world.sleep(5000);
     assert_eq!(script.wake_beside(&stale, node, &earlier), None);
 }
+
+/// A real node takes the second stop within a minute for a copy of itself, and exits.
+#[test]
+#[should_panic(expected = "open bug J32: ")]
+fn a_start_with_a_slow_clock_and_no_list_of_peers_stops_only_once() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let [.., node, stale] = script.replicas(0)[..] else { panic!("five replicas") };
+    script.world.isolate(&[stale]);
+    script.restart(&[node]);
+    script.world.sleep(5000);
+    script.world.kill(node);
+    script.world.forget_admitted(node);
+    script.skew(&[node], -3_600_000);
+    script.world.cuts.clear();
+    script.world.isolate(&[node, stale]);
+    script.world.drop_frames();
+    script.start(&[node]);
+    let stops = [(); 3].map(|()| {
+        script.world.sleep(5000);
+        script.world.cuts.clear();
+        matches!(script.world.machine(node).stopped.take(), Some(Stop::Rewound { .. }))
+    });
+    script.decide(node);
+    assert!(stops[0] && !stops[2], "{stops:?}");
+    assert!(!stops[1], "open bug J32: it stops again when it meets the other peers");
+}
