@@ -313,3 +313,27 @@ fn a_dozing_leader_whose_link_slows_is_replaced_in_time() {
         assert!(took_ms < 3000, "it took {took_ms} ms, with a request after {idle_ms}");
     }
 }
+
+/// The leader's only quorum needs the slow disk, whereas three followers are sound and in touch.
+#[test]
+#[should_panic(expected = "open bug J33: ")]
+fn a_leader_that_is_cut_down_to_a_slow_quorum_is_replaced() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let replicas = script.replicas(0);
+    let [leader, slow, sound, ..] = replicas[..] else { panic!("five replicas") };
+    script.world.cuts.extend(replicas[3..].iter().map(|id| (*id, leader)));
+    script.world.machine(slow).slow_disk_ms = 2000;
+    let time_of_last_open = |script: &mut Script| {
+        let opens = [(); 8].map(|()| script.decision(sound).0);
+        let [.., last_ms] = opens.map(|open| {
+            let began = script.world.now();
+            script.insist(sound, open).unwrap();
+            script.world.now() - began
+        });
+        last_ms
+    };
+    let took_ms = time_of_last_open(&mut script);
+    script.world.kill(leader);
+    assert!(time_of_last_open(&mut script) < 100, "it is slow without that leader too");
+    assert!(took_ms < 1000, "open bug J33: an open still takes {took_ms} ms");
+}
