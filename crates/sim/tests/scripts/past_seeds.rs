@@ -337,3 +337,34 @@ fn a_leader_that_is_cut_down_to_a_slow_quorum_is_replaced() {
     assert!(time_of_last_open(&mut script) < 100, "it is slow without that leader too");
     assert!(took_ms < 1000, "open bug J33: an open still takes {took_ms} ms");
 }
+
+/// Checkpoints go first on the background lane, and here another is always waiting.
+#[test]
+#[should_panic(expected = "open bug J34: ")]
+fn a_refill_ends_though_checkpoints_keep_the_disk_busy() {
+    let mut scenario = Scenario::calm(3, 3, 1);
+    (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (300, 500);
+    (scenario.tuning.spare_log_bytes, scenario.tuning.consensus.tail_bytes) = (0, 0);
+    let mut script = Script::new(scenario);
+    let [leader, _, wiped] = script.replicas(0)[..] else { panic!("three replicas") };
+    let work = |script: &mut Script, decisions| {
+        for _ in 0..decisions {
+            script.decide(leader);
+            script.world.sleep(300);
+        }
+    };
+    let left = |script: &Script| script.world.metrics(wiped).unwrap().entries_to_copy;
+    work(&mut script, 20);
+    script.wipe_disks(&[wiped]);
+    script.world.machine(wiped).slow_lanes_ms.insert(Lane::Background, 700);
+    script.world.start(wiped);
+    work(&mut script, 200);
+    let left_under_load = left(&script);
+    script.world.machine(wiped).slow_lanes_ms.clear();
+    work(&mut script, 20);
+    assert_eq!(left(&script), 0);
+    assert!(
+        left_under_load == 0,
+        "open bug J34: it lacks {left_under_load} entries after a minute"
+    );
+}
