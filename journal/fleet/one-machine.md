@@ -2,7 +2,8 @@
 
 > The boot's goals are met, once links give their buffers back. The pileup's is missed because of the one disk.
 
-All runs had a quiet 32-core machine, and the 50 shards of [the new default](shards-by-load.md). [Scale](../../docs/scale.md) has the three last runs.
+All runs had a quiet 32-core machine, and the 50 shards of [the new default](shards-by-load.md). [Scale](../../docs/scale.md) has the three last runs, of `db03f51b`.
+Three earlier runs of `a7c05ded` founded in 32, 29 and 30 s, and restarted in 38, 27 and 26. Their pileups had a p99 of 1,835, 2,179 and 1,769 ms for votes, and over 10 s each time for opens.
 
 ## Rests
 
