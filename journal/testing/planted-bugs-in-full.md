@@ -60,7 +60,7 @@ So all 540 were judged again on `db03f51b`, which has the last change to the pro
 | How | Patches | Tests that caught their bug at once |
 |---|---|---|
 | The one build | 529 | 583 of 584 |
-| `mutants/run`, for the patches that the script cannot weave | 11 | 11 of 12 |
+| `mutants/run`, for the patches that cannot be woven by block | 11 | 11 of 12 |
 
 Nine of the eleven were also put into the one build by plain substitution, and their ten verdicts agreed.
 Under a bug, the scratch tree ran the 300 seeds one at a time and stopped at the first that failed. It began at the seed that had failed in a rehearsal. Without a bug, all 300 ran as usual.
@@ -72,3 +72,5 @@ Under a bug, the scratch tree ran the 300 seeds one at a time and stopped at the
 
 One run of `mutants/run` gave `BAD TEST` for `quorate-stored-fields-reordered`, because the unpatched build did not link. An earlier build in that scratch folder had been killed halfway.
 With that crate's incremental cache deleted, it linked, and the bug was caught. The table counts that second run.
+
+The simulator's check of vetting changed after `db03f51b`. So the one build was made once more, from the code of `daec396e`, which also has both mendings. All 594 tests of its 538 patches caught their bug.
