@@ -15,6 +15,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Reports: the service stops a stolen key](rules/reports.md): Members sign reports that add up to a freeze, the shard refuses a thaw that leaves one unsettled, and a proposal may bring all its approvals.
 - [Revoked keys, and the clearance of an approval](rules/revocation.md): Every epoch lists all revoked keys, and old clients cannot pay past one.
 - [Rotation rules: joint approval, and a snapshot at open](rules/rotation-rules.md): A rotation needs the old members and the new, and a decision keeps the epoch in which it opened.
+- [The code for time, gaps and resuming is still longer than 0.7.0's](rules/shortening-time-and-resuming.md): Nineteen parts were switched off in turn, and none was covered by another.
 - [A rate for slow signatures, taken before they are checked](rules/slow-signatures.md): Among several credentials, each front checks about 3,000 slow signatures a second for each. That cut a bystander's p99 beside floods of votes on decisions by 27 to 54%. Floods of foundings needed more.
 - [An alarm that stands, and a revocation that says what is left](rules/standing-alarms.md): Alarms outlast cursors and redirects, and `key revoke` says what it left undone.
 - [A thaw waits for a revocation](rules/thaws.md): Why a thaw waits for a revocation, and why the command line checks that.
@@ -38,7 +39,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [C17: a feed that passes over the retention also passes over a loss](rules/bugs/c17-the-retention-hides-a-loss.md)
 - [C21: one fast clock beside stopped nodes carried a false time on](rules/bugs/c21-one-fast-clock-carries-a-false-time-on.md)
 - [C24: A slow link passed for a slow clock, and put a shard's time ahead](rules/bugs/c24-a-slow-link-passes-for-a-slow-clock.md)
-- [C25: after a restore, a report can outlive a pardon (open)](rules/bugs/c25-a-report-outlives-a-pardon.md)
+- [C25: after a restore, a report could outlive a pardon](rules/bugs/c25-a-report-outlives-a-pardon.md)
 - [H9: Guardians were not counted, so parked proposals passed the memory budget](rules/bugs/h9-uncounted-guardians.md)
 - [H11: A member could keep out its own removal, by waits or by old proposals](rules/bugs/h11-removal-kept-out.md)
 - [H14: reserved proposals passed the memory budget (partly open)](rules/bugs/h14-reserved-proposals-pass-the-budget.md)
@@ -61,6 +62,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Our own Raft, or raft-rs](consensus/consensus-library.md): Our own Raft, for the sake of the restart protocol.
 - [Requests sign a wide id of their generation](consensus/generation-ids.md)
 - [Waiting for a replica that has long been dead](consensus/long-dead.md): That election waits for every member that is not written off.
+- [No answer rests on a generation's number alone](consensus/repeated-numbers.md)
 - [Restarting on a disk that may be old](consensus/restart-protocol.md): Every start is unsure, until a marker or a unanimous election.
 - [A machine that is restored with its memory](consensus/restored-memory.md): Numbered frames expose a machine that was put back with its memory.
 - [One outcome for each id, though disks roll back](consensus/rollbacks.md): How an id keeps one outcome though disks roll back.
@@ -78,6 +80,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [B20: a generation repeated after the documented minute off (partly open)](consensus/bugs/b20-generation-repeats.md)
 - [B22: founders that began again served old epochs](consensus/bugs/b22-founders-begin-again.md)
 - [C14: one old disk outranks a shard that began again by slow clocks](consensus/bugs/c14-an-old-disk-outranks-its-shard.md)
+- [C26: a voter that a rollback forgot wins a later election](consensus/bugs/c26-a-forgotten-voter-wins.md)
 - [K5: a shard was called lost beside its intact old replicas](consensus/bugs/k5-new-voters-die-mid-move.md)
 - [L1: The mark of an opened store hid a loss of data](consensus/bugs/l1-the-mark-hides-a-loss.md)
 - [L5: A committee can outlive its founding, and then has no chain](consensus/bugs/l5-a-committee-without-a-chain.md)
@@ -92,6 +95,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Going round a cut, and not moving the leader](fleet/cut-links.md): Cuts are gone round, and no leader moves.
 - [Drills under load](fleet/drills.md): `measure/drills.py` loses each zone, shrinks a fleet, cuts its power and upgrades it, while the bench checks every answer. No run broke a promise. On a quiet machine, only the power cut made a request wait a second.
 - [The drills, done from the manual alone](fleet/drills-from-the-manual.md): A model that wrote none of the code did each drill from the README and `docs/`. No answer was wrong and nothing was lost. Three messages misled it and the manual had three gaps, all now mended.
+- [Why a storm held writes for half a second](fleet/early-majorities.md): The writes waited at the gate, and the gate waited for relays that lingered level by level. A relay now reports as soon as most of its block has answered.
 - [A fleet with empty disks waits](fleet/empty-fleet.md): Any node that has lost its data is blank, and a first start needs a mark that lies on the data disk, so unmounted disks never pass for a new fleet (Y7).
 - [Noticing a dead or slow node](fleet/failure-detection.md): A node is judged by all its frames, and only while they are dense.
 - [A replica stays until its successor has the history](fleet/last-copy.md): A dead replica stays until its successor has the history.
@@ -151,9 +155,14 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [J8: an order left a roster with no live majority](fleet/bugs/j8-roster-without-a-majority.md)
 - [J9: seven nodes that lost three could never rebuild](fleet/bugs/j9-seven-lose-three.md)
 - [J10: a shard that healed beside a spare learner lost its leader](fleet/bugs/j10-spare-learner.md)
-- [J26: a node that was starved delays the next failover (open)](fleet/bugs/j26-patience-outlasts-starvation.md)
-- [J27: a new leader with checkpoints to store holds up references (open)](fleet/bugs/j27-a-successor-with-checkpoints-to-store.md)
-- [J28: a replica that cannot start does not ask a stand-in for its entries (open)](fleet/bugs/j28-a-repair-overlooks-a-stand-in.md)
+- [J26: a node that had been starved delayed the next failover](fleet/bugs/j26-patience-outlasts-starvation.md)
+- [J27: a leader with checkpoints to store held up references](fleet/bugs/j27-a-successor-with-checkpoints-to-store.md)
+- [J28: a replica that cannot start does not ask a stand-in for its entries](fleet/bugs/j28-a-repair-overlooks-a-stand-in.md)
+- [J30: a sync that has just begun hides a slow search](fleet/bugs/j30-a-young-sync-hides-a-slow-search.md)
+- [J31: idle peers report old syncs, and a slow leader stays](fleet/bugs/j31-idle-peers-report-old-syncs.md)
+- [J32: a node with a slow clock and a new disk takes its own past for a copy](fleet/bugs/j32-a-node-takes-itself-for-a-copy.md)
+- [J33: a leader that is cut down to a slow quorum stays](fleet/bugs/j33-a-leader-with-a-slow-quorum.md)
+- [J34: checkpoints starve a refill](fleet/bugs/j34-checkpoints-starve-a-refill.md)
 - [K3: after a power cut, one broken link inside a shard stopped it](fleet/bugs/k3-broken-link-in-a-shard.md)
 - [K4: a node whose witness could not sync was ready and healthy](fleet/bugs/k4-hung-witness.md)
 - [K6: a replica that its shard had left dropped the last good copy of an entry](fleet/bugs/k6-leaver-drops-the-last-copy.md)
@@ -234,6 +243,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [J14: a dead name server, or one broken link, kept nodes unready](storage/bugs/j14-slow-lookup.md)
 - [J16: a lost segment that held a whole term](storage/bugs/j16-segment-with-a-whole-term.md)
 - [J25: One lost entry stopped every export of its committee](storage/bugs/j25-a-lost-entry-stops-exports.md)
+- [J29: a foreign segment at the end of a log holds up its replica (open)](storage/bugs/j29-a-foreign-segment-ends-the-log.md)
 - [K1: a repair that stalls keeps certificates and the feed busy](storage/bugs/k1-stalled-repair.md)
 - [K2: a fleet that lost its stores began again at generation 0](storage/bugs/k2-lost-stores.md)
 - [K7: Voters that had restarted let a leaver drop the last good copy](storage/bugs/k7-a-restart-forgets-the-damage.md)
@@ -271,7 +281,9 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Charging memory, disk and work to whoever caused them](serving/isolation.md): Memory, disk and work are charged to whoever caused them.
 - [One home for load control, and a meter on governance](serving/load-control.md): A storm waits for the time that decisions leave, and each older rule was switched off in turn.
 - [Notices that faulted runs missed](serving/missed-notices.md): Why two faulted runs of the bench each missed about 50,000 notices.
+- [Noticing starvation sooner](serving/noticing-starvation.md): A starved leader costs the time that it takes to notice, so a stall now ends a reading of the load early.
 - [Pacing opens by their votes](serving/overload.md): Opens are paced by the votes that they will cause.
+- [A floor for the pacer of a new node, not taken](serving/pacer-floor.md): It cured the swings of an overload in the fluid model, and on real nodes it made votes wait longer for no sure gain.
 - [Slow is not dead](serving/slow-is-not-dead.md): Patience follows the time of a commit, a starved node leads nothing, and no log can stop the loop.
 - [Inbox streams and the feed](serving/streams.md): Each node subscribes at the shards' leaders, and fans out to its own streams.
 - [Whose turn it is in a shard](serving/turns.md): A shard's turns go by credential, then committee, then member.
@@ -330,19 +342,23 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [An executor that is safe by default](clients/executor.md): Each committee has its own queue, which can wait while the others go on.
 - [One executor, as a machine](clients/executor-machine.md): One machine with no I/O starts each payment after a fresh read.
 - [A signer's fresh epoch](clients/fresh-epochs.md): A signer makes one read for many approvals.
+- [The command line's work became two libraries](clients/libraries-under-the-command-line.md): The command line went from 11,974 lines to 6,311, which is under half of 0.7.0's 13,251. Nearly all of that was moved and little deleted, so the Rust client crates together grew by 2,075 lines. A Rust program can now sign, revoke a key, give orders and run a signer with its own policy.
 - [Readers resume by lineage, and not by dates](clients/lineage.md): A bookmark names its generation by id, with its ancestors' ends and its reader's start, and one function on the node locates it.
 - [Clients that outlive new values](clients/new-values.md): A client is lenient about what it is told, and strict about what it signs.
 - [Switches that are off by default](clients/off-by-default.md): Which switches explain themselves in the code, and the reasons for those that no other entry covers.
 - [What old programs still cost](clients/old-programs.md): A node cannot tell a client of 0.3.0 from one of 0.7.0, so the fence that keeps the first from paying a thief stays.
+- [One rule for paying after a thaw](clients/one-rule-for-a-thaw.md): The executor and the libraries keep their own queues, and ask one function whether a payment may start.
 - [One runner for every program of a user's](clients/one-runner-of-programs.md)
 - [One watch for every client](clients/one-watch.md)
 - [References and durations, as people type them](clients/pasted-text.md): References and durations as people paste them.
 - [Plans: thousands of committees, and one signature from each person](clients/plans.md): `quorate plan` compares a list with the live epochs. Its file holds one signature for each person, over a tree of that person's own part, and `submit` makes the paths.
+- [Why Python's feed is slow at one approval to a page](clients/python-feed.md): Each page waits for a linearizable read. Python's HTTP library doubled that wait, and is gone. The read stays.
 - [Long chains in the Python client](clients/python-long-chains.md): How the Python client verifies a chain of 10,000 epochs.
 - [A name's addresses are raced](clients/racing-addresses.md)
 - [A long-lived executor reads ahead](clients/reading-ahead.md)
 - [When a client may say "refused"](clients/refusals.md): A refusal that can clear is held back while a copy of the request is unanswered.
 - [One way to replace a file](clients/replacing-files.md): Every program replaces a file through one crate, which syncs its name, keeps its owner, and lets a rewriter lock it.
+- [What Python still repeated, and why it has not halved](clients/slimming-python.md): The package lost its copies of the safety rules, and 299 lines. It has 3,886 since its own connections came, and half of 0.7.0's is 2,674.
 - [What left the command line, and what is still written twice](clients/slimming-the-command-line.md): Four pieces became libraries, and the command line went from 13,872 lines to 11,951. The goal of half of 0.7.0's 13,251 is not met, and the executor still has its own copy of one rule. A later pass left only one verified walk along a chain.
 - [The clients' speed, side by side](clients/speed.md)
 - [`key revoke` stops a key by reports](clients/stopping-a-key.md): What the command sends and in which order, why it no longer guesses who was robbed, and how long 4,000 committees take.
@@ -507,6 +523,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Crowding: a hot committee on a small, shared machine](speed/crowding.md): A node that waits for a core gets larger batches and fewer shards.
 - [Attempts at the disk's row and the loop's](speed/disk-and-loop.md): Six changes to the product and eleven other ways to sync gained at most 1% each. The disk's row is the price of two syncs, and the loop has no large part left.
 - [The figures of earlier releases](speed/earlier-figures.md): The manual's figures for 0.2.0 to 0.7.0, as they stood.
+- [Fewer writes and pages for busy streams](speed/fewer-writes.md): Four ways to write less often to signers and executors. Two were kept, and each saves about 1%. Half of 0.7.0's CPU is still missed.
 - [The figures of 0.8.0](speed/figures-of-080.md): The release beside 0.7.0 and PostgreSQL. It is cheaper under load, but light loads gain nothing, and an idle node holds more memory.
 - [The first working version](speed/first-working.md): The version against which later ones are measured.
 - [Huge pages for a busy node](speed/huge-pages.md): Huge pages for a busy node's whole heap.
@@ -522,6 +539,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Sheaves, and what else was tried on the data path](speed/sheaves.md): Votes and small opens travel as one request for each shard. That takes 15% off the core, which does not show in whole nodes; the goal of 1.5 times is missed.
 - [Small costs of a request and an entry](speed/small-costs.md): Local changes gain 1% of the loop at most. The profile from which a redesign should start.
 - [What streams and certificates cost](speed/stream-cost.md): What streams and certificates cost, and what was cut.
+- [Three regressions from 0.7.0](speed/three-regressions.md): A lone writer and an idle node paid for huge pages that came too early and never left. The long tail of `readers.toml` did not repeat, and was probably the generator's.
 - [Waking on a clock](speed/ticks.md): Waking the loop on a clock saved at most 8%, for too long a wait.
 - [The signature verifier](speed/verifier.md): Our own Ed25519 verifier, with a table for each key.
 - [Signers and an executor at the peak](speed/whole-job.md): What the whole job costs beyond the votes, and how one executor came to keep up.
@@ -550,6 +568,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [All planted bugs of 0.8.0, from one build](testing/planted-bugs-in-full.md)
 - [Requests at their limits](testing/requests-at-their-limits.md): Small nodes under every request at its limits.
 - [Results of the independent check](testing/results-of-the-independent-check.md): What `audit/run` checked on releases before 0.8.0, also under real power cuts.
+- [Trying to break the last fixes of 0.8.0](testing/reviewing-the-last-fixes-of-080.md): A model that wrote none of them read each fix, and attacked it. It found a hang in sound fleets before that landed, answers that crossed after a fork, and one wait that is now a known issue. The final code broke no rule.
 - [Model-checking rollbacks](testing/rollback-model.md): The rollback protocol has a model that was written apart from the code.
 - [Random seeds judge losses against the true time](testing/seeds-against-true-time.md): No wrong clock or loss excuses a history or a reader, and three quick schedules meet what the ordinary seeds are too thin for.
 - [The simulator, and what it found](testing/simulator.md): The shipped code runs under seeded faults, and what that found.
@@ -561,7 +580,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 
 ### Bugs
 
-- [Open: a newcomer cannot read past a founder that reaches only it](testing/bugs/a-newcomer-reads-through-one-founder.md)
+- [A newcomer could not read past a founder that reached only it](testing/bugs/a-newcomer-reads-through-one-founder.md)
 - [Twenty-five places where the documents disagreed](testing/bugs/docs-disagreements.md)
 - [G5: The bench called a full pool a violation](testing/bugs/g5-bench-and-the-pool.md)
 - [G6: The changelog said that clients of 0.2.0 go on working](testing/bugs/g6-changelog-on-0-2-0.md)

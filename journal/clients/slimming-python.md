@@ -1,6 +1,6 @@
 # What Python still repeated, and why it has not halved
 
-> The package lost its copies of the safety rules, and 299 lines. It has 3,886 since [its own connections](python-feed.md) came, and half of 0.7.0's is 2,674.
+> The package lost its copies of the safety rules, and 299 lines. It has 3,886 since its own connections came, and half of 0.7.0's is 2,674.
 
 ## The problem
 
