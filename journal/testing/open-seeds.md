@@ -111,7 +111,7 @@ For the slow link we also thought of counting a round trip of 800 ms as 800 ms o
 
 With these cures, near `cb44f9fa`, none of 10,000 seeds from 160000000 fails. At the earlier rate one or two would have, so that alone shows little.
 
-## The last run of 0.8.0
+## The first 100,000 of 0.8.0
 
 Of the 100,000 seeds from 170000000 to 170099999 at `06be4e2e`, 99,993 passed and seven failed. Each was replayed and traced.
 The aim was no wrong answer, and the run missed it: two seeds contradict the manual. Neither lost data, approved anything or ran a request twice.
@@ -130,6 +130,27 @@ One more stalled for good, two were slow, and two were the judges' faults.
 Of 3,000 from 180000000 near `9d5c83e9`, one failed, by the judge's fault. In 180001852 a decision read `approved` and later `expired`. Logging each ending showed that it had expired first, at 52.0 s, with nobody looking.
 All disks went back, and it passed at 73.9 s under clocks that were set back, as the manual allows. Another rollback then brought back disks of the first timeline.
 The checker knew that order only for withdrawals. It now allows it for an expiry too, if the fleet lost its disks both before and after the approval, and clocks were wrong. A second model checked that, and the manual now names this order too. See `only_an_expiry_that_the_fleet_lost_can_come_back_after_an_approval`.
+
+## The last run of 0.8.0
+
+At `65207ac9`, the seven seeds above pass, and so do all 16,650 from 300000000. Schedules shift, so the scripts are the better evidence of those cures.
+
+Of the 100,000 seeds from 310000000 to 310099999 at `db03f51b`, 99,986 passed and 14 failed. That took 37 minutes on up to 27 cores of a busy machine. Each failure was replayed.
+The aim was no wrong answer, and this run missed it too: one seed showed a way to lose acknowledged decisions. Five were waits or a needless stop, and eight were one judge's fault.
+
+| Seeds | Whose fault | Cause | What became of it |
+|---|---|---|---|
+| 310098162 | Product, a loss | A shard was rolled back during a move. Its newcomer later won an election, and replaced what the shard had committed since | [C26](../consensus/bugs/c26-a-forgotten-voter-wins.md). That case is mended, and a narrower one is open |
+| 310070502 | Product, a stall | Cut links left a leader needing a follower with a slow disk | [J33](../fleet/bugs/j33-a-leader-with-a-slow-quorum.md), open |
+| 310044268 | Product, a stall | Idle peers still reported old slow syncs, so a slow leader took itself for sound | [J31](../fleet/bugs/j31-idle-peers-report-old-syncs.md), open |
+| 310074905 | Product, a stalled refill | Checkpoints kept copied history off the disk | [J34](../fleet/bugs/j34-checkpoints-starve-a-refill.md), open |
+| 310008395 | Product, slow | A young sync hid a slow search, and a handover came 700 ms late | [J30](../fleet/bugs/j30-a-young-sync-hides-a-slow-search.md), open |
+| 310065912 | Product, a needless stop | A node with a slow clock and an empty disk was outranked twice by its own past | [J32](../fleet/bugs/j32-a-node-takes-itself-for-a-copy.md), open |
+| 310005564, 310009141, 310010315, 310033083, 310048363, 310049787, 310075015, 310092648 | Judge | It waited for the note of a vetting from a store that had no segment to vet | Such a store must now report no damage instead. All eight pass with that change alone, and a second model checked it |
+
+The fix of C26 is the only change to simulated code since that run. COUNTS
+
+Its reviewer also ran the consensus tests with `SEEDS=0..3000`. There `corrupt_messages_never_panic_a_replica` overflows a subtraction in `Log::last_possible_match`, with the fix or without. The default seeds pass, and we have not traced it.
 
 ## Three seeds of 0.4.0
 
