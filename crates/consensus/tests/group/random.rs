@@ -443,7 +443,8 @@ fn a_seed_gives_one_trace() {
 #[test]
 fn corrupt_messages_never_panic_a_replica() {
     let mut accepted = 0;
-    for seed in seeds(0..60) {
+    // Seed 933 once overflowed a subtraction.
+    for seed in seeds(0..60).chain([933]) {
         let (mut storm, mut samples) = (Storm::new(seed), Vec::new());
         storm.rage(|Storm { group, rng, .. }| {
             samples.extend(group.on_the_wire().map(|packet| packet.message.clone()).take(8));
