@@ -148,9 +148,10 @@ The aim was no wrong answer, and this run missed it too: one seed showed a way t
 | 310065912 | Product, a needless stop | A node with a slow clock and an empty disk was outranked twice by its own past | [J32](../fleet/bugs/j32-a-node-takes-itself-for-a-copy.md), open |
 | 310005564, 310009141, 310010315, 310033083, 310048363, 310049787, 310075015, 310092648 | Judge | It waited for the note of a vetting from a store that had no segment to vet | Such a store must now report no damage instead. All eight pass with that change alone, and a second model checked it |
 
-The fix of C26 is the only change to simulated code since that run. COUNTS
+Since that run, the simulated code has gained only the fix of C26 and the one below. COUNTS
 
-Its reviewer also ran the consensus tests with `SEEDS=0..3000`. There `corrupt_messages_never_panic_a_replica` overflows a subtraction in `Log::last_possible_match`, with the fix or without. The default seeds pass, and we have not traced it.
+Its reviewer also ran the consensus tests with `SEEDS=0..3000`. There `corrupt_messages_never_panic_a_replica` overflowed a subtraction in `Log::last_possible_match`, with the fix or without.
+A corrupt message had left a term that began at index 0. The subtraction now saturates, all 3,000 pass, and seed 933 always runs.
 
 ## Three seeds of 0.4.0
 
