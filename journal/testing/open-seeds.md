@@ -148,7 +148,9 @@ The aim was no wrong answer, and this run missed it too: one seed showed a way t
 | 310065912 | Product, a needless stop | A node with a slow clock and an empty disk was outranked twice by its own past | [J32](../fleet/bugs/j32-a-node-takes-itself-for-a-copy.md), open |
 | 310005564, 310009141, 310010315, 310033083, 310048363, 310049787, 310075015, 310092648 | Judge | It waited for the note of a vetting from a store that had no segment to vet | Such a store must now report no damage instead. All eight pass with that change alone, and a second model checked it |
 
-Since that run, the simulated code has gained only the fix of C26 and the one below. COUNTS
+Since that run, the simulated code has gained only the fix of C26 and the one below. With the first of those, 29,499 of the 29,500 seeds from 320000000 pass.
+Seed 320011776 fails with the same trace without that fix, by the judge's fault. A leader first touched its slow disk after 2.4 s, with a search of the index, and the judge stopped that open 0.9 s later.
+It extends its allowance from the first slow sync, and knows nothing of searches. We have left that judge as it is.
 
 Its reviewer also ran the consensus tests with `SEEDS=0..3000`. There `corrupt_messages_never_panic_a_replica` overflowed a subtraction in `Log::last_possible_match`, with the fix or without.
 A corrupt message had left a term that began at index 0. The subtraction now saturates, all 3,000 pass, and seed 933 always runs.
