@@ -106,3 +106,12 @@ A running cluster of 0.7.0, with five nodes and about 60,000 decisions, was then
 - An executor went on from its old state, and in all paid each of 217 approvals once. An old reference found its decision.
 - Each disk in turn was wiped and refilled. An export then still verified, with all 217.
 - The bench of each release found no violation on it, and 0.7.0's backup restored.
+
+## A later run that failed
+
+After the [cure for C26](open-seeds.md#the-last-run-of-080), the full check ran again with seed 135401. It had seven jobs in place of three, beside a sweep of seeds, a peak and CI, at a load of up to 160 on 32 cores.
+It made 1,410,842 calls under 97 faults, and **failed** in the plan `backups`.
+
+An executor had 45 s to catch up. Its first life and the release of 403 held approvals took 44 s, so the limit ended the plan before a second life could finish.
+That broke the rule on time once, and the rule that the executor runs every approval 478 times. The evidence keeps 20 of those, and the one that we read is of an approval that had not been run. The six rules on backups were not reached.
+The same limit was [missed under load before](checking-vouching-and-ticks.md). It was not changed.
