@@ -64,3 +64,5 @@ That run, and its control that only renamed the folder, were on the host that wi
 
 On the same starting code, the scripts for [Y22 and Y23](slow-is-not-dead.md) passed three times of three, at loads of about 30 to 50. So did Y22's with syncs of 1 s, where a freeze must get through beside ten decisions a second.
 That script slows one needed node, and does not look at the answers to those decisions. The script that starves or pauses one node passed once each way with the new rule, at a tenth of the peak and a load of 70 to 80. Its worst seconds were 199 and 295 ms, against a limit of 1,500.
+
+Ten minutes at the peak without a fault have not run on a quiet machine. One try at a load of 92 to 162 is void: its logs show 51 handovers for lack of CPU, and no silent peer.

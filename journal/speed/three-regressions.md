@@ -97,3 +97,26 @@ The lone writer is level, and the lead that it had in the first rounds did not r
 
 - That dozing shards slowed the lone writer, or that its node led fewer shards. The counts of steps are equal, and it led four in every run.
 - That huge pages went by themselves once they were turned off.
+
+## The other workloads, in three pairs
+
+These are three pairs in turn of 0.7.0 and the plain `db03f51b`, in a drawn order and with fresh seeds, on a quiet 32-core machine. Most ran with `--duration 8 --ttl 3`, and `bursts`, `storm` and `newcomers` for 16, 19 and 26 s.
+`long-lived` had the slow `pace` of 2 to 3, and the last two rows are [new workloads](figures-of-080.md#other-workloads-in-turn). No run had a violation. In the second pair of the last six rows, the host kept the machine waiting for 84 s.
+
+| Workload | µs a decision, 0.7.0 | Now | Writes p99, 0.7.0 | Now |
+|---|---|---|---|---|
+| `assemblies` | 6228; 4683; 5786 | 4889; 4262; 5324 | 34.0; 15.2; 15.7 | 14.5; 14.9; 15.0 |
+| `junk` | 799; 769; 825 | 666; 643; 743 | 22.5; 21.5; 24.7 | 25.6; 117.8 (void); 220.2 (void) |
+| `hot` | 246; 206; 246 | 222; 188; 221 | 26.6; 23.0; 24.7 | 21.6; 17.2; 21.9 |
+| `payloads` | 1202; 1163; 1376 | 1145; 1170; 1275 | 13.7; 15.0; 14.2 | 12.5; 68.1; 13.1 |
+| `pairs` | 92; 84; 105 | 80; 74; 92 | 26.8; 15.8; 21.9 | 20.1; 15.0; 17.3 |
+| `filling` | 53; 52; 64 | 46; 48; 58 | 15.6; 15.7; 18.6 | 15.0; 14.2; 16.3 |
+| `peak --references` | 203; 207; 205 | 200; 184; 199 | 28.4; 30.0; 31.6 | 37.4; 22.4; 25.7 |
+| `bursts` | 273; 303; 326 | 248; 364; 269 | 18.4; 23.0; 22.7 | 17.2; 27.8; 19.5 |
+| `long-lived` | 556; 621; 569 | 503; 553; 515 | 15.2; 15.8; 14.8 | 14.3; 15.2; 14.3 |
+| `storm` | 131; 143; 130 | 112; 137; 119 | 28.4; 25.2; 31.0 | 18.8; 25.7; 16.8 |
+| `newcomers` | 356; 406; 336 | 313; 315; 292 | 10485.8; 10944.5; 10289.2 | 342.0; 1187.8; 207.9 |
+| `weighted` | 258; 321; 266 | 243; 289; 246 | 16.6; 21.6; 17.8 | 15.6; 21.9; 15.9 |
+| `unanimous` | 442; 543; 476 | 465; 497; 449 | 13.8; 15.4; 14.1 | 13.6; 14.0; 13.7 |
+
+**`junk` has a longer p99 in all three pairs, and two of its new runs are void.** That is not traced. The largest node held 13 to 57 MiB more, except in `newcomers`, where it held less.
