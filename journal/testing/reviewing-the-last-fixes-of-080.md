@@ -115,3 +115,5 @@ It made 1,410,842 calls under 97 faults, and **failed** in the plan `backups`.
 An executor had 45 s to catch up. Its first life and the release of 403 held approvals took 44 s, so the limit ended the plan before a second life could finish.
 That broke the rule on time once, and the rule that the executor runs every approval 478 times. The evidence keeps 20 of those, and the one that we read is of an approval that had not been run. The six rules on backups were not reached.
 The same limit was [missed under load before](checking-vouching-and-ticks.md). It was not changed.
+
+To test that cause, we ran that plan alone, once, with the same seed and binary (`fac902cf`), beside CI only. It passed in 117,686 calls, the rules on backups included. That does not make the full run a pass.
