@@ -119,7 +119,7 @@ impl Mending {
         self.attempt(|this| this.work(now.monotonic_ms));
         let (vitals, pulse) = Default::default();
         let output = self.outbox.take(
-            quorate_protocol::fleet::LEVEL,
+            quorate_protocol::fleet::OLDEST_LEVEL,
             vitals,
             pulse,
             |_| Default::default(),

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use quorate_core::LOG_DIR;
 use quorate_crypto::Hash;
 use quorate_protocol::NodeId;
-use quorate_protocol::fleet::{LEVEL, Level};
+use quorate_protocol::fleet::{LEVEL, Level, OLDEST_LEVEL};
 use quorate_store::{FileName, RealDisk, remove_twins};
 use rustix::io::Errno;
 use std::collections::BTreeMap;
@@ -169,7 +169,7 @@ pub fn open_up_to(
             found => Some(found?),
         };
         let claims = [copy.clone(), found.clone().map(text)];
-        let level = claims.iter().flatten().filter_map(level_in).fold(LEVEL, Level::max);
+        let level = claims.iter().flatten().filter_map(level_in).fold(OLDEST_LEVEL, Level::max);
         let ours = owner(level);
         let has_seal_of =
             |claim: &String| found.as_ref().is_some_and(|it| it.ends_with(seal(claim).as_bytes()));
@@ -384,7 +384,12 @@ mod tests {
 
     #[test]
     fn an_older_directory_is_claimed_for_this_format_and_a_newer_one_is_left_alone() {
-        for (found, left, opens) in [(1, LEVEL, true), (LEVEL + 1, LEVEL + 1, false)] {
+        for (found, left, opens) in [
+            (1, OLDEST_LEVEL, true),
+            (OLDEST_LEVEL, OLDEST_LEVEL, true),
+            (LEVEL, LEVEL, true),
+            (LEVEL + 1, LEVEL + 1, false),
+        ] {
             let dir = tempfile::tempdir().unwrap();
             let owner = |format| format!("quorate/{format} node 7 of network {}\n", Hash::ZERO);
             fs::write(dir.path().join(OWNER), owner(found)).unwrap();

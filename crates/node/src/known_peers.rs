@@ -10,7 +10,7 @@ use crate::private;
 use anyhow::{Context, Result, ensure};
 use quorate_core::FleetEpoch;
 use quorate_crypto::{Hash, PublicKey};
-use quorate_protocol::fleet::{LEVEL, Level, Node};
+use quorate_protocol::fleet::{LEVEL, Level, Node, OLDEST_LEVEL};
 use quorate_protocol::reply::NetworkView;
 use quorate_protocol::{NodeId, checked};
 use serde::{Deserialize, Serialize};
@@ -168,7 +168,7 @@ impl KnownPeers {
             path.display()
         );
         let before = self.clone();
-        self.data_format = self.data_format.max(LEVEL);
+        self.data_format = self.data_format.max(OLDEST_LEVEL);
         self.is_blank = match found {
             Contents::New => self.has_started || self.is_blank,
             Contents::Lost => true,
@@ -232,18 +232,34 @@ pub fn default_path(config: &Path) -> PathBuf {
 /// have left. `network` must also list the removed nodes that a shard still needs.
 /// `fleet` is the id of the restore, or else of the network.
 pub fn introduce(config: &Path, fleet: Hash, node: NodeId, network: &NetworkView) -> Result<()> {
+    newcomer(fleet, node, network).save(&default_path(config))
+}
+
+/// The same for a node of a restored fleet. No earlier release runs in that, so it begins at this one's level.
+pub fn introduce_restored(
+    config: &Path,
+    restore: Hash,
+    node: NodeId,
+    network: &NetworkView,
+) -> Result<()> {
+    KnownPeers { data_format: LEVEL, ..newcomer(restore, node, network) }
+        .save(&default_path(config))
+}
+
+fn newcomer(fleet: Hash, node: NodeId, network: &NetworkView) -> KnownPeers {
     let admitted = Admitted {
         roster_version: network.roster_version,
         next_node: network.next_node,
         peers: PeerList::new(network.nodes.clone()),
         revivals: 0,
     };
-    KnownPeers { admitted, ..KnownPeers::none(fleet, node) }.save(&default_path(config))
+    KnownPeers { admitted, ..KnownPeers::none(fleet, node) }
 }
 
 /// Lets a founder that has yet to start take part in the founding. Without this it would be blank.
+/// No earlier release runs in a new network, so it begins at this one's level.
 pub fn introduce_founder(config: &Path, network: Hash, node: NodeId) -> Result<()> {
-    KnownPeers::none(network, node).save(&default_path(config))
+    KnownPeers { data_format: LEVEL, ..KnownPeers::none(network, node) }.save(&default_path(config))
 }
 
 /// Writes each change to `path`, but for what the charter says. Each then shows in the result.
@@ -341,8 +357,8 @@ fn no_node_starts_on_data_from_before_a_later_release_ran_it() {
     let path = dir.path().join("node.peers.json");
     KnownPeers::none(Hash::ZERO, 0).note_start(&path, Contents::Ledgers, LEVEL).unwrap();
     let mut known = KnownPeers::load(&path, Hash::ZERO, 0);
-    assert_eq!(known.data_format, LEVEL);
-    known.data_format += 1;
+    assert_eq!(known.data_format, OLDEST_LEVEL);
+    known.data_format = LEVEL + 1;
     let refusal = known.note_start(&path, Contents::Ledgers, LEVEL).unwrap_err();
     assert!(refusal.to_string().contains("restore a backup"), "{refusal}");
 }

@@ -299,7 +299,7 @@ fn write_nodes(
     let network = NetworkView { nodes, ..manifest.network.clone() };
     for (id, home) in &homes {
         let dir = node_dir(home, *id);
-        quorate_node::introduce(&dir.join(NODE_CONFIG), restore, *id, &network)?;
+        quorate_node::introduce_restored(&dir.join(NODE_CONFIG), restore, *id, &network)?;
         quorate_node::claim_data_dir(&dir.join(NODE_DATA), restore, *id)?;
     }
     Ok(homes)

@@ -7,14 +7,15 @@
 
 use super::{Statuses, older_rosters};
 use crate::host::Host;
-use quorate_protocol::fleet::{LEVEL, Level, Order};
+use quorate_protocol::fleet::{LEVEL, Level, OLDEST_LEVEL, Order};
 use quorate_protocol::{Failure, Refusal, Unknown};
 use std::collections::BTreeSet;
 
 impl Host {
     /// Goes on at `level`, unless it is past that. Returns whether this release speaks it.
     pub fn follow_level(&mut self, level: Level) -> bool {
-        let is_spoken = [LEVEL, self.shard_settings.newest_level].contains(&level);
+        let newest = self.shard_settings.newest_level;
+        let is_spoken = level <= newest && [OLDEST_LEVEL, LEVEL, newest].contains(&level);
         if is_spoken && level > self.level {
             tracing::info!(level, "the fleet's level has risen");
             (self.level, self.outbox.output.level) = (level, Some(level));
@@ -28,7 +29,7 @@ impl Host {
             Order::RaiseLevel { level } => Level::try_from(level).ok(),
             _ => None,
         });
-        self.follow_level(ordered.max().unwrap_or(LEVEL));
+        self.follow_level(ordered.max().unwrap_or(OLDEST_LEVEL));
     }
 }
 

@@ -7,8 +7,11 @@
 /// It is also the first byte of a frame, of an entry's data and of a checkpoint.
 pub type Level = u8;
 
-/// The level of this release, at which every fleet starts.
-pub const LEVEL: Level = 6;
+/// The level of the release before this one. A node starts at it unless it has recorded a higher one.
+pub const OLDEST_LEVEL: Level = 6;
+
+/// The level of this release, at which a new network is founded.
+pub const LEVEL: Level = 7;
 
 /// Stands in for the next release's level, and changes a frame, an entry and a checkpoint. No release
 /// will have this number, so none takes such data for its own.

@@ -1,18 +1,18 @@
 //! A rolling upgrade amid the faults. Each node draws its release as it starts, so some go back.
 
 use super::Run;
-use quorate_protocol::fleet::{LEVEL, Order, TRIAL_LEVEL};
+use quorate_protocol::fleet::Order;
 use rand::Rng;
 
 impl Run {
     /// Gives the order, again and again, from some moment at which every machine has the next release.
     pub(super) fn tend_upgrade(&mut self) {
         let Self { world, load, .. } = self;
-        let has_risen = world.machines.iter().any(|it| it.level > LEVEL);
+        let has_risen = world.machines.iter().any(|it| it.level > world.scenario.first_level);
         assert!(!has_risen || world.upgrading == Some(1.0), "the level has risen with no order");
         if world.machines.iter().all(|it| it.has_next_release) && world.rng.random_bool(0.01) {
             world.upgrading = Some(1.0);
-            let order = Order::RaiseLevel { level: TRIAL_LEVEL.into() };
+            let order = Order::RaiseLevel { level: world.scenario.newest_level(true).into() };
             load.orders.committee.offer(world, &mut load.client, order);
         }
     }
@@ -24,7 +24,8 @@ impl Run {
                 let mut members = fleet.reports.iter().filter(|it| !it.not_in_roster);
                 members.next().is_some_and(|first| members.all(|it| it.level == first.level))
             });
-            let has_risen = fleet.reports.iter().any(|it| it.level > LEVEL.into());
+            let has_risen =
+                fleet.reports.iter().any(|it| it.level > self.world.scenario.first_level.into());
             self.load.client.summary.add(
                 "upgrades",
                 if has_risen { "finished" } else { "open" },

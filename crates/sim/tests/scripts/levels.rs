@@ -2,16 +2,17 @@
 
 use crate::items::{DAY_MS, FIVE};
 use crate::script::Script;
-use quorate_protocol::fleet::{LEVEL, Level, Order, TRIAL_LEVEL};
+use quorate_protocol::fleet::{LEVEL, Level, OLDEST_LEVEL, Order};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Choice, NodeId};
 use quorate_sim::Scenario;
 
-const FINISH: Order = Order::RaiseLevel { level: TRIAL_LEVEL as u32 };
+const FINISH: Order = Order::RaiseLevel { level: LEVEL as u32 };
 
 fn five_nodes() -> Script {
     let mut scenario = Scenario::calm(5, 5, 2);
     scenario.tuning.checkpoint_ms = 300;
+    scenario.first_level = OLDEST_LEVEL;
     Script::new(scenario)
 }
 
@@ -40,12 +41,12 @@ fn the_level_rises_only_once_every_node_has_shown_that_it_speaks_it() {
     script.cut_power(&[4]);
     let failure = script.world.call(0, script.sign_order(FINISH)).unwrap_err();
     assert!(failure.to_string().contains("node 4 must show"), "{failure}");
-    assert_eq!(script.levels(), [LEVEL; 5]);
+    assert_eq!(script.levels(), [OLDEST_LEVEL; 5]);
 
     script.order(0, Order::WriteOff { nodes: vec![4] }).unwrap();
     assert!(script.order(0, Order::RaiseLevel { level: u32::from(LEVEL) + 1 }).is_err());
     script.order(0, FINISH).unwrap();
-    assert_eq!(script.levels()[..4], [TRIAL_LEVEL; 4]);
+    assert_eq!(script.levels()[..4], [LEVEL; 4]);
 }
 
 #[test]
@@ -54,20 +55,20 @@ fn a_decision_stays_open_while_the_fleet_rolls_forward_back_and_forward_and_fini
     let (before, waiting) = (script.read(0), script.open(0, DAY_MS));
     let old_disk = script.back_up(&[3]);
     [true, false, true].into_iter().for_each(|is_next| script.install(&FIVE, is_next));
-    assert_eq!(script.levels(), [LEVEL; 5]);
+    assert_eq!(script.levels(), [OLDEST_LEVEL; 5]);
     script.order(0, FINISH).unwrap();
-    assert_eq!(script.levels(), [TRIAL_LEVEL; 5]);
+    assert_eq!(script.levels(), [LEVEL; 5]);
     let later = script.approved(0);
 
     script.world.kill(3);
     script.world.forget_admitted(3);
     script.restore(&old_disk);
     script.start(&[3]);
-    assert_eq!(script.levels(), [TRIAL_LEVEL; 5]);
+    assert_eq!(script.levels(), [LEVEL; 5]);
     script.install(&FIVE, true);
     for node in FIVE {
         let logs = Vec::from_iter(script.world.core(node).unwrap().levels_of_logs());
-        assert_eq!(logs, [TRIAL_LEVEL; 2], "even an idle shard switches");
+        assert_eq!(logs, [LEVEL; 2], "even an idle shard switches");
     }
     assert_eq!(script.outcome(3, &later), Ok(Outcome::Approved));
     assert_eq!(script.send(3, waiting.vote(Choice::Approve)), Ok(Outcome::Approved));
@@ -87,7 +88,7 @@ fn a_node_that_went_back_just_as_the_level_rose_takes_no_part_until_it_is_upgrad
     script.restore(&disk);
     script.start(&[4]);
     script.approved(0);
-    assert_eq!(script.levels()[4], LEVEL);
+    assert_eq!(script.levels()[4], OLDEST_LEVEL);
     assert!(!script.world.metrics(4).unwrap().ready);
     script.install(&[4], true);
     assert!(script.world.metrics(4).unwrap().ready);
