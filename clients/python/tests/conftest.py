@@ -27,10 +27,15 @@ class Cli:
     cluster: Path
 
     def __call__(self, *arguments, code=0):
+        done = self.run(*arguments)
+        assert done.returncode == code, done.stderr
+        return done.stdout
+
+    def run(self, *arguments):
         binary = Path(os.environ["QUORATE_BIN"]).absolute()
         env = {name: value for name, value in os.environ.items() if not name.startswith("QUORATE")}
         env |= {"QUORATE_HOME": str(self.directory / "home"), "QUORATE_CLUSTER": str(self.cluster)}
-        done = subprocess.run(
+        return subprocess.run(
             [binary, *map(str, arguments)],
             cwd=self.directory,
             env=env,
@@ -39,8 +44,6 @@ class Cli:
             text=True,
             timeout=180,
         )
-        assert done.returncode == code, done.stderr
-        return done.stdout
 
     def json(self, *arguments):
         return json.loads(self(*arguments, "--json"))

@@ -5,6 +5,7 @@ import { type Founding, firstEpoch } from "./epochs.js";
 import type { Failure } from "./errors.js";
 import { type FeedOptions, type FeedPage, startFeed } from "./feed.js";
 import { type InboxBatch, followInbox } from "./inbox.js";
+import { checkDuration, checkFields } from "./input.js";
 import { type Signer, signatureBy } from "./keys.js";
 import { type Pin, fieldsOf } from "./proofs.js";
 import { reportAll } from "./reports.js";
@@ -33,8 +34,11 @@ export class Client {
   #network?: NetworkView;
 
   constructor(cluster: Cluster, options: ClientOptions = {}) {
+    checkFields("the options", options, "timeoutMs", "submitWithinMs", "gateway");
     const { timeoutMs = 10_000, submitWithinMs = 60_000, gateway } = options;
-    this.session = new Session(new Transport(cluster, timeoutMs, gateway), trustOf(cluster));
+    checkDuration("timeoutMs", timeoutMs);
+    const trust = trustOf(cluster);
+    this.session = new Session(new Transport(cluster, timeoutMs, gateway), trust);
     [this.submitWithinMs, this.#id] = [submitWithinMs, cluster.network];
   }
 
@@ -88,6 +92,7 @@ export class Client {
     of: { committee: string } | { key: PublicKey },
     options: Abortable & { partial?: boolean } = {},
   ): Promise<Pending> {
+    checkFields("the options", options, "partial", "signal");
     const shards = (await this.network(options)).shards.length;
     return this.session.run(
       "pending",
@@ -110,7 +115,9 @@ export class Client {
   async *committees(
     options: Abortable & { key?: PublicKey } = {},
   ): AsyncGenerator<Committees, void> {
-    const query = new URLSearchParams({ limit: "1000", ...(options.key && { key: options.key }) });
+    checkFields("the options", options, "key", "signal");
+    const query = new URLSearchParams({ limit: "1000" });
+    if (options.key !== undefined) query.set("key", call("key_text", { key: options.key }));
     for (;;) {
       const path = `/committees?${query.toString()}`;
       const page = await this.session.transport.get<Committees>(path, options);

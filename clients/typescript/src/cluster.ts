@@ -1,5 +1,6 @@
 import { TomlError, parse } from "smol-toml";
 import { Invalid } from "./errors.js";
+import { checkObject } from "./input.js";
 import type { Hash, PublicKey } from "./wire.js";
 
 /** `cluster.toml`: what a client trusts, and where it starts. */
@@ -20,46 +21,73 @@ export interface Cluster {
   orders_for?: Hash;
 }
 
-const isText = (it: unknown) => typeof it === "string";
-const isNode = (it: Record<string, unknown>) => Number.isInteger(it.id) && isText(it.address);
+type Fields = Record<string, unknown>;
+type Checks<T> = Record<keyof T, (value: unknown) => boolean>;
 
-// The core checks the keys and the hashes.
-const FIELDS: Record<keyof Cluster, (value: unknown) => boolean> = {
+const isText = (it: unknown) => typeof it === "string" && it !== "";
+const isHash = (it: unknown) => typeof it === "string" && /^[\da-f]{64}$/i.test(it);
+
+// The core checks the keys.
+const NODE_FIELDS: Checks<Cluster["nodes"][number]> = {
+  id: Number.isInteger,
+  key: isText,
+  address: isText,
+};
+
+const FIELDS: Checks<Cluster> = {
   version: (it) => it === 1,
-  network: isText,
-  fleet_genesis: isText,
-  nodes: (it) => Array.isArray(it) && it.length > 0 && it.every(isNode),
+  network: isHash,
+  fleet_genesis: isHash,
+  nodes: (it) => Array.isArray(it) && it.length > 0,
   tls: (it) => typeof it === "boolean",
-  ca: isText,
+  // Node.js takes an empty one for none, and trusts all of its own authorities.
+  ca: (it) => typeof it === "string" && it.includes("-----BEGIN CERTIFICATE-----"),
   ca_file: isText,
   token: isText,
   token_file: isText,
   retired_keys: Array.isArray,
   distrusted_keys: Array.isArray,
-  restore: isText,
-  orders_for: isText,
+  restore: isHash,
+  orders_for: isHash,
 };
+
+function check(what: string, value: unknown, checks: Checks<Fields>, required: string[]): void {
+  checkObject(what, value);
+  const fields = value as Fields;
+  const given = Object.keys(fields).filter((name) => fields[name] !== undefined);
+  for (const name of [...given, ...required]) {
+    if (!Object.hasOwn(checks, name)) throw new Invalid(`${what} has an unknown field, ${name}`);
+    if (!checks[name]?.(fields[name])) throw new Invalid(`${what} has no valid ${name}`);
+  }
+}
+
+/** One that a program has put together is held to the same rules as a file. */
+export function checkCluster(value: unknown): Cluster {
+  check("the cluster file", value, FIELDS, ["version", "network", "fleet_genesis", "nodes"]);
+  const cluster = value as Cluster;
+  // In TOML, a line at the file's end belongs to the last node.
+  for (const node of cluster.nodes) {
+    check("a node of the cluster file", node, NODE_FIELDS, Object.keys(NODE_FIELDS));
+  }
+  if (cluster.token && cluster.token_file) {
+    throw new Invalid("the cluster file has both token and token_file");
+  }
+  return cluster;
+}
 
 /** It does not open the files that the text names, which an offline verifier may lack. */
 export function parseCluster(toml: string): Cluster {
-  const flawed = (why: string) => new Invalid(`the cluster file ${why}`);
-  const fields = parseToml(toml);
-  for (const name of ["version", "network", "fleet_genesis", "nodes", ...Object.keys(fields)]) {
-    if (!Object.hasOwn(FIELDS, name)) throw flawed(`has an unknown field, ${name}`);
-    if (!FIELDS[name as keyof Cluster](fields[name])) throw flawed(`has no valid ${name}`);
-  }
-  if (fields.token && fields.token_file) throw flawed("has both token and token_file");
-  return fields as unknown as Cluster;
+  return checkCluster(parseToml(toml));
 }
 
 /** What a verifier knows beforehand. */
 export function trustOf(cluster: Cluster): object {
-  const { network, fleet_genesis, retired_keys = [], distrusted_keys = [] } = cluster;
+  const { network, fleet_genesis, retired_keys = [], distrusted_keys = [] } = checkCluster(cluster);
   const nodes = [...cluster.nodes.map((it) => it.key), ...retired_keys];
   return { network, fleet_genesis, nodes, distrusted: distrusted_keys };
 }
 
-function parseToml(toml: string): Record<string, unknown> {
+function parseToml(toml: string): Fields {
   try {
     return parse(toml.replace(/^\uFEFF/, ""));
   } catch (error) {

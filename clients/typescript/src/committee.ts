@@ -3,6 +3,7 @@ import type { Client } from "./client.js";
 import { type Handle, call } from "./core.js";
 import { hashOf } from "./epochs.js";
 import { Failure, Invalid } from "./errors.js";
+import { bytesOf, checkFields } from "./input.js";
 import { Decision, type DecisionItem, type ProposalItem, Rotation, signed } from "./items.js";
 import { type Signer, signatureBy } from "./keys.js";
 import { type Portable, VerifiedCertificate, type WithRoster, portable } from "./proofs.js";
@@ -60,8 +61,9 @@ export class Committee {
   }
 
   /** The whole chain, for an offline verifier. With `times`, each link has its `activated_ms`. */
-  async chain(options?: Abortable & { times?: boolean }): Promise<Portable<wire.Chain>> {
-    const fields = { times: options?.times ?? false };
+  async chain(options: Abortable & { times?: boolean } = {}): Promise<Portable<wire.Chain>> {
+    checkFields("the options", options, "times", "signal");
+    const fields = { times: options.times ?? false };
     return portable(await this.run<WithRoster<wire.Chain>>("chain", fields, options));
   }
 
@@ -180,6 +182,7 @@ export class Committee {
 
   /** Each call of the result draws another nonce. */
   async #terms(subject: wire.Subject, options: Timed): Promise<() => wire.Terms> {
+    checkFields("the options", options, "lifeMs", "signal");
     const { max_life_ms } = (await this.client.network(options)).limits;
     const wanted = { life_ms: options.lifeMs, submit_within_ms: this.client.submitWithinMs };
     const timing = { subject, now_ms: Date.now(), max_life_ms, ...wanted };
@@ -189,7 +192,7 @@ export class Committee {
 }
 
 function payloadOf({ payload }: Opening): wire.Payload {
-  if (typeof payload === "string") return toHex(new TextEncoder().encode(payload));
+  if (typeof payload === "string") return toHex(bytesOf(payload));
   if (payload instanceof Uint8Array) return toHex(payload);
   throw new Invalid("an opening needs a payload, which is a string or a Uint8Array");
 }

@@ -1,5 +1,7 @@
 /** What the client needs of its host's HTTP. `#host` is `node/host.ts` or `browser/host.ts`. */
 export interface Connector {
+  /** Whether one `send` can reach the server twice, and show only the second answer. */
+  readonly maySendTwice: boolean;
   /** It follows no redirect, and uses no cache. */
   send(request: HttpRequest): Promise<HttpAnswer>;
   /** Whether this failure of `send` is sure to have sent nothing. */

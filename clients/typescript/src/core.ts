@@ -6,6 +6,7 @@
 
 import { compiled } from "#host";
 import { type ErrorBody, Failure, Invalid, Refused, Unrecognized, failureOf } from "./errors.js";
+import { encode } from "./input.js";
 import type { Transport } from "./transport.js";
 import { type Abortable, Attempts, Mailbox, PATIENCE_MS, sleep } from "./waiting.js";
 
@@ -59,7 +60,7 @@ function enter(entry: Entry, input: string, ...numbers: number[]): Step {
 
 /** An operation that needs no read. A check throws `Invalid`. */
 export function call<T>(operation: string, fields: object): T {
-  return enter(binding.call, `${operation} ${JSON.stringify(fields)}`).value as T;
+  return enter(binding.call, `${operation} ${encode(fields)}`).value as T;
 }
 
 /** Names something that the core keeps while this lives. */
@@ -80,7 +81,7 @@ export class Session {
     readonly transport: Transport,
     trust: object,
   ) {
-    enter(binding.open_session, JSON.stringify(trust), this.#number);
+    enter(binding.open_session, encode(trust), this.#number);
     unreachable.register(this, binding.release.bind(null, this.#number));
   }
 
@@ -133,7 +134,7 @@ export class Session {
   }
 
   #start(task: number, operation: string, fields: object): Step {
-    return enter(binding.start_task, `${operation} ${JSON.stringify(fields)}`, this.#number, task);
+    return enter(binding.start_task, `${operation} ${encode(fields)}`, this.#number, task);
   }
 
   #get({ path, query, wait_ms, is_glance }: Ask, signal: AbortSignal): Promise<string> {

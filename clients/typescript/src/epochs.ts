@@ -2,6 +2,7 @@
 
 import { newNonce } from "./bytes.js";
 import { call } from "./core.js";
+import { checkObject } from "./input.js";
 import type { Changes, Config, Epoch, Hash, Member, PublicKey, Suspect } from "./wire.js";
 
 const ZERO_HASH = "0".repeat(64);
@@ -21,6 +22,7 @@ export interface Founding extends Changes {
 }
 
 export function firstEpoch(network: Hash, committee: string, founding: Founding): Epoch {
+  checkObject("a founding", founding);
   const { members, ...changes } = founding;
   const plain = call<Config>("new_config", { members, threshold: changes.threshold ?? 0 });
   const config = call<Config>("change", { config: plain, changes });
@@ -37,6 +39,7 @@ export interface Succession extends Changes {
 
 /** The epoch that these changes make of `epoch`. */
 export function successor(epoch: Epoch, succession: Succession): Epoch {
+  checkObject("the changes", succession);
   const { pardon = [], routine = [], ...changes } = succession;
   const config = call<Config>("change", { config: epoch.config, changes });
   return call("successor", { epoch, config, pardon, nonce: newNonce(), routine });

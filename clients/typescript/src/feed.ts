@@ -7,6 +7,7 @@
 import type { Client } from "./client.js";
 import type { Handle, Session } from "./core.js";
 import { Held } from "./errors.js";
+import { checkFields } from "./input.js";
 import { VerifiedCertificate, portable } from "./proofs.js";
 import { type StreamOptions, pinsOf } from "./streams.js";
 import { Mailbox, type Persistent, persistently, waitOut } from "./waiting.js";
@@ -36,6 +37,11 @@ export interface FeedOptions extends StreamOptions {
   // person has checked what was paid. See `journal/clients/bookmarks.md`.
   allowGaps?: boolean;
 }
+
+const OPTIONS = [
+  ...(["pinned", "committee", "prefix", "after", "fromNow", "shards"] as const),
+  ...(["approvalsPerPage", "allowGaps", "signal", "onOutage"] as const),
+];
 
 /** Some outcomes of one shard. */
 export interface FeedPage {
@@ -70,11 +76,13 @@ type Page = Omit<FeedPage, "certificates" | "held" | "caughtUp"> & {
 };
 
 export async function startFeed(client: Client, given: FeedOptions) {
+  const pins = pinsOf(given);
+  checkFields("a feed's options", given, ...OPTIONS);
   const { session } = client;
   const options = {
     shard_count: (await client.network(given)).shards.length,
     committee: given.committee,
-    prefix: given.prefix || undefined,
+    prefix: given.prefix === "" ? undefined : given.prefix,
     after: given.after ?? {},
     from_now: given.fromNow ?? false,
     shards: given.shards,
@@ -82,7 +90,7 @@ export async function startFeed(client: Client, given: FeedOptions) {
     allow_gaps: given.allowGaps ?? false,
   };
   type Started = { feed: number; shards: number[]; unmarked: number[] };
-  const started = session.now<Started>("feed", { options, ...pinsOf(given) });
+  const started = session.now<Started>("feed", { options, ...pins });
   const [feed, { shards, unmarked }] = [session.tie(started.feed), started];
   await Promise.all(unmarked.map((shard) => session.run("fetch_page", { feed, shard }, given)));
   return pages(session, feed, shards, new Set(unmarked), given);

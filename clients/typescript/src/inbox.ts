@@ -4,6 +4,7 @@ import type { Client } from "./client.js";
 import { Committee } from "./committee.js";
 import { call } from "./core.js";
 import { Invalid } from "./errors.js";
+import { checkFields } from "./input.js";
 import { Decision, type DecisionItem, type ProposalItem, Rotation } from "./items.js";
 import { type StreamOptions, pinsOf } from "./streams.js";
 import { persistently, waitOut } from "./waiting.js";
@@ -32,6 +33,7 @@ export async function* followInbox(
   options: StreamOptions,
 ): AsyncGenerator<InboxBatch, never> {
   if (!keys.length || keys.length > MAX_KEYS) throw new Invalid(`give from 1 to ${MAX_KEYS} keys`);
+  checkFields("an inbox's options", options, "pinned", "signal", "onOutage");
   for (const key of keys) call("check_key", { key });
   const { session } = client;
   const inbox = session.tie(session.now("inbox", pinsOf(options)));

@@ -16,7 +16,7 @@ export class Nodes {
   constructor(cluster: Cluster, gateway: string | undefined) {
     this.#alwaysTls = Boolean(cluster.ca) || Boolean(cluster.tls);
     const origins = cluster.nodes.map(({ id, address }) => [id, this.#originOf(address)] as const);
-    this.#origins = new Map(gateway ? [[0, secureOrigin(gateway)]] : origins);
+    this.#origins = new Map(gateway === undefined ? origins : [[0, secureOrigin(gateway)]]);
     this.current = this.#any();
   }
 

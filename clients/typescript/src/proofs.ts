@@ -4,6 +4,7 @@ import { fromHex, textOf } from "./bytes.js";
 import { type Cluster, trustOf } from "./cluster.js";
 import { call } from "./core.js";
 import { Held, Invalid } from "./errors.js";
+import { checkFields, encode } from "./input.js";
 import type * as wire from "./wire.js";
 
 /** A proof with what shows its receipt to be a node's, if that node is not a founder. */
@@ -25,9 +26,12 @@ export function portable<Proof extends object>(it: WithRoster<Proof>): Portable<
 export type Pin = { genesis: wire.Hash } | { trusted: wire.Epoch } | "any";
 
 export function fieldsOf(pin: Pin): object {
-  const { genesis, trusted } = Object(pin) as { genesis?: unknown; trusted?: unknown };
+  if (pin === "any") return {};
+  const fields = Object(pin) as { genesis?: unknown; trusted?: unknown };
+  const { genesis, trusted } = fields;
   // An unset variable of the environment must not turn the check off.
-  if (pin !== "any" && !genesis && !trusted) throw new Invalid("give a genesis or a trusted epoch");
+  if (!genesis && !trusted) throw new Invalid("give a genesis or a trusted epoch");
+  checkFields("a pin", fields, "genesis", "trusted");
   return { genesis, trusted };
 }
 
@@ -100,16 +104,22 @@ export function verifyCertificate(
   pin: Pin,
 ): VerifiedCertificate {
   const texts = { certificate: asText(certificate), chain: asText(chain) };
-  const { clearance } = verifySaved(texts, cluster, pin);
-  const proof = JSON.parse(texts.certificate) as wire.Certificate;
-  return new VerifiedCertificate(proof).unlessHeld(clearance);
+  const { clearance, certificate: verified } = verifySaved(texts, cluster, pin);
+  return new VerifiedCertificate(verified).unlessHeld(clearance);
 }
 
 /** The trimming also takes off a byte order mark. */
 const asText = (saved: unknown) =>
-  typeof saved === "string" ? saved.trim() : JSON.stringify(saved);
+  typeof saved === "string" ? saved.trim() : encode(saved ?? null);
+
+/** As the core read it. A second reading of the text could find what nobody signed. */
+interface Verified {
+  head: wire.Epoch;
+  certificate: Portable<wire.Certificate>;
+  clearance: wire.Clearance | null;
+}
 
 function verifySaved(texts: object, cluster: Cluster, pin: Pin) {
   const fields = { ...texts, trust: trustOf(cluster), ...fieldsOf(pin) };
-  return call<{ head: wire.Epoch; clearance: wire.Clearance | null }>("verify_saved", fields);
+  return call<Verified>("verify_saved", fields);
 }

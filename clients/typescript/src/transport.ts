@@ -92,6 +92,7 @@ export class Transport {
     let toReport: Failure | undefined;
     // A slow shard answers slowly, so an attempt that ran out of time gives the next one more.
     let patienceMs = Math.max(PATIENCE_MS, 2 * this.#lastTookMs);
+    if (this.#connector.maySendTwice) sending.onDoubt?.();
     for (;;) {
       const [node, began] = [this.#nodes.current, performance.now()];
       try {

@@ -2,6 +2,7 @@
 
 import type { Handle, Session } from "./core.js";
 import { type ErrorBody, Failure, Invalid, Unknown, failureOf, messageOf } from "./errors.js";
+import { encode } from "./input.js";
 import type { Abortable } from "./waiting.js";
 import type * as wire from "./wire.js";
 
@@ -52,7 +53,7 @@ function* batches(requests: Iterable<wire.Write>): Generator<wire.Write[]> {
   let [batch, size] = [[] as wire.Write[], 0];
   for (const request of requests) {
     batch.push(request);
-    size += JSON.stringify(request).length;
+    size += encode(request).length;
     if (batch.length === BATCH_REQUESTS || size >= BATCH_BYTES) {
       yield batch;
       [batch, size] = [[], 0];

@@ -5,6 +5,7 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { join } from "node:path";
 import { after } from "node:test";
+import { build } from "esbuild";
 import { chromium } from "playwright-core";
 import { freePorts } from "./cluster.js";
 
@@ -87,4 +88,19 @@ export async function phone(t, origin, token) {
 
   const signatures = async () => (await authenticator("getCredentials")).credentials[0].signCount;
   return { page, authenticator, control, tap, press, see, look, signIn, enrol, signatures };
+}
+
+/** A tab at `origin`, whose `quorate` is the library as a bundler makes it for browsers. */
+export async function tabWithLibrary(t, origin) {
+  const page = await browser.newPage();
+  t.after(() => page.close());
+  const entryPoints = [join(import.meta.dirname, "../dist/index.js")];
+  const { outputFiles } = await build({ entryPoints, bundle: true, format: "esm", write: false });
+  await page.goto(`${origin}/settings.json`);
+  await page.route("**/library.js", (route) =>
+    route.fulfill({ body: outputFiles[0].text, contentType: "text/javascript" }),
+  );
+  await page.evaluate(async () => void (globalThis.quorate = await import("/library.js")));
+  await page.unrouteAll();
+  return page;
 }

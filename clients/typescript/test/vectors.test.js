@@ -25,7 +25,11 @@ function judged(isValid, check, what) {
   else assert.throws(check, Invalid, what);
 }
 
-const clusterOf = ({ nodes, ...rest }) => ({ ...rest, nodes: nodes.map((key) => ({ key })) });
+const clusterOf = ({ nodes, ...rest }) => ({
+  version: 1,
+  ...rest,
+  nodes: nodes.map((key, id) => ({ id, key, address: "localhost:1" })),
+});
 
 const PKCS8_HEADS = {
   ed25519: "302e020100300506032b657004220420",

@@ -17,9 +17,13 @@ impl Serialize for Payload {
 impl<'de> Deserialize<'de> for Payload {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         if from.is_human_readable() {
+            let digits = String::deserialize(from)?;
+            // `const_hex` would take it off, and another reader of the same text may not.
+            if digits.starts_with("0x") || digits.starts_with("0X") {
+                return Err(D::Error::custom("a payload is hex, with no `0x` before it"));
+            }
             // `hex` branches on each digit, which was most of the cost of a large payload.
-            let bytes = const_hex::decode(String::deserialize(from)?);
-            bytes
+            const_hex::decode(digits)
                 .map(|bytes| Self(bytes.into()))
                 .map_err(|why| D::Error::custom(format!("a payload is hex: {why}")))
         } else {

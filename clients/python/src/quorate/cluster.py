@@ -17,6 +17,9 @@ from .encoding import Address, Hash, PublicKey
 from .errors import Invalid
 from .verify import Trust
 
+_Text = Annotated[str, Meta(min_length=1)]
+"""An empty path, as a template leaves for a variable that is not set, must not mean none."""
+
 
 class Node(Struct, frozen=True, forbid_unknown_fields=True):
     id: int
@@ -29,10 +32,10 @@ class Cluster(Struct, forbid_unknown_fields=True):
     network: Hash
     fleet_genesis: Hash
     nodes: Annotated[tuple[Node, ...], Meta(min_length=1)]
-    ca_file: str | None = None
+    ca_file: _Text | None = None
     tls: bool = False
-    token: str | None = None
-    token_file: str | None = None
+    token: _Text | None = None
+    token_file: _Text | None = None
     retired_keys: tuple[PublicKey, ...] = ()
     distrusted_keys: tuple[PublicKey, ...] = ()
     restore: Hash | None = None

@@ -5,6 +5,7 @@
 
 from __future__ import annotations
 
+import math
 import queue
 import threading
 import time
@@ -35,7 +36,17 @@ class _Ask(Struct):
     body: str | None
 
 
+def _check_finite(name: str, value: object) -> None:
+    """JSON would have `null` in its place, which means that it was not given."""
+    if isinstance(value, float) and not math.isfinite(value):
+        raise Invalid(f"`{name}` cannot be {value}")
+    if isinstance(value, dict):
+        for field, each in value.items():
+            _check_finite(field, each)
+
+
 def _encode(arguments: object) -> bytes:
+    _check_finite("the value", arguments)
     try:
         return json.encode(arguments)
     except UnicodeError as error:

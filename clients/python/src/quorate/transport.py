@@ -76,6 +76,8 @@ def attempts(deadline: float) -> Iterator[float]:
 
 class Transport:
     def __init__(self, cluster: Cluster, timeout: float, via: int | None) -> None:
+        if not timeout >= 0:
+            raise Invalid("`timeout` must be a number of seconds")
         self._timeout = timeout
         self._nodes = Nodes(cluster, via)
         self._follow_at = 0.0

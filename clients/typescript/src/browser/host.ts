@@ -6,6 +6,8 @@ export const compiled = await WebAssembly.compileStreaming(
 
 export function connector(): Connector {
   return {
+    // A browser repeats even a POST if a connection that it had kept open is reset.
+    maySendTwice: true,
     async send({ origin, path, ...rest }) {
       const answer = await fetch(origin + path, { ...rest, redirect: "error", cache: "no-store" });
       return { status: answer.status, body: chunksOf(answer) };

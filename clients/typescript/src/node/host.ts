@@ -20,6 +20,7 @@ export function connector(ca: string | undefined): Connector {
     },
   });
   return {
+    maySendTwice: false,
     async send(request) {
       const { statusCode, body } = await agent.request(request);
       return { status: statusCode, body };

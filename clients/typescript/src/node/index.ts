@@ -3,7 +3,8 @@
 import { createPrivateKey } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import { dirname, resolve } from "node:path";
-import { type Cluster, parseCluster } from "../cluster.js";
+import { type Cluster, checkCluster, parseCluster } from "../cluster.js";
+import { call } from "../core.js";
 import { Invalid, messageOf } from "../errors.js";
 import { PrivateKey } from "../keys.js";
 import type { Geneses } from "../streams.js";
@@ -21,20 +22,13 @@ export async function loadCluster(path: string): Promise<Cluster> {
     cluster.token = lines.find((it) => /[a-z\d]/i.test(it) && !/^(#|;|\/\/)/.test(it));
     if (!cluster.token) throw new Invalid(`${token_file} holds no token`);
   }
-  return cluster;
+  return checkCluster(cluster);
 }
 
 /** Reads `{"NAME": "GENESIS"}`, as `quorate committee pin --json` prints it. */
 export async function loadPins(path: string): Promise<Geneses> {
   try {
-    const pins = Object(JSON.parse((await readFile(path, "utf8")).trim())) as object;
-    if (Array.isArray(pins) || Object.keys(pins).length === 0)
-      throw new Error("it names no committee");
-    for (const [name, genesis] of Object.entries(pins)) {
-      if (typeof genesis === "string" && /^[\da-f]{64}$/i.test(genesis)) continue;
-      throw new Error(`it has no genesis hash for ${name}`);
-    }
-    return pins as Geneses;
+    return call<Geneses>("read_pins", { text: (await readFile(path, "utf8")).trim() });
   } catch (cause) {
     throw new Invalid(`cannot read pins from ${path}: ${messageOf(cause)}`);
   }

@@ -67,7 +67,12 @@ export function trouble(error: unknown): HTMLElement {
   }
   if (error instanceof Unknown) {
     const doubt = error.request && " What you signed may have counted. It is safe to try again.";
-    return notice("warn", "The service has not answered.", doubt, small(error.message));
+    // In a browser, each refusal that can clear comes like this.
+    const isUnsettled = error.request && error.code === "unsettled";
+    const what = isUnsettled
+      ? "The service refuses this for now."
+      : "The service has not answered.";
+    return notice("warn", what, doubt, small(error.message));
   }
   // A wallet's errors are plain objects.
   return notice("bad", sentence(messageOf((Object(error) as Partial<Error>).message ?? error)));

@@ -32,7 +32,7 @@ export function savedSigner(): Signer | undefined {
 
 async function* seatedPasskeys(visit: Visit): AsyncGenerator<string> {
   const told = new Set<string>();
-  for await (const { epochs } of visit.client.committees(visit)) {
+  for await (const { epochs } of visit.client.committees({ signal: visit.signal })) {
     for (const { members, safeguards } of epochs.map((it) => it.config)) {
       for (const { key } of [...members, ...(safeguards?.recovery?.guardians ?? [])]) {
         if (key.startsWith("passkey:") && !told.has(key)) yield key;

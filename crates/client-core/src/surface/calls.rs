@@ -45,6 +45,7 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
             super::pages::Period::of(page, now_ms, since_ms),
         "failed"(attempt: super::attempts::Attempt) => attempt.verdict(),
         "check_position"(position: super::positions::Saved) => position.open().map(|_| true)?,
+        "read_pins"(text: String) => super::pins::read(&text)?,
         "check_reference"(reference: Reference) => reference,
 
         // What is signed.

@@ -80,6 +80,10 @@ impl Feed {
             !committees.covers_none() && committee.is_none_or(|it| committees.covers(&it)),
             "`pinned` has no committee of this feed, so it would give nothing"
         );
+        if let Some(shard) = given.shards.iter().flatten().find(|it| **it >= given.shard_count) {
+            return Err(invalid(format!("{shard} is no shard of this network")));
+        }
+        require!(given.shards != Some(Vec::new()), "`shards` is empty, so it would give nothing");
         let mut places = BTreeMap::new();
         for (shard, text) in given.after {
             require!(

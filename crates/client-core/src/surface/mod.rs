@@ -23,6 +23,7 @@ mod items;
 mod lists;
 mod newer;
 mod pages;
+mod pins;
 mod positions;
 mod review;
 mod saved;

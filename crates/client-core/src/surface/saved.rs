@@ -5,9 +5,10 @@ use super::{VERIFIER, parse, without_place};
 use crate::error::invalid;
 use crate::{Error, VerifiedCertificate};
 use quorate_crypto::Hash;
+use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, Chain, Trust};
 use quorate_protocol::{Clearance, Epoch};
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value, json};
 
 /// A proof's fields, some of which are not signed.
@@ -27,7 +28,8 @@ fn typed<T: DeserializeOwned>(value: Value) -> Result<T, Error> {
     T::deserialize(value).map_err(|why| invalid(without_place(&why)))
 }
 
-/// Gives the chain's last epoch as `head`, and the `clearance` that an approval has there.
+/// Gives the chain's last epoch as `head`, the `certificate` as it was verified, and the `clearance`
+/// that an approval has there. A host must not read the text again, since it may read it otherwise.
 pub(super) fn verify(
     chain: &str,
     certificate: Option<&str>,
@@ -43,7 +45,8 @@ pub(super) fn verify(
     let Some(certificate) = certificate else { return Ok(json!({"head": head})) };
 
     let mut fields = Fields::of(certificate)?;
-    let trust = extended(trust, fields.take("roster")?)?;
+    let roster: Option<RosterHistory> = fields.take("roster")?;
+    let trust = extended(trust, roster.clone())?;
     let held_as: Option<Clearance> = fields.take("clearance")?;
     let certificate: Certificate = typed(fields.0.into())?;
     let age = head.number().checked_sub(certificate.epoch.number());
@@ -51,5 +54,17 @@ pub(super) fn verify(
     let checked =
         VerifiedCertificate::check_all(vec![(certificate, activated)], &trust, &VERIFIER)?;
     let clearance = checked[0].clearance(head).map(|it| it.max(held_as.unwrap_or(it)));
-    Ok(json!({"head": head, "clearance": clearance}))
+    let certificate = Portable { certificate: &checked[0], roster, clearance: held_as };
+    Ok(json!({"head": head, "certificate": certificate, "clearance": clearance}))
+}
+
+/// A certificate with the unsigned fields that it was saved with.
+#[derive(Serialize)]
+struct Portable<'a> {
+    #[serde(flatten)]
+    certificate: &'a VerifiedCertificate,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    roster: Option<RosterHistory>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    clearance: Option<Clearance>,
 }

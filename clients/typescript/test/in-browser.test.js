@@ -1,0 +1,67 @@
+// The library in Chromium, whose HTTP and passkeys have rules of their own.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { buffer } from "node:stream/consumers";
+import { test } from "node:test";
+import { successor } from "quorate";
+import { servePage, tabWithLibrary } from "./browser.js";
+import { alice, bob, foundOn, startCluster } from "./cluster.js";
+
+const fleet = await startCluster();
+const { client, cluster } = fleet;
+
+/** Gives the tab a `client`, the `committee` and the key of `alice`. */
+async function connect(tab, { name, genesis }, timeoutMs) {
+  const given = { cluster, name, genesis, timeoutMs, key: [...(await alice.toPkcs8())] };
+  await tab.evaluate(async ({ cluster, name, genesis, timeoutMs, key }) => {
+    const { quorate, location } = globalThis;
+    const client = new quorate.Client(cluster, { gateway: location.origin, timeoutMs: 60_000 });
+    const committee = await client.committee(name, { genesis });
+    const alice = await quorate.PrivateKey.fromPkcs8(new Uint8Array(key));
+    await client.network();
+    client.session.transport.timeoutMs = timeoutMs;
+    Object.assign(globalThis, { client, committee, alice });
+  }, given);
+}
+
+test("a refusal of the browser's own second copy does not pass for the end of the first", async (t) => {
+  const committee = await foundOn(client);
+  const [site, node] = [
+    await servePage(t, fleet, [committee]),
+    `http://${cluster.nodes[0].address}`,
+  ];
+  const freeze = async (frozen) =>
+    committee.enact(successor(await committee.refresh(), { frozen }), [alice, bob]);
+  let deliver;
+  const gateway = createServer(async (request, answer) => {
+    const { url, method } = request;
+    const body = method === "POST" ? await buffer(request) : undefined;
+    const headers = { "content-type": "application/json" };
+    const send = () =>
+      fetch((url.startsWith("/v1/") ? node : site) + url, { method, body, headers });
+    if (body && !deliver) {
+      deliver = send;
+      return request.socket.resetAndDestroy();
+    }
+    const given = await send();
+    answer.writeHead(given.status, { "content-type": given.headers.get("content-type") });
+    answer.end(Buffer.from(await given.arrayBuffer()));
+  });
+  await once(gateway.listen(0, "127.0.0.1"), "listening");
+  t.after(() => gateway.close().closeAllConnections());
+  const tab = await tabWithLibrary(t, `http://localhost:${gateway.address().port}`);
+  await connect(tab, committee, 10_000);
+
+  await freeze(true);
+  const told = await tab.evaluate(() => {
+    const { committee, alice } = globalThis;
+    const opening = committee.open({ payload: "pay", reference: "w-1" }, alice);
+    return opening.catch(({ error, code, message }) => `${error} ${code}: ${message}`);
+  });
+  await freeze(false);
+  await deliver();
+  assert.equal((await committee.find("w-1")).text, "pay");
+  assert.match(told, /^unknown unsettled: .*frozen/);
+});
