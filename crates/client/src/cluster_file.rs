@@ -206,6 +206,9 @@ impl ClusterFile {
                     quorate_keys::tokens(&text).next().ok_or(ConfigError::NoToken(path))?.into(),
                 ))
             }
+            (Some(token), None) if token.trim().is_empty() => {
+                Err(ConfigError::NoToken("the cluster file's `token`".into()))
+            }
             (token, None) => Ok(token
                 .as_ref()
                 .map(|it| it.trim().lines().next().unwrap_or_default().trim().into())),

@@ -15,6 +15,7 @@ A line `distrusted_keys` at the end of `cluster.toml` was dropped, and a stolen 
 | TypeScript | A misspelt option. `feed({ bookmarks })` paid everything again, and a cluster with `distrustedKeys` distrusted nobody |
 | TypeScript | An empty `gateway` or `key`, and the first of two pins with one name. Half of a surrogate pair in a payload was signed as U+FFFD |
 | TypeScript and Python | `ca_file = ""` and `token_file = ""`. A feed's `shards` that was empty, or named a shard that is not there |
+| The command line | `token = ""`, which the table of odd inputs found |
 | Python | `NaN` in `Config.changed`, since msgspec writes it as `null` too |
 
 **Fix.** One encoder, in `input.ts`, writes all that goes to the core, and refuses what JSON would change. Calls with options of their own refuse unknown ones. A cluster object is checked as a file is, whoever made it. The core reads the file of pins, and checks a feed's shards for both languages.
