@@ -1,6 +1,6 @@
 # C26: a voter that a rollback forgot wins a later election
 
-**Found by** the simulator, in seed 310098162 at `db03f51b`. The case of that seed is mended, and a narrower one is open.
+**Found by** the simulator, in seed 310098162 at `db03f51b`. Release 0.8.0 mended the case of that seed. [E1](e1-a-replaced-leader-wakes.md) closed the rest, and replaced the fix below.
 
 **How it showed.** A shard began a second new generation, though most of it had run throughout. That was the mild sign of a loss.
 
@@ -24,6 +24,8 @@ A first version only cut the leader off, and lost nothing in 20 schedules. The s
 The reviewer ran 60 more schedules, with restarts and with a leader that dies. Ten lost the decision without the fix, and none with it.
 
 ## What is open
+
+This is as of 0.8.0.
 
 - **A newcomer that already leads needs no vote.** If it is paused across the rollback, it wakes with the later term, and the others set their logs aside. The reviewer found this, and lost the decision in 12 schedules of 12, with the fix or without.
   `terms::nor_does_a_leader_from_such_a_move_that_was_paused` is expected to fail. The test beside it shows that restarting that node avoids the loss.

@@ -8,6 +8,8 @@
 //!
 //! Each entry has a [`Rule`], which says how the last replica counts. That stands for a joint membership.
 //!
+//! Lives are left out unless [`Protocol::lives`] says otherwise, so that the rest is safe without them.
+//!
 //! A backup is not a step. Each campaign notes every claim that a disk has ever made about its
 //! entries, which covers a recovery from disks of any moments.
 //!
@@ -17,8 +19,10 @@
 //! `SIZE=replicas,campaigns,restarts,entries cargo test --release -p quorate-consensus --test model
 //! safe -- --nocapture` checks a larger size.
 
+mod lives;
 mod stability;
 
+use lives::Lives;
 use stateright::{Checker, Model, Property};
 
 #[global_allocator]
@@ -38,6 +42,8 @@ enum Guard {
     SureOnlyWithFirstEntry,
     VotingGivesUpSureness,
     MinorityOfDisks,
+    VotesWithinItsLife,
+    FollowsWithinItsLife,
     // Those from here on are of stability.
     WinnerDropsTail,
     IntactQuorumKeepsTail,
@@ -76,6 +82,7 @@ struct Protocol {
     first_rule: Option<Rule>,
     /// If not, a commit is stable and no tail is dropped. That takes a tenth of the states.
     has_claims: bool,
+    lives: Lives,
     without: Vec<Guard>,
 }
 
@@ -159,6 +166,10 @@ struct Campaign {
     rides: [u8; 8],
     /// How much of its log a recovery from some old disks would keep.
     restorable: u8,
+    /// Its life ended before the first step.
+    is_dead: bool,
+    /// It is dead, and yet has been answered by a sure follower, which would confirm its reads.
+    is_echoed: bool,
     peers: [Peer; MAX_REPLICAS],
 }
 
@@ -255,7 +266,8 @@ impl State {
 
     /// Whether `holds` is true of each winner and each that came no earlier.
     fn winners_agree(&self, holds: impl Fn(&Campaign, &Campaign) -> bool) -> bool {
-        let winners = || self.campaigns.iter().enumerate().filter(|(_, it)| it.has_won);
+        let winners =
+            || self.campaigns.iter().enumerate().filter(|(_, it)| it.has_won && !it.is_dead);
         winners().all(|(a, earlier)| {
             let later = winners().filter(|&(b, later)| a != b && later.term >= earlier.term);
             later.map(|(_, later)| later).all(|later| holds(earlier, later))
@@ -263,7 +275,7 @@ impl State {
     }
 
     fn is_safe(&self) -> bool {
-        self.keeps_what_is_stable() && self.keeps_what_is_restorable()
+        self.keeps_what_is_stable() && self.keeps_what_is_restorable() && self.heeds_no_dead_life()
     }
 
     fn keeps_what_is_stable(&self) -> bool {
@@ -316,7 +328,7 @@ impl Protocol {
                 if it.has_won || it.is_over {
                     peer.vouches_for = 0;
                 }
-                if replica.sure || (it.is_over && peer.marker > it.commit) {
+                if (replica.sure && !it.is_dead) || (it.is_over && peer.marker > it.commit) {
                     peer.marker = 0;
                 }
             }
@@ -331,8 +343,8 @@ impl Protocol {
     }
 
     fn stand(&self, state: &mut State, candidate: usize, term: u8, unanimous: bool) -> Option<()> {
-        let log = state.campaigns[0].log;
-        let outsider = Replica { term: 1, log, sure: true, ..Replica::default() };
+        let log = state.campaigns.iter().find(|it| it.is_dead).unwrap_or(&state.campaigns[0]).log;
+        let outsider = Replica { term: log.end().0, log, sure: true, ..Replica::default() };
         let replica = *state.replicas.get(candidate).unwrap_or(&outsider);
         require(term > replica.term && (unanimous || replica.sure))?;
         let mut peers = [Peer { is_elector: unanimous, ..Peer::default() }; MAX_REPLICAS];
@@ -375,7 +387,9 @@ impl Protocol {
             (it.candidate, it.term) == (candidate, replica.term) && it.peers[voter].has_voted
         });
         let may_repeat = term == replica.term && chose_it_before && !self.has(Guard::OneVoteATerm);
-        let may_vote = if unanimous { peers[voter].is_elector } else { replica.sure };
+        let is_foreign = self.is_foreign(state, voter, state.campaigns[campaign].log);
+        let is_sure = replica.sure && !(is_foreign && self.has(Guard::VotesWithinItsLife));
+        let may_vote = if unanimous { peers[voter].is_elector } else { is_sure };
         require(voter != candidate && may_vote && offer >= replica.log.end())?;
         require(term > replica.term || may_repeat)?;
         let mut it = state.campaigns[campaign];
@@ -459,6 +473,8 @@ impl Protocol {
         let has_enough =
             has_all || (!unanimous && self.is_majority(log.rule(), &peers, |peer| peer.has_voted));
         require(has_enough && !has_won && !is_over)?;
+        // It yields to its voters' life, which is the later by the host's record.
+        require(!(unanimous && state.is_of_dead_life(log)))?;
         for id in (0..self.replicas).filter(|&id| peers[id].is_elector) {
             if id == candidate || !self.has(Guard::SureOnlyWithFirstEntry) {
                 state.make_sure(id);
@@ -493,7 +509,7 @@ impl Protocol {
         }
         require(it.has_won && !it.is_over && it.log.len() < self.entries)?;
         for (peer, replica) in it.peers.iter_mut().zip(&state.replicas[..self.replicas]) {
-            if !replica.sure && peer.marker == 0 {
+            if (!replica.sure || it.is_dead) && peer.marker == 0 {
                 peer.marker = it.log.len() + 1;
             }
         }
@@ -537,6 +553,15 @@ impl Protocol {
         )?;
         state.enter_term(follower, it.term);
         state.end_campaigns_of(follower);
+        if self.is_foreign(state, follower, it.log) && self.has(Guard::FollowsWithinItsLife) {
+            let (replica, peer) = (&mut state.replicas[follower], it.peers[follower]);
+            let may_join = peer.is_elector || (1..=it.commit).contains(&peer.marker);
+            // One that is being filled has come only as far as the leader's earlier lives.
+            if !may_join && !it.log.starts_with(replica.log) {
+                return Some(());
+            }
+            replica.sure = false;
+        }
         let replica = &mut state.replicas[follower];
         if !replica.log.starts_with(it.log.prefix(len)) {
             replica.recorded = it.log.reach(replica.log.prefix(replica.recorded).end()).min(len);
@@ -555,6 +580,7 @@ impl Protocol {
         }
         self.accept(state, campaign, follower, len);
         let (it, is_sure) = (&mut state.campaigns[campaign], state.replicas[follower].sure);
+        it.is_echoed |= it.is_dead && is_sure;
         if !it.is_over {
             if is_sure && len >= it.first {
                 it.peers[follower].acknowledged = peer.acknowledged.max(len);
@@ -613,8 +639,8 @@ impl Model for Protocol {
         (replica.accepted[1], replica.recorded) = (1, u8::from(log.rule() != Rule::Full));
         let mut first = Campaign { term: 1, log, has_won: true, ..Campaign::default() };
         (first.first, first.commit, first.stable, first.restorable) = (1, 1, 1, 1);
-        let state =
-            State { replicas: [replica; MAX_REPLICAS], campaigns: vec![first], restarts: 0 };
+        let campaigns = [first].into_iter().chain(self.lives.dead_leader()).collect();
+        let state = State { replicas: [replica; MAX_REPLICAS], campaigns, restarts: 0 };
         // With nobody intact, a recovery takes fewer restarts to reach.
         let mut shaken = state.clone();
         shaken.replicas.iter_mut().for_each(|it| it.intact = !self.has_claims);
@@ -627,7 +653,7 @@ impl Model for Protocol {
         let of_claims = &[false, true][..1 + usize::from(self.has_claims)];
         let terms =
             (2..=self.campaigns as u8 + 1).filter(|_| state.campaigns.len() <= self.campaigns);
-        for term in terms {
+        for term in terms.filter(|term| !self.lives.is_dead_term(*term)) {
             let stand = |candidate, unanimous| Step::Stand { candidate, term, unanimous };
             steps.extend(ids.clone().flat_map(|id| [stand(id, false), stand(id, true)]));
             steps.extend(self.has_outsider.then(|| stand(OUTSIDER, false)));
@@ -696,6 +722,7 @@ const SMALL: Protocol = Protocol {
     has_outsider: true,
     first_rule: None,
     has_claims: false,
+    lives: Lives::Ignored,
     without: Vec::new(),
 };
 

@@ -12,6 +12,7 @@ use crate::shard::{Group, Shards};
 use crate::stop::unless_damaged;
 use quorate_consensus::Entry;
 use quorate_consensus::message::{Body, Content};
+use quorate_protocol::NodeId;
 
 pub(super) fn tell_what_has_expired(host: &mut Host, shards: &Shards) {
     for shard in shards.values().filter(|it| it.serves() && it.state().forgotten_before() > 0) {
@@ -54,6 +55,7 @@ impl Core {
 
     pub(super) fn drop_expired(
         &mut self,
+        from: NodeId,
         group: Group,
         stamps_before: u64,
         entries_before: u64,
@@ -61,6 +63,11 @@ impl Core {
         let Some(local) = self.shards.get(&group.shard).filter(|it| it.group() == group) else {
             return Ok(());
         };
+        // A leader from an earlier life of the log speaks of other entries. It is no voter of this one.
+        // A follower without room hears no leader, so it cannot ask for more than that.
+        if !local.raft().membership().is_some_and(|it| it.is_voter(from)) {
+            return Ok(());
+        }
         // A trim keeps the entries after the last checkpoint, and with them whole segments.
         let has_all_expired = (2..entries_before).contains(&(local.raft().last_index() + 1));
         if has_all_expired && self.host.disk.headroom.is_reached() {
