@@ -77,4 +77,6 @@ enum Command {
         piece: Vec<state::Witnessed>,
     },
     ProveByDescent(#[serde(with = "V2")] Arc<Link>, Vec<quorate_protocol::Birth>),
+    /// Since version 7.
+    Abandon(Vec<state::Slot>),
 }
