@@ -181,6 +181,9 @@ pub fn next_config(
     );
     base.revoked.extend(&live.revoked);
     let config = changes.apply(&base).map_err(invalid)?;
+    // Another order of the names would make a freeze wait out the time lock, as any other change does.
+    let alike = Config { frozen: config.frozen, ..live.clone() };
+    let config = if crate::plan::is_unchanged(&alike, &config) { alike } else { config };
     // A committee that already has a shorter one must still be able to freeze.
     require!(
         config.max_life_ms >= SHORTEST_LIFE_MS || config.max_life_ms == live.max_life_ms,

@@ -42,7 +42,7 @@ impl Pins {
     }
 
     /// A name comes once for each of its files.
-    fn noted(&self, network: Hash) -> impl Iterator<Item = Name> {
+    pub(super) fn noted(&self, network: Hash) -> impl Iterator<Item = Name> {
         let files = fs::read_dir(self.folder.join(network.to_string())).into_iter().flatten();
         files.filter_map(|it| it.ok()?.path().file_stem()?.to_str()?.parse().ok())
     }
@@ -58,7 +58,8 @@ impl Pins {
         note(&draft, epoch.genesis())
     }
 
-    pub(super) fn is_drafted(&self, epoch: &Epoch) -> bool {
+    /// Whether this founding is the last that was drafted here under its name.
+    pub fn is_drafted(&self, epoch: &Epoch) -> bool {
         let [_, draft] = self.note_paths(epoch.network(), epoch.committee());
         holds(&draft, epoch.genesis())
     }

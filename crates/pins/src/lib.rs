@@ -81,14 +81,33 @@ impl Pins {
         Ok(self.demanded.is_some() || pin.is_some())
     }
 
-    /// Pins the genesis that `epoch` names, without vouching for the epoch.
-    pub fn pin_genesis(&self, epoch: &Epoch, is_founder: bool) -> Result<()> {
-        self.save(epoch, None, is_founder)
+    /// Pins the genesis that `epoch` names, without vouching for the epoch. It fails if another is pinned.
+    pub fn pin_genesis(&self, epoch: &Epoch) -> Result<()> {
+        self.save(epoch, None, false)
     }
 
-    /// Pins an epoch that the caller has verified.
+    /// Pins and chooses a founding that the user has reviewed. Nothing else replaces a pin, and this does so
+    /// only if no epoch was verified under it, since a founder may be handed a second draft.
+    pub fn choose_founding(&self, epoch: &Epoch) -> Result<()> {
+        self.save(epoch, None, true)
+    }
+
+    /// Pins an epoch that the caller has verified. It fails if another genesis is pinned.
     pub fn pin_verified(&self, epoch: &Arc<Epoch>) -> Result<()> {
         self.save(epoch, Some(epoch.clone()), false)
+    }
+
+    /// One of `epochs` whose genesis was verified here under another name, and that name. It reads every pin.
+    pub fn misnamed<'a>(&self, epochs: &[&'a Epoch]) -> Option<(&'a Epoch, Name)> {
+        let claims = BTreeMap::from_iter(epochs.iter().map(|it| (it.genesis(), *it)));
+        let names = |network| {
+            BTreeSet::from_iter(self.noted(network)).into_iter().map(move |it| (network, it))
+        };
+        let networks = BTreeSet::from_iter(epochs.iter().map(|it| it.network()));
+        networks.into_iter().flat_map(names).find_map(|(network, name)| {
+            let known = self.get(network, name).ok()??.verified?;
+            claims.get(&known.genesis()).filter(|it| it.committee() != name).map(|it| (*it, name))
+        })
     }
 
     /// Pins on another thread.
@@ -111,13 +130,13 @@ impl Pins {
     }
 
     /// Another command may have pinned a later epoch, or a choice, since the caller looked. Those stay.
-    fn save(&self, epoch: &Epoch, verified: Option<Arc<Epoch>>, is_chosen: bool) -> Result<()> {
+    fn save(&self, epoch: &Epoch, verified: Option<Arc<Epoch>>, is_reviewed: bool) -> Result<()> {
         let _lock = self.lock(epoch.committee()).context("cannot lock the pin")?;
-        // A founder's draft vouches for nothing, and another may replace it.
-        let is_kept = |it: &Pin| it.verified.is_some() || it.genesis == epoch.genesis();
+        let is_kept =
+            |it: &Pin| !is_reviewed || it.verified.is_some() || it.genesis == epoch.genesis();
         let old = self.get(epoch.network(), epoch.committee())?.filter(is_kept);
         self.check(epoch, old.as_ref())?;
-        let is_chosen = is_chosen || self.is_drafted(epoch) || self.demanded.is_some();
+        let is_chosen = is_reviewed || self.is_drafted(epoch) || self.demanded.is_some();
         if is_chosen {
             self.note_choice(epoch)?;
         }
@@ -343,7 +362,7 @@ mod tests {
         let pins = |demanded| Pins { folder: home.path().join("pins"), demanded };
         pins(Some(late.genesis())).pin_verified(late).unwrap();
         pins(None).pin_verified(early).unwrap();
-        pins(None).pin_genesis(early, false).unwrap();
+        pins(None).pin_genesis(early).unwrap();
         let pin = pins(None).get(late.network(), late.committee()).unwrap().unwrap();
         assert_eq!(pin.verified.as_ref(), Some(late));
         assert!(pins(None).is_chosen(late.network(), late.committee()).unwrap());

@@ -105,6 +105,14 @@ pub fn print(session: &Session, done: &Done) -> Result<()> {
     Err(Partly { code: code(done), summary: summary.into() }.into())
 }
 
+/// One result stands alone, and its failure is the command's.
+pub fn print_any(session: &Session, mut results: Vec<Result<Done>>) -> Result<()> {
+    match results.len() {
+        1 => print(session, &results.remove(0)?),
+        _ => print_all(session, results),
+    }
+}
+
 /// Prints each result, and fails if any did.
 pub fn print_all(session: &Session, results: Vec<Result<Done>>) -> Result<()> {
     let json = |result: &Result<Done>| match result {

@@ -1,13 +1,15 @@
 //! Drafts, signs and submits a [`Plan`], which changes any number of committees with one signature by each person.
 
-use crate::error::{failure, succeeded, unverified, usage};
-use crate::signing::{MINUTE_MS, PinWarning, Signing};
+use crate::error::{succeeded, unverified, usage};
+use crate::signing::{Act, Done, MINUTE_MS, PinWarning, Signable, Signing, qualify};
 use crate::{Session, Task};
 use anyhow::{Context, Result};
 use quorate_client::Error;
 use quorate_client::plan::{Plan, Step, is_unchanged};
 use quorate_client::words::list;
-use quorate_protocol::{Config, Epoch, Failure, Millis, Name, Refusal, Reply, Request, Suspect};
+use quorate_protocol::{
+    Approved, Choice, Config, Epoch, Failure, Millis, Name, Refusal, Request, Suspect,
+};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -19,17 +21,6 @@ pub struct CheckedSteps {
     /// To be shown before they are signed.
     pub warnings: Vec<(Name, PinWarning)>,
     unpinned: Vec<Step>,
-}
-
-/// What became of a step that the service took.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Enacted {
-    /// Its committee exists.
-    Founded,
-    /// Its rotation is approved, and waits for vetoes.
-    Waiting,
-    /// Its epoch has been activated.
-    Executed,
 }
 
 impl Session {
@@ -105,11 +96,12 @@ impl Session {
         self.pin_steps(&checked.unpinned).await
     }
 
-    /// Sends each step that has its signatures. It gives each step's epoch, with its result.
+    /// Sends each step that has its signatures, as an item of any other file is sent. It gives each step's
+    /// epoch, with its result.
     pub async fn submit_plan<'a>(
         &self,
         plan: &'a Plan,
-    ) -> Result<Vec<(&'a Arc<Epoch>, Result<Enacted>)>> {
+    ) -> Result<Vec<(&'a Arc<Epoch>, Result<Done>)>> {
         self.in_cluster_file(plan.steps()[0].next())?;
         self.share_verifier(Default::default);
         let steps = plan.steps().iter().zip(plan.requests());
@@ -117,32 +109,68 @@ impl Session {
         Ok(self.each(Task::Submitting, steps, send).await)
     }
 
-    /// The genesis of a founding is pinned as chosen, so that its approvals may be paid.
+    /// Call it only for steps that the user has reviewed. The genesis of a founding is pinned as chosen, so
+    /// that its approvals may be paid.
     pub async fn pin_steps(&self, steps: &[Step]) -> Result<()> {
         let pin = async |step: &Step| {
             self.in_cluster_file(step.next())?;
-            let (epoch, is_founding) = (step.next().clone(), step.parent().is_none());
-            self.pins.write(move |pins| pins.pin_genesis(&epoch, is_founding)).await
+            let epoch = step.next().clone();
+            match step {
+                Step::Found(_) => self.pins.write(move |pins| pins.choose_founding(&epoch)).await,
+                Step::Rotate { .. } => self.pins.write(move |pins| pins.pin_genesis(&epoch)).await,
+            }
         };
         self.each(Task::Pinning, steps, pin).await.into_iter().collect()
     }
 
-    async fn send_step(&self, step: &Step, request: Result<Request, Vec<Name>>) -> Result<Enacted> {
+    /// Notes that these foundings were drafted here, as `committee found --out` does for one.
+    pub async fn note_drafts(&self, steps: &[Step]) -> Result<()> {
+        let foundings = Vec::from_iter(steps.iter().filter(|it| it.parent().is_none()));
+        let note = async |step: &Step| {
+            let epoch = step.next().clone();
+            self.pins.write(move |pins| pins.note_draft(&epoch)).await
+        };
+        self.each(Task::Pinning, foundings, note).await.into_iter().collect()
+    }
+
+    /// Whether this machine has chosen that very founding, or has drafted it and pinned no other.
+    pub fn has_reviewed(&self, founding: &Epoch) -> Result<bool> {
+        let (network, name) = (founding.network(), founding.committee());
+        Ok(match self.pins.get(network, name)? {
+            Some(pin) if pin.genesis != founding.genesis() => false,
+            _ => self.pins.is_drafted(founding) || self.pins.is_chosen(network, name)?,
+        })
+    }
+
+    async fn send_step(&self, step: &Step, request: Result<Request, Vec<Name>>) -> Result<Done> {
+        self.check_carried(step.next())?;
         let request = request
             .map_err(|it| usage(format!("not sent, since it needs some or all of {}", list(it))))?;
-        let (next, reply) =
-            (step.next().clone(), self.client()?.call(request).await.answer.map_err(failure)?);
-        let Reply::Proposal(view) = reply else {
-            return self
-                .pins
-                .write(move |pins| pins.pin_verified(&next))
-                .await
-                .map(|()| Enacted::Founded);
+        let item = match (step, request) {
+            (Step::Found(epoch), Request::Found(link)) => Signable {
+                signatures: link.signers().to_vec(),
+                ..Signable::new(epoch.clone(), Act::Found)
+            },
+            (Step::Rotate { parent, .. }, Request::Enact(approved)) => {
+                let Approved { proposal, approvals } = (*approved).clone();
+                let act = Act::VoteOnProposal { choice: Choice::Approve, proposal };
+                Signable {
+                    signatures: approvals,
+                    whole: true,
+                    ..Signable::new(parent.clone(), act)
+                }
+            }
+            _ => unreachable!("a step makes a request of its own kind"),
         };
-        if view.is_waiting() {
-            return Ok(Enacted::Waiting);
+        let mut done = qualify(self.submit_one(&item).await, &item)?;
+        if !done.is_waiting() {
+            done.outcome().map_or(Ok(()), succeeded)?;
+        } else if step.next().config().frozen && !item.epoch.config().frozen {
+            done.setback = Some(usage(
+                "it is NOT YET FROZEN, since the plan changes more than that. A freeze alone never waits: \
+                 run `quorate rotation propose NAME --freeze`",
+            ));
         }
-        succeeded(view.outcome)?;
-        self.pin_executed(next.committee()).await.map(|()| Enacted::Executed)
+        Ok(done)
     }
 }

@@ -207,6 +207,11 @@ impl Plan {
         own.into_iter().map(|nth| &self.steps[*nth]).collect()
     }
 
+    /// Whether `key` has signed `step`, which is one of its own.
+    pub fn is_signed_by(&self, step: &Step, key: &PublicKey) -> bool {
+        self.signatures.contains_key(key) && step.signers().any(|it| it.1 == key)
+    }
+
     /// With the step of each of its messages.
     fn batch_of(&self, key: &PublicKey) -> Option<(Batch, Vec<usize>)> {
         let of_step =

@@ -1,12 +1,12 @@
 //! `quorate sign` and `quorate submit`: the two halves of signing by file.
 
 use super::plan;
-use crate::describe::{count, holder, list};
-use crate::exit::{self, Partly, usage};
+use crate::describe::{holder, list};
+use crate::exit::usage;
 use crate::session::Session;
-use crate::signing::review;
+use crate::signing::review_by;
 use crate::{results, terminal};
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use quorate_protocol::Name;
 use quorate_session::signing::{Batch, Contents, PinWarning, Signable, SigningFile};
 use serde_json::json;
@@ -45,12 +45,16 @@ pub async fn sign(session: &Session, args: Sign) -> Result<()> {
     };
     let file = SigningFile::new(session, &args.file, items)?;
 
-    let mut shown = review(file.items());
+    let known = file.known_epochs().iter().map(Option::as_deref);
+    let mut shown = review_by(file.items().iter().zip(known.clone()));
     for &(committee, warning) in file.warnings() {
         shown += &format!("WARNING: {committee} {}.\n", pin_warning(committee, warning));
     }
     if args.review {
-        return session.print(&json!({"items": file.items()}), || shown);
+        return session
+            .print(&json!({"items": file.items(), "known_epochs": Vec::from_iter(known)}), || {
+                shown
+            });
     }
     file.check_keys()?;
 
@@ -58,7 +62,17 @@ pub async fn sign(session: &Session, args: Sign) -> Result<()> {
     session.confirm_signing(file.items())?;
     let items = file.sign()?;
     let begun = items.iter().filter(|item| !item.signatures.is_empty());
-    let lacking = begun.filter_map(|item| item.check_complete(&item.signed_by()).err()).next();
+    let lacking =
+        begun.clone().filter_map(|item| item.check_complete(&item.signed_by()).err()).next();
+    let begun = BTreeSet::from_iter(begun.map(|it| it.epoch.committee()));
+    let untouched = &BTreeSet::from_iter(items.iter().map(|it| it.epoch.committee())) - &begun;
+    let lacking = lacking.or_else(|| {
+        let why = format!(
+            "nobody has signed for {}, so `quorate submit` can send only the rest",
+            list(&untouched)
+        );
+        (!untouched.is_empty()).then(|| usage(why))
+    });
     let signers = |item: &Signable| {
         item.signed_by().iter().map(|key| holder(key, item.epochs())).collect::<Vec<_>>()
     };
@@ -87,17 +101,10 @@ pub async fn submit(session: &Session, args: Submit) -> Result<()> {
         };
         batch.add(held)?;
     }
-    if let unsigned @ 1.. = batch.left_out() {
-        terminal::note(format!("leaving out {} that nobody has signed", count(unsigned, "item")));
+    let stolen = batch.stolen_keys();
+    let results = batch.submit(session).await;
+    if stolen.is_empty() {
+        return results::print_any(session, results);
     }
-    let mut results = batch.submit(session).await;
-    let unstopped = results.iter().flatten().filter(|it| it.has_stopped() == Some(false));
-    let unstopped = Vec::from_iter(unstopped.map(|it| it.item.epoch.committee()));
-    match results.len() {
-        1 => results::print(session, &results.remove(0)?)?,
-        _ => results::print_all(session, results)?,
-    }
-    let summary = format!("the key is NOT YET STOPPED in {}", list(&unstopped));
-    ensure!(unstopped.is_empty(), Partly { code: exit::PARTLY_DONE, summary });
-    Ok(())
+    super::key::conclude_file(session, &stolen, results).await
 }

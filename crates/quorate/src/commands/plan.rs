@@ -2,17 +2,18 @@
 
 use super::offline;
 use crate::describe::{self, count, list};
-use crate::exit::{self, unverified, usage};
+use crate::exit::{self, Stop, unverified, usage};
 use crate::session::Session;
 use crate::terminal::{self, indent, table};
-use crate::{edits, files};
-use anyhow::{Context, Result};
+use crate::{edits, files, results};
+use anyhow::{Context, Result, ensure};
 use quorate_client::plan::{Group, Plan, Review, Step};
 use quorate_client::written::{Layout, List, People, next_config};
+use quorate_crypto::PublicKey;
 use quorate_protocol::{Config, Epoch, Name, Suspect};
 use quorate_session::Task;
-use quorate_session::plans::Enacted;
-use quorate_session::signing::Signing;
+use quorate_session::plans::CheckedSteps;
+use quorate_session::signing::{Contents, Done, Signing};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -53,7 +54,9 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         format!("{} to change, and {unchanged} as listed\n", count(changed, "committee"));
     let out = args.out.as_ref().filter(|_| changed > 0);
     if let Some(path) = out {
-        files::write(path, Plan::new(steps)?.to_json())?;
+        let plan = Plan::new(steps)?;
+        files::write(path, plan.to_json())?;
+        session.note_drafts(plan.steps()).await?;
         text += &format!(
             "wrote {0}; next, `quorate sign {0}` and `quorate submit {0}`\n",
             path.display()
@@ -140,12 +143,16 @@ fn describe_all(Review { founders, groups, submit_by_ms }: Review) -> String {
 pub async fn sign(session: &Session, mut plan: Plan, path: &Path, only_review: bool) -> Result<()> {
     let keys = if only_review { Vec::new() } else { session.signing_keys()? };
     let steps = if only_review { plan.steps().iter().collect() } else { plan.steps_of(&keys) };
-    anyhow::ensure!(!steps.is_empty(), usage("these keys have no say in this plan"));
+    ensure!(!steps.is_empty(), usage("these keys have no say in this plan"));
     let pins = session.check_steps(&steps)?;
-    let warning = |&(name, it)| (name, format!("WARNING: each {}", offline::pin_warning(name, it)));
-    let warnings = pins.warnings.iter().map(warning);
+    let own = BTreeSet::from_iter(steps.iter().map(|it| it.next().committee()));
+    let others = plan.steps().iter().filter(|it| !own.contains(&it.next().committee())).map(|it| {
+        let deed = if it.parent().is_none() { "founds" } else { "rotates" };
+        (it.next().committee(), format!("The file also {deed} these, in which you have no say"))
+    });
     let review = Review::of(steps.iter().copied());
-    let (json, shown) = (json!(review), describe_all(review) + &together(warnings));
+    let (json, shown) =
+        (json!(review), describe_all(review) + &together(others) + &pin_warnings(&pins));
     if only_review {
         return session.print(&json, || shown);
     }
@@ -169,24 +176,85 @@ pub async fn submit(session: &Session, mut plan: Plan, copies: &[PathBuf]) -> Re
     }
     let results = session.submit_plan(&plan).await?;
     let json = results.iter().map(|(epoch, result)| match result {
-        Ok(state) => {
-            json!({"committee": epoch.committee(), "genesis": epoch.genesis(), "state": word(state)})
+        Ok(done) => {
+            let mut json = json!({"committee": epoch.committee(), "genesis": epoch.genesis(), "state": word(done)});
+            done.setback.iter().for_each(|why| json["failure"] = exit::to_json(why));
+            json
         }
         Err(why) => json!({"committee": epoch.committee(), "failure": exit::to_json(why)}),
     });
     session.print(&json!({"results": Value::from_iter(json)}), || {
-        let state =
-            |result: &Result<Enacted>| result.as_ref().map_or_else(failed_by, |it| word(it).into());
-        together(results.iter().map(|(epoch, result)| (epoch.committee(), state(result))))
+        let state = |name: Name, result: &Result<Done>| match result {
+            Ok(done @ Done { setback: Some(why), .. }) => format!("{}, but {why:#}", word(done)),
+            Ok(done) => word(done).into(),
+            // Like failures share a line, which lists their committees.
+            Err(why) => failed_by(why).replacen(&format!(" {name}: "), " ", 1),
+        };
+        together(
+            results.iter().map(|(epoch, it)| (epoch.committee(), state(epoch.committee(), it))),
+        )
     })?;
-    exit::conclude(results.iter().map(|(_, it)| exit::code_of(it)))
+    exit::conclude(results.iter().map(|(_, it)| it.as_ref().map_or_else(exit::code, results::code)))
 }
 
-fn word(enacted: &Enacted) -> &'static str {
-    match enacted {
-        Enacted::Founded => "founded",
-        Enacted::Waiting => "waiting",
-        Enacted::Executed => "executed",
+/// Whoever carried the file may have added a founding of his own, so each needs someone who has reviewed it:
+/// this machine's user, now or before, or the holder of a key that the user names.
+pub async fn pin(session: &Session, path: &Path, signed_by: &[PublicKey]) -> Result<()> {
+    let Contents::Plan(plan) = Contents::read(path)? else { return Err(usage("it is no plan")) };
+    let founded = Vec::from_iter(plan.steps().iter().filter(|it| it.parent().is_none()));
+    ensure!(!founded.is_empty(), usage("this plan founds no committee"));
+    let checked = session.check_steps(&founded)?;
+    let mut unreviewed = Vec::new();
+    for step in &founded {
+        let is_reviewed = match signed_by {
+            [] => session.has_reviewed(step.next())?,
+            keys => keys.iter().any(|key| plan.is_signed_by(step, key)),
+        };
+        unreviewed.extend((!is_reviewed).then_some(*step));
+    }
+    ensure!(
+        signed_by.is_empty() || unreviewed.is_empty(),
+        unverified(format!(
+            "nothing was pinned, since no key of --signed-by has signed {}",
+            list(unreviewed.iter().map(|it| it.next().committee()))
+        ))
+    );
+    // An old draft that the same member signed would otherwise replace a later one.
+    if !unreviewed.is_empty() || !checked.warnings.is_empty() {
+        let replaced = founded
+            .iter()
+            .filter(|it| checked.warnings.iter().any(|(name, _)| *name == it.next().committee()));
+        let shown = BTreeMap::from_iter(
+            unreviewed.iter().chain(replaced).map(|it| (it.next().committee(), *it)),
+        );
+        terminal::note(describe_all(Review::of(shown.values().copied())) + &pin_warnings(&checked));
+        let question = format!(
+            "Pin {}, so that this machine pays what they approve?",
+            count(shown.len(), "committee")
+        );
+        session.confirm(&question).map_err(|why| match why.downcast_ref() {
+            Some(Stop::Usage(_)) => usage(
+                "nothing was pinned, since nobody is there to review it; name a member's key with --signed-by",
+            ),
+            _ => why,
+        })?;
+    }
+    session.pin_steps(&Vec::from_iter(founded.iter().copied().cloned())).await?;
+    let pins =
+        BTreeMap::from_iter(founded.iter().map(|it| (it.next().committee(), it.next().genesis())));
+    session.print(&pins, || format!("pinned {}", count(pins.len(), "committee")))
+}
+
+fn pin_warnings(checked: &CheckedSteps) -> String {
+    let warning = |&(name, it)| (name, format!("WARNING: each {}", offline::pin_warning(name, it)));
+    together(checked.warnings.iter().map(warning))
+}
+
+fn word(done: &Done) -> &'static str {
+    match done.outcome() {
+        None => "founded",
+        Some(_) if done.is_waiting() => "waiting",
+        Some(_) => "executed",
     }
 }
 

@@ -3,7 +3,7 @@
 
 pub mod review;
 
-pub use review::review;
+pub use review::{review, review_by};
 
 use crate::session::Session;
 use crate::{describe, files, terminal};

@@ -4,11 +4,17 @@
 use crate::describe::{self, fields, holder, list, moment, numbered, past_holder, verb};
 use crate::terminal::{escape, indent, table};
 use quorate_protocol::fleet::{Node, Order};
-use quorate_protocol::{Choice, Succession, Terms};
+use quorate_protocol::{Choice, Endorsement, Epoch, Succession, Terms};
 use quorate_session::signing::{Act, Signable};
 
+/// For items whose epochs were verified here.
 pub fn review(items: &[Signable]) -> String {
-    let parts: Vec<_> = items.iter().map(title_and_details).collect();
+    review_by(items.iter().map(|it| (it, Some(&*it.epoch))))
+}
+
+/// Each item comes with the epoch, if any, that may give it names and rules.
+pub fn review_by<'a>(items: impl Iterator<Item = (&'a Signable, Option<&'a Epoch>)>) -> String {
+    let parts: Vec<_> = items.map(|(item, known)| title_and_details(item, known)).collect();
     // Orders for many shards differ only in their titles, so they share their details.
     let group = |alike: &[(String, String)]| {
         alike.iter().map(|(title, _)| format!("{title}\n")).collect::<String>() + &alike[0].1
@@ -16,7 +22,7 @@ pub fn review(items: &[Signable]) -> String {
     parts.chunk_by(|a, b| a.1 == b.1).map(group).collect()
 }
 
-fn title_and_details(item: &Signable) -> (String, String) {
+fn title_and_details(item: &Signable, known: Option<&Epoch>) -> (String, String) {
     let epoch = &*item.epoch;
     let (committee, number) = (epoch.committee(), epoch.number());
     let times = |terms: &Terms| {
@@ -28,18 +34,38 @@ fn title_and_details(item: &Signable) -> (String, String) {
     let (title, body) = match &item.act {
         Act::Report { stolen } => {
             // All are alike but for their titles, so thousands take a line each.
-            let whose = describe::suspect(&(*stolen).into(), epoch.config());
-            let title =
-                format!("REPORT {whose} as stolen in {committee}, of genesis {}", epoch.genesis());
+            let (genesis, mut body) = (
+                epoch.genesis(),
+                "Enough reports freeze a committee, and none can be taken back.\n".to_owned(),
+            );
+            let title = match known {
+                Some(known) => format!(
+                    "REPORT {} as stolen in {committee}, of genesis {genesis}, by the names of epoch {}",
+                    describe::suspect(&(*stolen).into(), known.config()),
+                    known.number()
+                ),
+                None => {
+                    body += "WARNING: this machine has verified no epoch there, so it cannot say whose key that is. Compare the key and the genesis.\n";
+                    format!(
+                        "REPORT this key as stolen in genesis {genesis}, which the file calls {committee}"
+                    )
+                }
+            };
             facts = vec![("key", stolen.to_string())];
-            (title, "Enough reports freeze a committee, and none can be taken back.\n".into())
+            (title, body)
         }
         Act::Found => {
             facts.push(("network", epoch.network().to_string()));
             (format!("FOUND {committee}"), format!("Epoch 1 would be:\n{}", describe::epoch(epoch)))
         }
         Act::Open { terms, payload, reference, rule } => {
-            facts.extend(rule.map(|name| describe::rule(name, epoch.config())));
+            facts.extend(rule.map(|name| match known {
+                Some(known) => {
+                    let (label, clauses) = describe::rule(name, known.config());
+                    (label, format!("{clauses}, in epoch {}", known.number()))
+                }
+                None => ("rule", name.to_string()),
+            }));
             facts.extend(reference.as_ref().map(describe::reference));
             facts.extend(times(terms));
             (format!("OPEN a decision in {committee}"), describe::payload(payload))
@@ -116,10 +142,8 @@ fn title_and_details(item: &Signable) -> (String, String) {
         }
     };
     if !item.signatures.is_empty() {
-        facts.push((
-            "signed by",
-            list(item.signatures.iter().map(|by| holder(&by.key, item.epochs()))),
-        ));
+        let named = |by: &Endorsement| holder(&by.key, known.into_iter().chain(item.next()));
+        facts.push(("signed by", list(item.signatures.iter().map(named))));
     }
     (title, fields(facts) + &body)
 }

@@ -151,7 +151,11 @@ fn one_plan_thaws_every_vault_but_only_if_it_settles_the_theft() {
     let pay = format!("{payer} executor --committee v01 --state state --once -- tee paid");
     desk.exits(2, &pay, "genesis");
     desk.exits(2, &format!("{payer} committee pin thaw.json"), "founds no committee");
-    desk.exits(0, &format!("{payer} committee pin found.json"), "pinned 12 committees");
+    desk.exits(
+        0,
+        &format!("{payer} committee pin found.json --signed-by a.pub"),
+        "pinned 12 committees",
+    );
     desk.ok(&pay);
     assert_eq!(desk.read("paid").lines().count(), 1);
 }

@@ -110,14 +110,32 @@ impl Planner<'_> {
         let filed = filed.iter().map(|it| it.epoch.committee()).collect();
         let found = self.survey(&mut First::default(), &filed).await?;
         let votes = found.plans.iter().flatten().flat_map(Plan::items).cloned();
+        let mut items =
+            Vec::from_iter(found.opposed.iter().flat_map(Admission::signables).chain(votes));
+        // Only then, since release 0.8.0 cannot sign a file that has this field.
+        if self.goal.revoke && items.iter().all(|it| it.stolen().is_none()) {
+            items.iter_mut().for_each(|it| it.against = Some(self.goal.old));
+        }
         Ok(Drafted {
-            items: found.opposed.iter().flat_map(Admission::signables).chain(votes).collect(),
+            items,
             committees: found.names.into_iter().zip(found.plans).collect(),
             unopposed: found.unopposed,
             unreachable: found.unreachable,
             unexamined: found.unverified_proposals.into_iter().chain(found.unexamined).collect(),
             is_scoped: found.is_scoped,
         })
+    }
+
+    /// What is left of a revocation once its file has been submitted. `named` are that file's committees.
+    /// The others are searched too, since the job may have a second file, or the first may have lost items.
+    pub async fn left_by_file(&self, named: &BTreeSet<Name>) -> Result<Left> {
+        let former = self.former_seats_anywhere().await;
+        let names = Vec::from_iter(named | &BTreeSet::from_iter(former.names));
+        let mut left = Left::find(self, &names, &names).await?;
+        left.admitted.clear();
+        left.admissions.unexamined.extend(former.unexamined);
+        left.admissions.unreachable.extend(former.unreachable);
+        Ok(left)
     }
 
     /// The seats that a draft leaves out, since the key has another form there. It lists every committee.
@@ -135,22 +153,26 @@ impl Planner<'_> {
         let (holders, unlisted) = first.outlast(holders.map_err(Into::into))?;
         // No failure of these may keep the key from being retired where it sits.
         let mut unexamined = mem::take(&mut first.unexamined);
-        let is_idle = holders.is_empty() && first.steps.is_empty() && first.former.is_empty();
         let mut former = mem::take(&mut first.former);
-        if goal.revoke && is_idle && unexamined.is_empty() {
+        let mut unsearched = Vec::new();
+        if goal.revoke {
             let found = self.former_seats_anywhere().await;
-            former = found.map_err(|why| unexamined.push(why)).unwrap_or_default();
+            former.extend(found.names);
+            unexamined.extend(found.unexamined);
+            unsearched = found.unreachable;
         }
         let is_scoped = session.is_scoped(old, &unlisted).await;
         let is_scoped = is_scoped.map_err(|why| unexamined.push(why)).unwrap_or_default();
         let revoked = self.left_to_reject().await.map_err(|why| unexamined.push(why));
         let seatless = [&former, &revoked.unwrap_or_default(), also_in].concat();
+        let seatless = Vec::from_iter(BTreeSet::from_iter(seatless));
         // Otherwise they are looked for once everything is signed.
         if self.signing() == Signing::ByFile && !seatless.is_empty() {
             admissions = self.admissions(&seatless).await?;
         }
 
-        let unreachable = BTreeSet::from_iter(unlisted.into_iter().chain(admissions.unreachable));
+        let unreachable =
+            BTreeSet::from_iter([unlisted, unsearched, admissions.unreachable].concat());
         let tried = HashSet::<_>::from_iter(first.opposed.iter().map(Admission::id));
         admissions.found.retain(|it| !tried.contains(&it.id()));
         let (opposed, unopposed): (Vec<_>, Vec<_>) =

@@ -5,9 +5,17 @@ use super::forms::is_same;
 use crate::Task;
 use crate::error::all_reached;
 use anyhow::{Context, Result, ensure};
-use quorate_protocol::{Epoch, MAX_PAGE, Name};
+use quorate_protocol::{Epoch, MAX_PAGE, Name, ShardId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+
+/// The committees that the old key has left unmarked, and what the search could not read.
+#[derive(Default)]
+pub(crate) struct FormerSeats {
+    pub names: Vec<Name>,
+    pub unreachable: Vec<ShardId>,
+    pub unexamined: Vec<anyhow::Error>,
+}
 
 impl Planner<'_> {
     /// Where our keys sit, on the server's word. A seat takes its key's consent, so neither a thief nor
@@ -25,14 +33,20 @@ impl Planner<'_> {
     }
 
     /// A whole network's chains are slow to read, so this is for when nothing more urgent is left.
-    pub(crate) async fn former_seats_anywhere(&self) -> Result<Vec<Name>> {
-        let all = self.session.client()?.committees(None).await?;
-        all_reached(&all.unreachable)?;
-        let found = self
-            .session
-            .each(Task::ReadingChains, &all.epochs, |live| self.former_seat(live))
-            .await;
-        found.into_iter().filter_map(Result::transpose).map(|it| Ok(it?.committee())).collect()
+    pub(crate) async fn former_seats_anywhere(&self) -> FormerSeats {
+        let mut found = FormerSeats::default();
+        let all = async { anyhow::Ok(self.session.client()?.committees(None).await?) };
+        let Ok(all) = all.await.map_err(|why| found.unexamined.push(why)) else { return found };
+        found.unreachable = all.unreachable;
+        for searched in
+            self.session.each(Task::ReadingChains, &all.epochs, |it| self.former_seat(it)).await
+        {
+            match searched {
+                Ok(live) => found.names.extend(live.map(|it| it.committee())),
+                Err(why) => found.unexamined.push(why),
+            }
+        }
+        found
     }
 
     /// `live`, if the old key once had a seat there and is not yet revoked. What it signed may be still unpaid.

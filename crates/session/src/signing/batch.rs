@@ -5,8 +5,8 @@ use crate::Session;
 use crate::error::{failure, usage};
 use crate::signing::{Act, Done, Signable};
 use anyhow::{Result, ensure};
-use quorate_crypto::Hash;
-use quorate_protocol::{Failure, Succession, Unknown};
+use quorate_crypto::{Hash, PublicKey};
+use quorate_protocol::{Failure, Name, Succession, Unknown};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Signed items from any number of files.
@@ -42,29 +42,39 @@ impl Batch {
         self.items.is_empty()
     }
 
-    /// How many will have no result, since nobody has signed them. If that is true of all, each fails instead.
-    pub fn left_out(&self) -> usize {
-        let unsigned = self.items.iter().filter(|item| item.signatures.is_empty()).count();
-        if unsigned < self.items.len() { unsigned } else { 0 }
+    /// The keys that it is to stop, each with the committees in which it reports that key.
+    pub fn stolen_keys(&self) -> BTreeMap<PublicKey, BTreeSet<Name>> {
+        let mut keys = BTreeMap::<_, BTreeSet<_>>::new();
+        for (key, item) in self.items.iter().filter_map(|it| Some((it.stolen()?, it))) {
+            let is_report = matches!(item.act, Act::Report { .. });
+            keys.entry(key).or_default().extend(is_report.then(|| item.epoch.committee()));
+        }
+        keys
     }
 
     /// The results come in the order of sending. A proposal and the approvals that pass it have one.
+    /// An item that nobody has signed fails, unless nothing is left for it to do.
     pub async fn submit(self, session: &Session) -> Vec<Result<Done>> {
-        let (left_out, mut items) = (self.left_out(), self.items);
-        let said = Suspicions::in_items(&items);
-        if left_out > 0 {
-            items.retain(|item| !item.signatures.is_empty());
-        }
+        let (stolen, said) = (self.stolen_keys(), Suspicions::in_items(&self.items));
+        let (unsigned, mut items): (Vec<_>, Vec<_>) =
+            self.items.into_iter().partition(|it| it.signatures.is_empty());
+        let begun = BTreeSet::from_iter(items.iter().filter_map(|it| Some(it.backed()?.hash())));
         send_whole(&mut items);
         items.sort_by_key(turn);
         let mut held_back = Vec::new();
-        items.retain(|it| said.check(it).map_err(|why| held_back.push(Err(why))).is_ok());
+        let check = |it: &Signable| session.check_carried(&it.epoch).and_then(|()| said.check(it));
+        items.retain(|it| check(it).map_err(|why| held_back.push(Err(why))).is_ok());
         let mut results = Vec::new();
         for together in items.chunk_by(|a, b| turn(a) == turn(b)) {
             let sent = session.submit(together).await;
             results.extend(sent.into_iter().zip(together).map(|(it, item)| qualify(it, item)));
         }
         results.extend(held_back);
+        let unsigned =
+            unsigned.iter().filter(|it| it.backed().is_none_or(|it| !begun.contains(&it.hash())));
+        results.extend(
+            session.still_needed(Vec::from_iter(unsigned), &stolen).await.into_iter().map(Err),
+        );
         results
     }
 }
@@ -104,7 +114,7 @@ fn is_rival_open(one: &Signable, other: &Signable) -> bool {
 }
 
 /// Anyone who holds the file can send it, and we know only of the copies sent from here.
-fn qualify(result: Result<Done>, item: &Signable) -> Result<Done> {
+pub(crate) fn qualify(result: Result<Done>, item: &Signable) -> Result<Done> {
     const ELSEWHERE: &str =
         "refused for now; a copy that anyone else submits may still take effect";
     let result = result.map_err(|error| match error.downcast_ref() {

@@ -6,6 +6,7 @@ use crate::{Notice, Session};
 use anyhow::{Context, Result, ensure};
 use quorate_client::plan::Plan;
 use quorate_crypto::Hash;
+use quorate_pins::Pin;
 use quorate_protocol::{Epoch, Name};
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -47,6 +48,7 @@ pub struct SigningFile<'a> {
     session: &'a Session,
     path: &'a Path,
     items: Vec<Signable>,
+    known: Vec<Option<Arc<Epoch>>>,
     unpinned: BTreeMap<Hash, Arc<Epoch>>,
     warnings: Vec<(Name, PinWarning)>,
 }
@@ -56,22 +58,45 @@ impl<'a> SigningFile<'a> {
     pub fn new(session: &'a Session, path: &'a Path, mut items: Vec<Signable>) -> Result<Self> {
         ensure!(!items.is_empty(), usage("there is nothing to sign"));
         let mut warnings = Vec::new();
-        let mut unpinned = BTreeMap::new();
+        let (mut unpinned, mut known) = (BTreeMap::new(), Vec::new());
         for item in &mut items {
             let pin = session.pins.get(item.epoch.network(), item.epoch.committee())?;
             pin.iter().flat_map(|pin| &pin.verified).for_each(|known| item.learn(known, &[]));
             let Signable { act, epoch, .. } = &*item;
+            known.push(match act {
+                Act::Report { .. } | Act::Open { .. } => {
+                    session.known_epoch(epoch, pin.as_ref())?
+                }
+                _ => Some(epoch.clone()),
+            });
             let (is_pinned, warning) = session.check_pin(epoch, *act == Act::Found)?;
             if !is_pinned && unpinned.insert(epoch.genesis(), epoch.clone()).is_none() {
                 warnings.extend(warning.map(|it| (epoch.committee(), it)));
             }
         }
-        Ok(Self { session, path, items, unpinned, warnings })
+        // A report does not sign its committee's name, so the file could give a true genesis a harmless one.
+        let is_report = |it: &&Signable| matches!(it.act, Act::Report { .. });
+        let nameless =
+            items.iter().zip(&known).filter(|(it, known)| is_report(it) && known.is_none());
+        let nameless = Vec::from_iter(nameless.map(|(it, _)| &*it.epoch));
+        if let Some((epoch, name)) = session.pins.misnamed(&nameless) {
+            let (called, genesis) = (epoch.committee(), epoch.genesis());
+            return Err(unverified(format!(
+                "the file calls genesis {genesis} {called}, but it is pinned here as {name}"
+            )));
+        }
+        Ok(Self { session, path, items, known, unpinned, warnings })
     }
 
     /// With what the pins know of later epochs.
     pub fn items(&self) -> &[Signable] {
         &self.items
+    }
+
+    /// For each item, the epoch from which its review may take names and rules. A report and an open sign
+    /// no epoch's hash, so theirs is only the word of whoever carried the file.
+    pub fn known_epochs(&self) -> &[Option<Arc<Epoch>>] {
+        &self.known
     }
 
     /// At most one for each genesis.
@@ -100,9 +125,15 @@ impl<'a> SigningFile<'a> {
         save_signed(path, &mut items, count_read)?;
         for epoch in unpinned.into_values() {
             let is_ours = |it: &&Signable| it.signed_by().iter().any(|key| keys.contains(key));
-            let is_founder =
-                items.iter().filter(is_ours).any(|it| it.act == Act::Found && it.epoch == epoch);
-            session.pins.pin_genesis(&epoch, is_founder)?;
+            let ours =
+                || items.iter().filter(is_ours).filter(|it| it.epoch.genesis() == epoch.genesis());
+            if ours().any(|it| it.act == Act::Found) {
+                session.pins.choose_founding(&epoch)?;
+            } else if items.iter().any(|it| it.act != Act::Found && it.epoch == epoch) {
+                session.pins.pin_genesis(&epoch)?;
+            } else {
+                continue;
+            }
             if !session.in_cluster_file(&epoch)? {
                 session.observer.notice(Notice::FirstUse(&epoch));
             }
@@ -128,6 +159,36 @@ impl Session {
             None => Some(PinWarning::Unknown),
         };
         Ok((pin.is_some(), warning))
+    }
+
+    /// Fails if `--genesis` or the pin is of another committee. A draft that was signed here counts too.
+    pub(crate) fn check_carried(&self, epoch: &Epoch) -> Result<()> {
+        let (committee, pin) =
+            (epoch.committee(), self.pins.get(epoch.network(), epoch.committee())?);
+        let checked = self.pins.check(epoch, pin.as_ref()).map(drop);
+        match pin.is_some_and(|it| it.verified.is_none() && it.genesis != epoch.genesis()) {
+            true => checked.context(format!(
+                "nothing was sent, since another {committee} was signed or pinned here. If this file \
+                 rightly replaces that one, run `quorate committee forget {committee}`"
+            )),
+            false => checked,
+        }
+    }
+
+    /// The latest epoch of a committee that does not rest on a file's word. A first epoch is its own genesis.
+    fn known_epoch(&self, claimed: &Arc<Epoch>, pin: Option<&Pin>) -> Result<Option<Arc<Epoch>>> {
+        self.pins.check(claimed, pin)?;
+        match pin.and_then(|it| it.verified.as_ref()) {
+            Some(known) if known.number() == claimed.number() && known != claimed => {
+                Err(unverified(format!(
+                    "the file was altered: its epoch {} of {} is not the one that this machine has verified",
+                    known.number(),
+                    known.committee()
+                )))
+            }
+            Some(known) => Ok(Some(known.clone())),
+            None => Ok((claimed.number() == 1).then(|| claimed.clone())),
+        }
     }
 
     /// A proposal has no id until it is signed, so only then can its approval join the file.

@@ -15,8 +15,10 @@ mod signable;
 mod submit;
 mod suspicions;
 mod unsettled;
+mod unsigned;
 
 pub use batch::Batch;
+pub(crate) use batch::qualify;
 pub use bundle::Bundle;
 pub use by_file::{Contents, PinWarning, SigningFile};
 pub use done::Done;

@@ -1,7 +1,8 @@
 //! Something to sign, held as its parts so that the signed bytes are always recomputed here.
 //!
-//! A false part cannot mislead a signer who knows the genesis. Every message binds the hash of what
-//! was shown, so a signature over a false epoch or payload is of no use for the true one.
+//! A signature over a false payload is of no use for the true one, and the same goes for an epoch whose hash
+//! it binds. A report and an open bind only the genesis, so their reviews take names and rules from a
+//! [known epoch](super::SigningFile::known_epochs).
 
 use super::foreseen;
 use crate::error::{unverified, usage};
@@ -44,6 +45,9 @@ pub struct Signable {
     /// For approvals that pass a proposal: they are sent with it, in one request.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub whole: bool,
+    /// The stolen key against which it is, in a revocation's file that has no report to say so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub against: Option<PublicKey>,
 }
 
 /// What a signature does.
@@ -91,6 +95,7 @@ impl Signable {
             approve: false,
             approved_ms: None,
             whole: false,
+            against: None,
         }
     }
 
@@ -126,6 +131,11 @@ impl Signable {
             Act::Propose { .. } | Act::VoteOnProposal { choice: Choice::Approve, .. }
         );
         self.next().filter(|_| backs)
+    }
+
+    /// The key that it says is stolen, or was drafted to stop.
+    pub fn stolen(&self) -> Option<PublicKey> {
+        if let Act::Report { stolen } = self.act { Some(stolen) } else { self.against }
     }
 
     /// Where the names of its signers are found.

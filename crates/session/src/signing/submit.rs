@@ -72,7 +72,10 @@ impl Session {
         let mut done = self.deliver(item).await?;
         let afterwards = match &item.act {
             // To pass a genesis on is not to choose it: anyone can add theirs to a file.
-            Act::Found => self.pins.pin_verified(&item.epoch),
+            Act::Found => {
+                let epoch = item.epoch.clone();
+                self.pins.write(move |pins| pins.pin_verified(&epoch)).await
+            }
             Act::Order { order: Order::ChangeRoster { put, .. }, .. } => self.trust_nodes(put),
             Act::Order { order: Order::SetLimits { from_version, .. }, .. } => {
                 self.await_limits(from_version + 1).await

@@ -3,6 +3,9 @@
 mod retire;
 mod shown;
 mod signed;
+mod submitted;
+
+pub use submitted::conclude_file;
 
 use crate::exit::usage;
 use crate::session::{self, Session};

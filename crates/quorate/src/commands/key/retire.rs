@@ -200,7 +200,7 @@ async fn run(session: &Session, goal: Retirement, options: Options, common: &Com
     concluded.and_then(|()| all_seen(is_scoped))
 }
 
-fn all_examined<'a>(failures: impl Iterator<Item = &'a anyhow::Error>) -> Result<()> {
+pub(super) fn all_examined<'a>(failures: impl Iterator<Item = &'a anyhow::Error>) -> Result<()> {
     let whys = Vec::from_iter(failures.map(|why| format!("{why:#}")));
     let summary =
         format!("the key may have seats or proposals that could not be read: {}", whys.join("; "));
