@@ -140,7 +140,7 @@ impl Firm {
             self.run(who, &format!("key generate {who}.key"), 0)?;
         }
         self.step(&client, "founding", "service").await?;
-        println!("pin: {:.1} s", self.run("payer", "committee pin founding", 0)?.1);
+        println!("pin: {:.1} s", self.run("payer", "committee pin founding --yes", 0)?.1);
         self.vaults
             .iter_mut()
             .flatten()

@@ -14,6 +14,7 @@ mod readiness;
 mod reload;
 mod removal;
 mod revivals;
+mod rolling;
 mod sectors;
 mod settings;
 mod sizes;

@@ -1,100 +1,12 @@
-//! A rolling upgrade by the runbook. With the trial level, this binary stands in for the next release.
+//! With the trial level, this binary stands in for the next release.
 
-use crate::harness::{BINARY, Network, run, until};
-use quorate_protocol::NodeId;
-use quorate_protocol::fleet::{LEVEL, Level, TRIAL_LEVEL};
+use crate::harness::Network;
+use crate::rolling::{Release, roll_forward_back_and_forward_and_finish};
+use quorate_protocol::fleet::{LEVEL, TRIAL_LEVEL};
 
-const FINISH: &str = "fleet finish-upgrade --key fleet/operator.key --yes";
-
-/// What befalls a node between two of its starts.
-#[derive(Clone, Copy)]
-enum Way {
-    Stopped,
-    Killed,
-    OldDisk,
-    EmptyDisk,
-}
-
-const WAYS: [Way; 5] = [Way::Stopped, Way::Killed, Way::OldDisk, Way::Stopped, Way::EmptyDisk];
-
-impl Network {
-    fn shell(&self, script: &str) -> String {
-        let quorate = format!(
-            "quorate() {{ QUORATE_HOME=home QUORATE_CLUSTER=cluster.toml '{BINARY}' \"$@\"; }}"
-        );
-        run("bash", &["-ec", &format!("{quorate}; {script}")], self.dir.path())
-    }
-
-    /// The whole machine goes back, with what it keeps beside its data.
-    fn put_back_old_disk(&self, id: NodeId) {
-        self.shell(&format!("rm -r nodes/{id}/data; cp -a old-{id}/* nodes/{id}"));
-    }
-
-    fn start_release(&self, id: NodeId, is_next: bool) {
-        self.shell(&format!("QUORATE_TRIAL_LEVEL={is_next} quorate cluster start --dir . {id}"));
-    }
-
-    fn install(&self, id: NodeId, is_next: bool, way: Way) {
-        self.quorate(&format!("fleet can-stop {id} --wipe --wait 5min"));
-        match way {
-            Way::Stopped => self.cluster.stop(id).unwrap(),
-            _ => self.kill([id]),
-        }
-        match way {
-            Way::OldDisk => self.put_back_old_disk(id),
-            Way::EmptyDisk => std::fs::remove_dir_all(self.data_dir(id)).unwrap(),
-            Way::Stopped | Way::Killed => {}
-        }
-        self.shell(&format!(
-            "if mkdir old-{id}; then cp -a nodes/{id}/{{data,node.peers.json}} old-{id}; fi"
-        ));
-        self.start_release(id, is_next);
-        self.quorate("fleet status --healthy --wait 5min");
-    }
-
-    fn roll(&self, is_next: bool) {
-        (0..).zip(WAYS).for_each(|(id, way)| self.install(id, is_next, way));
-    }
-
-    fn have_all_disks(&self, level: Level) -> bool {
-        let owner = |id| std::fs::read_to_string(self.data_dir(id).join("owner")).unwrap();
-        (0..5).all(|id| owner(id).starts_with(&format!("quorate/{level} ")))
-    }
-}
-
-/// The committees sign for the generation of their founding throughout, and take no `interrupted`.
 #[test]
 fn a_fleet_rolls_forward_back_and_forward_and_finishes_under_load() {
-    let network = Network::up(5, 5);
-    let mut committees = network.found_committees();
-    network.work_during(&mut committees, || {
-        (0..4).for_each(|id| network.install(id, true, Way::Stopped));
-        assert!(network.quorate("fleet status").contains("the new release is not yet on node 4"));
-        let said = network.shell(&format!("! quorate {FINISH} 2>&1"));
-        assert!(said.contains("node 4 runs"), "{said}");
-        network.install(4, true, Way::Killed);
-        network.roll(false);
-        network.roll(true);
-        assert!(network.have_all_disks(LEVEL));
-        assert!(network.quorate("fleet status").contains("you can still go back"));
-
-        network.quorate(FINISH);
-        until("every disk has the new level", || network.have_all_disks(TRIAL_LEVEL));
-        network.roll(true);
-        assert!(network.have_all_disks(TRIAL_LEVEL));
-        assert!(!network.quorate("fleet status").contains("upgrade"));
-
-        network.cluster.stop(2).unwrap();
-        let said = network.shell("! quorate node --config nodes/2/node.toml 2>&1");
-        assert!(said.contains("a later release has raised its level"), "{said}");
-        network.put_back_old_disk(2);
-        network.cluster.start(2).unwrap();
-        until("it is turned away", || network.log(2).contains("upgrade the older one"));
-        network.kill([2]);
-        network.start_release(2, true);
-        network.quorate("fleet status --healthy --wait 5min");
-    });
-    network.work(&mut committees);
-    network.check(&committees);
-    network.quorate("audit export c0 --out c0.jsonl");
+    let this = Release { command: "quorate".into(), level: LEVEL };
+    let next = Release { command: "QUORATE_TRIAL_LEVEL=true quorate".into(), level: TRIAL_LEVEL };
+    roll_forward_back_and_forward_and_finish(&Network::up(5, 5), &this, &next);
 }

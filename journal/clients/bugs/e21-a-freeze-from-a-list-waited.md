@@ -1,0 +1,16 @@
+# E21: A freeze from a list waited out the time lock
+
+**Found by** a tester, a model that did not write the code.
+
+**How it showed.** A list had its members in another order than the live epoch. `plan` called that no change, but `plan --freeze` made a rotation that waited two days. `submit` exited with 0, and payments went on.
+
+**Cause.** The step was built in the list's order, and only a freeze whose configuration is otherwise the very same is spared the wait.
+
+**Fix.** `next_config` gives the live configuration whenever the wanted one differs only in its order and in `frozen`. `plan` and `rotation propose --file` both go through it.
+A list can also have drifted in earnest. That freeze must wait, so `submit` says "NOT YET FROZEN" and exits with 10.
+
+The service's comparison stays exact, since old chains are verified by it. Dropping the list's other changes in silence would also have frozen at once, but the signers would have signed less than they asked for.
+
+**Cost.** A file can no longer change only the order of the members.
+
+**Test.** `a_freeze_from_a_list_takes_effect_at_once_in_any_order_or_says_that_it_has_not`, in [`carried_files.rs`](../../../crates/quorate/tests/users/carried_files.rs).
