@@ -5,8 +5,11 @@
 //!
 //! Every replica counts, since any may come to lead. It counts on from the last entry, never from a
 //! higher count of its own: the difference would look like time that has passed since that entry.
+//!
+//! The count also carries the shard's time on where one slow clock in a bare majority would stop it. It does so
+//! only as far as most running clocks agree: of two, the faster may be one that stayed wrong when both had been.
 
-use super::Span;
+use super::{Span, clock_of};
 use crate::Context;
 use crate::replicated::Replicated;
 use quorate_protocol::Millis;
@@ -28,12 +31,36 @@ pub(crate) struct Uptime {
     span: Span,
     /// The count when the span began.
     began_ms: Millis,
+    /// A time that a quorum's clocks had reached, and the count then.
+    anchor: (Millis, Millis),
+    /// What most running clocks had reached at the last count.
+    median_ms: Millis,
 }
 
 impl Uptime {
-    fn from(count_ms: Millis, cx: &Context<'_>, shard: &Replicated) -> Self {
+    /// It counts on from the last entry.
+    fn new(cx: &Context<'_>, shard: &Replicated) -> Self {
         let (lived_ms, span) = (cx.peers.lived_ms(), Span::begin(cx, shard));
-        Self { count_ms, lived_ms, span, began_ms: count_ms }
+        let count_ms = shard.state.uptime_ms();
+        let anchor = (shard.state.time_ms(), count_ms);
+        Self { count_ms, lived_ms, span, began_ms: count_ms, anchor, median_ms: 0 }
+    }
+
+    /// A time that both the count and most running clocks say has come.
+    pub fn carried_ms(&self) -> Millis {
+        self.counted_time_ms().saturating_sub(Dating::SLACK_MS).min(self.median_ms)
+    }
+
+    fn counted_time_ms(&self) -> Millis {
+        self.anchor.0.saturating_add(self.count_ms - self.anchor.1)
+    }
+
+    /// Where most running clocks agree with the quorum, whatever the count made of the time is forgotten.
+    fn note_clocks(&mut self, reached_ms: Millis, median_ms: Millis) {
+        self.median_ms = median_ms;
+        if reached_ms >= self.counted_time_ms().min(median_ms.saturating_sub(LONGEST_LAG_MS)) {
+            self.anchor = (reached_ms, self.count_ms);
+        }
     }
 
     fn advanced(self, cx: &Context<'_>, shard: &Replicated) -> Self {
@@ -42,7 +69,13 @@ impl Uptime {
         let count_ms = (self.began_ms + lengths_ms.start()).clamp(self.count_ms, most_ms);
         let lag_ms = lengths_ms.end().saturating_sub(count_ms - self.began_ms);
         match lag_ms > LONGEST_LAG_MS || *lengths_ms.end() > LONGEST_SPAN_MS {
-            true => Self::from(count_ms, cx, shard),
+            true => Self {
+                count_ms,
+                lived_ms,
+                span: Span::begin(cx, shard),
+                began_ms: count_ms,
+                ..self
+            },
             false => Self { count_ms, lived_ms, ..self },
         }
     }
@@ -51,10 +84,12 @@ impl Uptime {
 impl Replicated {
     /// It must [know the time](Self::knows_the_time).
     pub(super) fn count_uptime(&mut self, cx: &Context<'_>) -> Millis {
-        let uptime = match self.uptime.take() {
+        let mut uptime = match self.uptime.take() {
             Some(uptime) => uptime.advanced(cx, self),
-            None => Uptime::from(self.state.uptime_ms(), cx, self),
+            None => Uptime::new(cx, self),
         };
+        let current = self.readings(|node| clock_of(cx, node));
+        uptime.note_clocks(self.reached_by_quorum(cx), current[(current.len() - 1) / 2]);
         self.uptime.insert(uptime).count_ms
     }
 
@@ -62,6 +97,7 @@ impl Replicated {
         let is_due = |it: &Uptime| it.lived_ms + COUNT_EVERY_MS <= cx.peers.lived_ms();
         if self.uptime.as_ref().is_none_or(is_due) && self.knows_the_time(cx) {
             self.count_uptime(cx);
+            self.reckon(cx);
         }
     }
 

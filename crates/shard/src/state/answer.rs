@@ -154,6 +154,9 @@ impl ShardState {
             | Request::Roster { .. } => Err(Refusal::invalid("no shard answers this request")),
         };
         match answering {
+            Ok(Answering::NotYet) if let Some(why) = self.why_overdue(request, now.reached_ms) => {
+                self.done(request, Err(why.into()))
+            }
             Ok(Answering::NotYet) => match request.committee().zip(self.search_before(request)) {
                 Some((name, search)) => self
                     .lookup(name, search, self.reveals(Some(name)))

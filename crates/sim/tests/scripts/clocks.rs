@@ -1,5 +1,7 @@
 //! Wrong clocks cost a shard time, and only while most of them are wrong.
 
+mod deadlines;
+
 use crate::items::{DAY_MS, FIVE, Item};
 use crate::script::Script;
 use quorate_protocol::reply::Outcome;
@@ -367,8 +369,11 @@ fn one_fast_clock_does_not_carry_on_a_false_time_that_most_nodes_started_with() 
     script.skew(&shard[1..2], 0);
     script.world.sleep(120_000);
     let item = script.sign_open(shard[0], 60_000);
-    let answer = script.send(shard[0], item.request);
-    assert!(!matches!(answer, Err(Refusal::TooLate { .. })), "{answer:?}");
+    // One of two right clocks that was set back looks the same, and the open would then be late.
+    let waits = Unknown::WaitingForReplicas { shard: 0, nodes: vec![shard[2]] };
+    assert_eq!(script.world.call(shard[0], item.request.clone()), Err(waits.into()));
+    script.skew(&shard[..1], 0);
+    assert_eq!(script.send(shard[0], item.request), Ok(Outcome::Open));
 }
 
 #[test]

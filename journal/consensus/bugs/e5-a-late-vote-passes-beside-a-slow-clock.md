@@ -1,0 +1,41 @@
+# E5: a late vote approves beside one slow clock
+
+**Found by** a tester (a model), on the programs of 0.8.0.
+
+**How it showed.** Two nodes of five were down, and a follower's clock was an hour slow. A member who had been removed voted 20 s after a decision's deadline, and it was approved. An open was taken 20 s after its `submit_by_ms`. No time lock could end either.
+
+**Cause.** A shard's time is one that a quorum's clocks have reached, so in a bare majority it is the slowest clock's. That is the right bound for *ending* things. It also judged whether a request was *in time*, which needs a bound from the other side.
+
+## Fix
+
+- **What may be late waits.** Each replica keeps a *reckoning*: the time when it last knew it, carried on by its own monotonic clock. If that and some voter's clock are both past a request's limit, the leader answers `waiting_for_replicas`.
+  This covers opens, proposals, enactments, orders and approvals. A rejection, veto, withdrawal or report never waits. The reckoning ends nothing, so one machine's word is enough for it.
+- **The uptime carries the shard's time on,** as far as most running clocks agree, and less the uptime's slack of 2 s. So with three of five running and one slow, items expire and locks open.
+
+Only the leader's choice of what to log changes, so neither needs a level.
+
+## Options
+
+| Rule for waiting | Verdict |
+|---|---|
+| Unless a quorum's clocks are before the limit | The plainest, but one fast clock in a bare majority would stop every open. Not built |
+| By the median of the running clocks, as the report suggested | It lets two slow clocks of three pass a late vote, and lets two fast ones stop all votes. Not built |
+| By the uptime | The uptime stands still with a clock that stands still, and during an outage. It is used only to end things |
+| **By each replica's reckoning** | Chosen |
+
+A suspended machine sees no time pass, so its reckoning is as slow as its clock. It notices that its peers' monotonic clocks have gained on its own, and believes the median for that much. After a start it believes the later median outright.
+
+**What failed.** The first version followed any leap of most clocks at once. Four older scripts then failed, in which most clocks leap for seconds and one stays fast: the corrected clocks looked slow.
+Now a leap is believed after a minute, and a reckoning that a quorum's clocks refute is dropped. That mended three.
+
+The fourth has a twin. Three nodes start 100 s fast, one stops, and one is corrected. The two that run see exactly what they would if all had been right and one were now set back, and then the open is late.
+`one_fast_clock_does_not_carry_on_a_false_time_that_most_nodes_started_with` asked for any answer but `too_late`. It now asks that the open waits, and is taken once the other clock is corrected.
+
+A script of ours was wrong too. It restarted a shard under a *majority* of slow clocks, to reach a bare majority with no reckoning, and a late vote passed. It now writes the missing nodes off.
+
+## What it cost
+
+Availability, where the running clocks split evenly and a replica cannot tell which moved. With one node of three down and one clock fast, a leader that has restarted or been suspended since the clocks last agreed holds every request whose limit lies between the two clocks.
+With one of three down and one clock *slow*, nothing late passes, but expiry and locks still wait, since the faster clock may be one that stayed wrong.
+
+**Tests.** `clocks::deadlines` has eight bare majorities, with a clock that is set back, stands still or is suspended, and a power cut. All six tests fail without the fix. The tester's script exits with 0.
