@@ -12,7 +12,7 @@ use foldhash::{HashMap, HashSet};
 use quorate_crypto::PublicKey;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, fmt, num::NonZeroU8, str::FromStr};
+use std::{cmp::Ordering, collections::BTreeSet, fmt, num::NonZeroU8, str::FromStr};
 
 /// One way to approve a decision. As text it is `large=2 of a,b; 1 of c,d except opener`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -157,7 +157,7 @@ impl Config {
     /// Without rules, the [least](Self::least_rotation_threshold) allowed. A rotation can replace every
     /// rule, so with rules it is also:
     ///
-    /// - above the weight of each clause whose members cannot meet every other clause by themselves;
+    /// - above the weight of each clause whose members cannot meet every rule by themselves;
     /// - at least the lightest approval of each rule, as far as no one member can then block a rotation.
     ///
     /// There is none if the first would let one member block its own removal. In `2 of a,b; 1 of c`,
@@ -167,27 +167,60 @@ impl Config {
         if self.rules.is_empty() {
             return Some(least);
         }
-        let approval = |rule: &Rule| {
-            let each = rule.clauses.iter().map(|it| self.lightest_of(it, it.need.into()));
-            each.fold(0, Weight::saturating_add)
-        };
-        let hardest = self.rules.iter().map(approval).max().unwrap_or(0);
+        let hardest = self.rules.iter().map(|it| self.lightest_approval(it)).max().unwrap_or(0);
         let heaviest = self.members.iter().map(|it| Weight::from(it.weight)).max().unwrap_or(0);
         let most = least.max(self.total_weight() - heaviest);
         let floor = least.max(self.weight_of_a_faction().saturating_add(1));
         (floor <= most).then(|| hardest.clamp(floor, most))
     }
 
-    /// The weight of the heaviest clause whose members cannot meet every other clause by themselves.
+    /// The weight of the heaviest clause whose members cannot meet every rule by themselves.
+    ///
+    /// `a,b,c` cannot meet `3 of a,b,c,d,e except opener`, since whichever of them opens has no vote.
     pub fn weight_of_a_faction(&self) -> Weight {
+        let openers = self.openers();
         let needs_others = |clause: &&Clause| {
             let own = HashSet::from_iter(&clause.members);
-            let shared =
-                |other: &Clause| other.members.iter().filter(|it| own.contains(it)).count();
-            self.clauses().any(|other| shared(other) < other.need.into())
+            let own_openers = own.iter().filter(|it| openers.contains(*it)).count();
+            self.rules.iter().any(|rule| {
+                // No member is in two clauses of a rule, so none is counted twice.
+                let mut needed_openers = 0;
+                for other in &rule.clauses {
+                    let shared = other.members.iter().filter(|it| own.contains(it));
+                    match shared.clone().count().cmp(&other.need.into()) {
+                        Ordering::Less => return true,
+                        Ordering::Equal if other.except_opener => {
+                            needed_openers += shared.filter(|it| openers.contains(it)).count();
+                        }
+                        _ => {}
+                    }
+                }
+                own_openers > 0 && needed_openers == own_openers
+            })
         };
         let factions = self.clauses().filter(needs_others);
         factions.map(|it| self.lightest_of(it, it.members.len())).max().unwrap_or(0)
+    }
+
+    /// The least weight that meets `rule`. If every opener loses its vote there, that takes one more member.
+    fn lightest_approval(&self, rule: &Rule) -> Weight {
+        let mut openers = self.openers();
+        let (mut voters, mut opener) = (0, None::<Weight>);
+        for clause in &rule.clauses {
+            let (need, before) = (usize::from(clause.need), openers.len());
+            let least = self.lightest_of(clause, need);
+            voters = least.saturating_add(voters);
+            openers.retain(|it| !clause.except_opener || !clause.members.contains(it));
+            if openers.len() < before {
+                let more = self.lightest_of(clause, need + 1) - least;
+                opener = Some(opener.map_or(more, |it| it.min(more)));
+            }
+        }
+        voters.saturating_add(opener.filter(|_| openers.is_empty()).unwrap_or(0))
+    }
+
+    fn openers(&self) -> HashSet<&Name> {
+        self.members.iter().filter(|it| it.may_open).map(|it| &it.name).collect()
     }
 
     /// The weight of the `count` lightest members of `clause`.

@@ -105,6 +105,25 @@ fn no_clause_rotates_another_away_by_default_and_nobody_blocks_their_own_removal
 }
 
 #[test]
+fn the_default_rotation_threshold_counts_an_opener_who_has_no_vote() {
+    for (seated, rules, faction, default) in [
+        ("abcde", &["r=2 of a,b,c", "s=3 of a,b,c,d,e except opener"][..], 3, Some(4)),
+        ("abcde", &["r=2 of a,b,c", "s=2 of a,b,c,d,e except opener"], 0, Some(3)),
+        ("abcde", &["s=3 of a,b,c,d,e except opener"], 0, Some(4)),
+        ("abcdef", &["s=4 of a,b,c,d,e except opener"], 0, Some(4)),
+        // Whichever of the two opens, one clause is short.
+        ("abcde", &["r=1 of a,b", "s=1 of a,c except opener; 1 of b,d except opener"], 2, Some(3)),
+        // The third opens, and has no vote to lose.
+        ("abcde", &["r=1 of a,b,c", "s=2 of a,b,d except opener"], 0, Some(3)),
+        ("abcd", &["r=2 of a,b,c", "s=3 of a,b,c,d except opener"], 3, None),
+    ] {
+        let config = config(seated, rules);
+        assert_eq!(config.weight_of_a_faction(), faction, "{rules:?}");
+        assert_eq!(config.default_rotation_threshold(), default, "{rules:?}");
+    }
+}
+
+#[test]
 fn seats_that_could_block_every_rule_stop_the_committee() {
     let rules = ["small=2 of x,y,z", "large=2 of x,y; 1 of a,b; 1 of c,d"];
     let live = epoch(config("abcdxyz", &rules)).unwrap();
