@@ -38,8 +38,9 @@ class Theft:
         if frozen["config"]["frozen"]:
             await self._enact(configs.settled(frozen, [], []), self._honest)
             await self._enact(rival := configs.settled(frozen, [], thief), self._honest)
-            await self._enact(configs.settled(frozen, thief, []), self._honest[:2])
-            ways = ([], [*thief, self._honest[0]]) if pardons else (thief, [])
+            await self._enact(configs.settled(frozen, thief, []), self._honest)
+            await self._enact(configs.settled(frozen, thief, self._honest[:1]), self._honest[:2])
+            ways = ([], [*thief, self._honest[0]]) if pardons else (thief, self._honest[:1])
             await self._enact(thawed := configs.settled(frozen, *ways), self._honest)
             if pardons:
                 # The rival's pardon has the same number, as one that a restore lost may have.

@@ -2,6 +2,8 @@
 
 > Members sign reports that add up to a freeze, the shard refuses a thaw that leaves one unsettled, and a proposal may bring all its approvals.
 
+Release 0.9.0 changed two rules below: [only a key with a seat reports](bugs/e14-invented-reporters.md), and [a report outlasts its reporter's revocation](bugs/e20-reports-that-nobody-pardoned.md).
+
 ## The problem
 
 [Stopping a thief](thaws.md) was the command line's job, so it failed wherever the command line was not.

@@ -94,11 +94,10 @@ def _check_thaw(
     findings: Findings, call: Call, first: Json, taken: set[Word], sent: set[Word]
 ) -> None:
     thaw = call.request["proposal"]["body"]["next"]
-    revoked = set(wire.revoked(thaw))
-    covered = revoked | set(thaw["config"].get("pardon", {}).get("keys", ()))
+    covered = set(wire.revoked(thaw)) | set(thaw["config"].get("pardon", {}).get("keys", ()))
 
     def leave_standing(words: set[Word]) -> bool:
-        return any(key not in covered and by not in revoked for key, by in words)
+        return any(key not in covered for key, _ in words)
 
     if call.done:
         findings.expect(Rule.THAW_BARRED, not leave_standing(taken), call)

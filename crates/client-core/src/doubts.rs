@@ -6,7 +6,7 @@
 
 use foldhash::HashSet;
 use quorate_crypto::Hash;
-use quorate_protocol::Request;
+use quorate_protocol::{Endorsement, Request};
 use std::collections::BTreeSet;
 use std::mem;
 
@@ -46,16 +46,22 @@ impl Doubts {
     }
 }
 
-/// Equal for all copies of a write. A vote, a report or a founding has no nonce, so one that is signed
-/// again is a copy too, although a P-256 key may give it another signature.
+/// Equal for all copies of a write. One that is signed again over the same bytes is a copy too, although
+/// a P-256 key may give it another signature.
 fn identity(request: &Request) -> Hash {
+    let keys = |all: &[Endorsement]| BTreeSet::from_iter(all.iter().map(|by| by.key));
     let bytes = match request {
         Request::Vote(it) => postcard::to_stdvec(&("vote", &it.message()[..], it.voter)),
         Request::Report(it) => postcard::to_stdvec(&("report", it.message(), it.reporter)),
         Request::Found(it) => {
-            let founders = BTreeSet::from_iter(it.signers().iter().map(|by| by.key));
-            postcard::to_stdvec(&("found", it.epoch().hash(), founders))
+            postcard::to_stdvec(&("found", it.epoch().hash(), keys(it.signers())))
         }
+        Request::Open(it) => postcard::to_stdvec(&("open", it.body.id())),
+        Request::Propose(it) => postcard::to_stdvec(&("proposal", it.body.id())),
+        Request::Enact(it) => {
+            postcard::to_stdvec(&("enactment", it.proposal.body.id(), keys(&it.approvals)))
+        }
+        Request::Order(it) => postcard::to_stdvec(&("order", it.message(), keys(&it.approvals))),
         other => postcard::to_stdvec(&("other", other)),
     };
     Hash::of(&bytes.expect("requests serialise"))

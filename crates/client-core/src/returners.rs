@@ -1,6 +1,8 @@
 //! A full list of revoked keys stands for every key without a seat, so no such key may come back.
 
 use crate::{Committee, Error, Reader, Service};
+use foldhash::HashSet;
+use quorate_crypto::PublicKey;
 use quorate_protocol::{Epoch, MAX_REVOKED};
 
 impl<S: Service> Reader<S> {
@@ -25,8 +27,10 @@ impl<S: Service> Reader<S> {
         if !is_full(&parent) || added.is_empty() {
             return Ok(None);
         }
-        let earlier = self.ancestors(parent, 1).await?;
-        let found = added.iter().find(|(_, key)| earlier.iter().any(|it| it.holds(key)));
+        let earlier = self.ancestors(parent.clone(), 1).await?;
+        let keys = earlier.iter().flat_map(|it| it.keys()).chain(parent.keys());
+        let seen = HashSet::from_iter(keys.map(PublicKey::identity));
+        let found = added.iter().find(|(_, key)| seen.contains(key.identity()));
         Ok(found.map(|(name, _)| {
             format!(
                 "the key of {name} has left, and counts as revoked since the list of those is full; \

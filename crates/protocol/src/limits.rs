@@ -33,6 +33,8 @@ pub const MAX_PAGE: u32 = 1000;
 pub const MAX_PAGE_SEATS: usize = 4000;
 /// How long one read may wait for a change.
 pub const MAX_WAIT_MS: u32 = 30_000;
+/// The least that an epoch's longest life can be set to. A node may take as long to answer a proposal.
+pub const MIN_MAX_LIFE_MS: Millis = 2000;
 /// How far ahead `submit_by_ms` may lie. A shard remembers an ended request until then.
 pub const MAX_SUBMIT_WINDOW_MS: Millis = DAY_MS;
 /// The largest number that JavaScript reads exactly. No larger one is accepted into signed bytes.

@@ -8,7 +8,7 @@
 use crate::canonical::Canonical;
 use crate::{
     Config, Endorsement, Epoch, EpochError, EpochNumber, MAX_MEMBERS, MAX_PARDONED, Name, Nonce,
-    Suspect, Weight,
+    StandingReport, Suspect, Weight,
 };
 use quorate_crypto::{Hash, PublicKey, SecretKey, Signature};
 use schemars::JsonSchema;
@@ -137,7 +137,7 @@ pub struct Reports {
     pub epoch: Arc<Epoch>,
     /// The weight of one key's reports that freezes it.
     pub stop_threshold: Weight,
-    /// A thaw must revoke or pardon each, or revoke all who reported it.
+    /// A thaw must revoke or pardon each. Revoking a reporter ends only what it implied of keys without a seat.
     pub keys: Vec<ReportedKey>,
 }
 
@@ -166,10 +166,14 @@ impl Reports {
     pub fn unsettled_by(&self, next: &Epoch) -> Vec<Suspect> {
         let settlement = next.settlement();
         let bars = |it: &&ReportedKey| {
-            let mut reporters = it.by.iter().chain(&it.implied_by).peekable();
-            match reporters.peek() {
+            let of =
+                |is_signed| move |&reporter| StandingReport { key: it.key, reporter, is_signed };
+            let (signed, implied) =
+                (it.by.iter().map(of(true)), it.implied_by.iter().map(of(false)));
+            let mut reports = signed.chain(implied).peekable();
+            match reports.peek() {
                 None => !settlement.covers(&it.key),
-                Some(_) => reporters.any(|by| !settlement.settles(&it.key, by)),
+                Some(_) => reports.any(|report| !settlement.ends(&report, &self.epoch)),
             }
         };
         self.keys.iter().filter(bars).map(|it| it.key).collect()
@@ -291,6 +295,24 @@ impl Epoch {
     /// Whether it may follow `parent` only if it settles every report. A pardon voids them all, so it must too.
     pub fn must_settle(&self, parent: &Epoch) -> bool {
         parent.config().frozen && !self.config().frozen || self.pardoned().is_some()
+    }
+
+    /// Whether it gives a full pardon, and no thaw. Reports that such a pardon leaves out stand on, with no weight.
+    pub fn pardons_in_part(&self, parent: &Epoch) -> bool {
+        self.pardoned().is_some_and(|it| it.len() == MAX_PARDONED)
+            && (self.config().frozen || !parent.config().frozen)
+    }
+
+    /// Whether it may follow `parent` though the keys `left` stay reported, as more are than one pardon holds.
+    pub fn may_leave<'a>(
+        &self,
+        parent: &Epoch,
+        reported: &BTreeSet<Suspect>,
+        left: impl IntoIterator<Item = &'a Suspect>,
+    ) -> bool {
+        self.pardons_in_part(parent)
+            && self.pardoned().is_some_and(|it| it.is_subset(reported))
+            && !left.into_iter().filter_map(Suspect::key).any(|it| parent.holds(it))
     }
 
     /// What it must list as [`Config::reported`], if a proposal makes it follow `parent`.

@@ -74,6 +74,17 @@ impl Suspect {
     }
 }
 
+/// One key's report of another.
+#[derive(Debug, Clone, Copy)]
+pub struct StandingReport {
+    /// The key that is said to be stolen.
+    pub key: Suspect,
+    /// Who says so.
+    pub reporter: PublicKey,
+    /// Otherwise a proposal or an approval has implied it.
+    pub is_signed: bool,
+}
+
 /// The reports that one epoch ends. Keep it while you ask of many, since it remembers its keys' fingerprints.
 pub struct Settlement<'a> {
     epoch: &'a Epoch,
@@ -102,9 +113,21 @@ impl Settlement<'_> {
             }
     }
 
-    /// Whether the epoch [covers](Self::covers) `key`, or revokes its reporter.
+    /// Whether the epoch [covers](Self::covers) `key`, or revokes its reporter. That is all that a chain
+    /// asks of a thaw, and all that a report asks which comes after the thaw was proposed.
     pub fn settles(&self, key: &Suspect, reporter: &PublicKey) -> bool {
         self.epoch.has_revoked(reporter) || self.covers(key)
+    }
+
+    /// Whether the epoch ends a report that stood under `parent`, where its signers could read it.
+    ///
+    /// A thief has two keys, and the owner of one reports the other. To revoke her key must not clear what
+    /// the other has approved. So that ends only what she implied of keys without a seat.
+    pub fn ends(&self, report: &StandingReport, parent: &Epoch) -> bool {
+        let StandingReport { key, reporter, is_signed } = report;
+        let is_slight = || !is_signed && !key.key().is_some_and(|it| parent.holds(it));
+        self.covers(key)
+            || self.epoch.has_revoked(reporter) && !parent.has_revoked(reporter) && is_slight()
     }
 }
 

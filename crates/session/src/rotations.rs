@@ -31,7 +31,9 @@ impl Session {
             keys.retain(|it| *it != Suspect::LOST || !config.frozen);
             let bars = reports.keys.iter().filter(|it| keys.contains(&it.key));
             let bars = String::from_iter(bars.map(|it| format!("  {}\n", words::report(it, live))));
-            if !keys.is_empty() {
+            let reported = reports.keys.iter().map(|it| it.key).collect();
+            let may_stay = |next: Epoch| next.may_leave(live, &reported, &keys);
+            if !keys.is_empty() && !make(config.clone()).is_ok_and(may_stay) {
                 return Err(failure(Refusal::Reported { keys }).context(format!(
                     "{} has reports that stand:\n{bars}\
                      Pass --revoke KEY for each key that was stolen, and --pardon KEY for each that was not.\n\
@@ -43,8 +45,8 @@ impl Session {
         make(config)
     }
 
-    /// The reports that `next` would end by revoking all who made them, though it neither revokes nor
-    /// pardons their keys. What those keys signed would be paid, so a signer must be told.
+    /// The reported keys that `next` neither revokes nor pardons, though it revokes all who reported them.
+    /// Some such reports end with that, so a signer must be told.
     pub async fn dropped_reports(&self, live: &Epoch, next: &Epoch) -> Result<Vec<ReportedKey>> {
         if next.config().revoked == live.config().revoked {
             return Ok(Vec::new());

@@ -56,6 +56,19 @@ impl Epoch {
             && !self.pardoned().contains(&report.stolen)
     }
 
+    /// From level 7 a report refuses it even if it revokes the reporter, and one that comes once it is
+    /// open ends it even if it pardons the key. A record does not show the level, so either may happen.
+    fn may_be_barred_by(&self, report: &Report, parent: &Self, was_open: bool) -> bool {
+        let is_excused = match was_open {
+            true => self.has_revoked(report.reporter),
+            false => self.pardoned().contains(&report.stolen),
+        };
+        self.must_settle(parent)
+            && parent.is_named_by(report)
+            && !self.has_revoked(report.stolen)
+            && !is_excused
+    }
+
     /// That of a committee which this release has founded.
     fn stop_threshold(&self) -> u32 {
         let blocking = (self.weight_where(|_| true) + 1).saturating_sub(self.threshold);
@@ -214,7 +227,8 @@ impl Committee {
         for (report, is_signed) in listed {
             let was_sent = if *is_signed { signed } else { implied }.contains(report);
             require!(was_sent || !moment.header.is_whole, Justification, "nobody sent {report:x?}");
-            require!(!live.revokes_either(report), Justification, "{report:x?} is settled");
+            let is_settled = live.revoked.contains(&report.stolen);
+            require!(!is_settled, Justification, "{report:x?} is settled");
         }
         for (report, (at, _)) in standing.iter().filter(|_| !self.chain.is_void()) {
             let is_due =
@@ -234,12 +248,10 @@ impl Committee {
         *earliest = number.min(*earliest);
     }
 
-    pub(super) fn may_be_barred(&self, proposal: &Proposal) -> bool {
+    pub(super) fn may_be_barred(&self, proposal: &Proposal, was_open: bool) -> bool {
         let mut sent = self.reports.signed.iter().chain(&self.reports.implied);
-        proposal
-            .named
-            .as_ref()
-            .is_some_and(|parent| sent.any(|it| proposal.next.is_barred_by(it, parent)))
+        let bars = |parent| sent.any(|it| proposal.next.may_be_barred_by(it, parent, was_open));
+        proposal.named.as_deref().is_some_and(bars)
     }
 
     /// What an answer about a proposal says of reports.
@@ -249,12 +261,13 @@ impl Committee {
         | Answer::Refused(Refusal::Reported | Refusal::ProposalEnded(Outcome::Barred)) = answer
         {
             // A restored fleet refuses a thaw for the reports that it may have lost.
-            let is_in_doubt = matches!(answer, Answer::Refused(Refusal::Reported))
+            let was_open = !matches!(answer, Answer::Refused(Refusal::Reported));
+            let is_in_doubt = !was_open
                 && moment.upset_since(Upset::FleetLoss, 0)
                 && !proposal.next.frozen
                 && proposal.named.as_ref().is_none_or(|parent| parent.frozen);
             require!(
-                is_in_doubt || self.may_be_barred(proposal),
+                is_in_doubt || self.may_be_barred(proposal, was_open),
                 Justification,
                 "no report bars it"
             );
@@ -264,6 +277,7 @@ impl Committee {
         let backers = approvers
             .take(IMPLYING_APPROVERS)
             .map(|(key, _)| *key)
+            .filter(|key| proposal.named.as_ref().is_some_and(|parent| parent.holds(*key)))
             .chain([proposal.item.terms.author]);
         let has_place = |own: &Report| {
             self.reports.implied.iter().filter(|it| it.reporter == own.reporter).count()

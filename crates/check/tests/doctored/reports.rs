@@ -65,13 +65,14 @@ fn a_report_outlasts_the_loss_of_its_shard_and_none_is_made_up() {
 #[test]
 fn a_thaw_executes_exactly_if_it_settles_each_report() {
     let pardon = |key| Reporting { pardon: Some((2, vec![key])), ..Default::default() };
-    for (thaw, settles) in [
-        (of_three(2, false), false),
-        (epoch(2, &[1, 2], 2, 2), false),
-        (Epoch { reporting: pardon(2), ..of_three(2, false) }, false),
-        (Epoch { reporting: pardon(THIEF), ..of_three(2, false) }, true),
-        (Epoch { revoked: vec![THIEF], ..epoch(2, &[1, 2], 2, 2) }, true),
-        (Epoch { revoked: vec![1], ..epoch(2, &[2], 1, 1) }, true),
+    // Each with whether it may execute, be refused, and end as barred.
+    for (thaw, settles, may_be_stopped) in [
+        (of_three(2, false), false, [true, true]),
+        (epoch(2, &[1, 2], 2, 2), false, [true, true]),
+        (Epoch { reporting: pardon(2), ..of_three(2, false) }, false, [true, true]),
+        (Epoch { reporting: pardon(THIEF), ..of_three(2, false) }, true, [false, true]),
+        (Epoch { revoked: vec![THIEF], ..epoch(2, &[1, 2], 2, 2) }, true, [false, false]),
+        (Epoch { revoked: vec![1], ..epoch(2, &[2], 1, 1) }, true, [true, false]),
     ] {
         let story = reported_once(&of_three(1, true));
         let executed = story.clone().rotate(5, &thaw, &[1, 2]).clone();
@@ -80,12 +81,13 @@ fn a_thaw_executes_exactly_if_it_settles_each_report() {
         } else {
             executed.breaks_as(T, "unsettled")
         }
-        for answer in [Answer::Refused(Refusal::Reported), proposal(&thaw, Outcome::Barred, &[])] {
+        let answers = [Answer::Refused(Refusal::Reported), proposal(&thaw, Outcome::Barred, &[])];
+        for (answer, is_justified) in answers.into_iter().zip(may_be_stopped) {
             let barred = story.clone().propose("", 5, 1, &thaw, answer).clone();
-            if settles {
-                barred.breaks_as(Justification, "no report bars")
-            } else {
+            if is_justified {
                 barred.passes()
+            } else {
+                barred.breaks_as(Justification, "no report bars")
             }
         }
     }

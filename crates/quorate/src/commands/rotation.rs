@@ -200,7 +200,7 @@ async fn veto_all(session: &Session, committee: Name, offline: &Offline) -> Resu
 pub async fn thaw_warnings(session: &Session, live: &Epoch, next: &Epoch) -> Result<String> {
     let warning = |it| {
         format!(
-            "WARNING: {}. This revokes whoever said so, which ENDS THAT REPORT. If it was true, revoke that key too.\n",
+            "WARNING: {}. This revokes whoever said so, but NOT THAT KEY. If it was true, revoke that key too.\n",
             describe::report(it, live)
         )
     };

@@ -7,6 +7,7 @@
 use super::{Clocks, ShardState, Slot};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Approved, Choice, Proposal, Refusal, Succession};
+use std::collections::BTreeSet;
 
 /// Of a committee's rotations, and again of its recoveries. One that was vetoed counts while it is in memory.
 const WAITS_WITHOUT_ROOM: usize = 2;
@@ -29,9 +30,12 @@ impl ShardState {
         let live = self.live_in(slot);
         approved.check_approvals(live).map_err(Refusal::invalid)?;
         let Some(earlier) = earlier else { return self.check_rotations(slot, now).map(|()| slot) };
-        let new =
-            approved.approvals.iter().map(|by| &by.key).filter(|it| !earlier.votes.has_judged(it));
-        let tally = Succession::of(live, body).tally(new.chain(earlier.votes.approvers()));
+        // Rejections only add up, so this refusal is final. If other approvals made up for them, a
+        // delayed copy of a refused enactment would execute once somebody else had approved.
+        let rejecters = BTreeSet::from_iter(earlier.votes.sure_rejecters());
+        let own = approved.approvals.iter().map(|by| &by.key).filter(|it| !rejecters.contains(it));
+        let others = earlier.votes.approvers().filter(|_| !self.saved.has_v7_entry);
+        let tally = Succession::of(live, body).tally(own.chain(others));
         tally.passes().then_some(slot).ok_or(Refusal::AlreadyVoted { choice: Choice::Reject })
     }
 
@@ -65,11 +69,11 @@ impl ShardState {
         let before = state.votes.envelope_bytes;
         state.votes.count_checked(succession, &approvals);
         self.charge_envelopes(serial, before);
-        let state = self.proposal_mut(serial);
+        let state = &self.saved.proposals[&serial];
         if state.delay_ms.is_none() {
             return self.execute(serial);
         }
-        let (backers, suspects) = (Vec::from_iter(state.backers()), state.suspects());
+        let (backers, suspects) = (Vec::from_iter(state.backers(self.backing())), state.suspects());
         self.begin_wait(serial);
         for by in backers {
             self.imply(slot, by, &suspects);

@@ -4,7 +4,7 @@ use super::{Command, Committee, ShardState, Slot};
 use quorate_protocol::fleet::{Roster, RosterReceipt, SignedOrder};
 use quorate_protocol::ledger::Record;
 use quorate_protocol::proof::Receipt;
-use quorate_protocol::{Epoch, Link, Millis, Name, Refusal};
+use quorate_protocol::{Epoch, Link, MIN_MAX_LIFE_MS, Millis, Name, Refusal};
 use std::sync::Arc;
 
 impl ShardState {
@@ -17,12 +17,26 @@ impl ShardState {
                 genesis: self.committee(slot).live().epoch.genesis(),
             });
         }
+        self.check_life(epoch, None)?;
         if self.saved.foundings.count(now) >= self.limits().foundings_per_min {
             return Err(Refusal::limit(
                 "foundings_per_min",
                 self.limits().foundings_per_min,
                 "the founders on its shard",
             ));
+        }
+        Ok(())
+    }
+
+    /// The life also bounds the proposal that would raise it. A committee that has a shorter one may keep
+    /// that, or it could not even freeze.
+    pub(super) fn check_life(&self, next: &Epoch, live: Option<&Epoch>) -> Result<(), Refusal> {
+        let life_ms = next.config().max_life_ms;
+        let is_lowered = live.is_none_or(|live| life_ms < live.config().max_life_ms);
+        if self.saved.has_v7_entry && is_lowered && life_ms < MIN_MAX_LIFE_MS {
+            return Err(Refusal::invalid(format!(
+                "max_life_ms is under {MIN_MAX_LIFE_MS}, which would leave no time to rotate again"
+            )));
         }
         Ok(())
     }

@@ -12,14 +12,12 @@
 //! that nobody is waiting for.
 
 use super::batch::ClaimEffect;
-use super::decision::{Decision, Opening};
+use super::decision::Decision;
 use super::duplicates::Met;
 use super::ended::Block;
 use super::lookup::{Item, ReadAhead, Search};
 use super::stored::reference_in;
-use super::{
-    Answering, ArchiveReader, Gated, LogIndex, Lookup, OutcomeNumber, Serial, ShardState, Slot,
-};
+use super::{Answering, ArchiveReader, LogIndex, Lookup, OutcomeNumber, Serial, ShardState, Slot};
 use foldhash::HashMap;
 use quorate_crypto::Hash;
 use quorate_protocol::reply::Outcome;
@@ -40,6 +38,9 @@ fn digest_of(bytes: &[u8]) -> Digest {
 
 /// What a second open must share with a decision to be given it: the payload, and any rule. Otherwise
 /// whoever asked under `large` could be given an approval under `small`.
+///
+/// What it hashes for an open with a rule can be the payload of one without. So it tells two payloads
+/// apart only once their rules are known to be the same.
 pub(super) fn digest_of_question(open: &Open) -> Digest {
     let payload = digest_of(&open.payload.0);
     open.rule.map_or(payload, |rule| digest_of(&[&payload, rule.as_str().as_bytes()].concat()))
@@ -82,9 +83,12 @@ impl Decision {
     }
 
     /// The answer to another open with its reference.
-    fn answer_rival(&self, payload: &Digest, captured: &Epoch, live: &Epoch) -> Answer {
+    fn answer_rival(&self, open: &Open, captured: &Epoch, live: &Epoch) -> Answer {
+        let has_its_rule = self.jury(captured).rule().map(|it| it.name) == open.rule;
         match &self.claim {
-            Some(claim) if claim.payload == *payload => Ok(self.opened(captured, live)),
+            Some(claim) if has_its_rule && claim.payload == digest_of_question(open) => {
+                Ok(self.opened(captured, live))
+            }
             _ => Err(Refusal::ReferenceTaken { id: self.id.into() }.into()),
         }
     }
@@ -171,6 +175,20 @@ impl ShardState {
         self.saved.first_reference_at
     }
 
+    /// Refuses a free reference that looks like another. One that is on record is found as it was written.
+    ///
+    /// To normalise it instead would part it from the bytes that were signed, and from those on record.
+    pub(super) fn check_spelling(&self, reference: &Reference) -> Result<(), Refusal> {
+        reference.check_new()?;
+        let text = reference.as_str();
+        if self.saved.has_v7_entry && !text.is_ascii() && !unicode_normalization::is_nfc(text) {
+            return Err(Refusal::invalid(
+                "the reference is not in Unicode's normal form NFC, so it has another spelling that looks the same",
+            ));
+        }
+        Ok(())
+    }
+
     /// For a leader, who goes by all that it has in memory.
     pub fn use_of(&self, open: &Open, screened: Screened) -> Use {
         let Some((_, key)) = self.key_of(open) else { return Use::Free };
@@ -224,14 +242,13 @@ impl ShardState {
     }
 
     /// For every replica, like [`Self::judge_claim`].
-    pub(super) fn turn_away(&mut self, slot: Slot, id: Id, claim: Claim) -> Opening {
+    pub(super) fn turn_away(&mut self, slot: Slot, id: Id, claim: Claim) {
         let is_unarchived = self.use_in_memory(&claim.key, self.ended.archived()).is_some();
         let met = match is_unarchived.then(|| self.latest_in_memory(&claim.key)).flatten() {
             Some((holder, _)) => Met::Decision(holder.id),
             None => Met::ArchivedBefore(self.decisions.next_serial()),
         };
         self.saved.duplicates.insert(id, (slot, met));
-        Opening::TurnedAway(claim)
     }
 
     /// For the decision that opens next.
@@ -278,13 +295,6 @@ impl ShardState {
                 Some((row.decode().expect("it was encoded or checked here"), 0))
             }
         }
-    }
-
-    pub(super) fn answer_turned_away(&self, claim: &Claim) -> Option<Gated> {
-        let (latest, reveals) = self.latest_in_memory(&claim.key)?;
-        let (captured, live) = (self.epoch(latest.slot, latest.epoch)?, self.live_in(latest.slot));
-        let answer = latest.answer_rival(&claim.payload, captured, live);
-        Some(self.gated_by(answer, reveals.max(self.gate_of_clearance(&latest))))
     }
 
     /// Answers a read by reference, or an open that can open nothing any more and is not in memory.
@@ -437,7 +447,7 @@ impl Referenced {
         let answer_rival = |(captured, holder): Found, links: &mut ReadAhead<'_, _>| {
             let captured = captured.map_or_else(|| links.epoch(holder.epoch), Ok)?;
             holder.check_seats(&captured).map_err(|why| archive.unreadable(why))?;
-            holder.answer_rival(&digest_of_question(&open.body), &captured, &lookup.live)
+            holder.answer_rival(&open.body, &captured, &lookup.live)
         };
         let (mut met, mut absence) = (self.met, self.otherwise.clone());
         if let (Some(id), None) = (&self.own, met) {

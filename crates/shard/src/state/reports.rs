@@ -6,23 +6,26 @@
 //! No open proposal is ever barred. One that would be is refused, and a report ends those that it bars.
 //! They could not pass later either: only a rotation settles a report, and that makes them stale.
 
+mod backers;
 mod docket;
 mod doubts;
 mod elders;
 mod salvage;
 
+pub(super) use backers::Backing;
 pub(super) use elders::{Inquiries, Inquiry};
 pub use salvage::Witnessed;
 
 use super::share::Holder;
 use super::{ShardState, Slot};
+use backers::implied_by;
 use docket::Docket;
 use quorate_crypto::{PublicKey, Signature};
 use quorate_protocol::ledger::{Filing, Record};
 use quorate_protocol::reply::{Change, Outcome};
 use quorate_protocol::{
-    Epoch, Link, MAX_PARDONED, Name, Proposal, Refusal, Reply, Report, Reported, ReportedKey,
-    Reports, Suspect,
+    Epoch, Link, MAX_PARDONED, MAX_REVOKED, Name, Proposal, Refusal, Reply, Report, Reported,
+    ReportedKey, Reports, StandingReport, Suspect,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,10 +33,6 @@ use std::sync::Arc;
 
 /// A leaver's reports stand. Past this many, a committee must settle them before it seats another key.
 const MAX_REPORTS_BY_LEAVERS: usize = 1000;
-
-/// So many of a proposal's approvers, the first, imply what its proposer does. All those of a large
-/// committee would find no room for that.
-pub(super) const IMPLYING_APPROVERS: usize = 4;
 
 /// Version 6 stores it as it is.
 #[derive(Default, Clone, Serialize, Deserialize)]
@@ -44,17 +43,6 @@ pub(super) struct Reporting {
     doubted: BTreeSet<Name>,
     elders: elders::Elders,
     staged: Option<salvage::Staged>,
-}
-
-/// What a link's proposer and approvers have implied, each with the key that it is about.
-fn implied_by(link: &Link, parent: &Epoch) -> Vec<(PublicKey, Suspect)> {
-    let Link::Rotation { proposal, approvals, .. } = link else { return Vec::new() };
-    let settlement = link.epoch().settlement();
-    let suspects = proposal.body.suspects(parent).into_iter().filter(|it| !settlement.covers(it));
-    let backers = || {
-        approvals.iter().take(IMPLYING_APPROVERS).map(|by| by.key).chain([proposal.body.proposer])
-    };
-    suspects.flat_map(|stolen| backers().map(move |by| (by, stolen))).collect()
 }
 
 impl ShardState {
@@ -104,7 +92,7 @@ impl ShardState {
         if since > live.number() {
             return Err(Refusal::WrongEpoch { epoch: live.reports_since() });
         }
-        if live.has_revoked(&report.stolen) {
+        if live.has_revoked(&report.stolen) && !self.may_yet_matter(slot, &report.stolen)? {
             return Ok((slot, false));
         }
         // The number is not enough: a restore may have lost a pardon, and another been given in its place.
@@ -123,6 +111,21 @@ impl ShardState {
             self.check_limit(name, member, used as u64, limit as u64)?;
         }
         Ok((slot, true))
+    }
+
+    /// For a key that counts as revoked. A full list says that of one which is about to get a seat too.
+    fn may_yet_matter(&self, slot: Slot, key: &PublicKey) -> Result<bool, Refusal> {
+        let live = self.live_in(slot);
+        if !self.saved.has_v7_entry || key.is_among(&live.config().revoked) {
+            return Ok(false);
+        }
+        // No freeze could follow from it, since a chain takes that spelling for revoked.
+        if let Some(seated) = live.keys().find(|it| it.identity() == key.identity()) {
+            let whose = format!("{}; report this key as it is seated, {seated}", live.committee());
+            return Err(Refusal::limit("revoked_keys", MAX_REVOKED as u64, whose));
+        }
+        let rivals = self.committee(slot).rivals.iter().map(|serial| &self.saved.proposals[serial]);
+        Ok(rivals.filter(|it| it.outcome == Outcome::Open).any(|it| it.next().holds(key)))
     }
 
     /// Whether a leader has room for these reports. It always has for a key's report of itself.
@@ -165,19 +168,33 @@ impl ShardState {
 
     fn file(&mut self, slot: Slot, by: PublicKey, stolen: Suspect, signature: Option<Signature>) {
         let live = self.live_in(slot).clone();
-        let (committee, is_signed) = (live.committee(), signature.is_some());
-        let docket = self.docket(committee);
+        let (docket, is_signed) = (self.docket(live.committee()), signature.is_some());
         if docket.has(&by, &stolen, is_signed)
             || live.has_revoked(&by)
             || !docket.has_place(&live, &by, &stolen, is_signed)
         {
             return;
         }
-        let filing =
-            Filing { committee, since: live.reports_since(), stolen, reporter: by, signature };
+        self.record_report(slot, by, stolen, signature);
+        // A pardon that is under way was signed without this report in sight, so it does not cover it.
+        // That gives a reporter no more power, since a report of any other key bars it too.
+        let settlement =
+            if self.saved.has_v7_entry { Epoch::revocations } else { Epoch::settlement };
+        self.bar(slot, |next| next.must_settle(&live) && !settlement(next).settles(&stolen, &by));
+    }
+
+    fn record_report(
+        &mut self,
+        slot: Slot,
+        reporter: PublicKey,
+        stolen: Suspect,
+        signature: Option<Signature>,
+    ) {
+        let live = self.live_in(slot);
+        let (committee, since) = (live.committee(), live.reports_since());
+        let filing = Filing { committee, since, stolen, reporter, signature };
         let position = self.saved.ledger.append(Record::Report(Box::new(filing.clone())));
         self.edit_docket(slot, |docket| docket.add(&filing, position));
-        self.bar(slot, |next| next.must_settle(&live) && !next.settlement().settles(&stolen, &by));
     }
 
     /// Ends the open proposals that would bring such an epoch.
@@ -218,17 +235,29 @@ impl ShardState {
                 && next.keys().any(|key| !live.holds(key))
         };
         if next.must_settle(live) || is_overdue() {
-            let own = proposal.suspects(live).into_iter().map(|it| (proposal.proposer, it));
-            let settlement = next.settlement();
-            let standing = docket.all().chain(own).filter(|(by, it)| !settlement.settles(it, by));
-            let mut keys = BTreeSet::from_iter(standing.map(|(_, stolen)| stolen));
+            let (reporter, settlement) = (proposal.proposer, next.settlement());
+            let own = proposal.suspects(live).into_iter();
+            let own = own.map(|key| StandingReport { key, reporter, is_signed: false });
+            let stands = |it: &StandingReport| match self.saved.has_v7_entry {
+                true => !settlement.ends(it, live),
+                false => !settlement.settles(&it.key, &it.reporter),
+            };
+            let standing = docket.standing().chain(own).filter(stands);
+            let mut keys = BTreeSet::from_iter(standing.map(|it| it.key));
             let thaws = live.config().frozen && !next.config().frozen;
             let is_in_doubt = thaws && self.may_have_lost_reports(live.committee());
             keys.extend(Some(Suspect::LOST).filter(|it| is_in_doubt && !settlement.covers(it)));
-            if !keys.is_empty() {
-                return Err(Refusal::Reported {
-                    keys: keys.into_iter().take(MAX_PARDONED).collect(),
-                });
+            let may_stay = || {
+                let reported = docket.all().map(|(_, key)| key).chain([Suspect::LOST]).collect();
+                self.saved.has_v7_entry && next.may_leave(live, &reported, &keys) && !is_overdue()
+            };
+            if !keys.is_empty() && !may_stay() {
+                // Seated keys come first, so that a pardon of those listed is taken.
+                let mut keys = Vec::from_iter(keys);
+                keys.sort_by_key(|it| !it.key().is_some_and(|key| live.holds(key)));
+                keys.truncate(MAX_PARDONED);
+                keys.sort();
+                return Err(Refusal::Reported { keys });
             }
         }
         proposal.check_carried(live).map_err(Refusal::invalid)
@@ -236,14 +265,14 @@ impl ShardState {
 
     /// Must follow the activation of `link`. One that is proved may show reports that the backup lacked.
     pub(super) fn settle_reports(&mut self, slot: Slot, link: &Link, parent: &Epoch) {
-        let (live, settlement) = (link.epoch(), link.epoch().settlement());
+        let live = link.epoch();
         self.end_doubt_if_pardoned(live);
         if self.count_reports(live.committee()) > 0 {
-            let stands =
-                |by: &_, stolen: &_| live.pardoned().is_none() && !settlement.settles(stolen, by);
-            self.edit_docket(slot, |docket| docket.retain(stands));
+            self.end_reports(slot, live, parent);
         }
-        implied_by(link, parent).into_iter().for_each(|(by, it)| self.imply(slot, by, &[it]));
+        for (by, stolen) in implied_by(link, parent, self.backing()) {
+            self.imply(slot, by, &[stolen]);
+        }
         if let (Link::Stop { reports, .. }, Some(Reported { key, .. })) =
             (link, &live.config().reported)
         {
@@ -251,6 +280,23 @@ impl ShardState {
                 .iter()
                 .for_each(|by| self.file(slot, by.key, (*key).into(), Some(by.signature.clone())));
         }
+    }
+
+    fn end_reports(&mut self, slot: Slot, live: &Epoch, parent: &Epoch) {
+        let (settlement, is_v7) = (live.settlement(), self.saved.has_v7_entry);
+        let stands = |it: &StandingReport| match is_v7 && !live.must_settle(parent) {
+            true => !settlement.ends(it, parent),
+            // A thaw has covered what stood as it was proposed. The rest is by those whom it revokes.
+            false => live.pardoned().is_none() && !settlement.settles(&it.key, &it.reporter),
+        };
+        let mut left_out = Vec::new();
+        if is_v7 && live.pardons_in_part(parent) {
+            let standing = self.docket(live.committee()).standing();
+            left_out.extend(standing.filter(|it| !settlement.ends(it, parent)));
+        }
+        self.edit_docket(slot, |docket| docket.retain(stands));
+        // Their signatures name an earlier pardon, and a salvage reads back only as far as this one.
+        left_out.into_iter().for_each(|it| self.record_report(slot, it.reporter, it.key, None));
     }
 
     /// A frozen committee gets no further epoch by reports, so a thief cannot keep making its thaw stale.

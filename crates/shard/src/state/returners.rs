@@ -4,6 +4,9 @@
 //! signed. Only the chain tells it from a new key. A leader therefore *vets* the keys that a proposal
 //! adds, by reading the chain, before it logs that proposal or an approval of it. It reads a stretch at
 //! a time, and keeps its place for a retry, so a long chain holds up nobody else and still ends.
+//!
+//! Keys are compared by [identity](PublicKey::identity), and the live epoch is searched too. To seat a
+//! member's key in another spelling would look like its revocation, and leave the seat to its thief.
 
 use super::lookup::{ReadAhead, Search};
 use super::{ArchiveReader, Lookup, ShardState};
@@ -19,7 +22,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// A stretch ends once its links have named this many keys.
 const KEYS_PER_STRETCH: usize = 16_000;
-const LINKS_PER_STRETCH: u64 = 64;
+const LINKS_PER_STRETCH: usize = 64;
 /// The latest that are kept for retries and votes, besides those that a request holds. Each proposer
 /// has its own, so no member can make another start again.
 const VETTINGS_PER_PROPOSER: usize = 4;
@@ -104,7 +107,7 @@ impl ShardState {
         }
         let place =
             self.sightings.vettings.borrow_mut().entry(slot).or_default().place_of(proposal);
-        (place.load(Relaxed) < live.number()).then(|| {
+        (place.load(Relaxed) <= live.number()).then(|| {
             let at_the_gate = self.links_at_the_gate(name);
             Search::Vetting(Vetting { next: next.clone(), place, at_the_gate })
         })
@@ -118,11 +121,11 @@ impl Vetting {
         live: &Epoch,
         links: &mut ReadAhead<'_, impl ArchiveReader>,
     ) -> Result<(), Failure> {
-        let added = HashSet::from_iter(added(live, &self.next));
+        let added = HashMap::from_iter(added(live, &self.next).map(|key| (key.identity(), key)));
         let (first, mut keys) = (self.place.load(Relaxed), 0);
-        for number in first..live.number().min(first + LINKS_PER_STRETCH) {
+        for number in (first..=live.number()).take(LINKS_PER_STRETCH) {
             let link = links.link_or_gated(number, &self.at_the_gate)?;
-            if let Some(key) = link.epoch().keys().find(|key| added.contains(key)) {
+            if let Some(key) = link.epoch().keys().find_map(|key| added.get(key.identity())) {
                 let name = self.next.name_of(key).expect("it adds that key");
                 Err(Refusal::invalid(format!(
                     "the key of {name} has left, and counts as revoked since the list of those is \

@@ -252,3 +252,25 @@ fn only_a_rotation_of_very_many_ends_a_followers_strides_and_only_for_a_while() 
     shard.wait(60_000);
     assert!(!shard.state.expects_slow_entries());
 }
+
+#[test]
+fn no_life_is_set_that_leaves_no_time_to_rotate_and_a_stored_one_is_kept() {
+    let living = |max_life_ms| Config { max_life_ms, ..config("ab", 2) };
+    let is_refused = |it: Option<Refusal>| it.is_some_and(|it| it.to_string().contains("no time"));
+    let mut shard = Shard::new("ab", 2);
+    assert!(is_refused(shard.propose('a', living(MIN_MAX_LIFE_MS - 1)).err()));
+    shard.rotate(living(MIN_MAX_LIFE_MS));
+    shard.name = "other".parse().unwrap();
+    assert!(is_refused(shard.run(shard.founding(living(1))).err()));
+
+    let mut shard = Shard::of_format(6, Limits::default(), living(500));
+    shard.format = quorate_shard::state::FORMAT;
+    let next = shard.live().successor(Config { frozen: true, ..living(500) }).unwrap().into();
+    let deadline_ms = shard.now + 500;
+    let terms = Terms { submit_by_ms: deadline_ms, deadline_ms, ..shard.terms() };
+    let freeze = Proposal { next, proposer: key('a').public_key(), terms }.sign(key('a'));
+    shard
+        .run(Request::Enact(quorate_protocol::Approved::by(freeze, ['a', 'b'].map(key)).into()))
+        .unwrap();
+    assert!(shard.live().config().frozen);
+}

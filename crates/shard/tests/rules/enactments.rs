@@ -4,7 +4,7 @@ use crate::reports::{DELAY_MS, frozen, locked, report, revoking};
 use crate::shard::{Item, Shard, config, key, outcome_of};
 use quorate_protocol::reply::Outcome::{self, Executed, Open, Rejected};
 use quorate_protocol::*;
-use quorate_shard::state::Room;
+use quorate_shard::state::{FORMAT, Room};
 
 /// The first of `by` proposes it.
 pub fn approved(shard: &mut Shard, by: &str, next: Config) -> (Approved, Item) {
@@ -84,6 +84,35 @@ fn it_completes_a_proposal_that_was_sent_before_and_overturns_no_vote() {
         assert_eq!(shard.read(&item) == before, result != Ok(Executed));
         shard.chain().verify(&shard.trust(), None).unwrap();
     }
+}
+
+#[test]
+fn one_that_is_refused_for_a_rejection_stays_so_whoever_approves_later() {
+    for (format, late_copy) in
+        [(6, Ok(Executed)), (FORMAT, Err(Refusal::AlreadyVoted { choice: Choice::Reject }))]
+    {
+        let mut shard = Shard::of_format(format, Limits::default(), config("abcde", 3));
+        let (whole, item) = approved(&mut shard, "abd", config("abde", 3));
+        shard.run(Request::Propose(whole.proposal.clone().into())).unwrap();
+        shard.vote(&item, 'd', Choice::Reject).unwrap();
+        assert_eq!(
+            enact(&mut shard, &whole),
+            Err(Refusal::AlreadyVoted { choice: Choice::Reject })
+        );
+        shard.approve(&item, "e");
+        assert_eq!(enact(&mut shard, &whole), late_copy);
+    }
+}
+
+#[test]
+fn a_full_pool_of_reports_keeps_out_no_removal() {
+    let mut shard = Shard::with(Limits::default(), locked(config("abcdemn", 4)));
+    "mn".chars().for_each(|thief| _ = report(&mut shard, "mn", thief));
+    shard.state.set_room(Room { share_bytes: 0, ..Room::default() });
+    let (removal, item) = approved(&mut shard, "abcde", revoking("mn", config("abcde", 4)));
+    assert_eq!(enact(&mut shard, &removal), Ok(Open));
+    shard.serve(2 * DELAY_MS);
+    assert_eq!(shard.outcome(&item), Executed);
 }
 
 #[test]

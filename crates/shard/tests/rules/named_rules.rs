@@ -183,6 +183,46 @@ fn a_reference_gives_its_decision_only_to_an_open_under_the_same_rule() {
 }
 
 #[test]
+fn a_free_reference_has_one_spelling_and_a_stored_one_is_found_as_it_was_written() {
+    let mut shard = Shard::of_format(6, Limits::default(), config("abc", 2));
+    let open = |shard: &mut Shard, reference| {
+        let open = opening(shard, 'a', "", reference);
+        let Reply::Opened(opened) = shard.run(Request::Open(open.into()))? else { panic!() };
+        Ok(opened.id)
+    };
+    let stored = open(&mut shard, "cafe\u{301}-1").unwrap();
+    shard.format = quorate_shard::state::FORMAT;
+    assert_eq!(open(&mut shard, "cafe\u{301}-1"), Ok(stored));
+    for (composed, other) in [
+        ("caf\u{e9}-2", "cafe\u{301}-2"),
+        ("\u{d55c}", "\u{1112}\u{1161}\u{11ab}"),
+        ("K", "\u{212a}"),
+    ] {
+        assert!(open(&mut shard, composed).is_ok());
+        assert!(matches!(open(&mut shard, other), Err(Refusal::Invalid { .. })), "{other:?}");
+    }
+}
+
+#[test]
+fn no_payload_passes_for_another_under_a_rule() {
+    let wanted = Payload(b"pay 40,000".to_vec().into());
+    let digest = quorate_crypto::Hash::of(&wanted.0);
+    let twin = Payload([&digest.0[..16], b"large"].concat().into());
+    let plain = (config("abc", 2), "", twin);
+    let under_a_rule = (ruled("abc", &["large=3 of a,b,c"]), "large", wanted);
+    for [first, second] in [[&plain, &under_a_rule], [&under_a_rule, &plain]] {
+        let mut shard = Shard::with(Limits::default(), first.0.clone());
+        let [taker, rival] = [first, second].map(|(_, rule, payload)| {
+            let body = opening(&mut shard, 'a', rule, "w").body;
+            Open { payload: payload.clone(), ..body }.sign(key('a'))
+        });
+        let taken = Refusal::ReferenceTaken { id: shard.submit_open(&taker).unwrap().id.into() };
+        shard.rotate(second.0.clone());
+        assert_eq!(shard.run(Request::Open(rival.into())), Err(taken));
+    }
+}
+
+#[test]
 fn only_those_who_have_a_vote_under_its_rule_are_asked() {
     let mut shard = vault();
     let notices = |shard: &mut Shard, after| {

@@ -10,17 +10,17 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 pub const DELAY_MS: Millis = 16 * LIFE_MS;
 
-fn public(who: char) -> PublicKey {
+pub fn public(who: char) -> PublicKey {
     key(who).public_key()
 }
 
-fn suspects(keys: &str) -> Vec<Suspect> {
+pub fn suspects(keys: &str) -> Vec<Suspect> {
     let mut all = Vec::from_iter(keys.chars().map(public).map(Suspect::Key));
     all.sort();
     all
 }
 
-fn barred_by(keys: &str) -> Result<Item, Refusal> {
+pub fn barred_by(keys: &str) -> Result<Item, Refusal> {
     Err(Refusal::Reported { keys: suspects(keys) })
 }
 
@@ -42,7 +42,7 @@ pub fn locked(config: Config) -> Config {
     Config { safeguards: Some(safeguards), ..config }
 }
 
-fn send(shard: &mut Shard, report: &Report) -> Result<Reports, Refusal> {
+pub fn send(shard: &mut Shard, report: &Report) -> Result<Reports, Refusal> {
     let reply = shard.run(Request::Report(Box::new(report.clone())))?;
     let Reply::Reports(reports) = reply else { panic!("{reply:?}") };
     Ok(*reports)
@@ -62,7 +62,7 @@ pub fn report(shard: &mut Shard, by: &str, stolen: char) -> bool {
     is_frozen
 }
 
-fn standing(shard: &mut Shard) -> Reports {
+pub fn standing(shard: &mut Shard) -> Reports {
     let reply = shard.run(Request::Reports { committee: shard.name });
     let Ok(Reply::Reports(reports)) = reply else { panic!("{reply:?}") };
     *reports
@@ -91,7 +91,7 @@ fn propose_bare(shard: &mut Shard, next: Config) -> Result<Item, Refusal> {
     submit(shard, 'a', next.unwrap(), None)
 }
 
-fn pardon(shard: &mut Shard, keys: Vec<Suspect>, next: Config) -> Result<Item, Refusal> {
+pub fn pardon(shard: &mut Shard, keys: Vec<Suspect>, next: Config) -> Result<Item, Refusal> {
     static DRAWN: AtomicU64 = AtomicU64::new(0);
     let nonce = Nonce(u128::from(DRAWN.fetch_add(1, Ordering::Relaxed)).to_be_bytes());
     let live = shard.live();
@@ -103,7 +103,7 @@ fn accusation(key: &PublicKey) -> Option<Nonce> {
     Some(Nonce([*b"accuses:", Fingerprint::of(key).0].concat().try_into().unwrap()))
 }
 
-fn verifies(shard: &mut Shard) {
+pub fn verifies(shard: &mut Shard) {
     assert_eq!(shard.chain().verify(&shard.trust(), None), Ok(shard.live()));
 }
 
@@ -249,7 +249,7 @@ fn a_report_ends_a_thaw_that_is_open_or_waits() {
 fn a_thiefs_reports_neither_bar_the_thaw_that_revokes_him_nor_make_it_stale() {
     let mut shard = Shard::with(Limits::default(), locked(config("abcm", 4)));
     assert!(report(&mut shard, "m", 'a'));
-    let thaw = shard.propose('a', revoking("m", config("abc", 3))).unwrap();
+    let thaw = pardon(&mut shard, suspects("a"), revoking("m", config("abc", 3))).unwrap();
     shard.approve(&thaw, "abcm");
     "bcmxyz".chars().for_each(|stolen| _ = report(&mut shard, "m", stolen));
     shard.propose('m', frozen(revoking("b", config("acm", 3)))).unwrap();

@@ -1,7 +1,8 @@
 //! A full list of revoked keys stands for every key without a seat, so none of those gets one again.
 
+use crate::reports::{report, send, standing, suspects};
 use crate::shard::*;
-use quorate_crypto::{Hash, SecretKey};
+use quorate_crypto::{Algorithm, Hash, SecretKey};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
 use quorate_shard::state::Command;
@@ -71,4 +72,39 @@ fn a_chain_that_cannot_be_read_stops_only_the_adding_of_keys() {
     shard.rotate(config("a", 1));
     shard.disk.links.insert((shard.name, 2), second);
     shard.rotate(config("ac", 1));
+}
+
+#[test]
+fn a_key_gets_no_seat_in_another_spelling_under_a_full_list_whether_it_has_left_or_is_leaving() {
+    let mut shard = with_full_list(0);
+    let [plain, passkey] = [Algorithm::P256, Algorithm::Passkey]
+        .map(|algorithm| SecretKey::from_bytes(algorithm, &[7; 32]).unwrap());
+    let seating = |key: &SecretKey| {
+        let mut next = config("ab", 2);
+        let member = Member::voter("p".parse().unwrap(), key.public_key());
+        next.members.push(Member { weight: 0, ..member });
+        next
+    };
+    let item = shard.propose('a', seating(&plain)).unwrap();
+    shard.approve(&item, "ab");
+    let consent = Vote::sign(Subject::Proposal, &item.epoch, item.id, Choice::Approve, &plain);
+    assert_eq!(outcome_of(&shard.run(Request::Vote(consent)).unwrap()), Outcome::Executed);
+
+    let misspelt = Report::sign(&shard.live(), passkey.public_key(), key('a'));
+    let refusal = send(&mut shard, &misspelt).unwrap_err().to_string();
+    assert!(refusal.contains(&plain.public_key().to_string()), "{refusal}");
+    assert!(is_for_returning(shard.propose('a', seating(&passkey)).unwrap_err()));
+    shard.rotate(config("ab", 2));
+    assert!(is_for_returning(shard.propose('a', seating(&passkey)).unwrap_err()));
+}
+
+#[test]
+fn a_report_of_a_key_that_is_about_to_get_a_seat_stands_under_a_full_list() {
+    let mut shard = with_full_list(0);
+    let item = shard.propose('a', config("abc", 2)).unwrap();
+    assert!(!report(&mut shard, "ab", 'c'));
+    assert_eq!(shard.approve(&item, "abc"), Outcome::Executed);
+    let reports = standing(&mut shard);
+    assert_eq!(Vec::from_iter(reports.keys.iter().map(|it| it.key)), suspects("c"));
+    assert!(reports.epoch.config().frozen);
 }

@@ -1,10 +1,10 @@
-//! A node that sends a request twice does not report a refusal that the other copy could overtake.
+//! A node reports no refusal of a request that has taken effect, or that another copy could overtake.
 
 use crate::items::DAY_MS;
 use crate::script::Script;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
-use quorate_sim::Scenario;
+use quorate_sim::{Scenario, operator};
 
 #[test]
 fn a_refusal_of_a_second_copy_is_unknown_until_it_is_final() {
@@ -27,4 +27,37 @@ fn a_refusal_of_a_second_copy_is_unknown_until_it_is_final() {
         "{answers:?}"
     );
     assert!(matches!(answers[1].1, Err(Failure::Refused(Refusal::TooLate { .. }))), "{answers:?}");
+}
+
+#[test]
+fn a_report_that_was_filed_is_not_refused_for_a_rotation_in_the_same_entry() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let (leader, network) = (script.replicas(0)[0], script.world.charter.network());
+    let [(keeps, stays), (reports, leaves)] = [1, 2].map(operator);
+    let config = Config::new(vec![Member { weight: 3, ..stays.clone() }, leaves.clone()], 1);
+    let first = Epoch::first(network, "vault".parse().unwrap(), config).unwrap();
+    let founding = Link::found(first.clone(), [keeps, reports]);
+    let Ok(Reply::Committee(view)) = script.insist(leader, Request::Found(founding.into())) else {
+        panic!("it is not founded")
+    };
+    let mut config = Config::new(vec![stays.clone()], 1);
+    config.revoke(leaves.key);
+    let pardon = Pardon::after(&first, [stays.key.into()], Nonce::ZERO);
+    let deadline_ms = script.world.time_of_day() + 50_000;
+    let (generation, generation_id, nonce) = (view.generation, view.generation_id, Nonce::ZERO);
+    let terms = Terms { generation, generation_id, nonce, submit_by_ms: deadline_ms, deadline_ms };
+    let next = first.settling(config, pardon).unwrap().into();
+    let rotation = Approved::by(Proposal { next, proposer: stays.key, terms }.sign(keeps), [keeps]);
+    let report = Request::Report(Report::sign(&first, stays.key, reports).into());
+
+    // They wait for the leader together, and so share its next entry.
+    script.world.machine(leader).paused_until = script.world.now() + 20;
+    script.world.submit(leader, 1, report.clone());
+    script.world.submit_after(5, leader, 2, Request::Enact(rotation.into()));
+    script.world.sleep(1000);
+    let mut answers = script.world.advance(0);
+    answers.sort_by_key(|(ticket, _)| *ticket);
+    assert!(answers[1].1.is_ok(), "{answers:?}");
+    assert_eq!(answers[0].1, Err(Refusal::Interrupted.into()));
+    assert_eq!(script.insist(leader, report), Err(Refusal::Stale { named: 1, live: 2 }));
 }

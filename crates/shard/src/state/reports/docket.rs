@@ -7,7 +7,7 @@ use crate::state::usage::REPORT_BYTES;
 use quorate_crypto::{PublicKey, Signature};
 use quorate_protocol::ledger::Filing;
 use quorate_protocol::{
-    Endorsement, Epoch, MAX_REPORTS, MAX_REPORTS_OF_STRANGERS, ReportedKey, Suspect,
+    Endorsement, Epoch, MAX_REPORTS, MAX_REPORTS_OF_STRANGERS, ReportedKey, StandingReport, Suspect,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -20,6 +20,13 @@ pub(super) struct Docket {
     /// That of the last, in the ledger.
     pub position: u64,
     envelope_bytes: u64,
+}
+
+fn standing(
+    &(reporter, key): &(PublicKey, Suspect),
+    signature: &Option<Signature>,
+) -> StandingReport {
+    StandingReport { key, reporter, is_signed: signature.is_some() }
 }
 
 impl Docket {
@@ -41,6 +48,10 @@ impl Docket {
         self.reports.keys().copied()
     }
 
+    pub fn standing(&self) -> impl Iterator<Item = StandingReport> {
+        self.reports.iter().map(|(report, signature)| standing(report, signature))
+    }
+
     pub fn has_any_signed(&self) -> bool {
         self.reports.values().any(Option::is_some)
     }
@@ -59,8 +70,8 @@ impl Docket {
         self.position = position;
     }
 
-    pub fn retain(&mut self, stands: impl Fn(&PublicKey, &Suspect) -> bool) {
-        self.reports.retain(|(by, stolen), _| stands(by, stolen));
+    pub fn retain(&mut self, stands: impl Fn(&StandingReport) -> bool) {
+        self.reports.retain(|report, signature| stands(&standing(report, signature)));
         self.envelope_bytes =
             self.reports.values().flatten().map(|it| it.envelope().len() as u64).sum();
     }
@@ -112,12 +123,13 @@ impl Docket {
         self.limits(live, by, stolen, is_signed).all(|(_, used, limit)| used < limit)
     }
 
-    /// The signed reports by voters of `live`, by the key that they are about.
+    /// The signed reports by voters of `live`, by the key that they are about, unless that is revoked.
     pub fn by_voters_of(&self, live: &Epoch) -> BTreeMap<PublicKey, Vec<Endorsement>> {
         let mut all = BTreeMap::<_, Vec<_>>::new();
         for (&(key, stolen), signature) in &self.reports {
             if let (Suspect::Key(stolen), Some(signature)) = (stolen, signature)
                 && live.is_voter(&key)
+                && !live.has_revoked(&stolen)
             {
                 all.entry(stolen)
                     .or_default()

@@ -5,7 +5,7 @@
 //! leader holds an *inquiry*: it reads both, a stretch at a time, and logs what they imply.
 
 use super::docket::Docket;
-use super::implied_by;
+use super::{Backing, implied_by};
 use crate::state::lookup::{Item, ReadAhead, Search};
 use crate::state::{ArchiveReader, Command, Lookup, ProposalState, ShardState, Slot};
 use quorate_crypto::{Hash, PublicKey};
@@ -75,7 +75,9 @@ impl ProposalState {
     fn implied(&self, live: &Epoch) -> Vec<(PublicKey, Suspect)> {
         let revocations = live.revocations();
         let suspects = self.suspects().into_iter().filter(|it| !revocations.covers(it));
-        suspects.flat_map(|stolen| self.backers().map(move |by| (by, stolen))).collect()
+        suspects
+            .flat_map(|stolen| self.backers(Backing::Seated).map(move |by| (by, stolen)))
+            .collect()
     }
 }
 
@@ -92,7 +94,7 @@ impl Inquiry {
             for number in link + 1..=live.number().min(link + LINKS_PER_STRETCH) {
                 let next = links.link_or_gated(number, &self.at_the_gate)?;
                 let mut progress = lock(&self.progress);
-                progress.note(live, implied_by(&next, parent.epoch()));
+                progress.note(live, implied_by(&next, parent.epoch(), Backing::Seated));
                 (progress.link, parent) = (progress.link.max(number), next);
             }
             return Ok(());

@@ -1,0 +1,53 @@
+//! Who implies that a proposal's suspects are stolen.
+//!
+//! Every limit on reports is a reporter's own, and a thaw ends a thief's late reports by revoking him. Both
+//! hold only if he cannot invent reporters. But anyone can make a key, propose to add it, and consent with it.
+
+use crate::state::ShardState;
+use quorate_crypto::PublicKey;
+use quorate_protocol::{Epoch, Link, Proposal, Suspect};
+
+/// So many of a proposal's approvers, the first, imply what its proposer does. All those of a large
+/// committee would find no room for that.
+const IMPLYING_APPROVERS: usize = 4;
+
+/// Which approvers count.
+#[derive(Clone, Copy, PartialEq)]
+pub(in crate::state) enum Backing {
+    /// The members and guardians of the epoch that the proposal would replace.
+    Seated,
+    /// The keys that it would add, too. Entries before level 7 are applied so.
+    Anyone,
+}
+
+impl Backing {
+    /// `approvers` are in the order of their votes.
+    pub fn backers<'a>(
+        self,
+        parent: &Epoch,
+        proposal: &Proposal,
+        approvers: impl Iterator<Item = &'a PublicKey>,
+    ) -> impl Iterator<Item = PublicKey> {
+        let counted = approvers.filter(move |key| self == Self::Anyone || parent.holds(key));
+        counted.take(IMPLYING_APPROVERS).copied().chain([proposal.proposer])
+    }
+}
+
+/// What a link's backers have implied, each with the key that it is about.
+pub(super) fn implied_by(
+    link: &Link,
+    parent: &Epoch,
+    backing: Backing,
+) -> Vec<(PublicKey, Suspect)> {
+    let Link::Rotation { proposal, approvals, .. } = link else { return Vec::new() };
+    let settlement = link.epoch().settlement();
+    let suspects = proposal.body.suspects(parent).into_iter().filter(|it| !settlement.covers(it));
+    let backers = || backing.backers(parent, &proposal.body, approvals.iter().map(|by| &by.key));
+    suspects.flat_map(|stolen| backers().map(move |by| (by, stolen))).collect()
+}
+
+impl ShardState {
+    pub(in crate::state) fn backing(&self) -> Backing {
+        if self.saved.has_v7_entry { Backing::Seated } else { Backing::Anyone }
+    }
+}

@@ -1,0 +1,19 @@
+# E22: one invoice was approved in two spellings of its reference
+
+**Found by** a model tester of 0.8.0, which did not write the code, on real processes.
+
+**How it showed.** `café-17` was opened with its accent composed, and again decomposed. The executor paid both.
+
+**Cause.** References are compared byte for byte, and Unicode has several ways to write the same text.
+
+**Fix.** From level 7 a leader refuses a *free* reference that is not in NFC, by `unicode-normalization`. One that is on record is found as it was written. Below level 7 an older leader would take a delayed copy of the refused open, so the rule waits for the level.
+
+| Option | Fault |
+|---|---|
+| Normalise before comparing | The stored index holds digests of the bytes, so no stored reference in another form would be found |
+| Clients normalise | One client that does not is enough, and a payer would get another text than was given |
+| NFKC | It refuses full-width digits, which are usual in Japanese and do not look the same |
+
+**Cost.** A program whose references are decomposed, as file names on a Mac can be, is refused until it normalises them. It must send those that it opened before as it did then: their NFC form is another reference. Letters of two scripts that look alike are still two references.
+
+**Test.** `named_rules::a_free_reference_has_one_spelling_and_a_stored_one_is_found_as_it_was_written`.

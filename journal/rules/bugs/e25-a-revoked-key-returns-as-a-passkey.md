@@ -1,0 +1,15 @@
+# E25: under a full list, a revoked key got a seat again as a passkey
+
+**Found by** a model tester of 0.8.0, which did not write the code, on real processes.
+
+**How it showed.** A committee with 1,000 revoked keys revoked a P-256 key. A rotation that seated it again was refused, but one that seated the same private key as a passkey executed.
+
+**Cause.** The [vetting](s8-a-full-list-lets-a-key-return.md) of added keys compared whole keys, and not their identities. So did its copy in the clients.
+
+**Fix.** Both compare identities. They also search the live epoch: a rotation that only respells a member's key looks like its revocation under a full list, and would leave the seat to the thief.
+
+A full list also says "revoked" of keys that are not, so their reports were acknowledged and not filed. From level 7, a report of a key that an open proposal would seat is filed, and freezes the committee if that executes. A report of another spelling of a seated key is refused, and the refusal gives the spelling to use. It cannot be filed, since no chain would accept the freeze that follows.
+
+**Cost.** Under a full list, a member cannot move her key to another spelling, and needs a new one. **Left.** A report of a key that has never been proposed is still acknowledged as a report of a revoked key, and does not keep it from getting a seat later.
+
+**Tests.** `returners::a_key_gets_no_seat_in_another_spelling_under_a_full_list_whether_it_has_left_or_is_leaving` and `returners::a_report_of_a_key_that_is_about_to_get_a_seat_stands_under_a_full_list`.
