@@ -47,3 +47,12 @@ The trial shows the mechanism, and not that a real change is compatible.
 - Its CI should roll between the two real binaries.
 - A new fleet starts at the lower level, since a node cannot tell a founding from an empty disk. Its founding should give the order.
 - A release that no longer speaks level 6 must not send level 7 to a fleet that has yet to order it, since its frames would raise that fleet.
+
+## The first real one, to 0.9.0
+
+Level 7 has the layouts of level 6, and a part of the checkpoint of its own. An entry's first byte says by which rules it is applied.
+
+The list above has a new network's founding give the order. We did not do that: the fleet committee may have offline keys, and the network would run by the old rules meanwhile.
+A founder already gets a `node.peers.json` that tells a founding from an empty disk, so that file now says level 7, and so does a restored node's. A node that joins starts at 6, and rises with the first frame that it gets.
+
+`.ci/last-release` builds `e4f912c3`, and runs the same test between the two real binaries. The simulator's upgrades go from 6 to 7, with today's code held to level 6 in the place of 0.8.0. So only the test of real processes can find a frame that 0.8.0 cannot read.

@@ -6,10 +6,12 @@
 //! above it is, the longer that must last, since a burst of work leaves the weakest machine behind too.
 //!
 //! An open with a reference reads the index before anything is synced, so a long search counts as a sync.
+//! Other reads are [judged apart](ReadDelays), and drive out one node at a time.
 //!
 //! A busy node cannot wait for that much evidence, since its backlog grows meanwhile. It is slow as soon as
 //! one sync hangs, or it is *starved*: it needs more CPU than it gets. Neither counts if its peers fare alike.
 
+use crate::ReadDelays;
 use std::collections::VecDeque;
 
 /// A second, or longer for a disk that is seldom used.
@@ -56,6 +58,8 @@ impl Comparison {
 /// Judges whether a node is slow. All times are milliseconds of its monotonic clock.
 #[derive(Default)]
 pub struct Fitness {
+    /// Its caller tells this of the disk's other work.
+    pub reads: ReadDelays,
     syncs: Window,
     round_trips: Window,
     syncing_since: Option<u64>,
@@ -167,14 +171,17 @@ impl Fitness {
         let excess_ms = peers.sound_delay_ms.map_or(0, |sound| best.saturating_sub(sound));
         self.excess_ms = if excess_ms > 0 { self.excess_ms + excess_ms } else { 0 };
         let lags = excess_ms > 0 && (self.excess_ms >= TOLERATED_MS || self.is_slow(now));
-        if !(starves || hangs || lags) {
+        let is_slow = self.is_slow(now);
+        let reads_slowly = self.reads.tick(now, is_slow) && (is_slow || !peers.is_any_slow);
+        if !(starves || hangs || lags || reads_slowly) {
             return;
         }
-        if !self.is_slow(now) {
+        if !is_slow {
             tracing::warn!(
                 ms = best,
                 sound_ms = peers.sound_delay_ms,
                 starves,
+                reads_slowly,
                 "the disk, link or CPU is slow; others will lead"
             );
             let is_relapse = now < self.slow_until + LONGEST_REST_MS;

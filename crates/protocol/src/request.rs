@@ -262,4 +262,14 @@ impl Request {
             _ => 0,
         }
     }
+
+    /// Has it answered at once, with or without news.
+    pub fn forgo_waiting(&mut self) {
+        match self {
+            Self::Item { wait_ms, .. } | Self::Events { wait_ms, .. } => *wait_ms = 0,
+            Self::Outcomes(query) => query.wait_ms = 0,
+            Self::Notices(asked) => asked.wait_ms = 0,
+            _ => {}
+        }
+    }
 }

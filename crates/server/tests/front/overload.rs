@@ -56,6 +56,20 @@ async fn one_stream_cannot_take_all_the_room() {
 }
 
 #[tokio::test]
+async fn idle_polls_keep_out_no_page_and_no_other_poll() {
+    let node = TestNode::limited(ServerLimits { waiting: 4800, ..Default::default() }).await;
+    node.mock.hold();
+    assert_eq!(admitted(&node, wait(), 4800).await, 3600);
+    assert_eq!(admitted(&node, wait(), 1200).await, 1023);
+    let chain =
+        Request::Chain { committee: genesis().committee(), from: 1, limit: 100, times: false };
+    assert_eq!(admitted(&node, chain, 1).await, 1);
+    assert_eq!(admitted(&node, wait(), 1).await, 1);
+    let parked = node.mock.seen().iter().filter(|it| it.wait_ms() > 0).count();
+    assert_eq!(parked, 3600, "the others are answered at once");
+}
+
+#[tokio::test]
 async fn large_payloads_count_by_their_size() {
     let node = holding_at_most(400).await;
     assert_eq!(admitted(&node, Request::Open(open(MAX_PAYLOAD_BYTES).into()), 10).await, 2);

@@ -3,7 +3,7 @@
 use crate::script::Script;
 use quorate_core::Load;
 use quorate_protocol::*;
-use quorate_sim::Scenario;
+use quorate_sim::{Lane, Scenario};
 use std::time::Duration;
 
 impl Script {
@@ -138,5 +138,33 @@ fn a_busy_node_leaves_at_its_first_hung_sync_unless_all_disks_hang() {
             }
         }
         assert_eq!(script.leads(shard[0]), leads);
+    }
+}
+
+/// A veto may need a chain, so a time lock would run out meanwhile.
+#[test]
+fn a_leader_whose_reads_are_slow_or_hang_hands_over_although_its_syncs_are_quick() {
+    for (lane, slow_ms) in
+        [(Lane::Lookup, 2500), (Lane::Lookup, 600_000), (Lane::Background, 600_000)]
+    {
+        let mut script = crate::references::archiving(Scenario::calm(5, 5, 1));
+        let (id, leader) = (script.approved(0).id, script.replicas(0)[0]);
+        script.world.sleep(crate::references::ARCHIVED_MS);
+        script.world.machine(leader).slow_lanes_ms.insert(lane, slow_ms);
+        script.approved(0);
+        let read =
+            Request::Certificate { committee: script.name, id, generation_id: None, times: false };
+        let entry = script.others(&[leader])[0];
+        (0..80).for_each(|nth| script.world.submit_after(500 * nth, entry, nth, read.clone()));
+        let (mut answers, mut has_handed_over) = (Vec::new(), false);
+        while answers.len() < 80 {
+            answers.extend(script.world.advance(u64::MAX));
+            has_handed_over |= answers.len() <= 20 && script.leads(leader) == 0;
+        }
+        assert!(has_handed_over, "{lane:?}, {slow_ms} ms");
+        // It is tried again after ever longer rests, which costs the reads that are then under way.
+        answers.sort_by_key(|(nth, _)| *nth);
+        let is_outage = |reads: &[(u64, Answer)]| reads.iter().all(|(_, it)| it.is_err());
+        assert!(!answers[20..].windows(6).any(is_outage), "{lane:?}, {slow_ms} ms: {answers:?}");
     }
 }
