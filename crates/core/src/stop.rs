@@ -16,7 +16,8 @@ pub enum Stop {
     Damaged { store: &'static str, problem: String },
     /// A store does not open. With less, or empty, it would count as one that never held the rest.
     #[error(
-        "{problem}. That is past repair, and the node will not start with less than it confirmed. \
+        "{problem}. The node will not start with less than it confirmed. If the drive has only failed \
+         some reads, start it again once they work. Otherwise that is past repair. \
          Keep a copy of the data directory. Replace the disk once `quorate fleet can-stop --wipe` \
          says that the other nodes can do without it"
     )]

@@ -1,5 +1,7 @@
 //! Damaged files on many nodes at once, with the shipped replica and its shipped scrubber.
 
+#[path = "repair/failed_reads.rs"]
+mod failed_reads;
 #[path = "scripts/script.rs"]
 mod script;
 #[path = "repair/sound_fleets.rs"]

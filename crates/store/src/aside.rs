@@ -1,7 +1,8 @@
 //! Keeping what a node is about to give up, where only an operator will delete it.
 
-use crate::disk::read_what_is_left;
+use crate::disk::is_unreadable;
 use crate::files::{Dir, FileName};
+use crate::unread::Gaps;
 use crate::{Disk, File};
 use std::io::{self, ErrorKind};
 
@@ -26,7 +27,14 @@ pub fn keep(dir: &Dir, original: &dyn File, tail: FileName, size: u64, to: &str)
     let copy = disk.create(&format!("{to}/{tail}"))?;
     for offset in (0..size).step_by(COPY_BYTES as usize) {
         let mut bytes = vec![0; COPY_BYTES.min(size - offset) as usize];
-        read_what_is_left(original, offset, &mut bytes)?;
+        match dir.unread.read((tail, original), offset, &mut bytes, Gaps::Fail) {
+            // The copy gets zeros for bytes that the original may yet give.
+            Err(error) if is_unreadable(&error) => {
+                link(dir, tail, &format!("{to}/{tail}.unread"))?;
+                dir.unread.read((tail, original), offset, &mut bytes, Gaps::AreZeros)?;
+            }
+            result => result?,
+        }
         copy.write_at(offset, &bytes)?;
     }
     copy.sync()?;

@@ -133,7 +133,7 @@ pub struct Extent {
 pub type Groups = BTreeMap<GroupId, Group>;
 pub type Extents = BTreeMap<GroupId, Extent>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Catalog {
     pub groups: Groups,
     pub tail: Extents,

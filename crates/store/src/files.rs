@@ -7,9 +7,10 @@
 //!
 //! A frame's checksum is seeded with its file and offset, so good bytes in the wrong place fail too.
 
-use crate::disk::{is_unreadable, read_what_is_left};
+use crate::disk::is_unreadable;
 use crate::garbage::locked;
 use crate::marks::{self, Marks};
+use crate::unread::{Gaps, Unread};
 use crate::{Disk, Error, File, correct, unless_damaged};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeSet;
@@ -124,12 +125,15 @@ pub struct Dir {
     marks: Arc<Mutex<Marks>>,
     /// Files that have turned out to be another store's, whatever their marks.
     disowned: Arc<Mutex<BTreeSet<FileName>>>,
+    pub unread: Unread,
+    /// Both lanes write the twin of the open segment.
+    pub writing_twin: Arc<Mutex<()>>,
 }
 
 impl Dir {
     pub fn new(disk: Arc<dyn Disk>, path: Arc<str>) -> Self {
-        let (suspects, marks, disowned) = Default::default();
-        Self { disk, path, reserve_bytes: 0, suspects, marks, disowned }
+        let (suspects, marks, disowned, unread, writing_twin) = Default::default();
+        Self { disk, path, reserve_bytes: 0, suspects, marks, disowned, unread, writing_twin }
     }
 
     pub fn with_reserve(self, reserve_bytes: u64) -> Self {
@@ -182,6 +186,7 @@ impl Dir {
     }
 
     pub fn create(&self, name: FileName) -> io::Result<Arc<dyn File>> {
+        self.unread.forget_file(name);
         self.disk.create(&self.path_of(name))
     }
 
@@ -190,7 +195,22 @@ impl Dir {
         if let FileName::Segment(number) = name {
             self.remove(FileName::Twin(number))?;
         }
+        self.unread.forget_file(name);
         self.disk.remove(&self.path_of(name))
+    }
+
+    /// Asks the drive again for each unread block. Returns the files in which any has come back.
+    pub fn read_again(&self) -> Result<Vec<FileName>, Error> {
+        let mut come_back = Vec::new();
+        for name in self.unread.files() {
+            match unless_damaged(self.open_any(name))? {
+                Some(it) => {
+                    come_back.extend(self.unread.read_again(name, &*it.file)?.then_some(name))
+                }
+                None => self.unread.forget_file(name),
+            }
+        }
+        Ok(come_back)
     }
 
     pub fn list(&self) -> io::Result<BTreeSet<FileName>> {
@@ -291,38 +311,51 @@ impl OpenFile {
         Ok(true)
     }
 
-    /// Durably writes bytes in place.
+    /// Durably writes bytes in place. It is damage if they share a block with others that cannot be read.
     pub fn overwrite(&self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
-        self.file.write_at(offset, bytes)?;
+        self.file.write_at(offset, bytes).map_err(|error| self.unless_unreadable(error))?;
+        self.dir.unread.forget(self.name, offset, bytes.len() as u64);
         Ok(self.file.sync()?)
     }
 
+    /// Mends a segment with bytes that have another copy. Those in a block that cannot be read are only
+    /// [held](crate::unread). The caller syncs the others.
+    pub fn put_back(&self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
+        Ok(self.dir.unread.put_back((self.name, &*self.file), offset, bytes)?)
+    }
+
+    /// Gives the file this size, which may take a read of its last block.
+    pub fn resize(&self, size: u64) -> Result<(), Error> {
+        match self.file.size()? == size {
+            true => Ok(()),
+            false => self.file.truncate(size).map_err(|error| self.unless_unreadable(error)),
+        }
+    }
+
+    fn unless_unreadable(&self, error: io::Error) -> Error {
+        if is_unreadable(&error) { self.damaged(error) } else { error.into() }
+    }
+
     pub fn read(&self, offset: u64, len: u64) -> Result<Vec<u8>, Error> {
-        self.read_by(offset, len, |bytes| self.file.read_at(offset, bytes))
+        self.read_with(Gaps::Fail, offset, len)
     }
 
     /// Has zeros for the blocks that the drive cannot read, so that checksums tell what they cost.
     pub fn read_what_is_left(&self, offset: u64, len: u64) -> Result<Vec<u8>, Error> {
-        self.read_by(offset, len, |bytes| read_what_is_left(&*self.file, offset, bytes))
+        self.read_with(Gaps::AreZeros, offset, len)
     }
 
-    fn read_by(
-        &self,
-        offset: u64,
-        len: u64,
-        fill: impl FnOnce(&mut [u8]) -> io::Result<()>,
-    ) -> Result<Vec<u8>, Error> {
+    fn read_with(&self, gaps: Gaps, offset: u64, len: u64) -> Result<Vec<u8>, Error> {
         let too_short = || self.damaged(format_args!("it lacks {len} bytes at offset {offset}"));
         let end = offset.saturating_add(len);
         if end > i64::MAX as u64 || (len > TRUSTED_READ_BYTES && end > self.file.size()?) {
             return Err(too_short());
         }
         let mut bytes = vec![0; len as usize];
-        match fill(&mut bytes) {
+        match self.dir.unread.read((self.name, &*self.file), offset, &mut bytes, gaps) {
             Ok(()) => Ok(bytes),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(too_short()),
-            Err(error) if is_unreadable(&error) => Err(self.damaged(error)),
-            Err(error) => Err(error.into()),
+            Err(error) => Err(self.unless_unreadable(error)),
         }
     }
 

@@ -63,6 +63,7 @@ mod marks;
 mod repair;
 mod snapshot;
 mod store;
+mod unread;
 
 pub use archive::{KEY_BYTES, Key, Part, Run, key};
 pub use backfill::{Lack, Piece};

@@ -103,8 +103,11 @@ impl Core {
         let Self { host, shards, repairs, .. } = self;
         let need = repairs.borrow_from_leaver(host, shards, leaver, group)?;
         let (local, disk) = (shards.get(&group.shard).filter(|it| it.group() == group), &host.disk);
-        let holds_as_much =
-            if is_whole { disk.store.is_whole(group.id()) } else { disk.has_history(group) };
+        let holds_as_much = if is_whole {
+            disk.store.is_durably_whole(group.id())
+        } else {
+            disk.has_history(group)
+        };
         let may_go =
             |it: &&Shard| votes_as_of.is_none_or(|last| it.has_gone_on_without(leaver, last));
         let raft = local.filter(may_go).map(|it| it.raft());

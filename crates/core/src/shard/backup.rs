@@ -57,8 +57,7 @@ impl PinnedFiles {
         // The caller has chosen a ready node, which may have lost its disk since.
         let lacks = readiness::lacks(host, shards);
         let whole = shards.values().filter(|it| host.disk.has_history(it.group()));
-        let written = whole.filter(|it| !host.disk.store.is_whole_only_in_memory(it.group().id()));
-        let vetted = written.filter(|it| !host.disk.store.withholds(it.group().id()));
+        let vetted = whole.filter(|it| !host.disk.store.withholds(it.group().id()));
         let cuts = vetted.map(cut).filter(|cut| !lacks.contains(&cut.shard));
         let lost = host.disk.lost_entries.iter().map(|&(id, at)| (Group::from_id(id).shard, at));
         Self { log, witness, cuts: cuts.collect(), lost_entries: lost.collect() }

@@ -5,6 +5,7 @@ use crate::script::Script;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::*;
 use quorate_sim::{Lane, Scenario};
+use quorate_store::{Options, Store};
 
 /// A megabyte of history takes this long to write on a disk that was replaced.
 pub const SLOW_DISK_MS: u64 = 40;
@@ -94,6 +95,23 @@ fn a_history_is_copied_though_every_piece_comes_late() {
     script.replace_disk(2);
     script.await_standing(2, Some("copying_history"));
     script.await_standing(2, None);
+}
+
+#[test]
+fn a_replica_that_has_just_become_ready_has_its_history_on_its_disk() {
+    let (mut script, oldest) = with_history(3, 3, 30);
+    script.replace_disk(2);
+    script.await_standing(2, Some("copying_history"));
+    script.world.machine(2).slow_lanes_ms.insert(Lane::Log, 400);
+    script.await_standing(2, None);
+    script.cut_power(&[0, 1, 2]);
+    let disk = std::sync::Arc::new(script.world.machine(2).disk.clone());
+    let (store, _) = Store::open(disk, quorate_core::LOG_DIR, Options::default()).unwrap();
+    assert_eq!(Vec::from_iter(store.groups().map(|it| store.is_whole(it))), [true]);
+    drop(store);
+    [0, 1].into_iter().for_each(|node| script.world.machine(node).disk.wipe());
+    script.start(&[0, 1, 2]);
+    assert_eq!(script.certify(2, &oldest), Ok(Outcome::Approved));
 }
 
 #[test]

@@ -48,7 +48,7 @@ pub trait File: Send + Sync {
     /// Hints that these bytes will be read soon, so that the disk can fetch many places at once.
     fn prefetch(&self, _offset: u64, _len: u64) {}
     /// Writes all of `bytes`, growing the file as needed. A failure may leave a part written.
-    /// The rest of a block that could not be read becomes zeros.
+    /// Writing a part of a block may need a read of it, and then fails as that read does.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Like [`File::write_at`], for bytes that end the file and will not be read soon. It may bypass
     /// the page cache, and may pad the file with zeros up to a block boundary.

@@ -51,6 +51,8 @@ struct Sim {
     crash_at: Option<u64>,
     fail_at: Option<u64>,
     fail_next_sync: bool,
+    /// The ending of the names of files whose reads fail for now, and the share that does.
+    failing_reads: Option<(String, f64)>,
 }
 
 #[derive(Clone, Default)]
@@ -58,8 +60,10 @@ struct Inode {
     cached: Contents,
     durable: Contents,
     dirty: BTreeSet<usize>,
-    /// The blocks that fail every read, until they are written to.
+    /// The blocks that fail every read, until they are written whole.
     unreadable: BTreeSet<usize>,
+    /// The block that was written last. Memory still has it, so adding to it needs no read.
+    resident: Option<usize>,
     /// Alive while the file is open, which keeps it even without a name.
     handles: Weak<()>,
 }
@@ -160,6 +164,25 @@ impl Sim {
         Ok(())
     }
 
+    fn read_block(&mut self, inode: u64, block: usize) -> io::Result<()> {
+        let fails_for_now = self.failing_reads.as_ref().is_some_and(|(ending, share)| {
+            self.image.names.iter().any(|(path, it)| *it == inode && path.ends_with(ending))
+                && self.rng.random_bool(*share)
+        });
+        match fails_for_now || self.image.inode(inode)?.unreadable.contains(&block) {
+            true => Err(rustix::io::Errno::IO.into()),
+            false => Ok(()),
+        }
+    }
+
+    /// The kernel reads a block of which only a part is to be changed.
+    fn read_around(&mut self, inode: u64, edge: usize) -> io::Result<()> {
+        let (Inode { cached, resident, .. }, block) = (self.image.inode(inode)?, edge / BLOCK);
+        let needs_no_read =
+            edge.is_multiple_of(BLOCK) || block * BLOCK >= cached.size || *resident == Some(block);
+        if needs_no_read { Ok(()) } else { self.read_block(inode, block) }
+    }
+
     fn free_bytes(&self) -> u64 {
         self.capacity.saturating_sub(self.image.used_bytes())
     }
@@ -177,6 +200,7 @@ impl SimDisk {
             crash_at: None,
             fail_at: None,
             fail_next_sync: false,
+            failing_reads: None,
         })))
     }
 
@@ -205,7 +229,7 @@ impl SimDisk {
         image.forget_nameless_inodes();
         for inode in image.inodes.values_mut().map(Arc::make_mut) {
             inode.write_back(&mut survives);
-            inode.cached = inode.durable.clone();
+            (inode.cached, inode.resident) = (inode.durable.clone(), None);
         }
     }
 
@@ -230,6 +254,12 @@ impl SimDisk {
     /// and later syncs succeed.
     pub fn fail_next_sync(&self) {
         self.sim().fail_next_sync = true;
+    }
+
+    /// Fails this share of the reads of files whose names end so, and harms no byte. A share of zero ends that,
+    /// and nothing else does.
+    pub fn fail_reads(&self, ending: &str, share: f64) {
+        self.sim().failing_reads = (share > 0.0).then(|| (ending.into(), share));
     }
 
     /// Cancels planned faults. Alone, this models a restart that keeps the page cache.
@@ -269,7 +299,7 @@ impl SimDisk {
         Ok(())
     }
 
-    /// Loses the 4 KiB block around `offset`. Reads of it fail as a drive's do, until it is written to.
+    /// Loses the 4 KiB block around `offset`. Reads of it fail as a drive's do, until it is written whole.
     pub fn lose_block(&self, path: &str, offset: u64) -> io::Result<()> {
         let image = &mut self.sim().image;
         let (inode, block) = (image.inode_mut(image.lookup(path)?)?, offset as usize / BLOCK);
@@ -278,6 +308,7 @@ impl SimDisk {
             sectors.take(BLOCK / SECTOR).for_each(|sector| *sector = Arc::new([0; SECTOR]));
         }
         inode.unreadable.insert(block);
+        inode.resident = None;
         Ok(())
     }
 
@@ -406,11 +437,16 @@ impl File for SimFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let sim = self.disk.sim();
-        let Inode { cached, unreadable, .. } = sim.image.inode(self.inode)?;
-        if offset.saturating_add(buffer.len() as u64) > cached.size as u64 {
+        let mut sim = self.disk.sim();
+        if offset.saturating_add(buffer.len() as u64)
+            > sim.image.inode(self.inode)?.cached.size as u64
+        {
             return Err(ErrorKind::UnexpectedEof.into());
         }
+        if !buffer.is_empty() {
+            sim.read_block(self.inode, offset as usize / BLOCK)?;
+        }
+        let Inode { cached, unreadable, .. } = sim.image.inode(self.inode)?;
         for (sector, start, part) in pieces(offset as usize, buffer.len()) {
             if unreadable.contains(&(sector * SECTOR / BLOCK)) {
                 return Err(rustix::io::Errno::IO.into());
@@ -424,6 +460,10 @@ impl File for SimFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut sim = self.disk.sim();
         sim.begin_write()?;
+        if !bytes.is_empty() {
+            sim.read_around(self.inode, offset as usize)?;
+            sim.read_around(self.inode, offset as usize + bytes.len())?;
+        }
         let free = sim.free_bytes();
         let inode = sim.image.inode_mut(self.inode)?;
         let room = free.saturating_add(inode.cached.size as u64).saturating_sub(offset);
@@ -436,6 +476,7 @@ impl File for SimFile {
             target[start..][..part.len()].copy_from_slice(&bytes[part]);
             inode.dirty.insert(sector);
             inode.unreadable.remove(&(sector * SECTOR / BLOCK));
+            inode.resident = Some(sector * SECTOR / BLOCK);
         }
         if fitting < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
@@ -450,7 +491,11 @@ impl File for SimFile {
     fn truncate(&self, size: u64) -> io::Result<()> {
         let mut sim = self.disk.sim();
         sim.begin_write()?;
+        if (size as usize) < sim.image.inode(self.inode)?.cached.size {
+            sim.read_around(self.inode, size as usize)?;
+        }
         let inode = sim.image.inode_mut(self.inode)?;
+        inode.unreadable.retain(|block| block * BLOCK < size as usize);
         inode.dirty.extend(size as usize / SECTOR..inode.cached.sectors.len());
         inode.cached.resize(size as usize);
         Ok(())

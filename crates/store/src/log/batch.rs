@@ -112,6 +112,14 @@ impl Batch {
         Location::of(group, index, entry, offset)
     }
 
+    /// A closed batch that changes nothing, and whose frame lies past the block in which it begins. With its record.
+    pub fn filler(segment: u64, offset: u64) -> (Self, Record) {
+        let mut filler = Self::new(segment, offset, Vec::new());
+        filler.buffer.resize((BLOCK - offset as usize % BLOCK).max(HEADER_BYTES + 1), 0);
+        let record = filler.close(&Vec::new());
+        (filler, record)
+    }
+
     /// The entry at `location`, if it lies in this batch.
     pub fn entry(&self, segment: u64, location: Location) -> Option<&[u8]> {
         let start = location.offset.checked_sub(self.offset).filter(|_| segment == self.segment)?;
@@ -130,6 +138,11 @@ impl Batch {
         self.buffer.extend_from_slice(&frame);
         record(self.segment, self.offset, size, frame.into())
     }
+}
+
+/// Whether this is the record of a [filler](Batch::filler). No other batch has room for entries, and no changes.
+pub fn is_filler(entry_bytes: u64, changes: &[u8]) -> bool {
+    entry_bytes > 0 && changes.get(FRAME_HEADER_BYTES as usize..) == Some(&[0])
 }
 
 fn record(segment: u64, offset: u64, entry_bytes: u64, changes: Bytes) -> Record {

@@ -129,7 +129,8 @@ impl Walk {
                         catalog.apply(*group, change).map_err(|rule| file.unreadable(rule))?;
                     }
                     for (offset, entry) in &batch.unreadable {
-                        file.overwrite(*offset, entry)?;
+                        file.put_back(*offset, entry)?;
+                        file.file.sync()?;
                         tally.corrected += 1;
                     }
                     records.push(&batch.record);
@@ -231,11 +232,13 @@ fn check_seal(
             .any(|it| found[it.clone()] == seal[it])
     });
     let next_head = || read_head(&file.dir.open(successor(&file.dir, segment)?)?);
-    if !ends_here && next_head()?.catalog.groups != catalog.groups {
+    // A batch that merely cannot be read may have replaced entries, and left the catalog as it was.
+    let may_hide_batches = size != sealed_size && file.dir.unread.overlaps(file.name, end, size);
+    if !ends_here && (may_hide_batches || next_head()?.catalog.groups != catalog.groups) {
         return Err(file.damaged(format_args!("the batch at offset {end} is corrupt")));
     }
-    file.overwrite(end, &seal)?;
-    file.file.truncate(sealed_size)?;
+    file.put_back(end, &seal)?;
+    file.resize(sealed_size)?;
     file.file.sync()?;
     tally.corrected += 1;
     Ok(())

@@ -62,8 +62,8 @@ pub struct Log {
     sealed: SealedCache,
     pub withheld: Withheld,
     staged: Batch,
-    /// Where the staged batch's record will lie in the twin.
-    twin_offset: u64,
+    /// The place of the staged batch's record in the twin.
+    twin: Records,
     changes: Changes,
     bases: Vec<(u64, Bytes)>,
     /// The batch after the durable ones, from when it is closed until it is durable too.
@@ -87,11 +87,11 @@ pub struct Log {
 impl Log {
     /// A new store begins with the segment `first`.
     pub fn new(dir: Dir, tail: Option<Tail>, first: u64) -> Self {
-        let (segment, offset, twin_offset) = match &tail {
-            Some(tail) => (tail.file.name.number(), tail.last_batch.end, tail.records.end()),
+        let (segment, offset, twin) = match &tail {
+            Some(tail) => (tail.file.name.number(), tail.last_batch.end, tail.records.next()),
             None => {
                 let head = encode_head(first, &Catalog::default());
-                (first, head.len() as u64, Records::of_head(first, head).end())
+                (first, head.len() as u64, Records::of_head(first, head).next())
             }
         };
         let tail_appends = tail.as_ref().map_or(0, |tail| tail.appends);
@@ -106,7 +106,7 @@ impl Log {
             tail,
             tail_appends,
             staged: Batch::new(segment, offset, Vec::new()),
-            twin_offset,
+            twin,
             changes: Vec::new(),
             bases: Vec::new(),
             writing: None,
@@ -204,8 +204,9 @@ impl Log {
 
     fn close_batch(&mut self, options: &Options) -> Write {
         let record = self.staged.close(&self.changes);
-        let record = Records::at(self.staged.segment, self.twin_offset).and(&record);
-        self.twin_offset = record.end();
+        self.twin.push(&record);
+        let next = self.twin.next();
+        let record = std::mem::replace(&mut self.twin, next);
         (self.is_capped, self.must_write) = (self.changes.is_empty(), false);
         self.changes.clear();
         let (mut segment, mut offset) = (self.staged.segment, self.staged.end());
@@ -225,7 +226,7 @@ impl Log {
             let next = self.leap.take().unwrap_or(segment + 1);
             let next_head = encode_head(next, &self.catalog);
             (segment, offset, self.tail_appends) = (next, next_head.len() as u64, 0);
-            self.twin_offset = Records::of_head(segment, next_head.clone()).end();
+            self.twin = Records::of_head(segment, next_head.clone()).next();
             Rollover { extents, next, next_head }
         });
         let spare = Some(std::mem::take(&mut self.spare)).filter(|_| !self.is_capped);

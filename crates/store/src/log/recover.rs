@@ -7,6 +7,7 @@
 //! A damaged entry keeps its place, to be fetched later, and the rest is restored from the twin. If
 //! that fails too, the store does not open: it would pass for one that had never held what follows.
 
+use super::batch::Batch;
 use super::rivals::check_for_one_log;
 use super::sealed::Sealed;
 use super::twin::{Records, Restored, Twin, if_there_is_room};
@@ -14,6 +15,7 @@ use super::write::encode_head;
 use super::{FIRST_OWN_SEGMENT, NEARBY_SEGMENTS, batch};
 use crate::backfill::FIRST_COPIED_SEGMENT;
 use crate::catalog::{Catalog, Change, decode_catalog};
+use crate::disk::BLOCK;
 use crate::files::{Dir, FileName, OpenFile, PREAMBLE_BYTES};
 use crate::{Error, unless_damaged};
 use std::collections::BTreeSet;
@@ -85,12 +87,15 @@ pub fn find_tail(dir: &Dir, names: &BTreeSet<FileName>) -> Result<Option<Tail>, 
     // Step back; the next write will roll over again.
     let sealed = unless_damaged(replay_named(dir, previous))?;
     let corrected = tail.corrected + sealed.as_ref().map_or(0, |it| it.corrected);
-    let sealed = sealed.map(|it| it.into_next_catalog().groups);
-    if sealed.as_ref() != Some(&tail.catalog.groups) {
-        tail.suspects.push(previous);
-        return Ok(Some(Tail { corrected, ..tail }));
+    // What cannot be read there may be a batch, and would be cut off.
+    let is_read = !dir.unread.has_file(previous);
+    match sealed.filter(|it| is_read && it.next_catalog().groups == tail.catalog.groups) {
+        Some(sealed) => Ok(Some(Tail { abandoned: Some(newest), corrected, ..sealed })),
+        None => {
+            tail.suspects.push(previous);
+            Ok(Some(Tail { corrected, ..tail }))
+        }
     }
-    Ok(Some(Tail { abandoned: Some(newest), corrected, ..replay_named(dir, previous)? }))
 }
 
 /// Puts back all that the twin has. Returns its size, and how many records the segment lacked.
@@ -134,10 +139,11 @@ pub fn head_or_rebuild(file: &OpenFile) -> Result<(SegmentHead, bool), Error> {
             if Sealed::open(previous.file.clone())?.start() != previous.last_batch.end {
                 return Err(file.damaged("its catalog is corrupt, and so is the segment before"));
             }
-            previous.into_next_catalog()
+            previous.next_catalog()
         }
     };
-    file.overwrite(PREAMBLE_BYTES, &encode_head(segment, &catalog)[PREAMBLE_BYTES as usize..])?;
+    file.put_back(PREAMBLE_BYTES, &encode_head(segment, &catalog)[PREAMBLE_BYTES as usize..])?;
+    file.file.sync()?;
     Ok((read_head(file)?, true))
 }
 
@@ -202,9 +208,10 @@ impl Tail {
     }
 
     /// What the next segment starts with.
-    fn into_next_catalog(mut self) -> Catalog {
-        self.catalog.seal(self.file.name.number());
-        self.catalog
+    fn next_catalog(&self) -> Catalog {
+        let mut catalog = self.catalog.clone();
+        catalog.seal(self.file.name.number());
+        catalog
     }
 
     /// Whether other stores may have the same numbers. A restored one shows by its missing twin.
@@ -213,8 +220,8 @@ impl Tail {
     }
 
     /// Makes the disk hold exactly what was replayed. Returns how many torn bytes it dropped.
-    pub fn settle(&self) -> Result<u64, Error> {
-        let OpenFile { dir, file, .. } = &self.file;
+    pub fn settle(&mut self) -> Result<u64, Error> {
+        let OpenFile { dir, file, name } = &self.file.clone();
         let Range { start, end } = self.last_batch;
         let rest = file.size()? - end;
         // Only the twin can show that a block which cannot be read held no acknowledged batch.
@@ -226,11 +233,17 @@ impl Tail {
         // After a failed fsync, Linux keeps the pages readable but marks them clean, so syncing
         // again would not save them. Writing them again does.
         if !self.is_in_twin() {
-            file.write_at(start, &self.file.read(start, end - start)?)?;
+            self.file.put_back(start, &self.file.read(start, end - start)?)?;
         }
-        file.truncate(end)?;
-        file.sync()?;
-        if_there_is_room(self.records.settle(dir))?;
+        let boundary = end.next_multiple_of(BLOCK as u64);
+        dir.unread.forget(*name, boundary, u64::MAX);
+        if end < boundary && dir.unread.overlaps(*name, end, 1) {
+            self.step_over_last_block(boundary)?;
+        } else {
+            file.truncate(end)?;
+            file.sync()?;
+            if_there_is_room(self.records.settle(dir))?;
+        }
         if let Some(successor) = self.abandoned {
             // A twin by itself would stand for a segment that was lost.
             dir.remove(FileName::Twin(successor.number()))?;
@@ -239,5 +252,23 @@ impl Tail {
         }
         dir.sync()?;
         Ok(if self.abandoned.is_some() { 0 } else { torn })
+    }
+
+    /// Nothing can be added to a block that cannot be read, so the log goes on at the `boundary` after it. A batch
+    /// without changes fills the gap, and only the twin has its header until that block can be written.
+    fn step_over_last_block(&mut self, boundary: u64) -> Result<(), Error> {
+        let OpenFile { dir, file, name } = &self.file;
+        let (filler, record) = Batch::filler(name.number(), self.last_batch.end);
+        let (within, past) = filler.bytes().split_at((boundary - filler.offset) as usize);
+        if file.size()? > boundary {
+            file.truncate(boundary)?;
+        }
+        file.write_at(boundary, past)?;
+        file.sync()?;
+        self.records.push(&record);
+        self.records.settle(dir)?;
+        self.file.put_back(filler.offset, within)?;
+        (self.last_batch, self.is_capped) = (filler.offset..filler.end(), true);
+        Ok(file.sync()?)
     }
 }

@@ -150,7 +150,8 @@ impl Rewrite {
     /// The same for a file in which only these entries are wrong.
     pub fn mending(mut self, spoilt: Vec<Spoilt>) -> Self {
         for Spoilt { group, index, location } in spoilt {
-            let part = self.parts.get_mut(&group);
+            // A neighbour that was rewritten while this one's seal could not be read may have taken it over.
+            let part = self.parts.get_mut(&group).filter(|it| index >= it.first_index);
             part.map(|part| part.spoilt.insert(index, Mend::Wanted(location)));
         }
         Self { is_pointless: true, ..self }
@@ -261,6 +262,7 @@ impl Rewrite {
         dir.sync()?;
         dir.disk.rename(&dir.path_of(draft), &dir.path_of(name))?;
         dir.disowned().remove(&name);
+        dir.unread.forget_file(name);
         dir.sync()?;
         write_twin_without_batches(dir, self.segment, self.size, seal)
     }

@@ -35,6 +35,9 @@ pub fn check_for_one_log(
     for (&last, &next) in numbers.iter().zip(numbers.iter().skip(1)) {
         let may_be_foreign = next - last > NEARBY_SEGMENTS || newest < FIRST_OWN_SEGMENT;
         if may_be_foreign && ends_another_log(dir, names, [last, next, newest])? {
+            if let Some(unread) = dir.unread.files().pop_first() {
+                return Err(dir.damaged(unread, "the drive cannot read a part of it"));
+            }
             return Err(Error::TwoLogs { first: path(last), second: path(next) });
         }
     }

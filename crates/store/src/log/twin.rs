@@ -13,9 +13,12 @@
 use super::sealed::Sealed;
 use super::{batch, encode_empty_head};
 use crate::backfill::FIRST_COPIED_SEGMENT;
+use crate::disk::is_unreadable;
 use crate::files::{
     Dir, FRAME_HEADER_BYTES, FileName, OpenFile, PREAMBLE_BYTES, checksum, encode, u32_at, u64_at,
 };
+use crate::garbage::locked;
+use crate::unread::block_of;
 use crate::{Disk, Error, File, unless_damaged};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -93,6 +96,10 @@ impl Record {
         Ok(match self {
             Self::Head(head) => unless_damaged(file.frame(PREAMBLE_BYTES))?
                 .is_some_and(|(found, _)| found != head[HEAD_PAYLOAD..]),
+            // It was laid over whatever a crash had left there.
+            Self::Batch { entry_bytes, changes, .. } if batch::is_filler(*entry_bytes, changes) => {
+                false
+            }
             Self::Batch { offset, .. } => unless_damaged(batch::read(file, *offset))?.is_some(),
             // No checksum covers a seal's locations, so only its place tells.
             Self::Seal { offset, .. } => {
@@ -111,16 +118,36 @@ pub struct Records {
     bytes: Vec<u8>,
     /// Where the last one begins in `bytes`.
     last: usize,
+    /// What the twin holds before them in their first block.
+    before: Vec<u8>,
 }
 
 impl Records {
-    /// None yet. They will lie from `start` in the twin.
-    pub fn at(segment: u64, start: u64) -> Self {
-        Self { segment, start, bytes: Vec::new(), last: 0 }
+    pub fn of_head(segment: u64, head: Vec<u8>) -> Self {
+        let none = Self { segment, start: 0, bytes: Vec::new(), last: 0, before: Vec::new() };
+        none.and(&Record::Head(head.into()))
     }
 
-    pub fn of_head(segment: u64, head: Vec<u8>) -> Self {
-        Self::at(segment, 0).and(&Record::Head(head.into()))
+    /// None yet. They will follow these.
+    pub fn next(&self) -> Self {
+        self.from(self.bytes.len())
+    }
+
+    /// Those from this place in `bytes` on.
+    fn from(&self, at: usize) -> Self {
+        let start = self.start + at as u64;
+        let before = self.between(block_of(start), start);
+        Self { segment: self.segment, start, bytes: self.bytes[at..].to_vec(), last: 0, before }
+    }
+
+    /// The twin's bytes, from no earlier than their first block.
+    fn between(&self, from: u64, until: u64) -> Vec<u8> {
+        let within = |start: u64, bytes: &[u8]| {
+            let place = |offset: u64| bytes.len().min(offset.saturating_sub(start) as usize);
+            place(from)..place(until)
+        };
+        let before = &self.before[within(block_of(self.start), &self.before)];
+        [before, &self.bytes[within(self.start, &self.bytes)]].concat()
     }
 
     pub fn and(mut self, record: &Record) -> Self {
@@ -141,7 +168,17 @@ impl Records {
     /// Durably writes them, and leaves the rest of the twin as it is.
     pub fn write(&self, dir: &Dir) -> io::Result<()> {
         let file = self.open(dir)?;
-        file.write_at(self.start, &self.bytes)?;
+        let writing = locked(&dir.writing_twin);
+        match file.write_at(self.start, &self.bytes) {
+            // Its last block cannot be read. All of that is at hand, and a block past the end needs no read.
+            Err(error) if is_unreadable(&error) && file.size()? <= self.end() => {
+                let first = block_of(self.start);
+                file.truncate(block_of(file.size()?).max(first))?;
+                file.write_at(first, &self.between(first, self.end()))?;
+            }
+            result => result?,
+        }
+        drop(writing);
         file.sync()
     }
 
@@ -149,7 +186,13 @@ impl Records {
     pub fn write_as_last(&self, dir: &Dir) -> io::Result<()> {
         let file = self.open(dir)?;
         if file.size()? > self.end() {
-            file.truncate(self.end())?;
+            match file.truncate(self.end()) {
+                Err(error) if is_unreadable(&error) => {
+                    file.truncate(block_of(self.end()))?;
+                    file.write_at(block_of(self.start), &self.before)?;
+                }
+                result => result?,
+            }
             file.sync()?;
         }
         self.write(dir)
@@ -161,9 +204,7 @@ impl Records {
         if self.can_be_spared(dir)? {
             return self.write_as_last(dir);
         }
-        let start = self.start + self.last as u64;
-        Self { bytes: self.bytes[self.last..].to_vec(), ..Self::at(self.segment, start) }
-            .write_as_last(dir)
+        self.from(self.last).write_as_last(dir)
     }
 
     /// Writes them only if the disk can spare the room. No acknowledgement may wait for them.
@@ -300,9 +341,9 @@ impl Twin {
                 return Ok(Restored::Mismatch);
             }
             for (offset, bytes) in record.parts() {
-                file.file.write_at(offset, bytes)?;
+                file.put_back(offset, bytes)?;
             }
-            record.segment_size().map_or(Ok(()), |size| file.file.truncate(size))?;
+            record.segment_size().map_or(Ok(()), |size| file.resize(size))?;
             count += 1;
         }
         if count > 0 {
@@ -326,11 +367,11 @@ impl Twin {
             if (has_holes || found.len() < wanted.bytes.len()) && !wanted.can_be_spared(dir)? {
                 return Ok(false);
             }
-            if_there_is_room(if is_sealed {
-                wanted.write_as_last(dir)
-            } else {
-                wanted.write(dir)
-            })?;
+            match if is_sealed { wanted.write_as_last(dir) } else { wanted.write(dir) } {
+                // Newer records share that block. The next pass has them at hand too.
+                Err(error) if is_unreadable(&error) => return Ok(false),
+                written => if_there_is_room(written)?,
+            }
         }
         Ok(!wanted.bytes.starts_with(found))
     }

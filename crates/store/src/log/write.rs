@@ -88,7 +88,7 @@ impl Write {
         tail.truncate(end + seal.len() as u64)?;
         tail.sync()?;
         let seal = Record::Seal { offset: end, bytes: seal.into() };
-        Records::at(segment, self.record.end()).and(&seal).write_if_spared(dir)?;
+        self.record.next().and(&seal).write_if_spared(dir)?;
         Ok(next)
     }
 }

@@ -6,7 +6,7 @@ use crate::archive::{Rebuild, Volume};
 use crate::catalog::CheckpointFile;
 use crate::files::{Dir, FileName};
 use crate::log::{Rewrite, Spoilt};
-use crate::{Error, File, GroupId, Run, checkpoint};
+use crate::{Error, File, GroupId, Run, checkpoint, unless_damaged};
 use bytes::Bytes;
 use std::sync::Arc;
 
@@ -116,12 +116,17 @@ impl CheckpointRepair {
         true
     }
 
-    fn step(&self, dir: &Dir) -> Result<Option<Repaired>, Error> {
+    fn step(&mut self, dir: &Dir) -> Result<Option<Repaired>, Error> {
         let (group, number) = (self.group, self.spare_number);
         Ok(match &self.stage {
             Stage::Chunk { chunk, good: Some(bytes), .. } => {
-                checkpoint::overwrite_chunk(dir, self.file.number, *chunk, bytes)?;
-                Some(Repaired::InPlace(1))
+                let written = checkpoint::overwrite_chunk(dir, self.file.number, *chunk, bytes);
+                let written = unless_damaged(written)?;
+                // It shares a block that cannot be read with its neighbour, so the file is replaced.
+                if written.is_none() {
+                    self.stage = Stage::Chunk { chunk: *chunk, checksum: None, good: None };
+                }
+                written.map(|()| Repaired::InPlace(1))
             }
             Stage::Whole(state) => {
                 checkpoint::write(dir, number, state)?;
@@ -261,8 +266,7 @@ impl Repair {
                 let mut file = dir.open_unchecked(name)?;
                 file.file = tail.unwrap_or(file.file);
                 for (spoilt, good) in entries.iter() {
-                    good.iter()
-                        .try_for_each(|it| file.file.write_at(spoilt.location.offset, it))?;
+                    good.iter().try_for_each(|it| file.put_back(spoilt.location.offset, it))?;
                 }
                 file.file.sync()?;
                 let written = entries.extract_if(.., |(_, good)| good.is_some()).count();

@@ -71,6 +71,16 @@ pub enum Supply {
 }
 
 impl Supply {
+    /// Whether it says that the lender lacks what was wanted.
+    pub fn is_denial(&self) -> bool {
+        match self {
+            Self::Absent | Self::Damaged => true,
+            Self::Entries(entries) => entries.iter().all(Bytes::is_empty),
+            Self::History(piece) => piece.is_hole(),
+            Self::Chunk { .. } | Self::State(_) | Self::Records { .. } | Self::Later => false,
+        }
+    }
+
     /// About the bytes that it carries.
     pub fn size(&self) -> usize {
         match self {

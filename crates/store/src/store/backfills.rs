@@ -31,6 +31,11 @@ impl Store {
         self.group(group).is_none_or(|group| group.missing_runs_through.is_none())
     }
 
+    /// Whether it would be whole after a power cut too.
+    pub fn is_durably_whole(&self, group: GroupId) -> bool {
+        self.is_whole(group) && self.whole_from.get(&group).is_none_or(|it| *it <= self.durable())
+    }
+
     /// The archive has every run after this index.
     pub fn missing_runs_through(&self, group: GroupId) -> u64 {
         self.group(group).and_then(|group| group.missing_runs_through).unwrap_or(0)

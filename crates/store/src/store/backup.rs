@@ -91,11 +91,6 @@ impl Store {
         }
     }
 
-    /// Whether the group has become whole, and a [`FileSet`] would not show that yet.
-    pub fn is_whole_only_in_memory(&self, group: GroupId) -> bool {
-        self.whole_from.get(&group).is_some_and(|batch| *batch > self.durable())
-    }
-
     /// Voids each [`FileSet`] that keeps a file from being deleted. Call it when the disk is nearly full.
     pub fn void_file_sets(&self) {
         self.garbage.break_holds();

@@ -87,6 +87,7 @@ impl Store {
             dir.suspects().extend(needed.difference(&names).chain(&tail.suspects));
             repairs.repaired = tail.corrected;
             recovered.torn_bytes = tail.settle()?;
+            dir.suspects().extend(dir.unread.files());
             tail.catalog.take_released();
             // A missing file's number must not be given to a new one.
             names.extend(&needed);
@@ -122,6 +123,7 @@ impl Store {
             next_file,
             failed: false,
             repairs,
+            rereading: None,
             is_vetting: false,
             compactions: Default::default(),
             twins: Default::default(),

@@ -8,7 +8,7 @@ use crate::archive::Rebuild;
 use crate::catalog::Change;
 use crate::files::FileName;
 use crate::job::Work;
-use crate::log::{Rewrite, Spoilt};
+use crate::log::Rewrite;
 use crate::repair::{CheckpointRepair, Finding, Inspection, Repair, Repaired, Scrubber, Tally};
 use crate::{Error, GroupId, Health, Scrub, Supply, Want, checkpoint, unless_damaged};
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +30,8 @@ pub(super) struct Repairs {
     /// Groups that the caller no longer reads.
     abandoned: BTreeSet<GroupId>,
     retry_ms: u64,
+    /// The batch that names the last file to have replaced a damaged one.
+    replaced_by: u64,
     pub repaired: u64,
 }
 
@@ -64,6 +66,7 @@ impl Store {
         self.log.tick(now_ms);
         self.tick_twins(now_ms);
         self.tick_vetting();
+        self.tick_rereading(now_ms);
         self.repairs.now_ms = Some(now_ms);
         if self.repairs.scrubber.is_between_passes(now_ms) {
             let files =
@@ -85,8 +88,10 @@ impl Store {
             _ => 0,
         };
         let unclear = self.is_inspecting() || wrecked_tail.is_some();
+        let is_replacing = self.repairs.replaced_by > self.durable();
         let damaged = open.values().map(Repair::count).sum::<usize>()
             + on_lane
+            + usize::from(is_replacing)
             + usize::from(!self.log.withheld.is_empty());
         Health {
             damaged: damaged.max(unclear.into()).try_into().unwrap_or(u32::MAX),
@@ -139,7 +144,8 @@ impl Store {
     pub fn go_on_without(&mut self, group: GroupId, want: &Want) {
         let entries = want.entries();
         // A rewrite may span entries of a neighbour, whose good copy it must not hide.
-        if !matches!(self.entry(group, entries.start), Err(Error::Damaged { .. })) {
+        let is_damaged = matches!(self.entry(group, entries.start), Err(Error::Damaged { .. }));
+        if !is_damaged || self.has_failed_reads() {
             return;
         }
         for repair in self.repairs.open.values_mut() {
@@ -209,9 +215,18 @@ impl Store {
         }
         let (durable, Repairs { open, now_ms, retry_ms, .. }) = (self.durable(), &mut self.repairs);
         let is_ready = |name: &FileName, it: &mut Repair| {
+            let it = &*it;
             // A rewrite would put true entries behind foreign ones, which would then pass.
             let is_withheld = self.log.withheld.iter().any(|it| it.0 == name.number());
-            it.has_work(durable) && !(matches!(it, Repair::Segment { .. }) && is_withheld)
+            // Nor may it leave out an entry whose bytes the old file may yet give.
+            let would_erase = || {
+                matches!(it, Repair::Segment { rewrite, .. } if rewrite.is_complete())
+                    && self.dir.unread.has_file(*name)
+                    && !it.wants().is_empty()
+            };
+            it.has_work(durable)
+                && !(matches!(it, Repair::Segment { .. }) && is_withheld)
+                && !would_erase()
         };
         if now_ms.unwrap_or(u64::MAX) >= *retry_ms
             && let Some((name, repair)) = open.extract_if(.., is_ready).next()
@@ -326,16 +341,30 @@ impl Store {
         Ok(name != tail && self.log.lacking_in(number)?.iter().any(is_read))
     }
 
-    fn plan_repair(&mut self, name: FileName, finding: Finding) -> Result<Option<Repair>, Error> {
+    fn plan_repair(
+        &mut self,
+        name: FileName,
+        mut finding: Finding,
+    ) -> Result<Option<Repair>, Error> {
         let (catalog, number) = (&self.log.catalog, name.number());
+        if let Finding::Entries(spoilt) = &mut finding {
+            spoilt.retain(|it| {
+                !self.repairs.abandoned.contains(&it.group) && self.log.may_keep_at(number, it)
+            });
+            spoilt.sort_by_key(|it| (it.group, it.index));
+        }
+        let lacks_nothing = match &finding {
+            Finding::Entries(spoilt) => spoilt.is_empty(),
+            other => matches!(other, Finding::Nothing),
+        };
+        // What is needed of those blocks is only in memory, and cannot be written back by itself.
+        if lacks_nothing && matches!(name, FileName::Segment(_)) && self.dir.unread.has_file(name) {
+            finding = Finding::Wreck;
+        }
         Ok(match (finding, name) {
             (Finding::Nothing, _) => None,
-            (Finding::Entries(mut spoilt), _) => {
-                spoilt.sort_by_key(|it| (it.group, it.index));
-                let is_current = |it: &Spoilt| self.log.may_keep_at(number, it);
-                Some(Repair::Entries(
-                    spoilt.into_iter().filter(is_current).map(|it| (it, None)).collect(),
-                ))
+            (Finding::Entries(spoilt), _) => {
+                Some(Repair::Entries(spoilt.into_iter().map(|it| (it, None)).collect()))
             }
             (Finding::Wreck, _) if self.log.tail().is_some_and(|(tail, ..)| tail == name) => {
                 // Memory still has all that its changes said, and a rollover writes that down.
@@ -436,6 +465,7 @@ impl Store {
         // The tail may have format 1, whose readers would take this change for damage.
         self.log.roll_over();
         self.stage(group, change);
+        self.repairs.replaced_by = self.staged();
         self.note_replaced(name);
     }
 
@@ -447,6 +477,22 @@ impl Store {
     fn call_off(&mut self, name: FileName, repair: &Repair) {
         self.garbage.discard(repair.draft(name));
         self.dir.suspects().insert(name);
+    }
+
+    /// What was found while these files could not be read no longer holds. Nor does the plan of any rewrite,
+    /// since each goes by its neighbours.
+    pub(super) fn inspect_afresh(&mut self, names: Vec<FileName>) {
+        let is_stale = |name: &FileName, it: &mut Repair| {
+            names.contains(name) || matches!(it, Repair::Segment { .. }) && !it.wants().is_empty()
+        };
+        for (name, repair) in Vec::from_iter(self.repairs.open.extract_if(.., is_stale)) {
+            self.call_off(name, &repair);
+        }
+        for name in names {
+            self.repairs.urgent.take_if(|it| it.name == name);
+            self.repairs.forget_progress_in(name);
+            self.dir.suspects().insert(name);
+        }
     }
 
     /// Lets go of whatever has been trimmed, replaced or abandoned since it was found damaged.
@@ -485,6 +531,7 @@ impl Store {
         };
         for (name, repair) in open.extract_if(.., |name, repair| !is_wanted(*name, repair)) {
             self.garbage.discard(repair.draft(name));
+            self.dir.suspects().extend(self.dir.unread.has_file(name).then_some(name));
         }
     }
 }

@@ -555,6 +555,9 @@ fn twins_that_are_missing_or_damaged_are_written_again() {
     remove_twins(&disk);
     scrub(&mut store, 0).unwrap();
     assert_eq!((twins(), store.health().repaired), (sound.clone(), 0));
+    // The empty batch of an idle store comes now. Later it would mend one twin before the scrubber does.
+    store.tick(1000);
+    store.flush().unwrap();
     files_ending(&disk, ".twin").iter().for_each(|path| disk.lose_block(path, 0).unwrap());
     scrub(&mut store, 60_000).unwrap();
     disk.power_loss_with(Unsynced::Drop);

@@ -3,6 +3,7 @@
 mod archive;
 mod backfill;
 mod damage;
+mod failed_reads;
 mod faults;
 mod index;
 mod log;

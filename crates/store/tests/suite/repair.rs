@@ -297,6 +297,24 @@ fn a_peer_with_another_encoding_gives_whole_records_and_a_whole_checkpoint() {
 }
 
 #[test]
+fn a_file_counts_as_damaged_until_the_log_durably_names_its_replacement() {
+    let (disk, peer) = (large_store(1, 0), open(&large_store(1, 0)));
+    smash(&disk, ".archive", 20_000);
+    let mut store = open(&disk);
+    scrub(&mut store, 0).unwrap();
+    while store.health().repaired == 0 {
+        for (group, want) in store.wants() {
+            store.supply(group, &want, peer.lend(group, &want).run());
+        }
+        let job = store.take_background().expect("the repair goes on");
+        store.finish(job.run()).unwrap();
+    }
+    assert_eq!(store.health().damaged, 1);
+    store.flush().unwrap();
+    assert_eq!(store.health().damaged, 0);
+}
+
+#[test]
 fn a_checkpoint_does_not_wait_for_a_missing_volume() {
     let disk = SimDisk::new(1);
     let mut store = Store::open(Arc::new(disk.clone()), DIR, Options::default()).unwrap().0;

@@ -1,0 +1,69 @@
+//! Reads that fail for a while on every replica at once, and harm no byte.
+
+use crate::{ALL, Aged};
+use quorate_protocol::{Failure, NodeId, Request};
+
+impl Aged {
+    fn fail_reads(&mut self, ending: &str, share: f64) {
+        ALL.into_iter().for_each(|node| self.disk(node).fail_reads(ending, share));
+    }
+
+    /// A node exits if it must add to a block that it cannot read.
+    fn let_reads_pass(&mut self) {
+        self.fail_reads("", 0.0);
+        let stopped = Vec::from_iter(ALL.into_iter().filter(|it| !self.script.world.is_up(*it)));
+        self.script.start(&stopped);
+    }
+
+    /// Asks for certificates, and starts any node that exits, as a service manager would.
+    fn assert_nothing_is_called_lost(&mut self, span_ms: u64) {
+        let until = self.script.world.now() + span_ms;
+        for (turn, id) in self.approved.clone().into_iter().cycle().step_by(7).enumerate() {
+            let node = turn as NodeId % 5;
+            if !self.script.world.is_up(node) {
+                self.script.start(&[node]);
+            }
+            let answer = self.script.world.call(node, self.certificate(id));
+            assert!(!matches!(answer, Err(Failure::Refused(_))), "{id}: {answer:?}");
+            self.script.world.sleep(100);
+            if self.script.world.now() >= until {
+                return;
+            }
+        }
+    }
+}
+
+#[test]
+fn reads_that_fail_for_a_while_on_every_node_cost_no_certificate() {
+    for (seed, (ending, share)) in (1..).zip([(".log", 1.0), (".log", 0.5), ("", 1.0), ("", 0.1)]) {
+        for restarts in [false, true] {
+            println!("{share} of the reads of *{ending} fail; restarts: {restarts}");
+            let mut aged = Aged::new(seed);
+            (0..5).for_each(|_| aged.decide());
+            aged.fail_reads(ending, share);
+            if restarts {
+                aged.restart_all();
+            }
+            aged.assert_nothing_is_called_lost(30_000);
+            aged.let_reads_pass();
+            aged.assert_heals();
+        }
+    }
+}
+
+/// Nodes 1 to 4 truly lack the entry, and would call it lost on node 0's word.
+#[test]
+fn the_last_copy_of_an_entry_is_not_called_lost_while_it_cannot_be_read() {
+    let mut aged = Aged::new(1);
+    let (open, vote) = aged.script.decision(0);
+    let (Request::Open(signed), Request::Vote(cast)) = (&open, &vote) else { panic!() };
+    let (id, signature) = (signed.body.id(), cast.signature.clone());
+    [open, vote].into_iter().for_each(|request| drop(aged.script.insist(0, request).unwrap()));
+    aged.script.world.sleep(200_000);
+    (1..5).for_each(|node| aged.spoil(node, "log", signature.bare()));
+    aged.disk(0).fail_reads(".log", 1.0);
+    aged.approved = vec![id];
+    aged.assert_nothing_is_called_lost(90_000);
+    aged.let_reads_pass();
+    aged.assert_heals();
+}
