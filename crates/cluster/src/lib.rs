@@ -37,7 +37,9 @@ mod sizing;
 mod source;
 
 pub use authority::authority_faults;
-pub use backup::{BackupSummary, check_fleet_is_off, read_chains, take_backup, verify_backup};
+pub use backup::{
+    BackupSummary, Suspects, check_fleet_is_off, read_chains, take_backup, verify_backup,
+};
 pub use command::{Args, Numbers, numbers, run};
 pub use founding::LocalOptions;
 pub use health::{Fork, Health, Obstacle, ShardHealth, ShardState, Timeline, Upgrade};

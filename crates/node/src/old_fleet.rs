@@ -2,9 +2,11 @@
 
 use crate::backend;
 use crate::input::Input;
+use crate::transport::who_answers;
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, stream};
 use quorate_core::StandIns;
+use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::{Node, Order};
 use quorate_protocol::{Refusal, Request, Response, Unknown, Verified};
 use quorate_server::Ticket;
@@ -13,16 +15,47 @@ use tokio::{runtime::Handle, sync::Mutex};
 
 const PROBES_AT_ONCE: usize = 256;
 
-/// Fails if one of these nodes still runs within this machine's reach. Their keys tell them from
-/// stand-ins that have taken their addresses.
-pub async fn check_fleet_is_off(old: impl IntoIterator<Item = Node>) -> Result<()> {
-    let probe = async |node: Node| crate::transport::answers(&node).await.then_some(node);
+/// How the nodes of the old fleet are told from others that have taken their addresses. Keys cannot do that,
+/// since a node may have been rekeyed or revived after the backup. A fleet goes by the id of its restore, or
+/// else of its network.
+#[derive(Debug, Clone)]
+pub enum Suspects {
+    /// The old fleet has one of these ids.
+    Of(Vec<Hash>),
+    /// Its id is not known, so it is any but the restored fleet, if that exists yet.
+    AllBut(Option<Hash>),
+}
+
+impl Suspects {
+    /// The key of the process at this node's address, unless that shows itself to be no suspect.
+    async fn at(&self, node: &Node) -> Option<PublicKey> {
+        let (fleets, clears) = match self {
+            // No fleet has that id, so only the old key tells.
+            Self::Of(fleets) if fleets.is_empty() => (vec![Hash::ZERO], Some(false)),
+            Self::Of(fleets) => (fleets.clone(), Some(false)),
+            Self::AllBut(own) => (vec![own.unwrap_or(Hash::ZERO)], Some(true)),
+        };
+        for fleet in fleets {
+            let answer = who_answers(&node.peer_address, fleet).await?;
+            if answer.key == node.key || answer.is_of_fleet != clears {
+                return Some(answer.key);
+            }
+        }
+        None
+    }
+}
+
+/// Fails if a node of the old fleet still runs at one of these nodes' addresses, within this machine's reach.
+pub async fn check_fleet_is_off(old: Vec<Node>, suspects: Suspects) -> Result<()> {
+    let suspects = &suspects;
+    let probe = async |node: Node| Some((suspects.at(&node).await?, node));
     let mut probes = stream::iter(old).map(probe).buffer_unordered(PROBES_AT_ONCE);
     while let Some(answer) = probes.next().await {
-        if let Some(Node { id, peer_address, .. }) = answer {
+        if let Some((key, Node { id, peer_address, .. })) = answer {
             bail!(
-                "node {id} of the old fleet still answers at {peer_address}, so closing proving would let \
-                 each committee rotate in two ways; stop that fleet for good first, and leave a drill on hold"
+                "node {id} of the old fleet still answers at {peer_address}, with the key {key}, so closing proving \
+                 would let each committee rotate in two ways; stop that fleet for good first, and leave a drill on \
+                 hold. If that key is of some other fleet, stop its node until proving is closed"
             );
         }
     }
@@ -33,13 +66,19 @@ pub async fn check_fleet_is_off(old: impl IntoIterator<Item = Node>) -> Result<(
 pub struct OldFleet {
     /// Locked while they are being called, so that orders cannot multiply the calls.
     nodes: Arc<Mutex<Vec<Node>>>,
+    suspects: Suspects,
     runtime: Handle,
 }
 
 impl OldFleet {
     pub fn of(stand_ins: &StandIns) -> Self {
         let nodes = stand_ins.nodes.values().flat_map(|it| it.replaces.clone());
-        Self { nodes: Arc::new(Mutex::new(nodes.collect())), runtime: Handle::current() }
+        // A restore that drew no id is not on hold, and its nodes greet as the old ones did.
+        let suspects = match (stand_ins.old_fleet, stand_ins.restore) {
+            (None, own @ Some(_)) => Suspects::AllBut(own),
+            (old, _) => Suspects::Of(Vec::from_iter(old)),
+        };
+        Self { nodes: Arc::new(Mutex::new(nodes.collect())), suspects, runtime: Handle::current() }
     }
 
     /// Takes each order to close proving out of `batch`. The core gets it only if no old node answers.
@@ -48,11 +87,11 @@ impl OldFleet {
         for (ticket, order) in batch.extract_if(.., closes) {
             let (queue, responder, served_by) =
                 (node.input_queue.clone(), node.responder.clone(), node.id);
-            let old = self.nodes.clone().try_lock_owned();
+            let (old, suspects) = (self.nodes.clone().try_lock_owned(), self.suspects.clone());
             self.runtime.spawn(async move {
                 let failure = match old {
                     Err(_) => Unknown::Busy.into(),
-                    Ok(old) => match check_fleet_is_off(old.clone()).await {
+                    Ok(old) => match check_fleet_is_off(old.clone(), suspects).await {
                         Ok(()) => return queue.push(Input::Requests(vec![(ticket, order)])),
                         Err(why) => Refusal::order(why).into(),
                     },

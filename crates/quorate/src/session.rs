@@ -78,7 +78,12 @@ impl Session {
         let inner =
             quorate_session::Session::new(Settings { home, cluster, genesis, timeout, via })
                 .opening_keys(move || any(&specs)?.iter().map(|spec| open_signer(spec)).collect())
-                .with_peer_probe(|nodes| Box::pin(quorate_cluster::check_fleet_is_off(nodes)))
+                .with_peer_probe(|nodes, fleets| {
+                    Box::pin(quorate_cluster::check_fleet_is_off(
+                        nodes,
+                        quorate_cluster::Suspects::Of(fleets),
+                    ))
+                })
                 .observed_by(terminal::Narrator);
         Ok(Self { options, key_specs, inner })
     }

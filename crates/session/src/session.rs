@@ -23,8 +23,10 @@ use std::time::Duration;
 /// Requests that one call keeps in flight.
 pub const IN_FLIGHT: usize = 128;
 
-/// Fails if any of these nodes answers at its peer address, as `quorate_cluster::check_fleet_is_off` does.
-pub type PeerProbe = fn(Vec<Node>) -> LocalBoxFuture<'static, Result<()>>;
+/// Fails if a node of a fleet with one of these ids answers at any of these nodes' peer addresses, as
+/// `quorate_cluster::check_fleet_is_off` does.
+pub type PeerProbe =
+    fn(Vec<Node>, Vec<quorate_crypto::Hash>) -> LocalBoxFuture<'static, Result<()>>;
 
 type Keys = Vec<Arc<dyn Signer>>;
 

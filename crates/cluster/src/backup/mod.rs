@@ -26,7 +26,7 @@ use std::path::Path;
 use std::sync::Mutex;
 
 pub use chains::read_chains;
-pub use quorate_node::check_fleet_is_off;
+pub use quorate_node::{Suspects, check_fleet_is_off};
 pub(crate) use restore::restore;
 pub use take::take_backup;
 

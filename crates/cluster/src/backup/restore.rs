@@ -4,6 +4,7 @@ use super::contents::{Contents, StoreCopy};
 use super::folder::Folder;
 use super::manifest::Manifest;
 use super::{BackupSummary, lock_for_reading, read_chains, side_by_side};
+use super::{Suspects, check_fleet_is_off};
 use crate::access::Access;
 use crate::files::{self, *};
 use crate::fleet_file::FleetFile;
@@ -49,7 +50,9 @@ pub fn restore(
     let mut manifest = Manifest::load(from)?;
     if close_proving {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(super::check_fleet_is_off(manifest.network.nodes.clone()))?;
+        let suspects =
+            fleet_id(&manifest).map_or(Suspects::AllBut(None), |id| Suspects::Of(vec![id]));
+        runtime.block_on(check_fleet_is_off(manifest.network.nodes.clone(), suspects))?;
     }
     let Contents { mut shards, ledgers } = Contents::read(&folder, &manifest)?;
     let stored = shards.iter().find_map(BackedUp::roster).context("no shard holds the roster")?;
@@ -232,6 +235,13 @@ fn later_links(trust: &Trust, shards: &[BackedUp], paths: &[PathBuf]) -> Result<
     Ok(later)
 }
 
+/// The id by which the backup's fleet greets its peers. A backup does not record that of a restore.
+fn fleet_id(Manifest { network, roster, .. }: &Manifest) -> Option<Hash> {
+    let has_stand_ins = network.nodes.iter().any(|node| roster.entries().all(|it| it != node));
+    let was_restored = has_stand_ins || roster.orders.iter().any(|it| it.restore.is_some());
+    (!was_restored).then_some(network.network)
+}
+
 fn advise_after(error: anyhow::Error) -> anyhow::Error {
     match error.downcast_ref() {
         Some(ProofError::Receipt) => error.context(
@@ -261,8 +271,14 @@ fn write_nodes(
         nodes: running.chain(inherited).chain(successors).copied().collect(),
         ..manifest.trust.clone()
     });
-    let empty =
-        StandIns { restore: Some(restore), earlier, has_closed_proving, ..StandIns::default() };
+    let (restore_id, old_fleet) = (Some(restore), fleet_id(manifest));
+    let empty = StandIns {
+        restore: restore_id,
+        old_fleet,
+        earlier,
+        has_closed_proving,
+        ..StandIns::default()
+    };
     let nodes = if let Some(path) = fleet {
         let fleet: FleetFile = read_toml(path)?;
         let mut machines = fleet.newcomers(path, 0)?;

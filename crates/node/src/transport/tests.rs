@@ -336,3 +336,22 @@ async fn an_idle_connection_closes_without_a_report() {
     a.say(1, "good");
     assert_eq!(b.next().await, Event::Frame(0, "good".into()));
 }
+
+#[tokio::test]
+async fn a_node_at_an_old_address_is_told_by_its_fleet_whatever_its_key() {
+    use crate::Suspects::{AllBut, Of};
+    let (running, _other) = acquainted(settings(0), settings(1)).await;
+    let (its_fleet, another) = (settings(0).fleet, Hash([8; 32]));
+    let rekeyed = Node { key: settings(2).key.public_key(), ..running.node.clone() };
+    for (old, suspects, is_off) in [
+        (&rekeyed, Of(vec![another, its_fleet]), false),
+        (&rekeyed, Of(vec![another]), true),
+        (&rekeyed, AllBut(Some(its_fleet)), true),
+        (&rekeyed, AllBut(Some(another)), false),
+        (&rekeyed, AllBut(None), false),
+        (&running.node, Of(Vec::new()), false),
+    ] {
+        let verdict = crate::check_fleet_is_off(vec![old.clone()], suspects.clone()).await;
+        assert_eq!(verdict.is_ok(), is_off, "{suspects:?}");
+    }
+}

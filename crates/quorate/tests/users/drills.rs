@@ -28,6 +28,20 @@ async fn close_by_the_api(desk: &Desk) -> Result<u64, Failure> {
 fn a_drill_cannot_close_proving_while_the_live_fleet_answers() {
     let desk = treasury(ONE_NODE);
     desk.ok("quorate fleet backup --out backup");
+    assert_it_closes_only_once_the_live_fleet_is_off(desk);
+}
+
+#[test]
+fn a_drill_cannot_close_proving_beside_a_live_fleet_that_has_new_keys() {
+    let desk = treasury(ONE_NODE);
+    desk.ok("quorate fleet backup --out backup && quorate key generate new.key");
+    desk.ok("quorate fleet rekey 0 new.pub -k net/fleet/operator.key -y");
+    desk.ok("quorate cluster stop --dir net 0 && cp new.key net/nodes/0/node.key");
+    desk.ok("quorate cluster start --dir net 0 && quorate fleet status --healthy --wait 60s");
+    assert_it_closes_only_once_the_live_fleet_is_off(desk);
+}
+
+fn assert_it_closes_only_once_the_live_fleet_is_off(desk: Desk) {
     let restore = "quorate cluster restore --from backup --dir restored";
     desk.exits(1, &format!("{restore} --close-proving"), "still answers");
     assert!(!desk.path("restored").exists());

@@ -6,9 +6,10 @@ use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use quorate_client::ClusterFile;
 use quorate_client::words::numbered;
-use quorate_protocol::fleet::{Node, Order};
+use quorate_protocol::fleet::{Node, Order, RosterHistory};
 use quorate_protocol::reply::FleetView;
 use quorate_protocol::{NodeId, Refusal};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How long a node gets to show that it is alive.
@@ -51,15 +52,20 @@ impl Session {
         ))))
     }
 
-    /// The roster of a restored fleet still names the nodes that its own stand in for.
+    /// The roster's history names the nodes of the fleets before a restore, and the ids of those that gave orders.
     pub(crate) async fn refuse_if_old_fleet_answers(&self) -> Result<()> {
-        let client = self.client()?;
+        let (file, client) = (self.cluster()?, self.client()?);
         let (history, _) = client.roster().await.map_err(chain_error)?;
-        let (mut old, map) = (history.nodes(), client.network().await?);
+        let mut earlier = RosterHistory::clone(&history);
+        earlier.orders.retain(|it| it.restore != file.id_in_orders());
+        let (mut old, map) = (earlier.nodes(), client.network().await?);
         old.retain(|node| map.nodes.iter().all(|it| it.key != node.key));
+        let ids = earlier.orders.iter().filter_map(|it| it.restore).chain([file.network]);
+        let own = file.restore.unwrap_or(file.network);
+        let fleets = Vec::from_iter(BTreeSet::from_iter(ids.filter(|it| *it != own)));
         let probe =
             self.peer_probe.ok_or_else(|| usage("this session has no probe for the old fleet"))?;
-        probe(old).await.map_err(|why| failure(Refusal::order(why.to_string())))
+        probe(old, fleets).await.map_err(|why| failure(Refusal::order(why.to_string())))
     }
 
     /// For nodes that an accepted order of the fleet committee names, so that the file stays a good
