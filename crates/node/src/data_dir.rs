@@ -24,6 +24,8 @@ const OPENED: &str = "opened";
 const BLANK: &str = "blank";
 /// Lies in a directory from when its node is made until its first start. No other empty directory has it.
 const NEW: &str = "new";
+/// Begins the name of an empty file, whose name tells this directory from any other that its node has had.
+const ID: &str = "id-";
 const FIRST_FORMAT_WITH_TWINS: Level = 4;
 
 /// Whether no node has claimed the directory.
@@ -93,6 +95,16 @@ pub fn contents(dir: &Path) -> Contents {
         true => Contents::Lost,
         false => Contents::Ledgers,
     }
+}
+
+/// Draws the id if the directory has none. A full disk may have no room for that, and must not keep a node from starting.
+pub fn id(dir: &Path) -> Result<Option<String>> {
+    let names = fs::read_dir(dir)?.map(|it| Ok(it?.file_name())).collect::<Result<Vec<_>>>()?;
+    if let Some(id) = names.iter().filter_map(|it| it.to_str()?.strip_prefix(ID)).min() {
+        return Ok(Some(id.into()));
+    }
+    let id = format!("{:016x}", rand::random::<u64>());
+    Ok(private::write(&dir.join(format!("{ID}{id}")), "").is_ok().then_some(id))
 }
 
 /// From now on the directory counts as a disk of the fleet.

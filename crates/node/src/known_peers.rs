@@ -100,6 +100,13 @@ pub struct KnownPeers {
     /// It has lost its data, and has not caught up since.
     #[serde(default)]
     pub is_blank: bool,
+    /// The id of the data directory on which it last caught up. Any other lacks what it has confirmed since,
+    /// like the copy that a refill leaves under a mount point.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    own_directory: Option<String>,
+    /// That of the one on which it runs.
+    #[serde(skip)]
+    directory: Option<String>,
     /// The highest level that its data directory has had.
     #[serde(default)]
     pub data_format: Level,
@@ -127,6 +134,8 @@ impl KnownPeers {
             has_started: false,
             has_lost_data: false,
             is_blank: false,
+            own_directory: None,
+            directory: None,
             data_format: 0,
             last_start: 0,
             has_a_rival: false,
@@ -155,6 +164,17 @@ impl KnownPeers {
         none
     }
 
+    /// For a start on the data directory with this id.
+    pub fn running_on(self, directory: Option<String>) -> Self {
+        Self { directory, ..self }
+    }
+
+    /// From now on its present directory counts, and no other. Says whether that is news.
+    pub fn note_caught_up(&mut self) -> bool {
+        let was_own = std::mem::replace(&mut self.own_directory, self.directory.clone());
+        std::mem::take(&mut self.is_blank) || was_own != self.own_directory
+    }
+
     /// Must come before the node writes to its data directory.
     ///
     /// Only this file and the directory together show a first start. The file may be a fresh copy of the
@@ -172,8 +192,13 @@ impl KnownPeers {
         self.is_blank = match found {
             Contents::New => self.has_started || self.is_blank,
             Contents::Lost => true,
-            Contents::Ledgers => false,
+            Contents::Ledgers => {
+                self.own_directory.is_some() && self.own_directory != self.directory
+            }
         };
+        if !self.is_blank {
+            self.note_caught_up();
+        }
         self.has_started = true;
         self.has_lost_data |= self.is_blank;
         // A node without this file finds its loss again at each start. Any other would forget it.
@@ -196,7 +221,7 @@ impl KnownPeers {
         self.save(path).inspect_err(|error| warn!("{error:#}; {advice}")).is_ok()
     }
 
-    fn save(&self, path: &Path) -> Result<()> {
+    pub fn save(&self, path: &Path) -> Result<()> {
         private::write(path, &checked::seal(self))
     }
 

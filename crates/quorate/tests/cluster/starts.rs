@@ -108,6 +108,43 @@ fn a_fleet_waits_while_all_or_most_of_its_disks_are_not_mounted_and_then_has_los
     }
 }
 
+/// Each node has once started without its disk, and refilled into the bare mount point.
+#[test]
+fn the_copies_that_refills_left_under_mount_points_never_pass_for_the_disks() {
+    let network = Network::up(3, 3);
+    let mut committees = network.found_committees();
+    let beside = |id, name| network.data_dir(id).with_file_name(name);
+    let swap = |id, from, to| {
+        fs::rename(network.data_dir(id), beside(id, to)).unwrap();
+        fs::rename(beside(id, from), network.data_dir(id)).unwrap();
+    };
+    for id in 0..3 {
+        fs::create_dir(beside(id, "mount-point")).unwrap();
+        for (from, to) in [("mount-point", "disk"), ("disk", "mount-point")] {
+            network.kill([id]);
+            swap(id, from, to);
+            network.heal();
+            let noted = || fs::read_to_string(beside(id, "node.peers.json")).unwrap();
+            until("it has caught up", || noted().replace(' ', "").contains("\"is_blank\":false"));
+            until("it is noted", || !network.data_dir(id).join("blank").exists());
+        }
+    }
+    network.work(&mut committees);
+
+    network.kill(0..3);
+    (0..3).for_each(|id| swap(id, "mount-point", "disk"));
+    network.start_and_wait_for_an_operator(&committees);
+    network.kill(0..3);
+    (0..3).for_each(|id| swap(id, "disk", "mount-point"));
+    network.heal();
+    network.check(&committees);
+
+    network.kill(0..3);
+    (0..3).for_each(|id| swap(id, "mount-point", "disk"));
+    (0..3).for_each(|id| network.accept_empty(id));
+    network.heal();
+}
+
 /// As in containers, whose files outside the data directory are the image's at each start.
 #[test]
 fn empty_disks_beside_the_foundings_own_lists_of_peers_do_not_found_the_fleet_again() {
