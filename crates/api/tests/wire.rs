@@ -439,6 +439,7 @@ impl Samples {
                 FleetView {
                     drained: vec![7],
                     on_hold: true,
+                    unvouched: vec![7],
                     network,
                     reports,
                     down,

@@ -63,6 +63,8 @@ pub struct Health {
     pub disk_low: Vec<NodeId>,
     /// Nodes that do not find themselves in the roster under the key that they hold.
     pub not_in_roster: Vec<NodeId>,
+    /// Nodes whose receipts a client cannot verify with the fleet's first cluster file.
+    pub unvouched: Vec<NodeId>,
     /// Nodes that clients refuse, since their TLS certificate has expired or is not valid yet.
     pub bad_certificate: Vec<NodeId>,
     /// What is wrong with the `ca_file` of whoever asks.
@@ -271,6 +273,7 @@ impl Health {
             damaged: reporting(|it| it.damaged > 0),
             disk_low: reporting(|it| it.disk_low),
             not_in_roster: reporting(|it| it.not_in_roster),
+            unvouched: fleet.unvouched.clone(),
             bad_certificate: reporting(|it| it.bad_certificate),
             bad_authorities: Vec::new(),
             still_witnessing: removed.difference(&nodes.gone).copied().collect(),
@@ -298,6 +301,7 @@ impl Health {
             &health.damaged,
             &health.disk_low,
             &health.not_in_roster,
+            &health.unvouched,
             &health.bad_certificate,
             &health.missing_witnesses,
             &health.stopping,

@@ -457,6 +457,10 @@ pub struct FleetView {
     /// The fleet was restored, and takes nothing new until its committee closes proving.
     #[serde(default)]
     pub on_hold: bool,
+    /// Nodes whose receipts a client cannot verify with the fleet's first cluster file, since no node that it
+    /// trusts has vouched for their keys.
+    #[serde(default)]
+    pub unvouched: Vec<NodeId>,
 }
 
 /// The roster at an earlier version.

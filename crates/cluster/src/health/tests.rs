@@ -41,6 +41,7 @@ fn sound_fleet() -> FleetView {
     FleetView {
         drained: Vec::new(),
         on_hold: false,
+        unvouched: Vec::new(),
         network,
         reports: ALL.map(report).into(),
         down: Vec::new(),
@@ -312,4 +313,10 @@ fn a_majority_with_room_must_stay_but_a_node_without_room_may_stop() {
     assert_eq!(health.obstacles_to_stopping(&[0, 3], true), []);
     let all_low = health_after(|it| it.reports.iter_mut().for_each(|it| it.disk_low = true));
     assert_eq!(all_low.obstacles_to_stopping(&[1], false), []);
+}
+
+#[test]
+fn a_fleet_with_a_key_that_clients_cannot_learn_is_not_healthy() {
+    let health = health_after(|it| it.unvouched = vec![2]);
+    assert_eq!((health.serving, health.healthy, health.unvouched), (true, false, vec![2]));
 }

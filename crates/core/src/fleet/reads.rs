@@ -4,7 +4,7 @@ use crate::Stop;
 use crate::host::Host;
 use itertools::Itertools;
 use quorate_crypto::PublicKey;
-use quorate_protocol::fleet::{Charter, RosterHistory, RosterReceipt};
+use quorate_protocol::fleet::{Charter, RosterHistory, RosterReceipt, SignedOrder};
 use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::proof::Chain;
 use quorate_protocol::reply::{CommitteeView, Committees};
@@ -85,18 +85,24 @@ pub(super) fn seats_in(answer: &Answer) -> usize {
         }
 }
 
-/// This needs no majority: it proves itself, and a short one only leaves newer keys unknown.
-pub(crate) fn roster_history(host: &Host) -> Result<RosterHistory, Stop> {
-    let (charter, name) = (Charter::clone(&host.settings.charter), Name::fleet());
-    let ledger = host.witness.witnessed(name.shard(charter.shards));
+/// The orders that made the roster, and the receipts that are stored with them.
+pub(super) fn roster_records(host: &Host) -> (Vec<Arc<SignedOrder>>, Vec<RosterReceipt>) {
     let (mut orders, mut receipts) = (Vec::new(), Vec::new());
-    for record in ledger.landmarks() {
+    for record in host.witness.witnessed(host.fleet_shard).landmarks() {
         match record {
             Record::Roster(order) => orders.push(order.clone()),
             Record::RosterReceipt(receipt) => receipts.push(receipt.clone()),
             _ => {}
         }
     }
+    (orders, receipts)
+}
+
+/// This needs no majority: it proves itself, and a short one only leaves newer keys unknown.
+pub(crate) fn roster_history(host: &Host) -> Result<RosterHistory, Stop> {
+    let (charter, name) = (Charter::clone(&host.settings.charter), Name::fleet());
+    let ledger = host.witness.witnessed(name.shard(charter.shards));
+    let (orders, receipts) = roster_records(host);
     let mut fleet = ledger.links(&name, 2, ledger.epoch_number(&name)?.unwrap_or(1))?;
     let last_epoch = orders.last().map(|order| order.epoch_hash);
     let last_needed = fleet.iter().position(|link| Some(link.epoch().hash()) == last_epoch);

@@ -4,7 +4,7 @@
 //! judge that, since it replays its orders. Newcomers are not heard until they are admitted, so here
 //! they count as up, and shards keep their old witnesses until a survey has reached most of the new.
 
-use super::Statuses;
+use super::{Statuses, vouching};
 use crate::host::{Caller, Host, Origin, Pending};
 use quorate_protocol::fleet::{
     MAX_NODES, Node, Order, Roster, has_enough_zones, outlive_any_machine,
@@ -119,6 +119,10 @@ pub(super) fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<()
         Err(Refusal::order(reason).into())
     } else if stops_without(&is_silent) {
         let reason = "too few nodes answer for that roster to have a majority; start the others, or remove them first";
+        Err(Unknown::Disconnected { reason: reason.into() }.into())
+    } else if vouching::would_end_trust(host, &new, reached) {
+        let reason = "that would replace the last nodes that clients trust, before one has vouched for the newer keys; \
+                      see `quorate fleet status`";
         Err(Unknown::Disconnected { reason: reason.into() }.into())
     } else if let Some(zone) =
         newly_fatal_zone().or_else(worse_zone).filter(|_| !is_allowed(order.digest()))

@@ -4,6 +4,7 @@
 //! lost disk, and [only its highest start is heard](crate::rewind), even by a peer that has missed the
 //! order. All that the order changes is which key and address the transport takes for it.
 
+use super::vouching;
 use crate::host::Host;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::{Node, Order};
@@ -78,10 +79,12 @@ fn rank_among_rivals(node: &Node) -> (PublicKey, &str, &str) {
 
 /// Follows the clock and the roster.
 pub(crate) fn update(host: &mut Host) {
+    vouching::update(host);
     let lasting = host.standing.drains.iter().filter(|(_, (_, until))| host.now.wall_ms < *until);
     host.standing.drained = lasting.map(|(node, _)| *node).collect();
     let entry = host.witness.roster().node(host.id());
     let is_unlisted =
         entry.is_some_and(|it| host.serving(it) != host.settings.stand_ins.resolve(it));
-    host.standing.must_not_lead = is_unlisted || host.standing.drained.contains(&host.id());
+    host.standing.must_not_lead =
+        is_unlisted || vouching::awaits_receipt(host) || host.standing.drained.contains(&host.id());
 }

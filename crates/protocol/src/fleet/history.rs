@@ -159,7 +159,12 @@ impl RosterHistory {
         self
     }
 
-    fn vouched_keys(&self, trusted: &[PublicKey], distrusted: &[PublicKey]) -> BTreeSet<PublicKey> {
+    /// The keys that a reader accepts who begins with the founders' and `trusted`. The history must be verified.
+    pub fn vouched_keys(
+        &self,
+        trusted: &[PublicKey],
+        distrusted: &[PublicKey],
+    ) -> BTreeSet<PublicKey> {
         let founders = self.charter.nodes.iter().map(|node| node.key);
         let mut keys: BTreeSet<_> = trusted.iter().copied().chain(founders).collect();
         let mut vouched = 0;

@@ -81,6 +81,7 @@ mod tests {
             older_rosters: Vec::new(),
             drained: Vec::new(),
             on_hold: false,
+            unvouched: Vec::new(),
         };
         assert_eq!(fleet.survivors(0), [2, 5, 3, 4]);
     }

@@ -406,6 +406,7 @@ async fn a_node_is_down_only_if_a_second_node_does_not_hear_it_either() {
             let view = reply::FleetView {
                 drained: Vec::new(),
                 on_hold: false,
+                unvouched: Vec::new(),
                 network,
                 reports,
                 down,
@@ -435,6 +436,7 @@ async fn a_node_that_is_cut_off_from_its_peers_is_down_even_if_it_is_asked_first
             let view = reply::FleetView {
                 drained: Vec::new(),
                 on_hold: false,
+                unvouched: Vec::new(),
                 network: network.clone(),
                 reports: reports.collect(),
                 down,

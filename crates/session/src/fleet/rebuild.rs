@@ -121,6 +121,7 @@ mod tests {
             older_rosters,
             drained: Vec::new(),
             on_hold: false,
+            unvouched: Vec::new(),
         };
         let code_for = |shard| {
             plan(&fleet, &[shard])

@@ -6,6 +6,7 @@ use crate::replicated::Replicated;
 use crate::state::{Command, PARTS_OF_RETENTION};
 use crate::{Context, Effect};
 use quorate_consensus::Index;
+use quorate_protocol::fleet::RosterReceipt;
 use quorate_protocol::ledger::Ballot;
 use quorate_protocol::{Millis, Name, ShardId};
 
@@ -37,6 +38,8 @@ pub(super) struct InternalCommands {
     age_clock: ServiceClock,
     /// The step of age that is due, and since when. It deletes, so it waits for a roster as new as that.
     lived: Option<(Millis, u64)>,
+    /// The last version of the roster for which it has logged a second receipt.
+    vouched: u64,
 }
 
 /// An entry that the shard needs even if no request does. It may be for its time alone.
@@ -90,6 +93,8 @@ impl InternalCommands {
         {
             commands.push(Command::Limits(limits));
         }
+        commands
+            .extend(self.receipt(cx, shard).map(|it| Command::RosterReceipt(it.clone().into())));
         commands.extend(self.step_of_age(cx, shard, gate));
         let lengths_ms = shard.state.next_step_ms().map(|longest_ms| MIN_LOCK_STEP_MS..=longest_ms);
         let probe = Probe { ledger: shard.group.shard, takes_round: true };
@@ -114,6 +119,7 @@ impl InternalCommands {
         has_mark: bool,
     ) {
         self.logged_at = index;
+        self.vouched = self.receipt(cx, shard).map_or(self.vouched, |it| it.version);
         self.lock_clock.logged(cx, shard);
         if self.lived.take_if(|(_, since)| cx.has_read_since(fleet_shard(cx), *since)).is_some() {
             self.age_clock.logged(cx, shard);
@@ -122,6 +128,11 @@ impl InternalCommands {
             let gap_ms = MARK_GAP_MS_PER_SHARD * u64::from(cx.settings.charter.shards);
             self.next_mark_at = cx.clock() + gap_ms;
         }
+    }
+
+    fn receipt<'a>(&self, cx: &Context<'a>, shard: &Replicated) -> Option<&'a RosterReceipt> {
+        cx.roster_receipt
+            .filter(|it| it.version > self.vouched && shard.group.shard == fleet_shard(cx))
     }
 
     /// Whether a time lock runs, whose probes each take a round. Those of the retention only need the

@@ -2,9 +2,9 @@
 
 use crate::script::Script;
 use crate::zones::seeds;
-use quorate_protocol::fleet::{Node, Order};
+use quorate_protocol::fleet::{LEVEL, Level, Node, OLDEST_LEVEL, Order};
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{NodeId, Refusal};
+use quorate_protocol::{NodeId, Refusal, Reply, Request};
 use quorate_sim::{Scenario, node, node_key};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -84,6 +84,65 @@ fn a_revived_node_leads_nothing_until_the_roster_lists_its_key() {
     script.order(0, list).unwrap();
     script.world.sleep(20_000);
     assert_eq!(script.world.metrics(3).unwrap().leading, 1);
+}
+
+/// What a reader who knows only the founders makes of the stored history. The last receipt is the asked node's own.
+fn untrusted(script: &mut Script, asked: NodeId) -> Vec<NodeId> {
+    let request = Request::Roster { paged: false, links: 0, orders: 0 };
+    let Ok(Reply::Roster(mut history)) = script.insist(asked, request) else { panic!("no roster") };
+    history.receipts.pop();
+    let trust = script.world.charter.trust().extended(&history).unwrap();
+    history.nodes().iter().filter(|it| !trust.accepts(&it.key)).map(|it| it.id).collect()
+}
+
+/// Every replica of the fleet committee's shard is revived. Returns them, the others, and the order that lists them.
+fn revive_the_fleet_committees_shard(level: Level) -> (Script, Vec<NodeId>, Vec<NodeId>, Order) {
+    let mut script = Script::new(Scenario { first_level: level, ..Scenario::calm(9, 3, 1) });
+    if level < LEVEL {
+        for node in script.world.ids() {
+            script.world.machine(node).has_next_release = true;
+            script.restart(&[node]);
+            script.world.sleep(3000);
+        }
+    }
+    let mut dead = script.replicas(0);
+    dead.sort_unstable();
+    let living = script.others(&dead);
+    script.cut_power(&dead);
+    script.world.sleep(4000);
+    let [revive, list] = script.revival(living[0], &dead);
+    script.order(living[0], revive).unwrap();
+    (script, dead, living, list)
+}
+
+#[test]
+fn a_survivor_vouches_for_the_keys_that_a_revived_leader_has_listed() {
+    for level in [OLDEST_LEVEL, LEVEL] {
+        let (mut script, dead, living, list) = revive_the_fleet_committees_shard(level);
+        script.world.sleep(10_000);
+        assert_eq!(script.fleet(living[0]).unvouched, dead);
+        script.order(living[0], list).unwrap();
+        script.world.sleep(5000);
+        if level < LEVEL {
+            assert_eq!(untrusted(&mut script, dead[0]), dead);
+            assert_eq!(script.fleet(dead[0]).unvouched, dead);
+            script.order(living[0], Order::RaiseLevel { level: LEVEL.into() }).unwrap();
+            script.world.sleep(5000);
+        }
+        assert_eq!(untrusted(&mut script, dead[0]), [0; 0]);
+        assert_eq!(script.fleet(dead[0]).unvouched, [0; 0]);
+    }
+}
+
+#[test]
+fn the_last_nodes_that_clients_trust_are_not_removed_before_one_has_vouched() {
+    let (mut script, _, living, list) = revive_the_fleet_committees_shard(LEVEL);
+    script.world.sleep(10_000);
+    let Order::ChangeRoster { from_version, put, .. } = list else { panic!("not a change") };
+    let change = Order::ChangeRoster { from_version, put, remove: living.clone() };
+    let failure = script.world.call(living[0], script.sign_order(change)).unwrap_err();
+    assert!(failure.to_string().contains("that clients trust"), "{failure}");
+    assert_eq!(script.fleet(living[0]).network.roster_version, from_version);
 }
 
 #[test]

@@ -5,9 +5,12 @@ use crate::exit::Partly;
 use crate::session::Session;
 use crate::{edits, terminal};
 use anyhow::Result;
+use quorate_client::ClusterFile;
 use quorate_cluster::{Health, Retention, ShardHealth, ShardState, authority_faults};
 use quorate_protocol::Unknown;
+use quorate_protocol::reply::FleetView;
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 const POLL: Duration = Duration::from_millis(250);
@@ -20,17 +23,27 @@ pub struct Args {
     /// Exit with code 6 unless the fleet is healthy, so that it can lose a node; --wait waits for that
     #[arg(long)]
     healthy: bool,
+    /// The cluster.toml that clients have, if it is not the fleet's first. A healthy fleet's receipts verify with it
+    #[arg(long, value_name = "FILE")]
+    clients: Option<PathBuf>,
 }
 
-pub async fn run(session: &Session, Args { wait, healthy }: Args) -> Result<()> {
+pub async fn run(session: &Session, Args { wait, healthy, clients }: Args) -> Result<()> {
+    let trust = clients.map(ClusterFile::load).transpose()?.map(|it| it.trust());
     let (client, started) = (session.client()?, Instant::now());
     let will_do = |health: &Health| if healthy { health.healthy } else { health.serving };
     let shortfall = if healthy { "the fleet is not healthy" } else { "not every shard serves" };
     let progress = terminal::progress("asking every node", None);
     let mut health = loop {
         let faults = session.cluster()?.ca_path().map_or(Vec::new(), |it| authority_faults(&it));
-        let health = client.fleet_with_handshakes().await.map(|fleet| Health::of(&fleet));
-        let health = health.map(|it| it.with_bad_authorities(faults));
+        let mut fleet = client.fleet_with_handshakes().await;
+        if let (Ok(FleetView { network, unvouched, .. }), Some(trust)) = (&mut fleet, &trust) {
+            let trust = trust.extended(&client.roster().await?.0)?;
+            let is_accepted =
+                |id| network.nodes.iter().any(|it| it.id == id && trust.accepts(&it.key));
+            unvouched.retain(|id| !is_accepted(*id));
+        }
+        let health = fleet.map(|it| Health::of(&it).with_bad_authorities(faults));
         if health.as_ref().is_ok_and(will_do) || wait.is_none_or(|wait| started.elapsed() >= wait) {
             break health?;
         }
@@ -63,6 +76,7 @@ fn describe(health: &Health) -> String {
         ("awaiting repair", &health.damaged),
         ("low on disk", &health.disk_low),
         ("key not in the roster", &health.not_in_roster),
+        ("receipts do not verify", &health.unvouched),
         ("certificate not valid", &health.bad_certificate),
         ("stopping", &health.stopping),
         ("drained", &health.drained),
@@ -120,6 +134,9 @@ fn describe(health: &Health) -> String {
     }
     if !health.not_in_roster.is_empty() {
         text += "  if a node with a key that is not in the roster was revived, run the same `quorate fleet revive` again\n";
+    } else if !health.unvouched.is_empty() {
+        text += "  clients cannot learn those keys until a node that they trust vouches for them; start every node with an older key, and finish any upgrade.\n";
+        text += "    If none is left, give clients a cluster.toml that `quorate fleet trust` has brought up to date, and name it here with --clients\n";
     }
     if health.serving && 2 * up <= health.nodes {
         text += "  half the roster is down; if that is nodes which were added and never started, start them or `quorate fleet remove` them\n";
