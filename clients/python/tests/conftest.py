@@ -31,14 +31,17 @@ class Cli:
         assert done.returncode == code, done.stderr
         return done.stdout
 
+    def environment(self):
+        env = {name: value for name, value in os.environ.items() if not name.startswith("QUORATE")}
+        home = self.directory / "home"
+        return env | {"QUORATE_HOME": str(home), "QUORATE_CLUSTER": str(self.cluster)}
+
     def run(self, *arguments):
         binary = Path(os.environ["QUORATE_BIN"]).absolute()
-        env = {name: value for name, value in os.environ.items() if not name.startswith("QUORATE")}
-        env |= {"QUORATE_HOME": str(self.directory / "home"), "QUORATE_CLUSTER": str(self.cluster)}
         return subprocess.run(
             [binary, *map(str, arguments)],
             cwd=self.directory,
-            env=env,
+            env=self.environment(),
             stdin=subprocess.DEVNULL,
             capture_output=True,
             text=True,

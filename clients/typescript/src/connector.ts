@@ -6,6 +6,8 @@ export interface Connector {
   send(request: HttpRequest): Promise<HttpAnswer>;
   /** Whether this failure of `send` is sure to have sent nothing. */
   isUnreached(error: unknown): boolean;
+  /** Sends nothing more on the connections that it has there. A balancer may choose another node. */
+  leave(origin: string): void;
   close(): Promise<void>;
 }
 

@@ -2,12 +2,13 @@
 
 import type { Client } from "./client.js";
 import { Committee } from "./committee.js";
-import { call } from "./core.js";
-import { Invalid } from "./errors.js";
+import { type Handle, call } from "./core.js";
+import { Failure, Invalid, Unknown } from "./errors.js";
 import { checkFields } from "./input.js";
 import { Decision, type DecisionItem, type ProposalItem, Rotation } from "./items.js";
 import { type StreamOptions, pinsOf } from "./streams.js";
-import { persistently, waitOut } from "./waiting.js";
+import { isFinal } from "./transport.js";
+import { persistently, sleep, tellOf, waitOut } from "./waiting.js";
 import type { PublicKey } from "./wire.js";
 
 /** They stand in the request's address, which a node limits. */
@@ -21,44 +22,92 @@ export interface InboxBatch {
   unrecognized: string[];
 }
 
+/** As `crates/client-core/src/watch/outages.rs` has them. */
+type Sign = "beat" | "news" | "caught_up" | "missed" | "end";
+
 interface Heard {
   items: (DecisionItem | ProposalItem)[];
   caught_up: boolean;
   unrecognized: string[];
+  sign: Sign;
+}
+
+interface Verdict {
+  behind: string | null;
+  is_unserved: boolean;
+  pause_ms: number;
+  state: object;
+}
+
+/** It keeps the chains that it has verified, so it is cheap to follow again. */
+export class Inbox {
+  readonly #client: Client;
+  readonly #options: StreamOptions;
+  readonly #path: string;
+  readonly #handle: Handle;
+  readonly #committees = new Map<string, Committee>();
+
+  constructor(client: Client, keys: readonly PublicKey[], options: StreamOptions) {
+    if (!keys.length || keys.length > MAX_KEYS)
+      throw new Invalid(`give from 1 to ${MAX_KEYS} keys`);
+    checkFields("an inbox's options", options, "pinned", "signal", "onOutage");
+    for (const key of keys) call("check_key", { key });
+    [this.#client, this.#options] = [client, options];
+    this.#path = `/inbox?keys=${keys.join()}&rejoin=true`;
+    this.#handle = client.session.tie(client.session.now("inbox", pinsOf(options)));
+  }
+
+  /** It begins with what is waiting. */
+  async *follow(): AsyncGenerator<InboxBatch, never> {
+    const [{ session }, options, inbox] = [this.#client, this.#options, this.#handle];
+    const timeout_ms = Math.min(Math.ceil(session.transport.timeoutMs), Number.MAX_SAFE_INTEGER);
+    let [since, state]: [number, object?] = [performance.now()];
+    const waitedMs = () => Math.ceil(performance.now() - since);
+    const note = (sign: Sign, waited_ms: number) => {
+      const verdict = call<Verdict>("outage", { state, sign, waited_ms, timeout_ms });
+      [since, state] = [performance.now(), verdict.state];
+      if (verdict.behind) tellOf(new Unknown("disconnected", verdict.behind), options);
+      return verdict;
+    };
+    for (;;) {
+      try {
+        for await (const events of session.transport.events(this.#path, options.signal)) {
+          const waited = waitedMs();
+          const hear = () => session.run<Heard>("notices", { inbox, events }, options);
+          const { items, caught_up, unrecognized, sign } = await persistently(options, hear);
+          note(sign, waited);
+          yield { items: items.map((it) => this.#item(it)), caughtUp: caught_up, unrecognized };
+          since = performance.now();
+        }
+      } catch (error) {
+        if (!(error instanceof Failure)) throw error;
+        const { is_unserved, pause_ms } = note("end", waitedMs());
+        if (is_unserved || isFinal(error)) await waitOut(error, options);
+        else await sleep((pause_ms * (1 + Math.random())) / 2, options.signal);
+      }
+    }
+  }
+
+  #item(it: DecisionItem | ProposalItem): Decision | Rotation {
+    return it.subject === "decision"
+      ? new Decision(this.#committee(it.request.committee), it, this.#handle)
+      : new Rotation(this.#committee(it.seen.proposal.body.next.committee), it.seen);
+  }
+
+  #committee(name: string): Committee {
+    const [client, inbox] = [this.#client, this.#handle];
+    const known = this.#committees.get(name);
+    const it =
+      known ?? new Committee(client, client.session.now("inbox_committee", { inbox, name }));
+    this.#committees.set(name, it);
+    return it;
+  }
 }
 
 export async function* followInbox(
   client: Client,
   keys: readonly PublicKey[],
   options: StreamOptions,
-): AsyncGenerator<InboxBatch, never> {
-  if (!keys.length || keys.length > MAX_KEYS) throw new Invalid(`give from 1 to ${MAX_KEYS} keys`);
-  checkFields("an inbox's options", options, "pinned", "signal", "onOutage");
-  for (const key of keys) call("check_key", { key });
-  const { session } = client;
-  const inbox = session.tie(session.now("inbox", pinsOf(options)));
-  const committees = new Map<string, Committee>();
-  const committee = (name: string) => {
-    const known = committees.get(name);
-    const it = known ?? new Committee(client, session.now("inbox_committee", { inbox, name }));
-    committees.set(name, it);
-    return it;
-  };
-  const itemOf = (it: DecisionItem | ProposalItem) =>
-    it.subject === "decision"
-      ? new Decision(committee(it.request.committee), it, inbox)
-      : new Rotation(committee(it.seen.proposal.body.next.committee), it.seen);
-
-  const path = `/inbox?keys=${keys.join()}&rejoin=true`;
-  for (;;) {
-    try {
-      for await (const events of session.transport.events(path, options.signal)) {
-        const hear = () => session.run<Heard>("notices", { inbox, events }, options);
-        const { items, caught_up, unrecognized } = await persistently(options, hear);
-        yield { items: items.map(itemOf), caughtUp: caught_up, unrecognized };
-      }
-    } catch (error) {
-      await waitOut(error, options);
-    }
-  }
+): AsyncGenerator<InboxBatch, void> {
+  yield* new Inbox(client, keys, options).follow();
 }

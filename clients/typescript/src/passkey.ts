@@ -73,7 +73,18 @@ export class Passkey implements Signer {
   }
 }
 
-async function assert(message: Uint8Array, id?: string) {
+let lastInLine: Promise<unknown> | undefined;
+
+/** A browser allows one request at a time. If the person cancels one, those behind it fail too. */
+function assert(message: Uint8Array, id?: string) {
+  const mine = lastInLine ? lastInLine.then(() => ask(message, id)) : ask(message, id);
+  lastInLine = mine;
+  return mine.finally(() => {
+    if (lastInLine === mine) lastInLine = undefined;
+  });
+}
+
+async function ask(message: Uint8Array, id?: string) {
   const { rawId, response } = (await navigator.credentials.get({
     publicKey: {
       challenge: fromHex(call("passkey_challenge", { message: toHex(message) })),

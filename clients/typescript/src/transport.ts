@@ -18,12 +18,18 @@ import type { NetworkView } from "./wire.js";
 
 const FOLLOW_NODES_EVERY_MS = 20_000;
 const MAX_ANSWER_BYTES = 256 << 20;
+const STREAMS = /^\/(inbox|outcomes)(\?|$)/;
+/** A node sends something on a stream each second. */
+const MISSED_BEAT_MS = 2000;
 
 type Verdict = Record<"is_final" | "leaves_doubt" | "replaces_earlier", boolean>;
 
 function judge(failure: Failure, is_write = false, earlier?: Failure): Verdict {
   return call("failed", { attempt: { failure, is_write, earlier } });
 }
+
+/** Whether no other node need be asked. */
+export const isFinal = (failure: Failure, isWrite = false) => judge(failure, isWrite).is_final;
 
 /** No connection opened, so nothing was sent. */
 class Unreached extends Unknown {}
@@ -77,7 +83,7 @@ export class Transport {
   }
 
   moveOn(): void {
-    this.#nodes.leave(this.#nodes.current);
+    this.#leave(this.#nodes.current);
   }
 
   /** A read that is the server's word. */
@@ -113,7 +119,7 @@ export class Transport {
         if (error instanceof Refused) turnedAway.add(node);
         // It may have left the roster, so the next node to answer is asked for that.
         if (error.code === "disconnected") this.#followAt = 0;
-        this.#nodes.leave(node);
+        this.#leave(node);
         if (turnedAway.size >= this.#nodes.count || !(await attempts.again(signal))) {
           throw toReport ?? error;
         }
@@ -122,43 +128,57 @@ export class Transport {
   }
 
   /**
-   * The data of server-sent events, as many at a time as have come, from node after node. It throws
-   * only if no node has served it for the timeout, or for a refusal that lasts.
+   * The data of one node's server-sent events, as many at a time as have come. It ends by a failure,
+   * and the next stream then goes to another node.
    */
   async *events(path: string, signal?: AbortSignal): AsyncGenerator<string[], never> {
-    for (let attempts = new Attempts(this.timeoutMs); ;) {
-      const [node, events] = [this.#nodes.current, [] as string[]];
-      const parser = createParser({ onEvent: ({ event, data }) => event ?? events.push(data) });
-      try {
-        for await (const text of this.#exchange(node, path, PATIENCE_MS, { signal })) {
-          parser.feed(text);
-          this.#followNodes(node);
-          yield events.splice(0);
-          attempts = new Attempts(this.timeoutMs);
-        }
-        throw new Unknown("disconnected", `${node}: the stream ended`);
-      } catch (error) {
-        const mayPass = error instanceof Failure && !judge(error).is_final;
-        this.#nodes.leave(node);
-        if (!mayPass || !(await attempts.again(signal))) throw error;
+    const [node, events, endings] = [this.#nodes.current, [] as string[], [] as string[]];
+    const parser = createParser({
+      onEvent: ({ event, data }) =>
+        event ? event === "failure" && endings.push(data) : events.push(data),
+    });
+    try {
+      for await (const text of this.#exchange(node, path, PATIENCE_MS, { signal })) {
+        parser.feed(text);
+        this.#followNodes(node);
+        if (events.length > 0 || endings.length === 0) yield events.splice(0);
       }
+      throw endings[0]
+        ? failureIn(endings[0], node, 200)
+        : new Unknown("disconnected", `${node}: the stream ended`);
+    } catch (error) {
+      if (error instanceof Failure) this.#leave(node);
+      throw error;
     }
   }
 
-  /** One attempt for a gateway's caller, who retries. The next goes elsewhere unless this was answered. */
+  /** One attempt for a gateway's caller, who retries. The next goes elsewhere if another node may do better. */
   async *relay(path: string, sending: Sending): AsyncGenerator<string> {
     const node = this.#nodes.current;
-    let isAnswered = false;
+    const waitMs = Number(/[?&]wait_ms=(\d+)/.exec(path)?.[1] ?? 0);
+    let dueAt = performance.now() + waitMs;
     try {
       for await (const part of this.#exchange(node, path, this.timeoutMs, sending)) {
-        isAnswered = true;
         this.#followNodes(node, sending);
         yield part;
+        dueAt = performance.now() + MISSED_BEAT_MS;
       }
+      // A node ends a stream when it cannot serve it, as when it is cut off from its peers.
+      if (STREAMS.test(path)) this.#leave(node);
     } catch (error) {
-      if (!isAnswered && !(error instanceof Refused)) this.#nodes.leave(node);
+      // Otherwise the caller has gone. That is the node's fault only if it had fallen silent.
+      const isAtFault =
+        error instanceof Failure
+          ? !isFinal(error, Boolean(sending.body))
+          : performance.now() > dueAt;
+      if (isAtFault) this.#leave(node);
       throw error;
     }
+  }
+
+  #leave(node: string): void {
+    this.#nodes.leave(node);
+    this.#connector.leave(node);
   }
 
   #followNodes(node: string, { headers }: Sending = {}): void {

@@ -86,13 +86,17 @@ export class Attempts {
   }
 }
 
+export function tellOf(outage: Failure, { onOutage }: Persistent): void {
+  if (onOutage) onOutage(outage);
+  else console.warn(`quorate: still trying, after ${outage.code}: ${outage.message}`);
+}
+
 /** Throws `error` again, unless it may pass. Then it tells of it, and pauses. */
-export async function waitOut(error: unknown, { signal, onOutage }: Persistent): Promise<void> {
+export async function waitOut(error: unknown, options: Persistent): Promise<void> {
   const mayPass = error instanceof Unknown || (error as Failure).code === "limit_reached";
   if (!(error instanceof Failure && mayPass)) throw error;
-  if (onOutage) onOutage(error);
-  else console.warn(`quorate: still trying, after ${error.code}: ${error.message}`);
-  await sleep(LONGEST_PAUSE_MS, signal);
+  tellOf(error, options);
+  await sleep(LONGEST_PAUSE_MS, options.signal);
 }
 
 export async function persistently<T>(options: Persistent, read: () => Promise<T>): Promise<T> {

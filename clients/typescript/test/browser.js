@@ -14,13 +14,13 @@ const browser = await chromium.launch({ executablePath: "/usr/bin/chromium" });
 after(() => browser.close());
 
 /** Gives the page's origin. */
-export async function servePage(t, { folder, save }, pinned) {
+export async function servePage(t, { folder, save, file = "demo/cluster.toml" }, pinned) {
   const port = await freePorts();
   await save(
     "pins.json",
     JSON.stringify(Object.fromEntries(pinned.map((it) => [it.name, it.genesis]))),
   );
-  const options = `--cluster demo/cluster.toml --pins pins.json --origin http://localhost:${port} --port ${port}`;
+  const options = `--cluster ${file} --pins pins.json --origin http://localhost:${port} --port ${port}`;
   const server = spawn("node", [SERVER, ...options.split(" ")], {
     cwd: folder,
     stdio: ["ignore", "pipe", "inherit"],
@@ -28,6 +28,16 @@ export async function servePage(t, { folder, save }, pinned) {
   t.after(() => server.kill());
   await once(server.stdout, "readable");
   return `http://localhost:${port}`;
+}
+
+/** Gives a function that sends it a command. */
+export async function addAuthenticator(page) {
+  const devtools = await page.context().newCDPSession(page);
+  await devtools.send("WebAuthn.enable");
+  const verifies = { hasResidentKey: true, hasUserVerification: true, isUserVerified: true };
+  const options = { protocol: "ctap2", transport: "internal", ...verifies };
+  const id = await devtools.send("WebAuthn.addVirtualAuthenticator", { options });
+  return (command, more) => devtools.send(`WebAuthn.${command}`, { ...id, ...more });
 }
 
 export async function phone(t, origin, token) {
@@ -43,12 +53,7 @@ export async function phone(t, origin, token) {
     await context.close();
     assert.deepEqual(faults, []);
   });
-  const devtools = await context.newCDPSession(page);
-  await devtools.send("WebAuthn.enable");
-  const verifies = { hasResidentKey: true, hasUserVerification: true, isUserVerified: true };
-  const options = { protocol: "ctap2", transport: "internal", ...verifies };
-  const id = await devtools.send("WebAuthn.addVirtualAuthenticator", { options });
-  const authenticator = (command, more) => devtools.send(`WebAuthn.${command}`, { ...id, ...more });
+  const authenticator = await addAuthenticator(page);
 
   const control = (name) => page.getByRole("button", { name }).or(page.getByRole("link", { name }));
   const tap = (name) => control(name).tap();
@@ -79,7 +84,7 @@ export async function phone(t, origin, token) {
   /** Gives the new passkey's public key. */
   async function enrol() {
     await page.goto("/");
-    await signIn();
+    if (token) await signIn();
     await page.getByLabel("Your name").fill("Dana");
     await look("enrol");
     await press("Create a passkey");

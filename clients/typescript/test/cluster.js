@@ -29,7 +29,7 @@ export async function freePorts() {
 }
 
 /** With `isGuarded` it is set up as in production, behind TLS and a token. */
-export async function startCluster({ isGuarded = false } = {}) {
+export async function startCluster({ isGuarded = false, size = { nodes: NODES, shards: 4 } } = {}) {
   const folder = await mkdtemp(join(tmpdir(), "quorate-typescript-"));
   const env = { ...process.env, QUORATE_CLUSTER: "demo/cluster.toml", QUORATE_HOME: "home" };
   const run = async (program, ...rest) =>
@@ -46,7 +46,8 @@ export async function startCluster({ isGuarded = false } = {}) {
     );
     await cli("cluster", "found", "fleet.toml", "--out", "demo");
   }
-  await nodes("up", ...(isGuarded ? [] : ["--nodes", NODES, "--shards", 4, "--threads", 1]));
+  const options = Object.entries({ ...size, threads: 1 }).map(([name, it]) => `--${name}=${it}`);
+  await nodes("up", ...(isGuarded ? [] : options));
   const cluster = await loadCluster(join(folder, "demo/cluster.toml"));
   const client = new Client(cluster, { timeoutMs: 60_000 });
   after(async () => {

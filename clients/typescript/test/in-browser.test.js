@@ -6,7 +6,7 @@ import { createServer } from "node:http";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 import { successor } from "quorate";
-import { servePage, tabWithLibrary } from "./browser.js";
+import { addAuthenticator, servePage, tabWithLibrary } from "./browser.js";
 import { alice, bob, foundOn, startCluster } from "./cluster.js";
 
 const fleet = await startCluster();
@@ -64,4 +64,23 @@ test("a refusal of the browser's own second copy does not pass for the end of th
   await deliver();
   assert.equal((await committee.find("w-1")).text, "pay");
   assert.match(told, /^unknown unsettled: .*frozen/);
+});
+
+test("a passkey opens several decisions at once, and one refusal ends its queue", async (t) => {
+  const committee = await foundOn(client);
+  const tab = await tabWithLibrary(t, await servePage(t, fleet, [committee]));
+  const authenticator = await addAuthenticator(tab);
+  await connect(tab, committee, 60_000);
+  await tab.evaluate(async () => {
+    const { quorate, client } = globalThis;
+    const dana = await quorate.Passkey.enrol("Dana");
+    const members = [quorate.voter("dana", dana.publicKey)];
+    const own = await client.found("danas", { members, threshold: 1 }, [dana]);
+    const openings = ["a", "b", "c"].map((payload) => ({ payload }));
+    globalThis.openAll = async () => (await own.openMany(openings, dana)).map((it) => it.text);
+  });
+  await authenticator("setUserVerified", { isUserVerified: false });
+  await assert.rejects(tab.evaluate("openAll()"), /NotAllowedError/);
+  await authenticator("setUserVerified", { isUserVerified: true });
+  assert.deepEqual(await tab.evaluate("openAll()"), ["a", "b", "c"]);
 });

@@ -4,8 +4,10 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
-import { Client, Invalid, verifyCertificate } from "quorate";
+import { Client, Invalid, Unknown, verifyCertificate } from "quorate";
 import { loadCluster } from "quorate/node";
+import { call } from "../dist/core.js";
+import { startBalanced } from "./balanced.js";
 import { alice, approved, bob, foundOn, startCluster } from "./cluster.js";
 
 const table = async (name) =>
@@ -45,5 +47,59 @@ for (const { what, file, find, put, verdict } of await table("inputs")) {
     if (result instanceof Invalid) return assert.match(verdict, /refused/, result.message);
     assert.match(verdict, /read/, String(result));
     assert.deepEqual(result.toJSON(), signed.toJSON());
+  });
+}
+
+const FAULTS = {
+  "a node is cut off but answers": (fleet) => {
+    fleet.cutOffNode0();
+    fleet.route(1);
+  },
+  "a reset after a write was sent": ({ balancer }) => {
+    balancer.resetAfter = Buffer.from("wages").toString("hex");
+  },
+  "no shard serves": ({ nodes }) => nodes("stop", 1, 2),
+  "another shard is away": async ({ client, nodes }, { name }) => {
+    const { shards } = await client.network();
+    const [own] = shards[call("shard_of", { committee: name, shards: shards.length })].replicas;
+    await nodes("stop", own === 1 ? 2 : 1);
+  },
+};
+
+for (const { fault, replicas, timeout_s, open, inbox } of await table("faults")) {
+  test(fault, async (t) => {
+    const fleet = await startBalanced(t, replicas);
+    const committee = await foundOn(fleet.client);
+    const waiting = await committee.open({ payload: "waits" }, alice);
+    const connected = async () => {
+      const client = new Client(fleet.balanced, { timeoutMs: 60_000 });
+      t.after(() => client.close());
+      const it = await client.committee(committee.name, { genesis: committee.genesis });
+      await client.network();
+      client.session.transport.timeoutMs = 1000 * timeout_s;
+      return it;
+    };
+    const [opener, follower] = [await connected(), await connected()];
+    await FAULTS[fault](fleet, committee);
+
+    const opened = await opener.open({ payload: "wages" }, alice).catch((error) => error);
+    if (open === "unknown") assert.ok(opened instanceof Unknown, String(opened));
+    else {
+      assert.ifError(opened instanceof Error ? opened : null);
+      assert.equal((await fleet.client.pending({ committee: committee.name })).decisions.length, 2);
+    }
+    assert.equal(fleet.balancer.resetAfter, undefined);
+
+    const [told, began] = [new Set(), performance.now()];
+    const [signal, onOutage] = [AbortSignal.timeout(120_000), () => told.add("outage")];
+    const options = { pinned: [follower], signal, onOutage };
+    let empty = 0;
+    for await (const { items } of follower.client.inbox([bob.publicKey], options)) {
+      if (items.some((it) => it.id === waiting.id)) told.add("item");
+      if (inbox.every((it) => told.has(it))) break;
+      empty += items.length === 0;
+    }
+    assert.deepEqual([...told].sort(), inbox);
+    assert.ok(empty < 20 + (performance.now() - began) / 250, `${empty} empty batches`);
   });
 }

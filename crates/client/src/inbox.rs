@@ -2,9 +2,10 @@
 
 use crate::Client;
 use quorate_api::{Wire, pb, read_notice};
+use quorate_client_core::watch::{Outage, Outages, Sign};
 use quorate_crypto::PublicKey;
 use quorate_protocol::stream::Notice;
-use quorate_protocol::{Failure, NodeId, Refusal, ShardId, Unknown};
+use quorate_protocol::{Failure, Millis, NodeId, Refusal, ShardId, Unknown};
 use rand::seq::SliceRandom;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::Notify;
@@ -14,8 +15,6 @@ use tower::BoxError;
 
 /// A node sends something each second.
 const SILENCE: Duration = Duration::from_millis(2500);
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
 /// It begins with what is waiting, and does so again whenever it has to move to another node. So a
 /// notice may come twice, and none is missed while its item is open.
@@ -29,6 +28,7 @@ pub struct InboxStream {
     heard: Arc<Notify>,
     connections: u64,
     last_break: Option<String>,
+    outages: Outages,
 }
 
 impl Client {
@@ -52,6 +52,7 @@ impl Client {
             heard: Arc::default(),
             connections: 0,
             last_break: None,
+            outages: Outages::default(),
         }
     }
 }
@@ -85,9 +86,10 @@ impl InboxStream {
 
     /// The next notices. At least once a second, a node that has none says so with an empty batch.
     ///
-    /// It fails if no node has served it for the client's deadline, and can then be read again.
+    /// It fails each time that it has waited for the client's deadline without catching up, as while a
+    /// shard is away. It can then be read again, has lost nothing, and gives the other shards' notices.
     pub async fn next(&mut self) -> Result<Vec<Notice>, Failure> {
-        let (give_up_at, mut pause) = (Instant::now() + self.client.deadline, FIRST_PAUSE);
+        let mut since = Instant::now();
         loop {
             // On a slow link one batch may take longer than that, so it is the bytes that count.
             let heard = self.heard.clone();
@@ -95,7 +97,10 @@ impl InboxStream {
             let why = tokio::select! {
                 biased;
                 read = self.read() => match read {
-                    Ok(notices) => return Ok(notices),
+                    Ok(notices) => return match self.note(sign_of(&notices), &mut since) {
+                        None => Ok(notices),
+                        Some(_) => Err(Unknown::Disconnected { reason: Outage::BEHIND.into() }.into()),
+                    },
                     Err(why) => why,
                 },
                 () = silence => "the node is silent".into(),
@@ -105,6 +110,7 @@ impl InboxStream {
             if self.open.take().is_some() {
                 self.last_break = Some(reason.clone());
             }
+            let outage = self.note(Sign::End, &mut since);
             match why.downcast_ref::<Status>().map(Status::code) {
                 Some(Code::InvalidArgument) => return Err(Refusal::Invalid { reason }.into()),
                 // While a token is being changed, other nodes may take it.
@@ -113,13 +119,16 @@ impl InboxStream {
                 {
                     return Err(Refusal::Unauthenticated { reason }.into());
                 }
-                _ if Instant::now() >= give_up_at => {
-                    return Err(Unknown::Disconnected { reason }.into());
-                }
-                _ => sleep(pause).await,
+                _ if outage.is_some() => return Err(Unknown::Disconnected { reason }.into()),
+                _ => sleep(Duration::from_millis(self.outages.pause_ms())).await,
             }
-            pause = LONGEST_PAUSE.min(2 * pause);
         }
+    }
+
+    fn note(&mut self, sign: Sign, since: &mut Instant) -> Option<Outage> {
+        let ms = |time: Duration| time.as_millis().try_into().unwrap_or(Millis::MAX);
+        let waited = std::mem::replace(since, Instant::now()).elapsed();
+        self.outages.handle(sign, ms(waited), ms(self.client.deadline))
     }
 
     async fn read(&mut self) -> Result<Vec<Notice>, BoxError> {
@@ -154,4 +163,12 @@ impl InboxStream {
         nodes.sort_by_key(|(id, _)| (Some(*id) == self.client.via) == is_fresh);
         nodes
     }
+}
+
+fn sign_of(batch: &[Notice]) -> Sign {
+    Sign::of_batch(batch.iter().map(|notice| match notice {
+        Notice::CaughtUp {} => Sign::CaughtUp,
+        Notice::Missed { .. } => Sign::Missed,
+        _ => Sign::News,
+    }))
 }

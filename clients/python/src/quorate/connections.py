@@ -84,6 +84,10 @@ class Node:
     def close(self) -> None:
         self._closing()
 
+    def hang_up(self) -> None:
+        """Closes its idle connections. Behind a balancer, a new one may reach another node."""
+        _close_all(self._idle)
+
     def exchange(
         self, target: str, body: bytes | None, timeout: float
     ) -> Generator[tuple[int, bytes], None, None]:

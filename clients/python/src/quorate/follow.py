@@ -2,17 +2,22 @@
 
 from __future__ import annotations
 
-from collections.abc import Generator, Iterable
+import logging
+import random
+import time
+from collections.abc import Generator, Iterable, Iterator
 from contextlib import closing
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
 from .committee import Committee
+from .core import call
 from .encoding import check_key
-from .errors import Invalid, warn_of
+from .errors import Failure, Invalid, warn_of
 from .guard import Guard
 from .items import Decision, DecisionItem, ProposalItem, Rotation
+from .transport import is_final
 
 if TYPE_CHECKING:
     from .client import Client
@@ -24,6 +29,31 @@ MAX_KEYS = 200
 class _Heard(Struct):
     items: list[DecisionItem | ProposalItem]
     unrecognized: list[str]
+    sign: str
+
+
+class _Verdict(Struct):
+    behind: str | None
+    is_unserved: bool
+    pause_ms: int
+    state: object
+
+
+class _Outages:
+    """Asks the core whether the inbox is served. Only the time that it has waited counts."""
+
+    def __init__(self, timeout: float) -> None:
+        self._timeout_ms = round(min(timeout * 1000, 2**53))
+        self._state: object = None
+
+    def note(self, sign: str, waited: float) -> _Verdict:
+        times = {"waited_ms": round(waited * 1000), "timeout_ms": self._timeout_ms}
+        verdict = call("outage", _Verdict, state=self._state, sign=sign, **times)
+        self._state = verdict.state
+        if verdict.behind:
+            # To raise would end the generator, and so stop the shards that do serve.
+            logging.getLogger("quorate").warning("%s", verdict.behind)
+        return verdict
 
 
 class Inbox:
@@ -34,12 +64,12 @@ class Inbox:
         handles = [it._handle for it in self._committees.values()] or None
         self.handle = client.core.tie(client.core.run("inbox", int, pinned=handles), self)
 
-    def hear(self, events: list[bytes]) -> list[Decision | Rotation]:
+    def hear(self, events: list[bytes]) -> tuple[list[Decision | Rotation], str]:
         texts = [it.decode(errors="replace") for it in events]
         heard = self._client.core.run("notices", _Heard, inbox=self.handle, events=texts)
         for why in heard.unrecognized:
             warn_of("a notice", why)
-        return [self._item(it) for it in heard.items]
+        return [self._item(it) for it in heard.items], heard.sign
 
     def _item(self, it: DecisionItem | ProposalItem) -> Decision | Rotation:
         if isinstance(it, ProposalItem):
@@ -61,6 +91,26 @@ def follow_inbox(
     checked = [check_key(key) for key in keys]
     if not 1 <= len(checked) <= MAX_KEYS:
         raise Invalid(f"give from 1 to {MAX_KEYS} keys")
-    stream = client.transport.events("/inbox", keys=",".join(checked), rejoin="true")
-    with closing(stream) as batches:
-        yield from map(Inbox(client, pinned).hear, batches)
+    inbox, outages = Inbox(client, pinned), _Outages(client.transport.timeout)
+    since = time.monotonic()
+    while True:
+        stream = client.transport.events("/inbox", keys=",".join(checked), rejoin="true")
+        with closing(stream):
+            while not isinstance(came := _next_or_failure(stream), Failure):
+                waited = time.monotonic() - since
+                items, sign = inbox.hear(came)
+                outages.note(sign, waited)
+                yield items
+                since = time.monotonic()
+        verdict = outages.note("end", time.monotonic() - since)
+        if verdict.is_unserved or (is_final(came) and came.code != "limit_reached"):
+            raise came
+        since = time.monotonic()
+        time.sleep(random.uniform(0.5, 1) * verdict.pause_ms / 1000)
+
+
+def _next_or_failure(stream: Iterator[list[bytes]]) -> list[bytes] | Failure:
+    try:
+        return next(stream)
+    except Failure as failure:
+        return failure

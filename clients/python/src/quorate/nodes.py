@@ -40,6 +40,7 @@ class Nodes:
             node.close()
 
     def leave(self, node: Node) -> None:
+        node.hang_up()
         with self._changing:
             # Threads that fail on one node together must not each skip another.
             if self.current is node:

@@ -51,6 +51,11 @@ def _judge(failure: Failure, is_write: bool = False, earlier: Failure | None = N
     return call("failed", _Verdict, attempt={**attempt, "is_write": is_write})
 
 
+def is_final(failure: Failure) -> bool:
+    """Whether no other node need be asked."""
+    return _judge(failure).is_final
+
+
 def _whole(parts: Generator[tuple[int, bytes], None, None]) -> tuple[int, bytes]:
     with closing(parts):
         status, first = next(parts, (0, b""))
@@ -88,6 +93,10 @@ class Transport:
         self._closed = True
         self._nodes.close()
 
+    @property
+    def timeout(self) -> float:
+        return self._timeout
+
     def deadline(self) -> float:
         return time.monotonic() + self._timeout
 
@@ -114,52 +123,50 @@ class Transport:
     def attempts(self) -> Iterator[float]:
         return attempts(self.deadline())
 
-    def post(self, path: str, body: str, within: float, on_doubt: Callable[[], None]) -> bytes:
-        """Calls `on_doubt` for each attempt that may yet take effect."""
-        return bytes(self._call(path, body.encode(), Raw, time.monotonic() + within, 0, on_doubt))
+    def post(
+        self,
+        path: str,
+        body: str,
+        within: float,
+        on_doubt: Callable[[], None],
+        may_send: Callable[[], bool] = lambda: True,
+    ) -> bytes:
+        """Calls `on_doubt` for each attempt that may yet take effect.
+
+        It asks `may_send` before each retry.
+        """
+        deadline = time.monotonic() + within
+        return bytes(self._call(path, body.encode(), Raw, deadline, 0, on_doubt, may_send))
 
     def events(self, path: str, **query: str) -> Generator[list[bytes], None, None]:
-        """The data of server-sent events, as many at a time as have come, from node after node.
+        """The data of one node's server-sent events, as many at a time as have come.
 
-        It raises only if no node has served it for the timeout, or for a refusal that lasts.
+        It ends only by a failure, and the next stream then goes to another node.
         """
-        target = f"/v1{path}?{urlencode(query)}"
-        while True:
-            for _ in attempts(self.deadline()):
-                node, was_served = self._nodes.current, False
-                try:
-                    for events in self._stream(node, target):
-                        was_served = True
-                        yield events
-                except Failure as failure:
-                    if failure.code != "limit_reached" and _judge(failure).is_final:
-                        raise
-                    last = failure
-                self._nodes.leave(node)
-                if was_served:
-                    break
-            else:
-                raise last
-
-    def _stream(self, node: Node, target: str) -> Iterator[list[bytes]]:
-        """Ends only by a failure."""
         if self._closed:
             raise RuntimeError("the client is closed")
+        node, target = self._nodes.current, f"/v1{path}?{urlencode(query)}"
+        failure: Failure = Unknown("disconnected", f"{node.address}: the stream ended")
         try:
             with closing(node.exchange(target, None, SILENCE_S)) as parts:
                 unread = b""
                 for status, part in parts:
                     if status != 200:
-                        raise from_json(part + _whole(parts)[1], ErrorBody).failure()
-                    if not part:
+                        failure = from_json(part + _whole(parts)[1], ErrorBody).failure()
+                    if status != 200 or not part:
                         break
                     *events, unread = (unread + part).split(b"\n\n")
                     self._follow_nodes(node)
-                    yield [it.removeprefix(b"data: ") for it in events if it.startswith(b"data: ")]
-            reason = "the stream ended"
+                    data = [it.removeprefix(b"data: ") for it in events if it.startswith(b"data: ")]
+                    ending = b"".join(events[-1:]).partition(b"event: failure\ndata: ")[2]
+                    if ending:
+                        failure = from_json(ending, ErrorBody).failure()
+                    if data or not ending:
+                        yield data
         except (OSError, Invalid) as error:
-            reason = str(error)
-        raise Unknown("disconnected", f"{node.address}: {reason}")
+            failure = Unknown("disconnected", f"{node.address}: {error}")
+        self._nodes.leave(node)
+        raise failure
 
     def move_on(self) -> None:
         self._nodes.leave(self._nodes.current)
@@ -172,12 +179,15 @@ class Transport:
         deadline: float,
         wait: float,
         on_doubt: Callable[[], None] = lambda: None,
+        may_send: Callable[[], bool] = lambda: True,
     ) -> T:
         to_report: Failure | None = None
         turned_away: set[Node] = set()
         # A slow shard answers slowly, so an attempt that ran out of time gives the next one more.
         patience = max(PATIENCE_S, 2 * self._last_took_s)
         for left in attempts(deadline):
+            if to_report and not may_send():
+                break
             node, began = self._nodes.current, time.monotonic()
             try:
                 answer = self._attempt(node, path, body, kind, wait + min(left, patience))

@@ -14,6 +14,8 @@ export function connector(): Connector {
     },
     // A browser does not say how far a request came.
     isUnreached: () => false,
+    // Nor does it let a page close a connection.
+    leave: () => undefined,
     close: () => Promise.resolve(),
   };
 }

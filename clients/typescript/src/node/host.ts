@@ -1,5 +1,5 @@
 import { readFileSync } from "node:fs";
-import { Agent, buildConnector } from "undici";
+import { Pool, buildConnector } from "undici";
 import type { Connector } from "../connector.js";
 
 const CONNECT_MS = 2500;
@@ -11,21 +11,32 @@ export const compiled = new WebAssembly.Module(
 export function connector(ca: string | undefined): Connector {
   const dial = buildConnector({ ca, timeout: CONNECT_MS });
   const unreached = new WeakSet<object>();
-  const agent = new Agent({
-    connect(options, done) {
-      dial(options, (...result) => {
-        if (result[0]) unreached.add(result[0]);
-        done(...result);
-      });
-    },
-  });
+  const connect: buildConnector.connector = (options, done) => {
+    dial(options, (...result) => {
+      if (result[0]) unreached.add(result[0]);
+      done(...result);
+    });
+  };
+  const pools = new Map<string, Pool>();
   return {
     maySendTwice: false,
-    async send(request) {
-      const { statusCode, body } = await agent.request(request);
+    async send({ origin, ...request }) {
+      const pool = pools.get(origin) ?? new Pool(origin, { connect });
+      pools.set(origin, pool);
+      const { statusCode, body } = await pool.request(request);
       return { status: statusCode, body };
     },
     isUnreached: (error) => unreached.has(error as object),
-    close: () => agent.destroy(),
+    leave(origin) {
+      // Requests that are under way still get their answers.
+      pools
+        .get(origin)
+        ?.close()
+        .catch(() => undefined);
+      pools.delete(origin);
+    },
+    async close() {
+      await Promise.all(Array.from(pools.values(), (it) => it.destroy()));
+    },
   };
 }

@@ -5,6 +5,9 @@ import { Unknown, messageOf } from "../errors.js";
 export type Content = Node | string | false | null | undefined | readonly Content[];
 export type Tone = "good" | "warn" | "bad";
 
+/** What has not been read in this time is called unknown, though the client goes on trying. */
+export const LATE_AFTER_MS = 4000;
+
 const nodesOf = (content: Content): (Node | string)[] =>
   Array.isArray(content) ? content.flatMap(nodesOf) : content ? [content as Node | string] : [];
 

@@ -3,7 +3,7 @@
 import type { Decision, Rotation, wire } from "../index.js";
 import { persistently, sleep } from "../waiting.js";
 import { type Content, Desk, type Tone, buttons, card, code, el, facts, fill } from "./dom.js";
-import { folded, heading, notice, sentence, small, time, trouble } from "./dom.js";
+import { LATE_AFTER_MS, folded, heading, notice, sentence, small, time } from "./dom.js";
 import { changesCard, payloadCard } from "./matter.js";
 import type { MemberVisit } from "./visit.js";
 
@@ -132,8 +132,13 @@ async function follow({ signer, signal, show }: MemberVisit, item: Decision | Ro
   }
 
   function latest() {
-    const onOutage = (failure: Error) => fill(outage, trouble(failure));
-    return persistently({ signal, onOutage }, () => item.review(own, { signal }));
+    const onOutage = (failure?: Error) => {
+      const doubt = "The service has not answered. What is shown may be out of date.";
+      fill(outage, notice("bad", doubt, failure && small(failure.message)));
+    };
+    const timer = setTimeout(onOutage, LATE_AFTER_MS);
+    const read = () => item.review(own, { signal });
+    return persistently({ signal, onOutage }, read).finally(() => clearTimeout(timer));
   }
 
   const { name, genesis } = item.committee;

@@ -1,9 +1,15 @@
+import { Inbox } from "../inbox.js";
 import type { Decision, Rotation } from "../index.js";
-import { count, el, fill, heading, notice, para, small, time, trouble } from "./dom.js";
+import { LATE_AFTER_MS, count, el, fill, heading, notice, para, small, time } from "./dom.js";
 import type { MemberVisit } from "./visit.js";
 
-/** The stream tells of no ending, so the list is read afresh. */
-const RELIST_EVERY_MS = 60_000;
+/**
+ * A stream tells of no ending, and its node may have been cut off for some seconds before it says so.
+ * So the list is read afresh, and only that shows it to be whole.
+ */
+const RELIST_EVERY_MS = 3000;
+/** A long list takes time to send and to verify, so it is read less often. */
+const MS_PER_ITEM = 5;
 const MOST_SHOWN = 200;
 
 type Item = Decision | Rotation;
@@ -37,50 +43,77 @@ function row(item: Item): HTMLAnchorElement {
   );
 }
 
+/** What one stream has told. */
+class Listing {
+  readonly items = new Map<string, Item>();
+  tooNew = 0;
+  /** When it caught up. */
+  wholeAt?: number;
+
+  get lastsMs(): number {
+    return RELIST_EVERY_MS + MS_PER_ITEM * this.items.size;
+  }
+}
+
 export async function waitingView({ client, pins, signer, signal, show }: MemberVisit) {
-  const [status, rows] = [el("div", { role: "status" }, para("Looking…")), el("div", {})];
+  const [status, rows] = [el("div", { role: "status" }), el("div", {})];
   show(heading("Waiting for you"), status, rows);
-  let isStale = true;
-  const onOutage = (failure: Error) => {
-    fill(status, trouble(failure));
-    isStale = true;
-  };
-  const draw = (all: Item[], isWhole: boolean, tooNew: number) => {
+  let [latest, lastWhole]: [Listing, Listing?] = [new Listing()];
+  let [isLate, why, timer, drawn] = [false, "", 0, ""];
+
+  function draw() {
+    // The old list stays while a new one is on its way.
+    const all = [...new Map([...(lastWhole?.items ?? []), ...latest.items]).values()];
+    all.sort((a, b) => rankOf(a) - rankOf(b) || deadlineOf(a) - deadlineOf(b));
+    const [shown, { tooNew }] = [all.slice(0, MOST_SHOWN), lastWhole ?? latest];
     const found = all.length > 0 ? `${count(all.length, "item")}.` : "Nothing waits for you.";
+    const basis = [isLate, why, !lastWhole, found, tooNew, shown.map((it) => [it.id, alarmOf(it)])];
+    // What has not changed must stay under the finger, and not be read aloud again.
+    if (drawn === JSON.stringify(basis)) return;
+    drawn = JSON.stringify(basis);
+    const doubt = "The service has not answered in full. More may wait for you than is shown.";
     fill(
       status,
-      isWhole
-        ? para(found, all.length > MOST_SHOWN && ` These ${MOST_SHOWN} come first.`)
-        : para("Looking…"),
+      isLate
+        ? notice("bad", doubt, why && small(why))
+        : para(
+            lastWhole ? found : "Looking…",
+            all.length > MOST_SHOWN && ` These ${MOST_SHOWN} come first.`,
+          ),
       tooNew > 0 &&
         notice("bad", `Only a newer release of this page can show ${count(tooNew, "more item")}.`),
     );
-    all.sort((a, b) => rankOf(a) - rankOf(b) || deadlineOf(a) - deadlineOf(b));
-    const [links, focused] = [
-      all.slice(0, MOST_SHOWN).map(row),
-      rows.querySelector<HTMLAnchorElement>(":focus"),
-    ];
+    const [links, focused] = [shown.map(row), rows.querySelector<HTMLAnchorElement>(":focus")];
     fill(rows, links);
     links.find((it) => it.href === focused?.href)?.focus({ preventScroll: true });
+  }
+
+  function expectWholeIn(ms: number) {
+    [isLate, why] = [false, ""];
+    clearTimeout(timer);
+    timer = window.setTimeout(() => {
+      isLate = true;
+      draw();
+    }, ms + LATE_AFTER_MS);
+  }
+
+  const onOutage = ({ message }: Error) => {
+    why = message;
+    draw();
   };
-  for (let isFirst = true; ; isFirst = false) {
-    const [items, began] = [new Map<string, Item>(), performance.now()];
-    let [isWhole, tooNew] = [false, 0];
-    for await (const batch of client.inbox([signer.publicKey], {
-      pinned: pins,
-      signal,
-      onOutage,
-    })) {
-      for (const it of batch.items) items.set(it.id, it);
-      [isWhole, tooNew] = [isWhole || batch.caughtUp, tooNew + batch.unrecognized.length];
-      isStale ||= !isWhole || batch.caughtUp || batch.items.length + batch.unrecognized.length > 0;
-      const ageMs = performance.now() - began;
-      // The old list stays while a new one is on its way, unless some shard keeps that waiting.
-      if (isStale && (isWhole || isFirst || ageMs > RELIST_EVERY_MS / 10)) {
-        draw([...items.values()], isWhole, tooNew);
-        isStale = false;
+  const inbox = new Inbox(client, [signer.publicKey], { pinned: pins, signal, onOutage });
+  expectWholeIn(0);
+  draw();
+  for (; ; latest = new Listing()) {
+    for await (const { items, caughtUp, unrecognized } of inbox.follow()) {
+      for (const it of items) latest.items.set(it.id, it);
+      latest.tooNew += unrecognized.length;
+      if (caughtUp) {
+        [lastWhole, latest.wholeAt] = [latest, latest.wholeAt ?? performance.now()];
+        expectWholeIn(latest.lastsMs + MS_PER_ITEM * latest.items.size);
       }
-      if (isWhole && ageMs > RELIST_EVERY_MS) break;
+      draw();
+      if (performance.now() - (latest.wholeAt ?? Infinity) > latest.lastsMs) break;
     }
   }
 }

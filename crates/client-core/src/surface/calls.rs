@@ -4,6 +4,7 @@ use super::{VERIFIER, operations, saved};
 use crate::error::{invalid, require};
 use crate::plan::{self, Plan};
 use crate::trust::check_giver;
+use crate::watch::{Outage, Outages, Sign};
 use crate::{Changes, Error, VerifiedCertificate, guards};
 use quorate_crypto::{
     Assertion, Batch, Claim, Hash, PublicKey, Signature, SignatureError, TypedData,
@@ -44,6 +45,14 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
         "period"(page: reply::Items, now_ms: Millis, since_ms: Option<Millis>) =>
             super::pages::Period::of(page, now_ms, since_ms),
         "failed"(attempt: super::attempts::Attempt) => attempt.verdict(),
+        // The host keeps `state`, which is null at first, for as long as it follows one inbox.
+        "outage"(state: Option<Outages>, sign: Sign, waited_ms: Millis, timeout_ms: Millis) => {
+            let mut state = state.unwrap_or_default();
+            let outage = state.handle(sign, waited_ms, timeout_ms);
+            let behind = (outage == Some(Outage::Behind)).then_some(Outage::BEHIND);
+            let is_unserved = outage == Some(Outage::Unserved);
+            json!({"behind": behind, "is_unserved": is_unserved, "pause_ms": state.pause_ms(), "state": state})
+        },
         "check_position"(position: super::positions::Saved) => position.open().map(|_| true)?,
         "read_pins"(text: String) => super::pins::read(&text)?,
         "check_reference"(reference: Reference) => reference,

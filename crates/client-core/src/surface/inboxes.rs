@@ -5,6 +5,7 @@ use super::task::Host;
 use super::{READS_AT_ONCE, VERIFIER, newer};
 use crate::feed::why_gone;
 use crate::guards::{self, Objection};
+use crate::watch::Sign;
 use crate::{Committees, Error, Reader, lock};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use quorate_protocol::reply::{Outcome, ProposalView};
@@ -29,6 +30,7 @@ struct Notice {
     decision: Option<Invitation>,
     proposal: Option<ProposalView>,
     caught_up: Option<IgnoredAny>,
+    missed: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -44,6 +46,14 @@ struct Invitation {
 }
 
 impl Notice {
+    fn sign(&self) -> Sign {
+        match self {
+            Self { caught_up: Some(_), .. } => Sign::CaughtUp,
+            Self { missed: Some(_), .. } => Sign::Missed,
+            _ => Sign::News,
+        }
+    }
+
     fn item_of(&self) -> Option<Name> {
         let proposed = self.proposal.as_ref().map(|it| it.proposal.body.next.committee());
         self.decision.as_ref().map(|it| it.open.body.committee).or(proposed)
@@ -57,6 +67,8 @@ pub(super) struct Heard {
     unrecognized: Vec<String>,
     /// Whether all that was waiting when the stream began has now come.
     caught_up: bool,
+    /// For the operation `outage`.
+    sign: Sign,
 }
 
 impl Inbox {
@@ -81,6 +93,8 @@ impl Inbox {
             }
         }
         heard.caught_up = notices.iter().any(|it| it.caught_up.is_some());
+        let too_new = heard.unrecognized.iter().map(|_| Sign::News);
+        heard.sign = Sign::of_batch(too_new.chain(notices.iter().map(Notice::sign)));
         // Anyone can invite a key, and so choose how many chains there are to read.
         let covered = |name: &Name| self.committees.covers(name);
         let rotated = notices.iter().flat_map(|it| &it.epoch).filter(|it| covered(&it.committee));

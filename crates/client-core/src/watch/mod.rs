@@ -10,8 +10,10 @@
 
 mod catch_up;
 mod memory;
+mod outages;
 mod source;
 
+pub use outages::{Outage, Outages, Sign};
 pub(crate) use source::Reads;
 pub use source::{LeftOut, Source, all_items};
 
