@@ -97,8 +97,6 @@ async def _ask_the_command(stage: Stage, committee: Committee, item: str) -> Non
     """As a payer's script does, which has pinned the genesis."""
     name, start = committee.name, now()
     home = {"QUORATE_HOME": str(stage.cluster.beside(f"payer-{name}"))}
-    if not stage.cluster.beside(f"payer-{name}").exists():
-        genesis = wire.genesis_hash(committee.live)
-        await stage.cluster.attempt("committee", "show", name, "--genesis", genesis, **home)
-    code, output = await stage.cluster.attempt("decision", "wait", name, item, **home)
+    pin = "--genesis", wire.genesis_hash(committee.live)
+    code, output = await stage.cluster.attempt("decision", "wait", name, item, *pin, **home)
     stage.recorder.add(Gate("cli", item, start, now(), code, output))

@@ -99,14 +99,16 @@ def test_a_feed_resumes_from_a_bookmark_across_a_restart(
         client.batch([decision.sign_vote("approve", key) for key in (alice, carol)])
 
     approve(b"first")
-    with client.feed(prefix=committee.name) as feed:
+    with client.feed(pinned="any", prefix=committee.name) as feed:
         [first], pages = collect(feed, 1)
     assert (first.payload, first.outcome) == (b"first", "approved")
     approve(b"second")
     rotate()
     restart()
     approve(b"third")
-    with client.feed(prefix=committee.name, after={pages[-1].shard: pages[-1].bookmark}) as feed:
+    with client.feed(
+        pinned="any", prefix=committee.name, after={pages[-1].shard: pages[-1].bookmark}
+    ) as feed:
         later, pages = collect(feed, 2)
     assert [(it.payload, it.epoch.number) for it in later] == [(b"second", 1), (b"third", 2)]
     assert {page.gap for page in pages} - {None} == {"restart"}
@@ -131,39 +133,42 @@ def pay(committee, payload, *keys):
 
 def test_bookmarks_that_went_through_json_are_honoured(client, committee, alice, carol):
     pay(committee, b"first", alice, carol)
-    with client.feed(committee=committee.name) as feed:
+    with client.feed(pinned="any", committee=committee.name) as feed:
         page = collect(feed, 1)[1][-1]
     pay(committee, b"second", alice, carol)
     saved = json.loads(json.dumps({page.shard: page.bookmark}))
-    with client.feed(committee=committee.name, after=saved) as feed:
+    with client.feed(pinned="any", committee=committee.name, after=saved) as feed:
         assert [each.payload for each in collect(feed, 1)[0]] == [b"second"]
     for wrong in ({"shard": page.bookmark}, {99: page.bookmark}, {page.shard: ""}):
         with pytest.raises(Invalid):
-            client.feed(committee=committee.name, after=wrong)
+            client.feed(pinned="any", committee=committee.name, after=wrong)
 
 
 def test_from_now_with_bookmarks_of_only_some_shards_is_a_gap(client, name):
-    with client.feed(prefix=name, from_now=True) as feed:
+    with client.feed(pinned="any", prefix=name, from_now=True) as feed:
         page = next(feed)
     partial = {"prefix": name, "from_now": True, "after": {page.shard: page.bookmark}}
-    with client.feed(**partial) as feed:
+    with client.feed(pinned="any", **partial) as feed:
         for _ in range(2):
             with pytest.raises(CursorExpired):
                 next(feed)
-    with client.feed(**partial, allow_gaps=True) as feed:
+    with client.feed(pinned="any", **partial, allow_gaps=True) as feed:
         assert next(feed).gap == "loss"
 
 
 def test_from_now_does_not_begin_while_a_shard_is_away(proxy, name):
     script(proxy, "/outcomes/1", BUSY)
     with hurried(proxy), pytest.raises(Unknown):
-        proxy.client.feed(prefix=name, from_now=True).close()
+        proxy.client.feed(pinned="any", prefix=name, from_now=True).close()
 
 
 def test_a_feed_stops_at_a_gap(proxy, committee, alice, carol):
     pay(committee, b"after the gap", alice, carol)
     proxy.alter = lambda path, page: page | {"gap": "retention"} if "/outcomes" in path else page
-    with proxy.client.feed(committee=committee.name) as feed, pytest.raises(CursorExpired):
+    with (
+        proxy.client.feed(pinned="any", committee=committee.name) as feed,
+        pytest.raises(CursorExpired),
+    ):
         next(feed)
 
 

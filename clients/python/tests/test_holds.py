@@ -25,7 +25,7 @@ class Payer:
     def restart(self):
         if self.feed:
             self.feed.close()
-        self.feed = self.client.feed(after=self.bookmarks, **self.selection)
+        self.feed = self.client.feed(after=self.bookmarks, **{"pinned": "any"} | self.selection)
 
     def take(self, count):
         """What the next pages pay and hold."""

@@ -82,7 +82,7 @@ def test_an_inbox_passes_over_what_it_cannot_show_in_full(proxy, client, committ
 
 @pytest.mark.parametrize(("outcome", "gap"), [("withdrawn", None), ("approved", "loss")])
 def test_a_feed_names_the_outcomes_that_it_cannot_verify(proxy, committee, alice, outcome, gap):
-    with proxy.client.feed(committee=committee.name, from_now=True) as feed:
+    with proxy.client.feed(pinned="any", committee=committee.name, from_now=True) as feed:
         start = next(feed)
     decisions = [committee.open(payload, alice) for payload in (b"a", b"b", b"c")]
     for decision in decisions:
@@ -99,7 +99,7 @@ def test_a_feed_names_the_outcomes_that_it_cannot_verify(proxy, committee, alice
 
     proxy.alter = newer
     feed = proxy.client.feed(
-        committee=committee.name, after={start.shard: start.bookmark}, allow_gaps=True
+        pinned="any", committee=committee.name, after={start.shard: start.bookmark}, allow_gaps=True
     )
     with feed, pytest.warns(UnrecognizedWarning):
         # A checkpoint may end a page anywhere.

@@ -285,7 +285,7 @@ def test_no_payer_pays_a_thief_or_through_a_freeze_or_twice(stage):
         executor("batches", f"{answer} &", "--long-lived", "--batches"),
         Payer(cli, "wait", "sh", "-c", WAITS),
         Payer(cli, "python", sys.executable, "-c", BEFORE_THE_LOOP + documented_loop(), genesis),
-        Payer(cli, "rust", "payer", cli.cluster, "withdrawals", "state", "../pay"),
+        Payer(cli, "rust", "payer", cli.cluster, "withdrawals", genesis, "state", "../pay"),
     ]
     stage.work()
 

@@ -20,7 +20,7 @@ def test_a_feed_and_an_inbox_outlast_a_limit_that_refuses_every_other_read(
     proxy.alter = limited
     with proxy.client.feed(committee=committee.name, pinned=pinned) as feed:
         assert next(each for page in feed for each in page.certificates).id == approved.id
-    proxy.client.feed(committee=committee.name, from_now=True).close()
+    proxy.client.feed(pinned="any", committee=committee.name, from_now=True).close()
     assert [each.id for each in proxy.client.inbox(bob.public_key).decisions] == [waiting.id]
 
 

@@ -33,7 +33,7 @@ def test_streams_give_decisions_with_references(client, committee, alice, carol)
     assert next(batch for batch in batches if batch) == [decision]
     batches.close()
     client.batch([decision.sign_vote("approve", key) for key in (alice, carol)])
-    with client.feed(committee=committee.name) as feed:
+    with client.feed(pinned="any", committee=committee.name) as feed:
         page = next(page for page in feed if page.certificates or page.gap == "retention")
     assert [each.reference for each in page.certificates] == ["w-17"]
 

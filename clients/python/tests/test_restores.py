@@ -211,7 +211,7 @@ def test_a_feed_from_now_withholds_what_a_restore_brings_from_before_it_began(
         return decision.id
 
     def next_page(client, bookmark, **options):
-        with client.feed(after={0: bookmark}, **options) as feed:
+        with client.feed(pinned="any", after={0: bookmark}, **options) as feed:
             return next(feed)
 
     with Client(fleet.cluster, timeout=30) as client:
@@ -220,7 +220,7 @@ def test_a_feed_from_now_withholds_what_a_restore_brings_from_before_it_began(
         old = vault.open_many([b"%d" % nth for nth in range(300)], alice)
         votes = [each.sign_vote("approve", key) for each in old for key in (alice, bob)]
         back_up_a_branch_and_leave_it(fleet, lambda: client.batch(votes))
-        with client.feed(from_now=True) as feed:
+        with client.feed(pinned="any", from_now=True) as feed:
             bookmark = next(feed).bookmark
         if release != "this":
             start = "-s1a3185c5000-0" if release == "0.7.0" else ""
@@ -256,9 +256,12 @@ def test_a_feed_from_now_withholds_what_fast_clocks_dated_before_it_began(
             assert time.time() < deadline, "the time is not set back"
             time.sleep(0.1)
         back_up_a_branch_and_leave_it(fleet, lambda: client.batch([last_vote]))
-        with client.feed(from_now=True) as feed:
+        with client.feed(pinned="any", from_now=True) as feed:
             bookmark = next(feed).bookmark
-    with restore(fleet) as client, client.feed(after={0: bookmark}, allow_gaps=True) as feed:
+    with (
+        restore(fleet) as client,
+        client.feed(pinned="any", after={0: bookmark}, allow_gaps=True) as feed,
+    ):
         assert next(feed).withheld == (("vault", old.id),)
 
 
@@ -270,15 +273,15 @@ def test_a_feed_stops_at_the_gap_of_a_restore_before_it_gives_what_a_lost_freeze
         stolen = approve(vault.open(b"stolen", carol), bob, carol)
         fleet("fleet", "backup", "--out", "backup")
         propose(vault, alice, bob, frozen=True).wait(30)
-        with client.feed(committee="vault") as feed:
+        with client.feed(pinned="any", committee="vault") as feed:
             page = next(page for page in feed if page.held)
     with restore(fleet) as client:
         resumed = {"committee": "vault", "after": {0: page.bookmark}}
-        with client.feed(**resumed) as feed:
+        with client.feed(pinned="any", **resumed) as feed:
             for _ in range(2):
                 with pytest.raises(CursorExpired):
                     next(feed)
-        with client.feed(**resumed, allow_gaps=True) as feed:
+        with client.feed(pinned="any", **resumed, allow_gaps=True) as feed:
             first = next(feed)
             assert (first.gap, first.certificates) == ("loss", [])
             assert next(each.id for page in feed for each in page.certificates) == stolen.id
@@ -292,7 +295,9 @@ def test_the_rest_of_a_page_in_hand_has_the_gap_of_a_loss_since(fleet, config, a
         fleet("cluster", "down", "--dir", "net")
         old = shutil.copytree(data, fleet.directory / "old")
         fleet("cluster", "up", "--dir", "net")
-        with client.feed(committee="vault", allow_gaps=True, approvals_per_page=1) as feed:
+        with client.feed(
+            pinned="any", committee="vault", allow_gaps=True, approvals_per_page=1
+        ) as feed:
             assert next(each.id for page in feed for each in page.certificates) == ids[0]
             fleet("cluster", "down", "--dir", "net")
             shutil.rmtree(data)

@@ -31,12 +31,14 @@ interface Ask {
   elsewhere: boolean;
   is_glance: boolean;
   body: string | null;
+  permit: object | null;
 }
 
 type Step = { word: "asks"; value: [number, Ask][] } | { word: "done"; value: unknown };
 type Answer = { id: number; body: string } | { id: number; error: unknown };
 
-const binding = new WebAssembly.Instance(compiled).exports as unknown as Binding;
+const clock = { uptime_ms: () => performance.now(), wall_ms: () => Date.now() };
+const binding = new WebAssembly.Instance(compiled, { clock }).exports as unknown as Binding;
 const [encoder, decoder] = [new TextEncoder(), new TextDecoder()];
 const unreachable = new FinalizationRegistry((release: () => void) => release());
 let lastNumber = 0;
@@ -73,6 +75,17 @@ interface Running extends Abortable {
   onStep?: () => void;
 }
 
+/** The attempts at all of a task's POSTs. */
+class Posts extends Attempts {
+  /** One has been made since the last pause. */
+  mustPause = false;
+  maySend = (): boolean => true;
+
+  override async again(signal?: AbortSignal): Promise<boolean> {
+    return (await super.again(signal)) && this.maySend();
+  }
+}
+
 /** What one client has verified of its network. */
 export class Session {
   readonly #number = ++lastNumber;
@@ -103,7 +116,7 @@ export class Session {
 
   async run<T>(operation: string, fields: object, { signal, onStep }: Running = {}): Promise<T> {
     const [task, answers, ending] = [++lastNumber, new Mailbox<Answer>(), new AbortController()];
-    let [underWay, posts]: [number, Attempts?] = [0];
+    let [underWay, posts]: [number, Posts?] = [0];
     try {
       signal?.throwIfAborted();
       let step = this.#start(task, operation, fields);
@@ -111,7 +124,7 @@ export class Session {
         for (const [id, ask] of step.value) {
           if (ask.elsewhere) this.transport.moveOn();
           const sent = ask.body
-            ? this.#post(ask, (posts ??= new Attempts(this.transport.timeoutMs)), ending.signal)
+            ? this.#post(ask, (posts ??= new Posts(this.transport.timeoutMs)), ending.signal)
             : this.#get(ask, ending.signal);
           sent.then(
             (body) => answers.put({ id, body }),
@@ -145,9 +158,13 @@ export class Session {
     return this.transport.send(target, { waitMs: wait_ms, attempts, signal });
   }
 
-  async #post(ask: Ask, attempts: Attempts, signal: AbortSignal): Promise<string> {
-    if (ask.elsewhere && !(await attempts.again(signal))) return "null";
+  async #post(ask: Ask, attempts: Posts, signal: AbortSignal): Promise<string> {
+    attempts.maySend = () => true;
+    if (attempts.mustPause && !(await attempts.again(signal))) return "null";
+    attempts.maySend = () => !ask.permit || this.now("is_good", { permit: ask.permit });
     const posted: { has_doubt: boolean; reply?: string; failure?: Failure } = { has_doubt: false };
+    attempts.mustPause = attempts.maySend();
+    if (!attempts.mustPause) return JSON.stringify(posted);
     const onDoubt = () => (posted.has_doubt = true);
     try {
       const body = ask.body ?? "";

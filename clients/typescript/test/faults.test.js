@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Unknown, successor } from "quorate";
 import { alice, approved, bob, carol, first, foundOn, startCluster } from "./cluster.js";
 import { failure, honest, lost, startProxy } from "./proxy.js";
@@ -124,4 +125,42 @@ test("a feed stops at a gap, and waits out a limit", async (t) => {
   script(route, failure("refused", "limit_reached"), honest);
   await pay({ onOutage: ({ code }) => outages.push(code) });
   assert.equal(outages[0], "limit_reached");
+});
+
+/** Answers as the node did before a freeze, once that answer is too old to act on. */
+const frozenMeanwhile = (committee) => async (send) => {
+  const [answer, ours] = [await send(), direct.trusting(committee.epoch)];
+  for (const key of [alice, carol]) await ours.report(bob.publicKey, key);
+  await sleep(1100);
+  return answer;
+};
+
+test("a wait does not pass an approval on a read that a freeze has overtaken", async (t) => {
+  const { script, committee } = await proxied(t);
+  const decision = await committee.open({ payload: "pay" }, alice);
+  for (const key of [alice, carol]) await decision.vote("approve", key);
+  script(committee.name, frozenMeanwhile(committee), honest);
+  await assert.rejects(decision.wait(), { clearance: "frozen" });
+});
+
+test("a wait and a feed take no committee that only the server has chosen", async () => {
+  const ours = await foundOn(direct);
+  const { id } = await ours.open({ payload: "pay" }, alice);
+  const shown = await direct.committee(ours.name, "any");
+  const signal = AbortSignal.timeout(30_000);
+  await assert.rejects((await shown.decision(id)).wait({ signal }), /nobody has given the genesis/);
+  await assert.rejects(direct.feed({ pinned: [shown] }), /nobody has given the genesis/);
+});
+
+test("an inbox's approval is not sent again after a freeze", async (t) => {
+  const { script, committee, client, read } = await proxied(t);
+  const { id } = await committee.open({ payload: "pay" }, alice);
+  let decision;
+  for await (const { items } of direct.inbox([carol.publicKey], { pinned: [committee] })) {
+    if ((decision = items.find((it) => it.id === id))) break;
+  }
+  const vote = await decision.signVote("approve", carol);
+  script("/votes", () => frozenMeanwhile(committee)(() => undefined), honest);
+  await assert.rejects(client.submit(vote), { code: "unsettled" });
+  assert.equal((await read(`/decisions/${id}`)).tally.approvals, 0);
 });

@@ -1,6 +1,7 @@
 //! The rules that keep a client safe, written once for Rust, the command line and the bindings.
 //!
-//! The crate owns no socket, file, thread or clock. A rule that needs several reads is an `async fn`
+//! The crate owns no socket, file or thread, and reads the clock only for a [`Permit`].
+//! A rule that needs several reads is an `async fn`
 //! that asks a [`Service`] for them, and needs no runtime. The Rust client answers over gRPC, and the
 //! simulator from its replicas. [`surface`] turns each read into a value, for hosts in other languages.
 //!
@@ -22,6 +23,7 @@ mod doubts;
 mod error;
 pub mod feed;
 pub mod guards;
+mod permit;
 pub mod plan;
 pub mod retirement;
 mod returners;
@@ -36,6 +38,7 @@ pub mod written;
 pub use changes::{ChangeError, Changes};
 pub use doubts::Doubts;
 pub use error::Error;
+pub use permit::{Moment, PERMIT_MS, Permit, Permits};
 pub use service::{Live, Place, Service};
 pub use trust::{Committee, Committees, Learned, Reader, Roster, VerifiedCertificate};
 

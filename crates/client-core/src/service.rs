@@ -1,6 +1,6 @@
 //! The reads that the core asks its host for. It believes none of the answers.
 
-use crate::{Error, Learned, Roster};
+use crate::{Error, Learned, Moment, Roster};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::{CommitteeView, GapCause};
@@ -59,6 +59,14 @@ impl From<CommitteeView> for Live {
 /// A way to the nodes. Each read is retried as long as the host sees fit, and may be dropped at any time.
 #[allow(async_fn_in_trait, reason = "the futures are `Send` exactly where the host's are")]
 pub trait Service {
+    /// The time by which a [`Permit`](crate::Permit) lapses.
+    fn now(&self) -> Moment {
+        Moment::now()
+    }
+
+    /// Returns after so long.
+    async fn pause(&self, ms: u32);
+
     /// The live epoch. It must not come from a cache, since a payment rests on it.
     async fn live(&self, committee: Name) -> Result<Live, Error>;
 

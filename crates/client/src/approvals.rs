@@ -5,7 +5,7 @@ use quorate_client_core::feed::{CheckedPage, LOOK_EVERY_MS, Page, Payer, PayerOp
 use quorate_client_core::{Committee, Committees, Error, Reader, VerifiedCertificate};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Outcomes, Selection};
-use quorate_protocol::{Clearance, Failure, Id, Name, ShardId};
+use quorate_protocol::{Clearance, Failure, Id, Name, Refusal, ShardId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -62,7 +62,7 @@ pub enum Turn {
     Gap(GapCause),
 }
 
-/// See [`Client::approvals`]. A committee's come in order, and a frozen one keeps no other waiting.
+/// See [`Client::approvals_of`]. A committee's come in order, and a frozen one keeps no other waiting.
 pub struct Approvals {
     reader: Reader<Client>,
     committees: Arc<Committees>,
@@ -74,29 +74,17 @@ pub struct Approvals {
 }
 
 impl Client {
-    /// The approvals of `selection` that follow `from`, which is the default at first.
+    /// The approvals of `selection` that follow `owing`, which is the default at first.
     ///
-    /// The server chooses which committee has each name. [`Client::approvals_of`] does not let it.
-    pub async fn approvals(&self, selection: Selection, from: Owing) -> Result<Approvals, Failure> {
-        self.approvals_among(Committees::default(), selection, from).await
-    }
-
-    /// The approvals of these committees alone, each from [`Reader::committee`].
+    /// It passes over all committees but the `pinned`. Get each from [`Reader::committee`], with the
+    /// genesis that its members gave you: one that only the server has chosen is refused.
     pub async fn approvals_of(
         &self,
         pinned: impl IntoIterator<Item = Committee>,
         selection: Selection,
-        from: Owing,
-    ) -> Result<Approvals, Failure> {
-        self.approvals_among(Committees::only(pinned), selection, from).await
-    }
-
-    async fn approvals_among(
-        &self,
-        committees: Committees,
-        selection: Selection,
         owing: Owing,
     ) -> Result<Approvals, Failure> {
+        let committees = Committees::to_pay(pinned).map_err(Refusal::invalid)?;
         let selection = Selection { proofs: true, ..selection };
         let options = FeedOptions { after: owing.after.clone(), ..FeedOptions::new(selection) };
         let places = owing.places(self.network().await?.shards.len() as u32);

@@ -5,7 +5,7 @@ use crate::dispatch::{self, Dialer, Job, Sink};
 use crate::limits::Lines;
 use crate::lists::Omissions;
 use crate::service::Knowledge;
-use crate::{ClusterFile, ConfigError, Options};
+use crate::{ClusterFile, ConfigError, Options, Permit};
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::fleet::{RosterHistory, SignedOrder};
 use quorate_protocol::proof::{Certificate, Chain, Trust};
@@ -50,6 +50,7 @@ pub struct Client {
     pub(crate) deadline: Duration,
     pub(crate) via: Option<NodeId>,
     follower: Option<usize>,
+    permit: Option<Permit>,
     resends: bool,
     probes: bool,
     pub(crate) outlasts_limits: bool,
@@ -112,6 +113,7 @@ impl Client {
             deadline: options.deadline,
             via: options.via,
             follower: None,
+            permit: None,
             resends: false,
             probes: false,
             outlasts_limits: false,
@@ -123,6 +125,11 @@ impl Client {
     /// A client on the same connections, which retries each request for this long.
     pub fn with_deadline(&self, deadline: Duration) -> Self {
         Self { deadline, ..self.clone() }
+    }
+
+    /// A client that sends no copy of a request once `permit` has lapsed. The outcome is then unknown.
+    pub fn permitted(&self, permit: Permit) -> Self {
+        Self { permit: Some(permit), ..self.clone() }
     }
 
     /// A client that sends to `node`, for as long as it answers.
@@ -187,6 +194,7 @@ impl Client {
         let mut job = Job::new(request, via.or(self.via), sink, now, self.deadline);
         job.follower = self.follower;
         job.is_probe = self.probes;
+        job.permit = self.permit;
         job.in_doubt = self.resends && job.request.is_write();
         job
     }
@@ -273,7 +281,8 @@ impl Client {
         ask!(self, Request::Referenced { committee, reference }, Reply::Decision(view) => *view)
     }
 
-    /// Returns once the decision has ended, which it does by its deadline. Act only if [`Tally::may_act`].
+    /// Returns once the decision has ended, which it does by its deadline. It is the node's word:
+    /// to pay, use [`Client::approvals_of`].
     pub async fn wait_decision(&self, committee: Name, id: Id) -> Result<DecisionView, Failure> {
         let (subject, wait_ms) = (Subject::Decision, MAX_WAIT_MS);
         loop {

@@ -16,7 +16,7 @@
 //! no effect and will have none; or `Failure::Unknown`, which may have one and can be sent again.
 //! A refusal that could clear while an earlier copy is unanswered is `Unknown::Unsettled`.
 //!
-//! To pay, use [`Client::approvals`], which verifies each approval and holds back what a freeze or a
+//! To pay, use [`Client::approvals_of`], which verifies each approval and holds back what a freeze or a
 //! revoked key forbids. [`Client::reader`] has the other reads that do not take the server's word.
 //!
 //! Requests are not ordered. Send a vote only after its open or proposal has been answered.
@@ -56,8 +56,8 @@ pub use options::Options;
 pub use quorate_client_core::feed::{Bookmarks, FeedOptions, why_gone};
 pub use quorate_client_core::watch::{Missing, Position, Progress};
 pub use quorate_client_core::{
-    ChangeError, Changes, Committee, Error, Live, Place, Reader, VerifiedCertificate, guards, plan,
-    retirement, visible, words, written,
+    ChangeError, Changes, Committee, Error, Live, Permit, Permits, Place, Reader,
+    VerifiedCertificate, guards, plan, retirement, visible, words, written,
 };
 pub use tray::Finished;
 pub use watch::Watch;

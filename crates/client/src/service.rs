@@ -94,6 +94,10 @@ impl Client {
 }
 
 impl Service for Client {
+    async fn pause(&self, ms: u32) {
+        tokio::time::sleep(Duration::from_millis(ms.into())).await;
+    }
+
     async fn live(&self, committee: Name) -> Result<Live, Error> {
         Ok(self.committee(committee).await?.into())
     }

@@ -10,14 +10,14 @@ use anyhow::{Context, Error, Result, anyhow, ensure};
 use futures_util::future::{LocalBoxFuture, join_all};
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, StreamExt};
-use quorate_client::{Client, Feed, FeedOptions};
+use quorate_client::{Client, Feed, FeedOptions, Permit};
 use quorate_crypto::BulkVerifier;
 use quorate_programs::Guard;
 use quorate_protocol::proof::{Certificate, ProofError};
 use quorate_protocol::reply::{CommitteeView, GapCause, Outcome};
 use quorate_protocol::stream::{FeedQuery, Outcomes, Selection};
 use quorate_protocol::{Epoch, EpochNumber, Failure, Id, Millis, Name, ShardId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsString;
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
@@ -146,6 +146,7 @@ impl Executor {
                 prover: &prover,
                 turns: &turns,
                 tasks: FuturesUnordered::new(),
+                permits: HashMap::new(),
                 is_saving: false,
                 census: None,
                 next_census: Instant::now(),
@@ -263,6 +264,8 @@ struct Shell<'a, H> {
     /// For each shard.
     turns: &'a [Semaphore],
     tasks: FuturesUnordered<LocalBoxFuture<'a, Event>>,
+    /// That of each committee's last read, until a start has used it.
+    permits: HashMap<Name, Permit>,
     is_saving: bool,
     /// It is reported once it is saved, so that `executor status` lists whatever a metric counts.
     census: Option<Census>,
@@ -447,6 +450,7 @@ impl<'a, H: Host> Shell<'a, H> {
                     );
                 }
                 Effect::Ask(committee) => {
+                    self.permits.insert(committee, Permit::begin());
                     self.spawn(prover.word(committee).map(move |it| Event::Word(committee, it)));
                 }
                 Effect::Reread(committee, after) => {
@@ -477,7 +481,8 @@ impl<'a, H: Host> Shell<'a, H> {
                     Event::Proofs(committee, ids, prover.prove(committee, approvals).await)
                 }),
                 Effect::Start(committee, lines) => {
-                    for answer in self.program.give(lines) {
+                    let permit = self.permits.remove(&committee).expect("a start follows a read");
+                    for answer in self.program.give(lines, permit) {
                         self.spawn(answer.map(move |(id, it)| Event::Answer(committee, id, it)));
                     }
                     if self.program.has_ended() {

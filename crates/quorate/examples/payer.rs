@@ -1,7 +1,7 @@
-//! A payer on [`Client::approvals`]: `payer CLUSTER COMMITTEE STATE PROGRAM`.
+//! A payer on [`Client::approvals_of`]: `payer CLUSTER COMMITTEE GENESIS STATE PROGRAM`.
 //!
-//! It runs the program with each approval's reference. It trusts the node that it asks, where
-//! `quorate executor` verifies each approval against a pinned chain.
+//! It runs the program with each approval's reference. Each is verified against the chain that
+//! starts at GENESIS, the hash that the committee's members gave you.
 
 use anyhow::{Context, Result, bail, ensure};
 use quorate_client::{Client, ClusterFile, Options, Owing, Turn};
@@ -10,16 +10,19 @@ use std::{env, fs, io::ErrorKind, process::Command};
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let [cluster, committee, state, program] = &Vec::from_iter(env::args().skip(1))[..] else {
-        bail!("usage: payer CLUSTER COMMITTEE STATE PROGRAM");
+    let [cluster, committee, genesis, state, program] = &Vec::from_iter(env::args().skip(1))[..]
+    else {
+        bail!("usage: payer CLUSTER COMMITTEE GENESIS STATE PROGRAM");
     };
     let client = Client::new(&ClusterFile::load(cluster)?, Options::default())?;
     let from: Owing = match fs::read(state) {
         Err(why) if why.kind() == ErrorKind::NotFound => Owing::default(),
         saved => serde_json::from_slice(&saved?)?,
     };
-    let selection = Selection { committee: Some(committee.parse()?), ..Selection::default() };
-    let mut approvals = client.approvals(selection, from).await?;
+    let pinned =
+        client.reader().committee(committee.parse()?, Some(genesis.parse()?), None).await?;
+    let selection = Selection { committee: Some(pinned.name()), ..Selection::default() };
+    let mut approvals = client.approvals_of([pinned], selection, from).await?;
     loop {
         match approvals.next().await? {
             Turn::Act(certificate) => {

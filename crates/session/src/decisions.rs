@@ -1,11 +1,11 @@
 //! Finds decisions, and drafts what opens one or votes on one.
 
 use crate::Session;
-use crate::error::{failure, unverified};
+use crate::error::{failure, unverified, usage};
 use crate::signing::{Act, MINUTE_MS, Signable, Signing, Turn};
 use anyhow::{Context, Result, ensure};
-use quorate_client::VerifiedCertificate;
 use quorate_client::guards::Hindsight;
+use quorate_client::{Permit, Permits, VerifiedCertificate};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Cast, Outcome};
 use quorate_protocol::{Choice, Epoch, Failure, Id, Millis, Name, Payload, Reference, Refusal};
@@ -45,7 +45,34 @@ impl Session {
         Ok(certificate)
     }
 
-    /// A verified decision, and the epoch by which to judge its [clearance](Certificate::clearance).
+    /// Fails unless the user chose this committee's genesis. Anyone can found one under a free name.
+    pub fn require_choice(&self, committee: Name) -> Result<()> {
+        let ask = format!(
+            "nobody has given the genesis of {committee} here; get it from a member, and pass it once with --genesis"
+        );
+        let network = self.cluster()?.network;
+        ensure!(
+            self.pins.demanded.is_some() || self.pins.is_chosen(network, committee)?,
+            usage(ask)
+        );
+        Ok(())
+    }
+
+    /// The live epoch of a committee that the user chose, and how long a payment may rest on it.
+    pub async fn live_for_paying(&self, committee: Name) -> Result<(Arc<Epoch>, Permit)> {
+        self.require_choice(committee)?;
+        let mut permits = Permits::default();
+        loop {
+            let permit = permits.next(self.client()?).await?;
+            let live = self.live(committee).await?.epoch;
+            if permit.is_good() {
+                return Ok((live, permit));
+            }
+        }
+    }
+
+    /// A verified decision of a committee that the user chose, and the epoch by which to judge its
+    /// [clearance](Certificate::clearance) now.
     pub async fn decision_and_live(
         &self,
         committee: Name,
@@ -53,7 +80,7 @@ impl Session {
     ) -> Result<(VerifiedCertificate, Arc<Epoch>)> {
         let certificate = self.decision(committee, id).await?;
         // Read last, so that it shows every freeze and revocation that was reported by now.
-        Ok((certificate, self.live(committee).await?.epoch))
+        Ok((certificate, self.live_for_paying(committee).await?.0))
     }
 
     /// It fails if an earlier open of this payload, with no reference, may have gone through.

@@ -6,6 +6,7 @@ import os
 from collections.abc import Generator, Iterable, Mapping
 from datetime import timedelta
 from functools import cached_property
+from typing import Literal
 
 from . import writes
 from .cluster import Cluster
@@ -14,7 +15,7 @@ from .core import Session
 from .encoding import check_key, check_name
 from .epochs import Config, Epoch
 from .errors import Failure
-from .feed import Feed
+from .feed import Feed, committees_in
 from .follow import follow_inbox
 from .items import Decision, Rotation
 from .keys import Signer
@@ -83,6 +84,7 @@ class Client:
         """Verifies a committee's chain up to its live epoch: all of it, or all after `trusted`.
 
         With neither `genesis` nor `trusted`, the server chooses which committee has this name.
+        Then `Decision.wait` and `feed` refuse it, since they lead to payments.
         """
         pin = {"genesis": genesis, "trusted": trusted}
         handle = self.core.run("committee", int, name=check_name(name), **pin)
@@ -111,28 +113,28 @@ class Client:
         return Watch(self, position)
 
     def follow_inbox(
-        self, keys: Iterable[str], *, pinned: Iterable[Committee] = ()
+        self, keys: Iterable[str], *, pinned: Iterable[Committee] | None = None
     ) -> Generator[list[Decision | Rotation], None, None]:
         """Batches of what `keys` can vote on: first what is waiting, and then whatever opens.
 
         An item may come twice. An empty batch comes each second in which there is no other.
-        If `pinned` names any committee, the items of all others are passed over.
+        With `pinned`, the items of all other committees are passed over. It must not be empty.
 
         An approval of such a decision is refused as `held_back`, and not sent, if the committee is
         frozen by then, or a key that opened or approved it has lost that power. Unless that key is
         revoked, the decision comes again with each new epoch.
         """
-        return follow_inbox(self, keys, pinned)
+        return follow_inbox(self, keys, [] if pinned is None else committees_in(pinned))
 
     def feed(
         self,
         *,
+        pinned: Iterable[Committee] | Literal["any"],
         committee: str | None = None,
         prefix: str | None = None,
         after: Mapping[int, str] | Mapping[str, str] | None = None,
         from_now: bool = False,
         shards: Iterable[int] | None = None,
-        pinned: Iterable[Committee] | None = None,
         approvals_per_page: int = 1,
         allow_gaps: bool = False,
     ) -> Feed:
@@ -144,7 +146,9 @@ class Client:
         because they can skip an unpaid approval. Set the first to take over from another payer, and
         the second once a person has checked what was paid: see journal/clients/bookmarks.md.
 
-        With `pinned`, it gives the certificates of those committees and of no other.
+        It gives the certificates of the `pinned` committees and of no other. Each must have been
+        founded here, or read with a `genesis` or a `trusted` epoch. With `"any"`, each committee is
+        trusted as the server first shows it, and anyone can found one, so do not pay from that.
 
         Each page costs a read of the committee, and no freeze stops a page that you hold. So raise
         `approvals_per_page` only if you start a page's payments all at once, or make none. It then

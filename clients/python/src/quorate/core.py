@@ -34,6 +34,7 @@ class _Ask(Struct):
     elsewhere: bool
     is_glance: bool
     body: str | None
+    permit: dict[str, int] | None
 
 
 def _check_finite(name: str, value: object) -> None:
@@ -94,11 +95,12 @@ class Task:
     """An operation under way. If it has several requests at once, each gets a thread."""
 
     def __init__(self, session: Session, operation: str, arguments: object) -> None:
-        self._transport = session.transport
+        self._session, self._transport = session, session.transport
         self._task = session._session.start(operation, _encode(arguments))
         self._answers: queue.SimpleQueue[tuple[int, bytes | Exception]] = queue.SimpleQueue()
         self._under_way, self._may_block = 0, False
         self._posts: Iterator[float] | None = None
+        self._unused_s: float | None = None
 
     def finish(self) -> bytes:
         self._may_block = True
@@ -146,7 +148,7 @@ class Task:
         try:
             if ask.elsewhere:
                 self._transport.move_on()
-            self._answers.put((id, self._post(ask.path, ask.body) if ask.body else self._get(ask)))
+            self._answers.put((id, self._post(ask, ask.body) if ask.body else self._get(ask)))
         except Exception as error:  # `_resume` deals with it, on the caller's thread.
             self._answers.put((id, error))
 
@@ -157,13 +159,23 @@ class Task:
         wait, within = it.wait_ms / 1000, GLANCE_S if it.is_glance else None
         return bytes(self._transport.get(it.path, Raw, wait, within=within, **it.query))
 
-    def _post(self, path: str, body: str) -> bytes:
+    def _post(self, it: _Ask, body: str) -> bytes:
+        def may_send() -> bool:
+            return not it.permit or self._session.run("is_good", bool, permit=it.permit)
+
         self._posts = self._posts or self._transport.attempts()
-        if (left_s := next(self._posts, None)) is None:
+        left_s, self._unused_s = self._unused_s or next(self._posts, None), None
+        if left_s is None:
             return b"null"
         posted: dict[str, object] = {"has_doubt": False}
+        if not may_send():
+            # To pause again could spend the next permit too.
+            self._unused_s = left_s
+            return _encode(posted)
         try:
-            reply = self._transport.post(path, body, left_s, lambda: posted.update(has_doubt=True))
+            reply = self._transport.post(
+                it.path, body, left_s, lambda: posted.update(has_doubt=True), may_send
+            )
             posted["reply"] = reply.decode(errors="replace")
         except Failure as failure:
             posted["failure"] = failure.body()

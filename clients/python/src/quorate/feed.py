@@ -129,6 +129,14 @@ def _by_shard(after: Mapping[int, str] | Mapping[str, str], count: int) -> dict[
     return found
 
 
+def committees_in(pinned: object) -> list[Committee]:
+    """An unset or empty list of pins must not turn the check off."""
+    given = list(pinned) if isinstance(pinned, Iterable) else []
+    if not given or not all(isinstance(it, Committee) for it in given):
+        raise Invalid("`pinned` must be a list of at least one `Committee`")
+    return given
+
+
 class Feed:
     """Iterate over it for pages. Each shard is fetched and verified by a thread, until `close`."""
 
@@ -136,19 +144,17 @@ class Feed:
         self,
         client: Client,
         after: Mapping[int, str] | Mapping[str, str],
-        pinned: Iterable[Committee] | None,
+        pinned: Iterable[Committee] | Literal["any"],
         options: dict[str, Any],
     ) -> None:
         self._core = client.core
-        # A handle means something only to the client that made it.
-        own = [it if it.client is client else Committee(client, it.epoch) for it in pinned or ()]
-        handles = None if pinned is None else [it._handle for it in own]
+        own = None if pinned == "any" else committees_in(pinned)
+        handles = own and [it._handle for it in own]
         options = options | {"after": _by_shard(after, options["shard_count"])}
         started = self._core.run("feed", _Started, options=options, pinned=handles)
         self._handle = self._core.tie(started.feed, self)
-        self._fetched: queue.SimpleQueue[tuple[int, Exception | None]] = queue.SimpleQueue()
+        self._fetched: queue.SimpleQueue[tuple[int, list[str] | Exception]] = queue.SimpleQueue()
         self._to_take: int | None = None
-        self._ready: FeedPage | None = None
         self._closed = False
         with ThreadPoolExecutor(SHARDS_ASKED_AT_ONCE) as pool:
             list(pool.map(self._fetch, started.unmarked))
@@ -173,33 +179,29 @@ class Feed:
     def __next__(self) -> FeedPage:
         """After a failure it can be called again, and has lost nothing."""
         while self._turns and not self._closed:
-            if page := self._ready:
-                # A filter may turn the warning into an exception.
-                for id in page.unrecognized:
-                    warn_of(f"the certificate of {id}", "it needs a newer release of the client")
-                self._ready = None
-                return page
             take, self._to_take, now_ms = self._to_take, None, time.monotonic_ns() // 1_000_000
             given = self._core.poll("next_page", _Page, feed=self._handle, now_ms=now_ms, take=take)
             if given:
-                self._ready = given.whole()
-            else:
-                self._await_a_fetch()
+                return given.whole()
+            self._await_a_fetch()
         raise StopIteration
 
     def _await_a_fetch(self) -> None:
         try:
-            shard, failure = self._fetched.get(timeout=LOOK_FOR_THAWS_EVERY_S)
+            shard, fetched = self._fetched.get(timeout=LOOK_FOR_THAWS_EVERY_S)
         except queue.Empty:
             return
         self._turns[shard].release()
-        if failure:
-            raise failure
+        if isinstance(fetched, Exception):
+            raise fetched
         self._to_take = shard
+        # A warning can block or raise, so none may come between a page's clearance and its payer.
+        for id in fetched:
+            warn_of(f"the certificate of {id}", "it needs a newer release of the client")
 
     def _fetch(self, shard: int) -> None:
-        self._core.run("fetch_page", bool, feed=self._handle, shard=shard)
-        self._fetched.put((shard, None))
+        unrecognized = self._core.run("fetch_page", list[str], feed=self._handle, shard=shard)
+        self._fetched.put((shard, unrecognized))
 
     def _follow(self, shard: int) -> None:
         while self._turns[shard].acquire() and not self._closed:

@@ -34,7 +34,17 @@ _covers: WeakValueDictionary[str, _Cover] = WeakValueDictionary()
 """By signature. To sign again may give an equal vote, and each keeps their cover alive."""
 
 
+_exempt: WeakValueDictionary[int, Vote] = WeakValueDictionary()
+
+
+def exempt(approval: Vote) -> None:
+    """For one of a decision that was fetched on purpose. A covered vote may equal it."""
+    _exempt[id(approval)] = approval
+
+
 def guard_of(request: Request) -> dict[str, int] | None:
+    if id(request) in _exempt:
+        return None
     if not (isinstance(request, Vote) and (cover := _covers.get(request.signature))):
         return None
     it = cover.guard

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from .epochs import Epoch
 from .errors import Held, StillOpen
+from .guard import Guard, exempt
 from .keys import Signer, signature_by
 from .messages import Choice, Open, Proposal, Subject, Vote, unsent, vote_message
 from .proofs import Certificate
@@ -25,7 +26,6 @@ from .views import DecisionView, ProposalView, Tally
 
 if TYPE_CHECKING:
     from .committee import Committee
-    from .guard import Guard
 
 Body = TypeVar("Body", Open, Proposal)
 Count = TypeVar("Count")
@@ -116,8 +116,8 @@ class Decision(_Item[Open, Tally]):
 
     def sign_vote(self, choice: Choice, signer: Signer) -> Vote:
         vote = super().sign_vote(choice, signer)
-        if self.guard and choice == "approve":
-            self.guard.cover(vote)
+        if choice == "approve":
+            (self.guard.cover if self.guard else exempt)(vote)
         return vote
 
     @property
@@ -140,7 +140,8 @@ class Decision(_Item[Open, Tally]):
     def wait(self, timeout: float | None = None) -> Certificate:
         """Waits for the end, and returns its verified certificate. Check the `outcome`.
 
-        Raises `Held` for an approval that must not be acted on now.
+        Raises `Held` for an approval that must not be acted on now, and `Invalid` if nobody gave
+        the committee's genesis.
         """
         waits_ms, ending = self._waits_ms(timeout), None
         while not ending:

@@ -47,6 +47,10 @@ pub(super) struct Entry {
 }
 
 impl CheckedPage {
+    pub(crate) fn unrecognized(&self) -> &[Id] {
+        &self.notes.unrecognized
+    }
+
     /// Verifies a page that was asked for with proofs. Those of `unreadable` were too new to decode.
     pub async fn of(
         reader: &Reader<impl Service>,

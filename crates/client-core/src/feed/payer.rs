@@ -1,14 +1,14 @@
 //! The libraries' queue of approvals, which hands each over when its [`Word`] allows.
 //!
 //! A payer acts on a page and then saves its place. So the committee is read just before a page is
-//! handed over, and a freeze stops the very next payment. An approval that a freeze holds is named in
-//! the place until the thaw, so a restart cannot lose it.
+//! handed over, under a [`Permit`](crate::Permit), and a freeze stops the very next payment. An approval
+//! that a freeze holds is named in the place until the thaw, so a restart cannot lose it.
 //!
 //! Each method changes its state only after its last read, so a failed or dropped call loses nothing.
 
 use super::checked::{CheckedPage, Entry, Notes, approval};
 use super::{FeedOptions, LOOK_EVERY_MS, Place, Wait, Word};
-use crate::{Committee, Committees, Error, Reader, Service, VerifiedCertificate};
+use crate::{Committee, Committees, Error, Permits, Reader, Service, VerifiedCertificate};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, FeedQuery, Selection};
 use quorate_protocol::{Clearance, Failure, Millis, Name, ShardId};
@@ -119,28 +119,51 @@ impl Payer {
         self.next_in_hand(reader).await
     }
 
-    /// As much of the first page as comes before one approval too many.
+    /// Reads the committees of the first page, as far as one permit and the size of a page allow.
+    /// Returns how many of its entries that covers, and what each committee waits for.
+    async fn read_for_page(
+        &mut self,
+        reader: &Reader<impl Service>,
+    ) -> Result<(usize, BTreeMap<Name, Option<Wait>>), Error> {
+        let (rest, service, mut permits) = (&self.in_hand[0], &reader.service, Permits::default());
+        let approvals =
+            rest.left.iter().enumerate().filter(|it| it.1.certificate.outcome == Outcome::Approved);
+        let approvals = Vec::from_iter(approvals.map(|(at, it)| (at, &it.committee)));
+        let mut permit = permits.next(service).await?;
+        loop {
+            let (mut count, mut waits) = (rest.left.len(), BTreeMap::new());
+            for (nth, &(at, committee)) in approvals.iter().enumerate() {
+                let name = committee.name();
+                let needs_read = !waits.contains_key(&name)
+                    && !self.owes(rest.shard, &name)
+                    && !self.silent.contains(&name);
+                let is_late = needs_read && !waits.is_empty() && !permit.has_room(service.now());
+                if is_late || nth == self.options.approvals_per_page.max(1) {
+                    count = at;
+                    break;
+                }
+                if needs_read {
+                    let read = self.refresh(reader, committee, rest.shard, rest.bookmark).await;
+                    self.silent.extend(matches!(read, Err(Error::Failure(_))).then_some(name));
+                    waits.insert(name, read?);
+                }
+            }
+            if waits.is_empty() || permit.left_ms(service.now()) > 0 {
+                return Ok((count, waits));
+            }
+            permit =
+                permits.next(service).await.inspect_err(|_| self.silent.extend(waits.keys()))?;
+        }
+    }
+
+    /// As much of the first page as [`Self::read_for_page`] has covered.
     async fn next_in_hand(&mut self, reader: &Reader<impl Service>) -> Result<Option<Page>, Error> {
         let Some(rest) = self.in_hand.front() else { return Ok(None) };
         let (shard, bookmark) = (rest.shard, rest.bookmark);
         self.pass(shard, rest.notes.gap)?;
-        let is_approval = |it: &Entry| it.certificate.outcome == Outcome::Approved;
-        let mut approvals = rest.left.iter().enumerate().filter(|(_, it)| is_approval(it));
-        let too_many = approvals.nth(self.options.approvals_per_page.max(1));
-        let count = too_many.map_or(rest.left.len(), |(at, _)| at);
-        let approvals = rest.left.range(..count).filter(|it| is_approval(it));
-        let mut to_read =
-            BTreeMap::from_iter(approvals.map(|it| (it.committee.name(), it.committee.clone())));
-        to_read.retain(|name, _| !self.owes(shard, name) && !self.silent.contains(name));
-
-        let mut waits = BTreeMap::new();
-        for (name, committee) in &to_read {
-            let read = self.refresh(reader, committee, shard, bookmark).await;
-            self.silent.extend(matches!(read, Err(Error::Failure(_))).then_some(*name));
-            waits.insert(*name, read?);
-        }
+        let (count, mut waits) = self.read_for_page(reader).await?;
         let has_lost = waits.values().any(|it| *it == Some(Wait::Feed));
-        to_read.retain(|name, _| waits[name] != Some(Wait::Thaw));
+        waits.retain(|_, wait| *wait != Some(Wait::Thaw));
 
         let rest = &mut self.in_hand[0];
         let mut page = Page { shard, notes: std::mem::take(&mut rest.notes), ..Page::default() };
@@ -151,7 +174,7 @@ impl Payer {
             place.bookmark = bookmark;
             match clearance {
                 None => page.certificates.push(certificate),
-                Some(Clearance::Clear) if to_read.contains_key(&name) => {
+                Some(Clearance::Clear) if waits.contains_key(&name) => {
                     page.certificates.push(certificate)
                 }
                 Some(Clearance::Revoked) => page.held.push((certificate, Clearance::Revoked)),
@@ -191,7 +214,14 @@ impl Payer {
         let mut page = Page { shard, ..Page::default() };
         match approval(reader, &committee, id).await? {
             Ok(certificate) => {
-                let wait = self.refresh(reader, &committee, shard, bookmark).await?;
+                let mut permits = Permits::default();
+                let wait = loop {
+                    let permit = permits.next(&reader.service).await?;
+                    let wait = self.refresh(reader, &committee, shard, bookmark).await?;
+                    if permit.left_ms(reader.service.now()) > 0 {
+                        break wait;
+                    }
+                };
                 match certificate.clearance(&committee.head()) {
                     // The feed's next page tells of the loss, which must come first.
                     _ if wait == Some(Wait::Feed) => return Ok(None),

@@ -14,7 +14,7 @@ use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{FeedQuery, Proof, Selection};
-use quorate_protocol::{Clearance, Epoch, Millis, Name, ShardId};
+use quorate_protocol::{Clearance, Epoch, Id, Millis, Name, ShardId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -115,7 +115,8 @@ impl Feed {
         self.shards().into_iter().filter(|it| *from_now && !after.contains_key(it)).collect()
     }
 
-    pub async fn fetch(&self, reader: &Reader<Host>, shard: ShardId) -> Result<(), Error> {
+    /// Returns the decisions that it cannot verify. To warn of those may block, so a host does it before `next`.
+    pub async fn fetch(&self, reader: &Reader<Host>, shard: ShardId) -> Result<Vec<Id>, Error> {
         let asked = lock(&self.shards).get(&shard).map(|it| it.next.clone());
         let asked = asked.ok_or(invalid("the feed does not follow that shard"))?;
         let (mut page, too_new) = reader.service.outcomes(asked.clone()).await?;
@@ -130,12 +131,13 @@ impl Feed {
         for receipt in givers.values() {
             reader.history_for(receipt).await?;
         }
+        let unrecognized = checked.unrecognized().to_vec();
         // Of two fetches that a host ran at once, the second would repeat the page.
         if let Some(it) = lock(&self.shards).get_mut(&shard).filter(|it| it.next == asked) {
             it.next = next;
             it.fetched.push_back(checked);
         }
-        Ok(())
+        Ok(unrecognized)
     }
 
     pub async fn next(

@@ -53,6 +53,10 @@ impl Host {
 }
 
 impl Service for Host {
+    async fn pause(&self, wait_ms: u32) {
+        _ = self.fetch(Ask { wait_ms, ..Ask::default() }).await;
+    }
+
     async fn live(&self, committee: Name) -> Result<Live, Error> {
         self.get(Ask::get(format!("/committees/{committee}"), Value::Null)).await
     }

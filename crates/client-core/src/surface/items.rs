@@ -2,7 +2,7 @@
 
 use super::task::{Ask, Host};
 use crate::error::require;
-use crate::{Committee, Error, Live, Reader, VerifiedCertificate};
+use crate::{Committee, Error, Live, Permits, Reader, VerifiedCertificate};
 use quorate_crypto::Hash;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::Certificate;
@@ -48,7 +48,7 @@ impl From<VerifiedCertificate> for Item {
 pub(super) struct Ending {
     proof: VerifiedCertificate,
     roster: Option<Arc<RosterHistory>>,
-    /// That of an approval, by a read of the committee that followed all else.
+    /// That of an approval, by a read of the committee that followed all else, and whose permit is good.
     clearance: Option<Clearance>,
 }
 
@@ -163,6 +163,7 @@ impl Reader<Host> {
         of: &Committee,
         sought: Sought,
     ) -> Result<Option<Ending>, Error> {
+        of.require_choice()?;
         let view: DecisionView = self.service.get(sought.ask(of, "decisions")).await?;
         if view.tally.outcome == Outcome::Open {
             return Ok(None);
@@ -171,8 +172,12 @@ impl Reader<Host> {
         let has_ended = proof.outcome != Outcome::Open;
         require!(has_ended, "the decision is said to have ended, but its certificate is open");
         let roster = self.history_for(&proof.receipt).await?;
-        if proof.outcome == Outcome::Approved {
+        let mut permits = Permits::default();
+        let mut is_judged = proof.outcome != Outcome::Approved;
+        while !is_judged {
+            let permit = permits.next(&self.service).await?;
             self.live(of).await?;
+            is_judged = permit.is_good();
         }
         Ok(Some(Ending { clearance: proof.clearance(&of.head()), proof, roster }))
     }

@@ -8,8 +8,8 @@ use super::task::{Host, Task};
 use super::watches::{self, Watching};
 use super::writes::{self, Outgoing};
 use super::{VERIFIER, operations, parse};
-use crate::error::invalid;
-use crate::{Committee, Committees, Error, Reader, Roster, lock};
+use crate::error::{invalid, require};
+use crate::{Committee, Committees, Error, Permit, Reader, Roster, lock};
 use futures_util::FutureExt;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::proof::Certificate;
@@ -64,6 +64,7 @@ impl Session {
             // These read nothing. Release each handle once its owner is gone.
             "trust"() => self.roster.learned().trust,
             "trusting"(epoch: Arc<Epoch>) => hold(Committee::trusting(epoch)),
+            "is_good"(permit: Permit) => permit.is_good(),
             "release"(handle: Handle) => lock(&HELD).values.remove(&handle).is_some(),
             // The last verified epoch, or null if that has the hash `unless`.
             "head"(committee: Handle, unless: Option<Hash>) =>
@@ -129,7 +130,7 @@ impl Session {
             "history"(name: Name, query: Option<Value>) => reader.service.history(name, query).await?,
 
             // The host follows `/inbox`, and passes on the data of its events.
-            "inbox"(pinned: Option<Vec<Handle>>, geneses: Option<Geneses>) => hold(Inbox::new(pins(pinned, geneses)?)),
+            "inbox"(pinned: Option<Vec<Handle>>, geneses: Option<Geneses>) => hold(Inbox::new(pins(pinned, geneses, false)?)),
             "notices"(inbox: Handle, events: Vec<String>) =>
                 held::<Inbox>(inbox)?.hear(&reader, &events).await?,
             "inbox_committee"(inbox: Handle, name: Name) =>
@@ -149,11 +150,11 @@ impl Session {
 
             // A feed. `feeds.rs` says how to drive it.
             "feed"(options: FeedArguments, pinned: Option<Vec<Handle>>, geneses: Option<Geneses>) => {
-                let feed = Feed::new(options, pins(pinned, geneses)?.into())?;
+                let feed = Feed::new(options, pins(pinned, geneses, true)?.into())?;
                 json!({"shards": feed.shards(), "unmarked": feed.unmarked(), "feed": hold(feed)})
             },
             "fetch_page"(feed: Handle, shard: ShardId) =>
-                held::<Feed>(feed)?.fetch(&reader, shard).await.map(|()| true)?,
+                held::<Feed>(feed)?.fetch(&reader, shard).await?,
             "next_page"(feed: Handle, now_ms: Millis, take: Option<ShardId>) =>
                 held::<Feed>(feed)?.next(&reader, now_ms, take).await?,
         }
@@ -179,9 +180,15 @@ pub(super) fn pin(handle: Handle) -> Result<Committee, Error> {
 type Geneses = BTreeMap<Name, Hash>;
 
 /// With neither, a stream gives the items of any committee.
-fn pins(handles: Option<Vec<Handle>>, geneses: Option<Geneses>) -> Result<Committees, Error> {
-    Ok(match handles {
-        Some(all) => Committees::only(all.into_iter().map(pin).collect::<Result<Vec<_>, _>>()?),
-        None => geneses.map(Committees::by_genesis).unwrap_or_default(),
-    })
+fn pins(
+    handles: Option<Vec<Handle>>,
+    geneses: Option<Geneses>,
+    is_for_paying: bool,
+) -> Result<Committees, Error> {
+    let Some(handles) = handles else {
+        return Ok(geneses.map_or_else(Committees::any, Committees::by_genesis));
+    };
+    require!(!handles.is_empty(), "`pinned` has no committee, so it would give nothing");
+    let pinned = handles.into_iter().map(pin).collect::<Result<Vec<_>, _>>()?;
+    if is_for_paying { Committees::to_pay(pinned) } else { Ok(Committees::only(pinned)) }
 }

@@ -2,7 +2,7 @@
 
 use super::{parse, write};
 use crate::error::invalid;
-use crate::{Error, lock};
+use crate::{Error, Permit, lock};
 use futures_channel::oneshot;
 use futures_util::future::BoxFuture;
 use quorate_protocol::{Failure, Refusal, Unknown};
@@ -52,6 +52,8 @@ pub(super) struct Ask {
     pub is_glance: bool,
     /// It makes the request a POST, which is answered as `writes.rs` says.
     pub body: Option<String>,
+    /// The host begins no attempt at a POST unless `is_good` says so of this.
+    pub permit: Option<Permit>,
 }
 
 /// An operation under way. Dropping it loses nothing.

@@ -1,22 +1,21 @@
 //! Sends signed requests, and never reports a refusal that may not hold. [`Doubts`] says why.
 //!
 //! The host answers each POST with `{"has_doubt", "reply"}` or `{"has_doubt", "failure"}`. It has doubt
-//! if any of its attempts may yet take effect. Before each later POST of a task it pauses, or answers
-//! `null` if its time is up.
+//! if any of its attempts may yet take effect. Before each POST that follows an attempt it pauses, or
+//! answers `null` if its time is up. It answers with neither if the ask's permit lapsed before any attempt.
 
-use super::inboxes::Inbox;
-use super::session::{Handle, held, pin};
+mod looks;
+
 use super::task::{Ask, ErrorBody, Host};
-use super::{READS_AT_ONCE, newer, parse};
-use crate::error::invalid;
-use crate::{Doubts, Error, Live, Reader, lock};
-use futures_util::{FutureExt, StreamExt, stream};
+use super::{newer, parse};
+use crate::error::require;
+use crate::{Doubts, Error, Live, Permit, Permits, Reader, lock};
+use looks::{Guard, Look};
 use quorate_protocol::reply::{Opened, ProposalView, Tally};
 use quorate_protocol::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock, Mutex};
 
 /// Those of the whole process, since a write may be signed again and sent through another client.
@@ -29,17 +28,6 @@ pub(super) struct Outgoing {
     /// The host has just signed it, or has had each copy answered. Of one from a file, nobody knows.
     is_only_copy: bool,
     guard: Option<Guard>,
-}
-
-/// That of an approval of what an inbox gave. What the stream last told may be seconds old, and a
-/// policy takes time. So the committee is read just before the vote is sent.
-#[derive(Clone, Copy, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Guard {
-    inbox: Handle,
-    committee: Handle,
-    /// The one that the decision captured.
-    epoch: EpochNumber,
 }
 
 /// An element of a batch.
@@ -123,6 +111,8 @@ pub(super) struct Sending {
     write: Write,
     #[serde(skip)]
     request: Request,
+    #[serde(skip)]
+    guard: Option<Guard>,
     /// Some copy has had no answer. Otherwise the host may send it again as the only one.
     in_doubt: bool,
     reply: Option<Box<RawValue>>,
@@ -130,12 +120,12 @@ pub(super) struct Sending {
 }
 
 impl Sending {
-    fn begin(Outgoing { write, is_only_copy, .. }: Outgoing) -> Self {
+    fn begin(Outgoing { write, is_only_copy, guard }: Outgoing) -> Self {
         let (request, mut doubts) = (write.clone().into(), lock(&DOUBTS));
         let in_doubt = !is_only_copy || doubts.holds(&request);
         // The task may be dropped while a copy is on its way.
         doubts.add(&request);
-        Self { write, request, in_doubt, reply: None, failure: None }
+        Self { write, request, guard, in_doubt, reply: None, failure: None }
     }
 
     fn is_settled(&self) -> bool {
@@ -171,23 +161,49 @@ pub(super) async fn submit(
     reader: &Reader<Host>,
     writes: Vec<Outgoing>,
 ) -> Result<Vec<Sending>, Error> {
-    let objections = objections(reader, &writes).await?;
+    let is_sound = |it: &Outgoing| it.guard.is_none() || matches!(it.write, Write::Vote(_));
+    require!(writes.iter().all(is_sound), "only a vote has a guard");
     let mut all = Vec::from_iter(writes.into_iter().map(Sending::begin));
-    let (mut unsettled, mut elsewhere) = (Vec::new(), false);
-    for (it, objection) in all.iter_mut().zip(objections) {
-        match objection {
-            Some(objection) => it.record(Err(objection)),
-            None => unsettled.push(it),
+    let (mut waiting, mut permits) = (Vec::from_iter(&mut all), Permits::default());
+    let (mut elsewhere, mut has_posted) = (false, false);
+    while !waiting.is_empty() {
+        let guards = Vec::from_iter(waiting.iter().flat_map(|it| it.guard));
+        let look = Look::take(reader, &guards, &mut permits).await;
+        let mut unsettled =
+            Vec::from_iter(waiting.extract_if(.., |it| it.guard.is_none_or(|it| look.covers(&it))));
+        for it in std::mem::take(&mut unsettled) {
+            let objection = match (&mut it.guard, &it.write) {
+                (Some(guard), Write::Vote(vote)) => look.objection(reader, guard, vote).await,
+                _ => Ok(None),
+            };
+            match objection {
+                Ok(None) => unsettled.push(it),
+                Ok(Some(objection)) => it.record(Err(objection)),
+                // The caller must not lose the answers to what has been sent.
+                Err(why) if has_posted => it.record(Err(bad_answer(why))),
+                Err(why) => return Err(why),
+            }
         }
-    }
-    while !unsettled.is_empty() {
+        if unsettled.is_empty() {
+            permits = Permits::default();
+            continue;
+        }
         let writes = Vec::from_iter(unsettled.iter().map(|it| &it.write));
         let (path, body) =
             if let [only] = writes[..] { only.alone() } else { ("/batch", text(&writes)) };
-        let ask = Ask { path: path.into(), body: Some(body), elsewhere, ..Ask::default() };
+        let permit = look.permit.filter(|_| unsettled.iter().any(|it| it.guard.is_some()));
+        let ask = Ask { path: path.into(), body: Some(body), elsewhere, permit, ..Ask::default() };
         let Some(posted) = parse::<Option<Posted>>(&reader.service.fetch(ask).await?)? else {
+            let unsent = waiting.into_iter().chain(unsettled).filter(|it| it.failure.is_none());
+            unsent.for_each(|it| it.record(Err((&Failure::from(Unknown::TimedOut)).into())));
             break;
         };
+        if posted.reply.is_none() && posted.failure.is_none() {
+            waiting.splice(..0, unsettled);
+            elsewhere = false;
+            continue;
+        }
+        (permits, has_posted) = (Permits::default(), true);
         let is_batch_refused = writes.len() > 1 && posted.failure.is_some();
         let (has_doubt, answers) = (posted.has_doubt, answers(&writes, posted));
         for (it, mut told) in unsettled.iter_mut().zip(answers) {
@@ -203,7 +219,9 @@ pub(super) async fn submit(
             it.record(told);
         }
         unsettled.retain(|it| !it.is_settled());
-        elsewhere = true;
+        // A host that has stopped at the permit has already left the node that failed.
+        elsewhere = !unsettled.is_empty() && permit.is_none_or(Permit::is_good);
+        waiting.extend(unsettled);
     }
     let mut doubts = lock(&DOUBTS);
     all.iter()
@@ -220,7 +238,7 @@ fn answers(writes: &[&Write], Posted { reply, failure, .. }: Posted) -> Vec<Told
     }
     let for_all = |failure: ErrorBody| vec![Err(failure); writes.len()];
     let Some(reply) = reply else {
-        return for_all(failure.unwrap_or_else(|| bad_answer("the answer is empty")));
+        return for_all(failure.expect("it has one or the other"));
     };
     if let [only] = writes {
         return vec![only.read(&reply)];
@@ -234,37 +252,4 @@ fn answers(writes: &[&Write], Posted { reply, failure, .. }: Posted) -> Vec<Told
         Err(_) => Err(serde_json::from_str(answer.get()).unwrap_or_else(bad_answer)),
     };
     writes.iter().zip(each).map(read).collect()
-}
-
-/// For each write, why it must not be sent now. Each committee is read once.
-async fn objections(
-    reader: &Reader<Host>,
-    writes: &[Outgoing],
-) -> Result<Vec<Option<ErrorBody>>, Error> {
-    let handles = BTreeSet::from_iter(writes.iter().flat_map(|it| it.guard).map(|it| it.committee));
-    let read = |handle| async move { reader.live(&pin(handle)?).await };
-    let reads = Vec::from_iter(handles.into_iter().map(|it| read(it).map(move |live| (it, live))));
-    let lives: BTreeMap<_, _> = stream::iter(reads).buffer_unordered(READS_AT_ONCE).collect().await;
-    let mut all = Vec::new();
-    for Outgoing { write, guard, .. } in writes {
-        let Some(Guard { inbox, committee, epoch }) = *guard else {
-            all.push(None);
-            continue;
-        };
-        let Write::Vote(vote) = write else { return Err(invalid("only a vote has a guard")) };
-        let judge = async {
-            lives[&committee].clone()?;
-            reader.objection(&pin(committee)?, epoch, vote.id, &vote.voter).await
-        };
-        all.push(match judge.await {
-            Ok(None) => None,
-            Ok(Some(objection)) => {
-                held::<Inbox>(inbox)?.hold_back(vote.committee, vote.id, &objection);
-                Some(own_failure("refused", "held_back", objection.doubts.join("; ")))
-            }
-            Err(Error::Failure(why)) => Some((&why).into()),
-            Err(why) => return Err(why),
-        });
-    }
-    Ok(all)
 }

@@ -21,6 +21,8 @@ struct Verified {
     /// The newest first.
     hashes: VecDeque<Hash>,
     kept: VecDeque<Arc<Epoch>>,
+    /// Otherwise it is whichever committee the server showed under its name.
+    is_chosen: bool,
 }
 
 impl Verified {
@@ -37,8 +39,22 @@ impl Verified {
 impl Committee {
     /// Starts from an epoch that the caller vouches for, such as one that an earlier run verified.
     pub fn trusting(head: Arc<Epoch>) -> Self {
+        Self::starting(head, true)
+    }
+
+    pub(super) fn starting(head: Arc<Epoch>, is_chosen: bool) -> Self {
         let hashes = [head.hash()].into();
-        Self(Arc::new(Mutex::new(Verified { head, hashes, kept: VecDeque::new() })))
+        Self(Arc::new(Mutex::new(Verified { head, hashes, kept: VecDeque::new(), is_chosen })))
+    }
+
+    /// For whatever leads to a payment. Anyone can found a committee under a free name.
+    pub(crate) fn require_choice(&self) -> Result<(), Error> {
+        let (name, is_chosen) = (self.name(), || lock(&self.0).is_chosen);
+        require!(
+            is_chosen(),
+            "nobody has given the genesis of {name}, so it may be a stranger's; get that hash from a member, and pass it as `genesis`"
+        );
+        Ok(())
     }
 
     /// The newest epoch that has been verified.
@@ -92,7 +108,7 @@ impl Committee {
 
 /// The committees of a stream. If the user has named any, all others are passed over, since anyone can
 /// found one. Otherwise each is pinned to the genesis that is first shown.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Committees {
     known: Mutex<BTreeMap<Name, Committee>>,
     /// Of those whose chains are read only once the stream meets them.
@@ -101,15 +117,28 @@ pub struct Committees {
 }
 
 impl Committees {
+    /// As [`Self::only`], for a payer. Each must have been chosen, and there must be one.
+    pub fn to_pay(pinned: impl IntoIterator<Item = Committee>) -> Result<Self, Error> {
+        let all = Self::only(pinned);
+        require!(!all.covers_none(), "no committee is pinned, so the feed would give nothing");
+        lock(&all.known).values().try_for_each(Committee::require_choice)?;
+        Ok(all)
+    }
+
+    /// Whichever committees the server shows. Never pay from these.
+    pub fn any() -> Self {
+        Self { known: Mutex::default(), geneses: BTreeMap::new(), is_closed: false }
+    }
+
     /// These and no others.
     pub fn only(pinned: impl IntoIterator<Item = Committee>) -> Self {
         let known = pinned.into_iter().map(|it| (it.name(), it)).collect();
-        Self { known: Mutex::new(known), is_closed: true, ..Self::default() }
+        Self { known: Mutex::new(known), is_closed: true, ..Self::any() }
     }
 
     /// Those with these geneses, and no others.
     pub fn by_genesis(geneses: BTreeMap<Name, Hash>) -> Self {
-        Self { geneses, is_closed: true, ..Self::default() }
+        Self { geneses, is_closed: true, ..Self::any() }
     }
 
     /// Whether the stream gives the items of this committee.

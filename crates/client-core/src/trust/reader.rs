@@ -53,13 +53,15 @@ impl<S: Service> Reader<S> {
 
     /// Verifies a committee's chain up to its live epoch: all of it, or all after `trusted`.
     ///
-    /// With neither `genesis` nor `trusted`, the server chooses which committee has this name.
+    /// With neither `genesis` nor `trusted`, the server chooses which committee has this name. Then
+    /// nothing that leads to a payment takes it.
     pub async fn committee(
         &self,
         name: Name,
         genesis: Option<Hash>,
         trusted: Option<Arc<Epoch>>,
     ) -> Result<Committee, Error> {
+        let is_chosen = genesis.is_some() || trusted.is_some();
         let start = match trusted {
             Some(trusted) => trusted,
             None => self.verify_page(&self.page(name, 1, 1, false).await?, None).await?,
@@ -69,7 +71,7 @@ impl<S: Service> Reader<S> {
         require!(is_ours, "the epoch is not one of {name} in this network");
         let found = start.genesis();
         require!(genesis.is_none_or(|it| it == found), "{name} has another genesis, {found}");
-        let committee = Committee::trusting(start);
+        let committee = Committee::starting(start, is_chosen);
         self.live(&committee).await?;
         Ok(committee)
     }

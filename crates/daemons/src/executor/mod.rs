@@ -69,11 +69,8 @@ impl<'a> PinnedExecutor<'a> {
         let (client, monitor, has_choice) =
             (session.client()?, Arc::default(), trust_prefix.into());
         let host = Chains { session, client, follows, trust_prefix, has_choice, monitor, note };
-        if let Some(committee) = committee {
-            let ask = format!(
-                "nobody has given the genesis of {committee} here; get it from a member, and pass it once with --genesis"
-            );
-            ensure!(session.pins.demanded.is_some() || host.is_chosen(committee)?, usage(ask));
+        if let Some(committee) = committee.filter(|_| !trust_prefix) {
+            session.require_choice(committee)?;
         }
         if committee.is_none() && !trust_prefix {
             check_choices(session, follows)?;

@@ -1,7 +1,9 @@
-//! Signs a vote and sends it. Nothing waits between an approval and the last look at its committee.
+//! Signs a vote and sends it. No copy of an approval is sent over a second after the last look at its
+//! committee began, whatever has held the signer up.
 
 use super::{Daemon, Policy, Verdict};
 use anyhow::Result;
+use quorate_client::Permits;
 use quorate_protocol::{Choice, Epoch, Failure, Open, Refusal, Request, Subject, Vote};
 use std::sync::Arc;
 
@@ -30,14 +32,23 @@ impl<P: Policy> Daemon<'_, P> {
         let client = self.session.client()?;
         let client = if live.is_some() { &client.stopping_at_limits() } else { client };
         let (request, mut refusals) = (Request::Vote(vote.clone()), 0);
-        let mut turn = None;
+        let (mut turn, mut permits) = (None, Permits::default());
         loop {
-            if let Some(live) = &live
-                && self.read_live(committee).await? != *live
-            {
-                return Ok(None);
-            }
-            match client.vote(vote.clone()).await {
+            let (sent, permit) = match &live {
+                None => (client.vote(vote.clone()).await, None),
+                Some(live) => {
+                    let (now, permit) = self.fresh.live(self.session, committee).await?;
+                    if now != *live {
+                        return Ok(None);
+                    }
+                    (client.permitted(permit).vote(vote.clone()).await, Some(permit))
+                }
+            };
+            match sent {
+                // Votes share their reads, so the next permit comes with the next look.
+                Err(Failure::Unknown(_)) if permit.is_some_and(|it| !it.is_good()) => {
+                    _ = permits.next(client).await?;
+                }
                 Ok(_) => return Ok(Some(Verdict::Voted(choice))),
                 Err(Failure::Refused(
                     Refusal::DecisionEnded { .. } | Refusal::AlreadyVoted { .. },

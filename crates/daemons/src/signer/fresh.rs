@@ -4,6 +4,7 @@
 //! freeze the committee through another: for seconds the stream is silent, and looks up to date.
 
 use anyhow::Result;
+use quorate_client::Permit;
 use quorate_protocol::{Epoch, Name};
 use quorate_session::Session;
 use std::cell::RefCell;
@@ -14,23 +15,23 @@ use std::time::Instant;
 use tokio::sync::Mutex;
 
 /// When a committee's last read began, and what it found.
-type LastRead = Mutex<Option<(Instant, Arc<Epoch>)>>;
+type LastRead = Mutex<Option<(Instant, Permit, Arc<Epoch>)>>;
 
 #[derive(Default)]
 pub struct FreshEpochs(RefCell<HashMap<Name, Rc<LastRead>>>);
 
 impl FreshEpochs {
     /// Verified, and from a read that began after this call. Those who ask during one read share the next.
-    pub async fn live(&self, session: &Session, committee: Name) -> Result<Arc<Epoch>> {
+    pub async fn live(&self, session: &Session, committee: Name) -> Result<(Arc<Epoch>, Permit)> {
         let (asked, last) =
             (Instant::now(), self.0.borrow_mut().entry(committee).or_default().clone());
         let mut last = last.lock().await;
-        if let Some((_, live)) = last.as_ref().filter(|(read, _)| *read > asked) {
-            return Ok(live.clone());
+        if let Some((_, permit, live)) = last.as_ref().filter(|(read, ..)| *read > asked) {
+            return Ok((live.clone(), *permit));
         }
-        let began = Instant::now();
+        let (began, permit) = (Instant::now(), Permit::begin());
         let live = Box::pin(session.live(committee)).await?.epoch;
-        *last = Some((began, live.clone()));
-        Ok(live)
+        *last = Some((began, permit, live.clone()));
+        Ok((live, permit))
     }
 }

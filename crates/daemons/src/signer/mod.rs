@@ -430,7 +430,7 @@ impl<'a, P: Policy> Daemon<'a, P> {
     }
 
     async fn read_live(&self, committee: Name) -> Result<Arc<Epoch>> {
-        self.fresh.live(self.session, committee).await
+        Ok(self.fresh.live(self.session, committee).await?.0)
     }
 
     /// Only an approval depends on the live epoch.

@@ -51,7 +51,10 @@ enum Stage {
     Read(Box<Ending>, Counter),
     Proving(Counter),
     Proven(String, Counter),
-    Running,
+    Running {
+        /// Before this start.
+        was_given: bool,
+    },
 }
 
 enum Step {
@@ -90,6 +93,22 @@ impl Entry {
         Approval { number: self.number, committee, id: self.id, may_have_started }
     }
 
+    /// It is as it was before the start, and the program must show again that it is reading.
+    fn undo_start(&mut self, line: String, committee: Name, cx: &mut Context) {
+        let proven = Stage::Proven(line, cx.lines.clone());
+        let Stage::Running { was_given } = mem::replace(&mut self.stage, proven) else {
+            unreachable!("it was started")
+        };
+        self.was_given = was_given;
+        // A stop has passed over its mark.
+        if !self.is_marked {
+            cx.ledger.put(Record::Waiting(self.approval(committee)));
+        }
+        if cx.rules.probes == Probes::AtEachStart && cx.intake == Intake::Ready {
+            cx.intake = Intake::Unknown;
+        }
+    }
+
     fn is_proven(&self) -> bool {
         matches!(self.stage, Stage::Proven(..))
     }
@@ -99,7 +118,7 @@ impl Entry {
     }
 
     fn is_running(&self) -> bool {
-        matches!(self.stage, Stage::Running)
+        matches!(self.stage, Stage::Running { .. })
     }
 }
 
@@ -467,8 +486,8 @@ impl Lane {
         let ready =
             self.queue.iter_mut().take(most).take_while(|it| it.is_ready() && is_due(it.id));
         let lines = Vec::from_iter(ready.map(|entry| {
-            entry.was_given = true;
-            match mem::replace(&mut entry.stage, Stage::Running) {
+            let was_given = mem::replace(&mut entry.was_given, true);
+            match mem::replace(&mut entry.stage, Stage::Running { was_given }) {
                 Stage::Proven(line, _) => (entry.id, line),
                 _ => unreachable!("it is ready"),
             }
@@ -495,14 +514,17 @@ impl Lane {
             cx.census.done += 1;
             cx.ledger.note_paid(id);
         }
-        if let Answer::Failed(why) = answer
+        if let Answer::Failed(why) = &answer
             && !is_over
             && failure.as_ref().is_none_or(|(earliest, _)| number < *earliest)
         {
-            *failure = Some((number, why));
+            *failure = Some((number, why.clone()));
         }
         let failure = failure.take_if(|_| is_last);
-        self.queue[at].stage = Stage::Bare;
+        match answer {
+            Answer::Unsent(line) => self.queue[at].undo_start(line, self.committee, cx),
+            _ => self.queue[at].stage = Stage::Bare,
+        }
         if is_over {
             self.remove(at, cx);
         }

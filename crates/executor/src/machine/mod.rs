@@ -11,7 +11,8 @@
 //! 4. **Ask** for the live epoch. This comes last, so that nothing waits between the answer and the
 //!    start but the few lines that were asked for [`ahead`] of it. If the committee has rotated since
 //!    step 1, it begins again.
-//! 5. **Start** it, and forget it once the program has said that it is done.
+//! 5. **Start** it, and forget it once the program has said that it is done. The caller may have been
+//!    held up since step 4, so it looks at the clock last, and gives back a line whose read is too old.
 //!
 //! So a crash can repeat a payment, and never skips one.
 
@@ -32,7 +33,7 @@ use quorate_protocol::{Id, Millis, Name, ShardId};
 use std::collections::{BTreeSet, HashMap};
 
 /// How long anything may keep others waiting, and the age at which a live epoch is read again.
-pub const PATIENCE: Millis = 1000;
+pub const PATIENCE: Millis = quorate_client_core::PERMIT_MS;
 /// A save that no payment waits for comes this often. It is also how soon an order is seen.
 const SAVE_EVERY: Millis = 100;
 /// The operator is told of a program that has kept a payment waiting for so long, and has no other.
@@ -79,7 +80,8 @@ pub enum Effect {
     Reread(Name, Box<Bookmark>),
     /// Verify these, and fetch each that has no ending: [`Machine::handle_proofs`].
     Prove(Name, Vec<(Id, Option<Box<Ending>>)>),
-    /// Give the program these lines, now: [`Machine::handle_answer`] for each.
+    /// Give the program these lines while the permit of the committee's last [`Effect::Ask`] is good:
+    /// [`Machine::handle_answer`] for each.
     Start(Name, Vec<(Id, String)>),
     /// End whatever works on this payment. Its answer comes once nothing does.
     Kill(Id),
@@ -125,6 +127,8 @@ pub enum Answer {
     Failed(String),
     /// The program ended for another reason than this payment.
     Cut,
+    /// Its read had grown too old, so the program has had none of this line, nor of its committee's later ones.
+    Unsent(String),
 }
 
 #[derive(Debug, Clone, Copy, Default)]

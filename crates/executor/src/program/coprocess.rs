@@ -3,29 +3,27 @@
 //! An answer starts with its decision's id. So they may come in any order, and a stray line cannot
 //! shift an approval to the next decision.
 
-use crate::machine::PATIENCE;
+use super::Unsent;
+use super::pipe::{Line, Pipe};
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use quorate_client::Permit;
 use quorate_programs::{Guard, Tree};
 use quorate_protocol::Id;
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::io::{self, ErrorKind::BrokenPipe};
 use std::process::Stdio;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::{ChildStdin, ChildStdout, Command};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
 /// The rest of a longer answer is dropped.
 const MAX_ANSWER_BYTES: u64 = 1024;
 const LINES_PER_WRITE: usize = 256;
-/// A program that waits for input takes it sooner than any timer ends, so it is watched for this long.
-const WATCH: Duration = Duration::from_micros(300);
-/// How soon after that, and at last how often, a probe looks whether the program has read its input.
-const FIRST_LOOK: Duration = Duration::from_millis(1);
-const LAST_LOOK: Duration = Duration::from_millis(32);
 /// A program that owes nothing has so long to exit by itself once its input has ended.
 const FAREWELL: Duration = Duration::from_secs(1);
 
@@ -40,11 +38,6 @@ pub struct Coprocess {
 #[error("{0}")]
 pub struct Bystander(pub(super) String);
 
-/// Whenever the program came to read it, a freeze might have been reported since.
-#[derive(Debug, thiserror::Error)]
-#[error("the program asked for a line, and then left it unread for a second")]
-struct Unread;
-
 /// Each with its place among the lines that were sent.
 type Waiting = Arc<Mutex<HashMap<Id, (u64, oneshot::Sender<Result<String>>)>>>;
 
@@ -58,7 +51,7 @@ struct Running {
 }
 
 enum Input {
-    Line(String),
+    Line(Line),
     Probe(oneshot::Sender<()>),
 }
 
@@ -91,10 +84,20 @@ impl Coprocess {
     /// Sends `line` now, and gives what the program prints after the id. Once the program has
     /// ended, everything fails until it is started again.
     pub fn ask(&self, id: Id, line: String) -> impl Future<Output = Result<String>> + use<> {
+        self.send(id, line, None)
+    }
+
+    /// It fails with [`Unsent`] unless the program takes the line while `permit` is good.
+    pub(super) fn send(
+        &self,
+        id: Id,
+        text: String,
+        permit: Option<Permit>,
+    ) -> impl Future<Output = Result<String>> + use<> {
         let (asker, answer) = oneshot::channel();
         if let Some(Running { input, sent, waiting, .. }) = &mut *lock(&self.running) {
             let mut waiting = lock(waiting);
-            if input.send(Input::Line(line)).is_ok() {
+            if input.send(Input::Line(Line { id, text, permit })).is_ok() {
                 *sent += 1;
                 waiting.insert(id, (*sent, asker));
             } else if *sent > 0 {
@@ -154,9 +157,11 @@ async fn converse(
     let (input, output) = tree.take_pipes();
     let mut probe = None;
     let write = async {
-        match write_all(input, &mut unwritten, &mut probe).await {
-            Err(why) if why.is::<Unread>() => why,
+        match write_all(input, &mut unwritten, &mut probe, &waiting).await {
             // If it has closed its input, what it has printed still counts.
+            Err(why) if why.downcast_ref().is_none_or(|it: &io::Error| it.kind() != BrokenPipe) => {
+                why
+            }
             _ => std::future::pending().await,
         }
     };
@@ -181,53 +186,27 @@ async fn converse(
 
 /// `probe` is the caller's, so that it fails only once the program can be started again.
 async fn write_all(
-    mut input: ChildStdin,
+    input: ChildStdin,
     unwritten: &mut mpsc::UnboundedReceiver<Input>,
     probe: &mut Option<oneshot::Sender<()>>,
+    waiting: &Waiting,
 ) -> Result<()> {
-    let (mut messages, mut is_awaited) = (Vec::new(), false);
+    let (mut pipe, mut messages) = (Pipe::new(input), Vec::new());
+    let give_back = |Line { id, text, .. }| {
+        _ = lock(waiting).remove(&id).map(|(_, asker)| asker.send(Err(Unsent(text).into())));
+    };
     while unwritten.recv_many(&mut messages, LINES_PER_WRITE).await > 0 {
-        let mut text = String::new();
+        let mut lines = Vec::new();
         for message in messages.drain(..) {
             match message {
                 Input::Probe(asker) => *probe = Some(asker),
-                Input::Line(line) => text.extend([&line, "\n"]),
+                Input::Line(line) => lines.push(line),
             }
         }
-        let mut rest = text.as_bytes();
-        if !rest.is_empty() && std::mem::take(&mut is_awaited) {
-            let written = input.write(rest).await?;
-            let begun = until_fewer_wait(&input, written);
-            timeout(Duration::from_millis(PATIENCE), begun).await.map_err(|_| Unread)??;
-            rest = &rest[written..];
-        }
-        input.write_all(rest).await?;
+        pipe.write(lines, give_back).await?;
         if probe.is_some() {
-            until_it_reads_on(&mut input).await?;
-            is_awaited = true;
+            pipe.until_it_reads_on().await?;
             _ = probe.take().map(|asker| asker.send(()));
-        }
-    }
-    Ok(())
-}
-
-/// An empty pipe shows only that the program has taken its last line, and it may be busy with that.
-/// So this adds a space, which JSON ignores. A program that takes that too is waiting for a line.
-async fn until_it_reads_on(input: &mut ChildStdin) -> Result<()> {
-    until_fewer_wait(input, 1).await?;
-    input.write_all(b" ").await?;
-    until_fewer_wait(input, 1).await
-}
-
-/// Returns once the pipe holds less than so many bytes.
-async fn until_fewer_wait(input: &ChildStdin, bytes: usize) -> Result<()> {
-    let (began, mut pause) = (Instant::now(), FIRST_LOOK);
-    while rustix::io::ioctl_fionread(input)? >= bytes as u64 {
-        if began.elapsed() < WATCH {
-            tokio::task::yield_now().await;
-        } else {
-            sleep(pause).await;
-            pause = LAST_LOOK.min(2 * pause);
         }
     }
     Ok(())

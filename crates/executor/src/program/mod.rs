@@ -1,6 +1,7 @@
 //! The program that acts on approvals, started for each or once for all.
 
 mod coprocess;
+mod pipe;
 
 pub use coprocess::{Bystander, Coprocess};
 
@@ -8,12 +9,18 @@ use crate::machine::Answer;
 use anyhow::{Result, anyhow, ensure};
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
+use quorate_client::Permit;
 use quorate_programs::{Ended, Guard, Tree};
 use quorate_protocol::Id;
 use rustix::fs::{MemfdFlags, memfd_create};
 use std::os::unix::fs::FileExt;
 use std::{cell::RefCell, collections::HashMap, ffi::OsString, fs::File};
 use tokio::{process::Command, sync::oneshot};
+
+/// The permit lapsed before the program had any of this line.
+#[derive(Debug, thiserror::Error)]
+#[error("its read had grown too old")]
+struct Unsent(String);
 
 pub(crate) struct Program {
     words: Vec<OsString>,
@@ -31,30 +38,40 @@ impl Program {
         Ok(Self { words, guard, coprocess, running: RefCell::default() })
     }
 
-    /// Gives it the lines, and returns a future of each one's answer.
-    pub fn give(&self, lines: Vec<(Id, String)>) -> Vec<LocalBoxFuture<'_, (Id, Answer)>> {
+    /// Gives it the lines while `permit` is good, and returns a future of each one's answer.
+    pub fn give(
+        &self,
+        lines: Vec<(Id, String)>,
+        permit: Permit,
+    ) -> Vec<LocalBoxFuture<'_, (Id, Answer)>> {
         let give = |(id, line)| {
             let judge = move |result: Result<()>| match result {
                 Ok(()) => (id, Answer::Done),
                 Err(why) if why.is::<Bystander>() => (id, Answer::Cut),
-                Err(why) => (id, Answer::Failed(format!("decision {id}: {why:#}"))),
+                Err(why) => match why.downcast() {
+                    Ok(Unsent(line)) => (id, Answer::Unsent(line)),
+                    Err(why) => (id, Answer::Failed(format!("decision {id}: {why:#}"))),
+                },
             };
             match &self.coprocess {
-                None => self.run(id, line).map(judge).boxed_local(),
-                Some(coprocess) => {
-                    coprocess.ask(id, line).map(|it| is_done(&it?)).map(judge).boxed_local()
-                }
+                None => self.run(id, line, permit).map(judge).boxed_local(),
+                Some(coprocess) => coprocess
+                    .send(id, line, Some(permit))
+                    .map(|it| is_done(&it?))
+                    .map(judge)
+                    .boxed_local(),
             }
         };
         lines.into_iter().map(give).collect()
     }
 
-    fn run(&self, id: Id, line: String) -> impl Future<Output = Result<()>> {
+    fn run(&self, id: Id, line: String, permit: Permit) -> impl Future<Output = Result<()>> {
         let (keep, is_dropped) = oneshot::channel();
         self.running.borrow_mut().insert(id, keep);
         let tree = whole_input(&line).and_then(|input| {
             let mut command = command(&self.words);
             command.stdin(input);
+            ensure!(permit.is_good(), Unsent(line));
             Ok(Tree::start(command, Some(self.guard.clone()))?)
         });
         let run = async move {

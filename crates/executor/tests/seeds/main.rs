@@ -9,7 +9,7 @@ mod plot;
 mod service;
 mod world;
 
-use quorate_executor::machine::{Effect, Machine, PATIENCE, Rules};
+use quorate_executor::machine::{Answer, Effect, Machine, PATIENCE, Rules};
 use quorate_executor::record::{Approval, Backlog, Key, Record};
 use quorate_protocol::stream::Bookmark;
 use service::{Service, Temper};
@@ -19,10 +19,11 @@ use std::{env, ops::Range, thread};
 use world::{Kind, World};
 
 /// What some seed of any hundred must have come to.
-const MARKS: [&str; 14] = [
+const MARKS: [&str; 15] = [
     "a crash cut a payment",
     "a gap stopped it",
     "a gap was passed",
+    "a line's permit lapsed",
     "a probe was answered",
     "a release was paid",
     "a run with --once ended",
@@ -277,5 +278,48 @@ fn no_payment_starts_on_a_read_from_beyond_a_loss_that_the_feed_has_not_told() {
             }
         }
         assert_eq!(has_started, !is_rolled_back);
+    }
+}
+
+/// Otherwise `executor skip` would warn that it may already be paid.
+#[test]
+fn a_line_that_was_never_sent_is_stored_as_unstarted_after_a_freeze_or_a_stop() {
+    for is_stopped in [false, true] {
+        let mut service = Service { shards: vec![Default::default()], ..Service::default() };
+        let committee = service.found(Temper::Sound);
+        service.approve(committee, 0);
+        let claims = [(service.committees[&committee].approvals[0], true)];
+        let (mut machine, mut saved) = (Machine::new(Rules::per_payment(1)), Vec::new());
+        machine.start(0);
+        machine.handle_page(service.page(0, None, None, 10), |_| true);
+        while let Some(effect) = machine.poll_effect() {
+            let word = service.word(committee).unwrap();
+            match effect {
+                Effect::Save(changes) => {
+                    saved.extend(changes);
+                    machine.handle_saved(Vec::new());
+                }
+                Effect::Ask(_) => machine.handle_word(committee, Ok(word)),
+                Effect::Prove(..) => {
+                    machine.handle_proofs(committee, Ok(service.prove(word, &claims)))
+                }
+                Effect::Start(_, mut lines) => {
+                    assert!(!word.is_frozen, "it starts again without a read");
+                    service.set_frozen(committee, true, 0);
+                    if is_stopped {
+                        machine.stop();
+                    }
+                    let (id, line) = lines.remove(0);
+                    machine.handle_answer(committee, id, Answer::Unsent(line));
+                }
+                _ => {}
+            }
+        }
+        saved.extend(machine.take_changes());
+        let marks = saved.into_iter().filter_map(|(_, record)| match record? {
+            Record::Waiting(it) => Some(it.may_have_started),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(marks), [false, true, false], "{is_stopped}");
     }
 }

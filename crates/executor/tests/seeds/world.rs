@@ -37,6 +37,7 @@ enum Event {
     Proofs(Name, Result<Proofs, Trouble>),
     /// Of the payment with this id and number.
     Answer(Id, u64, Answer),
+    Unsent(Name, Id, String),
     Reading,
     ServePage(ShardId),
     Page(Box<Outcomes>),
@@ -48,6 +49,8 @@ pub struct Life {
     pub is_stopping: bool,
     events: BTreeMap<(Millis, u64), Event>,
     pub running: BTreeMap<Id, u64>,
+    /// Lines that the shell has kept back, and has yet to answer for.
+    unsent: usize,
     /// Read ahead, and not yet wanted.
     pages: Vec<Outcomes>,
     /// The shards that have nothing new.
@@ -63,6 +66,8 @@ pub struct Life {
 
 pub struct World {
     pub rng: StdRng,
+    /// Draws the starts for which the shell comes too late.
+    stalls: StdRng,
     pub now: Millis,
     pub kind: Kind,
     pub rules: Rules,
@@ -86,6 +91,7 @@ impl World {
         let shards = (0..shards).map(|_| Default::default()).collect();
         Self {
             rng: StdRng::seed_from_u64(seed),
+            stalls: StdRng::seed_from_u64(!seed),
             now: 1,
             kind,
             rules,
@@ -118,6 +124,7 @@ impl World {
             is_stopping: false,
             events: BTreeMap::new(),
             running: BTreeMap::new(),
+            unsent: 0,
             pages: Vec::new(),
             idle: BTreeSet::new(),
             behind: (0..shards).collect(),
@@ -220,6 +227,7 @@ impl World {
         let life = self.life.as_mut().unwrap();
         if life.machine.is_finished() && !life.is_saving {
             assert!(life.running.is_empty(), "it has finished while a payment runs");
+            assert_eq!(life.unsent, 0, "it has finished before it has had a line back");
             let (changes, is_gap) = (life.machine.take_changes(), life.machine.gap().is_some());
             self.marks.insert(match (is_gap, life.is_stopping) {
                 (true, _) => "a gap stopped it",
@@ -252,6 +260,15 @@ impl World {
             Effect::Prove(committee, claims) => {
                 let claims = claims.into_iter().map(|(id, ending)| (id, ending.is_some()));
                 self.soon(Event::ServeProofs(committee, claims.collect()));
+            }
+            Effect::Start(committee, lines)
+                if self.is_stormy && self.stalls.random_ratio(1, 20) =>
+            {
+                self.marks.insert("a line's permit lapsed");
+                self.life().unsent += lines.len();
+                for (id, line) in lines {
+                    self.after(1, Event::Unsent(committee, id, line));
+                }
             }
             Effect::Start(committee, lines) => {
                 self.check_start(committee, &Vec::from_iter(lines.iter().map(|it| it.0)));
@@ -384,6 +401,10 @@ impl World {
                     let committee = self.service.approvals[&id].committee;
                     self.life().machine.handle_answer(committee, id, answer);
                 }
+            }
+            Event::Unsent(committee, id, line) => {
+                self.life().unsent -= 1;
+                self.life().machine.handle_answer(committee, id, Answer::Unsent(line));
             }
             Event::Reading => {
                 let life = self.life.as_mut().unwrap();

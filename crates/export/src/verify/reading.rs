@@ -157,9 +157,10 @@ impl<'a> Verifier<'a> {
         let last = chain.verify_with(&self.trust, None, &self.signatures).map_err(proof_error)?;
         let (committee, genesis) = (last.committee(), last.genesis());
         let pin = self.pins.get(last.network(), committee)?;
-        let is_given = self.pins.demanded.is_some() || genesis == self.trust.fleet_genesis;
-        let pinned = self.pins.check(&last, pin.as_ref())? || is_given;
-        let is_chosen = is_given || self.pins.is_chosen(last.network(), committee)?;
+        // The cluster file gives the fleet's genesis, but nobody has thereby chosen to pay for it.
+        let pinned = self.pins.check(&last, pin.as_ref())? || genesis == self.trust.fleet_genesis;
+        let is_chosen =
+            self.pins.demanded.is_some() || self.pins.is_chosen(last.network(), committee)?;
         // An old file may end before the pin, but must not disagree with it.
         let agrees = |chain: &Chain, known: &Arc<Epoch>| match epoch_in(chain, known.number()) {
             Some(epoch) if epoch != known => Err(contradiction(epoch, known)),

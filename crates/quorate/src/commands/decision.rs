@@ -47,7 +47,8 @@ pub enum Command {
     Reject(Ballot),
     /// End a decision that you opened
     Withdraw(Ballot),
-    /// Wait for the outcome; the exit code is 0 only for a verified approval, and 11 if that is held
+    /// Wait for the outcome; the exit code is 0 only for a verified approval, and 11 if that is held.
+    /// It needs --genesis, or a committee that was founded or chosen on this machine
     Wait(Wait),
     /// List a committee's open decisions
     List {
@@ -110,17 +111,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         Command::Approve(ballot) => vote(session, ballot, Choice::Approve).await,
         Command::Reject(ballot) => vote(session, ballot, Choice::Reject).await,
         Command::Withdraw(ballot) => vote(session, ballot, Choice::Withdraw).await,
-        Command::Wait(wait) => {
-            let (committee, id) =
-                (wait.target.committee, wait.resolve(session, Subject::Decision).await?);
-            // A fleet that has gone back before the pin is not worth waiting for.
-            session.live(committee).await?;
-            wait.bound(session.client()?.wait_decision(committee, id)).await?;
-            let (certificate, live) = session.decision_and_live(committee, id).await?;
-            let json = with_hindsight(&certificate, &live);
-            session.print(&json, || headline(&certificate, &live))?;
-            succeeded(certificate.outcome).and(not_held(certificate.clearance(&live)))
-        }
+        Command::Wait(args) => wait(session, args).await,
         Command::List { list, voted_by } => {
             let mut decisions = Vec::new();
             let wanted = |view: &DecisionView| {
@@ -152,6 +143,24 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             })
         }
     }
+}
+
+async fn wait(session: &Session, wait: Wait) -> Result<()> {
+    let committee = wait.target.committee;
+    session.require_choice(committee)?;
+    let id = wait.resolve(session, Subject::Decision).await?;
+    // A fleet that has gone back before the pin is not worth waiting for.
+    session.live(committee).await?;
+    wait.bound(session.client()?.wait_decision(committee, id)).await?;
+    let certificate = session.decision(committee, id).await?;
+    let (mut live, permit) = session.live_for_paying(committee).await?;
+    session.print(&with_hindsight(&certificate, &live), || headline(&certificate, &live))?;
+    succeeded(certificate.outcome).and(not_held(certificate.clearance(&live)))?;
+    // The exit code is the act, and the output may have waited for its reader.
+    if !permit.is_good() {
+        (live, _) = session.live_for_paying(committee).await?;
+    }
+    not_held(certificate.clearance(&live))
 }
 
 #[derive(serde::Serialize)]

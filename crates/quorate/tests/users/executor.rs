@@ -4,6 +4,7 @@ mod lost_states;
 mod programs;
 mod rates;
 mod restores;
+mod stalls;
 mod state;
 
 use crate::desk::{Desk, ONE_NODE, Running, treasury};

@@ -1,7 +1,7 @@
 //! Promise S for scripts and for the Rust client: nothing tells them to pay an approval that is held.
 
 use crate::desk::{Desk, ONE_NODE, treasury};
-use quorate_client::{Approvals, Client, ClusterFile, Options, Owing, Turn};
+use quorate_client::{Approvals, Client, ClusterFile, Committee, Options, Owing, Turn};
 use quorate_crypto::{Hash, SecretKey};
 use quorate_protocol::{MAX_REVOKED, stream::Selection};
 use serde_json::Value;
@@ -12,6 +12,14 @@ fn approved(desk: &Desk, committee: &str, payload: &str, keys: &str) -> String {
     desk.id(&format!(
         "quorate decision open {committee} {payload} --reference {payload} --approve {keys}"
     ))
+}
+
+/// As the desk's user has verified it.
+pub fn chosen(desk: &Desk, committee: &str) -> Committee {
+    let network = ClusterFile::load(desk.path("net/cluster.toml")).unwrap().network;
+    let pins = quorate_pins::Pins { folder: desk.path("home/pins"), demanded: None };
+    let pin = pins.get(network, committee.parse().unwrap()).unwrap().unwrap();
+    Committee::trusting(pin.verified.unwrap())
 }
 
 fn rotate(desk: &Desk, edits: &str) {
@@ -348,7 +356,9 @@ async fn a_rust_payer_stops_between_two_payments_and_goes_on_after_a_restart_and
     approved(&desk, "payroll", "wages", "");
     let file = ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
     let client = Client::new(&file, Options::default()).unwrap();
-    let mut approvals = client.approvals(Selection::default(), Owing::default()).await.unwrap();
+    let pinned = ["treasury", "payroll"].map(|it| chosen(&desk, it));
+    let mut approvals =
+        client.approvals_of(pinned.clone(), Selection::default(), Owing::default()).await.unwrap();
     assert_eq!(next(&mut approvals).await, "pay first");
     rotate(&desk, "--freeze --revoke carol.pub");
     for expected in ["frozen second", "revoked stolen", "frozen third", "pay wages"] {
@@ -357,7 +367,7 @@ async fn a_rust_payer_stops_between_two_payments_and_goes_on_after_a_restart_and
 
     let saved = serde_json::to_string(approvals.position()).unwrap();
     let saved = serde_json::from_str(&saved).unwrap();
-    let mut approvals = client.approvals(Selection::default(), saved).await.unwrap();
+    let mut approvals = client.approvals_of(pinned, Selection::default(), saved).await.unwrap();
     approved(&desk, "payroll", "bonus", "");
     assert_eq!(next(&mut approvals).await, "pay bonus");
     rotate(&desk, "--unfreeze");
@@ -365,4 +375,50 @@ async fn a_rust_payer_stops_between_two_payments_and_goes_on_after_a_restart_and
     for expected in ["pay second", "pay third", "pay fourth"] {
         assert_eq!(next(&mut approvals).await, expected);
     }
+}
+
+#[test]
+fn waiting_needs_a_genesis_that_somebody_chose() {
+    let desk = treasury(ONE_NODE);
+    let id = approved(&desk, "treasury", "sound", HONEST);
+    let genesis = chosen(&desk, "treasury").head().genesis();
+    let elsewhere = "QUORATE_HOME=elsewhere QUORATE_CLUSTER=net/cluster.toml quorate decision";
+    let wait = format!("{elsewhere} wait treasury {id}");
+    desk.exits(2, &wait, "nobody has given the genesis of treasury");
+    // A pin of first use is no choice.
+    desk.ok(&format!("{elsewhere} show treasury {id}"));
+    desk.exits(2, &wait, "nobody has given the genesis of treasury");
+    desk.exits(7, &format!("{wait} --genesis {}", Hash::of(b"another")), "--genesis says");
+    desk.ok(&format!("{wait} --genesis {genesis}"));
+    desk.ok(&wait);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_rust_payer_takes_no_committee_that_only_the_server_has_chosen() {
+    let desk = treasury(ONE_NODE);
+    approved(&desk, "treasury", "sound", HONEST);
+    let file = ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
+    let (client, ours) =
+        (Client::new(&file, Options::default()).unwrap(), chosen(&desk, "treasury"));
+    let read = async |genesis| client.reader().committee(ours.name(), genesis, None).await.unwrap();
+    let follow =
+        |pinned: Vec<_>| client.approvals_of(pinned, Selection::default(), Owing::default());
+    for (pinned, why) in [(vec![], "no committee is pinned"), (vec![read(None).await], "genesis")] {
+        assert!(follow(pinned).await.is_err_and(|it| it.to_string().contains(why)), "{why}");
+    }
+    let mut approvals = follow(vec![read(Some(ours.head().genesis())).await]).await.unwrap();
+    assert_eq!(next(&mut approvals).await, "pay sound");
+}
+
+#[test]
+fn the_gate_of_verify_does_not_take_the_fleet_committee_for_chosen() {
+    let desk = treasury(ONE_NODE);
+    let id = approved(&desk, "fleet", "loot", "-k net/fleet/operator.key");
+    desk.ok("quorate committee history fleet --out chain.json");
+    desk.ok(&format!("quorate decision certificate fleet {id} --out proof.json"));
+    let verify = "quorate verify chain.json proof.json";
+    desk.exits(0, verify, "as pinned");
+    desk.exits(2, &format!("{verify} --approved"), "--genesis");
+    let genesis = chosen(&desk, "fleet").head().genesis();
+    desk.ok(&format!("{verify} --approved --genesis {genesis}"));
 }

@@ -156,8 +156,10 @@ fn what_a_restore_lost_exits_as_unknown_and_never_as_refused() {
     let desk = treasury(ONE_NODE);
     desk.json(BACK_UP);
     let id = approve(&desk, "");
+    let genesis = crate::holds::chosen(&desk, "treasury").head().genesis();
     let _stopper = lose_and_restore(&desk);
-    for read in ["decision wait", "decision show", "decision certificate", "rotation wait"] {
+    let wait = &*format!("decision wait --genesis {genesis}");
+    for read in [wait, "decision show", "decision certificate", "rotation wait"] {
         for id in [&id, &id[..12]] {
             desk.exits(6, &format!("{UNPINNED} {read} treasury {id}"), "interrupted");
         }

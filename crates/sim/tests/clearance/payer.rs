@@ -5,7 +5,7 @@
 
 use super::{Story, THIEF, revoke_thief};
 use quorate_client_core::feed::{CheckedPage, FeedOptions, Payer, PayerOptions};
-use quorate_client_core::{Committees, Error, Learned, Live, Reader, Roster, Service};
+use quorate_client_core::{Committees, Error, Learned, Live, Moment, Reader, Roster, Service};
 use quorate_crypto::PublicKey;
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::GapCause;
@@ -21,19 +21,35 @@ struct Network {
     story: RefCell<Story>,
     rng: RefCell<StdRng>,
     is_calm: Cell<bool>,
+    /// The payer stalls once it has had the answers to so many requests, and a freeze comes meanwhile.
+    stall_after: Cell<Option<u32>>,
+    /// The payer's own clock, which only a stall moves.
+    stalled_ms: Cell<Millis>,
 }
 
 impl Network {
+    fn new(seed: u64, is_calm: bool) -> Self {
+        let (story, rng) = (Story::new(3, 1000).into(), StdRng::seed_from_u64(seed).into());
+        Self { story, rng, is_calm: is_calm.into(), stall_after: None.into(), stalled_ms: 0.into() }
+    }
+
     fn draw(&self, choices: u32) -> u32 {
         self.rng.borrow_mut().random_range(0..choices)
     }
 
     async fn ask(&self, request: Request) -> Answer {
-        match self.draw(24) {
+        let answer = match self.draw(24) {
             0 if !self.is_calm.get() => Err(Unknown::TimedOut.into()),
             1 if !self.is_calm.get() => std::future::pending().await,
             node => Ok(self.story.borrow_mut().script.insist(node % 3, request)?),
+        };
+        let left = self.stall_after.take();
+        self.stall_after.set(left.and_then(|it| it.checked_sub(1)));
+        if left == Some(0) {
+            self.story.borrow_mut().rotate(0, |it| it.frozen = true);
+            self.stalled_ms.update(|it| it + 3000);
         }
+        answer
     }
 
     async fn outcomes(&self, query: FeedQuery) -> Result<Outcomes, Error> {
@@ -45,6 +61,12 @@ impl Network {
 }
 
 impl Service for &Network {
+    fn now(&self) -> Moment {
+        Moment { uptime_ms: self.stalled_ms.get(), wall_ms: 0 }
+    }
+
+    async fn pause(&self, _: u32) {}
+
     async fn live(&self, committee: Name) -> Result<Live, Error> {
         let Reply::Committee(view) = self.ask(Request::Committee { committee }).await? else {
             panic!()
@@ -105,8 +127,10 @@ impl<'a> Program<'a> {
             .after
             .extend(places.values().map(|it: &quorate_client_core::feed::Place| (0, it.bookmark)));
         let roster = Roster::new(network.story.borrow().script.world.charter.trust());
-        let (committees, limits) =
-            (Arc::default(), PayerOptions { approvals_per_page: 1, allow_gaps: false });
+        let (committees, limits) = (
+            Arc::new(Committees::any()),
+            PayerOptions { approvals_per_page: 1, allow_gaps: false },
+        );
         let payer = Payer::new(&options, places, Arc::clone(&committees), limits);
         let reader = Reader::new(network, roster.into(), Arc::default());
         Self { reader, committees, query: options.first_query(0), payer }
@@ -128,8 +152,7 @@ impl<'a> Program<'a> {
 /// Returns whether it saved a place that owed an approval, and whether it left one of the thief's unpaid.
 fn run(seed: u64) -> [bool; 2] {
     const STEPS: usize = 160;
-    let (story, rng) = (Story::new(3, 1000).into(), StdRng::seed_from_u64(seed).into());
-    let network = Network { story, rng, is_calm: false.into() };
+    let network = Network::new(seed, false);
     let mut program = Program::start(&network, None);
     let (mut approved, mut stolen, mut paid) = (Vec::new(), BTreeSet::new(), Vec::new());
     let (mut saved, mut has_owed, mut is_revoked) = (None::<String>, false, false);
@@ -197,11 +220,46 @@ fn a_payer_pays_all_that_is_due_once_and_nothing_that_is_held() {
     assert!((0..2).all(|case| reached.iter().any(|it| it[case])), "a case was never drawn");
 }
 
+/// The stall comes after each answer in turn, for a new approval and for one that is owed since a freeze.
+#[test]
+fn a_payer_that_stalls_after_any_answer_pays_nothing_of_a_committee_that_was_frozen_meanwhile() {
+    for (is_owed, answers) in [false, true].into_iter().flat_map(|it| (0..6).map(move |n| (it, n)))
+    {
+        let network = Network::new(0, true);
+        let id = network.story.borrow_mut().decide(1, 2).open.body.id();
+        let (mut program, mut now_ms) = (Program::start(&network, None), 0);
+        let mut pay = || {
+            Vec::from_iter((0..8).flat_map(|_| {
+                now_ms += 1000;
+                let step = std::pin::pin!(program.step(now_ms));
+                let Poll::Ready(ids) = step.poll(&mut Context::from_waker(Waker::noop())) else {
+                    panic!("a calm network answers at once")
+                };
+                let is_frozen = network.story.borrow().script.epoch.config().frozen;
+                let ids = ids.unwrap().unwrap_or_default();
+                assert!(!is_frozen || ids.is_empty(), "it pays in a freeze: {is_owed} {answers}");
+                ids
+            }))
+        };
+        let set_frozen = |to| network.story.borrow_mut().rotate(0, |it| it.frozen = to);
+        if is_owed {
+            set_frozen(true);
+            assert_eq!(pay(), []);
+            set_frozen(false);
+        }
+        network.stall_after.set(Some(answers));
+        let mut paid = pay();
+        assert!(network.stalled_ms.get() > 0, "it never stalled");
+        set_frozen(false);
+        paid.extend(pay());
+        assert_eq!(paid, [id]);
+    }
+}
+
 /// The fleet goes back with its clocks, until it draws a number again. A freeze may have been lost.
 #[test]
 fn a_payer_meets_the_loss_of_a_generation_whose_number_is_drawn_again() {
-    let (story, rng) = (Story::new(3, 1000).into(), StdRng::seed_from_u64(0).into());
-    let (network, all) = (Network { story, rng, is_calm: true.into() }, [0, 1, 2]);
+    let (network, all) = (Network::new(0, true), [0, 1, 2]);
     let step = |program: &mut Program| {
         let polled = std::pin::pin!(program.step(0)).poll(&mut Context::from_waker(Waker::noop()));
         let Poll::Ready(result) = polled else { panic!("a calm network answers at once") };

@@ -11,7 +11,7 @@ const ID: &str = r#"id=${line#*'"id":"'}; id=${id%%'"'*}"#;
 
 impl Desk {
     /// A program of either kind, which runs `body` for each `$line`.
-    fn program(&self, mode: &str, body: &str) -> String {
+    pub(super) fn program(&self, mode: &str, body: &str) -> String {
         let answer = if mode.contains("--long-lived") { "echo $id" } else { "" };
         self.write("pay", format!("while read -r line; do {ID}\n{body}\n{answer}\ndone"));
         format!("{EXECUTOR} {mode} -- sh pay")

@@ -382,10 +382,13 @@ fn nothing_that_was_queued_is_paid_before_the_gap_of_a_restore_is_passed() {
 fn a_library_tells_the_gap_of_a_restore_before_it_gives_what_a_lost_freeze_held() {
     let desk = treasury(ONE_SHARD);
     desk.approve("treasury", "stolen", "carol bob");
+    let first = crate::holds::chosen(&desk, "treasury").head();
     freeze_after_a_backup(&desk);
     let next_turn = |dir, from| {
+        let pinned = [quorate_client::Committee::trusting(first.clone())];
         tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let mut all = connect(&desk, dir).approvals(Selection::default(), from).await.unwrap();
+            let mut all =
+                connect(&desk, dir).approvals_of(pinned, Selection::default(), from).await.unwrap();
             (all.next().await.unwrap(), all.position().clone())
         })
     };

@@ -1,0 +1,131 @@
+"""Nothing that leads to a payment rests on an old read, or on a genesis that nobody chose."""
+
+import time
+import warnings
+from contextlib import closing
+
+import pytest
+from proxy import honest, script
+
+from quorate import Held, Invalid, Refused, Unknown, UnrecognizedWarning
+
+OUTLASTS_A_PERMIT_S = 1.1
+
+
+@pytest.fixture
+def approved(committee, alice, carol):
+    decision = committee.open(b"pay", alice)
+    decision.approve(alice)
+    decision.approve(carol)
+    return decision
+
+
+@pytest.fixture
+def overtaken(rotate):
+    def overtaken(answer):
+        rotate(frozen=True)
+        time.sleep(OUTLASTS_A_PERMIT_S)
+        return answer
+
+    return overtaken
+
+
+def from_inbox(client, committee, decision, key):
+    with closing(client.follow_inbox([key.public_key], pinned=[committee])) as batches:
+        return next(it for batch in batches for it in batch if it.id == decision.id)
+
+
+def first_with_an_approval(feed):
+    return next(page for page in feed if page.certificates or page.held)
+
+
+def test_a_feed_and_a_wait_read_again_after_a_late_answer(
+    proxy, proxied, approved, overtaken, rotate
+):
+    script(proxy, proxied.name, overtaken, honest)
+    with proxy.client.feed(committee=proxied.name, pinned=[proxied]) as feed:
+        assert first_with_an_approval(feed).certificates == []
+    rotate(frozen=False)
+    decision = proxied.decision(approved.id)
+    script(proxy, proxied.name, overtaken, honest)
+    with pytest.raises(Held):
+        decision.wait()
+
+
+def test_a_link_that_is_slower_than_a_permit_is_named(proxy, proxied, approved):
+    decision = proxied.decision(approved.id)
+    script(proxy, proxied.name, lambda answer: time.sleep(OUTLASTS_A_PERMIT_S) or answer)
+    with pytest.raises(Unknown, match="too old to act on"):
+        decision.wait()
+
+
+def test_a_feed_keeps_no_cleared_page_across_a_warning(proxy, proxied, approved, alice, rotate):
+    def newer(path, page):
+        for ending in page.get("endings", ())[:1]:
+            unknown = ending | {"tally": ending["tally"] | {"outcome": "escalated"}}
+            page["endings"].insert(0, unknown)
+        return page
+
+    proxy.alter = newer
+    with proxy.client.feed(committee=proxied.name, pinned=[proxied]) as feed:
+        with warnings.catch_warnings(), pytest.raises(UnrecognizedWarning):
+            warnings.simplefilter("error", UnrecognizedWarning)
+            first_with_an_approval(feed)
+        rotate(frozen=True)
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore", UnrecognizedWarning)
+            assert first_with_an_approval(feed).certificates == []
+
+
+def test_an_approval_is_not_sent_after_a_late_look(client, proxy, committee, alice, bob, overtaken):
+    decision = committee.open(b"pay", alice)
+    vote = from_inbox(client, committee, decision, bob).sign_vote("approve", bob)
+    script(proxy, committee.name, overtaken, honest)
+    with pytest.raises(Refused, match="FROZEN"):
+        proxy.client.submit(vote)
+    assert decision.status().tally.approvals == 0
+
+
+def test_an_approval_is_not_sent_again_after_a_freeze(
+    client, proxy, committee, alice, bob, overtaken, monkeypatch
+):
+    decision = committee.open(b"pay", alice)
+    vote = from_inbox(client, committee, decision, bob).sign_vote("approve", bob)
+    nodes, leaves = proxy.client.transport._nodes, [overtaken]
+    monkeypatch.setattr(nodes, "leave", lambda node: leaves and leaves.pop()(None))
+    proxy.writes_to_delay = 1
+    # The first copy may yet arrive, so it is no refusal.
+    with pytest.raises(Unknown, match="FROZEN"):
+        proxy.client.submit(vote)
+    assert decision.status().tally.approvals == 0
+
+
+def test_a_decision_that_is_fetched_on_purpose_is_not_held_back(
+    client, committee, alice, carol, rotate
+):
+    decision = committee.open(b"pay", alice)
+    vote = from_inbox(client, committee, decision, carol).sign_vote("approve", carol)
+    rotate(frozen=True)
+    with pytest.raises(Refused, match="FROZEN"):
+        client.submit(vote)
+    assert committee.decision(decision.id).approve(carol).approvals == 1
+
+
+def test_only_a_chosen_committee_leads_to_a_payment(client, committee, approved):
+    shown = client.committee(committee.name)
+    with pytest.raises(Invalid, match="nobody has given the genesis"):
+        shown.decision(approved.id).wait()
+    with pytest.raises(Invalid, match="nobody has given the genesis"):
+        client.feed(pinned=[shown])
+    with pytest.raises(TypeError, match="pinned"):
+        client.feed(committee=committee.name)
+    chosen = client.committee(committee.name, genesis=committee.genesis)
+    assert chosen.decision(approved.id).wait().outcome == "approved"
+
+
+@pytest.mark.parametrize("pinned", [[], (), "", "treasury"])
+def test_an_empty_list_of_pins_trusts_nobody(client, alice, pinned):
+    with pytest.raises(Invalid, match="pinned"):
+        next(client.follow_inbox([alice.public_key], pinned=pinned))
+    with pytest.raises(Invalid, match="pinned"):
+        client.feed(pinned=pinned)
