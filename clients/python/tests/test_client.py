@@ -218,7 +218,7 @@ def test_no_new_epoch_holds_a_number_that_json_readers_round(
 def test_failover(fault, cluster, cli, committee, alice, bob):
     node = cli.json("cluster", "status", "--dir", cluster.parent)["nodes"][0]
     with Client(cluster, via=node["id"], timeout=30) as client:
-        committee = client.committee(committee.name)
+        committee = client.committee(committee.name, genesis=committee.genesis)
         watch = committee.watch()
         decision = committee.open(b"before", alice)
         assert next(watch).item.outcome == "open"

@@ -129,7 +129,8 @@ test("a feed stops at a gap, and waits out a limit", async (t) => {
 
 /** Answers as the node did before a freeze, once that answer is too old to act on. */
 const frozenMeanwhile = (committee) => async (send) => {
-  const [answer, ours] = [await send(), direct.trusting(committee.epoch)];
+  const answer = await send();
+  const ours = await direct.committee(committee.name, { genesis: committee.genesis });
   for (const key of [alice, carol]) await ours.report(bob.publicKey, key);
   await sleep(1100);
   return answer;

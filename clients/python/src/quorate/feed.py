@@ -149,7 +149,7 @@ class Feed:
     ) -> None:
         self._core = client.core
         own = None if pinned == "any" else committees_in(pinned)
-        handles = own and [it._handle for it in own]
+        handles = None if own is None else [it._handle for it in own]
         options = options | {"after": _by_shard(after, options["shard_count"])}
         started = self._core.run("feed", _Started, options=options, pinned=handles)
         self._handle = self._core.tie(started.feed, self)
