@@ -77,9 +77,11 @@ def test_a_feed_keeps_no_cleared_page_across_a_warning(proxy, proxied, approved,
             assert first_with_an_approval(feed).certificates == []
 
 
-def test_an_approval_is_not_sent_after_a_late_look(client, proxy, committee, alice, bob, overtaken):
+def test_an_approval_is_not_sent_after_a_late_look(
+    client, proxy, proxied, committee, alice, bob, overtaken
+):
     decision = committee.open(b"pay", alice)
-    vote = from_inbox(client, committee, decision, bob).sign_vote("approve", bob)
+    vote = from_inbox(client, proxied, decision, bob).sign_vote("approve", bob)
     script(proxy, committee.name, overtaken, honest)
     with pytest.raises(Refused, match="FROZEN"):
         proxy.client.submit(vote)
@@ -87,10 +89,10 @@ def test_an_approval_is_not_sent_after_a_late_look(client, proxy, committee, ali
 
 
 def test_an_approval_is_not_sent_again_after_a_freeze(
-    client, proxy, committee, alice, bob, overtaken, monkeypatch
+    client, proxy, proxied, committee, alice, bob, overtaken, monkeypatch
 ):
     decision = committee.open(b"pay", alice)
-    vote = from_inbox(client, committee, decision, bob).sign_vote("approve", bob)
+    vote = from_inbox(client, proxied, decision, bob).sign_vote("approve", bob)
     nodes, leaves = proxy.client.transport._nodes, [overtaken]
     monkeypatch.setattr(nodes, "leave", lambda node: leaves and leaves.pop()(None))
     proxy.writes_to_delay = 1

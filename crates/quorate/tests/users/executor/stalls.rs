@@ -98,11 +98,13 @@ fn a_signer_does_not_send_a_lost_approval_again_after_a_freeze() {
     let _relay = serve_relay(&desk, "lossy.toml", passes, |_| ());
     desk.write("log", "");
     let signer = "quorate signer -c lossy.toml -k bob.key --once -- echo approve > log 2>&1";
-    let mut signer = Running::start(&desk, signer);
+    let mut signer = Running::start(&desk, &format!("sh -c 'echo $$ > pid; exec {signer}'"));
     until("its vote is lost", || WAS_LOST.load(SeqCst));
+    desk.ok("kill -STOP $(cat pid)");
     desk.rotate("--freeze");
     desk.ok(OUTLAST_PERMITS);
     IS_MENDED.store(true, SeqCst);
+    desk.ok("kill -CONT $(cat pid)");
     until("it has ended", || !signer.is_alive());
     let shown = desk.json(&format!("quorate decision show treasury {id}"));
     assert_eq!(shown["approvals"], 0, "{}", desk.read("log"));
