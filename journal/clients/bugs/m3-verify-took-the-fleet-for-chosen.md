@@ -1,4 +1,4 @@
-# F3: `verify --approved` passed a payment that only the fleet's operator had signed
+# M3: `verify --approved` passed a payment that only the fleet's operator had signed
 
 **Found by** a tester, a model that did not write the code. It is a second case of [E17](e17-a-strangers-committee-was-paid.md).
 
