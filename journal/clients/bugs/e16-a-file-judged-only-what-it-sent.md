@@ -13,7 +13,7 @@ The search of all chains for former seats ran only if the key had no seat anywhe
 **Fix.**
 
 - An unsigned item is a failed result, unless a read shows that it is needless: the committee is stopped, that epoch is live, or the item that it votes on has ended. So a replacement or a file of vetoes also exits with 10 if it misses a committee. `sign` names those committees.
-- After a revocation's file, `submit` makes the same last look as the online command, with the same conclusion. It also searches for former seats. So the exit code does not depend on what the file holds.
+- After a revocation's file, `submit` makes the same last look as the online command, with the same conclusion. It also searches for former seats. So the exit code does not depend on which committees the file holds.
 - A revocation always searches every chain, after the urgent reports are sent or written. One chain or shard that cannot be read no longer hides what the others showed.
 
 | Option | Why not |
@@ -23,6 +23,9 @@ The search of all chains for former seats ran only if the key had no seat anywhe
 | Always put former seats in the second file | Without `--freeze` the file already waited for the whole survey, and one file leaves the same state as the online command |
 
 **A wrong guess.** The first version searched every committee that the file named. That included one in which the file only vetoed the key's admission, and it called the key "not yet stopped" where it had never sat. An existing test caught that. Only a report now names a committee.
+
+**A second case.** A tester who read the fix cut every report out of a file, and `submit` exited with 0 again. The removals that were left did name the key. But to search after any proposal that revokes would make `rotation propose --revoke` end otherwise by file than online.
+So a proposal that `key revoke` drafts for a file says so in its signed nonce. A carrier who leaves only approvals of someone else's proposal still passes the file off as that smaller job, whose result `submit` prints.
 
 **Cost.** Every revocation reads the chain of each committee that has rotated, and by file it does so twice. That comes after the urgent part, but delays the exit code, rejections of the thief's decisions, and a file without `--freeze`.
 A key that once sat in a stranger's committee gives exit code 10 until that committee acts. A courier whose credential may only write gets exit code 6. Release 0.8.0 cannot sign a second file that has no report.

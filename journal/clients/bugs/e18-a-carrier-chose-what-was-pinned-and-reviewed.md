@@ -24,6 +24,8 @@ A signature on a plan covers only its signer's steps. A report and an open sign 
 | Only refuse an epoch that contradicts the pin | The forger chooses a higher number. The test does so |
 | Put the chain in the file, so that any machine can verify the names | Release 0.8.0 could not read such a file, and the reports could not be written at once |
 
+**A second case.** A tester who read the fix found the same trick in a vote. Its unsigned `hindsight` with a higher number displaced the pin's epoch, and hid that the opener had been removed. We had judged that field harmless, since it can only be stripped. The review now gives the pin's warnings beside the file's.
+
 **What it does not do.** `--yes` skips the question of `committee pin`, as it skips every other. So the error for a script names `--signed-by`, and not `--yes`.
 
 **Cost.** A script that runs `committee pin` on another machine needs `--signed-by`. A machine that has only ever signed files shows a reported key without a name, once its committee has rotated.

@@ -3,6 +3,7 @@
 
 use crate::describe::{self, fields, holder, list, moment, numbered, past_holder, verb};
 use crate::terminal::{escape, indent, table};
+use quorate_client::guards::Hindsight;
 use quorate_protocol::fleet::{Node, Order};
 use quorate_protocol::{Choice, Endorsement, Epoch, Succession, Terms};
 use quorate_session::signing::{Act, Signable};
@@ -88,8 +89,16 @@ fn title_and_details(item: &Signable, known: Option<&Epoch>) -> (String, String)
         }
         Act::VoteOnDecision { choice, open } => {
             let (opener, hindsight) = (&open.body.opener, item.hindsight.as_ref());
-            let live = hindsight.map_or(epoch, |it| &it.live);
-            let warnings = hindsight.map(|it| it.warnings(epoch, opener)).unwrap_or_default();
+            // Anyone can write the file's hindsight, so it may add to what is known here, and hide none of it.
+            let pinned = known.filter(|it| it.number() > epoch.number());
+            let live = pinned.unwrap_or(hindsight.map_or(epoch, |it| &it.live));
+            let mut warnings = hindsight.map(|it| it.warnings(epoch, opener)).unwrap_or_default();
+            if let Some((pinned, told)) =
+                pinned.zip(hindsight).filter(|(pinned, told)| *told.live != **pinned)
+            {
+                warnings += &Hindsight { live: pinned.clone().into(), ..told.clone() }
+                    .warnings(epoch, opener);
+            }
             facts.extend(open.body.reference.as_ref().map(describe::reference));
             facts.extend([
                 ("opened by", format!("{}, {opener}", past_holder(opener, epoch, live))),
@@ -142,7 +151,9 @@ fn title_and_details(item: &Signable, known: Option<&Epoch>) -> (String, String)
         }
     };
     if !item.signatures.is_empty() {
-        let named = |by: &Endorsement| holder(&by.key, known.into_iter().chain(item.next()));
+        let names =
+            if matches!(item.act, Act::VoteOnDecision { .. }) { Some(epoch) } else { known };
+        let named = |by: &Endorsement| holder(&by.key, names.into_iter().chain(item.next()));
         facts.push(("signed by", list(item.signatures.iter().map(named))));
     }
     (title, fields(facts) + &body)

@@ -47,6 +47,13 @@ fn a_revocation_fails_while_nobody_has_signed_for_one_of_its_committees() {
             file["items"].as_array_mut().unwrap().retain(|it| it["signatures"] != json!([]))
         });
         desk.exits(10, "quorate submit cut.json", "NOT YET STOPPED in cold");
+        if flags.is_empty() {
+            let is_report = |it: &Value| it["act"].get("report").is_some();
+            edit(&desk, "cut.json", |file| {
+                file["items"].as_array_mut().unwrap().retain(|it| !is_report(it))
+            });
+            desk.exits(10, "quorate submit cut.json", "NOT YET STOPPED in cold");
+        }
 
         // Each copy now lacks only what the other has done.
         desk.ok("quorate sign copy.json -k dana.key -k erin.key -y && quorate submit copy.json");
@@ -224,6 +231,20 @@ fn a_review_takes_no_name_and_no_rule_from_an_epoch_that_is_neither_signed_nor_v
     desk.exits(0, "quorate sign forged.json --review", "REPORT dana's key");
     forge(&|epoch| epoch["committee"] = "drill".into());
     desk.exits(7, "quorate sign forged.json --review", "pinned here as treasury");
+}
+
+#[test]
+fn a_forged_hindsight_hides_no_warning_that_the_pin_gives() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.id("quorate decision open treasury theft --approve -k carol.key");
+    desk.json("quorate rotation propose treasury --remove carol --approve -k alice.key -k bob.key");
+    desk.ok(&format!("quorate decision approve treasury {id} --out vote.json"));
+    edit(&desk, "vote.json", |file| {
+        let item = &mut file["items"][0];
+        item["hindsight"]["live"]["config"] = item["epoch"]["config"].clone();
+        item["hindsight"]["live"]["number"] = 3.into();
+    });
+    desk.exits(0, "quorate sign vote.json --review", "opened by a key that is RETIRED in epoch 2");
 }
 
 #[test]

@@ -112,6 +112,9 @@ impl Planner<'_> {
         let votes = found.plans.iter().flatten().flat_map(Plan::items).cloned();
         let mut items =
             Vec::from_iter(found.opposed.iter().flat_map(Admission::signables).chain(votes));
+        if self.goal.revoke {
+            items.iter_mut().for_each(Signable::mark_as_part_of_revocation);
+        }
         // Only then, since release 0.8.0 cannot sign a file that has this field.
         if self.goal.revoke && items.iter().all(|it| it.stolen().is_none()) {
             items.iter_mut().for_each(|it| it.against = Some(self.goal.old));

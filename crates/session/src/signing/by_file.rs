@@ -67,6 +67,11 @@ impl<'a> SigningFile<'a> {
                 Act::Report { .. } | Act::Open { .. } => {
                     session.known_epoch(epoch, pin.as_ref())?
                 }
+                // The file's own hindsight is not signed, so it must not stand in for the pin's.
+                Act::VoteOnDecision { .. } => {
+                    let pinned = pin.and_then(|it| it.verified);
+                    pinned.filter(|it| it.number() > epoch.number()).or(Some(epoch.clone()))
+                }
                 _ => Some(epoch.clone()),
             });
             let (is_pinned, warning) = session.check_pin(epoch, *act == Act::Found)?;

@@ -22,6 +22,8 @@ use std::sync::Arc;
 
 /// The start of a nonce. A field would make the file unreadable on a signer's machine with an earlier release.
 const ANY_PROPOSER: &[u8] = b"anyone:";
+/// The same, for a removal in a revocation's file. It is signed, so no carrier can take it out.
+const EVERYWHERE: &[u8] = b"revoke:";
 
 /// An act, the epoch that it belongs to, and its signatures so far.
 #[derive(Clone, Serialize, Deserialize)]
@@ -135,7 +137,29 @@ impl Signable {
 
     /// The key that it says is stolen, or was drafted to stop.
     pub fn stolen(&self) -> Option<PublicKey> {
-        if let Act::Report { stolen } = self.act { Some(stolen) } else { self.against }
+        let terms = match &self.act {
+            Act::Report { stolen } => return Some(*stolen),
+            Act::Propose { terms, .. } => Some(terms),
+            Act::VoteOnProposal { proposal, .. } => Some(&proposal.body.terms),
+            _ => None,
+        };
+        let is_marked = terms.is_some_and(|it| it.nonce.0.starts_with(EVERYWHERE));
+        self.newly_revoked().next().filter(|_| is_marked).or(self.against)
+    }
+
+    /// The keys that it would revoke.
+    pub(super) fn newly_revoked(&self) -> impl Iterator<Item = PublicKey> {
+        self.backed().into_iter().flat_map(|next| {
+            let keys = self.epoch.keys().chain(&next.config().revoked);
+            keys.filter(|key| next.has_revoked(key) && !self.epoch.has_revoked(key)).copied()
+        })
+    }
+
+    /// Has this proposal say that its revocation is one of a job which spans all committees.
+    pub(crate) fn mark_as_part_of_revocation(&mut self) {
+        if let Act::Propose { terms, .. } = &mut self.act {
+            terms.nonce.0[..EVERYWHERE.len()].copy_from_slice(EVERYWHERE);
+        }
     }
 
     /// Where the names of its signers are found.

@@ -18,13 +18,11 @@ impl Suspicions {
     pub fn in_items(items: &[Signable]) -> Self {
         let mut all = BTreeMap::<_, Vec<_>>::new();
         for item in items {
-            let revoked = item.backed().into_iter().flat_map(|next| {
-                let keys = item.epoch.keys().chain(&next.config().revoked);
-                keys.filter(|key| next.has_revoked(key) && !item.epoch.has_revoked(key))
-            });
-            let reported = if let Act::Report { stolen } = &item.act { Some(stolen) } else { None };
-            let suspects =
-                revoked.chain(reported).map(|key| (item.epoch.clone(), Suspect::Key(*key)));
+            let reported = if let Act::Report { stolen } = item.act { Some(stolen) } else { None };
+            let suspects = item
+                .newly_revoked()
+                .chain(reported)
+                .map(|key| (item.epoch.clone(), Suspect::Key(key)));
             all.entry(item.epoch.committee()).or_default().extend(suspects);
         }
         Self(all)

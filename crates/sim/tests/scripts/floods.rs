@@ -103,6 +103,56 @@ fn a_list_of_alarms_overtakes_another_credentials_lists_and_its_own_other_lists(
     }
 }
 
+#[test]
+fn a_list_of_committees_overtakes_another_credentials_lists() {
+    const FLOOD: u64 = 600;
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let (key, member) = operator(1);
+    for nth in 0..100 {
+        let (name, config) =
+            (format!("c{nth}").parse().unwrap(), Config::new(vec![member.clone()], 1));
+        let epoch = Epoch::first(script.world.charter.network(), name, config).unwrap();
+        script.insist(0, Request::Found(Link::found(epoch, [key]).into())).unwrap();
+    }
+    for nth in 0..=FLOOD {
+        let name = if nth < FLOOD { "hog" } else { "acme" };
+        script
+            .world
+            .senders
+            .insert(nth, Sender::Reader(Box::new(name.parse().unwrap()), Prefixes::ALL));
+        script.world.submit_after(
+            nth / FLOOD,
+            0,
+            nth,
+            Request::Committees { key: None, after: None, limit: 100 },
+        );
+    }
+    let place = script.answered_before(FLOOD);
+    assert!(place < 30, "it was answered after {place} lists");
+}
+
+#[test]
+fn forwarded_polls_keep_no_other_request_from_its_leader() {
+    let mut script = Script::new(Scenario::calm(3, 3, 3));
+    let mut polls = Vec::new();
+    for shard in 0..3 {
+        script.turn_to(shard);
+        let Request::Item { committee, subject, id, .. } = script.open(0, 600_000).reading() else {
+            unreachable!()
+        };
+        let poll =
+            Request::Item { committee, subject, id, wait_ms: MAX_WAIT_MS, generation_id: None };
+        polls.extend((script.replicas(0)[0] != 0).then(|| (poll, script.decision(0).0)));
+    }
+    assert_eq!(polls.len(), 2, "node 0 leads one shard");
+    (0..200_000).for_each(|nth| {
+        script.world.submit_after(nth / 100, 0, nth, polls[nth as usize % 2].0.clone())
+    });
+    script.world.sleep(3000);
+    let answer = script.world.call(0, polls[0].1.clone());
+    assert!(answer.is_ok(), "{answer:?}");
+}
+
 /// A storm of them would otherwise wait for the network, however idle the nodes were.
 #[test]
 fn proposals_of_several_entries_are_under_way_at_once() {
