@@ -27,6 +27,8 @@ The search of all chains for former seats ran only if the key had no seat anywhe
 **A second case.** A tester who read the fix cut every report out of a file, and `submit` exited with 0 again. The removals that were left did name the key. But to search after any proposal that revokes would make `rotation propose --revoke` end otherwise by file than online.
 So a proposal that `key revoke` drafts for a file says so in its signed nonce. A carrier who leaves only approvals of someone else's proposal still passes the file off as that smaller job, whose result `submit` prints.
 
+**A third.** The first fix let a scoped credential judge only its own committees, on the ground that the drafting had already given exit code 6. But another machine may submit. `submit` now has the online command's rule, and its `--within-scope`.
+
 **Cost.** Every revocation reads the chain of each committee that has rotated, and by file it does so twice. That comes after the urgent part, but delays the exit code, rejections of the thief's decisions, and a file without `--freeze`.
 A key that once sat in a stranger's committee gives exit code 10 until that committee acts. A courier whose credential may only write gets exit code 6. Release 0.8.0 cannot sign a second file that has no report.
 

@@ -26,6 +26,9 @@ A signature on a plan covers only its signer's steps. A report and an open sign 
 
 **A second case.** A tester who read the fix found the same trick in a vote. Its unsigned `hindsight` with a higher number displaced the pin's epoch, and hid that the opener had been removed. We had judged that field harmless, since it can only be stripped. The review now gives the pin's warnings beside the file's.
 
+That tester also found a bug that the fix had caused. With an honest file and an old pin, the review gave outdated clauses, and only the epoch's number told of that. It now warns.
+And a decoy item that claimed the same genesis under another name took the place of the warning that a pin would be replaced, since warnings went by genesis alone.
+
 **What it does not do.** `--yes` skips the question of `committee pin`, as it skips every other. So the error for a script names `--signed-by`, and not `--yes`.
 
 **Cost.** A script that runs `committee pin` on another machine needs `--signed-by`. A machine that has only ever signed files shows a reported key without a name, once its committee has rotated.

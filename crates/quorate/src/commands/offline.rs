@@ -27,6 +27,11 @@ pub struct Submit {
     /// Copies of one file that were signed apart are merged
     #[arg(required = true)]
     files: Vec<PathBuf>,
+    /// With a scoped credential: exit 0 though a revoked key may sit in committees that it cannot see
+    // It lets a tenant's script succeed. It is off because the key may still sign elsewhere. Turn it on if
+    // the key sits only in your own committees. See `journal/rules/standing-alarms.md`.
+    #[arg(long)]
+    within_scope: bool,
 }
 
 pub fn pin_warning(committee: Name, warning: PinWarning) -> String {
@@ -106,5 +111,5 @@ pub async fn submit(session: &Session, args: Submit) -> Result<()> {
     if stolen.is_empty() {
         return results::print_any(session, results);
     }
-    super::key::conclude_file(session, &stolen, results).await
+    super::key::conclude_file(session, &stolen, results, args.within_scope).await
 }

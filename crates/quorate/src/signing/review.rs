@@ -150,6 +150,14 @@ fn title_and_details(item: &Signable, known: Option<&Epoch>) -> (String, String)
             (format!("ORDER the fleet to {}", order(given)), consequences(given))
         }
     };
+    let binds_no_epoch = matches!(item.act, Act::Report { .. } | Act::Open { rule: Some(_), .. });
+    let body = match known.filter(|it| binds_no_epoch && it.number() < number) {
+        Some(_) => {
+            body + "WARNING: the file claims a later epoch, which this machine has not verified, so these names and rules \
+                    may be out of date. Compare the key or the rule with `quorate committee show`.\n"
+        }
+        None => body,
+    };
     if !item.signatures.is_empty() {
         let names =
             if matches!(item.act, Act::VoteOnDecision { .. }) { Some(epoch) } else { known };

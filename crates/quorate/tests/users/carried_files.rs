@@ -1,6 +1,7 @@
 //! Files that pass through other hands: what they pin, what their reviews say, and what `submit` concludes.
 
 use crate::desk::{Desk, ONE_NODE, treasury};
+use quorate_protocol::Epoch;
 use serde_json::{Value, json};
 
 const PEOPLE: [&str; 6] = ["alice", "bob", "carol", "dana", "erin", "mallory"];
@@ -154,6 +155,23 @@ fn submit_sends_no_other_founding_than_the_one_that_was_signed_here() {
 }
 
 #[test]
+fn another_item_of_the_same_genesis_does_not_hide_that_a_founding_replaces_a_pin() {
+    let desk = treasury(ONE_NODE);
+    desk.ok("quorate committee found vault alice.pub bob.pub --threshold 2 --out a.json && quorate sign a.json -y");
+    desk.ok("quorate committee found vault alice.pub dana.pub --threshold 1 --out b.json");
+    desk.json("quorate rotation propose treasury --drill --approve -k alice.key -k bob.key");
+    desk.ok("quorate key revoke carol.pub --freeze --out r.json");
+    let mut decoy = desk.read("r.json").parse::<Value>().unwrap()["items"][0].take();
+    edit(&desk, "b.json", |file| {
+        let founding: Epoch = serde_json::from_value(file["items"][0]["epoch"].clone()).unwrap();
+        decoy["epoch"]["genesis"] = json!(founding.genesis());
+        decoy["epoch"]["committee"] = "decoy".into();
+        file["items"].as_array_mut().unwrap().insert(0, decoy);
+    });
+    desk.exits(0, "quorate sign b.json --review", "vault replaces your pin");
+}
+
+#[test]
 fn a_founding_that_a_carrier_adds_to_a_plan_is_shown_to_signers_and_never_pinned_unseen() {
     let desk = Desk::with_cluster(ONE_NODE, &PEOPLE);
     desk.write("ours.toml", "people = { alice = 'alice.pub', bob = 'bob.pub' }\ncommittees.acme-1 = { members = ['alice', 'bob'], threshold = 2 }");
@@ -228,7 +246,8 @@ fn a_review_takes_no_name_and_no_rule_from_an_epoch_that_is_neither_signed_nor_v
     let review = desk.ok(&at("new", "quorate sign open.json --review"));
     assert!(review.contains("big") && !review.contains("4 of"), "{review}");
     forge(&|epoch| epoch["number"] = 9.into());
-    desk.exits(0, "quorate sign forged.json --review", "REPORT dana's key");
+    let review = desk.exits(0, "quorate sign forged.json --review", "REPORT dana's key");
+    assert!(review.contains("WARNING: the file claims a later epoch"), "{review}");
     forge(&|epoch| epoch["committee"] = "drill".into());
     desk.exits(7, "quorate sign forged.json --review", "pinned here as treasury");
 }

@@ -195,6 +195,9 @@ fn a_scoped_credential_never_passes_for_one_that_saw_everything() {
     desk.exits(6, "quorate key revoke carol.pub --out revoke.json", "NOT searched");
     desk.exits(0, &format!("{revoke} --within-scope"), "NOT searched");
     desk.exits(0, "quorate key signed carol.pub", "NOT searched");
+    desk.ok("quorate key revoke bob.pub --freeze --within-scope --out bob.json && quorate sign bob.json -k alice.key -k bob.key -y");
+    desk.exits(6, "quorate submit bob.json", "NOT searched");
+    desk.exits(0, "quorate submit bob.json --within-scope", "NOT searched");
 }
 
 #[test]

@@ -131,14 +131,16 @@ impl Planner<'_> {
 
     /// What is left of a revocation once its file has been submitted. `named` are that file's committees.
     /// The others are searched too, since the job may have a second file, or the first may have lost items.
-    pub async fn left_by_file(&self, named: &BTreeSet<Name>) -> Result<Left> {
+    /// It also says whether the credential's scope hides some committees.
+    pub async fn left_by_file(&self, named: &BTreeSet<Name>) -> Result<(Left, bool)> {
         let former = self.former_seats_anywhere().await;
         let names = Vec::from_iter(named | &BTreeSet::from_iter(former.names));
         let mut left = Left::find(self, &names, &names).await?;
         left.admitted.clear();
         left.admissions.unexamined.extend(former.unexamined);
         left.admissions.unreachable.extend(former.unreachable);
-        Ok(left)
+        let is_scoped = self.session.is_scoped(self.goal.old, &left.admissions.unreachable).await?;
+        Ok((left, is_scoped))
     }
 
     /// The seats that a draft leaves out, since the key has another form there. It lists every committee.

@@ -8,7 +8,7 @@ use quorate_client::plan::Plan;
 use quorate_crypto::Hash;
 use quorate_pins::Pin;
 use quorate_protocol::{Epoch, Name};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -35,7 +35,7 @@ impl Contents {
 }
 
 /// Why a signer must compare a committee's genesis before signing.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PinWarning {
     /// Nothing on this machine vouches for it.
     Unknown,
@@ -49,7 +49,7 @@ pub struct SigningFile<'a> {
     path: &'a Path,
     items: Vec<Signable>,
     known: Vec<Option<Arc<Epoch>>>,
-    unpinned: BTreeMap<Hash, Arc<Epoch>>,
+    unpinned: BTreeMap<(Name, Hash), Arc<Epoch>>,
     warnings: Vec<(Name, PinWarning)>,
 }
 
@@ -57,7 +57,7 @@ impl<'a> SigningFile<'a> {
     /// `items` were read from `path`. It fails if a pin says that one is of an impostor.
     pub fn new(session: &'a Session, path: &'a Path, mut items: Vec<Signable>) -> Result<Self> {
         ensure!(!items.is_empty(), usage("there is nothing to sign"));
-        let mut warnings = Vec::new();
+        let (mut warnings, mut warned) = (Vec::new(), BTreeSet::new());
         let (mut unpinned, mut known) = (BTreeMap::new(), Vec::new());
         for item in &mut items {
             let pin = session.pins.get(item.epoch.network(), item.epoch.committee())?;
@@ -75,8 +75,10 @@ impl<'a> SigningFile<'a> {
                 _ => Some(epoch.clone()),
             });
             let (is_pinned, warning) = session.check_pin(epoch, *act == Act::Found)?;
-            if !is_pinned && unpinned.insert(epoch.genesis(), epoch.clone()).is_none() {
-                warnings.extend(warning.map(|it| (epoch.committee(), it)));
+            if !is_pinned {
+                unpinned.insert((epoch.committee(), epoch.genesis()), epoch.clone());
+                let warning = warning.map(|it| (epoch.committee(), it));
+                warnings.extend(warning.filter(|it| warned.insert(*it)));
             }
         }
         // A report does not sign its committee's name, so the file could give a true genesis a harmless one.
@@ -104,7 +106,7 @@ impl<'a> SigningFile<'a> {
         &self.known
     }
 
-    /// At most one for each genesis.
+    /// None comes twice.
     pub fn warnings(&self) -> &[(Name, PinWarning)] {
         &self.warnings
     }
@@ -130,11 +132,12 @@ impl<'a> SigningFile<'a> {
         save_signed(path, &mut items, count_read)?;
         for epoch in unpinned.into_values() {
             let is_ours = |it: &&Signable| it.signed_by().iter().any(|key| keys.contains(key));
-            let ours =
-                || items.iter().filter(is_ours).filter(|it| it.epoch.genesis() == epoch.genesis());
-            if ours().any(|it| it.act == Act::Found) {
+            let is_its = |it: &Signable| {
+                (it.epoch.committee(), it.epoch.genesis()) == (epoch.committee(), epoch.genesis())
+            };
+            if items.iter().filter(is_ours).any(|it| it.act == Act::Found && is_its(it)) {
                 session.pins.choose_founding(&epoch)?;
-            } else if items.iter().any(|it| it.act != Act::Found && it.epoch == epoch) {
+            } else if items.iter().any(|it| it.act != Act::Found && is_its(it)) {
                 session.pins.pin_genesis(&epoch)?;
             } else {
                 continue;

@@ -103,14 +103,7 @@ impl Common {
 async fn run(session: &Session, goal: Retirement, options: Options, common: &Common) -> Result<()> {
     let (options, asker) = (Options { life_ms: common.life, ..options }, Asker(session));
     let planner = Planner::new(session, goal, options, common.offline.signing(), &asker)?;
-    let all_seen = |is_scoped| {
-        let summary = "run this with a credential that sees all committees, or pass --within-scope";
-        ensure!(
-            !(is_scoped && goal.revoke) || common.within_scope,
-            Stop::Incomplete(summary.into())
-        );
-        Ok(())
-    };
+    let all_seen = |is_scoped| all_seen(is_scoped && goal.revoke, common.within_scope);
     if let Some(path) = &common.offline.out {
         let filed = if goal.freeze { planner.draft_reports().await? } else { Vec::new() };
         if !filed.is_empty() {
@@ -198,6 +191,12 @@ async fn run(session: &Session, goal: Retirement, options: Options, common: &Com
         shown::conclude(&left, &planner)?;
     }
     concluded.and_then(|()| all_seen(is_scoped))
+}
+
+pub(super) fn all_seen(is_scoped: bool, within_scope: bool) -> Result<()> {
+    let summary = "run this with a credential that sees all committees, or pass --within-scope";
+    ensure!(!is_scoped || within_scope, Stop::Incomplete(summary.into()));
+    Ok(())
 }
 
 pub(super) fn all_examined<'a>(failures: impl Iterator<Item = &'a anyhow::Error>) -> Result<()> {
