@@ -5,7 +5,7 @@ import { type Founding, firstEpoch } from "./epochs.js";
 import type { Failure } from "./errors.js";
 import { type FeedOptions, type FeedPage, startFeed } from "./feed.js";
 import { type InboxBatch, followInbox } from "./inbox.js";
-import { checkDuration, checkFields } from "./input.js";
+import { checkDuration, checkFields, checkObject } from "./input.js";
 import { type Signer, signatureBy } from "./keys.js";
 import { type Pin, fieldsOf } from "./proofs.js";
 import { reportAll } from "./reports.js";
@@ -92,6 +92,7 @@ export class Client {
     of: { committee: string } | { key: PublicKey },
     options: Abortable & { partial?: boolean } = {},
   ): Promise<Pending> {
+    checkObject("what to list", of);
     checkFields("the options", options, "partial", "signal");
     const shards = (await this.network(options)).shards.length;
     return this.session.run(

@@ -2,6 +2,8 @@
 export interface Connector {
   /** Whether one `send` can reach the server twice, and show only the second answer. */
   readonly maySendTwice: boolean;
+  /** Whether it has so few connections that requests which wait for news must take turns. */
+  readonly isScarce: boolean;
   /** It follows no redirect, and uses no cache. */
   send(request: HttpRequest): Promise<HttpAnswer>;
   /** Whether this failure of `send` is sure to have sent nothing. */

@@ -59,6 +59,8 @@ export interface FeedPage {
   unrecognized: wire.Id[];
   /** Decisions that are passed over, since `pinned` lacks their committees. */
   unpinned: wire.Id[];
+  /** Pinned names that the service has with another genesis. Those decisions are `unpinned`. */
+  strangers: string[];
   /** Outcomes that a loss may have brought from before `fromNow`. An approval makes that a gap too. */
   withheld: [committee: string, id: wire.Id][];
 }

@@ -20,6 +20,8 @@ export interface InboxBatch {
   caughtUp: boolean;
   /** Why each notice that only a newer release can read is left out. */
   unrecognized: string[];
+  /** Pinned names whose items are left out, since the service has them with another genesis. */
+  strangers: string[];
 }
 
 /** As `crates/client-core/src/watch/outages.rs` has them. */
@@ -29,6 +31,7 @@ interface Heard {
   items: (DecisionItem | ProposalItem)[];
   caught_up: boolean;
   unrecognized: string[];
+  strangers: string[];
   sign: Sign;
 }
 
@@ -74,9 +77,9 @@ export class Inbox {
         for await (const events of session.transport.events(this.#path, options.signal)) {
           const waited = waitedMs();
           const hear = () => session.run<Heard>("notices", { inbox, events }, options);
-          const { items, caught_up, unrecognized, sign } = await persistently(options, hear);
+          const { items, caught_up, sign, ...lacking } = await persistently(options, hear);
           note(sign, waited);
-          yield { items: items.map((it) => this.#item(it)), caughtUp: caught_up, unrecognized };
+          yield { items: items.map((it) => this.#item(it)), caughtUp: caught_up, ...lacking };
           since = performance.now();
         }
       } catch (error) {

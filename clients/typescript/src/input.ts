@@ -26,12 +26,30 @@ function flawOf(value: unknown): string | undefined {
     return Number.isSafeInteger(value) ? undefined : `${value}, which is no exact whole number`;
   }
   const kind = kindOf(value);
-  return ["Object", "Array", "Null", "Undefined"].includes(kind) ? undefined : `a ${kind}`;
+  if (kind !== "Object") {
+    return ["Array", "Null", "Undefined"].includes(kind) ? undefined : `a ${kind}`;
+  }
+  const hidden = hiddenFieldOf(value as object);
+  return hidden && `an object whose \`${hidden}\` is inherited or not enumerable`;
+}
+
+/** A field that its owner can read, but that JSON and a spread leave out, such as a class's getter. */
+function hiddenFieldOf(value: object): string | undefined {
+  let holder: object | null = value;
+  for (; holder && holder !== Object.prototype; holder = Reflect.getPrototypeOf(holder)) {
+    for (const name of Object.getOwnPropertyNames(holder)) {
+      if (Object.prototype.propertyIsEnumerable.call(value, name) || name === "__proto__") continue;
+      if (typeof Object.getOwnPropertyDescriptor(holder, name)?.value !== "function") return name;
+    }
+  }
+  return undefined;
 }
 
 /** Call it before an object is taken apart, since that finds nothing in a `Map` or a `Promise`. */
 export function checkObject(what: string, value: unknown): void {
   if (kindOf(value) !== "Object") throw new Invalid(`${what} must be a plain object`);
+  const flaw = flawOf(value);
+  if (flaw) throw new Invalid(`${what} cannot be ${flaw}`);
 }
 
 /** Refuses a field that is not `known`, since it may be one of those, misspelt. */

@@ -21,6 +21,8 @@ export function pinsOf({ pinned }: StreamOptions): object {
   if (all.length > 0 && all.every((it) => it instanceof Committee)) {
     return { pinned: all.map((it) => it.handle) };
   }
-  if (all.length > 0 && !Array.isArray(pinned)) return { geneses: pinned };
+  // JSON would leave out a genesis that is `undefined`, and so unpin its committee.
+  const areGeneses = !Array.isArray(pinned) && all.every((it) => typeof it === "string");
+  if (all.length > 0 && areGeneses) return { geneses: pinned };
   throw new Invalid('`pinned` is a list of committees, their geneses by name, or "any"');
 }

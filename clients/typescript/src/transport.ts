@@ -13,6 +13,7 @@ import { call } from "./core.js";
 import { type ErrorBody, Failure, Invalid, Refused, Unknown } from "./errors.js";
 import { failureOf, messageOf } from "./errors.js";
 import { Nodes } from "./nodes.js";
+import { pollInTurn } from "./polls.js";
 import { type Abortable, Attempts, LONGEST_PAUSE_MS, PATIENCE_MS, onAbort } from "./waiting.js";
 import type { NetworkView } from "./wire.js";
 
@@ -103,7 +104,10 @@ export class Transport {
       const [node, began] = [this.#nodes.current, performance.now()];
       try {
         const limitMs = waitMs + Math.min(attempts.leftMs, patienceMs);
-        const answer = await this.#attempt(node, path, limitMs, sending);
+        const attempt = (path: string) => this.#attempt(node, path, limitMs, sending);
+        const answer = await (waitMs && this.#connector.isScarce
+          ? pollInTurn(path, attempt)
+          : attempt(path));
         if (!waitMs) this.#lastTookMs = performance.now() - began;
         this.#followNodes(node);
         return answer;

@@ -124,6 +124,34 @@ test("a feed from now begins at the call, and passes over what is not pinned", a
   assert.deepEqual(new Set(told), new Set([id, "after"]));
 });
 
+test("a stranger who has one pinned name stops neither the feed nor the inbox of the others", async () => {
+  const [ours, theirs] = [await foundOn(client), await foundOn(client)];
+  const taken = { [theirs.name]: "1".repeat(64) };
+  const pinned = { ...taken, [ours.name]: ours.genesis };
+  const feed = await client.feed({ fromNow: true, pinned });
+  const { id } = await approved(theirs, "theirs", alice, bob);
+  await approved(ours, "ours", alice, bob);
+  const told = [];
+  for await (const { unpinned, strangers, certificates } of feed) {
+    if (told.push(...unpinned, ...strangers, ...certificates.map((it) => it.text)) >= 3) break;
+  }
+  assert.deepEqual(new Set(told), new Set([id, theirs.name, "ours"]));
+
+  for (const each of [theirs, ours]) await each.open({ payload: `in ${each.name}` }, bob);
+  const heard = new Set();
+  for await (const batch of client.inbox([alice.publicKey], { pinned })) {
+    for (const each of [...batch.strangers, ...batch.items.map((it) => it.text)]) heard.add(each);
+    if (batch.caughtUp) break;
+  }
+  assert.deepEqual(heard, new Set([theirs.name, `in ${ours.name}`]));
+
+  const alone = client.inbox([alice.publicKey], { pinned: taken });
+  await assert.rejects(
+    first(alone, (it) => it.caughtUp),
+    /another genesis/,
+  );
+});
+
 test("a signer holds back what a departed key opened, until that returns", async () => {
   const committee = await foundOn(client);
   const opened = await committee.open({ payload: "pay" }, bob);

@@ -9,7 +9,7 @@ import { successor } from "quorate";
 import { addAuthenticator, servePage, tabWithLibrary } from "./browser.js";
 import { alice, bob, foundOn, startCluster } from "./cluster.js";
 
-const fleet = await startCluster();
+const fleet = await startCluster({ size: { nodes: 3, shards: 20 } });
 const { client, cluster } = fleet;
 
 /** Gives the tab a `client`, the `committee` and the key of `alice`. */
@@ -83,4 +83,38 @@ test("a passkey opens several decisions at once, and one refusal ends its queue"
   await assert.rejects(tab.evaluate("openAll()"), /NotAllowedError/);
   await authenticator("setUserVerified", { isUserVerified: true });
   assert.deepEqual(await tab.evaluate("openAll()"), ["a", "b", "c"]);
+});
+
+test("a watch of every shard leaves connections to vote on, and still hears", async (t) => {
+  const committee = await foundOn(client);
+  const tab = await tabWithLibrary(t, await servePage(t, fleet, [committee]));
+  const polls = new Set();
+  let most = 0;
+  tab.on("request", (it) => {
+    if (it.url().includes("wait_ms")) most = Math.max(most, polls.add(it).size);
+  });
+  for (const end of ["response", "requestfailed"]) {
+    tab.on(end, (it) => polls.delete(it.request?.() ?? it));
+  }
+  await connect(tab, committee, 60_000);
+  await tab.evaluate(async () => {
+    const { client, alice } = globalThis;
+    const { position } = await client.pending({ key: alice.publicKey });
+    globalThis.heard = [];
+    void (async () => {
+      for await (const event of client.watch(position))
+        globalThis.heard.push(event.change.item?.id);
+    })().catch(() => undefined);
+  });
+  for (let nth = 0; nth < 25; nth++) {
+    await tab.waitForRequest(/wait_ms/, { timeout: 120_000 });
+    assert.ok(most < 6, `${most} polls at once`);
+  }
+  const id = await tab.evaluate(async () => {
+    const { committee, alice } = globalThis;
+    const decision = await committee.open({ payload: "pay" }, alice);
+    await decision.vote("approve", alice);
+    return decision.id;
+  });
+  while (!(await tab.evaluate("heard")).includes(id)) await tab.waitForRequest(/wait_ms/);
 });

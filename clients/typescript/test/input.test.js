@@ -17,7 +17,20 @@ const [chain, signed] = [
 const open = (payload, options) => committee.open({ payload }, alice, options);
 const pins = async (text) => save("pins", text).then(() => loadPins(join(folder, "pins")));
 
+class Invoice {
+  payload = "pay";
+
+  get reference() {
+    return "invoice 7";
+  }
+}
+
 const MISREAD = {
+  "a reference behind a class's getter": () => committee.open(new Invoice(), alice),
+  "an inherited freeze": () => successor(committee.epoch, Object.create({ frozen: true })),
+  "inherited bookmarks": () => client.feed({ pinned, after: Object.create({ 0: "bookmark" }) }),
+  "one genesis of two that is undefined": () =>
+    client.feed({ pinned: { [committee.name]: committee.genesis, other: undefined } }),
   "a time lock of NaN": () => foundOn(client, { rotation_delay_ms: NaN }),
   "a time lock of Infinity": () => foundOn(client, { rotation_delay_ms: Infinity }),
   "a time lock that is an invalid date": () => foundOn(client, { rotation_delay_ms: new Date("") }),

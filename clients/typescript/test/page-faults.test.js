@@ -67,3 +67,17 @@ test("an item's view tells of an outage while the client is still trying", async
   await fleet.nodes("stop", 1, 2);
   await dana.see("may be out of date.");
 });
+
+test("the list names a committee whose genesis is not the pinned one", async (t) => {
+  const fleet = await startBalanced(t);
+  const [ours, theirs] = [await foundOn(fleet.client), await foundOn(fleet.client)];
+  const pins = [ours, { name: theirs.name, genesis: "1".repeat(64) }];
+  const dana = await phone(t, await servePage(t, fleet, pins));
+  const changes = { add: [voter("dana", await dana.enrol())] };
+  await theirs.propose(successor(theirs.epoch, changes), alice);
+  await dana.tap("Waiting");
+  await dana.see(`Items of ${theirs.name} are not shown`);
+  assert.equal(await dana.page.getByText("Nothing waits").count(), 0);
+  await ours.propose(successor(ours.epoch, changes), alice);
+  await dana.see("1 item.");
+});

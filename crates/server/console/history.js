@@ -1,6 +1,7 @@
 // What a committee has decided and proposed, and which part of that may be missing.
 
 import { idIn } from "./addresses.js";
+import { outcomeOf } from "./api.js";
 import { div, el, empty, notice } from "./dom.js";
 import { time } from "./format.js";
 import { titleWithin } from "./items.js";
@@ -69,13 +70,22 @@ export async function endedRows(endings, live) {
  */
 export function historyPage(committee, { query }) {
   const before = idIn(query, "before");
-  /** @type {{under: string, atMs: number, found: Awaited<ReturnType<typeof latestItems>>} | null} */
+  /** @type {{under: string, atMs: number, dateMs: number, found: Awaited<ReturnType<typeof latestItems>>} | null} */
   let last = null;
+  /** @type {(item: Item) => Promise<Item>} */
+  const again = async (item) =>
+    outcomeOf(item) === "open"
+      ? committee.get(`/${"proposal" in item ? "proposals" : "decisions"}/${item.id}`)
+      : item;
   async function read() {
     const live = await committee.live();
     const [under, atMs] = [`${live.generation_id} ${live.epoch}`, performance.now()];
-    if (last?.under !== under || atMs - last.atMs >= SEARCH_EVERY_MS)
-      last = { under, atMs, found: await latestItems(committee, "/history", before, PAGE) };
+    if (last?.under !== under || atMs - last.atMs >= SEARCH_EVERY_MS) {
+      const dateMs = Date.now();
+      last = { under, atMs, dateMs, found: await latestItems(committee, "/history", before, PAGE) };
+    } else {
+      last.found.items = await Promise.all(last.found.items.map(again));
+    }
     const { items, more, gaps } = last.found;
     const { own, notices } = await ownGaps(committee, gaps);
     return [
@@ -88,5 +98,5 @@ export function historyPage(committee, { query }) {
       ),
     ];
   }
-  return { name: `${committee.name}: history`, committee, read };
+  return { name: `${committee.name}: history`, committee, read, asOfMs: () => last?.dateMs };
 }

@@ -102,7 +102,7 @@ class Showing {
     do {
       const startedMs = Date.now();
       const show = await this.page.read().then(
-        (content) => this.#showRead.bind(this, content, startedMs),
+        (content) => this.#showRead.bind(this, content, this.page.asOfMs?.() ?? startedMs),
         (/** @type {unknown} */ error) => this.#showFailure.bind(this, error, startedMs),
       );
       if (turn !== this.#turn) return;

@@ -290,6 +290,8 @@ interface Page {
   /** Reads all that the page shows. It is called again and again while the reader stays. */
   read: () => Promise<Content>;
   refreshMs?: () => number;
+  /** When the oldest part of what `read` gave was read, if it keeps any from before. */
+  asOfMs?: () => number | undefined;
   /** Its events make the page be read again at once. */
   committee?: import("./api.js").Committee;
   /** What it showed is withdrawn, not just marked as old, once it cannot be read. */

@@ -20,6 +20,8 @@ A line `distrusted_keys` at the end of `cluster.toml` was dropped, and a stolen 
 
 **Fix.** One encoder, in `input.ts`, writes all that goes to the core, and refuses what JSON would change. Calls with options of their own refuse unknown ones. A cluster object is checked as a file is, whoever made it. The core reads the file of pins, and checks a feed's shards for both languages.
 
+**What the first fix missed.** It took an instance of a caller's class for a plain object. But JSON and a spread see only an object's own fields, so `class Invoice { get reference() }` opened with no reference, and was approved twice. A genesis that was `undefined` left its committee unpinned in the same way. Two testers found both, each without the other. An object with a field that is inherited or not enumerable is now refused, and so is that pin. Methods are still fine.
+
 **Options.** Converting a `Map` would have been friendlier, but each conversion is another guess at what was meant. The cluster file could be checked in Rust, but serde's errors quote values, and the file may hold a token.
 Calls that take only `signal` and `onOutage` still take other fields, since programs pass one object of options to several calls, and a misspelling there changes no answer.
 

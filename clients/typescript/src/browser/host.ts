@@ -8,6 +8,8 @@ export function connector(): Connector {
   return {
     // A browser repeats even a POST if a connection that it had kept open is reset.
     maySendTwice: true,
+    // All of its tabs share six connections to an origin that speaks HTTP/1.1.
+    isScarce: true,
     async send({ origin, path, ...rest }) {
       const answer = await fetch(origin + path, { ...rest, redirect: "error", cache: "no-store" });
       return { status: answer.status, body: chunksOf(answer) };

@@ -20,6 +20,7 @@ export function connector(ca: string | undefined): Connector {
   const pools = new Map<string, Pool>();
   return {
     maySendTwice: false,
+    isScarce: false,
     async send({ origin, ...request }) {
       const pool = pools.get(origin) ?? new Pool(origin, { connect });
       pools.set(origin, pool);

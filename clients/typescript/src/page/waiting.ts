@@ -47,6 +47,7 @@ function row(item: Item): HTMLAnchorElement {
 class Listing {
   readonly items = new Map<string, Item>();
   tooNew = 0;
+  readonly strangers = new Set<string>();
   /** When it caught up. */
   wholeAt?: number;
 
@@ -66,8 +67,11 @@ export async function waitingView({ client, pins, signer, signal, show }: Member
     const all = [...new Map([...(lastWhole?.items ?? []), ...latest.items]).values()];
     all.sort((a, b) => rankOf(a) - rankOf(b) || deadlineOf(a) - deadlineOf(b));
     const [shown, { tooNew }] = [all.slice(0, MOST_SHOWN), lastWhole ?? latest];
-    const found = all.length > 0 ? `${count(all.length, "item")}.` : "Nothing waits for you.";
-    const basis = [isLate, why, !lastWhole, found, tooNew, shown.map((it) => [it.id, alarmOf(it)])];
+    const strangers = [...(lastWhole ?? latest).strangers].sort().join(", ");
+    const none = strangers ? "No other committee has an item for you." : "Nothing waits for you.";
+    const found = all.length > 0 ? `${count(all.length, "item")}.` : none;
+    const listed = shown.map((it) => [it.id, alarmOf(it)]);
+    const basis = [isLate, why, !lastWhole, found, tooNew, strangers, listed];
     // What has not changed must stay under the finger, and not be read aloud again.
     if (drawn === JSON.stringify(basis)) return;
     drawn = JSON.stringify(basis);
@@ -80,6 +84,11 @@ export async function waitingView({ client, pins, signer, signal, show }: Member
             lastWhole ? found : "Looking…",
             all.length > MOST_SHOWN && ` These ${MOST_SHOWN} come first.`,
           ),
+      strangers &&
+        notice(
+          "bad",
+          `Items of ${strangers} are not shown, since the genesis is not the pinned one. A stranger has the name, or the pin is wrong.`,
+        ),
       tooNew > 0 &&
         notice("bad", `Only a newer release of this page can show ${count(tooNew, "more item")}.`),
     );
@@ -105,9 +114,10 @@ export async function waitingView({ client, pins, signer, signal, show }: Member
   expectWholeIn(0);
   draw();
   for (; ; latest = new Listing()) {
-    for await (const { items, caughtUp, unrecognized } of inbox.follow()) {
+    for await (const { items, caughtUp, unrecognized, strangers } of inbox.follow()) {
       for (const it of items) latest.items.set(it.id, it);
       latest.tooNew += unrecognized.length;
+      for (const it of strangers) latest.strangers.add(it);
       if (caughtUp) {
         [lastWhole, latest.wholeAt] = [latest, latest.wholeAt ?? performance.now()];
         expectWholeIn(latest.lastsMs + MS_PER_ITEM * latest.items.size);

@@ -17,6 +17,8 @@ pub struct Notes {
     pub unrecognized: Vec<Id>,
     /// Decisions that are passed over, since their committees are not pinned.
     pub unpinned: Vec<Id>,
+    /// Pinned names under which the service has a committee with another genesis. Its decisions are `unpinned`.
+    pub strangers: Vec<Name>,
     /// Outcomes that a loss may have brought from before `from_now`. If one is approved, the gap is `Loss`.
     pub withheld: Vec<(Name, Id)>,
 }
@@ -66,10 +68,15 @@ impl CheckedPage {
         for (ending, is_withheld) in all.chain(page.endings.into_iter().map(|it| (it, false))) {
             let (name, id, tally) = (ending.committee, ending.id, ending.tally);
             let is_approval = tally.outcome == Outcome::Approved;
-            if !committees.covers(&name) {
+            if !committees.covers(&name) || notes.strangers.contains(&name) {
                 notes.unpinned.push(id);
                 continue;
             }
+            let Some(committee) = committees.unless_a_strangers(reader, name).await? else {
+                notes.strangers.push(name);
+                notes.unpinned.push(id);
+                continue;
+            };
             if is_withheld || tally.outcome == Outcome::Unrecognized || unreadable.contains(&id) {
                 match is_withheld {
                     true => notes.withheld.push((name, id)),
@@ -78,7 +85,7 @@ impl CheckedPage {
                 notes.gap = is_approval.then_some(GapCause::Loss).or(notes.gap);
                 continue;
             }
-            let (committee, after) = (committees.get(reader, name).await?, bookmark.after(&ending));
+            let after = bookmark.after(&ending);
             let found = match ending.proof {
                 // The service may keep a held approval's proof out of the feed.
                 None if is_approval && !tally.may_act() => {

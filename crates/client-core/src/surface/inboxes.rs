@@ -65,6 +65,8 @@ pub(super) struct Heard {
     items: Vec<Item>,
     /// Why some notices are left out.
     unrecognized: Vec<String>,
+    /// Pinned names whose items are left out, since their committees have another genesis.
+    strangers: Vec<Name>,
     /// Whether all that was waiting when the stream began has now come.
     caught_up: bool,
     /// For the operation `outage`.
@@ -100,9 +102,11 @@ impl Inbox {
         let rotated = notices.iter().flat_map(|it| &it.epoch).filter(|it| covered(&it.committee));
         lock(&self.told).extend(rotated.map(|it| (it.committee, it.number)));
         let names = BTreeSet::from_iter(notices.iter().filter_map(Notice::item_of).filter(covered));
-        let pins = Vec::from_iter(names.into_iter().map(|it| self.committees.get(reader, it)));
+        let pins =
+            Vec::from_iter(names.iter().map(|it| self.committees.unless_a_strangers(reader, *it)));
         let pins: Vec<_> = stream::iter(pins).buffered(READS_AT_ONCE).try_collect().await?;
-        let pins = BTreeMap::from_iter(pins.into_iter().map(|it| (it.name(), it)));
+        let pins = BTreeMap::from_iter(pins.into_iter().flatten().map(|it| (it.name(), it)));
+        heard.strangers = names.into_iter().filter(|it| !pins.contains_key(it)).collect();
 
         let (thawed, mut opens) = (self.thawed(), Vec::new());
         for (id, name) in &thawed {

@@ -150,6 +150,24 @@ impl Committees {
         self.is_closed && self.geneses.is_empty() && lock(&self.known).is_empty()
     }
 
+    /// As [`Self::get`], but none if a stranger's committee has the name, which must not stop the others.
+    /// If no other is pinned, that is an error.
+    pub(crate) async fn unless_a_strangers(
+        &self,
+        reader: &Reader<impl Service>,
+        name: Name,
+    ) -> Result<Option<Committee>, Error> {
+        let is_known = lock(&self.known).contains_key(&name);
+        if let Some(genesis) = self.geneses.get(&name)
+            && !is_known
+            && self.geneses.len() > 1
+            && reader.first_epoch(name).await?.genesis() != *genesis
+        {
+            return Ok(None);
+        }
+        self.get(reader, name).await.map(Some)
+    }
+
     /// The pin of a committee that it covers.
     pub async fn get(&self, reader: &Reader<impl Service>, name: Name) -> Result<Committee, Error> {
         if let Some(known) = lock(&self.known).get(&name) {

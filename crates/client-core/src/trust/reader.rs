@@ -64,7 +64,7 @@ impl<S: Service> Reader<S> {
         let is_chosen = genesis.is_some() || trusted.is_some();
         let start = match trusted {
             Some(trusted) => trusted,
-            None => self.verify_page(&self.page(name, 1, 1, false).await?, None).await?,
+            None => self.first_epoch(name).await?,
         };
         let is_ours =
             (start.network(), start.committee()) == (self.roster.learned().trust.network, name);
@@ -74,6 +74,10 @@ impl<S: Service> Reader<S> {
         let committee = Committee::starting(start, is_chosen);
         self.live(&committee).await?;
         Ok(committee)
+    }
+
+    pub(super) async fn first_epoch(&self, name: Name) -> Result<Arc<Epoch>, Error> {
+        self.verify_page(&self.page(name, 1, 1, false).await?, None).await
     }
 
     /// Reads which epoch is live, and verifies the chain up to it. [`Committee::head`] then has it.

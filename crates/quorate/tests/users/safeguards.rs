@@ -101,6 +101,9 @@ fn a_keys_signatures_include_failed_proposals_and_orders() {
         Value::from_iter(rows.as_array().unwrap().iter().map(brief))
     };
     assert_eq!(signed("dana.pub"), json!([["proposal", ["reject"], "rejected"]]));
+    // Its time to submit is a minute ahead, and must not pass for the time of the vote.
+    assert_eq!(desk.json("quorate key signed dana.pub")["signed"][0]["time_ms"], Value::Null);
+    desk.exits(0, "quorate key signed dana.pub", "proposed before");
     assert_eq!(signed("net/fleet/operator.pub"), json!([["order", ["approve"], "executed"]]));
 }
 

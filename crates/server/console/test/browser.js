@@ -315,6 +315,25 @@ void test("a page follows events and votes, and keeps the reader's place", async
   assert.equal(Math.round(Number((await held.boundingBox())?.y) - Number(before?.y)) + 0, 0);
 });
 
+void test("a history shows an ending between two searches, and the time of its search", async () => {
+  const id = await as("alice", "decision", "open", "vault-38", "Ends soon");
+  await visit("committees/vault-38/history");
+  // With its clock stopped, the page never searches again.
+  await page.evaluate(() => {
+    const now = performance.now();
+    performance.now = () => now;
+  });
+  const readAt = await page.locator("#read-at").innerText();
+  await page.evaluate(() => {
+    const now = Date.now();
+    Date.now = () => now + 3_600_000;
+  });
+  await as("alice", "decision", "withdraw", "vault-38", id);
+  await item("Ends soon").getByText("withdrawn").waitFor();
+  assert.equal(await page.locator("#read-at").innerText(), readAt);
+  await page.reload();
+});
+
 void test("Back and Reload return to the same page and place", async () => {
   const focused = () => page.evaluate(() => document.activeElement?.textContent);
   await page.setViewportSize({ ...DESK, height: 300 });

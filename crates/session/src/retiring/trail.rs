@@ -38,9 +38,11 @@ pub struct Row {
     pub id: Option<Id>,
     /// The epoch that it founded, proposed or captured.
     pub epoch: EpochNumber,
-    /// When a decision opened or an epoch was activated. For a proposal that did not execute, the
-    /// time by which it had to be submitted.
+    /// When a decision opened or an epoch was activated. Nothing dates any other proposal.
     pub time_ms: Option<Millis>,
+    /// The time by which a proposal had to be submitted, which its proposer chose.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub submit_by_ms: Option<Millis>,
     /// What the key did: `found`, `report`, `open`, `propose`, or the [verb] of a vote.
     pub signed: Vec<&'static str>,
     /// Where it stands.
@@ -72,7 +74,7 @@ impl Session {
             let (roster, _) = self.client()?.roster().await.map_err(chain_error)?;
             rows.extend(orders(&roster, &signer));
         }
-        rows.sort_by_key(|row| row.time_ms);
+        rows.sort_by_key(|row| row.time_ms.or(row.submit_by_ms));
         Ok(Trail { rows, gaps, unreachable, is_scoped })
     }
 }
@@ -103,6 +105,7 @@ async fn search(
             id: Some(view.id),
             epoch: view.tally.epoch,
             time_ms: Some(view.opened_ms),
+            submit_by_ms: None,
             signed: opened(view)
                 .then_some("open")
                 .into_iter()
@@ -119,7 +122,8 @@ async fn search(
                 kind: "proposal",
                 id: Some(view.id),
                 epoch: body.next.number(),
-                time_ms: Some(body.terms.submit_by_ms),
+                time_ms: None,
+                submit_by_ms: Some(body.terms.submit_by_ms),
                 signed: proposed.into_iter().chain(choices(&view.votes)).collect(),
                 outcome: view.outcome,
             }
@@ -151,6 +155,7 @@ fn orders<'a>(roster: &'a RosterHistory, key: &'a PublicKey) -> impl Iterator<It
             id: None,
             epoch: epochs.find(|it| it.hash() == order.epoch_hash).map_or(1, |it| it.number()),
             time_ms: None,
+            submit_by_ms: None,
             signed: vec![verb(Choice::Approve)],
             outcome: Outcome::Executed,
         }
@@ -180,6 +185,7 @@ fn links<'a>(chain: &'a Chain, key: &'a PublicKey) -> impl Iterator<Item = Row> 
             id,
             epoch: link.epoch().number(),
             time_ms: link.activated_ms(),
+            submit_by_ms: None,
             signed: deeds.into_iter().filter_map(|(deed, did)| did.then_some(deed)).collect(),
             outcome: Outcome::Executed,
         }

@@ -26,7 +26,11 @@ pub async fn run(session: &Session, Args { signer, committees }: Args) -> Result
     session.print(&json!({"signed": rows, "gaps": gaps, "unreachable": unreachable}), || {
         let cells = |row: &Row| {
             [
-                row.time_ms.map_or("not recorded".into(), describe::time),
+                match (row.time_ms, row.submit_by_ms) {
+                    (Some(ms), _) => describe::time(ms),
+                    (None, Some(ms)) => format!("proposed before {}", describe::time(ms)),
+                    (None, None) => "not recorded".into(),
+                },
                 row.committee.to_string(),
                 row.kind.into(),
                 row.id.map(short).unwrap_or_default(),
