@@ -31,7 +31,7 @@ impl Headroom {
 
     /// `free_bytes` is what will be free once all that waits is written.
     pub fn measure(&mut self, free_bytes: u64, reserve_bytes: u64) {
-        self.kept = MOST_BYTES.min(reserve_bytes / PARTS_OF_RESERVE);
+        self.kept = headroom_bytes(reserve_bytes);
         (self.allowance, self.unmeasured) = (free_bytes.saturating_sub(self.kept), 0);
         self.refused.take_if(|bytes| *bytes <= self.allowance);
     }
@@ -56,6 +56,11 @@ impl Headroom {
     pub fn is_reached(&self) -> bool {
         self.refused.is_some()
     }
+}
+
+/// What a follower leaves free of a disk with this reserve.
+pub fn headroom_bytes(reserve_bytes: u64) -> u64 {
+    MOST_BYTES.min(reserve_bytes / PARTS_OF_RESERVE)
 }
 
 /// The open segment cannot be deleted, so it is sealed before it takes the disk down to its reserve.

@@ -66,7 +66,8 @@ pub fn stored_bytes(dir: &Path) -> u64 {
     const BLOCK_BYTES: u64 = 512;
     let list = |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten();
     // Only a store's folder has anything in it.
-    let files = list(dir).flat_map(|it| list(&it.path()).chain([it]));
+    let held = list(dir).filter(|it| it.file_name() != crate::ballast::DIR);
+    let files = held.flat_map(|it| list(&it.path()).chain([it]));
     let sizes = files.filter_map(|it| it.metadata().ok()).map(|it| (it.ino(), it.blocks()));
     BTreeMap::from_iter(sizes).values().sum::<u64>() * BLOCK_BYTES
 }

@@ -1,0 +1,110 @@
+//! Room that a node holds in empty files, since another program may take all that is merely free.
+//!
+//! A full disk frees itself only by a record of the log, and takes part in a start of the fleet only by storing
+//! a promise. So the largest file is given back when the disk is down to its headroom, and lets followers take
+//! the entries by which history expires. A running node would use up any amount in time, so the small ones
+//! are given back only by a node that is starting, one at a time.
+
+use quorate_core::headroom_bytes;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+pub const DIR: &str = "spare";
+/// Each of these is an eighth of the headroom.
+const FOR_STARTS: usize = 4;
+
+pub struct Ballast {
+    data_dir: PathBuf,
+    reserve_bytes: u64,
+    /// So many files are there, by their numbers. The last is the large one.
+    held: usize,
+}
+
+/// Work that may block.
+type Change = Box<dyn FnOnce() + Send>;
+
+impl Ballast {
+    pub fn open(data_dir: &Path, reserve_bytes: u64) -> Self {
+        let mut this = Self { data_dir: data_dir.into(), reserve_bytes, held: 0 };
+        // A copy of such a file holds no room.
+        let is_held = |file: &usize| fs::metadata(this.path(*file)).is_ok_and(|it| it.blocks() > 0);
+        this.held = (0..=FOR_STARTS).take_while(is_held).count();
+        this
+    }
+
+    fn path(&self, file: usize) -> PathBuf {
+        self.data_dir.join(DIR).join(file.to_string())
+    }
+
+    fn size(&self, file: usize) -> u64 {
+        let headroom = headroom_bytes(self.reserve_bytes);
+        if file < FOR_STARTS { headroom / 8 } else { 2 * headroom }
+    }
+
+    /// What is to be done now. A disk that cannot say what is free stops the node elsewhere.
+    pub fn tend(&mut self, is_starting: bool) -> Option<Change> {
+        let space = rustix::fs::statvfs(&self.data_dir).ok()?;
+        self.tend_with(space.f_bavail.saturating_mul(space.f_frsize), is_starting)
+    }
+
+    fn tend_with(&mut self, free: u64, is_starting: bool) -> Option<Change> {
+        let is_needed = match self.held {
+            0 => false,
+            1..=FOR_STARTS => is_starting && free < self.size(0) / 2,
+            _ => free <= headroom_bytes(self.reserve_bytes) + self.size(0),
+        };
+        if is_needed {
+            self.held -= 1;
+            let path = self.path(self.held);
+            tracing::warn!(free, "the disk is full, so the node gives back room that it had held");
+            return Some(Box::new(move || _ = fs::remove_file(path)));
+        }
+        // With less than this left, the stores begin to give up their twins.
+        let spare = free.saturating_sub(self.reserve_bytes.saturating_mul(5) / 2);
+        let (path, size) = (self.path(self.held), self.size(self.held));
+        if self.held > FOR_STARTS || spare <= size {
+            return None;
+        }
+        self.held += 1;
+        Some(Box::new(move || {
+            _ = hold(&path, size).inspect_err(|error| tracing::debug!(%error, "cannot hold room"))
+        }))
+    }
+}
+
+/// The file's length stays zero, so that no copy of the directory grows by it.
+fn hold(path: &Path, bytes: u64) -> io::Result<()> {
+    match fs::create_dir(path.parent().expect("it lies in a directory")) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+        created => created?,
+    }
+    let file = File::create(path)?;
+    #[cfg(target_os = "linux")]
+    rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, bytes)?;
+    crate::private::restrict(path)
+        .and(crate::private::restrict(&path.with_file_name("")))
+        .map_err(io::Error::other)?;
+    file.sync_all()
+}
+
+#[test]
+fn a_running_node_keeps_what_its_next_starts_need_and_takes_all_back_once_there_is_room() {
+    const RESERVE: u64 = 16 << 20;
+    let dir = tempfile::tempdir().unwrap();
+    let settle = |free, is_starting| {
+        let mut ballast = Ballast::open(dir.path(), RESERVE);
+        while let Some(change) = ballast.tend_with(free, is_starting) {
+            change();
+        }
+        Ballast::open(dir.path(), RESERVE).held
+    };
+    assert_eq!(settle(2 * RESERVE, false), 0);
+    assert_eq!(settle(3 * RESERVE, false), FOR_STARTS + 1);
+    assert_eq!(settle(RESERVE / 2, true), FOR_STARTS + 1);
+    assert_eq!(settle(0, false), FOR_STARTS);
+    assert_eq!(settle(RESERVE / 64, true), FOR_STARTS);
+    assert_eq!(settle(0, true), 0);
+    assert_eq!(settle(3 * RESERVE, false), FOR_STARTS + 1);
+}

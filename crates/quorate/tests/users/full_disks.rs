@@ -1,0 +1,54 @@
+//! Disks that another program fills to the last byte. These need leave to make namespaces.
+
+use crate::desk::{Desk, treasury};
+
+/// Moves each node's data onto a small disk, and starts them. `fill` takes all that is free of one.
+const SMALL_DISKS: &str = r#"
+set -e
+for node in net/nodes/*; do
+    sed -i '1i disk_reserve_mib = 8' $node/node.toml
+    mv $node/data $node/copy && mkdir $node/data
+    mount -t tmpfs -o size=64m disk $node/data
+    cp -a $node/copy/. $node/data
+done
+quorate cluster up --dir net
+fill() { cat /dev/zero >> net/nodes/$1/data/filler 2> /dev/null || true; }
+for node in net/nodes/*; do
+    until [ "$(du -k $node/data/spare/4 2> /dev/null | cut -f1)" = 2048 ]; do sleep 0.1; done
+done
+"#;
+
+/// The nodes end with the namespace.
+fn on_small_disks(desk: &Desk, script: &str) {
+    desk.ok("quorate cluster down --dir net");
+    desk.write("script", format!("{SMALL_DISKS}{script}"));
+    let isolated = "unshare --map-root-user --mount --pid --fork --kill-child --mount-proc";
+    desk.ok(&format!("timeout -s KILL 300 {isolated} sh script"));
+}
+
+#[test]
+fn a_fleet_starts_again_beside_a_disk_that_is_full_to_the_last_byte() {
+    // The foundings use up the last block of that node's ledgers, and any room that it has given back.
+    let script = r#"
+        for name in $(seq 30); do fill 2; quorate committee found c$name alice.pub --threshold 1 -k alice.key -y --timeout 90s; done
+        fill 2
+        kill -9 $(cat net/nodes/*/node.pid)
+        sleep 1
+        fill 2
+        quorate cluster start --dir net 0 1 2
+        quorate fleet status --wait 120s
+        quorate decision open treasury pay -y --timeout 90s
+    "#;
+    on_small_disks(&treasury("--nodes 3 --shards 4"), script);
+}
+
+#[test]
+fn disks_that_are_full_to_the_last_byte_free_themselves_under_a_retention() {
+    let script = r#"
+        yes soon-to-expire | head -c 120000 > payload
+        for _ in $(seq 20); do quorate decision open treasury --file payload --life 3s -y --timeout 90s; done
+        for node in 0 1 2; do fill $node; done
+        while grep -qr soon-to-expire net/nodes/*/data/log; do sleep 0.5; done
+    "#;
+    on_small_disks(&treasury("--nodes 3 --shards 1 --retention 10s"), script);
+}
