@@ -59,6 +59,7 @@ The simulated disk can now fail a share of its reads and harm nothing, and a wri
 
 - `store`: the seven tests of `failed_reads.rs`. One runs 300 seeds of random failures amid writes and power cuts, with no peer.
 - `sim`: `reads_that_fail_for_a_while_on_every_node_cost_no_certificate` and `the_last_copy_of_an_entry_is_not_called_lost_while_it_cannot_be_read`.
+- Seeds: about one in fifteen ends with a spell of failed reads under load, on some nodes or all, with or without a power cut. Everything is then read back.
 
 `twins_that_are_missing_or_damaged_are_written_again` counts the scrubber's repairs. An append now mends its twin first, so the test lets the idle store write its empty batch before the damage. Its assertions are the same.
 The project has no drive that fails, so only the tester's script runs `RealFile` against one.
