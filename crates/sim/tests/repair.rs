@@ -2,6 +2,8 @@
 
 #[path = "repair/failed_reads.rs"]
 mod failed_reads;
+#[path = "repair/lost_seals.rs"]
+mod lost_seals;
 #[path = "scripts/script.rs"]
 mod script;
 #[path = "repair/sound_fleets.rs"]
@@ -10,7 +12,7 @@ mod sound_fleets;
 mod vetting;
 
 use quorate_core::{Stop, give_up};
-use quorate_protocol::fleet::Order;
+use quorate_protocol::fleet::{OLDEST_LEVEL, Order};
 use quorate_protocol::{Id, NodeId, Refusal, Reply, Request};
 use quorate_sim::Scenario;
 use quorate_store::{Disk, Options, Scrub, SimDisk, Store};
@@ -411,10 +413,9 @@ fn a_replica_that_was_away_gets_past_an_entry_with_no_good_copy() {
     aged.assert_all_reads();
 }
 
-/// The leader logs an open that nobody else hears of, and that entry then rots.
-#[test]
-fn a_damaged_entry_that_was_never_committed_is_given_up_only_by_an_operator() {
-    let mut aged = Aged::new(1);
+/// The leader logs an open that nobody else hears of, and that entry then rots. Returns that node, which is
+/// still cut off.
+fn spoil_an_entry_that_was_never_committed(aged: &mut Aged) -> NodeId {
     let leader = aged.script.replicas(0)[0];
     let (open, _) = aged.script.decision(leader);
     let Request::Open(signed) = open.clone() else { panic!() };
@@ -425,7 +426,25 @@ fn a_damaged_entry_that_was_never_committed_is_given_up_only_by_an_operator() {
     aged.script.start(&[leader]);
     aged.script.world.sleep(20_000);
     assert_eq!((aged.damaged()[leader as usize], aged.copies_aside()), (1, vec![]));
+    leader
+}
 
+#[test]
+fn a_damaged_entry_is_dropped_once_a_voter_has_committed_another_in_its_place() {
+    let mut aged = Aged::new(1);
+    let leader = spoil_an_entry_that_was_never_committed(&mut aged);
+    aged.script.world.cuts.clear();
+    aged.script.world.sleep(10_000);
+    assert!(aged.script.world.metrics(leader).unwrap().ready);
+    assert_eq!((aged.damaged(), aged.copies_aside()), ([0; 5], vec![leader]));
+    aged.assert_all_reads();
+}
+
+/// Nodes of the earlier level cannot say that they have committed another.
+#[test]
+fn a_damaged_entry_that_peers_merely_lack_is_given_up_only_by_an_operator() {
+    let mut aged = Aged::of(Scenario { first_level: OLDEST_LEVEL, ..Scenario::calm(5, 5, 1) }, 1);
+    let leader = spoil_an_entry_that_was_never_committed(&mut aged);
     aged.script.world.cuts.clear();
     aged.script.world.sleep(60_000);
     assert_eq!((aged.damaged()[leader as usize], aged.copies_aside()), (1, vec![]));

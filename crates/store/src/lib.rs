@@ -79,7 +79,7 @@ pub use repair::{Health, Loan, Lost, Scrub, Supply, Want};
 pub use snapshot::Snapshot;
 pub use store::{
     Base, Checkpoint, CopyCheck, FileSet, IndexWish, Leeway, Options, ReadOnlyDisk, Recovered,
-    RecoveredGroup, Seam, SpoiltEntry, Store,
+    RecoveredGroup, Salvage, Seam, SpoiltEntry, Store,
 };
 
 /// Names one of the logs in a store.

@@ -8,6 +8,9 @@
 //! replicas are asked, and the entry passes once all have answered and none contradicts it. Their word
 //! never condemns a segment. Replicas copy from each other, so all four may have one foreign entry, and
 //! this node the last true one. A segment that they dispute stays withheld, and as it is.
+//!
+//! They do settle a *rivalry*. A segment that ends a log passes unproved, so if it does not go on from the one
+//! before, the disk shows that one of the two is foreign, and not which.
 
 use super::{ask, holders, is_left_behind};
 use crate::host::Host;
@@ -18,7 +21,7 @@ use quorate_consensus::{Entry, Index, Payload, Summary};
 use quorate_protocol::NodeId;
 use quorate_shard::summary_of;
 use quorate_store::{Disk, FileName, GroupId, Options, Recovered, Seam, Store, Supply, Want};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Each costs a few reads on the core's thread, which may have to seek.
@@ -35,6 +38,8 @@ pub(crate) struct Vetting {
     summaries: BTreeMap<GroupId, Summary>,
     /// By segment and group.
     polls: BTreeMap<(u64, GroupId), Poll>,
+    /// For a group's last segment but one, the last, if that has passed only because it ends the log.
+    unproved_ends: BTreeMap<(u64, GroupId), u64>,
     report_at: Option<u64>,
 }
 
@@ -44,6 +49,8 @@ struct Poll {
     rest_ms: u64,
     /// The latest of each holder.
     answers: BTreeMap<NodeId, Option<Answer>>,
+    /// Those that have the last entry, and another next one.
+    with_another_next: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -93,7 +100,7 @@ impl Vetting {
 
     /// Returns the seam, unless the entries can now be read.
     fn judge_alone(
-        &self,
+        &mut self,
         store: &mut Store,
         segment: u64,
         id: GroupId,
@@ -105,16 +112,26 @@ impl Vetting {
             Seam::At { last, next, .. } => {
                 let next = next.as_deref().map(format::decode).transpose()?.map(|it| it.0);
                 let (summary, end) = (self.summaries.get(&id), store.last_index(id));
-                judge(&format::decode(last)?.0, next.as_ref(), summary, end)
+                let last: Entry = format::decode(last)?.0;
+                let verdict = judge(&last, next.as_ref(), summary, end);
+                let is_unlisted = judge(&last, None, summary, Index::MAX) == Verdict::Open;
+                if is_unlisted && last.index == end {
+                    let before = store.withheld().rev().find(|it| it.1 == id && it.0 < segment);
+                    self.unproved_ends.extend(before.map(|it| (it, segment)));
+                }
+                let is_rivalry = is_unlisted && verdict == Verdict::Foreign;
+                if is_rivalry && self.unproved_ends.contains_key(&(segment, id)) {
+                    return Ok(Some(seam));
+                }
+                self.unproved_ends.remove(&(segment, id));
+                verdict
             }
         };
         match verdict {
             Verdict::Own => store.vouch(segment, id),
             Verdict::Open => return Ok(Some(seam)),
             Verdict::Foreign => {
-                let file = FileName::Segment(segment);
-                tracing::warn!(%file, "a segment of the log is another node's, and will be set aside");
-                store.disown(segment);
+                disown(store, segment);
                 return Ok(Some(Seam::Unreadable));
             }
         }
@@ -130,7 +147,13 @@ impl Vetting {
             let last_round = self.polls.remove(&key);
             if let Some(seam) = self.judge_alone(&mut host.disk.store, segment, id)? {
                 let mut poll = last_round.filter(|it| it.seam == seam).unwrap_or(Poll::of(seam));
-                if !poll.passes_or_asks(host, shards, Group::from_id(id))? {
+                let passes = poll.passes_or_asks(host, shards, Group::from_id(id))?;
+                let end = self.unproved_ends.get(&key).copied();
+                if let Some(foreign) = end.and_then(|end| poll.loser(passes, segment, end)) {
+                    self.unproved_ends.remove(&key);
+                    disown(&mut host.disk.store, foreign);
+                    continue;
+                } else if !passes {
                     // However many stay open, the older ones get their turn.
                     let longest_ms = LONGEST_REST_MS.max(FIRST_REST_MS * self.polls.len() as u64);
                     poll.rest_ms = (2 * poll.rest_ms).clamp(FIRST_REST_MS, longest_ms);
@@ -153,6 +176,11 @@ impl Vetting {
                 && let Some(answer) = poll.answers.get_mut(&from)
             {
                 *answer = Some(compare(last, next.as_ref(), supply));
+                if let (Supply::Entries(entries), Some(own)) = (supply, next)
+                    && matches!(&entries[..], [theirs, after] if theirs == last && !after.is_empty() && after != own)
+                {
+                    poll.with_another_next.insert(from);
+                }
             }
         }
     }
@@ -188,7 +216,26 @@ impl Vetting {
 
 impl Poll {
     fn of(seam: Seam) -> Self {
-        Self { seam, due: 0, rest_ms: 0, answers: BTreeMap::new() }
+        Self {
+            seam,
+            due: 0,
+            rest_ms: 0,
+            answers: BTreeMap::new(),
+            with_another_next: BTreeSet::new(),
+        }
+    }
+
+    /// Which of two rivals is foreign, once that is settled. The `end` loses only if every holder has answered,
+    /// and all that have the entry before it go on otherwise.
+    fn loser(&self, passes: bool, segment: u64, end: u64) -> Option<u64> {
+        let agreeing = BTreeSet::from_iter(self.who(Some(Answer::Agrees)));
+        match passes {
+            true if !agreeing.is_empty() && agreeing.is_subset(&self.with_another_next) => {
+                Some(end)
+            }
+            true => Some(segment),
+            false => self.who(Some(Answer::Contradicts)).next().map(|_| segment),
+        }
     }
 
     fn who(&self, answer: Option<Answer>) -> impl Iterator<Item = NodeId> {
@@ -220,6 +267,12 @@ impl Poll {
         }
         Ok(false)
     }
+}
+
+fn disown(store: &mut Store, segment: u64) {
+    let file = FileName::Segment(segment);
+    tracing::warn!(%file, "a segment of the log is another node's, and will be set aside");
+    store.disown(segment);
 }
 
 /// A lender answers this even from a segment that it withholds itself.

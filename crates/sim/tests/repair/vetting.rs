@@ -173,7 +173,6 @@ fn such_segments_wait_for_an_absent_replica_until_it_is_written_off() {
 
 /// All its entries have another term, and no checkpoint reaches the sound segment before it.
 #[test]
-#[should_panic(expected = "open bug J29: ")]
 fn a_replica_whose_log_ends_in_a_foreign_segment_mends_itself() {
     let mut scenario = Scenario::calm(5, 5, 1);
     (scenario.tuning.segment_bytes, scenario.tuning.checkpoint_ms) = (16 << 10, 600_000);
@@ -199,14 +198,8 @@ fn a_replica_whose_log_ends_in_a_foreign_segment_mends_itself() {
 
     aged.script.start(&ALL);
     aged.wait_for_the_scrubber();
-    let unaided = aged.damaged();
-    if unaided != [0; 5] {
-        aged.script.world.kill(0);
-        disk.remove(&path).unwrap();
-        aged.script.start(&[0]);
-        aged.wait_for_the_scrubber();
-    }
     assert_eq!(aged.damaged(), [0; 5]);
     aged.assert_all_reads();
-    assert!(unaided == [0; 5], "open bug J29: it waits for {} records", unaided[0]);
+    let aside = Vec::from_iter(aged.files(0, "log", ".aside").into_iter().map(|it| it.0));
+    assert_eq!(aside, [format!("{path}.aside")]);
 }

@@ -73,6 +73,15 @@ fn an_old_leader_lends_the_end_of_its_term() {
 /// term. Only the leader of that term has them, and it has nothing of the next.
 #[test]
 fn an_old_leader_lends_all_of_its_term_by_the_checksums_in_the_twins() {
+    lose_a_whole_term(remove);
+}
+
+#[test]
+fn an_old_leader_lends_all_of_its_term_by_what_the_holder_had_claimed() {
+    lose_a_whole_term(remove_with_twins);
+}
+
+fn lose_a_whole_term(remove: fn(&mut Script, NodeId, &[String])) {
     let mut script = with_a_segment_for_each_batch();
     let first = script.replicas(0)[0];
     script.approved(first);

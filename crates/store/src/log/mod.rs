@@ -10,6 +10,7 @@
 mod batch;
 mod compaction;
 mod entries;
+mod follow;
 mod inspect;
 mod ranges;
 mod recover;
@@ -23,7 +24,7 @@ pub use batch::{Location, Spoilt};
 pub use compaction::Compaction;
 pub use entries::Entries;
 pub use inspect::Walk;
-pub use recover::{Tail, find_tail};
+pub use recover::{Tail, find_tail, read_head};
 pub use rewrite::Rewrite;
 pub use sealed::{Sealed, encode_seal};
 pub use twin::{give_back_twins, remove_twins, write_twin_without_batches};

@@ -8,9 +8,13 @@
 //! Entries that are still good are copied, and the others are supplied. The old file stays, and
 //! serves what it can, until the new one holds every entry that is needed.
 //!
+//! If the seal is lost, the batches before the damage still show where their entries lie. But a lost batch may
+//! have replaced some of those, so they are *salvaged* only as far as the caller proves them to be of its log.
+//!
 //! An entry that is known to be spoilt holds nothing up, since it may have no good copy anywhere. It is
 //! wanted by itself, and goes into the new file as it is if no supply has come.
 
+use super::follow::follow;
 use super::sealed::{Sealed, encode_seal};
 use super::{Location, Spoilt, encode_empty_head, write_twin_without_batches};
 use crate::catalog::{Extent, Extents};
@@ -33,6 +37,7 @@ pub struct Rewrite {
     is_pointless: bool,
     /// The old file may have bytes of an entry that the new one does without.
     keeps_old_file: bool,
+    has_looked_for_salvage: bool,
 }
 
 /// One group's entries.
@@ -45,6 +50,24 @@ pub struct Part {
     /// Whether the old file has been found to lack the next entry.
     is_stuck: bool,
     spoilt: BTreeMap<u64, Mend>,
+    salvage: Option<Salvage>,
+}
+
+/// One group's entries in an old file that has no seal.
+struct Salvage {
+    extent: Extent,
+    /// Once the caller has judged them: the index before which they are of its log.
+    proven_until: Option<u64>,
+}
+
+impl Salvage {
+    fn indexes(&self) -> Range<u64> {
+        self.extent.first_index..self.extent.first_index + self.extent.locations.len() as u64
+    }
+
+    fn location(&self, index: u64) -> Option<Location> {
+        self.extent.locations.get(index.checked_sub(self.extent.first_index)? as usize).copied()
+    }
 }
 
 /// How far a spoilt entry has come.
@@ -61,6 +84,10 @@ impl Part {
         self.first_index + self.written.len() as u64
     }
 
+    pub fn until(&self) -> u64 {
+        self.until
+    }
+
     fn is_done(&self) -> bool {
         self.next() >= self.until
     }
@@ -68,6 +95,27 @@ impl Part {
     /// The entries still to come, if the first of them must be supplied.
     pub fn lacks(&self) -> Option<Range<u64>> {
         (self.is_stuck && !self.is_done()).then(|| self.next()..self.until)
+    }
+
+    /// The entries of the old file that it needs, if the caller has yet to judge them.
+    pub fn unjudged(&self) -> Option<Range<u64>> {
+        let found = self.salvage.as_ref().filter(|it| it.proven_until.is_none())?.indexes();
+        Some(found.start.max(self.first_index)..found.end.min(self.until))
+            .filter(|it| !it.is_empty())
+    }
+
+    /// Where the old file's batches say that this entry lies.
+    pub fn salvaged(&self, index: u64) -> Option<Location> {
+        self.salvage.as_ref()?.location(index)
+    }
+
+    pub fn prove_until(&mut self, until: u64) {
+        self.salvage.iter_mut().for_each(|it| it.proven_until = Some(until));
+        self.is_stuck = false;
+    }
+
+    fn is_proven(&self, index: u64) -> bool {
+        self.salvage.as_ref().is_some_and(|it| Some(index) < it.proven_until)
     }
 
     /// The spoilt entries that have not been supplied.
@@ -126,8 +174,8 @@ impl Part {
         let before = self.next()..self.until;
         self.until = self.until.min(kept.end);
         if kept.start > self.next() && !self.is_done() {
-            let spoilt = std::mem::take(&mut self.spoilt);
-            *self = Self { spoilt, ..Self::from(kept.start.min(self.until)..self.until) };
+            let (spoilt, salvage) = (std::mem::take(&mut self.spoilt), self.salvage.take());
+            *self = Self { spoilt, salvage, ..Self::from(kept.start.min(self.until)..self.until) };
         }
         self.spoilt.retain(|index, _| kept.contains(index));
         before != (self.next()..self.until)
@@ -137,14 +185,21 @@ impl Part {
 impl From<Range<u64>> for Part {
     fn from(Range { start: first_index, end: until }: Range<u64>) -> Self {
         let (written, supplied, spoilt) = Default::default();
-        Self { first_index, written, supplied, until, is_stuck: false, spoilt }
+        Self { first_index, written, supplied, until, is_stuck: false, spoilt, salvage: None }
     }
 }
 
 impl Rewrite {
     pub fn new(segment: u64, ranges: impl Iterator<Item = (GroupId, Range<u64>)>) -> Self {
         let parts = ranges.map(|(group, range)| (group, range.into())).collect();
-        Self { segment, size: 0, parts, is_pointless: false, keeps_old_file: false }
+        Self {
+            segment,
+            size: 0,
+            parts,
+            is_pointless: false,
+            keeps_old_file: false,
+            has_looked_for_salvage: false,
+        }
     }
 
     /// The same for a file in which only these entries are wrong.
@@ -154,7 +209,33 @@ impl Rewrite {
             let part = self.parts.get_mut(&group).filter(|it| index >= it.first_index);
             part.map(|part| part.spoilt.insert(index, Mend::Wanted(location)));
         }
-        Self { is_pointless: true, ..self }
+        Self { is_pointless: true, has_looked_for_salvage: true, ..self }
+    }
+
+    /// Whether the new file has this entry, or may yet get it from the old one's batches.
+    pub fn may_salvage(&self, group: GroupId, index: u64) -> bool {
+        let part = self.parts.get(&group).filter(|it| (it.first_index..it.until).contains(&index));
+        part.is_some_and(|part| {
+            let is_spoilt =
+                part.spoilt.contains_key(&index) || part.is_stuck && index == part.next();
+            !self.has_looked_for_salvage
+                || part.unjudged().is_some_and(|it| it.contains(&index))
+                || part.is_proven(index) && !is_spoilt
+        })
+    }
+
+    fn look_for_salvage(&mut self, dir: &Dir) -> Result<(), Error> {
+        let sealed = dir.open(FileName::Segment(self.segment)).and_then(Sealed::open);
+        if unless_damaged(sealed)?.is_none()
+            && let Some(mut found) = unless_damaged(follow(dir, self.segment))?
+        {
+            for (group, part) in &mut self.parts {
+                let extent = found.extents.remove(group);
+                part.salvage = extent.map(|extent| Salvage { extent, proven_until: None });
+            }
+        }
+        self.has_looked_for_salvage = true;
+        Ok(())
     }
 
     /// The entries that it wants one by one, the groups that are held up, and the file while it is replaced.
@@ -196,6 +277,9 @@ impl Rewrite {
     /// Adds some entries of one group to the new file. A failure changes nothing here.
     pub fn copy(&mut self, dir: &Dir) -> Result<(), Error> {
         let (name, draft) = (FileName::Segment(self.segment), FileName::Draft(self.segment));
+        if !self.has_looked_for_salvage {
+            self.look_for_salvage(dir)?;
+        }
         if self.size == 0 {
             let head = encode_empty_head(self.segment);
             dir.create(draft)?.write_at(0, &head)?;
@@ -207,7 +291,8 @@ impl Rewrite {
         if part.has_mends() {
             return part.write_mends(&dir.open(draft)?, group, &mut self.size);
         }
-        let old = unless_damaged(dir.open(name).and_then(Sealed::open))?;
+        let file = unless_damaged(dir.open(name))?;
+        let old = file.clone().map(|it| unless_damaged(Sealed::open(it))).transpose()?.flatten();
         let (mut bytes, mut locations) = (Vec::new(), Vec::new());
         let (mut supplied, mut is_stuck) = (part.supplied.iter(), false);
         for index in part.next()..part.until {
@@ -226,7 +311,14 @@ impl Rewrite {
                     Some(kept.map_or(hole, |bytes| (Location { offset, ..*was }, bytes)))
                 }
                 (.., Some(old)) => unless_damaged(old.entry(group, index))?.map(sound),
-                (.., None) => None,
+                (.., None) => match part
+                    .salvaged(index)
+                    .filter(|_| part.is_proven(index))
+                    .zip(file.as_ref())
+                {
+                    Some((was, file)) => unless_damaged(was.read(file, group, index))?.map(sound),
+                    None => None,
+                },
             };
             let Some((location, entry)) = placed else {
                 is_stuck = true;

@@ -3,23 +3,14 @@
 //! The highest number is taken for the end of the log, and what its catalog does not name is garbage. So
 //! another store's segment would have the store's own deleted. It shows by the open segment below it.
 
-use super::batch;
+use super::follow::{Followed, follow};
 use super::recover::{SegmentHead, read_head};
 use super::sealed::Sealed;
 use super::twin::Twin;
 use super::{FIRST_OWN_SEGMENT, NEARBY_SEGMENTS};
-use crate::catalog::Catalog;
 use crate::files::{Dir, FileName};
 use crate::{Error, unless_damaged};
 use std::collections::BTreeSet;
-
-/// A segment, as far as its batches can be followed.
-struct Followed {
-    /// What its successor would begin with.
-    next: Catalog,
-    /// Whether nothing follows its last batch. Damage seldom ends a segment exactly there.
-    ends_cleanly: bool,
-}
 
 /// `numbers` are those of the segments and twins among `names`. This writes nothing.
 pub fn check_for_one_log(
@@ -72,19 +63,4 @@ fn ends_another_log(
         }
         _ => false,
     })
-}
-
-fn follow(dir: &Dir, segment: u64) -> Result<Followed, Error> {
-    let file = dir.open(FileName::Segment(segment))?;
-    let SegmentHead { mut catalog, end: start } = read_head(&file)?;
-    let mut end = start;
-    while let Some(batch) = unless_damaged(batch::read(&file, end))? {
-        for (group, change) in &batch.changes {
-            catalog.apply(*group, change).map_err(|rule| file.unreadable(rule))?;
-        }
-        end = batch.end;
-    }
-    catalog.seal(segment);
-    let rest = file.read(end, file.file.size()? - end)?;
-    Ok(Followed { next: catalog, ends_cleanly: end > start && rest.iter().all(|it| *it == 0) })
 }

@@ -68,6 +68,8 @@ pub enum Supply {
     Absent,
     /// Its own copy is damaged too.
     Damaged,
+    /// Its log has another entry at that index, for good. See [`Loan::of_final_entries`].
+    Superseded,
 }
 
 impl Supply {
@@ -77,7 +79,11 @@ impl Supply {
             Self::Absent | Self::Damaged => true,
             Self::Entries(entries) => entries.iter().all(Bytes::is_empty),
             Self::History(piece) => piece.is_hole(),
-            Self::Chunk { .. } | Self::State(_) | Self::Records { .. } | Self::Later => false,
+            Self::Chunk { .. }
+            | Self::State(_)
+            | Self::Records { .. }
+            | Self::Later
+            | Self::Superseded => false,
         }
     }
 
@@ -89,7 +95,7 @@ impl Supply {
             | Self::State(bytes)
             | Self::Records { records: bytes, .. } => bytes.len(),
             Self::History(piece) => piece.size(),
-            Self::Later | Self::Absent | Self::Damaged => 0,
+            Self::Later | Self::Absent | Self::Damaged | Self::Superseded => 0,
         }
     }
 }
@@ -158,20 +164,30 @@ pub struct Loan(pub(crate) Snapshot, pub(crate) Source);
 pub(crate) enum Source {
     AtHand(Supply),
     History(Loanable),
-    Entries { wanted: Range<u64>, checksum: Option<u32> },
+    Entries { wanted: Range<u64>, checksum: Option<u32>, are_final: bool },
     AnyOf(Range<u64>),
     Checkpoint { file: CheckpointFile, chunk: u64 },
     Archive { lost: Lost, as_of: u64 },
 }
 
 impl Loan {
+    /// For a caller that knows that the wanted entries will never be replaced here.
+    pub fn of_final_entries(mut self) -> Self {
+        if let Source::Entries { are_final, .. } = &mut self.1 {
+            *are_final = true;
+        }
+        self
+    }
+
     /// Blocks on the disk. Damage is reported to the lender's store too.
     pub fn run(self) -> Supply {
         let Self(snapshot, source) = self;
         let supply = match source {
             Source::AtHand(supply) => Ok(supply),
             Source::History(piece) => piece.read(&snapshot),
-            Source::Entries { wanted, checksum } => lend_entries(&snapshot, wanted, checksum),
+            Source::Entries { wanted, checksum, are_final } => {
+                lend_entries(&snapshot, wanted, checksum, are_final)
+            }
             Source::AnyOf(wanted) => Ok(lend_any(&snapshot, wanted)),
             Source::Checkpoint { file, chunk } => lend_chunk(&snapshot.dir, file, chunk),
             Source::Archive { lost, as_of } => lend_records(&snapshot, lost, as_of),
@@ -184,6 +200,7 @@ fn lend_entries(
     snapshot: &Snapshot,
     wanted: Range<u64>,
     sum: Option<u32>,
+    are_final: bool,
 ) -> Result<Supply, Error> {
     if wanted.is_empty() || !snapshot.entries.indexes.contains(&wanted.start) {
         return Ok(Supply::Absent);
@@ -191,7 +208,11 @@ fn lend_entries(
     let place = (snapshot.group(), wanted.start);
     let entries = snapshot.read_among(wanted, STEP_BYTES as usize)?;
     let is_it = sum.is_none_or(|sum| checksum(&entries[0], place) as u32 == sum);
-    Ok(if is_it { Supply::Entries(entries) } else { Supply::Absent })
+    Ok(match is_it {
+        true => Supply::Entries(entries),
+        false if are_final => Supply::Superseded,
+        false => Supply::Absent,
+    })
 }
 
 fn lend_any(snapshot: &Snapshot, wanted: Range<u64>) -> Supply {

@@ -26,7 +26,7 @@ pub(super) struct Repairs {
     urgent: Option<Inspection>,
     /// A tail that is past correcting. It is rewritten once it is sealed.
     wrecked_tail: Option<FileName>,
-    open: BTreeMap<FileName, Repair>,
+    pub open: BTreeMap<FileName, Repair>,
     /// Groups that the caller no longer reads.
     abandoned: BTreeSet<GroupId>,
     retry_ms: u64,
@@ -126,7 +126,10 @@ impl Store {
         }
         // A record from further on would point at entries that this log does not have.
         if matches!(supply, Supply::Records { as_of, .. } if as_of > self.last_index(group))
-            || matches!(supply, Supply::Absent | Supply::Damaged | Supply::Later)
+            || matches!(
+                supply,
+                Supply::Absent | Supply::Damaged | Supply::Later | Supply::Superseded
+            )
         {
             return false;
         }

@@ -1,0 +1,33 @@
+//! What a replica's own claims say of entries that it cannot read.
+
+use crate::host::Host;
+use crate::shard::Group;
+use crate::{Stop, format};
+use quorate_consensus::{HardState, Index, Position};
+use quorate_store::Want;
+
+/// Nothing, if the replica has stored no claims.
+fn decode(state: &[u8]) -> Option<HardState> {
+    format::decode(state).ok().map(|it| it.0)
+}
+
+/// The latest entry that this replica had claimed when the segment that lacks these entries was sealed. A
+/// lender whose log ends with that term can be proved by it, and by no entry that is left.
+pub(super) fn claim_after(
+    group: Group,
+    host: &Host,
+    want: &Want,
+) -> Result<Option<Position>, Stop> {
+    let state = host.disk.store.state_after(group.id(), want)?;
+    let Some(HardState { term, claims }) = state.as_deref().and_then(decode) else {
+        return Ok(None);
+    };
+    // The leader of a later term may have overwritten what was only accepted.
+    let claim = if claims.latest().term == term { claims.latest() } else { claims.committed() };
+    Ok(Some(claim).filter(|it| it.index >= want.entries().start))
+}
+
+/// The last entry that this disk has recorded as committed.
+pub(super) fn claimed_commit(group: Group, host: &Host) -> Index {
+    decode(host.disk.store.state(group.id())).map_or(0, |it| it.claims.committed().index)
+}
