@@ -212,7 +212,8 @@ impl Health {
                 ShardHealth::of(shard, view, by_shard.remove(&shard).unwrap_or_default(), &nodes)
             })
             .collect();
-        let forks = Fork::all_in(all_reports);
+        let down = Vec::from_iter(down.iter().copied().filter(|node| !nodes.gone.contains(node)));
+        let forks = Fork::all_in(all_reports, &down);
         for shard in shards.iter_mut().filter(|it| it.state != ShardState::Serving) {
             if forks.iter().any(|fork| fork.shards.contains(&shard.shard)) {
                 (shard.state, shard.waiting_for) = (ShardState::Forked, Vec::new());
@@ -260,7 +261,7 @@ impl Health {
             retention_ms: network.retention_ms,
             replicas: network.replicas,
             nodes: size,
-            down: down.iter().copied().filter(|node| !nodes.gone.contains(node)).collect(),
+            down,
             bare_majority: !written_off.is_empty() && 2 * (written_off.len() + 1) >= size,
             written_off,
             catching_up: reporting(|it| !it.witness_sure),

@@ -10,8 +10,10 @@ use std::collections::BTreeMap;
 pub struct Fork {
     /// In order.
     pub shards: Vec<ShardId>,
-    /// Two or more, in the order of their first nodes.
+    /// Two or more, in the order of their first nodes. None, if all but one may be on silent nodes.
     pub timelines: Vec<Timeline>,
+    /// Nodes that do not report, and may hold any timeline.
+    pub silent: Vec<NodeId>,
     /// Nodes that report, and have yet to say which they hold.
     pub unplaced: Vec<NodeId>,
 }
@@ -23,11 +25,13 @@ pub struct Timeline {
     pub nodes: Vec<NodeId>,
     /// The latest epochs of each shard, but for those that every side names.
     pub epochs: Vec<BranchEpoch>,
+    /// The shards of which none of its nodes has a replica. To keep it loses all their decisions.
+    pub lacks: Vec<ShardId>,
 }
 
 impl Fork {
-    /// Finds them in the nodes' reports.
-    pub fn all_in(reports: &[NodeReport]) -> Vec<Self> {
+    /// Finds them in the nodes' reports. The `silent` are down, and not written off.
+    pub fn all_in(reports: &[NodeReport], silent: &[NodeId]) -> Vec<Self> {
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
         for report in reports {
             for branch in &report.branches {
@@ -36,7 +40,16 @@ impl Fork {
         }
         let mut forks = Vec::<Self>::new();
         for (shard, branches) in by_shard {
-            let Some(timelines) = timelines(&branches) else { continue };
+            let mut timelines = timelines(&branches).unwrap_or_default();
+            if timelines.is_empty() && silent.is_empty() {
+                continue;
+            }
+            let hosts = reports.iter().filter(|it| it.replicas.iter().any(|it| it.shard == shard));
+            for timeline in &mut timelines {
+                if !hosts.clone().any(|it| timeline.nodes.contains(&it.node)) {
+                    timeline.lacks.push(shard);
+                }
+            }
             let nodes = |it: &[Timeline]| Vec::from_iter(it.iter().map(|it| it.nodes.clone()));
             if let Some(fork) =
                 forks.iter_mut().find(|it| nodes(&it.timelines) == nodes(&timelines))
@@ -44,11 +57,17 @@ impl Fork {
                 fork.shards.push(shard);
                 for (known, more) in fork.timelines.iter_mut().zip(timelines) {
                     known.epochs.extend(more.epochs);
+                    known.lacks.extend(more.lacks);
                 }
             } else {
                 let is_unplaced = |node: &NodeId| branches.iter().all(|(by, _)| by != node);
                 let unplaced = reports.iter().map(|it| it.node).filter(is_unplaced).collect();
-                forks.push(Self { shards: vec![shard], timelines, unplaced });
+                forks.push(Self {
+                    shards: vec![shard],
+                    timelines,
+                    silent: silent.into(),
+                    unplaced,
+                });
             }
         }
         forks
@@ -67,7 +86,7 @@ impl Fork {
 fn timelines(branches: &[(NodeId, &Branch)]) -> Option<Vec<Timeline>> {
     let mut timelines = BTreeMap::new();
     for &(node, branch) in branches {
-        let new = || Timeline { nodes: Vec::new(), epochs: branch.epochs.clone() };
+        let new = || Timeline { nodes: vec![], epochs: branch.epochs.clone(), lacks: vec![] };
         timelines.entry(branch.timeline).or_insert_with(new).nodes.push(node);
     }
     let held = BTreeMap::from_iter(branches.iter().map(|(_, it)| (it.witnessed, it.timeline)));

@@ -1,7 +1,7 @@
 use super::*;
 use quorate_crypto::{Hash, SecretKey};
 use quorate_protocol::fleet::Node;
-use quorate_protocol::reply::{NetworkView, OlderRoster};
+use quorate_protocol::reply::{Branch, NetworkView, OlderRoster};
 use quorate_protocol::{Config, Epoch, Member, Name};
 
 const ALL: [NodeId; 5] = [0, 1, 2, 3, 4];
@@ -319,4 +319,39 @@ fn a_majority_with_room_must_stay_but_a_node_without_room_may_stop() {
 fn a_fleet_with_a_key_that_clients_cannot_learn_is_not_healthy() {
     let health = health_after(|it| it.unvouched = vec![2]);
     assert_eq!((health.serving, health.healthy, health.unvouched), (true, false, vec![2]));
+}
+
+/// No shard serves. Nodes 0 to 2 hold one timeline and nodes 3 and 4 another, and all have met.
+fn fork(fleet: &mut FleetView) {
+    for report in &mut fleet.reports {
+        let [own, other] = [report.node < 3, report.node >= 3].map(|it| Hash::of(&[it.into()]));
+        let (timeline, witnessed, rival) = (own, own, Some(other));
+        report.branches = vec![Branch { shard: 0, timeline, witnessed, rival, epochs: vec![] }];
+        report.witness_sure = false;
+        report.replicas.iter_mut().for_each(|it| *it = ReplicaReport::default());
+    }
+}
+
+#[test]
+fn a_timeline_without_a_replica_is_marked() {
+    let health = health_after(fork);
+    let sides = health.forks[0].timelines.iter().map(|it| (&it.nodes[..], &it.lacks[..]));
+    assert!(sides.eq([(&[0, 1, 2][..], &[][..]), (&[3, 4], &[0])]));
+}
+
+#[test]
+fn a_fork_stands_while_its_other_side_is_down_and_ends_once_that_is_given_up() {
+    let health = health_after(|fleet| {
+        fork(fleet);
+        fleet.reports.truncate(3);
+        fleet.down = vec![3, 4];
+    });
+    assert_eq!((health.shards[0].state, health.awaited()), (ShardState::Forked, [].into()));
+    assert_eq!(health.forks[0].silent, [3, 4]);
+
+    let health = health_after(|fleet| {
+        fork(fleet);
+        fleet.reports[3..].iter_mut().for_each(|it| it.branches.clear());
+    });
+    assert!(health.forks.is_empty());
 }

@@ -56,3 +56,34 @@ fn after_a_power_cut_the_operator_chooses_by_the_runbook() {
     desk.follow(RUNBOOK, "When two timelines meet");
     assert_the_live_time_goes_on(&desk, &paid);
 }
+
+#[test]
+fn every_node_names_a_fork_in_which_one_side_gave_an_order() {
+    let desk = treasury("--nodes 3 --shards 1 --threads 1");
+    let copy = |to: &str| format!("for n in 0 1 2; do cp -a net/nodes/$n/data {to}$n; done");
+    let put_back = |nodes: &str, from: &str| {
+        format!(
+            "for n in {nodes}; do rm -r net/nodes/$n/data && mv {from}$n net/nodes/$n/data; done"
+        )
+    };
+    let (down, up) = ("quorate cluster down --dir net", "quorate cluster up --dir net");
+    desk.ok(&format!("{down} && {} && {up}", copy("old")));
+    desk.json("QUORATE_HOME=elsewhere quorate fleet retention 90days -k net/fleet/operator.key -c net/cluster.toml");
+    desk.ok(&format!(
+        "{RESTART} && {down} && {} && {} && {up}",
+        copy("abandoned"),
+        put_back("0 1 2", "old")
+    ));
+    desk.json("quorate rotation propose treasury --remove carol --approve -k alice.key -k bob.key");
+    desk.ok(&format!("{down} && {}", put_back("1 2", "abandoned")));
+    desk.cluster().start_all().unwrap();
+    let await_status = |via, text| {
+        let shows = format!("quorate fleet status --via {via} | grep -q '{text}'");
+        desk.ok(&format!("for _ in $(seq 40); do {shows} && exit; sleep 0.2; done; exit 1"));
+    };
+    (0..3).for_each(|via| await_status(via, "timeline 2 is on nodes 1,2"));
+
+    desk.ok("quorate cluster stop --dir net 0");
+    await_status(1, "the other timeline may be on node 0");
+    assert!(!desk.ok("quorate fleet status --via 1").contains("write-off"));
+}

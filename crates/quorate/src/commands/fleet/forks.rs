@@ -14,6 +14,15 @@ pub fn describe(forks: &[Fork]) -> String {
         let shards = Vec::from_iter(fork.shards.iter().map(u32::to_string)).join(",");
         let only = if forks.len() > 1 { format!(" {shards}") } else { String::new() };
         let (shards, count) = (numbered("shard", &fork.shards), fork.timelines.len());
+        if fork.timelines.is_empty() {
+            let silent = numbered("node", &fork.silent);
+            _ = writeln!(
+                text,
+                "  {shards}: FORKED, and the other timeline may be on {silent}; start all that you can, and ask again\n    \
+                 only if no disk that is down holds a timeline that you want: stop every node, start those that can run, and ask again"
+            );
+            continue;
+        }
         _ = writeln!(
             text,
             "  {shards}: FORKED into {count} timelines, and no node can tell which is live"
@@ -28,14 +37,23 @@ pub fn describe(forks: &[Fork]) -> String {
                     epoch.committee, epoch.number
                 );
             }
+            if !timeline.lacks.is_empty() {
+                let shards = numbered("shard", &timeline.lacks);
+                _ = writeln!(
+                    text,
+                    "      it has no replica of {shards}: to keep it LOSES EVERY DECISION there, also from before the fork"
+                );
+            }
             let rivals = numbered("node", &fork.rivals_of(timeline));
             _ = writeln!(
                 text,
                 "      to keep it, stop {rivals} and run there: quorate node --config FILE --give-up-timeline{only}"
             );
         }
-        if !fork.unplaced.is_empty() {
-            let nodes = numbered("node", &fork.unplaced);
+        let mut unknown = [&fork.unplaced[..], &fork.silent].concat();
+        unknown.sort_unstable();
+        if !unknown.is_empty() {
+            let nodes = numbered("node", &unknown);
             _ = writeln!(text, "    not yet known for {nodes}; ask again before you choose");
         }
     }
