@@ -5,7 +5,7 @@ use crate::error::{Stop, failure};
 use anyhow::{Context, Result};
 use quorate_pins::{epoch_in, last_epoch};
 use quorate_protocol::proof::Chain;
-use quorate_protocol::{Epoch, EpochNumber, Failure, Name, Refusal};
+use quorate_protocol::{Epoch, EpochNumber, Failure, Name, Refusal, Request};
 use std::sync::Arc;
 
 /// How far a chain was taken.
@@ -27,13 +27,25 @@ impl Session {
         let known = pin.and_then(|pin| pin.verified);
         let goes_on = known.is_none_or(|known| epoch_in(&chain, known.number()) == Some(&known));
         // A credential may be allowed to prove and not to read.
-        let before = self.unverified_live(last.committee()).await.ok().flatten();
-        let mut answer = self.client()?.prove(chain.clone()).await;
+        let before = self.unverified_live(last.committee()).await;
+        let (is_read, before) = (before.is_ok(), before.ok().flatten());
+        let shown = end_that_fits(&chain);
+        let first = shown.links[0].epoch().number();
+        let falls_short = is_read && before.as_ref().map_or(0, |it| it.number()) + 1 < first;
+        let mut answer = self.client()?.prove(shown.clone()).await;
         if let Err(Failure::Refused(Refusal::Interrupted)) = answer {
             // Only a second try says why the rest is refused.
-            answer = self.client()?.prove(chain.clone()).await;
+            answer = self.client()?.prove(shown).await;
         }
         let view = match answer {
+            // Only the last link has a receipt, so no earlier part could be shown by itself.
+            Err(Failure::Refused(why @ Refusal::Invalid { .. })) if falls_short => {
+                return Err(failure(why).context(format!(
+                    "the fleet lacks more epochs than one request holds. First prove a chain that was \
+                     saved earlier and reaches epoch {}, or else restore again with --chain",
+                    first - 1
+                )));
+            }
             // Links are taken one at a time, and proving may be closed between two.
             Err(Failure::Refused(why @ Refusal::Invalid { .. })) => {
                 let after = self.unverified_live(last.committee()).await.map_err(|unread| {
@@ -65,4 +77,24 @@ impl Session {
             view => Ok(Some(view?.epoch)),
         }
     }
+}
+
+/// The longest end of `chain` that one request holds, or else the shortest. The fleet needs only the
+/// epochs that it lacks. No cut goes through a time receipt, which signs a whole page.
+fn end_that_fits(chain: &Chain) -> Chain {
+    let number = |at: usize| chain.links[at].epoch().number();
+    let is_within_page =
+        |number| chain.time_receipts.iter().any(|it| it.first < number && number <= it.last);
+    let end_from = |at: usize| {
+        let mut end = chain.clone();
+        end.links.drain(..at);
+        end.time_receipts.retain(|it| it.first >= number(at));
+        end
+    };
+    let is_too_long = |at: &usize| {
+        let request = Request::Prove(end_from(*at).into());
+        quorate_api::encode_request(&request, &mut Default::default()).is_err()
+    };
+    let starts = Vec::from_iter((0..chain.links.len()).filter(|at| !is_within_page(number(*at))));
+    end_from(starts[starts.partition_point(is_too_long).min(starts.len() - 1)])
 }

@@ -52,9 +52,24 @@ impl Earlier {
 
     /// `store` is the new copy that `shard` was read from.
     pub fn check_covered(&self, shard: &BackedUp, store: &Store) -> Result<()> {
-        let id = shard.extent().cut.shard;
-        let lack = shard.lack_of(self.extent(id)?, store)?;
-        lack.map_or(Ok(()), |why| Err(Irreplaceable(id, why.into()).into()))
+        let cut = shard.extent().cut;
+        let lack = shard.lack_of(self.extent(cut.shard)?, store)?;
+        let lack = lack.or_else(|| {
+            // The archive can be lost bit by bit below a log that was cut long ago.
+            let lost_through = store.missing_runs_through(cut.group());
+            let lacked_it = |it: Store| it.missing_runs_through(cut.group()) >= lost_through;
+            let has_lost_more =
+                lost_through > 0 && !self.store_of(cut.shard).is_some_and(lacked_it);
+            has_lost_more.then_some("no node has its older outcomes")
+        });
+        lack.map_or(Ok(()), |why| Err(Irreplaceable(cut.shard, why.into()).into()))
+    }
+
+    /// The copy that holds the shard, if it can be opened.
+    fn store_of(&self, shard: ShardId) -> Option<Store> {
+        let mut logs = self.manifest.logs.iter();
+        let listing = logs.find(|it| it.cuts.iter().any(|cut| cut.shard == shard))?;
+        Some(StoreCopy::open(&self.folder, listing, LOG_DIR).ok()?.store)
     }
 
     pub fn check_ledgers_covered(&self, ledgers: &StoredLedgers) -> Result<()> {
@@ -68,10 +83,7 @@ impl Earlier {
 
     /// The bytes of an entry that has been damaged on a node since, if they can be read here.
     pub fn intact(&self, shard: ShardId, entry: &SpoiltEntry) -> Option<Vec<u8>> {
-        let mut logs = self.manifest.logs.iter();
-        let listing = logs.find(|it| it.cuts.iter().any(|cut| cut.shard == shard))?;
-        let store = StoreCopy::open(&self.folder, listing, LOG_DIR).ok()?.store;
-        let bytes = store.entry(entry.group(), entry.index()).ok()?;
+        let bytes = self.store_of(shard)?.entry(entry.group(), entry.index()).ok()?;
         entry.is_mended_by(&bytes).then(|| bytes.into())
     }
 

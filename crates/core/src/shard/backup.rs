@@ -13,9 +13,10 @@ use crate::shard::Shards;
 use crate::{Stop, format};
 use quorate_consensus::{Entry, Index, Membership, Payload};
 use quorate_crypto::Hash;
-use quorate_protocol::fleet::{Charter, Roster};
+use quorate_protocol::fleet::{Charter, LEVEL, Roster};
 use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::reply::Progress;
+use quorate_protocol::stream::Tag;
 use quorate_protocol::{Epoch, Link, Millis, Name, Refusal, ShardId};
 use quorate_shard::Replay;
 use quorate_shard::state::{Clocks, Command, Draft, MAX_TIME_AHEAD_MS, ShardState};
@@ -86,6 +87,9 @@ pub struct Extent {
     /// Of the entry at the cut, unless that has been trimmed.
     last_entry: Option<Hash>,
     last_loss_ms: Millis,
+    /// From level 7 on, since release 0.8.0 refuses a field that it does not know.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    generation: Option<Tag>,
 }
 
 /// A shard as of a [`Cut`].
@@ -124,6 +128,7 @@ impl BackedUp {
             is_whole: store.is_whole(cut.group()),
             last_entry: hash_of_entry(store, cut)?,
             last_loss_ms: state.last_loss_ms(),
+            generation: (state.level() >= LEVEL).then(|| state.place().trail.tag),
         };
         Ok(Self { extent, replay })
     }
@@ -163,11 +168,15 @@ impl BackedUp {
     /// dropped does not count. `store` is the one that it was read from.
     pub fn lack_of(&self, earlier: &Extent, store: &Store) -> Result<Option<&'static str>, Stop> {
         let Extent { cut, first_index, is_whole, last_loss_ms, .. } = self.extent;
-        let has_aged = is_whole && self.replay.reached().0.forgotten_before() > 0;
+        let state = self.replay.reached().0;
+        let has_aged = is_whole && state.forgotten_before() > 0;
+        // The end of an old loss moves too, as its gap is merged with those of later restarts.
+        let has_lost_more = last_loss_ms != earlier.last_loss_ms
+            && !earlier.generation.is_some_and(|it| state.has_lost_nothing_since(it));
         let entries = hash_of_entry(store, earlier.cut)?.zip(earlier.last_entry);
         Ok(Some(if cut.lineage != earlier.cut.lineage {
             "it has been rebuilt"
-        } else if last_loss_ms != earlier.last_loss_ms {
+        } else if has_lost_more {
             "it has lost data or been restored"
         } else if cut.index < earlier.cut.index || entries.is_some_and(|(own, old)| own != old) {
             "its log has gone another way"

@@ -1,5 +1,7 @@
 //! Follows `docs/backup.md`: a backup under load, the loss of every node, and a restore elsewhere.
 
+mod long_chains;
+
 use crate::desk::{BINARY, Desk, ONE_NODE, treasury};
 use anyhow::Result;
 use quorate_client::{Client, ClusterFile, Options};

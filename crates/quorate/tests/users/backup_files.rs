@@ -181,6 +181,36 @@ fn a_backup_replaces_none_that_holds_what_it_lacks() {
 }
 
 #[test]
+fn a_backup_that_holds_an_archive_outlasts_a_second_loss_of_history() {
+    let desk = treasury(ONE_NODE);
+    let give_up = "quorate node --config net/nodes/0/node.toml --give-up-history 0";
+    let start = "quorate cluster up --dir net && quorate fleet status --healthy --wait 120s";
+    let find_archive = "find net/nodes/0/data/log -name '*.archive' -size +0";
+    let has_archived = |_| {
+        approve_many(&desk, 10, 131_072);
+        !desk.ok(find_archive).is_empty()
+    };
+    assert!((0..100).any(has_archived), "nothing was archived");
+    // The checkpoint that wrote it is durable before a later one begins.
+    approve_many(&desk, 80, 131_072);
+    desk.ok(&format!("quorate cluster down --dir net && {give_up} && {start}"));
+    desk.exits(10, BACK_UP, "is incomplete");
+    desk.exits(10, BACK_UP, "is incomplete");
+    let before = contents(&desk);
+
+    desk.ok("quorate cluster down --dir net");
+    for file in desk.ok(find_archive).lines() {
+        desk.write(file, vec![7; fs::read(desk.path(file)).unwrap().len()]);
+    }
+    desk.ok(&format!("{give_up} && {start}"));
+    desk.exits(1, BACK_UP, "no node has its older outcomes");
+    assert_eq!(contents(&desk), before);
+    for _ in 0..2 {
+        desk.exits(10, "quorate fleet backup --out other", "is incomplete");
+    }
+}
+
+#[test]
 fn neither_a_refill_nor_the_retention_keeps_a_backup_from_replacing_the_last() {
     let desk = treasury(THREE_NODES);
     let show = format!("quorate decision show treasury {}", desk.id(SHORT_LIVED));

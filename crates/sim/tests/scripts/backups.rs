@@ -48,6 +48,34 @@ fn a_ready_node_that_has_given_its_history_up_replaces_no_backup() {
     assert_eq!(copy(&mut script, 2, Some(&after)).1, None, "a new directory takes later backups");
 }
 
+/// A shard keeps 256 gaps, and then merges the oldest.
+#[test]
+fn no_number_of_restarts_passes_for_a_second_loss() {
+    let mut script = Script::new(Scenario::calm(1, 1, 1));
+    let lose = |script: &mut Script| {
+        let backup = Backup::take(&mut script.world, 0).unwrap();
+        restore(script, backup);
+        script.start(&[0]);
+        script.read(0);
+    };
+    let restart = |script: &mut Script, times| {
+        for _ in 0..times {
+            script.restart(&[0]);
+            script.read(0);
+        }
+    };
+    script.approved(0);
+    lose(&mut script);
+    let (before, _) = copy(&mut script, 0, None);
+    restart(&mut script, 260);
+    let (after, lack) = copy(&mut script, 0, Some(&before));
+    assert_eq!(lack, None);
+
+    lose(&mut script);
+    restart(&mut script, 260);
+    assert_eq!(copy(&mut script, 0, Some(&after)).1, Some("it has lost data or been restored"));
+}
+
 #[test]
 fn a_stand_in_offers_no_shard_to_a_backup_until_it_has_the_history() {
     let (mut script, _) = with_history(4, 3, 5);

@@ -1,0 +1,69 @@
+//! A chain that is longer than one request may be.
+
+use crate::backup::{RESTORED, connect};
+use crate::desk::{Desk, ONE_NODE, treasury};
+use crate::restores::lose_and_restore;
+use quorate_crypto::SecretKey;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Choice, Config, Epoch, Link, Member, Proposal, Subject, Vote};
+use tokio::runtime::Runtime;
+
+/// With so many members, `ROTATIONS` links take more than 2 MiB.
+const MEMBERS: u8 = 250;
+const ROTATIONS: u64 = 140;
+
+fn keys() -> Vec<SecretKey> {
+    (0..MEMBERS).map(|nth| SecretKey::from_seed([nth; 32])).collect()
+}
+
+fn found(desk: &Desk) {
+    let keys = keys();
+    let member = |(nth, key): (u8, &SecretKey)| {
+        Member::voter(format!("a-member-with-a-long-name-{nth}").parse().unwrap(), key.public_key())
+    };
+    let mut members = Vec::from_iter((0..=u8::MAX).zip(&keys).map(member));
+    // The first can rotate alone.
+    members[0].weight = MEMBERS.into();
+    let config = Config::new(members, 1);
+    Runtime::new().unwrap().block_on(async {
+        let client = connect(desk, "net");
+        let genesis = Epoch::first(client.trust().network, "vault".parse().unwrap(), config);
+        client.found(Link::found(genesis.unwrap(), &keys)).await.unwrap();
+    });
+}
+
+/// Then saves the chain in `file`, with its times.
+fn rotate(desk: &Desk, times: u64, file: &str) {
+    let key = &keys()[0];
+    Runtime::new().unwrap().block_on(async {
+        let client = connect(desk, "net");
+        for _ in 0..times {
+            let live = client.committee("vault".parse().unwrap()).await.unwrap();
+            let next = live.epoch.successor(live.epoch.config().clone()).unwrap().into();
+            let terms = quorate_client::terms(&live, 600_000);
+            let proposal = Proposal { next, proposer: key.public_key(), terms };
+            let vote =
+                Vote::sign(Subject::Proposal, &live.epoch, proposal.id(), Choice::Approve, key);
+            client.propose(proposal.sign(key)).await.unwrap();
+            assert_eq!(client.vote_on_proposal(vote).await.unwrap().outcome, Outcome::Executed);
+        }
+    });
+    desk.ok(&format!("quorate committee history vault --times --out {file}"));
+}
+
+#[test]
+fn a_long_chain_proves_the_epochs_that_a_backup_lacks() {
+    let desk = treasury(ONE_NODE);
+    found(&desk);
+    desk.json("quorate fleet backup --out backup");
+    rotate(&desk, ROTATIONS / 2, "earlier.json");
+    rotate(&desk, ROTATIONS / 2, "whole.json");
+    let _stopper = lose_and_restore(&desk);
+
+    let prove = |file| format!("quorate committee prove {file} {RESTORED}");
+    desk.exits(3, &prove("whole.json"), "First prove a chain that was saved earlier");
+    assert_eq!(desk.json(&prove("earlier.json"))["epochs"]["vault"], 1 + ROTATIONS / 2);
+    for _ in 0..2 {
+        assert_eq!(desk.json(&prove("whole.json"))["epochs"]["vault"], 1 + ROTATIONS);
+    }
+}
