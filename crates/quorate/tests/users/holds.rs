@@ -157,7 +157,7 @@ fn a_thaw_is_refused_after_a_restart_has_cancelled_a_revocation() {
 }
 
 #[test]
-fn a_thaw_is_refused_after_a_rival_has_made_a_revocation_stale_unless_it_was_the_thiefs() {
+fn a_thaw_is_refused_after_a_rival_has_made_a_revocation_stale_even_if_it_was_the_thiefs() {
     let desk = treasury(ONE_NODE);
     rotate(&desk, "--freeze");
     desk.json("quorate rotation propose treasury --revoke alice.pub -k carol.key");
@@ -165,7 +165,8 @@ fn a_thaw_is_refused_after_a_rival_has_made_a_revocation_stale_unless_it_was_the
     rotate(&desk, "--drill");
     desk.exits(3, THAW, "carol's key is reported");
     rotate(&desk, "--revoke carol.pub");
-    rotate(&desk, "--unfreeze");
+    desk.exits(3, THAW, "alice's key is reported");
+    rotate(&desk, "--unfreeze --pardon alice.pub");
 }
 
 #[test]
