@@ -304,14 +304,14 @@ impl Epoch {
     }
 
     /// Whether it may follow `parent` though the keys `left` stay reported, as more are than one pardon holds.
+    ///
+    /// It does not ask whether the pardoned keys are reported. A later report could then lift a final refusal.
     pub fn may_leave<'a>(
         &self,
         parent: &Epoch,
-        reported: &BTreeSet<Suspect>,
         left: impl IntoIterator<Item = &'a Suspect>,
     ) -> bool {
         self.pardons_in_part(parent)
-            && self.pardoned().is_some_and(|it| it.is_subset(reported))
             && !left.into_iter().filter_map(Suspect::key).any(|it| parent.holds(it))
     }
 

@@ -31,8 +31,7 @@ impl Session {
             keys.retain(|it| *it != Suspect::LOST || !config.frozen);
             let bars = reports.keys.iter().filter(|it| keys.contains(&it.key));
             let bars = String::from_iter(bars.map(|it| format!("  {}\n", words::report(it, live))));
-            let reported = reports.keys.iter().map(|it| it.key).collect();
-            let may_stay = |next: Epoch| next.may_leave(live, &reported, &keys);
+            let may_stay = |next: Epoch| next.may_leave(live, &keys);
             if !keys.is_empty() && !make(config.clone()).is_ok_and(may_stay) {
                 return Err(failure(Refusal::Reported { keys }).context(format!(
                     "{} has reports that stand:\n{bars}\

@@ -25,7 +25,24 @@ The report proposed to mark `already_voted` as a refusal that can clear. That wo
 | The gate | It takes a held refusal for one without effect. That is true again, now that the doubt is set at the log |
 | `invalid` for a reference's spelling or a short life | These new refusals wait for level 7, or an older leader could take a delayed copy |
 
-**Cost.** An enactment that has lost one of its approvals to a rejection must be signed by another member, even if that member has approved in the service. A report whose reporter is revoked in the same entry is now `unsettled`. Below level 7 the first case remains. A proposal that is refused as `reported` just before the level is raised can be taken just after, if it is a full pardon.
+**Cost.** An enactment that has lost one of its approvals to a rejection must be signed by another member, even if that member has approved in the service. A report whose reporter is revoked in the same entry is now `unsettled`. Below level 7 the first case remains.
 
 **Tests.** `enactments::one_that_is_refused_for_a_rejection_stays_so_whoever_approves_later` sees the late copy execute at level 6. `refusals::a_report_that_was_filed_is_not_refused_for_a_rotation_in_the_same_entry` runs on whole nodes in the simulator.
 `finality` sends 60 random histories of opens, votes, proposals, enactments and reports. It keeps each request that is refused for good, sends it again after every later step that was done, and compares the state. It draws no foundings, orders or proofs.
+
+## It came back with the fixes of E14 and E25
+
+A second model tester saw a request with a full pardon refused as final, and then executed. Its script was lost, so the case was found again by reading, and shown on the shard's harness. It may not be the very same one.
+
+A refusal is final only if nothing can lift it while its epoch is live. Reports, votes, the time and the level all change within an epoch, so each final refusal was read again against those four.
+
+| Place | What lifted the refusal | Fix |
+|---|---|---|
+| A full pardon could leave reports out only if all of its 1,000 keys were reported | A report of the key that was not | That condition is deleted. It only made sure that a pardon gets somewhere, which is its signers' affair |
+| The same pardon, refused as `reported` at level 6 | Level 7 | It is refused as `limit_reached` until then, which can clear |
+| Another spelling of a key that has left, refused as `invalid` | An election of a node of 0.8.0, which compares whole keys | Likewise |
+
+`finality` had missed them because it drew no full pardon and no upgrade. It now draws full pardons, but even so it did not find the first row, which needs 999 reported keys.
+`thieves::a_full_pardon_that_is_refused_for_good_stays_so_after_a_report_and_after_an_upgrade` and `returners::that_refusal_is_not_final_while_a_leader_of_the_last_release_would_take_a_copy` both failed before.
+
+**Left.** A leader that still runs 0.8.0 says `reported` to such a pardon. A copy that is delayed until the whole upgrade is over, and is still in time, is then taken.

@@ -247,17 +247,20 @@ impl ShardState {
             let thaws = live.config().frozen && !next.config().frozen;
             let is_in_doubt = thaws && self.may_have_lost_reports(live.committee());
             keys.extend(Some(Suspect::LOST).filter(|it| is_in_doubt && !settlement.covers(it)));
-            let may_stay = || {
-                let reported = docket.all().map(|(_, key)| key).chain([Suspect::LOST]).collect();
-                self.saved.has_v7_entry && next.may_leave(live, &reported, &keys) && !is_overdue()
-            };
-            if !keys.is_empty() && !may_stay() {
+            let may_stay = next.may_leave(live, &keys) && !is_overdue();
+            if !keys.is_empty() && !may_stay {
                 // Seated keys come first, so that a pardon of those listed is taken.
                 let mut keys = Vec::from_iter(keys);
                 keys.sort_by_key(|it| !it.key().is_some_and(|key| live.holds(key)));
                 keys.truncate(MAX_PARDONED);
                 keys.sort();
                 return Err(Refusal::Reported { keys });
+            }
+            // Level 7 would take a delayed copy, so this refusal must not be a final one.
+            if !keys.is_empty() && !self.saved.has_v7_entry {
+                let whose =
+                    "this pardon, which may leave out no report until the upgrade is complete";
+                return Err(Refusal::limit("pardoned_keys", MAX_PARDONED as u64, whose));
             }
         }
         proposal.check_carried(live).map_err(Refusal::invalid)

@@ -43,6 +43,8 @@ pub(super) struct Vetting {
     next: Arc<Epoch>,
     place: Place,
     at_the_gate: Vec<Arc<Link>>,
+    /// Below level 7 the next leader may compare whole keys, and so take a delayed copy.
+    may_be_overruled: bool,
 }
 
 impl Vettings {
@@ -109,7 +111,8 @@ impl ShardState {
             self.sightings.vettings.borrow_mut().entry(slot).or_default().place_of(proposal);
         (place.load(Relaxed) <= live.number()).then(|| {
             let at_the_gate = self.links_at_the_gate(name);
-            Search::Vetting(Vetting { next: next.clone(), place, at_the_gate })
+            let may_be_overruled = !self.saved.has_v7_entry;
+            Search::Vetting(Vetting { next: next.clone(), place, at_the_gate, may_be_overruled })
         })
     }
 }
@@ -127,10 +130,17 @@ impl Vetting {
             let link = links.link_or_gated(number, &self.at_the_gate)?;
             if let Some(key) = link.epoch().keys().find_map(|key| added.get(key.identity())) {
                 let name = self.next.name_of(key).expect("it adds that key");
-                Err(Refusal::invalid(format!(
+                let why = format!(
                     "the key of {name} has left, and counts as revoked since the list of those is \
                      full; it can never have a seat again"
-                )))?;
+                );
+                Err(match self.may_be_overruled && !link.epoch().holds(key) {
+                    true => {
+                        let whose = format!("{}; {why}", live.committee());
+                        Refusal::limit("revoked_keys", MAX_REVOKED as u64, whose)
+                    }
+                    false => Refusal::invalid(why),
+                })?;
             }
             self.place.fetch_max(number + 1, Relaxed);
             keys += link.epoch().size();

@@ -47,8 +47,10 @@ impl Run {
         next.revoked.extend(leavers.filter(|_| self.rng.random_bool(0.2)).map(public));
         let next = if self.rng.random_bool(0.3) { locked(next) } else { next };
         let terms = self.shard.terms();
-        let pardon =
-            Pardon::after(&parent, pardoned.chars().map(|it| public(it).into()), terms.nonce);
+        let size = if self.rng.random_bool(0.1) { MAX_PARDONED } else { pardoned.len() };
+        let filling = (1..u64::MAX).map(|it| Suspect::Fingerprint(Fingerprint(it.to_be_bytes())));
+        let pardoned = pardoned.chars().map(|it| public(it).into()).chain(filling).take(size);
+        let pardon = Pardon::after(&parent, pardoned, terms.nonce);
         let next = parent.settling(next, pardon.filter(|_| self.rng.random())).ok()?.into();
         let signed = Proposal { next, proposer: public(by), terms }.sign(key(by));
         self.items.push(Item { subject: Subject::Proposal, id: signed.body.id(), epoch: parent });

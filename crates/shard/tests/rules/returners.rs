@@ -5,11 +5,15 @@ use crate::shard::*;
 use quorate_crypto::{Algorithm, Hash, SecretKey};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
-use quorate_shard::state::Command;
+use quorate_shard::state::{Command, FORMAT};
 
 /// `r` left before the list was full, and `m` after it, with `routine` rotations before each.
 fn with_full_list(routine: usize) -> Shard {
-    let mut shard = Shard::new("ab", 2);
+    with_full_list_at(FORMAT, routine)
+}
+
+fn with_full_list_at(format: u8, routine: usize) -> Shard {
+    let mut shard = Shard::of_format(format, Limits::default(), config("ab", 2));
     let stranger = |nth: usize| SecretKey::from_seed(Hash::of(&nth.to_le_bytes()).0).public_key();
     shard.rotate(config("abr", 2));
     shard.rotate(config("ab", 2));
@@ -76,7 +80,16 @@ fn a_chain_that_cannot_be_read_stops_only_the_adding_of_keys() {
 
 #[test]
 fn a_key_gets_no_seat_in_another_spelling_under_a_full_list_whether_it_has_left_or_is_leaving() {
-    let mut shard = with_full_list(0);
+    assert!(matches!(refusal_of_another_spelling(FORMAT), Refusal::Invalid { .. }));
+}
+
+#[test]
+fn that_refusal_is_not_final_while_a_leader_of_the_last_release_would_take_a_copy() {
+    assert!(matches!(refusal_of_another_spelling(6), Refusal::LimitReached { .. }));
+}
+
+fn refusal_of_another_spelling(format: u8) -> Refusal {
+    let mut shard = with_full_list_at(format, 0);
     let [plain, passkey] = [Algorithm::P256, Algorithm::Passkey]
         .map(|algorithm| SecretKey::from_bytes(algorithm, &[7; 32]).unwrap());
     let seating = |key: &SecretKey| {
@@ -90,12 +103,16 @@ fn a_key_gets_no_seat_in_another_spelling_under_a_full_list_whether_it_has_left_
     let consent = Vote::sign(Subject::Proposal, &item.epoch, item.id, Choice::Approve, &plain);
     assert_eq!(outcome_of(&shard.run(Request::Vote(consent)).unwrap()), Outcome::Executed);
 
-    let misspelt = Report::sign(&shard.live(), passkey.public_key(), key('a'));
-    let refusal = send(&mut shard, &misspelt).unwrap_err().to_string();
-    assert!(refusal.contains(&plain.public_key().to_string()), "{refusal}");
+    if format == FORMAT {
+        let misspelt = Report::sign(&shard.live(), passkey.public_key(), key('a'));
+        let refusal = send(&mut shard, &misspelt).unwrap_err().to_string();
+        assert!(refusal.contains(&plain.public_key().to_string()), "{refusal}");
+    }
     assert!(is_for_returning(shard.propose('a', seating(&passkey)).unwrap_err()));
     shard.rotate(config("ab", 2));
-    assert!(is_for_returning(shard.propose('a', seating(&passkey)).unwrap_err()));
+    let refusal = shard.propose('a', seating(&passkey)).unwrap_err();
+    assert!(is_for_returning(refusal.clone()));
+    refusal
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::enactments::{approved, enact};
 use crate::reports::*;
-use crate::shard::{Item, Shard, config, key};
+use crate::shard::{Item, Shard, config, key, outcome_of};
 use quorate_crypto::{Hash, PublicKey, SecretKey};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
@@ -67,12 +67,37 @@ fn consents_take_no_members_place_among_the_first_four_approvers() {
     assert_eq!(reporters(&mut shard), "am".chars().map(public).collect());
 }
 
-#[test]
-fn more_keys_than_one_pardon_holds_are_pardoned_in_turn() {
+/// A frozen committee at level 6, in which a revoked thief has left 2,240 keys reported.
+fn with_stuffed_docket() -> Shard {
     let mut shard = Shard::of_format(6, Limits::default(), frozen(config("abcdm", 3)));
     let consents = (0..140).flat_map(|it| accusing(&mut shard, it, &strangers(it)).1).collect();
     shard.run_together(consents);
     shard.rotate(frozen(revoking("m", config("abcd", 3))));
+    shard
+}
+
+#[test]
+fn a_full_pardon_that_is_refused_for_good_stays_so_after_a_report_and_after_an_upgrade() {
+    for (format, last) in [(FORMAT, public('x')), (6, strangers(139)[0])] {
+        let mut shard = with_stuffed_docket();
+        shard.format = format;
+        let (live, terms) = (shard.live(), shard.terms());
+        let keys = (0..).flat_map(strangers).take(MAX_PARDONED - 1).chain([last]);
+        let pardon = Pardon::after(&live, keys.map(Suspect::Key), terms.nonce);
+        let next = live.settling(live.config().clone(), pardon).unwrap().into();
+        let proposal = Proposal { next, proposer: public('a'), terms }.sign(key('a'));
+        let request = Request::Enact(Approved::by(proposal, "abc".chars().map(key)).into());
+        let refusal = shard.run(request.clone()).err().filter(|it| !it.can_clear(&request));
+        shard.format = FORMAT;
+        report(&mut shard, "a", 'x');
+        assert_eq!(shard.run(request).map(|it| outcome_of(&it)), Ok(Outcome::Executed));
+        assert!(refusal.is_none(), "level {format} had refused it for good");
+    }
+}
+
+#[test]
+fn more_keys_than_one_pardon_holds_are_pardoned_in_turn() {
+    let mut shard = with_stuffed_docket();
     shard.format = FORMAT;
     report(&mut shard, "a", 'd');
     let (thawed, still) = (config("abcd", 3), frozen(config("abcd", 3)));
@@ -82,13 +107,9 @@ fn more_keys_than_one_pardon_holds_are_pardoned_in_turn() {
         let Err(Refusal::Reported { keys }) = shard.propose('a', thawed.clone()) else {
             panic!("nothing bars the thaw")
         };
-        let (seated, unreported) = (Suspect::Key(public('d')), Suspect::Key(public('x')));
+        let seated = Suspect::Key(public('d'));
         let without_seated = all.iter().copied().filter(|it| *it != seated).take(1000).collect();
-        let mut unfit = vec![
-            (keys.clone(), thawed.clone()),
-            (keys[1..].to_vec(), still.clone()),
-            ([&keys[1..], &[unreported]].concat(), still.clone()),
-        ];
+        let mut unfit = vec![(keys.clone(), thawed.clone()), (keys[1..].to_vec(), still.clone())];
         unfit.extend(all.contains(&seated).then(|| (without_seated, still.clone())));
         for (keys, next) in unfit {
             assert!(matches!(pardon(&mut shard, keys, next), Err(Refusal::Reported { .. })));
