@@ -104,7 +104,8 @@ impl InternalCommands {
         if self.has_time_been_ahead(cx, shard) {
             commands.push(Command::SetTimeBack);
         }
-        let wants_checkpoint = shard.checkpoints.is_due(cx, &shard.state);
+        let wants_checkpoint = shard.checkpoints.is_due(cx, &shard.state)
+            || shard.state.holds_many_executed() && shard.checkpoints.are_stored();
         let expires = shard.state.next_deadline().is_some_and(|it| it <= shard.time_reached(cx));
         (!commands.is_empty() || wants_checkpoint || expires || shard.owes_tick())
             .then_some(Due { commands, wants_checkpoint })

@@ -94,6 +94,8 @@ pub(super) struct Totals {
     pub holdings: Holdings,
     /// The bytes of each key's proposals, in all committees.
     pub by_proposer: foldhash::HashMap<PublicKey, u64>,
+    /// Those of the proposals that have executed since the last checkpoint. They needed no room.
+    pub executed_bytes: u64,
     /// Proposals from here on are not yet charged.
     next_proposal: Serial,
 }

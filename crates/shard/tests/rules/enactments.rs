@@ -146,6 +146,28 @@ fn only_two_wait_without_room_however_many_are_in_flight_and_whoever_leads() {
 }
 
 #[test]
+fn those_that_have_executed_ask_for_a_checkpoint_and_only_frequent_ones_wait_for_it() {
+    const MEMORY: u64 = 512 << 10;
+    let mut shard = Shard::new("abc", 2);
+    shard.state.set_room(Room { share_bytes: MEMORY, ..Room::default() });
+    let rotate = |shard: &mut Shard| {
+        let whole = approved(shard, "ab", config("abc", 2)).0;
+        shard.run_unchecked(&Request::Enact(whole.into())).unwrap().map(drop)
+    };
+    let failure = (0..1000).find_map(|_| rotate(&mut shard).err());
+    assert_eq!(failure, Some(Unknown::Busy.into()));
+    assert!(shard.state.holds_many_executed() && shard.state.bytes() < MEMORY / 2);
+
+    let busy = std::mem::replace(&mut shard.name, "calm".parse().unwrap());
+    shard.run(shard.founding(config("abc", 2))).unwrap();
+    assert_eq!(rotate(&mut shard), Ok(()));
+    shard.restart();
+    shard.state.set_room(Room { share_bytes: MEMORY, ..Room::default() });
+    shard.name = busy;
+    assert_eq!(rotate(&mut shard), Ok(()));
+}
+
+#[test]
 #[should_panic(expected = "open bug H14: ")]
 fn those_that_wait_stay_within_the_memory() {
     const MEMORY: u64 = 512 << 10;
