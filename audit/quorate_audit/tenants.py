@@ -45,6 +45,10 @@ class _Tenant:
     def read(self) -> Request:
         return self._request("epoch", "", None)
 
+    def history(self) -> Request:
+        """A read that no removal needs, so no connection may make it past the quota."""
+        return self._request("history", "", {"limit": 1})
+
     def open(self, opener: str) -> Request:
         signed = self._keys.open(self._epoch, opener, self._generation, window_ms=LONG_LIFE_MS)
         return self._request("open", wire.decision_id(signed["body"]), signed)
@@ -177,9 +181,9 @@ async def exceed_quotas(stage: Stage) -> None:
     await asyncio.sleep(1.5)
     tenant, sent = tenants[0], list[asyncio.Task[Call]]()
     for tick in range(12 * REQUESTS_PER_S):
-        sent.append(client.spawn(client.attempt(tenant.read(), crowded)))
+        sent.append(client.spawn(client.attempt(tenant.history(), crowded)))
         if tick % 20 == 0:
-            sent.append(client.spawn(client.attempt(tenant.read(), calm)))
+            sent.append(client.spawn(client.attempt(tenant.history(), calm)))
             removal = tenant.removal(*tenant.members[:2])
             sent.append(client.spawn(client.attempt(removal, crowded)))
         await asyncio.sleep(0.25 / REQUESTS_PER_S)

@@ -13,6 +13,11 @@ def calls(history: History, credential: str, kind: str, refusal: str | None = No
     return [call for call in settled if (call.credential, call.kind) == (credential, kind)]
 
 
+def metered_reads(history: History, refusal: str | None = None) -> list[Call]:
+    kinds = ("epoch", "history")
+    return [call for kind in kinds for call in calls(history, "metered", kind, refusal)]
+
+
 def accept_as(call: Call, model: Call) -> None:
     call.status, call.reply = 200, model.reply
 
@@ -63,8 +68,8 @@ def list_hides_a_tenants_own(history: History) -> None:
 
 @breaks(Rule.QUOTA, "tenants")
 def rate_is_not_limited(history: History) -> None:
-    for call in calls(history, "metered", "epoch", "limit_reached"):
-        accept_as(call, done(history, "epoch")[0])
+    for call in metered_reads(history, "limit_reached"):
+        accept_as(call, done(history, call.kind)[0])
 
 
 @breaks(Rule.QUOTA, "tenants")
@@ -74,8 +79,8 @@ def one_founding_too_many(history: History) -> None:
 
 @breaks(Rule.QUOTA, "tenants")
 def quota_is_shared_between_nodes(history: History) -> None:
-    crowded = calls(history, "metered", "epoch", "limit_reached")[0].node
-    elsewhere = [call for call in calls(history, "metered", "epoch") if call.node != crowded]
+    crowded = metered_reads(history, "limit_reached")[0].node
+    elsewhere = [call for call in metered_reads(history) if call.node != crowded]
     limit(elsewhere[-1], "requests_per_s")
 
 

@@ -1,8 +1,9 @@
 //! What each credential holds of a node, so that a shortage falls on whoever caused it.
 
+use crate::meter::Connection;
 use crate::throttle::Work;
 use quorate_crypto::Hash;
-use quorate_protocol::{Name, Refusal, Request, Unknown};
+use quorate_protocol::{Choice, Name, Refusal, Request, Unknown, Vote};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::fmt;
@@ -18,6 +19,9 @@ use tokio::time::Instant;
 const WASTE_BYTES_PER_S: f64 = (8 << 20) as f64;
 const FREE_WASTE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const SECOND: Duration = Duration::from_secs(1);
+/// The most that a connection's [`Allowance`] gives in a second.
+const ALLOWED_PER_S: u32 = 10;
 
 /// The things that are counted. Those before `Connections` are bytes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -62,6 +66,8 @@ struct Rates {
     /// Apart, so that no flood of decisions keeps a committee from removing whoever sends it.
     governance: Rate,
     foundings: Rate,
+    /// The limit by which that was last charged.
+    foundings_per_day: Option<NonZeroU32>,
     /// The latest that were counted. A client resends one for as long as its shard is away.
     geneses: VecDeque<Hash>,
     waste: Rate,
@@ -75,6 +81,9 @@ impl Rates {
         const REMEMBERED: usize = 1024;
         if self.geneses.contains(&genesis) {
             return true;
+        }
+        if let Some(before) = self.foundings_per_day.replace(most).filter(|it| *it != most) {
+            self.foundings.scale(f64::from(before.get()) / f64::from(most.get()), DAY);
         }
         let fits = self.foundings.take(DAY / most.get(), DAY);
         if fits {
@@ -100,9 +109,14 @@ impl Rate {
         self.0.is_some_and(|at| at > Instant::now() + time)
     }
 
+    /// For a change of its limit. The debt is a time, so otherwise 2 of 2 would become 100 of 100.
+    fn scale(&mut self, factor: f64, most: Duration) {
+        let now = Instant::now();
+        self.0 = self.0.map(|at| now + at.duration_since(now).mul_f64(factor).min(most));
+    }
+
     /// A burst of two fits at any rate, since a signer's vote must follow its last read at once.
     fn take_request(&mut self, per_s: NonZeroU32) -> bool {
-        const SECOND: Duration = Duration::from_secs(1);
         let each = SECOND / per_s.get();
         self.take(each, SECOND.max(2 * each))
     }
@@ -115,6 +129,50 @@ impl Rate {
             self.0 = Some(full_at);
         }
         fits
+    }
+}
+
+/// What one connection may send towards a removal once its credential's quota is used up.
+///
+/// A thief has the token too, and nothing tells his reads from those that the removal of his key needs.
+/// Turns would not do, since he can have hundreds of connections. It begins empty, so that to connect
+/// again gains nothing.
+pub(crate) struct Allowance(Rate);
+
+impl Default for Allowance {
+    fn default() -> Self {
+        Self(Rate(Some(Instant::now() + SECOND)))
+    }
+}
+
+impl Allowance {
+    /// What the quota lets through is taken from it too, so no one connection passes the quota's rate.
+    pub fn take(&mut self, quota: &Quota, has_passed: bool) -> bool {
+        let per_s = quota.requests_per_s.map_or(ALLOWED_PER_S, |it| ALLOWED_PER_S.min(it.get()));
+        if has_passed {
+            self.0.owe(SECOND / per_s, SECOND);
+        }
+        has_passed || self.0.take(SECOND / per_s, SECOND)
+    }
+}
+
+/// Whether members send it in order to stop or remove a key.
+fn serves_a_removal(request: &Request) -> bool {
+    match request {
+        Request::Prove(_) => false,
+        Request::Committee { .. }
+        | Request::Committees { .. }
+        | Request::Chain { .. }
+        | Request::Reports { .. }
+        | Request::Proposals { .. }
+        | Request::Pending { .. }
+        | Request::Item { wait_ms: 0, .. }
+        | Request::Events { wait_ms: 0, .. }
+        | Request::Certificate { .. }
+        | Request::Vote(Vote { choice: Choice::Reject, .. })
+        | Request::Network
+        | Request::Roster { .. } => true,
+        _ => request.is_governance(),
     }
 }
 
@@ -240,6 +298,15 @@ impl Account {
 
     /// Counts a request against the quota, or says which part of that is used up.
     pub fn spend(&self, quota: &Quota, request: &Request) -> Result<(), Refusal> {
+        let verdict = self.spend_shared(quota, request);
+        let is_limited = quota.requests_per_s.or(quota.memory_mib).is_some();
+        let is_allowed = is_limited
+            && serves_a_removal(request)
+            && Connection::current().take_allowance(quota, verdict.is_ok());
+        if is_allowed { Ok(()) } else { verdict }
+    }
+
+    fn spend_shared(&self, quota: &Quota, request: &Request) -> Result<(), Refusal> {
         let rates = || self.rates();
         let first_link = match request {
             Request::Prove(chain) => chain.links.first(),
@@ -262,11 +329,6 @@ impl Account {
     pub fn check_memory(&self, quota: &Quota, bytes: usize) -> Result<(), Refusal> {
         let fits = |mib: NonZeroU32| bytes <= (mib.get() as usize) << 20;
         self.within("memory_mib", quota.memory_mib, fits)
-    }
-
-    pub fn check_new_connection(&self, quota: &Quota) -> Result<(), Refusal> {
-        let fits = |most: NonZeroU32| self.held(Pool::Connections) < most.get() as usize;
-        self.within("connections", quota.connections, fits)
     }
 
     fn within(
@@ -295,7 +357,7 @@ pub struct Quota {
     pub requests_per_s: Option<NonZeroU32>,
     /// Counted from the node's start. A genesis that is sent again counts once.
     pub foundings_per_day: Option<NonZeroU32>,
-    /// Open at once.
+    /// Open at once. A further one takes the place of the longest idle, or else of the oldest.
     pub connections: Option<NonZeroU32>,
     /// For its requests, waits, replies and connections' buffers.
     pub memory_mib: Option<NonZeroU32>,

@@ -3,6 +3,7 @@
 //! Our own buffers are [`Held`]. Those of the HTTP libraries are reckoned from what goes in and out.
 //! A connection that loses its share of the room for all these is closed.
 
+use crate::account::{Allowance, Quota};
 use crate::credential::Grant;
 use crate::http2::MOST_STREAMS;
 use crate::room::{Job, Room, Share};
@@ -11,8 +12,8 @@ use axum::body::{Body, HttpBody};
 use axum::http::Request;
 use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};
-use quorate_protocol::Refusal;
 use std::pin::{Pin, pin};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, ready};
 use std::{future::poll_fn, mem, time::Instant};
@@ -57,6 +58,7 @@ struct State {
     /// What the room was last told.
     charged: usize,
     turn: Turn,
+    allowance: Allowance,
 }
 
 /// One poll of the connection.
@@ -88,6 +90,11 @@ impl Connection {
 
     pub fn is_closed(&self) -> bool {
         self.0.strong_count() == 0
+    }
+
+    /// See [`Allowance::take`].
+    pub fn take_allowance(&self, quota: &Quota, has_passed: bool) -> bool {
+        self.0.upgrade().is_some_and(|meter| meter.lock().allowance.take(quota, has_passed))
     }
 
     pub fn hold(&self, bytes: usize) -> Option<Held> {
@@ -262,13 +269,16 @@ impl Drop for Held {
 impl Call {
     /// The connection is charged to the credential of its latest allowed call, and only those keep its place.
     /// Returns how many of them it has.
-    pub fn allow(&mut self, grant: &Arc<Grant>) -> Result<u32, Refusal> {
+    pub fn allow(&mut self, grant: &Arc<Grant>) -> u32 {
         let meter = &self.held.0;
         let mut state = meter.lock();
         if !state.grant.as_ref().is_some_and(|it| Arc::ptr_eq(&it.account, &grant.account)) {
-            grant.account.check_new_connection(&grant.terms.quota)?;
             meter.place.charge_to(&grant.account);
             meter.buffers.charge_to(&grant.account);
+            if let Some(most) = grant.terms.quota.connections {
+                let evicted = meter.place.keep_within(most.get() as usize);
+                grant.account.over_quota.fetch_add(evicted, Relaxed);
+            }
         }
         if let Some(other) = state.grant.replace(grant.clone()).filter(|it| !Arc::ptr_eq(it, grant))
         {
@@ -276,7 +286,7 @@ impl Call {
             state.other_grants.push(other);
         }
         self.grant = Some(grant.clone());
-        Ok(self.job.insert(meter.place.begin_job()).rank)
+        self.job.insert(meter.place.begin_job()).rank
     }
 
     pub fn response(self, body: Body) -> Body {

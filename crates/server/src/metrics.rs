@@ -52,7 +52,7 @@ fn by_credential(credentials: &Credentials) -> Vec<Metric> {
         ("quorate_credential_requests_total", "Requests received.", |it| {
             it.requests.load(Relaxed) as f64
         }),
-        ("quorate_credential_over_quota_total", "Refusals by a quota.", |it| {
+        ("quorate_credential_over_quota_total", "Times that a quota was reached.", |it| {
             it.over_quota.load(Relaxed) as f64
         }),
         ("quorate_credential_bytes", "Memory of requests, waits, replies and buffers.", |it| {

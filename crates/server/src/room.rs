@@ -188,6 +188,24 @@ impl Share {
         self.room.edit(&mut self.room.lock(), self.id, |it| it.account = Some(account.clone()));
     }
 
+    /// Evicts other holders of its credential until that holds at most `most`: the longest idle, or else
+    /// the oldest. Returns how many. To refuse the newcomer would let a thief who has the token shut out
+    /// the members who come to remove him.
+    pub fn keep_within(&self, most: usize) -> u64 {
+        let (room, state) = (&self.room, &mut *self.room.lock());
+        let Some(owner) = state.holders.get(&self.id).map(Holder::owner) else { return 0 };
+        let mut evicted = 0;
+        while state.groups[&owner].used > most {
+            let idlest = state.groups[&owner].dawdlers.values().find(|id| **id != self.id);
+            let own =
+                state.holders.iter().filter(|(id, it)| it.owner() == owner && **id != self.id);
+            let Some(&victim) = idlest.or_else(|| own.map(|(id, _)| id).min()) else { break };
+            room.remove(state, victim).expect("a victim is a holder").evicted.notify_one();
+            evicted += 1;
+        }
+        evicted
+    }
+
     pub fn evict(&self) {
         self.room.remove(&mut self.room.lock(), self.id);
         self.evicted.notify_one();

@@ -148,7 +148,7 @@ mod tests {
             let account = Account::new(name.parse().unwrap(), Arc::default());
             let meter = Meter::new(room.enter(None), &room);
             let mut call = meter.begin_call(&axum::http::Request::new(()));
-            call.allow(&Grant::new(Credential::default(), account)).unwrap();
+            call.allow(&Grant::new(Credential::default(), account));
             meter
         };
         let (lanes, polls) = (Arc::<Lanes>::default(), Arc::<AtomicU64>::default());

@@ -16,12 +16,13 @@
 | A longer pardon | Any length can be passed, and every later epoch carries it |
 | **A full pardon may leave reports out, unless it thaws** | Several rotations, each with its time lock |
 
-Such a pardon must list 1,000 keys that are really reported, so that it makes progress, and all those that have a seat. What it leaves out is filed anew with no signature. The old signatures name an earlier pardon, so they could prove no freeze, and a salvage reads back only as far as the last pardon.
+Such a pardon must list 1,000 keys, among them all reported ones that have a seat. At first all 1,000 had to be reported, which [brought E6 back](e6-refused-requests-take-effect.md#it-came-back-with-the-fixes-of-e14-and-e25). What it leaves out is filed anew with no signature. The old signatures name an earlier pardon, so they could prove no freeze, and a salvage reads back only as far as the last pardon.
 
 **Cost.** Each partial pardon writes the remaining reports to the ledger again. Until a fleet is at level 7, it has the bug.
 
 **Tests.** In `thieves`: `a_key_that_a_proposal_only_adds_bars_no_thaw` runs at both levels, and sees the thaw barred at 6. `consents_take_no_members_place_among_the_first_four_approvers`. `more_keys_than_one_pardon_holds_are_pardoned_in_turn` fills a docket at level 6 and empties it at 7.
 Its first version made each proposal and its consents in turn, and the limit on leavers' reports stopped it. The thief must make all the proposals first, as the tester's did.
 `whatever_a_thief_sends_the_others_revoke_him_and_thaw_and_nothing_of_his_is_clear` draws 60 thieves. It has no salvage and no upgrade.
+`revoking::thieves` draws 16 more on a real node. The stolen key is a voter's, a heavier voter's, an opener's or a guardian's. The members run the guide's commands, and the executor must pay their one decision and nothing else. The thief acts between their commands, and not during one.
 
 The checker no longer expects a report from an added key's consent. A record does not show the level, so it does not forbid one either.

@@ -4,6 +4,7 @@ mod floods;
 mod forms;
 mod stops;
 pub mod thaws;
+mod thieves;
 
 use crate::desk::{Desk, ONE_NODE, treasury};
 use quorate_crypto::{Hash, SecretKey};

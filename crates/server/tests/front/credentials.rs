@@ -144,9 +144,11 @@ async fn quotas_bound_memory_and_connections() {
     let refused = greedy.codes(1).await;
     assert!(refused.values().all(|code| *code == "limit_reached"));
     assert!((400..600).contains(&refused.len()), "a wait counts 2 KiB: {}", refused.len());
-    assert_eq!(get(&node, "greedy", "/v1/network").await.json()["details"]["name"], "connections");
+    let newcomer = stream(&node, "greedy").await;
+    assert!(greedy.responses.message().await.is_err(), "the first connection is still open");
+    assert_eq!(gauge(&node, "connections", "greedy").await, 1);
 
-    drop(greedy);
+    drop((greedy, newcomer));
     node.mock.until_seen(1000 - refused.len()).await;
     node.mock.release();
     while gauge(&node, "bytes", "greedy").await + gauge(&node, "connections", "greedy").await > 0 {}

@@ -1,7 +1,7 @@
 //! What a quota or a limit of the front counts, and what it must let through.
 
 use crate::cluster::Cluster;
-use crate::credentials::{all_with, start, stop_time, token, two_tenants};
+use crate::credentials::{all_with, security, start, stop_time, token, two_tenants};
 use crate::fixtures::*;
 use crate::mock::*;
 use quorate_protocol::reply::Items;
@@ -10,6 +10,7 @@ use quorate_protocol::*;
 use quorate_server::ServerLimits;
 use serde_json::{Value, json};
 use std::iter::repeat_n;
+use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
@@ -98,6 +99,63 @@ async fn waits_that_fill_the_quota_of_memory_keep_out_no_removal() {
     let removal = json!(proposal(&first_epoch("treasury", 250))).to_string();
     let page = call(&node, "POST /v1/proposals", &removal).await;
     assert_eq!(page.status, 200, "{page:?}");
+}
+
+#[tokio::test]
+async fn a_changed_quota_of_foundings_counts_those_that_were_made() {
+    let node = acme_with(json!({"foundings_per_day": 2}), ServerLimits::default()).await;
+    let mut made = 0;
+    for (quota, left) in [(2, 2), (10, 8), (12, 2), (3, 0)] {
+        let named = json!({"acme": all_with(json!({"foundings_per_day": quota}))});
+        node.credentials.replace(&security(named)).unwrap();
+        let mut stream = node.exchange_as(&token("acme")).await.unwrap();
+        stream.send(0, (made..made + 20).map(|nth| encoded(&found(&format!("c{nth}")))));
+        let codes = stream.codes(20).await;
+        assert_eq!(codes.values().filter(|code| **code == "done").count(), left, "of {quota}");
+        made += 20;
+    }
+}
+
+#[tokio::test]
+async fn whoever_uses_up_a_quota_leaves_another_connection_what_a_removal_needs() {
+    let removal = [read(), Request::Propose(proposal(&genesis()).into())];
+    let decision = Request::Open(open(0).into());
+    let by_rate = (json!({"requests_per_s": 4}), removal.to_vec(), 20);
+    for (quota, flood, times) in [by_rate, (json!({"memory_mib": 1}), vec![wait()], 1000)] {
+        let node = acme_with(quota, ServerLimits::default()).await;
+        node.mock.script(|request| (request.wait_ms() == 0).then(|| counted(0)));
+        let mut member = node.exchange_as(&token("acme")).await.unwrap();
+        let mut thief = node.exchange_as(&token("acme")).await.unwrap();
+        let ticking = stop_time();
+        tokio::time::advance(Duration::from_secs(1)).await;
+        thief.send(0, repeat_n(&flood, times).flatten().map(encoded));
+        let codes = thief.codes(if times == 20 { 40 } else { 1 }).await;
+        assert!(codes.values().filter(|code| **code == "done").count() <= 8, "{codes:?}");
+        member.send(0, removal.iter().chain([&decision]).map(encoded));
+        let codes = Vec::from_iter(member.codes(3).await.into_values());
+        assert_eq!(codes, ["done", "done", "limit_reached"]);
+        member.send(0, repeat_n(encoded(&read()), 20));
+        assert!(member.codes(20).await.values().filter(|code| **code == "done").count() < 10);
+        assert_eq!(call(&node, "GET /v1/committees/treasury", "").await.status, 429);
+        ticking.abort();
+        tokio::time::resume();
+    }
+}
+
+#[tokio::test]
+async fn at_the_quota_of_connections_an_idle_one_gives_way_before_a_busy_one() {
+    let node = acme_with(json!({"connections": 2}), ServerLimits::default()).await;
+    let mut busy = node.exchange_as(&token("acme")).await.unwrap();
+    let mut idle = BufReader::new(TcpStream::connect(node.address).await.unwrap());
+    let head = format!("Host: localhost\r\nAuthorization: Bearer {}", token("acme"));
+    idle.write_all(format!("GET /v1/nothing HTTP/1.1\r\n{head}\r\n\r\n").as_bytes()).await.unwrap();
+    idle.read_until(b'}', &mut Vec::new()).await.unwrap();
+    let mut newcomer = node.exchange_as(&token("acme")).await.unwrap();
+    while idle.read_line(&mut String::new()).await.is_ok_and(|read| read > 0) {}
+    for stream in [&mut busy, &mut newcomer] {
+        stream.send(0, [encoded(&read())]);
+        assert_eq!(stream.codes(1).await, [(0, "done")].into());
+    }
 }
 
 #[tokio::test]

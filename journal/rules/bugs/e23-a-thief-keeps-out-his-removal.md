@@ -1,0 +1,24 @@
+# E23: a thief kept out his own removal
+
+**Found by** model testers of 0.8.0, which did not write the code, on real processes.
+
+**How it showed.**
+
+1. The thief filled a shard's pool of reports from committees of his own. A removal of two keys that brought all its approvals was refused as `report_bytes`.
+2. He had the members' token, and kept as many connections open as its quota allows. `key revoke` could not connect.
+3. He used up the token's `requests_per_s`. `key revoke` had not ended after 40 s.
+
+**Causes.** An enactment had to find room for the reports that it implies. A connection past the quota was refused, and no idle one gave way. The reads that a removal needs shared one rate, which went to whoever came first.
+
+**Fix.** An enactment asks for no room among the reports. A new connection takes the place of its credential's longest idle one, or else of its oldest. Once a quota is used up, each connection still has an allowance of ten requests a second, of the kinds that a removal needs.
+
+The tester proposed to share the rate among connections by turns. But a thief can have hundreds of them, and the members' part would shrink with each. The allowance begins empty, so that to connect again gains nothing.
+
+**What failed.** The first list of those kinds passed its test on a mock, and the third case still showed. `key revoke` also reads events to learn its scope, and reads and rejects decisions. The test now runs the command itself.
+
+**Cost.** A credential with many connections can pass its `requests_per_s` for those kinds, by up to ten a second for each, so set `connections` too. A program that opens more than `connections` has its older ones closed, where it used to get a refusal.
+The audit's check of a quota now reads the history, since a read of an epoch has the allowance.
+
+**Left.** By reading, a thief who uses up the rate, and also opens `connections` new connections every tenth of a second, closes the members' before they earn anything. The operator must then give the members a token of their own. `key signed` reads the history, and has no allowance.
+
+**Tests.** `enactments::a_full_pool_of_reports_keeps_out_no_removal`, `quotas::at_the_quota_of_connections_an_idle_one_gives_way_before_a_busy_one`, `quotas::whoever_uses_up_a_quota_leaves_another_connection_what_a_removal_needs`, and on a real node `revoking::thieves::a_thief_who_uses_up_the_tokens_rate_is_revoked_all_the_same`.
