@@ -6,7 +6,7 @@ import pytest
 from conftest import REPOSITORY
 from proxy import hurried
 
-from quorate import Config, Held, Invalid, Member, Unknown, shard_of
+from quorate import Config, Held, Invalid, Member, Unknown, from_json, shard_of, to_json
 
 
 def approve(committee, payload, opener, *others):
@@ -56,6 +56,23 @@ def test_a_wait_raises_for_an_approval_that_is_held(committee, rotate, alice, bo
     assert committee.certificate(stolen.id).outcome == "approved"
     with pytest.raises(Invalid, match="revoked"):
         committee.epoch.config.changed(add=[Member.voter("bob", bob.public_key)])
+
+
+def test_a_saved_certificate_stays_revoked_beside_an_older_chain(
+    client, committee, rotate, alice, bob, carol
+):
+    sound, stolen = approve(committee, b"a", alice, carol), approve(committee, b"b", alice, bob)
+    older = committee.epoch
+    rotate(frozen=True, revoke=[bob.public_key])
+    behind = client.committee(committee.name, trusted=older)
+    with client.feed(pinned=[committee], committee=committee.name) as feed:
+        held = (each.certificate for page in itertools.islice(feed, 50) for each in page.held)
+        fed = {each.id: each for each in itertools.islice(held, 2)}
+    for decision, clearance in [(sound, "clear"), (stolen, "revoked")]:
+        with pytest.raises(Held) as waited:
+            decision.wait(30)
+        for it in (behind.certificate(decision.id), waited.value.certificate, fed[decision.id]):
+            assert from_json(to_json(it), type(it)).clearance(older) == clearance
 
 
 def test_a_freeze_stops_the_next_payment_and_a_restart_loses_none(

@@ -50,6 +50,9 @@ def test_a_client_and_its_proofs_outlive_every_founding_node(
         followed = running.committee(committee.name)
         cli("cluster", "remove", "--dir", "net", 0, 1, 2)
         after = (followed.chain(), followed.certificate(decision.id))
+        with running.feed(pinned="any", committee=committee.name) as feed:
+            fed = next(each for page in feed for each in page.certificates)
+    verify_in_both(cli, old_file, after[0], fed)
     assert founders.isdisjoint(proof.receipt.key for proof in after)
     for cluster_file in (old_file, cluster):
         verify_in_both(cli, cluster_file, *after)

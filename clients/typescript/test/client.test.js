@@ -111,6 +111,21 @@ test("after a theft the payer gets only what is sound, and only after the thaw",
   await assert.rejects(stolen.wait(), Held);
 });
 
+test("a saved certificate stays revoked beside an older chain", async () => {
+  const committee = await foundOn(client);
+  const stolen = await approved(committee, "thief", alice, bob);
+  const [older, pin] = [await committee.chain(), { genesis: committee.genesis }];
+  await enact(committee, { revoke: [bob.publicKey] });
+  const feed = await client.feed({ committee: committee.name, pinned: [committee] });
+  const [fed] = (await first(feed, hasNews)).held;
+  await feed.return();
+  const waited = await stolen.wait().catch((held) => held);
+  for (const it of [await committee.certificate(stolen.id), waited.certificate, fed.certificate]) {
+    const verify = () => verifyCertificate(JSON.stringify(it), older, cluster, pin);
+    assert.throws(verify, { name: "Held", clearance: "revoked" });
+  }
+});
+
 test("a feed from now begins at the call, and passes over what is not pinned", async () => {
   const [ours, other] = [await foundOn(client), await foundOn(client)];
   await approved(ours, "before", alice, bob);

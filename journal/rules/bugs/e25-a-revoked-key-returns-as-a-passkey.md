@@ -13,3 +13,15 @@ A full list also says "revoked" of keys that are not, so their reports were ackn
 **Cost.** Under a full list, a member cannot move her key to another spelling, and needs a new one. **Left.** A report of a key that has never been proposed is still acknowledged as a report of a revoked key, and does not keep it from getting a seat later.
 
 **Tests.** `returners::a_key_gets_no_seat_in_another_spelling_under_a_full_list_whether_it_has_left_or_is_leaving` and `returners::a_report_of_a_key_that_is_about_to_get_a_seat_stands_under_a_full_list`.
+
+## A certificate that a library saved lacked its mark
+
+A model tester suspected this from reading. It was true: a revoked approval that Python had saved read as `clear` beside a chain from before the revocation.
+
+**Cause.** Only `decision certificate` wrote the unsigned `clearance: revoked`. The client core drops the node's word for it, and added none of its own.
+
+**Fix.** The core marks what it gives Python and TypeScript in all three ways: a read of the certificate, a wait, and the feed. A freeze leaves no mark, since the file must verify after the thaw.
+
+**Cost.** To read an approval's certificate takes a read of the live epoch too. **Left.** Rust's `Certificate` is the signed proof alone, so a program that serialises one saves no mark. No file can show a revocation that came after it was saved.
+
+**Tests.** Python's `test_a_saved_certificate_stays_revoked_beside_an_older_chain` failed before. TypeScript has one of the same name.

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from functools import lru_cache
 from typing import TYPE_CHECKING, Any, Literal
 
-from msgspec import UNSET, Raw, Struct
+from msgspec import UNSET, Raw, Struct, UnsetType
 
 from .committee import Committee
 from .core import decode
@@ -73,6 +73,7 @@ class _Proof(Struct):
     rejections: tuple[Endorsement, ...]
     withdrawal: Endorsement | None
     receipt: Endorsement
+    clearance: Literal["revoked"] | UnsetType = UNSET
 
 
 class _Lean(Struct):
@@ -104,7 +105,7 @@ class _Page(Struct):
             proof, roster = it.proof, UNSET if it.roster is None else rosters[it.roster]
             head = proof.open, epochs[it.epoch], it.opened_ms, it.outcome
             signed = proof.approvals, proof.rejections, proof.receipt, proof.withdrawal
-            certificate = Certificate(*head, *signed, roster)
+            certificate = Certificate(*head, *signed, roster=roster, held_as=proof.clearance)
             if it.held:
                 held.append(Held(certificate, it.held))
             else:

@@ -59,7 +59,7 @@ class Certificate(Signable, frozen=True):
     roster: RosterHistory | UnsetType = UNSET
     """Shows that the receipt is a node's, if that node is not a founder."""
     held_as: Literal["frozen", "revoked"] | UnsetType = field(default=UNSET, name="clearance")
-    """What the HTTP API said of it, in one that was saved from there. It is not signed."""
+    """Whether it was revoked when it was read. The HTTP API adds `frozen`. It is not signed."""
 
     def clearance(self, live: Epoch) -> Clearance | None:
         """`None` unless it is an approval. It is as fresh as `live`."""

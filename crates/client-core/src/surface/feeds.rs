@@ -6,6 +6,7 @@
 //! 3. Run `next_page` until it gives null. Then wait a second at most for a fetch to end, pass its
 //!    shard as `take`, and start that shard's next fetch.
 
+use super::saved::Marked;
 use super::task::Host;
 use crate::error::{invalid, require};
 use crate::feed::{CheckedPage, FeedOptions, Notes, Payer, PayerOptions, Place};
@@ -63,7 +64,7 @@ pub(super) struct FeedPage {
 
 #[derive(Serialize)]
 struct Lean {
-    proof: Proof,
+    proof: Marked<Proof>,
     opened_ms: Millis,
     outcome: Outcome,
     epoch: usize,
@@ -171,6 +172,7 @@ impl Feed {
             let (epoch, roster) =
                 (place_in(&mut epochs, epoch), history.map(|it| place_in(&mut rosters, it)));
             let proof = Proof { open, approvals, rejections, withdrawal, receipt, voted_ms };
+            let proof = Marked::new(proof, held);
             certificates.push(Lean { proof, opened_ms, outcome, epoch, roster, held });
         }
         let (shard, caught_up, notes) = (page.shard, page.is_caught_up, page.notes);

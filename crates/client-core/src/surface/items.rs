@@ -1,5 +1,6 @@
 //! Decisions and proposals that are ready to be voted on, and their ends.
 
+use super::saved::Marked;
 use super::task::{Ask, Host};
 use crate::error::require;
 use crate::{Committee, Error, Live, Permits, Reader, VerifiedCertificate};
@@ -46,7 +47,7 @@ impl From<VerifiedCertificate> for Item {
 
 #[derive(Serialize)]
 pub(super) struct Ending {
-    proof: VerifiedCertificate,
+    proof: Marked<VerifiedCertificate>,
     roster: Option<Arc<RosterHistory>>,
     /// That of an approval, by a read of the committee that followed all else, and whose permit is good.
     clearance: Option<Clearance>,
@@ -179,7 +180,8 @@ impl Reader<Host> {
             self.live(of).await?;
             is_judged = permit.is_good();
         }
-        Ok(Some(Ending { clearance: proof.clearance(&of.head()), proof, roster }))
+        let clearance = proof.clearance(&of.head());
+        Ok(Some(Ending { proof: Marked::new(proof, clearance), roster, clearance }))
     }
 
     pub(super) async fn rotation(

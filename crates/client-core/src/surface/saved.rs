@@ -68,3 +68,19 @@ struct Portable<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     clearance: Option<Clearance>,
 }
+
+/// A proof that a host may save. Its mark keeps a reader with an older chain from taking it for clear.
+#[derive(Serialize)]
+pub(super) struct Marked<T> {
+    #[serde(flatten)]
+    proof: T,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    clearance: Option<Clearance>,
+}
+
+impl<T> Marked<T> {
+    /// A freeze leaves no mark, since the file must verify as approved after the thaw.
+    pub fn new(proof: T, clearance: Option<Clearance>) -> Self {
+        Self { proof, clearance: clearance.filter(|it| *it == Clearance::Revoked) }
+    }
+}

@@ -4,6 +4,7 @@ use super::feeds::{Feed, FeedArguments};
 use super::inboxes::Inbox;
 use super::items::{Item, Sought, Timing};
 use super::positions::Saved;
+use super::saved::Marked;
 use super::task::{Host, Task};
 use super::watches::{self, Watching};
 use super::writes::{self, Outgoing};
@@ -89,9 +90,14 @@ impl Session {
             },
             // With `portable`, it adds the roster's history if an offline verifier would need that.
             "certificate"(committee: Handle, id: Id, portable: bool) => {
-                let proof = reader.certificate(&pin(committee)?, id).await?;
+                let of = pin(committee)?;
+                let proof = reader.certificate(&of, id).await?;
                 let roster = if portable { reader.history_for(&proof.receipt).await? } else { None };
-                json!({"proof": proof, "roster": roster})
+                if proof.clearance(&of.head()).is_some() {
+                    reader.live(&of).await?;
+                }
+                let clearance = proof.clearance(&of.head());
+                json!({"proof": Marked::new(proof, clearance), "roster": roster})
             },
             "verify"(committee: Handle, certificate: Certificate) =>
                 reader.verify(vec![(pin(committee)?, certificate)]).await?[0].outcome,
