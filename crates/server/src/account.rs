@@ -160,6 +160,8 @@ impl Allowance {
 fn serves_a_removal(request: &Request) -> bool {
     match request {
         Request::Prove(_) => false,
+        // A client learns the shard's time so, before it signs a proposal.
+        Request::Outcomes(query) => query.from_now && query.after.is_none() && query.wait_ms == 0,
         Request::Committee { .. }
         | Request::Committees { .. }
         | Request::Chain { .. }
@@ -318,7 +320,10 @@ impl Account {
             let fits = |most| rates().governance.take_request(most);
             return self.within("requests_per_s", quota.requests_per_s, fits);
         }
-        self.check_memory(quota, self.bytes())?;
+        // No client sends a write again for this refusal, so a rejection could earn no allowance.
+        if !matches!(request, Request::Vote(Vote { choice: Choice::Reject, .. })) {
+            self.check_memory(quota, self.bytes())?;
+        }
         let fits = |most| rates().requests.take_request(most);
         self.within("requests_per_s", quota.requests_per_s, fits)?;
         let Some(genesis) = genesis else { return Ok(()) };

@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use std::ops::Range;
 use std::sync::Arc;
-use std::thread;
+use std::time::Duration;
 use tokio::runtime::Runtime;
 
 const PAY: &str = "quorate executor --state payer.db --once -- sh -c 'cat >> paid'";
@@ -254,32 +254,39 @@ fn so_they_do_against_other_thieves() {
     recover_from_thefts(8..16);
 }
 
+/// Waits fill a quota of memory for good, so no request gets through by luck, as it may under a rate.
 #[test]
-fn a_thief_who_uses_up_the_tokens_rate_is_revoked_all_the_same() {
+fn a_thief_who_uses_up_the_tokens_quota_is_revoked_all_the_same() {
     let desk = Desk::with_cluster(ONE_NODE, &["alice", "bob", "stolen"]);
     let honest = keys_of(&["alice", "bob"]);
     desk.json(&format!(
         "quorate committee found treasury alice.pub bob.pub stolen.pub --threshold 2 {honest} -k stolen.key"
     ));
     let loot = desk.id("quorate decision open treasury loot --approve -k stolen.key");
+    let awaited: Id = desk.id("quorate decision open treasury rent").parse().unwrap();
     desk.write(
         "net/credentials.toml",
         "[members]\ntokens = ['the-token-of-the-members']\nread = ['*']\nwrite = ['*']\n\
-         quota = { requests_per_s = 10 }\n",
+         quota = { memory_mib = 1 }\n",
     );
     desk.ok("quorate cluster down --dir net
          sed -i '1i credentials_file = \"../../credentials.toml\"' net/nodes/0/node.toml
          sed -i '1i token = \"the-token-of-the-members\"' net/cluster.toml
          quorate cluster up --dir net");
     let thief = Thief::new(&desk, StdRng::seed_from_u64(0));
-    let flood = || thief.send(Request::History { committee: treasury(), after: None, limit: 1 });
-    while !matches!(flood(), Err(Failure::Refused(Refusal::LimitReached { .. }))) {}
-    let revoke = format!("timeout 120 quorate key revoke stolen.pub --reject-opened -y {honest}");
-    thread::scope(|scope| {
-        let members = scope.spawn(|| desk.ok(&revoke));
-        while !members.is_finished() {
-            _ = flood();
-        }
-    });
+    for client in vec![thief.client.clone(); 1000] {
+        thief.runtime.spawn(async move {
+            loop {
+                _ = client.wait_decision(treasury(), awaited).await;
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        });
+    }
+    let read = || thief.send(Request::History { committee: treasury(), after: None, limit: 1 });
+    while !matches!(read(), Err(Failure::Refused(Refusal::LimitReached { .. }))) {}
+    desk.ok(&format!("quorate key revoke stolen.pub --freeze --reject-opened -y {honest}"));
+    desk.ok(&format!("quorate rotation propose treasury --unfreeze --approve -y {honest}"));
+    drop(thief);
+    assert!(super::revoked(&desk, "treasury", "stolen"));
     desk.exits(0, &format!("quorate decision show treasury {loot}"), "rejected");
 }
