@@ -103,6 +103,9 @@ def check(stack: ExitStack) -> None:
             name, spec = f"{each['metadata']['name']}-{nth}", each["spec"]["template"]["spec"]
             pods.append(Pod(name, spec, f"{subnet}.{len(pods) + 1}"))
             stack.callback(pods[-1].kill)
+    # Kubernetes leaves a set that has no pod out of its count, so only a whole number holds.
+    budget = next(it["spec"] for it in rendered if it["kind"] == "PodDisruptionBudget")
+    assert (budget.get("minAvailable"), budget.get("maxUnavailable")) == (len(pods) - 1, None)
     listing = next(it["data"]["fleet.toml"] for it in rendered if it["kind"] == "ConfigMap")
     machines = tomllib.loads(listing)["machine"]
 
