@@ -129,6 +129,27 @@ fn a_drained_node_leads_nothing_and_keeps_its_replicas_until_the_drain_ends() {
     assert!(!script.replicas(9).contains(&drained));
 }
 
+/// The third zone's only other node is down, so the leaver's copies have nowhere to go until that is back.
+#[test]
+fn a_removed_node_keeps_its_replicas_rather_than_crowd_a_zone() {
+    let mut script = Script::new(healing_after(60_000, 6, 3, 8));
+    script.cut_power(&[2]);
+    script.world.sleep(4000);
+    let removal = Order::ChangeRoster { from_version: 0, put: Vec::new(), remove: vec![5] };
+    script.insist(0, script.sign_order(removal)).unwrap();
+    let holders = |script: &mut Script| {
+        script.world.sleep(20_000);
+        let shards = script.fleet(0).network.shards.into_iter().map(|it| it.replicas);
+        let is_spread = |replicas: &Vec<_>| (0..3).all(|zone| held_by(zone, replicas) == 1);
+        Vec::from_iter(
+            shards.inspect(|it| assert!(is_spread(it), "a shard is on {it:?}")).flatten(),
+        )
+    };
+    assert!(holders(&mut script).contains(&5));
+    script.start(&[2]);
+    assert!(!holders(&mut script).contains(&5));
+}
+
 /// The seeds of a schedule, which the variable `name` may give as `FIRST..END`.
 pub fn seeds(name: &str, usual: u64) -> std::ops::Range<u64> {
     let Ok(range) = std::env::var(name) else { return 0..usual };
