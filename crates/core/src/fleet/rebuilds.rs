@@ -50,12 +50,11 @@ pub(super) fn check(
 }
 
 /// Why a rebuild must wait: a voter that is neither heard nor written off may have the only history.
+/// That holds for one that was removed too, and surveys ask it for as long as it is placed.
 pub(super) fn hindrance(host: &Host, shard: ShardId, reached: &Statuses) -> Option<String> {
-    let (roster, gone) = (host.witness.roster(), host.witness.written_off());
+    let gone = host.witness.written_off();
     let is_awaited = |node: &NodeId| {
-        roster.node(*node).is_some()
-            && !gone.contains(node)
-            && reached.get(node).is_none_or(|it| it.closed.contains(&shard))
+        !gone.contains(node) && reached.get(node).is_none_or(|it| it.closed.contains(&shard))
     };
     let node = host.witness.placement(shard).nodes().find(is_awaited)?;
     Some(format!(
