@@ -115,6 +115,11 @@ impl Membership {
         self.reached_by_quorum(|node| agrees(node).into()) == 1
     }
 
+    /// Whether the voters that count are most of either set.
+    pub(crate) fn has_a_majority(&self, counts: impl Fn(NodeId) -> bool) -> bool {
+        self.voter_sets().any(|set| 2 * set.iter().filter(|it| counts(**it)).count() > set.len())
+    }
+
     /// Whether each voter set keeps a majority.
     pub(crate) fn stands(&self, written_off: &BTreeSet<NodeId>) -> bool {
         self.voter_sets().all(|set| stands(set, written_off))

@@ -27,6 +27,14 @@
 //!   What was committed before that step is in the record that was written along with it.
 //! - **A joint membership always takes two rounds.** To prove an entry takes a majority of the outgoing
 //!   voters too, and the first round does not wait for them all.
+//!
+//! A disk that began empty, or whose log was cut, also says that it [has lost its claims](Claims::are_lost),
+//! and if most voters say so, the winner knows that stable entries may be gone. A disk stops saying so:
+//!
+//! - **Once it records the commit of the entry that admits it.** To hold a winner's first entry is not
+//!   enough, since the next election may drop that entry, and its word of the loss.
+//! - **Or when it votes for an empty log,** as at a founding. Every member was then empty, which the host
+//!   judges by itself. Otherwise a founder that missed the first entries would pass for a lost disk.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -47,13 +55,27 @@ pub struct Claims {
     /// Past that, the last entry of each term that it took from that term's leader while sure.
     accepted: SmallVec<[Position; 1]>,
     /// The log was written without claims up to here, so any of that may have been applied.
+    /// Or it is [`LOST`].
     unclaimed: Option<Position>,
 }
+
+/// No entry is there, so an election keeps nothing for it, even under a release that gives it no meaning.
+const LOST: Position = Position { term: 0, index: 0 };
 
 impl Claims {
     /// For a log that was written without claims. A unanimous election drops none of it.
     pub fn covering_all() -> Self {
         Self { unclaimed: Some(Position { term: Term::MAX, index: Index::MAX }), ..Self::default() }
+    }
+
+    /// Notes that the log may lack entries which this replica has acknowledged.
+    pub fn lose(&mut self) {
+        self.unclaimed.get_or_insert(LOST);
+    }
+
+    /// Whether that is so, and the replica has not caught up since.
+    pub(crate) fn are_lost(&self) -> bool {
+        self.unclaimed == Some(LOST)
     }
 
     /// The last entry that it knows to be committed.
@@ -120,14 +142,15 @@ pub(crate) struct Claimant {
     durable: (Position, Index),
     /// The same for each write under way, by its sequence number.
     writes: VecDeque<(u64, (Position, Index))>,
-    has_unwritten_acceptance: bool,
+    /// An acceptance, or the end of a loss.
+    has_unwritten_news: bool,
 }
 
 impl Claimant {
     pub fn new(mut claims: Claims, log: &Log) -> Self {
         claims.unclaimed = claims.unclaimed.map(|end| end.min(log.last()));
         let durable = (Position::default(), log.reach(claims.committed));
-        Self { claims, durable, writes: VecDeque::new(), has_unwritten_acceptance: false }
+        Self { claims, durable, writes: VecDeque::new(), has_unwritten_news: false }
     }
 
     /// Notes that this sure replica holds `entry`, which is of the present term.
@@ -137,13 +160,17 @@ impl Claimant {
         if is_new && accepted.len() < MAX_ACCEPTED_TERMS {
             accepted.retain(|earlier| earlier.term != entry.term);
             accepted.push(entry);
-            self.has_unwritten_acceptance = true;
+            self.has_unwritten_news = true;
         }
     }
 
+    /// Notes that this replica no longer lacks anything that the group knows of. The next write records that.
+    pub fn end_loss(&mut self) {
+        self.has_unwritten_news |= self.claims.unclaimed.take_if(|it| *it == LOST).is_some();
+    }
+
     pub fn wants_write(&self, log: &Log, for_record: bool) -> bool {
-        self.has_unwritten_acceptance
-            || for_record && log.reach(self.claims.committed) < log.commit()
+        self.has_unwritten_news || for_record && log.reach(self.claims.committed) < log.commit()
     }
 
     /// All that it knows, whether or not that is on disk.
@@ -160,7 +187,7 @@ impl Claimant {
     pub fn begin_write(&mut self, sequence: u64, log: &Log, sure_in: Option<Term>) -> Claims {
         self.claims = self.claims(log);
         self.claims.unclaimed.take_if(|_| sure_in == Some(self.claims.committed.term));
-        self.has_unwritten_acceptance = false;
+        self.has_unwritten_news = false;
         let accepted = self.claims.accepted.last().copied().unwrap_or_default();
         self.writes.push_back((sequence, (accepted, log.reach(self.claims.committed))));
         self.claims.clone()

@@ -38,7 +38,7 @@ pub enum GenerationCause {
     Restart = 3,
     /// Most clocks were far behind the log's time.
     TimeSetBack = 4,
-    /// The witnesses held what the log had lost.
+    /// The witnesses held what the log had lost, or most replicas knew that they had lost their logs.
     Salvage = 5,
     /// Other replicas took over from lost ones, by an order of the fleet committee.
     Rebuild = 6,

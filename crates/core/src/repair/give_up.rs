@@ -3,7 +3,7 @@
 //! Each function makes the disk an older copy of itself, so it counts as lost until the node is ready.
 //! Each first sets the store aside, and returns the record at which it cut, unless it changed nothing.
 
-use crate::shard::Group;
+use crate::shard::{Group, cut_short};
 use crate::{LOG_DIR, Stop};
 use quorate_protocol::ShardId;
 use quorate_store::{Disk, GroupId, Options, Store, unless_damaged};
@@ -27,7 +27,7 @@ pub fn log(disk: Arc<dyn Disk>, shard: ShardId) -> Result<Option<u64>, Stop> {
     store.set_aside(id)?;
     match kept {
         0 => store.drop_group(id),
-        _ => store.truncate(id, kept + 1),
+        _ => cut_short(&mut store, Group::from_id(id), kept)?,
     }
     store.flush()?;
     Ok(Some(kept))

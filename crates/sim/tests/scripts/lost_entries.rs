@@ -40,7 +40,7 @@ fn smash(script: &mut Script, node: NodeId, ending: &str, found: &[u8]) {
     assert_eq!(count, 1);
 }
 
-fn spoil_approval(script: &mut Script, node: NodeId, item: &Item) {
+pub fn spoil_approval(script: &mut Script, node: NodeId, item: &Item) {
     let Request::Vote(vote) = item.vote(Choice::Approve) else { unreachable!() };
     smash(script, node, ".log", vote.signature.bare());
 }

@@ -80,6 +80,9 @@ fn survivors_that_lagged_keep_their_history_and_the_shard_admits_its_loss() {
         assert_eq!(script.read(ASKED).0, script.epoch.number());
         assert_eq!(script.outcome(ASKED, &late), Err(Refusal::Interrupted));
         assert_eq!(page(&mut script, Some(bookmark)).gap, Some(GapCause::Loss));
+        let first = page(&mut script, None);
+        let told = [first.gap, page(&mut script, Some(first.bookmark)).gap];
+        assert!(told.contains(&Some(GapCause::Loss)), "a new reader is told {told:?}");
         let again = script.refer(ASKED, "invoice", "pay");
         assert!(matches!(script.given(ASKED, &again), Err(Refusal::OnHold { .. })));
     }
@@ -139,6 +142,43 @@ fn two_orders_for_one_lineage_leave_a_shard_that_serves_what_survived() {
         script.rotate(ASKED);
         if !are_wiped {
             script.assert_certifies(&[approved]);
+        }
+    }
+}
+
+/// The shard cannot move, so the removed node still has the only copy.
+#[test]
+fn a_rebuild_waits_for_a_survivor_that_was_removed_until_it_is_back_or_written_off() {
+    for comes_back in [true, false] {
+        let mut script = Script::new(Scenario::calm(15, 3, 5));
+        let shard = (quorate_protocol::Name::fleet().shard(5) + 1) % 4;
+        script.turn_to(shard);
+        let approved = script.approved(ASKED);
+        script.world.sleep(300);
+        let replicas = script.replicas(ASKED);
+        let (dead, leaver) = (&replicas[..2], replicas[2]);
+        script.cut_power(dead);
+        let removal = Order::ChangeRoster { from_version: 0, put: vec![], remove: vec![leaver] };
+        script.order(ASKED, removal).unwrap();
+        script.world.sleep(3000);
+        script.cut_power(&[leaver]);
+        script.destroy(dead);
+
+        let elsewhere = script.others(&replicas)[..3].to_vec();
+        let without_it = script.fleet(ASKED).rebuild(shard, elsewhere.clone());
+        let failure = script.world.call(ASKED, script.sign_order(without_it.clone())).unwrap_err();
+        assert!(failure.to_string().contains(&format!("node {leaver} may hold")), "{failure}");
+        if comes_back {
+            script.start(&[leaver]);
+            script.world.sleep(3000);
+            let order =
+                script.fleet(ASKED).rebuild(shard, vec![leaver, elsewhere[0], elsewhere[1]]);
+            script.order(ASKED, order).unwrap();
+            script.assert_certifies(&[approved]);
+        } else {
+            script.destroy(&[leaver]);
+            script.order(ASKED, without_it).unwrap();
+            script.decide(ASKED);
         }
     }
 }

@@ -9,7 +9,10 @@ use serde::{Deserialize, Serialize};
 /// The parts of the state that version 6 lacks. Each keeps its default until the log's first entry of
 /// version 7, since no earlier checkpoint holds it.
 #[derive(Default, Clone, Serialize, Deserialize)]
-pub(in crate::state) struct Added {}
+pub(in crate::state) struct Added {
+    /// Since the last adoption, an election has found that most voters had lost their logs.
+    pub has_lost_logs: bool,
+}
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {
     append(&image.saved.v7, to);
