@@ -6,9 +6,10 @@
 
 **Cause.** The guarded chooser is offered only nodes of the roster. The places that it left empty were filled from the present voters by number, so the voter that it had just refused came before the removed one.
 
-**Fix.** Removed voters get those places first. If the present voters are spread, and there is a place for each removed one, the result is spread too: the chooser stopped only because every listed voter would crowd something. If there are fewer places than removed voters, the shard does not move, since the roster no longer says which of them is in the missing zone.
+**Fix.** Each node keeps the last entry of every removed one, and the chooser is offered the removed voters too, after all others. If the present voters are spread, it then always fills the shard.
 
-Keeping each removed node's last entry would let the shard move in that case too. It would take a second list of nodes in every replica's context, to gain only an earlier move.
+**What failed.** The first fix did without those entries. It gave the empty places to removed voters, and began no move if there were fewer places than such voters, since nothing said which of them was in the missing zone.
+A shard whose three voters were all removed then stayed on them while one new node was down. `a_removed_node_serves_clients_while_it_holds_a_replica` failed on that.
 
 **Cost.** A removed node is needed until its zone has another that runs, and the status says so. A node that is written off is replaced as before, even if that crowds a zone.
 

@@ -98,6 +98,12 @@ pub(super) fn roster_records(host: &Host) -> (Vec<Arc<SignedOrder>>, Vec<RosterR
     (orders, receipts)
 }
 
+/// The roster's history without the fleet committee's chain, for this node's own use.
+pub(super) fn roster_orders(host: &Host) -> RosterHistory {
+    let (charter, (orders, receipts)) = ((*host.settings.charter).clone(), roster_records(host));
+    RosterHistory { charter, fleet: Vec::new(), orders, receipts }
+}
+
 /// This needs no majority: it proves itself, and a short one only leaves newer keys unknown.
 pub(crate) fn roster_history(host: &Host) -> Result<RosterHistory, Stop> {
     let (charter, name) = (Charter::clone(&host.settings.charter), Name::fleet());
