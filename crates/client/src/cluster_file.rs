@@ -242,7 +242,7 @@ impl ClusterFile {
         let mut roots = RootCertStore::empty();
         let source = match self.ca_path() {
             Some(path) => {
-                let pem = quorate_keys::read_text(&path)?;
+                let pem = quorate_keys::read_pem(&path)?;
                 roots.add_parsable_certificates(
                     CertificateDer::pem_slice_iter(pem.as_bytes()).flatten(),
                 );
@@ -257,11 +257,13 @@ impl ClusterFile {
     }
 }
 
-/// A library's own settings offer P-384 first, whose handshake takes milliseconds.
+/// A library's own settings offer P-384 first, whose handshake takes milliseconds. Here it is last,
+/// for the gateways and webhook receivers that take nothing else.
 pub fn tls_trusting(authorities: RootCertStore) -> ClientConfig {
     #[allow(deprecated, reason = "ring is the provider that builds with only a C compiler")]
     let mut provider = ring::default_provider();
-    provider.kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    provider.kx_groups =
+        vec![ring::kx_group::X25519, ring::kx_group::SECP256R1, ring::kx_group::SECP384R1];
     ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()
         .expect("ring has the default versions")

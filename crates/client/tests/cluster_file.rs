@@ -4,6 +4,16 @@ use quorate_client::{Client, ClusterFile, ConfigError, Options};
 use quorate_crypto::{Hash, SecretKey};
 use tempfile::TempDir;
 
+const AUTHORITY: &str = "-----BEGIN CERTIFICATE-----
+MIIBMjCB5aADAgECAhQkmLfO0nJQFpZF41RRDAHbRq4wPzAFBgMrZXAwDzENMAsG
+A1UEAwwEdGVzdDAeFw0yNzAxMDkwMzI5MjBaFw0yNzAxMTAwMzI5MjBaMA8xDTAL
+BgNVBAMMBHRlc3QwKjAFBgMrZXADIQD6h/fVTfb42yG45/hnOoPbW+qc0RE2fuiT
+Rq62X5ShTKNTMFEwHQYDVR0OBBYEFGx8ht7TrHq236jSPDzvuRYX3mFoMB8GA1Ud
+IwQYMBaAFGx8ht7TrHq236jSPDzvuRYX3mFoMA8GA1UdEwEB/wQFMAMBAf8wBQYD
+K2VwA0EAAfJntGteOKTW1Zb614o7/rEE7jAl2yNKtnYP2OqEaC75HyMMrOlPMGbl
+4OtcZ7oL4RCfczn/M9VCNCx8rAqvCA==
+-----END CERTIFICATE-----";
+
 fn text(extra: &str) -> String {
     let (hash, key) = (Hash::ZERO, SecretKey::from_seed([1; 32]).public_key());
     let head =
@@ -56,5 +66,24 @@ fn only_loopback_is_spoken_to_in_clear_text() {
     }
     for address in ["192.0.2.1:1", "127.0.0.1.example:1", "localhost:1@node.example:1"] {
         assert!(silent.uses_tls(address), "{address}");
+    }
+}
+
+#[test]
+fn a_handshake_offers_p384_last() {
+    let config = quorate_client::tls_trusting(rustls::RootCertStore::empty());
+    let groups = config.crypto_provider().kx_groups.iter().map(|it| it.name());
+    use rustls::NamedGroup::{X25519, secp256r1, secp384r1};
+    assert_eq!(Vec::from_iter(groups), [X25519, secp256r1, secp384r1]);
+}
+
+#[test]
+fn an_appended_authority_counts_after_a_missing_newline_or_a_byte_order_mark() {
+    let directory = TempDir::new().unwrap();
+    let file = load(&directory, &text("ca_file = \"ca.pem\"")).unwrap();
+    for joint in ["", "\u{feff}", "\n\u{feff}", "\r\n"] {
+        let joined = [AUTHORITY, AUTHORITY].join(joint);
+        std::fs::write(directory.path().join("ca.pem"), joined).unwrap();
+        assert_eq!(file.read_authorities().unwrap().len(), 2, "{joint:?}");
     }
 }

@@ -3,7 +3,7 @@
 use crate::files::{self, AUTHORITY, AUTHORITY_KEY, CERTIFICATE, CERTIFICATE_KEY};
 use anyhow::{Context, Result};
 use quorate_crypto::Hash;
-use quorate_keys::read_text;
+use quorate_keys::{read_pem, read_text};
 use quorate_node::private;
 use rcgen::{
     BasicConstraints, Certificate, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -34,7 +34,7 @@ impl Authority {
         let authority = Self(Issuer::new(description(network), key));
 
         let mut roots = RootCertStore::empty();
-        let pem = read_text(trusted)?;
+        let pem = read_pem(trusted)?;
         roots.add_parsable_certificates(CertificateDer::pem_slice_iter(pem.as_bytes()).flatten());
         #[allow(deprecated, reason = "ring is the provider that clients use")]
         let algorithms = rustls::crypto::ring::default_provider().signature_verification_algorithms;

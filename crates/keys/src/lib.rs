@@ -30,7 +30,7 @@ pub use error::{Error, Problem, Result};
 pub use misplaced::{conceal, holds_secret_key, redact, shown};
 pub use public::{parse_public_key, read_public_key, read_public_key_file};
 pub use secret::{public_key_path, read_secret_key, write_secret_key};
-pub use text::{parse_toml, read_text, read_toml, tokens};
+pub use text::{parse_toml, read_pem, read_text, read_toml, tokens};
 
 use quorate_crypto::{PublicKey, SecretKey, Signature};
 use std::io;

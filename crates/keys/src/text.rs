@@ -22,6 +22,12 @@ pub fn read_text(path: impl AsRef<Path>) -> Result<String> {
     })
 }
 
+/// Reads PEM sections from a file that may have been joined from several. A part may have begun with a
+/// byte order mark, or have lacked its last newline, and a parser would then pass over a section in silence.
+pub fn read_pem(path: impl AsRef<Path>) -> Result<String> {
+    Ok(read_text(path)?.replace('\u{feff}', "").replace("-----BEGIN ", "\n-----BEGIN "))
+}
+
 /// Reads what may be a secret. The buffer never grows, so no copy escapes the wipe.
 pub(crate) fn read_key_bytes(from: impl Read) -> Result<Zeroizing<Vec<u8>>, Problem> {
     let mut bytes = Zeroizing::new(Vec::with_capacity(MAX_KEY_BYTES as usize + 1));

@@ -6,7 +6,7 @@ use crate::config::Config;
 use crate::input::Input;
 use crate::{make_durable, private};
 use anyhow::{Context, Result};
-use quorate_keys::{read_text, read_toml, tokens};
+use quorate_keys::{read_pem, read_text, read_toml, tokens};
 use quorate_server::{Credentials, Security, Tls};
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -71,7 +71,7 @@ pub fn read_security(config: &Config) -> Result<Security> {
     let token = config.token_file.as_ref().map(read_text).transpose()?;
     let token = token.map(|text| Vec::from_iter(tokens(&text)).join("\n"));
     let tls = config.tls.as_ref().map(|tls| {
-        let (certificate_pem, key_pem) = (read_text(&tls.certificate)?, read_text(&tls.key)?);
+        let (certificate_pem, key_pem) = (read_pem(&tls.certificate)?, read_text(&tls.key)?);
         anyhow::Ok(Tls { certificate_pem, key_pem })
     });
     let named = config.credentials_file.as_deref().map(read_toml).transpose()?;

@@ -9,7 +9,7 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{FeedQuery, Outcomes};
-use quorate_protocol::{EpochNumber, Id, Name};
+use quorate_protocol::{EpochNumber, Failure, Id, Name, Refusal};
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value, json};
 
@@ -100,9 +100,17 @@ impl Service for Host {
     ) -> Result<(), Error> {
         let mut flaw = Ok(());
         for opinion in 0..OPINIONS {
-            let page = |links, orders| {
-                let get = Ask::get("/roster".into(), json!({"links": links, "orders": orders}));
-                self.get(Ask { elsewhere: opinion > 0 && (links, orders) == (0, 0), ..get })
+            let page = |links, orders| async move {
+                let (get, is_first) =
+                    (|query| Ask::get("/roster".into(), query), links + orders == 0);
+                let paged = get(json!({"links": links, "orders": orders}));
+                match self.get(Ask { elsewhere: opinion > 0 && is_first, ..paged }).await {
+                    // A node of 0.7.0 knows no pages, and gives the whole history.
+                    Err(Error::Failure(Failure::Refused(Refusal::Invalid { .. }))) if is_first => {
+                        self.get(get(Value::Null)).await
+                    }
+                    page => page,
+                }
             };
             match roster.fetch(page).await {
                 Err(why @ (Error::Proof(_) | Error::Invalid(_))) => flaw = Err(why),
