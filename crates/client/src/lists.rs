@@ -217,8 +217,18 @@ impl Client {
         let request =
             |shard, after| Request::Pending { topic: topic(shard), after, limit: MAX_PAGE };
         let mut inbox = Inbox::default();
-        for (shard, part) in self.of_each_shard(request).await? {
-            inbox.position.push_listed(topic(shard), part.clone(), crate::clock::now_ms());
+        let (mut now_ms, began) = (crate::clock::now_ms(), std::time::Instant::now());
+        let parts = self.of_each_shard(request).await?;
+        // A position dated by a fast clock would pass over what comes next.
+        if let Some((shard, _)) = parts.iter().find(|(_, part)| part.is_some()) {
+            let events = Request::Events { topic: topic(*shard), after: None, wait_ms: 0 };
+            if let Ok(Reply::Events(page)) = self.call(events).await.answer {
+                now_ms =
+                    now_ms.min(page.time_ms.saturating_sub(began.elapsed().as_millis() as u64));
+            }
+        }
+        for (shard, part) in parts {
+            inbox.position.push_listed(topic(shard), part.clone(), now_ms);
             match part {
                 Some(items) => {
                     inbox.decisions.extend(items.decisions);

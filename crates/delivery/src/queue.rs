@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until};
 /// The pause before a retry doubles from the one to the other.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
-/// Once it has refused so many, it is the program that is out of order.
+/// Once a receiver has refused so many openings and outcomes, later ones stay with the service.
 const MOST_REFUSED: usize = 10_000;
 /// Up to so many, it costs little to save them all after each page.
 const FLOOD: usize = 20;
@@ -93,13 +93,11 @@ impl<T: Clone> Queue<T> {
         self.lanes.is_empty()
     }
 
-    /// Whether so much was refused that the watch should stop reading.
-    /// Invitations and untried alarms do not count, or a flood could stop the watch.
+    /// Whether so many openings and outcomes were refused that it should be given no more of those.
+    /// It always has room for an alarm.
     pub fn is_full(&self) -> bool {
-        let retries = self.owed_in(|id| id.is_retry && !id.is_invitation);
-        let routine = self.owed_in(|id| id.is_retry && id.is_invitation);
-        let routine = routine.filter(|(_, it)| it.body[ROUTINE] == true);
-        retries.chain(routine).filter(|(_, it)| !it.pause.is_zero()).count() >= MOST_REFUSED
+        let retries = self.owed_in(|id| id.is_retry && id.is_invitation);
+        retries.filter(|(_, it)| it.body[ROUTINE] == true).count() >= MOST_REFUSED
     }
 
     /// Whether it has yet to try something that is no invitation.
@@ -255,14 +253,17 @@ mod tests {
     }
 
     #[test]
-    fn a_program_that_refuses_everything_fills_the_queue() {
-        let mut queue = Queue::new(Vec::new());
-        (0..MOST_REFUSED).for_each(|_| queue.owe(json!({}), None));
-        for _ in 0..2 * MOST_REFUSED {
-            let (id, place, _) = queue.next().unwrap();
-            queue.settle_at(id.clone(), place, false);
+    fn only_openings_and_outcomes_that_were_refused_fill_the_queue() {
+        for is_routine in [true, false] {
+            let mut queue = Queue::new(Vec::new());
+            (0..MOST_REFUSED).for_each(|_| queue.owe(json!({ROUTINE: is_routine}), None));
+            assert!(!queue.is_full());
+            for _ in 0..2 * MOST_REFUSED {
+                let (id, place, _) = queue.next().unwrap();
+                queue.settle_at(id.clone(), place, false);
+            }
+            assert_eq!(queue.is_full(), is_routine);
         }
-        assert!(queue.is_full());
     }
 
     #[tokio::test]

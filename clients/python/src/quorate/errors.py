@@ -126,8 +126,8 @@ class CursorExpired(Refused):
     """The service no longer holds all that a watch or a feed has missed.
 
     A watch has given what is still known, and goes on. `details` has the `gaps` in the history,
-    and the `ids` of items whose outcome is gone. A feed stays where it is, and `details` has the
-    `shard` and the `gap`.
+    the `ids` of items whose outcome is gone, and any epochs that have `settled` reports unseen.
+    A feed stays where it is, and `details` has the `shard` and the `gap`.
     """
 
 

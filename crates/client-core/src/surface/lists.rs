@@ -113,6 +113,9 @@ impl Source for Lists {
                 let query = json!({"from": from, "limit": limit});
                 Reply::Chain(self.get(of(committee, "chain", query)).await?)
             }
+            Request::Reports { committee } => {
+                Reply::Reports(self.get(of(committee, "reports", Value::Null)).await?)
+            }
             // That route flattens the epoch, so a field of a newer release would go unnoticed there.
             Request::Committee { committee } => {
                 let Live { epoch, generation, generation_id, .. } =

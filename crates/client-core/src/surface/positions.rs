@@ -41,17 +41,17 @@ pub(super) enum Unread {
     Missed {
         gaps: Vec<Gap>,
         ids: Vec<Id>,
+        /// Epochs that may have settled reports which were not told, each after its committee.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        settled: Vec<(Name, EpochNumber)>,
     },
 }
 
 impl Unread {
     /// The committee, if this is an alarm.
     pub fn alarmed(&self) -> Option<Name> {
-        if let Self::Event(Event { alarm: Some(_), committee, .. }) = self {
-            Some(*committee)
-        } else {
-            None
-        }
+        let Self::Event(Event { alarm, change, committee, .. }) = self else { return None };
+        (alarm.is_some() || matches!(change, Change::Reported { .. })).then_some(*committee)
     }
 }
 

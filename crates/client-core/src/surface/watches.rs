@@ -206,14 +206,15 @@ impl State {
             Ok(progress) => progress,
             Err(why) => return self.failure = Some(why),
         };
-        let (mut gaps, mut ids) = (Vec::new(), Vec::new());
+        let (mut gaps, mut ids, mut settled) = (Vec::new(), Vec::new(), Vec::new());
         for each in &missing {
             match *each {
                 Missing::Period(gap) => gaps.push(gap),
                 Missing::Item { id, .. } => ids.push(id),
+                Missing::Reports { committee, epoch } => settled.push((committee, epoch)),
             }
         }
-        let missed = (!missing.is_empty()).then_some(Unread::Missed { gaps, ids });
+        let missed = (!missing.is_empty()).then_some(Unread::Missed { gaps, ids, settled });
         self.unread
             .extend(events.into_iter().map(Unread::Event).chain(missed).map(|it| (it, None)));
         self.restarts += u32::from(restarted);

@@ -8,7 +8,7 @@
 //! After a restore the chain may lack the epoch that was told. Then none of that committee's counts as told.
 
 use super::memory::Memory;
-use super::{LeftOut, Missing, Reads, Source, all_items};
+use super::{LeftOut, Missing, Reads, Source, all_items, reports};
 use futures_util::lock::Mutex;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use quorate_crypto::{Hash, PublicKey};
@@ -202,6 +202,8 @@ struct Recovery {
     since: Located,
     /// The watch knows only what an inbox listed, since it never had its first look.
     is_only_listed: bool,
+    /// Otherwise the shard was away even then.
+    has_list: bool,
 }
 
 /// What a recovery finds of one committee.
@@ -225,11 +227,14 @@ impl<S: Source> Reader<S> {
             return Ok(page.into());
         }
         let open = self.open(&live).await?;
+        let mut standing = self.standing_reports(&live, after.unwrap_or(page.cursor)).await?;
         // An item that has ended since that page is not in the list, and a recovery would not find it.
-        let page = self.events(after.or(Some(page.cursor)), 0).await?;
+        let mut page = self.events(after.or(Some(page.cursor)), 0).await?;
         if page.events.len() >= MAX_PAGE as usize {
             return Ok(page.into());
         }
+        drop_repeats(&mut standing, &page.events);
+        page.events.splice(..0, standing);
         let survey = Survey { open, epochs: live, left_out: self.client.0.left_out() };
         Ok(Finding { survey: Some(survey), ..page.into() })
     }
@@ -284,9 +289,13 @@ impl<S: Source> Reader<S> {
 
     async fn recover_until(&self, old: Option<Cursor>, start: Events) -> Result<Finding, Failure> {
         let (cursor, live) = (start.cursor, self.live_epochs(self.listing.now()).await?);
-        let is_only_listed = old.is_some() && !self.memory.is_whole && self.memory.since_ms > 0;
-        let recovery =
-            Recovery { cursor, since: self.locate(old, &start, &live).await?, is_only_listed };
+        let is_only_listed = !self.memory.is_whole && self.memory.since_ms > 0;
+        let recovery = Recovery {
+            cursor,
+            since: self.locate(old, &start, &live).await?,
+            is_only_listed,
+            has_list: old.is_some(),
+        };
         let mut open = BTreeMap::<_, Vec<_>>::new();
         for item in self.open(&live).await? {
             open.entry(item.committee).or_default().push(item);
@@ -391,24 +400,33 @@ impl<S: Source> Reader<S> {
         let mut found: BTreeMap<_, _> = open.into_iter().map(|item| (item.id, item)).collect();
         let untold = self.untold(&recovery.since, committee, told).await?;
         found.extend(untold.into_iter().map(|it| (it.id, it)));
-        let missing = self.look_up_the_rest(&mut chain, &mut found).await?;
+        let mut missing = self.look_up_the_rest(&mut chain, &mut found).await?;
 
         let mut events = Vec::new();
         let mut unlisted = Vec::new();
         if recovery.is_only_listed {
-            unlisted = self.unlisted(&recovery.since, &mut chain).await?;
+            unlisted = self.unlisted(recovery, &mut chain).await?;
         }
         let first =
             self.first_untold_epoch(&mut chain, told, found.values().chain(&unlisted)).await?;
         for number in first..=live.number() {
             let epoch = chain.get(number).await?;
-            if self.concerns(&epoch)
-                || (number > 1 && self.concerns(&*chain.get(number - 1).await?))
-            {
+            let parent = if number > 1 { Some(chain.get(number - 1).await?) } else { None };
+            let parent = parent.filter(|it| self.concerns(it));
+            if self.concerns(&epoch) || parent.is_some() {
                 events.push(about_epoch(recovery.cursor, &epoch, Change::EpochActivated));
             }
+            if let Some(parent) = parent {
+                events.extend(reports::that_froze(&parent, &epoch, recovery.cursor));
+                missing.extend(reports::settled_by(&parent, &epoch));
+            }
         }
+        let mut standing =
+            self.standing_reports(std::slice::from_ref(live), recovery.cursor).await?;
+        drop_repeats(&mut standing, &events);
+        events.extend(standing);
         for item in unlisted.iter().filter(|it| !found.contains_key(&it.id)) {
+            events.extend(item.alarm_events(recovery.cursor));
             events.push(item.event(recovery.cursor, item.outcome, None));
         }
         let mut found = Vec::from_iter(found.into_values());
@@ -455,21 +473,25 @@ impl<S: Source> Reader<S> {
     /// The history does not say when each ended, so some may be from before.
     async fn unlisted(
         &self,
-        since: &Located,
+        Recovery { since, has_list, .. }: &Recovery,
         chain: &mut Epochs<'_, S>,
     ) -> Result<Vec<Sighting>, Failure> {
         let Some(key) = self.key() else { return Ok(Vec::new()) };
         // The network's limit on lives says nothing here, since it may have been another then.
-        let (mut longest_ms, mut unlisted) = (0, Vec::new());
+        let (mut longest_ms, mut has_seat, mut unlisted) = (0, false, Vec::new());
         for number in 1..=chain.live {
             let epoch = chain.get(number).await?;
-            longest_ms = longest_ms.max(epoch.config().max_life_ms * u64::from(epoch.holds(key)));
+            longest_ms = longest_ms.max(longest_open_ms(&epoch));
+            has_seat |= epoch.holds(key);
         }
-        if longest_ms == 0 {
+        if !has_seat {
             return Ok(unlisted);
         }
-        let was_alive =
-            |it: &Sighting| it.outcome != Outcome::Open && it.deadline_ms >= since.from_ms;
+        // A proposal that has had to wait outlives its deadline.
+        let was_alive = |it: &Sighting| {
+            it.outcome != Outcome::Open
+                && (it.deadline_ms >= since.from_ms || !it.alarms.is_empty())
+        };
         for item in self
             .history(chain.committee, since.from_ms.saturating_sub(longest_ms), was_alive)
             .await?
@@ -477,7 +499,8 @@ impl<S: Source> Reader<S> {
             let judge = chain.get(item.epoch).await?;
             let has_voted = item.votes.iter().any(|it| it.key == *key);
             let always_votes = judge.weight_of(key) > 0 && judge.config().rules.is_empty();
-            if judge.holds(key) && (has_voted || !always_votes) {
+            let is_ours = judge.holds(key) || item.next.as_ref().is_some_and(|it| it.holds(key));
+            if is_ours && (has_voted || !always_votes || !has_list || !item.alarms.is_empty()) {
                 unlisted.push(item);
             }
         }
@@ -617,6 +640,17 @@ impl<S: Source> Reader<S> {
         Ok(own.cloned().collect())
     }
 
+    async fn standing_reports(
+        &self,
+        live: &[Arc<Epoch>],
+        at: Cursor,
+    ) -> Result<Vec<Event>, Failure> {
+        let seats = live.iter().filter(|epoch| self.concerns(epoch));
+        let reads =
+            Vec::from_iter(seats.map(|it| reports::standing(&self.client, it.committee(), at)));
+        stream::iter(reads).buffered(FAN_OUT).try_concat().await
+    }
+
     /// An inbox lists only what its key can still vote on, so the key's committees are listed too.
     async fn open(&self, live: &[Arc<Epoch>]) -> Result<Vec<Sighting>, Failure> {
         let seats = live.iter().filter(|epoch| self.concerns(epoch));
@@ -628,9 +662,23 @@ impl<S: Source> Reader<S> {
     }
 }
 
-fn about_epoch(cursor: Cursor, epoch: &Epoch, change: Change) -> Event {
+pub(super) fn about_epoch(cursor: Cursor, epoch: &Epoch, change: Change) -> Event {
     let (committee, epoch_hash) = (epoch.committee(), epoch.hash());
     Event { cursor, committee, epoch: epoch.number(), epoch_hash, change, alarm: None }
+}
+
+fn drop_repeats(reports: &mut Vec<Event>, told: &[Event]) {
+    reports.retain(|it| {
+        told.iter().all(|old| (old.committee, old.change) != (it.committee, it.change))
+    });
+}
+
+/// How long an item of this epoch may stay open. A lock counts twice, since outages lengthen it.
+fn longest_open_ms(epoch: &Epoch) -> Millis {
+    let delays = epoch.config().safeguards.iter().flat_map(|it| {
+        [it.rotation_delay_ms].into_iter().chain(it.recovery.as_ref().map(|it| it.delay_ms))
+    });
+    epoch.config().max_life_ms.saturating_add(delays.max().unwrap_or(0).saturating_mul(2))
 }
 
 /// One committee's epochs, fetched a page at a time. Like events, they are the node's word.

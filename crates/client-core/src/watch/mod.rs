@@ -11,6 +11,7 @@
 mod catch_up;
 mod memory;
 mod outages;
+mod reports;
 mod source;
 
 pub use outages::{Outage, Outages, Sign};
@@ -23,12 +24,12 @@ use futures_util::future::{BoxFuture, Either};
 use futures_util::stream::{self, AbortHandle, Abortable, BoxStream, FuturesUnordered, SelectAll};
 use memory::Memory;
 use quorate_protocol::reply::{Event, Events, Gap, GapCause, Items};
-use quorate_protocol::{Cursor, Failure, Id, Millis, Name, Refusal, Subject, Topic};
+use quorate_protocol::{Cursor, EpochNumber, Failure, Id, Millis, Name, Refusal, Subject, Topic};
 use serde::{Deserialize, Serialize};
 use std::task::Poll;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-/// How far our clock may run ahead of a shard that has yet to tell us its time.
+/// How far another clock may run ahead of a shard that has yet to tell us its time.
 const CLOCK_MARGIN_MS: Millis = 5 * 60_000;
 /// Before each read of a lookout. Most topics catch up sooner, and keep their events in order.
 const LOOKOUT_PAUSE: Duration = Duration::from_secs(5);
@@ -104,6 +105,11 @@ impl Position {
         Ok(events)
     }
 
+    /// Has the watch look once more at what is open, and at the reports that stand.
+    pub fn look_again(&mut self) {
+        self.0.iter_mut().for_each(|Lane(_, _, memory)| Arc::make_mut(memory).is_whole = false);
+    }
+
     /// Whether the watch has looked at what is open, in every topic that could be listed. Until then
     /// a saved position may repeat what came before it.
     pub fn has_started(&self) -> bool {
@@ -135,6 +141,8 @@ pub enum Missing {
     Period(Gap),
     /// It was open, and has been dropped with its outcome.
     Item { committee: Name, subject: Subject, id: Id },
+    /// This epoch has pardoned or revoked a key, and so has ended any reports of it that were not told.
+    Reports { committee: Name, epoch: EpochNumber },
 }
 
 /// Follows events, and recovers from the history when its cursor expires.

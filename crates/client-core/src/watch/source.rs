@@ -11,7 +11,7 @@ pub type LeftOut = (Option<Name>, Option<Id>, String);
 
 /// A watch's way to the nodes. It should outlast a credential's rate, or no long recovery would end.
 pub trait Source: Clone + Send + Sync + 'static {
-    /// A read of events, lists, items or epochs.
+    /// A read of events, lists, items, epochs or reports.
     fn read(&self, request: Request) -> impl Future<Output = Answer> + Send;
 
     /// The number of shards, and every live epoch.
@@ -53,6 +53,10 @@ impl<S: Source> Reads<S> {
 
     pub async fn live(&self, committee: Name) -> Result<Arc<Epoch>, Failure> {
         ask!(self.0, Request::Committee { committee }, Reply::Committee(it) => it.epoch)
+    }
+
+    pub async fn reports(&self, committee: Name) -> Result<Reports, Failure> {
+        ask!(self.0, Request::Reports { committee }, Reply::Reports(it) => *it)
     }
 
     pub async fn chain_page(&self, committee: Name, from: EpochNumber) -> Result<Chain, Failure> {

@@ -4,17 +4,15 @@ mod news;
 mod pager;
 mod pinner;
 mod seats;
-mod standing;
 
 pub use news::{Details, Story};
-pub use standing::Watched;
 
 use anyhow::{Result, ensure};
 use news::{News, Unread};
 use pager::Pager;
 use pinner::{Contradiction, Pinner};
-use quorate_client::{Position, Progress};
-use quorate_crypto::Hash;
+use quorate_client::{Missing, Position, Progress};
+use quorate_crypto::{Hash, PublicKey};
 use quorate_delivery::Webhook;
 use quorate_files::Version;
 use quorate_programs::Guard;
@@ -25,7 +23,6 @@ use quorate_session::error::{Stop, usage};
 use seats::Seats;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use standing::Standing;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -42,6 +39,15 @@ const DETAILED: usize = 10;
 const TIME_FOR_DETAILS: Duration = Duration::from_secs(1);
 /// Under a flood of alarms, the state is large and changes with each page.
 const PAUSE_BETWEEN_SAVES: Duration = Duration::from_secs(5);
+
+/// What a watch follows.
+#[derive(Clone, Copy)]
+pub enum Watched {
+    /// One committee.
+    Committee(Name),
+    /// Every committee in which this key has a say.
+    Key(PublicKey),
+}
 
 /// What to watch, and for how long.
 #[derive(Clone)]
@@ -91,8 +97,8 @@ struct State {
     /// Committees of which an epoch was told that has yet to be pinned.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     unpinned: Vec<Name>,
-    /// The reports that stand have yet to be read.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    /// Release 0.8.0 had yet to read the reports that stand.
+    #[serde(default, skip_serializing)]
     may_lack_reports: bool,
 }
 
@@ -111,11 +117,12 @@ pub async fn run(
         Watched::Key(key) => (key.to_string(), Some(key)),
     };
     let old_state = options.state.as_deref().filter(|path| path.exists());
-    let mut may_lack_reports = true;
     let (position, mut owed, unpinned) = match (old_state, options.watched) {
         (Some(path), _) => match quorate_files::json::read_checked::<State>(path)? {
-            it if (it.network, &it.about) == (network, &about) => {
-                may_lack_reports = it.may_lack_reports;
+            mut it if (it.network, &it.about) == (network, &about) => {
+                if it.may_lack_reports {
+                    it.position.look_again();
+                }
                 (it.position, it.owed, it.unpinned)
             }
             _ => return Err(usage(format!("{} belongs to another watch", path.display()))),
@@ -141,10 +148,9 @@ pub async fn run(
     let (mut watch, mut saved) = (client.watch(position), String::new());
     let (mut printed, mut has_started, mut is_gapless) = (0, false, true);
 
-    let mut standing = Standing::new(client, options.watched);
-    if may_lack_reports {
-        standing.search();
-    }
+    // While the queue has no room for openings and outcomes, `watch` stays before them, and this one
+    // reads on for everything else. `watch` repeats that later.
+    let mut scout = None;
     let (mut busy_since, mut failure, mut has_said_so) = (None, None::<Failure>, false);
     loop {
         let can_wait = has_started
@@ -154,7 +160,7 @@ pub async fn run(
         if let Some(path) = options.state.as_ref().filter(|_| !can_wait) {
             let (about, position) = (about.clone(), watch.position().clone());
             let (owed, unpinned) = (pager.queue.owed(), teller.pinner.due());
-            let (version, may_lack_reports) = (Version, standing.is_due());
+            let (version, may_lack_reports) = (Version, false);
             let state =
                 State { version, network, about, position, owed, unpinned, may_lack_reports };
             let text = serde_json::to_string(&state)?;
@@ -179,25 +185,24 @@ pub async fn run(
             return Err(why.into());
         }
         has_started |= watch.position().has_started();
-        if has_started && !has_said_so && !standing.is_untried() {
+        if has_started && !has_said_so {
             has_said_so = true;
             audience.note(&format!("watching {about}"));
         }
         let has_enough = has_started && options.count.is_some_and(|count| printed >= count);
-        if has_enough && pager.queue.is_done() && !standing.is_untried() {
+        if has_enough && pager.queue.is_done() {
             return Ok(());
         }
+        let is_full = pager.queue.is_full();
+        scout.take_if(|_| pager.queue.is_done());
+        let reader = match is_full {
+            true => scout.get_or_insert_with(|| client.watch(watch.position().clone())),
+            false => &mut watch,
+        };
         let step = tokio::select! {
-            step = watch.advance(), if !has_enough && failure.is_none() && !pager.queue.is_full() => step,
+            step = reader.advance(), if !has_enough && failure.is_none() => step,
             tried = pager.page() => {
                 tried?;
-                continue;
-            }
-            // Only once it has its cursors, or a report could fall between the search and the events.
-            events = standing.next(&*audience), if has_started => {
-                for event in &events {
-                    pager.owe_any(teller.say(News::of_event(&*audience, None, event, true, None).await)?);
-                }
                 continue;
             }
             found = teller.pinner.next() => {
@@ -208,15 +213,22 @@ pub async fn run(
             }
         };
         match step {
-            Ok(progress) => {
+            Ok(mut progress) => {
+                let is_routine =
+                    |it: &Event| it.alarm.is_none() && matches!(it.change, Change::Item { .. });
+                progress.events.retain(|it| !is_full || !is_routine(it));
                 let news = pager.page_during(teller.tell(&progress)).await?;
                 pager.owe_any(news);
                 progress.events.iter().for_each(|event| pager.queue.hear(event));
-                printed += progress.events.len();
-                if progress.recovered {
-                    standing.search();
-                }
-                is_gapless &= progress.missing.is_empty();
+                // Reports that stand come again at each start and recovery, so they do not count.
+                let is_old = |it: &&Event| {
+                    (progress.recovered || !has_started)
+                        && matches!(it.change, Change::Reported { .. })
+                };
+                printed += progress.events.iter().filter(|it| !is_old(it)).count();
+                // A theft is the worst time for a watch to end, and that alarm says all there is to say.
+                let is_alarm = |it: &Missing| matches!(it, Missing::Reports { .. });
+                is_gapless &= is_full || progress.missing.iter().all(is_alarm);
             }
             Err(Failure::Unknown(why)) if has_started || !is_untried => {
                 audience.note(&format!("still trying: {why}"));

@@ -2,9 +2,9 @@
 
 use super::news::{News, Unread};
 use super::{Audience, Delivery};
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
 use quorate_delivery::{Queue, Webhook};
-use quorate_programs::{Ended, Guard, Tree};
+use quorate_programs::{Ended, Guard, Tree, one_line};
 use serde_json::Value;
 use std::ffi::OsString;
 use std::io::{self, Read};
@@ -29,7 +29,7 @@ pub struct Pager {
     /// It takes the place of the program.
     webhook: Option<Arc<Webhook>>,
     /// At most one.
-    running: JoinSet<Result<Tried>>,
+    running: JoinSet<Tried>,
     reads_resume: Instant,
     audience: Arc<dyn Audience>,
 }
@@ -85,12 +85,12 @@ impl Pager {
                 }
                 let is_taken = match webhook {
                     Some(webhook) => post(&webhook, body, &*audience).await,
-                    None => offer(&program, guard, &body, &audience).await?,
+                    None => offer(&program, guard, &body, &audience).await,
                 };
-                Ok(Tried { is_taken, has_read_stalled })
+                Tried { is_taken, has_read_stalled }
             });
         }
-        let tried = self.running.join_next().await.expect("one is running")??;
+        let tried = self.running.join_next().await.expect("one is running")?;
         if tried.has_read_stalled {
             self.reads_resume = Instant::now() + PAUSE_IN_READS;
         }
@@ -124,21 +124,23 @@ async fn offer(
     guard: Option<Guard>,
     body: &Value,
     audience: &Arc<dyn Audience>,
-) -> Result<bool> {
-    let Some((name, arguments)) = program.split_first() else { return Ok(true) };
-    let (output, line) = (relay(audience.clone())?, format!("{body}\n"));
-    let mut command = Command::new(name);
-    command.args(arguments).stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output);
-    let mut tree = Tree::start(command, guard)?;
-    let why = match tokio::time::timeout(PATIENCE, tree.run(line.as_bytes(), 0)).await {
-        Ok(ended) => match ended? {
-            Ended::Badly(status) => status.to_string(),
-            _ => return Ok(true),
-        },
-        Err(_) => "it did not end in time".into(),
+) -> bool {
+    let Some((name, arguments)) = program.split_first() else { return true };
+    let run = async {
+        let (output, line) = (relay(audience.clone())?, one_line(body) + "\n");
+        let mut command = Command::new(name);
+        command.args(arguments).stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output);
+        let mut tree = Tree::start(command, guard)?;
+        let ended = tokio::time::timeout(PATIENCE, tree.run(line.as_bytes(), 0)).await;
+        match ended.ok().context("it did not end in time")?? {
+            Ended::Badly(status) => bail!("{status}"),
+            _ => Ok(()),
+        }
     };
-    audience.note(&format!("{} did not take an alarm ({why}); trying again", name.display()));
-    Ok(false)
+    let name = name.display();
+    let tell =
+        |why| audience.note(&format!("{name} did not take an alarm ({why:#}); trying again"));
+    run.await.map_err(tell).is_ok()
 }
 
 /// Leads to the audience. A write to it succeeds even if the terminal has closed or the log's disk is full.

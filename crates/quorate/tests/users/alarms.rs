@@ -1,5 +1,7 @@
 //! Nobody has to poll to learn of a takeover.
 
+mod missed;
+
 use crate::backup::RESTORED;
 use crate::desk::{Desk, ONE_NODE, Running};
 use crate::new_values::serve_relay;

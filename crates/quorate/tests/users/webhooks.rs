@@ -158,3 +158,26 @@ fn a_receiver_can_change_its_secret_and_a_wrong_one_is_never_shown() {
     desk.ok(&format!("{watch} both --count 1"));
     assert_eq!(gists(&receiver.wait_for(1)), ["decision.opened treasury w-1"]);
 }
+
+#[test]
+fn an_alarm_arrives_though_the_queue_is_full_of_openings_that_are_not_taken() {
+    let (desk, mut receiver) = desk();
+    let watch = begun(&desk, &receiver, "state");
+    open(&desk, "w-1", "-k alice.key");
+    let sample = Running::start(&desk, &format!("{watch} > log 2>&1"));
+    let read = || quorate_protocol::checked::open::<Value>(&desk.read("state")).unwrap().value;
+    crate::executor::until("it owes one", || read()["owed"].is_array());
+    drop(sample);
+    let mut state = read();
+    state["owed"] = json!(vec![&state["owed"][0]; 11_000]);
+    desk.write("state", quorate_protocol::checked::seal(&state));
+
+    let waiting = open(&desk, "w-2", "-k alice.key");
+    let takeover = desk.id(&format!("quorate rotation propose vault --drill --approve {BOTH}"));
+    receiver.take_only("alarm.");
+    receiver.start(&[]);
+    let _watch = Running::start(&desk, &format!("{watch} > log 2>&1"));
+    let taken = receiver.wait_for(1);
+    assert_eq!(only(&taken, "alarm.waiting")["change"]["item"]["id"], takeover);
+    assert!(!desk.read("log").contains(&waiting[..12]), "the queue has no bound");
+}

@@ -58,6 +58,9 @@ async fn a_bare_cursor_is_told_of_its_loss_though_its_generations_number_is_draw
                 generation: 7,
                 generation_id: None,
             }),
+            Request::Reports { .. } => Reply::Reports(
+                Reports { epoch: genesis().into(), stop_threshold: 1, keys: Vec::new() }.into(),
+            ),
             Request::Locate { .. } => Reply::Located(Default::default()),
             _ => {
                 let (decisions, proposals, next, gaps, dating) = Default::default();

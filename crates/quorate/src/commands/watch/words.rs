@@ -43,6 +43,9 @@ impl Audience for Screen {
 fn of_gap(missing: &Missing) -> String {
     match missing {
         Missing::Period(gap) => format!("GAP: {}", describe::gap(gap)),
+        Missing::Reports { committee, epoch } => format!(
+            "ALARM: {committee}: epoch {epoch} has PARDONED OR REVOKED A KEY, and reports of its theft may have been missed; see `quorate committee history {committee}`"
+        ),
         Missing::Item { committee, subject, id } => {
             let kind = kind(*subject);
             format!("GAP: {committee}: {kind} {id} has been dropped with its outcome")

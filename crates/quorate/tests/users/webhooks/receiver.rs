@@ -27,6 +27,8 @@ pub enum Excuse {
 struct Log {
     secret: PathBuf,
     excuses: VecDeque<Excuse>,
+    /// It fails a delivery whose type starts otherwise.
+    wanted: &'static str,
     /// The id of each try that was signed rightly.
     tried: Vec<String>,
     taken: Vec<(String, Value)>,
@@ -54,8 +56,10 @@ async fn take(State(log): State<Arc<Mutex<Log>>>, headers: HeaderMap, body: Byte
         }
         let id = headers["webhook-id"].to_str().unwrap().to_owned();
         log.tried.push(id.clone());
-        let excuse = log.excuses.pop_front();
-        log.taken.extend(excuse.is_none().then(|| (id, serde_json::from_slice(&body).unwrap())));
+        let body: Value = serde_json::from_slice(&body).unwrap();
+        let is_wanted = body["type"].as_str().unwrap().starts_with(log.wanted);
+        let excuse = log.excuses.pop_front().or((!is_wanted).then_some(Excuse::Fails));
+        log.taken.extend(excuse.is_none().then_some((id, body)));
         excuse
     };
     match excuse {
@@ -86,6 +90,10 @@ impl Receiver {
         let routes = Router::new().route("/hook", post(take)).fallback(async || "Please log in");
         server.spawn(axum::serve(listener, routes.with_state(self.log.clone())).into_future());
         self.server = Some(server);
+    }
+
+    pub fn take_only(&self, wanted: &'static str) {
+        self.log.lock().unwrap().wanted = wanted;
     }
 
     pub fn stop(&mut self) {

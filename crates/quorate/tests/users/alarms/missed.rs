@@ -1,0 +1,148 @@
+//! A watch that was off, or has never had its first look, tells of what it missed.
+
+use super::{approve, propose_takeover, vault};
+use crate::desk::{Desk, ONE_NODE, Running};
+use crate::executor::until;
+use quorate_client::{Client, ClusterFile, Missing, Options, Position, Progress};
+use quorate_protocol::reply::Change;
+use quorate_protocol::{Failure, Topic};
+
+const RESTART: &str = "quorate cluster down --dir net && quorate cluster up --dir net";
+const THREE: &str = "-k carol.key -k dana.key -k erin.key";
+
+fn connect(desk: &Desk) -> Client {
+    let file = ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
+    Client::new(&file, Options::default()).unwrap()
+}
+
+/// All that a watch gives until it has recovered from the history.
+async fn recovery(desk: &Desk, position: Position) -> Progress {
+    let (mut watch, mut events) = (connect(desk).watch(position), Vec::new());
+    loop {
+        match watch.advance().await {
+            Err(Failure::Unknown(_)) => {}
+            step => {
+                let step = step.unwrap();
+                events.extend(step.events.clone());
+                if step.recovered {
+                    return Progress { events, ..step };
+                }
+            }
+        }
+    }
+}
+
+async fn started(desk: &Desk) -> (Position, Vec<Change>) {
+    let mut watch = connect(desk).watch(Position::committee("vault".parse().unwrap(), None));
+    let mut changes = Vec::new();
+    while !watch.position().has_started() {
+        changes.extend(watch.advance().await.unwrap().events.iter().map(|it| it.change));
+    }
+    (watch.position().clone(), changes)
+}
+
+fn report(desk: &Desk, by: &str) -> Change {
+    // Too few to freeze it is a partial result.
+    desk.run(&format!("quorate key revoke bob.pub --freeze -k {by}.key --wait 0s -y"));
+    let key = |who: &str| desk.read(&format!("{who}.pub")).trim().parse().unwrap();
+    Change::Reported { stolen: key("bob"), reporter: key(by) }
+}
+
+fn reports(progress: &Progress) -> Vec<Change> {
+    let changes = progress.events.iter().map(|it| it.change);
+    changes.filter(|it| matches!(it, Change::Reported { .. })).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_librarys_watch_gives_a_standing_report_when_it_is_new_and_after_a_restart() {
+    let desk = vault(ONE_NODE);
+    let (position, _) = started(&desk).await;
+    let alices = report(&desk, "alice");
+    assert_eq!(started(&desk).await.1, [alices]);
+    desk.ok(RESTART);
+    let found = recovery(&desk, position).await;
+    assert_eq!((reports(&found), found.missing), (vec![alices], vec![]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_watch_gives_the_reports_of_a_freeze_that_has_since_ended() {
+    let desk = vault(ONE_NODE);
+    let (position, _) = started(&desk).await;
+    let all = ["alice", "carol"].map(|by| report(&desk, by));
+    desk.json(&format!(
+        "quorate rotation propose vault --unfreeze --pardon bob.pub --approve {THREE}"
+    ));
+    desk.ok(RESTART);
+    let found = recovery(&desk, position).await;
+    assert!(reports(&found).len() == 2 && all.iter().all(|it| reports(&found).contains(it)));
+    assert_eq!(found.missing, []);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_report_that_was_pardoned_or_revoked_while_the_watch_was_off_is_an_alarm() {
+    let desk = Desk::with_cluster(ONE_NODE, &super::MEMBERS);
+    let members = super::MEMBERS.map(|who| format!("{who}.pub -k {who}.key")).join(" ");
+    desk.json(&format!("quorate committee found vault {members} --threshold 3"));
+    let watch = "quorate watch vault --state state --count";
+    for (epoch, settle) in [(2, "--pardon bob.pub"), (3, "--revoke bob.pub")] {
+        desk.ok(&format!("{watch} 0"));
+        let (position, _) = started(&desk).await;
+        report(&desk, "alice");
+        desk.json(&format!("quorate rotation propose vault {settle} --approve {THREE}"));
+        desk.ok(RESTART);
+        let committee = "vault".parse().unwrap();
+        assert_eq!(
+            recovery(&desk, position).await.missing,
+            [Missing::Reports { committee, epoch }]
+        );
+        desk.ok(&format!("{watch} 1 -- sh -c 'cat > paged'"));
+        assert!(desk.read("paged").contains(&format!("epoch {epoch} has PARDONED OR REVOKED")));
+    }
+}
+
+/// The rotation outlives its deadline under its lock, and it seats a key that has already consented.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_watch_that_never_had_its_first_look_tells_a_rotation_that_no_list_showed() {
+    let desk = Desk::with_cluster("--nodes 1 --shards 1", &["alice", "bob", "carol", "dana"]);
+    let (old, new) = ("-k bob.key -k carol.key", "-k dana.key");
+    desk.json(&format!(
+        "quorate committee found vault alice.pub bob.pub carol.pub --threshold 2 --rotation-delay 10s -k alice.key {old}"
+    ));
+    let id = desk.id(&format!(
+        "quorate rotation propose vault --remove alice --add dana.pub --life 8s --approve {old} {new}"
+    ));
+    desk.ok(&format!("quorate rotation wait vault {id}"));
+    let (client, mut positions) = (connect(&desk), Vec::new());
+    for (who, is_listed) in [("alice", true), ("dana", true), ("alice", false)] {
+        let key = desk.read(&format!("{who}.pub")).trim().parse().unwrap();
+        let topic = Topic::Inbox { key, shard: 0 };
+        let mut position = Position::default();
+        // As if it had been listed between the deadline and the end of the lock, by a clock with no margin.
+        let deadline_ms = client.proposal("vault".parse().unwrap(), id.parse().unwrap()).await;
+        let deadline_ms = deadline_ms.unwrap().proposal.body.terms.deadline_ms;
+        let list = client.pending(topic).await.ok().filter(|_| is_listed);
+        position.push_listed(topic, list, 0);
+        let mut position = serde_json::to_value(position).unwrap();
+        position[0][2]["since_ms"] = (deadline_ms + 1000).into();
+        positions.push(serde_json::from_value(position).unwrap());
+    }
+    desk.ok(RESTART);
+    for position in positions {
+        let events = recovery(&desk, position).await.events;
+        assert!(events.iter().any(|it| (it.change, it.epoch) == (Change::EpochActivated, 2)));
+        assert!(events.iter().any(|it| it.alarm.is_some()), "{events:?}");
+    }
+}
+
+#[test]
+fn a_watch_outlasts_a_pager_that_cannot_be_started_for_a_while() {
+    let desk = vault(ONE_NODE);
+    approve(&desk, "vault", &propose_takeover(&desk, "vault"));
+    desk.write("notes", "");
+    let mut watch = Running::start(&desk, "quorate watch vault --state s -- ./pager > notes 2>&1");
+    until("it has tried", || desk.read("notes").contains("cannot run ./pager"));
+    desk.write("new", "#!/bin/sh\ncat > paged");
+    desk.ok("chmod +x new; mv new pager");
+    until("it pages", || desk.path("paged").exists() || !watch.is_alive());
+    assert!(watch.is_alive());
+}
