@@ -141,6 +141,21 @@ fn an_open_that_is_killed_while_it_waits_is_not_signed_again() {
 }
 
 #[test]
+fn a_retry_that_never_reaches_its_shard_leaves_an_open_unsettled() {
+    let desk = treasury(ONE_NODE);
+    desk.write("key.sh", "[ $1 = sign ] || exec cat bob.pub; kill -TERM $PPID");
+    let keys = "-k alice.key -k 'command:sh key.sh'";
+    desk.exits(-1, &format!("exec quorate decision open treasury rent --approve -y {keys}"), "");
+    for flaw in ["token_file = 'absent'", "tls = true\nca_file = 'absent'", "not toml"] {
+        desk.write("net/flawed.toml", format!("{flaw}\n{}", desk.read("net/cluster.toml")));
+        let retry = "quorate submit home/unsettled/*.json -c net/flawed.toml --timeout 1s";
+        assert_ne!(desk.run(retry).0, 0, "{flaw}");
+        desk.exits(6, "quorate decision open treasury rent -y", "an earlier open");
+    }
+    settle_a_killed_open(&desk);
+}
+
+#[test]
 fn an_open_that_is_killed_between_its_answer_and_its_report_is_not_signed_again() {
     let desk = treasury(ONE_NODE);
     desk.write("key.sh", "[ $1 = sign ] || exec cat bob.pub; kill -TERM $PPID");

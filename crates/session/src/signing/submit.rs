@@ -139,6 +139,8 @@ impl Session {
     }
 
     async fn send_and_keep(&self, item: &Signable, request: &Request) -> Result<Reply> {
+        // A failure of this machine says nothing of a copy that an earlier run has sent.
+        self.client()?;
         let unsettled = self.unsettled(item);
         let saved = unsettled.save(item);
         let result = self.send(request).await.map_err(|why| match why.downcast::<Failure>() {
@@ -153,7 +155,7 @@ impl Session {
                 let what = item.item().map_or("it".into(), |(_, id)| id.to_string());
                 return result.context(match saved {
                     Ok(()) => format!(
-                        "{what} may have gone through; to retry safely, run `quorate submit {}`",
+                        "{what} may have gone through; to retry safely, run `quorate submit {}` for the same cluster",
                         unsettled.path.display()
                     ),
                     Err(why) => format!(
