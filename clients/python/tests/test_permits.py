@@ -5,9 +5,9 @@ import warnings
 from contextlib import closing
 
 import pytest
-from proxy import honest, script
+from proxy import LOCKED_OUT, honest, script
 
-from quorate import Held, Invalid, Refused, Unknown, UnrecognizedWarning
+from quorate import Config, Held, Invalid, Member, PrivateKey, Refused, Unknown, UnrecognizedWarning
 
 OUTLASTS_A_PERMIT_S = 1.1
 
@@ -100,6 +100,30 @@ def test_an_approval_is_not_sent_again_after_a_freeze(
     with pytest.raises(Unknown, match="FROZEN"):
         proxy.client.submit(vote)
     assert decision.status().tally.approvals == 0
+
+
+def test_silent_and_slow_committees_keep_no_other_approval_of_a_batch_back(client, proxy):
+    key = PrivateKey.generate()
+    config = Config.of([Member.voter("only", key.public_key)], threshold=1)
+    kinds = ["slow"] + ["sound", "silent"] * 24
+    names = [f"{kind}-{nth}-{key.public_key[-12:]}" for nth, kind in enumerate(kinds)]
+    committees = [proxy.client.found(name, config, [key]) for name in names]
+    for committee in committees:
+        committee.open(b"pay", key)
+    items = {}
+    with closing(client.follow_inbox([key.public_key], pinned=committees)) as batches:
+        while len(items) < len(names):
+            items |= {it.committee.name: it for it in next(batches)}
+
+    def late(path, answer):
+        if "/silent-" in path or "/slow-" in path:
+            time.sleep(OUTLASTS_A_PERMIT_S)
+        return LOCKED_OUT if "/silent-" in path else answer
+
+    votes = [items[name].sign_vote("approve", key) for name in names]
+    proxy.alter = late
+    results = proxy.client.batch(votes)
+    assert [getattr(it, "outcome", it) for it in results[1::2]] == ["approved"] * 24
 
 
 def test_a_decision_that_is_fetched_on_purpose_is_not_held_back(

@@ -192,6 +192,11 @@ pub(super) async fn submit(
         let (path, body) =
             if let [only] = writes[..] { only.alone() } else { ("/batch", text(&writes)) };
         let permit = look.permit.filter(|_| unsettled.iter().any(|it| it.guard.is_some()));
+        // The host's time for the whole batch begins with the first attempt that it is asked for.
+        if permit.is_some_and(|it| !it.is_good()) {
+            waiting.splice(..0, unsettled);
+            continue;
+        }
         let ask = Ask { path: path.into(), body: Some(body), elsewhere, permit, ..Ask::default() };
         let Some(posted) = parse::<Option<Posted>>(&reader.service.fetch(ask).await?)? else {
             let unsent = waiting.into_iter().chain(unsettled).filter(|it| it.failure.is_none());
