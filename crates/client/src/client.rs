@@ -238,6 +238,12 @@ impl Client {
         ask!(self, Request::Committee { committee }, Reply::Committee(view) => view)
     }
 
+    /// The same, and how long an act may rest on it. A wait for the credential's rate does not count.
+    pub async fn committee_now(&self, committee: Name) -> Result<(CommitteeView, Permit), Failure> {
+        let (response, permit) = self.start_timed(Request::Committee { committee }).await;
+        of_kind!(response.answer?, Reply::Committee(view) => (view, permit))
+    }
+
     /// At most `limit` links, not verified.
     pub async fn chain_page(
         &self,

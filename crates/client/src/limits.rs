@@ -1,6 +1,6 @@
 //! Waiting out a credential's limits.
 
-use crate::Client;
+use crate::{Client, Permit};
 use futures_util::future::{Either, FutureExt, OptionFuture};
 use quorate_protocol::{Failure, Refusal, Request, Response};
 use std::sync::{Mutex, MutexGuard};
@@ -77,6 +77,15 @@ impl Client {
 
     /// [`Client::call`], which sends it now, and not when the future is first polled, unless it must queue.
     pub(crate) fn start_call(&self, request: Request) -> impl Future<Output = Response> + use<> {
+        self.start_timed(request).map(|(response, _)| response)
+    }
+
+    /// The same, with a permit that begins after any wait for a limit.
+    pub(crate) fn start_timed(
+        &self,
+        request: Request,
+    ) -> impl Future<Output = (Response, Permit)> + use<> {
+        let mut permit = Permit::begin();
         let again = self.outlasts_limits.then(|| Box::new((self.clone(), request.clone())));
         // A read that asks to wait is in no hurry. Those of a feed's many shards would leave no first try for a payer.
         let turn = (request.wait_ms() > 0).then(|| self.lines.of(&request).turn_behind_others());
@@ -89,20 +98,21 @@ impl Client {
         };
         async move {
             let mut response = first.await;
-            let Some((client, request)) = again.as_deref() else { return response };
+            let Some((client, request)) = again.as_deref() else { return (response, permit) };
             let since = Instant::now();
             let mut gap_now = gap(request, response.answer.as_ref().err());
             while let Some(turn) =
                 gap_now.and_then(|gap| client.lines.of(request).next_turn(gap, since))
             {
                 sleep_until(turn).await;
+                permit = Permit::begin();
                 response = client.start(request.clone()).await;
                 gap_now = gap(request, response.answer.as_ref().err());
                 if gap_now.is_none() {
                     client.lines.of(request).last_through = Some(Instant::now());
                 }
             }
-            response
+            (response, permit)
         }
     }
 }

@@ -273,5 +273,5 @@ fn proven<H: Host>(
     let is_inherited = upgraded_ms.is_some_and(|it| certificate.opened_ms < it + CLOCK_MARGIN);
     let inferred = past.unmarked_incident(certificate, is_inherited);
     let hold = inferred.into_iter().chain(past.revocation(certificate)).max_by_key(|it| it.since);
-    Proven { line: line.to_string(), hold }
+    Proven { line: quorate_programs::one_line(line), hold }
 }

@@ -1,11 +1,27 @@
 //! A process that outlives its parent, and then ends the programs that are left.
 
-use crate::processes::end_sessions;
+use crate::processes::{end_sessions, keep_inhabited};
 use rustix::process::Pid;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, PipeWriter, Read, Write};
-use std::{fs::File, process::Stdio, sync::Arc};
+use std::sync::{Arc, LazyLock, Mutex};
+use std::{fs::File, process::Stdio, thread, time::Duration};
 use tokio::process::{Child, Command};
+
+/// How often the guard forgets the sessions that have emptied, whose ids may then be given out again.
+const TIDY_EVERY: Duration = Duration::from_secs(1);
+/// In a message, these stand in the place of a session's id.
+const GONE: u64 = 0;
+const SUCCEEDED: u64 = u64::MAX;
+
+/// What has become of a start.
+#[derive(Clone, Copy)]
+pub(crate) enum News {
+    Began(Pid),
+    /// Its first process has ended, and may have left others in its session.
+    Succeeded,
+    Gone,
+}
 
 /// The way to the guard. It acts once the last clone has gone.
 #[derive(Clone)]
@@ -20,21 +36,38 @@ impl Guard {
         Ok((Self(writer.into()), crate::tree::spawn(&mut command)?))
     }
 
-    /// With no session, it takes that start off the list. It does not allocate.
-    pub(crate) fn tell(&self, start: u64, session: Option<Pid>) -> io::Result<()> {
-        let message = [start, Pid::as_raw(session) as u64].map(u64::to_le_bytes);
+    /// It does not allocate.
+    pub(crate) fn tell(&self, start: u64, news: News) -> io::Result<()> {
+        let news = match news {
+            News::Began(session) => session.as_raw_pid() as u64,
+            News::Succeeded => SUCCEEDED,
+            News::Gone => GONE,
+        };
+        let message = [start, news].map(u64::to_le_bytes);
         (&*self.0).write_all(message.as_flattened())
     }
 }
 
 /// The guard's work: it reads the sessions that begin and end, and ends the rest when its input does.
 pub fn stand_guard() {
-    let (mut sessions, mut message) = (HashMap::new(), [[0; 8]; 2]);
+    static LEFT: LazyLock<Mutex<HashSet<i32>>> = LazyLock::new(Mutex::default);
+    let left = || LEFT.lock().expect("no holder of this lock panics");
+    thread::spawn(move || {
+        loop {
+            thread::sleep(TIDY_EVERY);
+            keep_inhabited(&mut left());
+        }
+    });
+    let (mut running, mut message) = (HashMap::new(), [[0; 8]; 2]);
     while io::stdin().read_exact(message.as_flattened_mut()).is_ok() {
         match message.map(u64::from_le_bytes) {
-            [start, 0] => sessions.remove(&start),
-            [start, session] => sessions.insert(start, session as i32),
-        };
+            [start, GONE] => _ = running.remove(&start),
+            [start, SUCCEEDED] => left().extend(running.remove(&start)),
+            [start, session] => _ = running.insert(start, session as i32),
+        }
     }
-    end_sessions(sessions.into_values().collect());
+    let mut sessions = std::mem::take(&mut *left());
+    keep_inhabited(&mut sessions);
+    sessions.extend(running.values());
+    end_sessions(sessions, &Vec::from_iter(running.into_keys()));
 }

@@ -4,13 +4,16 @@
 //! its pipes, and to end it is to end all of them. A [`Guard`] does that if the caller is killed.
 //! In a container, [`init`] collects the processes that have lost their parents.
 //!
-//! A process that detaches itself as a daemon does has left the tree, and is not followed.
+//! A process that detaches itself as a daemon does is found by a mark in its environment. Once its
+//! program has succeeded, it has left the tree.
 //! `journal/clients/one-runner-of-programs.md` has the reasons for this design.
 
 mod guard;
 pub mod init;
+mod line;
 mod processes;
 mod tree;
 
 pub use guard::{Guard, stand_guard};
+pub use line::one_line;
 pub use tree::{Ended, Tree};

@@ -1,7 +1,11 @@
 //! Finds the processes of a program in `/proc`, and kills them.
 
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
-use std::{collections::HashSet, fs, io, thread, time::Duration};
+use std::collections::HashSet;
+use std::{fs, io, thread, time::Duration};
+
+/// The variable that holds the number of a program's start, and that all its descendants inherit.
+pub const MARK: &str = "QUORATE_PROGRAM";
 
 const FIRST_LOOK: Duration = Duration::from_millis(2);
 const LAST_LOOK: Duration = Duration::from_millis(250);
@@ -16,12 +20,26 @@ pub fn end_family(first: Pid) {
     }
 }
 
-/// Kills these sessions, and those that their members' children have founded. Returns once none of
-/// them runs. A member that may not be killed, such as one under `sudo`, is waited for.
-pub fn end_sessions(mut sessions: HashSet<i32>) {
+/// Keeps those that still have members, of sessions whose leaders have ended. One that has a leader
+/// again is a stranger's, which has been given the id since.
+pub fn keep_inhabited(sessions: &mut HashSet<i32>) {
+    if !sessions.is_empty() {
+        let processes = running_processes();
+        let inhabited = HashSet::<_>::from_iter(processes.iter().map(|it| it.session));
+        sessions.retain(|session| inhabited.contains(session));
+        processes.iter().for_each(|it| _ = sessions.remove(&it.id));
+    }
+}
+
+/// Kills these sessions, those that their members' children have founded, and those of processes that
+/// have the mark of one of `starts`. Returns once none of them runs. A member that may not be killed,
+/// such as one under `sudo`, is waited for.
+pub fn end_sessions(mut sessions: HashSet<i32>, starts: &[u64]) {
+    let marks = HashSet::from_iter(starts.iter().map(|it| format!("{MARK}={it}").into_bytes()));
     let mut pause = FIRST_LOOK;
     while !sessions.is_empty() {
         let (processes, mut members) = (running_processes(), HashSet::new());
+        sessions.extend(processes.iter().filter(|it| it.has_any(&marks)).map(|it| it.session));
         while let Some(next) = processes.iter().find(|it| {
             let is_founder = it.id == it.session && members.contains(&it.parent);
             !members.contains(&it.id) && (is_founder || sessions.contains(&it.session))
@@ -47,6 +65,14 @@ struct Process {
     parent: i32,
     group: i32,
     session: i32,
+}
+
+impl Process {
+    fn has_any(&self, marks: &HashSet<Vec<u8>>) -> bool {
+        // Another user's cannot be read, nor could it be killed.
+        let read = || fs::read(format!("/proc/{}/environ", self.id)).unwrap_or_default();
+        !marks.is_empty() && read().split(|byte| *byte == 0).any(|it| marks.contains(it))
+    }
 }
 
 /// Without the dead, which stay in their sessions until some parent reaps them.

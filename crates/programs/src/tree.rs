@@ -4,10 +4,10 @@
 //! as `timeout` does, and their parent dies. A session has no terminal, so a program that may ask a
 //! person for a PIN stays in ours, and its tree is found by parents alone.
 
-use crate::Guard;
-use crate::processes::{end_family, end_sessions};
+use crate::guard::{Guard, News};
+use crate::processes::{MARK, end_family, end_sessions};
 use rustix::process::{Pid, setsid};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::hash::{BuildHasher, RandomState};
 use std::{future::pending, io, process::ExitStatus, thread, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
@@ -24,7 +24,7 @@ pub struct Tree {
 
 /// How a program that was run to its end went.
 pub enum Ended {
-    /// With what it printed. What it has left in the background may run on.
+    /// With what it printed. What it has left in its session runs on until the guard acts.
     Well(Vec<u8>),
     Badly(ExitStatus),
     /// It printed more than it may, and can still be running.
@@ -33,7 +33,7 @@ pub enum Ended {
 
 struct Session {
     id: Pid,
-    /// What the guard knows it by. A start that fails never tells its caller the process id.
+    /// What the guard knows it by, and its mark, so it is random. A start that fails never tells its caller the process id.
     start: u64,
     guard: Option<Guard>,
 }
@@ -42,15 +42,15 @@ impl Tree {
     /// The guard knows of it before the program runs, whenever this process is killed.
     #[expect(unsafe_code, reason = "the standard library has no safe way to start a session")]
     pub fn start(mut command: Command, guard: Option<Guard>) -> io::Result<Self> {
-        static STARTS: AtomicU64 = AtomicU64::new(0);
-        let (start, own) = (STARTS.fetch_add(1, Relaxed), guard.clone());
+        let (start, own) = (RandomState::new().hash_one(()), guard.clone());
+        command.env(MARK, start.to_string());
         let enlist = move || {
             let session = setsid()?;
-            own.iter().try_for_each(|guard| guard.tell(start, Some(session)))
+            own.iter().try_for_each(|guard| guard.tell(start, News::Began(session)))
         };
         // SAFETY: `enlist` makes two system calls, and neither allocates nor takes a lock.
         let first = spawn(unsafe { command.pre_exec(enlist) })
-            .inspect_err(|_| guard.iter().for_each(|guard| _ = guard.tell(start, None)))?;
+            .inspect_err(|_| guard.iter().for_each(|guard| _ = guard.tell(start, News::Gone)))?;
         let id = id_of(&first).expect("it has just started");
         Ok(Self { first, session: Some(Session { id, start, guard }) })
     }
@@ -99,7 +99,7 @@ impl Tree {
             if !status.success() {
                 return Ok(Ended::Badly(status));
             }
-            self.session.take().into_iter().for_each(Session::let_go);
+            self.session.take().into_iter().for_each(Session::leave_to_guard);
             Ok(Ended::Well(output))
         };
         tokio::select! { ended = listen => ended, never = feed => never }
@@ -125,13 +125,17 @@ impl Drop for Tree {
 
 impl Session {
     fn end(self) {
-        end_sessions([self.id.as_raw_pid()].into());
-        self.let_go();
+        end_sessions([self.id.as_raw_pid()].into(), &[self.start]);
+        self.tell(News::Gone);
     }
 
-    fn let_go(self) {
+    fn leave_to_guard(self) {
+        self.tell(News::Succeeded);
+    }
+
+    fn tell(self, news: News) {
         // Whoever started the guard notices by itself if that has gone.
-        self.guard.into_iter().for_each(|guard| _ = guard.tell(self.start, None));
+        self.guard.into_iter().for_each(|guard| _ = guard.tell(self.start, news));
     }
 }
 

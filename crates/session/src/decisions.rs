@@ -63,11 +63,11 @@ impl Session {
         self.require_choice(committee)?;
         let mut permits = Permits::default();
         loop {
-            let permit = permits.next(self.client()?).await?;
-            let live = self.live(committee).await?.epoch;
+            let (view, permit) = self.live_now(committee).await?;
             if permit.is_good() {
-                return Ok((live, permit));
+                return Ok((view.epoch, permit));
             }
+            permits.next(self.client()?).await?;
         }
     }
 

@@ -10,7 +10,7 @@ use crate::error::{chain_error, is_unknown, unverified, usage};
 use crate::session::Session;
 use crate::{Notice, Task};
 use anyhow::{Context, Result};
-use quorate_client::{ChainError, Committee, Error, Live, Place, VerifiedCertificate};
+use quorate_client::{ChainError, Committee, Error, Live, Permit, Place, VerifiedCertificate};
 use quorate_pins::{contradiction, epoch_in, last_epoch};
 use quorate_protocol::proof::Chain;
 use quorate_protocol::reply::{CommitteeView, ProposalView};
@@ -23,9 +23,14 @@ const LONG_CHAIN: EpochNumber = 500;
 impl Session {
     /// The live epoch. It costs one round trip when the committee has not rotated since last time.
     pub async fn live(&self, committee: Name) -> Result<CommitteeView> {
+        Ok(self.live_now(committee).await?.0)
+    }
+
+    /// The same, and how long an act may rest on it.
+    pub async fn live_now(&self, committee: Name) -> Result<(CommitteeView, Permit)> {
         // Read first: whatever was pinned before we asked had been reported, so an older answer is a rewind.
         let pin = self.pins.get(self.cluster()?.network, committee)?;
-        let view = self.client()?.committee(committee).await.context(committee)?;
+        let (view, permit) = self.client()?.committee_now(committee).await.context(committee)?;
         self.check_name(&view.epoch, committee)?;
         self.remember_roster().await?;
         let pinned = self.pins.check(&view.epoch, pin.as_ref())?;
@@ -34,8 +39,10 @@ impl Session {
         let known = pin.and_then(|pin| pin.verified);
         if let Some(known) = &known {
             match Live::from(view.clone()).against(known) {
-                Place::Same if is_confirmed => return self.pins.pin_verified(known).map(|()| view),
-                Place::Same => return Ok(view),
+                Place::Same if is_confirmed => {
+                    return self.pins.pin_verified(known).map(|()| (view, permit));
+                }
+                Place::Same => return Ok((view, permit)),
                 Place::Later => {}
                 Place::Earlier | Place::Rival | Place::OtherGenesis => {
                     return Err(contradiction(&view.epoch, known));
@@ -51,7 +58,7 @@ impl Session {
             return Err(unverified(format!("the chain of {committee} lacks its live epoch")));
         }
         self.pin(chain, pinned).await?;
-        Ok(CommitteeView { epoch, ..view })
+        Ok((CommitteeView { epoch, ..view }, permit))
     }
 
     /// From the genesis. With `times`, each link says when it was activated.

@@ -1,4 +1,4 @@
-//! Signs a vote and sends it. No copy of an approval is sent over a second after the last look at its
+//! Signs a vote and sends it. No copy of it is sent over a second after the last look at its
 //! committee began, whatever has held the signer up.
 
 use super::{Daemon, Policy, Verdict};
@@ -11,13 +11,13 @@ use std::sync::Arc;
 const MOST_REFUSALS: usize = 16;
 
 impl<P: Policy> Daemon<'_, P> {
-    /// `None` if `live`, which an approval rests on, has been replaced by the time that it could be sent.
+    /// `None` if `live`, which the vote rests on, has been replaced by the time that it could be sent.
     pub(super) async fn cast(
         &self,
         captured: &Epoch,
         open: &Open,
         choice: Choice,
-        live: Option<Arc<Epoch>>,
+        live: Arc<Epoch>,
     ) -> Result<Option<Verdict>> {
         let (committee, epoch_hash) = (captured.committee(), captured.hash());
         let (subject, voter) = (Subject::Decision, self.signer.public_key());
@@ -29,24 +29,17 @@ impl<P: Policy> Daemon<'_, P> {
         drop(job);
         let vote = Vote { committee, subject, id, epoch_hash, choice, voter, signature };
 
-        let client = self.session.client()?;
-        let client = if live.is_some() { &client.stopping_at_limits() } else { client };
+        let client = &self.session.client()?.stopping_at_limits();
         let (request, mut refusals) = (Request::Vote(vote.clone()), 0);
         let (mut turn, mut permits) = (None, Permits::default());
         loop {
-            let (sent, permit) = match &live {
-                None => (client.vote(vote.clone()).await, None),
-                Some(live) => {
-                    let (now, permit) = self.fresh.live(self.session, committee).await?;
-                    if now != *live {
-                        return Ok(None);
-                    }
-                    (client.permitted(permit).vote(vote.clone()).await, Some(permit))
-                }
-            };
-            match sent {
+            let (now, permit) = self.fresh.live(self.session, committee).await?;
+            if now != live {
+                return Ok(None);
+            }
+            match client.permitted(permit).vote(vote.clone()).await {
                 // Votes share their reads, so the next permit comes with the next look.
-                Err(Failure::Unknown(_)) if permit.is_some_and(|it| !it.is_good()) => {
+                Err(Failure::Unknown(_)) if !permit.is_good() => {
                     _ = permits.next(client).await?;
                 }
                 Ok(_) => return Ok(Some(Verdict::Voted(choice))),
@@ -55,7 +48,7 @@ impl<P: Policy> Daemon<'_, P> {
                 )) => return Ok(Some(Verdict::Needless)),
                 Err(why) => {
                     refusals += 1;
-                    let tries_again = live.is_some() && refusals <= MOST_REFUSALS;
+                    let tries_again = refusals <= MOST_REFUSALS;
                     let is_limit = matches!(why, Failure::Refused(Refusal::LimitReached { .. }));
                     if tries_again && is_limit && turn.is_none() {
                         turn = Some(self.single_file.lock().await);

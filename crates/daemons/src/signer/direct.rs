@@ -38,8 +38,8 @@ impl<P: Policy> Daemon<'_, P> {
             policy.ask(Case::Invited { invitation: &asked, captured: &epoch }).await
         });
         let Some(choice) = judgment.await?? else { return Ok(Some(Verdict::Abstained)) };
-        let live = self.live_for(committee, choice).await?;
-        if live.as_ref().is_some_and(|live| *live != captured) {
+        let live = self.read_live(committee).await?;
+        if live != captured {
             return Ok(None);
         }
         self.cast(&captured, &invitation.open.body, choice, live).await

@@ -29,8 +29,9 @@ impl FreshEpochs {
         if let Some((_, permit, live)) = last.as_ref().filter(|(read, ..)| *read > asked) {
             return Ok((live.clone(), *permit));
         }
-        let (began, permit) = (Instant::now(), Permit::begin());
-        let live = Box::pin(session.live(committee)).await?.epoch;
+        let began = Instant::now();
+        let (view, permit) = Box::pin(session.live_now(committee)).await?;
+        let live = view.epoch;
         *last = Some((began, permit, live.clone()));
         Ok((live, permit))
     }

@@ -5,7 +5,7 @@
 //! final and counted once, so two signers may even share a key. It never votes on a rotation.
 //!
 //! A policy that knows members by name would finish what a thief began with a key that has since
-//! been replaced. So an approval is held back while [`Hindsight`] has any doubt about the decision,
+//! been replaced. So a vote is held back while [`Hindsight`] has any doubt about the decision,
 //! as of an epoch that is read after the key has signed.
 
 mod cast;
@@ -13,6 +13,7 @@ mod direct;
 mod epochs;
 mod fresh;
 mod monitor;
+mod places;
 mod policy;
 mod program;
 
@@ -28,6 +29,7 @@ use futures_util::future::{self, LocalBoxFuture};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use monitor::Monitor;
+use places::{LATELY, Places};
 use quorate_client::guards::Hindsight;
 use quorate_client::now_ms;
 use quorate_crypto::BulkVerifier;
@@ -37,19 +39,20 @@ use quorate_protocol::stream::{Invitation, Notice};
 use quorate_protocol::{Choice, Epoch, EpochNumber, Failure, Id, Name, Refusal, ShardId, Topic};
 use quorate_session::error::{all_reached, is_unknown, usage};
 use quorate_session::{IN_FLIGHT, Session};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
+use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use tokio::sync::{Mutex, Semaphore, mpsc};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// Decisions in hand, which are mostly those waiting to be tried again. Past this, the inbox waits.
 const MAX_IN_HAND: usize = 100_000;
 /// Decisions that are with a long-lived policy, or on their way to a vote.
 const MOST_DIRECT: usize = 4096;
-/// Of those, from one committee. Another's decision waits behind no more than these.
+/// Of those, from one committee, if the policy answers so many promptly.
 const DIRECT_PER_COMMITTEE: usize = 256;
 /// A decision that must wait for its committee's turn keeps no larger payload, but reads it again.
 const KEPT_PAYLOAD_BYTES: usize = 2048;
@@ -61,7 +64,7 @@ pub struct Options {
     pub committees: Vec<Name>,
     /// Questions that are with the policy at once, and signatures that are made at once.
     pub jobs: u16,
-    /// Approve as the policy says even if a key that opened or approved has since left, unless it was revoked.
+    /// Vote as the policy says even if a key that opened or approved has since left, unless it was revoked.
     ///
     /// It saves sending a departed member's decisions to people. It is off because a policy that trusts
     /// names would finish a thief's decision. Turn it on if the policy ignores who signed.
@@ -102,7 +105,7 @@ pub enum Verdict {
     Abstained,
     /// This vote was counted.
     Voted(Choice),
-    /// The policy would approve. Another epoch may end the doubts.
+    /// The policy would vote. Another epoch may end the doubts.
     HeldBack {
         /// For people.
         doubts: Vec<String>,
@@ -125,8 +128,9 @@ pub struct Daemon<'a, P> {
     /// Approvals that a rate has refused go again one at a time, or most would be refused again.
     single_file: Mutex<()>,
     /// Each committee's places in the queues for those, so that committees take turns.
-    places: RefCell<HashMap<Name, Rc<Semaphore>>>,
+    places: RefCell<HashMap<Name, Rc<Places>>>,
     policy: Arc<P>,
+    last_answer: Cell<Instant>,
     epochs: Epochs<'a>,
     fresh: FreshEpochs,
     verifier: Arc<BulkVerifier>,
@@ -150,6 +154,7 @@ impl<'a, P: Policy> Daemon<'a, P> {
             log,
             signer: signer.clone(),
             policy: policy.into(),
+            last_answer: Instant::now().into(),
             active: Semaphore::new(IN_FLIGHT.max(options.jobs.into())),
             jobs: Semaphore::new(options.jobs.into()),
             options,
@@ -305,14 +310,22 @@ impl<'a, P: Policy> Daemon<'a, P> {
     /// Tries until the decision is judged or has ended. A broken policy is never taken for a vote.
     async fn settle(&self, mut decision: Found) -> Option<Hold> {
         let (mut pauses, places) = (pauses(), self.places_of(decision.committee));
-        let must_wait = places.available_permits() == 0;
+        let must_wait = places.is_full();
         decision
             .invitation
             .take_if(|it| must_wait && it.open.body.payload.0.len() > KEPT_PAYLOAD_BYTES);
         loop {
-            let place = places.acquire().await;
-            let verdict = self.judge_and_log(&decision).await;
+            let place = places.take().await;
+            let verdict = tokio::select! {
+                biased;
+                verdict = self.judge_and_log(&decision) => verdict,
+                never = self.widen_in_silence(&places) => match never {},
+            };
             drop(place);
+            if !matches!(verdict, Ok(Verdict::Needless) | Err(_)) {
+                self.last_answer.set(Instant::now());
+                places.earn();
+            }
             match verdict {
                 Ok(Verdict::HeldBack { live, .. }) => return Some((decision.committee, live)),
                 Err(why) if !is_final(&why) => {}
@@ -324,15 +337,24 @@ impl<'a, P: Policy> Daemon<'a, P> {
         }
     }
 
-    fn places_of(&self, committee: Name) -> Rc<Semaphore> {
+    async fn widen_in_silence(&self, places: &Places) -> Infallible {
+        loop {
+            sleep(LATELY / 3).await;
+            if self.last_answer.get().elapsed() >= LATELY && self.policy.has_taken_all() {
+                places.earn();
+            }
+        }
+    }
+
+    fn places_of(&self, committee: Name) -> Rc<Places> {
+        let jobs = usize::from(self.options.jobs);
         // Twice the jobs keeps them busy while other decisions are read or voted on.
-        let count = if self.policy.takes_invitations() {
-            DIRECT_PER_COMMITTEE
-        } else {
-            2 * usize::from(self.options.jobs)
+        let (least, most) = match self.policy.takes_invitations() {
+            true => (jobs, DIRECT_PER_COMMITTEE),
+            false => (2 * jobs, 2 * jobs),
         };
         let mut places = self.places.borrow_mut();
-        places.entry(committee).or_insert_with(|| Semaphore::new(count).into()).clone()
+        places.entry(committee).or_insert_with(|| Places::new(least, most).into()).clone()
     }
 
     /// Returns once that epoch is no longer live.
@@ -412,9 +434,9 @@ impl<'a, P: Policy> Daemon<'a, P> {
             return Ok(Some(Verdict::Abstained));
         };
         drop(job);
-        let live = self.live_for(committee, choice).await?;
+        let live = self.read_live(committee).await?;
         let (captured, opener) = (&certificate.epoch, &certificate.open.body.opener);
-        if let Some(live) = live.as_ref().filter(|live| *live != captured) {
+        if live != *captured {
             // Others may have approved it while the policy ran.
             let latest = self.session.decision(committee, id).await?;
             let now = Hindsight::of(&latest, live.clone());
@@ -431,11 +453,6 @@ impl<'a, P: Policy> Daemon<'a, P> {
 
     async fn read_live(&self, committee: Name) -> Result<Arc<Epoch>> {
         Ok(self.fresh.live(self.session, committee).await?.0)
-    }
-
-    /// Only an approval depends on the live epoch.
-    async fn live_for(&self, committee: Name, choice: Choice) -> Result<Option<Arc<Epoch>>> {
-        if choice == Choice::Approve { self.read_live(committee).await.map(Some) } else { Ok(None) }
     }
 }
 

@@ -7,7 +7,7 @@ use quorate_protocol::stream::Invitation;
 use quorate_protocol::{Choice, Epoch, Id, Open};
 use serde_json::Value;
 
-/// Decides how a signer votes. The signer still holds an approval back after a freeze or a theft.
+/// Decides how a signer votes. The signer still holds a vote back after a freeze or a theft.
 ///
 /// ```
 /// use quorate_daemons::signer::{Case, Policy};
@@ -28,6 +28,11 @@ pub trait Policy: Send + Sync + 'static {
     /// Whether it can judge a [`Case::Invited`], which saves a read for each decision.
     fn takes_invitations(&self) -> bool {
         false
+    }
+
+    /// Whether it has taken up all that it was asked. If so, and it is silent for seconds, it is asked more.
+    fn has_taken_all(&self) -> bool {
+        true
     }
 }
 

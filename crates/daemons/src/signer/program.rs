@@ -4,17 +4,18 @@
 //! promised: that is where PINs, the agent's socket and a key service's credentials are.
 
 use super::{Case, Policy};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use quorate_executor::program::Coprocess;
-use quorate_programs::{Ended, Guard, Tree};
+use quorate_programs::{Ended, Guard, Tree, one_line};
 use quorate_protocol::Choice;
 use quorate_session::error::usage;
-use serde_json::Value;
 use std::env;
 use std::ffi::OsString;
 use std::process::Stdio;
 use std::time::Duration;
 use tokio::process::Command;
+use tokio::sync::Mutex;
+use tokio::time::sleep;
 
 const MAX_ANSWER_BYTES: u64 = 256;
 const HARMLESS_VARIABLES: [&str; 9] =
@@ -27,7 +28,8 @@ pub struct Program {
     pub command: Vec<OsString>,
     /// It is started once, reads a line for each decision, and prints the id before each answer.
     pub long_lived: bool,
-    /// It is stopped if an answer takes longer.
+    /// It is stopped if an answer takes longer. A long-lived one's time for a line begins once it has
+    /// answered all earlier ones.
     pub timeout: Duration,
     /// The environment variables that it gets, besides `PATH`, `HOME` and the like.
     pub variables: Vec<String>,
@@ -48,6 +50,8 @@ pub struct ProgramPolicy {
     program: Program,
     guard: Guard,
     coprocess: Option<Coprocess>,
+    /// Held for the oldest line that a long-lived program owes.
+    oldest: Mutex<()>,
 }
 
 impl ProgramPolicy {
@@ -58,10 +62,10 @@ impl ProgramPolicy {
         let coprocess =
             program.long_lived.then(|| Coprocess::new(move || own.command(), guard.clone()));
         coprocess.iter().try_for_each(Coprocess::start)?;
-        Ok(Self { program, guard, coprocess })
+        Ok(Self { program, guard, coprocess, oldest: Mutex::default() })
     }
 
-    async fn run(&self, decision: &Value) -> Result<String> {
+    async fn run(&self, decision: &str) -> Result<String> {
         let mut command = self.program.command();
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut tree = Tree::start(command, Some(self.guard.clone()))?;
@@ -75,20 +79,34 @@ impl ProgramPolicy {
 
 impl Policy for ProgramPolicy {
     async fn ask(&self, case: Case<'_>) -> Result<Option<Choice>> {
-        let (id, decision) = (case.id(), &case.to_json());
+        let (id, decision) = (case.id(), one_line(case.to_json()));
         let answer = async {
-            let Some(coprocess) = &self.coprocess else { return self.run(decision).await };
+            let Some(coprocess) = &self.coprocess else { return self.run(&decision).await };
             coprocess.start()?;
-            coprocess.ask(id, decision.to_string()).await
+            coprocess.ask(id, decision).await
         };
-        let answer = tokio::time::timeout(self.program.timeout, answer).await;
-        let answer = answer.inspect_err(|_| self.coprocess.iter().for_each(Coprocess::stop));
-        match answer.context("the policy did not answer in time")??.trim() {
+        let is_overdue = async {
+            let _turn = if self.program.long_lived { Some(self.oldest.lock().await) } else { None };
+            sleep(self.program.timeout).await;
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = answer => answer?,
+            () = is_overdue => {
+                self.coprocess.iter().for_each(Coprocess::stop);
+                bail!("the policy did not answer in time");
+            }
+        };
+        match answer.trim() {
             "approve" => Ok(Some(Choice::Approve)),
             "reject" => Ok(Some(Choice::Reject)),
             "abstain" => Ok(None),
             other => bail!("the policy printed {other:?}, not approve, reject or abstain"),
         }
+    }
+
+    fn has_taken_all(&self) -> bool {
+        self.coprocess.as_ref().is_some_and(Coprocess::has_read_all)
     }
 
     fn takes_invitations(&self) -> bool {

@@ -12,6 +12,7 @@ use quorate_protocol::Id;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io::{self, ErrorKind::BrokenPipe};
+use std::os::fd::{AsFd, OwnedFd};
 use std::process::Stdio;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -44,6 +45,8 @@ type Waiting = Arc<Mutex<HashMap<Id, (u64, oneshot::Sender<Result<String>>)>>>;
 /// Dropping it kills the program.
 struct Running {
     input: mpsc::UnboundedSender<Input>,
+    /// Only to ask how much is in it.
+    pipe: OwnedFd,
     sent: u64,
     waiting: Waiting,
     kill: Arc<Notify>,
@@ -72,12 +75,14 @@ impl Coprocess {
         }
         let mut command = (self.command)();
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
-        let tree = Tree::start(command, Some(self.guard.clone()))?;
+        let mut tree = Tree::start(command, Some(self.guard.clone()))?;
+        let pipes = tree.take_pipes();
+        let pipe = pipes.0.as_fd().try_clone_to_owned()?;
         let (input, unwritten) = mpsc::unbounded_channel();
         let (waiting, kill, mut task) =
             (Waiting::default(), Arc::new(Notify::new()), JoinSet::new());
-        task.spawn(converse(tree, unwritten, waiting.clone(), kill.clone()));
-        *running = Some(Running { input, sent: 0, waiting, kill, task });
+        task.spawn(converse(tree, pipes, unwritten, waiting.clone(), kill.clone()));
+        *running = Some(Running { input, pipe, sent: 0, waiting, kill, task });
         Ok(())
     }
 
@@ -118,6 +123,11 @@ impl Coprocess {
         async move { answer.await.is_ok() || is_unused }
     }
 
+    /// Whether the program has taken all that was written to it.
+    pub fn has_read_all(&self) -> bool {
+        lock(&self.running).as_ref().is_some_and(|it| rustix::io::ioctl_fionread(&it.pipe) == Ok(0))
+    }
+
     pub(super) fn has_ended(&self) -> bool {
         lock(&self.running).as_ref().is_none_or(|it| it.input.is_closed())
     }
@@ -133,10 +143,10 @@ impl Coprocess {
 
     /// Ends the program's input, and then the program.
     pub(super) async fn finish(&self) {
-        let Some(Running { input, kill, mut task, .. }) = lock(&self.running).take() else {
+        let Some(Running { input, pipe, kill, mut task, .. }) = lock(&self.running).take() else {
             return;
         };
-        drop(input);
+        drop((input, pipe));
         if timeout(FAREWELL, task.join_next()).await.is_err() {
             kill.notify_one();
             task.join_next().await;
@@ -150,11 +160,11 @@ impl Coprocess {
 
 async fn converse(
     mut tree: Tree,
+    (input, output): (ChildStdin, ChildStdout),
     mut unwritten: mpsc::UnboundedReceiver<Input>,
     waiting: Waiting,
     kill: Arc<Notify>,
 ) {
-    let (input, output) = tree.take_pipes();
     let mut probe = None;
     let write = async {
         match write_all(input, &mut unwritten, &mut probe, &waiting).await {

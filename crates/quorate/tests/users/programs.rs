@@ -1,5 +1,7 @@
 //! Every program of a user's is followed as a tree of processes: a payer, a policy, a pager or a signer command.
 
+mod policies;
+
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
 use crate::executor::until;
 use std::fs;
@@ -82,7 +84,8 @@ fn an_answer_counts_though_a_helper_holds_the_output_of_a_policy_or_a_signer_com
     desk.id(OPEN);
     desk.write("policy", format!("exec 2> /dev/null\n{HELPER} echo approve"));
     desk.exits(0, "quorate signer -p bob --once -- sh policy", "approve");
-    desk.end_helpers();
+    let helper = desk.first_helper();
+    until("the helper has gone with the signer", || !runs(&helper));
 
     desk.write("helpers", "");
     desk.write("hsm", format!("exec 2> /dev/null\n{HELPER} cat bob.pub"));
@@ -115,4 +118,59 @@ fn as_process_one_a_daemon_collects_orphans_and_passes_on_signals_and_its_exit_c
     let gone = "while [ -e /proc/$pid ]; do sleep 0.05; done";
     desk.write("pay", format!("{orphan}; {gone}; kill 1; sleep 600"));
     desk.exits(10, &format!("timeout -s KILL 120 {executor} --once -- sh pay"), "it was stopped");
+}
+
+#[test]
+fn what_a_payer_leaves_in_the_background_runs_until_the_executor_ends_and_no_longer() {
+    let desk = treasury(ONE_NODE);
+    desk.write("pay", HELPER);
+    for signal in ["TERM", "KILL"] {
+        desk.write("helpers", "");
+        desk.id(APPROVED);
+        let executor = "echo $$ > pid; exec quorate executor --state state -- sh pay";
+        let _executor = Running::start(&desk, &format!("sh -c '{executor}' > /dev/null"));
+        let helper = desk.first_helper();
+        let status = || desk.json("quorate executor status --state state");
+        until("it is done", || status()["approvals"] == serde_json::json!([]));
+        // The guard forgets empty sessions each second, and must keep this one.
+        desk.ok("sleep 1.5");
+        assert!(runs(&helper));
+        desk.ok(&format!("kill -{signal} $(cat pid); flock state.lock true"));
+        assert!(!runs(&helper), "{signal}");
+    }
+}
+
+#[test]
+fn a_child_that_has_detached_itself_outlives_neither_a_skip_nor_a_killed_executor() {
+    let desk = treasury(ONE_NODE);
+    desk.write("pay", format!("(setsid {HELPER}); touch detached; sleep 600"));
+    for end in [
+        "quorate executor skip treasury $id --state state -y",
+        "kill -KILL $(cat pid); flock state.lock true",
+    ] {
+        desk.ok("rm -f helpers detached");
+        let id = desk.id(APPROVED);
+        let executor = "echo $$ > pid; exec quorate executor --state state -- sh pay";
+        let _executor = Running::start(&desk, &format!("sh -c '{executor}' > /dev/null"));
+        let helper = desk.first_helper();
+        until("its parent has gone", || desk.path("detached").exists());
+        desk.ok(&format!("id={id}; ({end}) > /dev/null 2>&1"));
+        assert!(!runs(&helper), "{end}");
+        desk.ok("kill $(cat pid) 2> /dev/null; flock state.lock true");
+    }
+}
+
+#[test]
+fn no_payload_puts_a_character_in_a_programs_line_at_which_some_readers_end_it() {
+    let desk = treasury(ONE_NODE);
+    let text = "caf\u{e9}\u{2028}\u{2029}\u{85}";
+    desk.write("payload", text);
+    desk.id("quorate decision open treasury --file payload --approve");
+    desk.ok("quorate signer -p bob --once -- sh -c 'cat >> lines; echo approve'");
+    desk.ok("quorate executor --state state --once -- sh -c 'cat >> lines'");
+    assert_eq!(desk.noted("lines").len(), 2);
+    for line in desk.noted("lines") {
+        assert!(line.contains("caf\u{e9}\\u2028\\u2029\\u0085"), "{line}");
+        assert_eq!(line.parse::<serde_json::Value>().unwrap()["payload_text"], text);
+    }
 }

@@ -87,6 +87,16 @@ fn a_signer_approves_at_one_request_a_second() {
     desk.exits(0, signer, r#""action":"approve""#);
 }
 
+/// Their looks wait in line for the rate, each for longer than a permit lasts.
+#[test]
+fn a_signer_approves_a_backlog_at_one_request_a_second() {
+    let desk = treasury(ONE_NODE);
+    (0..6).for_each(|nth| _ = desk.json(&format!("quorate decision open treasury n{nth}")));
+    limit_rate(&desk, 1);
+    let mut signer = Running::start(&desk, "quorate signer -p bob --json -- echo approve");
+    (0..6).for_each(|_| assert_eq!(signer.next()["action"], "approve"));
+}
+
 #[test]
 fn one_run_of_a_signer_gives_up_nothing_at_a_few_requests_a_second() {
     for requests_per_s in [2, 3] {

@@ -1,0 +1,54 @@
+//! How many of one committee's decisions may be with the policy at once.
+//!
+//! A long-lived policy may take its lines in turn, and then another committee's decision waits behind
+//! all that it has been given. But one that answers many at once, or in microseconds, needs hundreds
+//! to keep busy. So beyond its first few places, a committee has one for each answer that it has had
+//! lately. What it has queued then takes the policy about that long, however slow the policy is.
+//! A policy that reads on and answers nothing may be gathering lines, and that earns places too.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::time::Duration;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
+
+/// How long an answer counts.
+pub const LATELY: Duration = Duration::from_secs(3);
+
+pub struct Places {
+    free: Semaphore,
+    /// When each added place was earned, the oldest first.
+    earned: RefCell<VecDeque<Instant>>,
+    most_earned: usize,
+}
+
+impl Places {
+    pub fn new(least: usize, most: usize) -> Self {
+        let most_earned = most.saturating_sub(least);
+        Self { free: Semaphore::new(least), earned: RefCell::default(), most_earned }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.free.available_permits() == 0
+    }
+
+    pub async fn take(&self) -> SemaphorePermit<'_> {
+        loop {
+            let place = self.free.acquire().await.expect("it is never closed");
+            match self.earned.borrow_mut().pop_front_if(|it| it.elapsed() >= LATELY) {
+                Some(_) => place.forget(),
+                None => return place,
+            }
+        }
+    }
+
+    pub fn earn(&self) {
+        let mut earned = self.earned.borrow_mut();
+        earned.push_back(Instant::now());
+        if earned.len() > self.most_earned {
+            earned.pop_front();
+        } else {
+            self.free.add_permits(1);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! What a signer gives its policy, and what it does with the answer.
+
+use super::OPEN;
+use crate::desk::{Desk, ONE_NODE, Running, treasury};
+use crate::executor::until;
+
+const ID: &str = r#"id=${line#*'"id":"'}; id=${id%%'"'*}"#;
+
+fn open_many(desk: &Desk, count: usize) {
+    desk.ok(&format!(
+        "seq {count} | xargs -P 4 -I @ quorate decision open treasury @ -y > /dev/null 2>&1"
+    ));
+}
+
+/// The policy takes its lines in turn, and is held at its first until the signer has both committees in hand.
+#[test]
+fn one_committees_backlog_puts_only_a_few_lines_before_anothers() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate committee found calm bob.pub --threshold 1 -p bob");
+    open_many(&desk, 60);
+    let judge =
+        "echo $id >> judged; until [ -e gate ]; do sleep 0.05; done; sleep 0.2; echo $id abstain";
+    desk.write("policy", format!("while read -r line; do {ID}; {judge}; done"));
+    let signer = "quorate signer -p bob --long-lived --policy-timeout 1h -- sh policy > /dev/null";
+    let _signer = Running::start(&desk, signer);
+    until("it judges", || !desk.noted("judged").is_empty());
+    let urgent = desk.id("quorate decision open calm urgent -p bob");
+    desk.write("gate", "");
+    until("it has come to that", || desk.noted("judged").contains(&urgent));
+    let place = desk.noted("judged").iter().position(|it| *it == urgent).unwrap();
+    assert!(place < 50, "{place} went first");
+}
+
+/// Eight lines take it longer in all than its time for one.
+#[test]
+fn a_long_lived_policy_is_stopped_for_a_line_that_it_passes_over_and_not_for_a_queue() {
+    let desk = treasury(ONE_NODE);
+    open_many(&desk, 8);
+    let judge =
+        "sleep 1; echo $id >> judged; case $line in *'\"never\"'*) ;; *) echo $id abstain;; esac";
+    desk.write("policy", format!("echo >> starts; while read -r line; do {ID}; {judge}; done"));
+    let signer = "quorate signer -p bob --long-lived --policy-timeout 6s -- sh policy > /dev/null";
+    let _signer = Running::start(&desk, signer);
+    until("it has judged them", || desk.noted("judged").len() >= 8);
+    assert_eq!(desk.noted("starts").len(), 1);
+    desk.id("quorate decision open treasury never");
+    until("it is started again", || desk.noted("starts").len() > 1);
+}
+
+#[test]
+fn a_signer_rejects_nothing_in_a_freeze() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.id(OPEN);
+    let rejections_after = |change| {
+        desk.json(&format!(
+            "quorate rotation propose treasury {change} --approve -k alice.key -k bob.key"
+        ));
+        desk.ok("quorate signer -p bob --once -- echo reject");
+        desk.json(&format!("quorate decision show treasury {id}"))["rejections"].take()
+    };
+    assert_eq!(["--freeze", "--unfreeze"].map(rejections_after), [0, 1]);
+}
