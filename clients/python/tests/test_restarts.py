@@ -153,7 +153,9 @@ def test_an_inbox_that_was_only_listed_hears_of_a_freeze_by_reports(proxy, commi
     for key in (alice, bob):
         committee.report(bob.public_key, key)
     proxy.alter = lambda path, answer: EXPIRED if "sequence=" in path else answer
-    assert told(proxy.client.watch(position).poll(30)) == ("epoch", 2)
+    watch = proxy.client.watch(position)
+    first, second, freeze = (watch.poll(30) for _ in range(3))
+    assert first.change.reported and second.change.reported and told(freeze) == ("epoch", 2)
 
 
 def test_what_ends_during_a_first_look_is_told(proxy, committee, alice, bob):
