@@ -9,6 +9,7 @@ use rand::rngs::SmallRng;
 
 use crate::fetch::Fetches;
 use crate::fleet::Fleet;
+use crate::inheritance::{self, Inheritance};
 use crate::ledger::{Ledgers, Stamp};
 use crate::message::{Ask, Offer};
 use crate::relay::peers::Peers;
@@ -20,6 +21,7 @@ pub(crate) struct Context {
     pub rng: SmallRng,
     pub ledgers: Ledgers,
     pub fleet: Fleet,
+    pub inheritance: Inheritance,
     pub peers: Peers,
     pub waves: Waves,
     pub fetches: Fetches,
@@ -39,7 +41,9 @@ impl Context {
 
     /// Takes what an offer carries, and fetches the rest from its sender.
     pub fn learn(&mut self, from: NodeId, offer: &Offer) -> Result<(), Error> {
-        if let Some(after) = self.ledgers.absorb(offer)? {
+        if !inheritance::defers(self, from, offer)
+            && let Some(after) = self.ledgers.absorb(offer)?
+        {
             self.fetches.want(offer.shard, offer.accepted, Some(from), after);
         }
         Ok(())

@@ -62,7 +62,10 @@ impl Fetches {
 }
 
 pub(crate) fn handle_piece(cx: &mut Context, from: NodeId, offer: &Offer) -> Result<(), Error> {
-    let resume = cx.ledgers.absorb(offer)?;
+    let resume = match crate::inheritance::defers(cx, from, offer) {
+        true => None,
+        false => cx.ledgers.absorb(offer)?,
+    };
     let Some(fetch) = cx.fetches.wanted.get_mut(&offer.shard) else { return Ok(()) };
     if fetch.asked.take_if(|asked| *asked == from).is_none() {
         return Ok(());

@@ -1,5 +1,7 @@
 //! One id never has two outcomes or two captured epochs, whatever becomes of its shard's disks.
 
+mod orders;
+
 use crate::items::{DAY_MS, FIVE, Item};
 use crate::script::Script;
 use quorate_core::Stop;

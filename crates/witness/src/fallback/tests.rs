@@ -7,6 +7,7 @@ use rand::rngs::SmallRng;
 
 use super::*;
 use crate::fleet::Fleet;
+use crate::inheritance::Inheritance;
 use crate::ledger::Ledgers;
 use crate::message::Offer;
 use crate::{SEGMENT_BYTES, files};
@@ -26,10 +27,12 @@ fn holding(round: u64, records: &[Record]) -> Context {
     let (mut ledgers, held) = (Ledgers::load(store, 1).unwrap(), stamp(round, records));
     ledgers.absorb(&Offer::published(0, held, Head::EMPTY, records.to_vec())).unwrap();
     ledgers.mark_witnessed(0, held).unwrap();
+    let fleet = Fleet::open(0, fixtures::roster(5, 1), &ledgers.store).unwrap();
     Context {
         now: 0,
         rng: SmallRng::seed_from_u64(0),
-        fleet: Fleet::open(0, fixtures::roster(5, 1), &ledgers.store).unwrap(),
+        inheritance: Inheritance::of(&fleet, &ledgers),
+        fleet,
         ledgers,
         peers: Peers::new(0, 0, 5),
         waves: Default::default(),

@@ -22,6 +22,12 @@ pub(crate) struct Rank {
     length: u64,
 }
 
+impl Rank {
+    pub fn is_of_later_sweep_than(self, other: Self) -> bool {
+        (self.lineage, self.round) > (other.lineage, other.round)
+    }
+}
+
 impl Stamp {
     pub fn rank(self) -> Rank {
         Rank { lineage: self.ballot.lineage, round: self.ballot.round, length: self.head.length }

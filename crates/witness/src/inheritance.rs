@@ -1,0 +1,130 @@
+//! Orders that were on the disk at the start, and may be of an abandoned time.
+//!
+//! Three nodes are written off, and the operator undoes that by putting every disk back. Nothing was
+//! witnessed in between, so a disk from then contradicts no ledger. It catches up, and passes the write-off on.
+//!
+//! But the fleet has swept since, and a sweep meets any order that most of the fleet holds. So a witness
+//! with such orders copies nothing of a later sweep until a peer that has one shows that it has them too.
+//! If its peers have witnessed one without them, it keeps them to itself, and stops once most say so.
+//! Its disk is then as it was, so it comes to the same end at every start.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorate_protocol::fleet::Order;
+use quorate_protocol::{NodeId, ShardId};
+use rand::seq::IteratorRandom;
+
+use crate::Error;
+use crate::context::Context;
+use crate::fleet::Fleet;
+use crate::gossip;
+use crate::ledger::{Ledgers, Rank};
+use crate::message::Offer;
+
+/// So many peers speak for a fleet of any size.
+const MOST_ASKED: usize = 8;
+const ASK_EVERY_MS: u64 = 250;
+/// A peer on an empty disk can have its ledgers a few rounds of gossip before its orders.
+const PATIENCE_MS: u64 = 3000;
+
+pub(crate) struct Inheritance {
+    /// Those that give nodes up, and that no peer has shown to be live.
+    orders: BTreeSet<u64>,
+    /// What was witnessed of each ledger at the start.
+    began: Vec<Rank>,
+    /// The peers that have witnessed a later sweep without them, and when the first said so.
+    dissenters: BTreeSet<NodeId>,
+    doubted_at: Option<u64>,
+    asked_at: BTreeMap<NodeId, u64>,
+    /// The last of each shard that had to wait, and its sender.
+    deferred: BTreeMap<ShardId, (NodeId, Offer)>,
+}
+
+impl Inheritance {
+    pub fn of(fleet: &Fleet, ledgers: &Ledgers) -> Self {
+        let gives_up_nodes = |order: &Order| {
+            matches!(order, Order::WriteOff { .. } | Order::Revive { .. })
+                || order.rebuilds().is_some()
+        };
+        let orders = fleet.orders().iter().filter(|(_, it)| gives_up_nodes(&it.order));
+        Self {
+            orders: orders.map(|(id, _)| *id).collect(),
+            began: ledgers.shards().map(|it| ledgers.get(it).witnessed.rank()).collect(),
+            dissenters: BTreeSet::new(),
+            doubted_at: None,
+            asked_at: BTreeMap::new(),
+            deferred: BTreeMap::new(),
+        }
+    }
+
+    pub fn withholds(&self, order: u64) -> bool {
+        !self.dissenters.is_empty() && self.orders.contains(&order)
+    }
+
+    /// A shard of which one of `ranks` is from a later sweep than this witness began with.
+    fn swept_since(&self, ranks: impl Iterator<Item = Rank>) -> Option<ShardId> {
+        let is_later = |(rank, began): (Rank, &Rank)| rank.is_of_later_sweep_than(*began);
+        ranks.zip(&self.began).position(is_later).map(|shard| shard as ShardId)
+    }
+}
+
+/// Whether `offer` must wait. It is taken once the orders are known to be live.
+pub(crate) fn defers(cx: &mut Context, from: NodeId, offer: &Offer) -> bool {
+    let (own, shard) = (&mut cx.inheritance, offer.shard);
+    let waits = !own.orders.is_empty()
+        && offer.accepted.rank().is_of_later_sweep_than(own.began[shard as usize])
+        && offer.accepted.ballot > cx.ledgers.get(shard).accepted.ballot;
+    if waits {
+        own.deferred.insert(shard, (from, offer.clone()));
+        ask(cx, from);
+    }
+    waits
+}
+
+/// Takes what a peer has accepted and witnessed of each ledger, and the orders that it holds.
+pub(crate) fn handle_inventory(
+    cx: &mut Context,
+    from: NodeId,
+    ledgers: &[[Rank; 2]],
+    orders: &[u64],
+) -> Result<(), Error> {
+    let own = &mut cx.inheritance;
+    if own.swept_since(ledgers.iter().map(|[accepted, _]| *accepted)).is_some() {
+        own.orders.retain(|id| orders.binary_search(id).is_err());
+    }
+    // Only a sweep that it led itself can have got past the wait.
+    if cx.ledgers.shards().any(|it| {
+        let ledger = cx.ledgers.get(it);
+        ledger.is_sure() && ledger.witnessed.rank().is_of_later_sweep_than(own.began[it as usize])
+    }) {
+        own.orders.clear();
+    }
+    if own.orders.is_empty() {
+        for (from, offer) in std::mem::take(&mut own.deferred).into_values() {
+            cx.learn(from, &offer)?;
+        }
+        return Ok(());
+    }
+    let Some(shard) = own.swept_since(ledgers.iter().map(|[_, witnessed]| *witnessed)) else {
+        return Ok(());
+    };
+    own.dissenters.insert(from);
+    let is_peer = |it: &NodeId| *it != cx.peers.me && !cx.fleet.written_off.contains(it);
+    let peers = Vec::from_iter(cx.fleet.newest().nodes().iter().map(|it| it.id).filter(is_peer));
+    let against = peers.iter().filter(|it| own.dissenters.contains(it)).count();
+    let has_waited = cx.now >= *own.doubted_at.get_or_insert(cx.now) + PATIENCE_MS;
+    if has_waited && (2 * against > peers.len() || against >= MOST_ASKED) {
+        tracing::error!("this disk holds an order that the fleet has gone on without");
+        cx.ledgers.contradicted = Some(shard);
+    }
+    let others = peers.into_iter().filter(|it| !own.dissenters.contains(it));
+    others.choose_multiple(&mut cx.rng, MOST_ASKED).into_iter().for_each(|peer| ask(cx, peer));
+    Ok(())
+}
+
+fn ask(cx: &mut Context, peer: NodeId) {
+    if cx.inheritance.asked_at.get(&peer).is_none_or(|at| cx.now >= at + ASK_EVERY_MS) {
+        cx.inheritance.asked_at.insert(peer, cx.now);
+        cx.peers.send(peer, gossip::summary(cx));
+    }
+}
