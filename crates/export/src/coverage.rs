@@ -14,8 +14,9 @@ use std::{collections::BTreeMap, ops::Range, path::Path};
 
 /// What an export is asked for.
 pub(super) struct Period {
-    /// A true time.
+    /// Both are true times.
     since_ms: Millis,
+    until_ms: Millis,
     /// The dates that a decision of the period may have.
     pub dates: Range<Millis>,
     /// After an earlier export: the kinds of gap that there have been since.
@@ -27,12 +28,14 @@ impl Period {
     pub fn of(asked: Range<Millis>, page: &Items) -> Self {
         let since_ms = asked.start;
         let first_ms = page.dating.as_ref().map_or(since_ms, |it| it.earliest_date_ms(since_ms));
-        Self { since_ms, dates: first_ms..asked.end, missed: None }
+        let dates = first_ms..end_of_dates(asked.end, page);
+        Self { since_ms, until_ms: asked.end, dates, missed: None }
     }
 
     /// By the place that `previous` has in the shard's lineage, so no outage or older loss matters.
     pub async fn after(
         asked: Range<Millis>,
+        page: &Items,
         previous: Coverage,
         client: &Client,
         committee: Name,
@@ -52,7 +55,8 @@ impl Period {
         };
         let missed = Some(hold.into_iter().chain(located.gap).collect());
         // If its generation is lost, the shard goes by an ancestor's end, at which older decisions were open.
-        Ok(Self { since_ms, dates: located.from_ms.min(asked.start)..asked.end, missed })
+        let dates = located.from_ms.min(asked.start)..end_of_dates(asked.end, page);
+        Ok(Self { since_ms, until_ms: asked.end, dates, missed })
     }
 
     fn has(&self, gap: &Gap) -> bool {
@@ -66,6 +70,11 @@ impl Period {
             None => overlaps,
         }
     }
+}
+
+/// What opened before `until_ms` while most clocks were fast is dated after it.
+fn end_of_dates(until_ms: Millis, page: &Items) -> Millis {
+    page.dating.as_ref().map_or(until_ms, |it| it.latest_date_ms(until_ms, now_ms()))
 }
 
 /// The opening times of which an export holds every decision, on the service's word.
@@ -104,7 +113,7 @@ impl Coverage {
         let ends = gaps.iter().filter(|gap| is_certain(gap)).map(|gap| gap.until_ms + 1);
         Self {
             complete_from_ms: ends.fold(period.since_ms, Millis::max),
-            complete_until_ms: period.dates.end,
+            complete_until_ms: period.until_ms,
             gaps,
             other_gaps,
             dating: page.dating.clone(),

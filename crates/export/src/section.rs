@@ -249,9 +249,10 @@ impl Export {
         let began_ms = began.time_ms.min(quorate_client::now_ms());
         let chain = host.chain(committee).await?;
         let epochs = chain.links.len();
+        let page = listing::end(client, committee).await?;
         let period = match previous {
-            Some(previous) => Period::after(asked, previous, client, committee).await?,
-            None => Period::of(asked, &listing::end(client, committee).await?),
+            Some(previous) => Period::after(asked, &page, previous, client, committee).await?,
+            None => Period::of(asked, &page),
         };
         let dates = period.dates.clone();
         let mut export = Section { host, append, lines: 0, shown: HashSet::new(), history: None };

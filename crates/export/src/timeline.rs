@@ -136,8 +136,14 @@ impl Signers {
                 && gap.from_ms <= when.until_ms
                 && links.iter().any(|it| it.activated_ms().is_some_and(|at| later.contains(&at)))
         };
+        // The end of any restart moves later with each outage, but then no date has fallen back.
+        let may_be_ahead = |it: &Dating| {
+            it.trusts_dates_at(when.until_ms)
+                || it.latest_date_ms(when.until_ms, it.now_ms) > when.until_ms
+        };
+        let may_be_ahead = datings.is_empty() || datings.iter().any(may_be_ahead);
         // A loss leaves such a gap too.
-        if lost.is_empty() && gaps.iter().any(was_set_back) {
+        if lost.is_empty() && may_be_ahead && gaps.iter().any(was_set_back) {
             return Err(Unanswered::SetBack);
         }
         let place = live_at(links, when.until_ms, seen_live)?;

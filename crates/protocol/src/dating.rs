@@ -30,6 +30,8 @@ pub struct DateOffset {
 }
 
 impl Dating {
+    /// A date exceeds what its offset says by no more than this.
+    pub const SPREAD_MS: Millis = 2000;
     /// The count may be this far behind when an entry is made, and catch up afterwards.
     pub const SLACK_MS: Millis = 2000;
 
@@ -50,7 +52,49 @@ impl Dating {
         self.offsets[first..].iter().map(date).fold(time_ms, Millis::min)
     }
 
-    /// Whether that rests on dates which are taken on trust.
+    /// The greatest date of anything that may have happened before the true time `time_ms`, as far as
+    /// the shard's dates have since fallen behind the uptime. `now_ms` is the reader's time.
+    ///
+    /// Only such a fall shows that dates were ahead. They are then taken to have been off by all of it.
+    pub fn latest_date_ms(&self, time_ms: Millis, now_ms: Millis) -> Millis {
+        let offset_now = self.now_ms.min(now_ms) as i64 - self.uptime_ms as i64;
+        let mut lowest_after = Vec::from_iter(self.offsets.iter().skip(1).map(|it| it.offset_ms));
+        lowest_after.push(offset_now);
+        for at in (1..lowest_after.len()).rev() {
+            lowest_after[at - 1] = lowest_after[at - 1].min(lowest_after[at]);
+        }
+        let (mut latest_ms, mut true_offset) = (time_ms, i64::MAX);
+        for ((row, end_ms), lowest) in self.rows().zip(lowest_after) {
+            if row.offset_ms <= lowest.saturating_add_unsigned(Self::SLACK_MS + Self::SPREAD_MS) {
+                true_offset = row.offset_ms;
+                continue;
+            }
+            true_offset = true_offset.min(lowest);
+            let reached_ms = time_ms.saturating_sub_signed(true_offset).min(end_ms);
+            if reached_ms >= row.uptime_ms {
+                let date_ms = reached_ms.saturating_add_signed(row.offset_ms);
+                latest_ms = latest_ms.max(date_ms.saturating_add(Self::SPREAD_MS));
+            }
+        }
+        latest_ms
+    }
+
+    /// A true time by which all that has this date or an earlier one had happened, if any of it has an uptime.
+    pub fn latest_time_dated_ms(&self, date_ms: Millis) -> Option<Millis> {
+        let last_uptime = |(row, end_ms): (&DateOffset, Millis)| {
+            let reached_ms = date_ms.checked_sub_signed(row.offset_ms)?;
+            (reached_ms >= row.uptime_ms).then_some(reached_ms.min(end_ms))
+        };
+        self.rows().filter_map(last_uptime).max().map(|it| self.latest_time_ms(it))
+    }
+
+    /// Each offset, and the uptime up to which it holds.
+    fn rows(&self) -> impl Iterator<Item = (&DateOffset, Millis)> {
+        let ends = self.offsets.iter().skip(1).map(|it| it.uptime_ms).chain([self.uptime_ms]);
+        self.offsets.iter().zip(ends)
+    }
+
+    /// Whether [`Self::earliest_date_ms`] rests on dates which are taken on trust.
     pub fn trusts_dates_at(&self, time_ms: Millis) -> bool {
         let upgraded = self.offsets.first().filter(|_| self.trusted_until_ms > 0);
         upgraded.is_some_and(|it| time_ms <= self.latest_time_ms(it.uptime_ms))
@@ -73,4 +117,20 @@ fn the_earliest_date_allows_for_a_standstill_and_for_a_later_time_set_back() {
     assert_eq!(times.map(|at| earliest(&offsets, at)), dates);
     offsets.push((300_000, -400_000));
     assert_eq!(earliest(&offsets, 1_250_000), 0);
+}
+
+#[test]
+fn the_latest_date_allows_for_a_spell_that_was_dated_ahead() {
+    // It began at 1,000 s. From 100 s to 200 s its dates were an hour ahead, and it was then off for 500 s.
+    let offsets = [(0, 1_000_000), (100_000, 4_600_000), (200_000, 1_500_000)];
+    let offsets = offsets.map(|(uptime_ms, offset_ms)| DateOffset { uptime_ms, offset_ms }).into();
+    let dating = Dating { now_ms: 1_900_000, uptime_ms: 400_000, offsets, trusted_until_ms: 0 };
+    let times = [1_050_000, 1_150_000, 1_800_000, 9_000_000, Millis::MAX];
+    let dates = [1_050_000, 4_752_000, 4_802_000, 9_000_000, Millis::MAX];
+    assert_eq!(times.map(|at| dating.latest_date_ms(at, dating.now_ms)), dates);
+
+    // Only the reader's clock shows a spell that still lasts.
+    let offsets = dating.offsets[..2].into();
+    let dating = Dating { now_ms: 4_750_000, uptime_ms: 150_000, offsets, ..dating };
+    assert_eq!(dating.latest_date_ms(1_140_000, 1_150_000), 4_742_000);
 }

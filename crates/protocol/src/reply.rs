@@ -288,7 +288,7 @@ impl Items {
         let is_slow = |it: &&mut Dating| now_ms.saturating_sub(it.now_ms) > Dating::SLACK_MS / 2;
         if let Some(dating) = self.dating.as_mut().filter(is_slow) {
             let slow_ms = now_ms - std::mem::replace(&mut dating.now_ms, now_ms);
-            for gap in self.gaps.iter_mut().filter(|it| it.cause != GapCause::Restart) {
+            for gap in &mut self.gaps {
                 gap.until_ms = gap.until_ms.saturating_add(slow_ms).min(Gap::END_UNKNOWN_MS);
             }
         }
@@ -299,7 +299,7 @@ impl Items {
 /// Items that opened from `from_ms` to `until_ms`, both included, may be missing.
 ///
 /// A loss and the retention run from 0 to a true time, which may move later from one read to the next.
-/// A restart has the shard's dates.
+/// A restart begins at the shard's date, and its end may move likewise.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Gap {
     /// Its start.

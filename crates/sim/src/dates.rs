@@ -82,8 +82,7 @@ fn judge_decision(id: &Id, decision: &Decision, is_due: bool, page: &Items, summ
         summary.add("dates", "early", u64::from(date_ms + 3000 < sent_ms));
     } else if is_due {
         let is_named = |gap: &&Gap| match gap.cause {
-            // A restart has the shard's dates.
-            GapCause::Restart => !precedes_restore && gap.until_ms >= earliest_ms,
+            GapCause::Restart => !precedes_restore && gap.until_ms >= sent_ms,
             GapCause::Loss | GapCause::Retention => gap.until_ms >= sent_ms,
         };
         let Some(gap) = page.gaps.iter().find(is_named) else {

@@ -85,6 +85,12 @@ impl KnownGaps {
         let ends = [(dropped_ms, GapCause::Retention), (lost_ms, GapCause::Loss)].into_iter();
         let certain =
             ends.filter_map(|(end, cause)| Some(Gap { from_ms: 0, until_ms: end?, cause }));
-        Ok(certain.chain(self.restarts.iter().copied()).collect())
+        Ok(certain.chain(self.restarts.iter().map(|it| self.by_true_time(*it))).collect())
+    }
+
+    /// Slow clocks date a restart early, and what it may have lost would then lie after its gap.
+    fn by_true_time(&self, restart: Gap) -> Gap {
+        let latest_ms = self.dating.latest_time_dated_ms(restart.until_ms).unwrap_or(0);
+        Gap { until_ms: restart.until_ms.max(latest_ms), ..restart }
     }
 }

@@ -377,6 +377,25 @@ fn one_fast_clock_does_not_carry_on_a_false_time_that_most_nodes_started_with() 
 }
 
 #[test]
+fn the_gap_of_a_rollback_under_slow_clocks_ends_after_what_was_lost() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let disks = script.back_up(&FIVE[..3]);
+    script.world.sleep(10_000);
+    let opened_ms = script.world.time_of_day();
+    script.approved(0);
+    script.skew(&FIVE[..3], -3_600_000);
+    script.restore(&disks);
+    script.world.sleep(5000);
+    // While they are slow, only the reader's clock can tell.
+    for error_ms in [-3_600_000, 0] {
+        script.skew(&FIVE[..3], error_ms);
+        script.world.sleep(4000);
+        let gaps = script.history(0).received_at(script.world.time_of_day()).gaps;
+        assert!(gaps.iter().any(|it| (it.from_ms..=it.until_ms).contains(&opened_ms)), "{gaps:?}");
+    }
+}
+
+#[test]
 fn a_node_whose_clock_is_slow_says_so_and_no_other_does() {
     let mut script = Script::new(Scenario::calm(5, 5, 1));
     script.cut_power(&FIVE[3..]);

@@ -79,6 +79,24 @@ fn a_backup_under_a_fast_clock_bars_exports_of_what_was_lost_and_of_nothing_late
 }
 
 #[test]
+fn an_export_until_a_time_has_what_opened_before_it_under_fast_clocks() {
+    let desk = treasury("--nodes 1 --shards 1");
+    let fast = clock("+1h");
+    let export = || {
+        let until = quiet_moment(&desk);
+        desk.json(&format!("quorate audit export treasury --until {until} --out a.jsonl"))
+    };
+    desk.ok(&format!("quorate cluster down --dir net && {fast} quorate cluster up --dir net"));
+    desk.json(&format!("{fast} quorate decision open treasury meanwhile --approve"));
+    assert_eq!(export()["certificates"], 1);
+
+    let wait = "until grep -rq \"setting it back\" net/nodes/0; do sleep 0.1; done";
+    desk.ok("rm a.jsonl && quorate cluster down --dir net && quorate cluster up --dir net");
+    desk.ok(&format!("timeout 120 sh -c '{wait}'"));
+    assert_eq!(export()["certificates"], 1);
+}
+
+#[test]
 fn an_export_after_another_has_all_that_followed_it_though_the_clocks_went_back() {
     let desk = treasury("--nodes 1 --shards 1");
     let export = |rest: &str| desk.json(&format!("quorate audit export treasury {rest}"));
