@@ -158,10 +158,13 @@ impl Fitness {
     pub fn tick(&mut self, now: u64, peers: Comparison) {
         let (starves, hangs) = (self.starves(now, peers), self.hangs(peers));
         self.is_starved = starves || self.is_starved && self.is_slow(now);
+        let search_ms = self.searches.front().map(|since| now - since);
+        let search_ms = search_ms.filter(|it| *it >= LONG_SEARCH_MS);
+        // Or the sync that follows would pass for fast while it is young.
+        self.last_sync_ms = self.last_sync_ms.max(search_ms.unwrap_or(0));
         let sync_ms = (std::mem::take(&mut self.has_synced) || self.syncing_since.is_some())
             .then(|| self.last_sync_ms.max(now - self.syncing_since.unwrap_or(now)));
-        let search_ms = self.searches.front().map(|since| now - since);
-        if let Some(sample) = sync_ms.max(search_ms.filter(|it| *it >= LONG_SEARCH_MS)) {
+        if let Some(sample) = sync_ms.max(search_ms) {
             self.syncs.push(sample);
         }
         self.round_trips.push(peers.round_trip_ms);

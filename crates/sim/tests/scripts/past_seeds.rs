@@ -26,9 +26,8 @@ fn a_leader_whose_slow_disk_only_searches_for_references_hands_over() {
     }
 }
 
-/// The search ends before ten ticks have seen it. The sync after it is young at the next tick, and passes for fast.
+/// The search ends before ten ticks have seen it. The sync after it is young at the next tick, and must not pass for fast.
 #[test]
-#[should_panic(expected = "open bug J30: ")]
 fn a_slow_search_and_the_slow_sync_after_it_add_up() {
     let [plain_ms, took_ms] = [false, true].map(|has_reference| {
         let mut script = Script::new(Scenario::calm(5, 5, 1));
@@ -51,7 +50,7 @@ fn a_slow_search_and_the_slow_sync_after_it_add_up() {
         }
         script.world.now() - began
     });
-    assert!(took_ms < plain_ms + 300, "open bug J30: it took {took_ms} ms instead of {plain_ms}");
+    assert!(took_ms < plain_ms + 300, "it took {took_ms} ms instead of {plain_ms}");
 }
 
 /// An idle node goes on telling its peers of its last syncs, however old they are.
