@@ -3,6 +3,7 @@
 They must go on listing, watching, signing and paying. At a committee that has revoked a key they may
 stop, and must pay nothing that is held. They cannot verify a request that signs a generation's id, as
 all of today's do. There they must say so, pay nothing out of turn, and hide no alarm.
+Their own opens and proposals sign none, so those are taken only until the fleet raises its level.
 """
 
 import itertools
@@ -256,6 +257,15 @@ def passkeys_stop_them_aloud(client: quorate.Client) -> None:
     assert paid("people-paid") == [approved]
 
 
+def a_new_fleet_refuses_them_aloud() -> None:
+    os.environ.update(QUORATE_CLUSTER=f"{DESK}/new/cluster.toml")
+    run(NEW, "cluster up --dir new --nodes 1 --replicas 1 --shards 1 --threads 1")
+    ask(OLD, "committee found late alice.pub --threshold 1 -k alice.key")
+    for line in ("decision open late pay", "rotation propose late --add bob.pub"):
+        done = attempt(OLD, f"{line} -k alice.key --yes")
+        assert done.returncode and "Upgrade the client" in done.stderr, done
+
+
 def going_back_is_a_restore() -> None:
     """The steps of "Going back" in crates/cluster/README.md, on the old release's fleet."""
     os.environ.update(QUORATE_CLUSTER=f"{DESK}/upgraded/cluster.toml")
@@ -285,7 +295,10 @@ def main() -> None:
     assert version("quorate") == RELEASE, "this is not the old package"
     os.chdir(DESK)
     os.environ.update(QUORATE_CLUSTER=f"{DESK}/net/cluster.toml")
-    run(NEW, "cluster up --dir net --nodes 3 --replicas 3 --shards 2 --threads 1")
+    # An upgrade leaves the fleet at the level before this release's.
+    run(PLAIN, "cluster up --dir net --nodes 3 --replicas 3 --shards 2 --threads 1")
+    run(PLAIN, "cluster down --dir net")
+    run(NEW, "cluster up --dir net")
     for who in ("alice", "bob", "carol"):
         run(OLD, f"key generate {who}.key")
     client = quorate.Client("net/cluster.toml", timeout=30)
@@ -304,6 +317,7 @@ def main() -> None:
     assert paid("wages") == [wages]
     ask(OLD, "rotation propose other --add bob.pub --approve -k alice.key -k bob.key")
     assert client.committee("other").epoch.number == 2
+    a_new_fleet_refuses_them_aloud()
     if RELEASE == "0.7.0":
         going_back_is_a_restore()
     print(f"the clients of {RELEASE} work, and pay nothing that is held")

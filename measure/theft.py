@@ -36,11 +36,11 @@ class Thief:
         self.client = Client(folder / "net/cluster.toml")
         self.key, self.alice = (PrivateKey.load(folder / f"{it}.key") for it in ("stolen", "alice"))
 
-    def requests(self, live: Epoch, generation: int) -> Iterator[Request]:
+    def requests(self, live: Epoch, read: quorate.LiveEpoch) -> Iterator[Request]:
         """One proposal is the very removal that the others want, so that he can withdraw it."""
-        own, hour = self.key.public_key, timedelta(hours=1)
+        own, hour, minute = self.key.public_key, timedelta(hours=1), timedelta(minutes=1)
         for config in (live.config, live.config.changed(revoke=[own])):
-            terms = quorate.Terms.fresh(generation, hour, timedelta(minutes=1))
+            terms = quorate.Terms.fresh(read.generation, hour, minute, read.generation_id)
             body = quorate.Proposal(live.successor(config), own, terms)
             yield quorate.SignedProposal(body, self.key.sign(body.message).hex())
         theft = quorate.Open(live.committee, live.genesis_hash, own, terms, "00")
@@ -64,8 +64,8 @@ class Thief:
                     time.sleep(0.1)
                     continue
                 path = f"/committees/{seats[0].committee}"
-                generation = self.client.transport.get(path, quorate.LiveEpoch).generation
-                self.send([it for live in seats for it in self.requests(live, generation)], taken)
+                read = self.client.transport.get(path, quorate.LiveEpoch)
+                self.send([it for live in seats for it in self.requests(live, read)], taken)
                 self.send([self.vote(view) for view in self.client.proposals(own)], taken)
 
     def send(self, requests: list[Request], taken: Synchronized) -> None:

@@ -68,9 +68,13 @@ impl Story {
         let found = |name| Request::Found(Arc::new(Link::found(epoch(name), &KEYS[..3])));
         let (first, author) = (epoch("vault"), &KEYS[0]);
         let (committee, key) = (first.committee(), author.public_key());
+        // Any first entry gives the shard's generation the same id.
+        let mut begun = ShardState::new(&charter, &charter.roster(), 0, VERIFIER.clone());
+        let first_entry = Draft::new(Clocks::at(NOW), Vec::new()).encode();
+        begun.apply(ledger::EntryId { term: 1, index: 1 }, &first_entry, None).unwrap();
         let terms = |n| Terms {
             generation: 0,
-            generation_id: None,
+            generation_id: Some(begun.generation_id()),
             nonce: Nonce([n; 16]),
             submit_by_ms: NOW + 1000,
             deadline_ms: NOW + 9000,

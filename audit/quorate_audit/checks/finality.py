@@ -91,7 +91,7 @@ def _may_be_forgotten(history: History, item: Item, call: Call, reads: list[Call
         return history.may_be_lost(item, call)
     # An id alone may be of a lost generation with the same number.
     is_bare = call.kind not in ("open", "propose") and "generation_id" not in (call.request or {})
-    if is_bare and wire.generation_of(item.id) and history.is_due(item, "submit_by_ms", call):
+    if is_bare and history.is_due(item, "submit_by_ms", call):
         return True
     later = next((read for read in reads if read.sent > call.received), None)
     if later is None or later.reply["generation"] != wire.generation_of(item.id):

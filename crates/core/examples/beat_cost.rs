@@ -74,7 +74,7 @@ fn main() {
         }
         if time % (beat_ms * 1000) == 0 {
             let opens = if time >= LOAD_AT { rate * beat_ms / 1000 } else { 0 };
-            for (id, requests) in (0..).zip(clients.send(time, opens)) {
+            for (id, requests) in (0..).zip(clients.send(time, opens, &cores, shards)) {
                 due.entry((time, id)).or_default().extend(verify(id, requests, shards, &verifier));
             }
         }
@@ -210,7 +210,13 @@ impl Clients {
     }
 
     /// What goes to each node at `time`.
-    fn send(&mut self, time: u64, opens: u64) -> [Vec<Request>; NODES as usize] {
+    fn send(
+        &mut self,
+        time: u64,
+        opens: u64,
+        cores: &[Core],
+        shards: u32,
+    ) -> [Vec<Request>; NODES as usize] {
         let Self { rng, keys, committees, votes } = self;
         let mut sent: [Vec<_>; _] = Default::default();
         let sign = |leader, key: usize, message: &[u8]| match leader {
@@ -233,7 +239,8 @@ impl Clients {
                 opener: keys[first].public_key(),
                 terms: Terms {
                     generation: 0,
-                    generation_id: None,
+                    generation_id: cores[*leader as usize]
+                        .generation_id(epoch.committee().shard(shards)),
                     nonce,
                     submit_by_ms: deadline_ms,
                     deadline_ms,

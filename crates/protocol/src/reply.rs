@@ -383,8 +383,10 @@ impl Events {
     /// Whether a cursor from before this page is of another generation, which may have had the same number.
     pub fn is_past(&self, earlier: Cursor) -> bool {
         let origin = Cursor::origin(self.cursor.generation, self.bookmark.trail.tag);
+        let tells_apart =
+            origin.sequence != 0 && origin <= self.cursor && earlier != Cursor::FOUNDING;
         earlier.generation != origin.generation
-            || origin.sequence != 0 && !(origin..=self.cursor).contains(&earlier)
+            || tells_apart && !(origin..=self.cursor).contains(&earlier)
     }
 }
 

@@ -122,10 +122,13 @@ pub struct Cursor {
 }
 
 impl Cursor {
+    /// Asks for every event of generation 0. Networks that were founded before 0.9.0 also count from here.
+    pub const FOUNDING: Self = Self { generation: 0, sequence: 0 };
+
     /// What the cursors of a generation count from. A lost generation may have had its number, and as many
     /// events. So each counts from a place of its own, which is low enough for every reader of JSON.
     pub fn origin(generation: Generation, tag: Tag) -> Self {
-        Self { generation, sequence: if generation == 0 { 0 } else { u64::from(tag) << 4 } }
+        Self { generation, sequence: u64::from(tag) << 4 }
     }
 }
 

@@ -53,11 +53,11 @@ impl Story {
 
     fn terms(&mut self, node: NodeId) -> Terms {
         self.nonces += 1;
-        let (generation, now) = (self.script.read(node).1, self.script.world.time_of_day());
+        let (view, now) = (self.script.view(node), self.script.world.time_of_day());
         let nonce = Nonce(self.nonces.to_be_bytes());
         Terms {
-            generation,
-            generation_id: None,
+            generation: view.generation,
+            generation_id: view.generation_id,
             nonce,
             submit_by_ms: now + 600_000,
             deadline_ms: now + 600_000,

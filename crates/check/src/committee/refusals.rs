@@ -63,8 +63,7 @@ impl Committee {
             }
             // An id alone does not show that it is of no lost generation with the same number.
             (Ask::Item(_) | Ask::Vote(..), Refusal::Interrupted)
-                if terms.generation != 0
-                    && accepted_at.is_none()
+                if accepted_at.is_none()
                     && moment.may_have_reached(terms.submit_by, moment.sent) =>
             {
                 Ok(())

@@ -12,7 +12,7 @@ const MAY_BE_EITHER: &str = "this id is not on record; it may be mistyped, on it
 impl ShardState {
     /// Whether a vote or a read with this id alone stays unsettled only because the log's time is behind.
     pub(super) fn tick_would_settle(&self, id: &Id, now_ms: Millis) -> bool {
-        self.saved.generation != 0
+        !self.trusts_first_start()
             && self.could_be_accepted(id)
             && id.submit_by_ms() <= now_ms
             && !self.spent.contains(id)
@@ -21,8 +21,8 @@ impl ShardState {
 
     /// The answer to a read or a vote, should neither memory nor the archive have its item.
     pub(super) fn denial(&self, request: &Request, id: &Id) -> Gated<Failure> {
-        // The first generation's number is not drawn. An open that was turned away is on record.
-        let is_sure = self.saved.generation == 0 || self.saved.duplicates.contains_key(id);
+        // An open that was turned away is on record.
+        let is_sure = self.trusts_first_start() || self.saved.duplicates.contains_key(id);
         let answer = match request.generation_id() {
             Some(named) if named != self.generation_id() => Refusal::Interrupted.into(),
             Some(_) => Refusal::NoSuchItem.into(),

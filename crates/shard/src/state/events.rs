@@ -202,8 +202,15 @@ impl ShardState {
 
     /// The cursor of the newest event.
     pub fn cursor(&self) -> Cursor {
-        let origin = Cursor::origin(self.saved.generation, self.generation_id().into());
+        let origin = self.origin_of_cursors();
         Cursor { sequence: origin.sequence + self.saved.events, ..origin }
+    }
+
+    fn origin_of_cursors(&self) -> Cursor {
+        match self.trusts_first_start() {
+            true => Cursor::FOUNDING,
+            false => Cursor::origin(self.saved.generation, self.generation_id().into()),
+        }
     }
 
     /// Every event after `cursor`, with its own cursor.
@@ -218,6 +225,8 @@ impl ShardState {
         &self,
         cursor: Cursor,
     ) -> Result<impl Iterator<Item = (Cursor, &EventRecord)>, Refusal> {
+        let is_from_founding = cursor == Cursor::FOUNDING && self.saved.generation == 0;
+        let cursor = if is_from_founding { self.origin_of_cursors() } else { cursor };
         let records = &self.events.records;
         let newer = self.cursor().sequence.checked_sub(cursor.sequence);
         let newer = newer.filter(|_| cursor.generation == self.saved.generation);

@@ -34,6 +34,14 @@ impl ShardState {
         self.saved.v6.generations.present.is_none_or(|(_, cause)| cause == GenerationCause::Origin)
     }
 
+    /// Whether this is generation 0 as releases before 0.9.0 began it, which takes its number to be new.
+    ///
+    /// It need not be: machines that are set up again from an image make a second first start. So
+    /// a later founding counts 0 among the numbers that may have been used.
+    pub(super) fn trusts_first_start(&self) -> bool {
+        self.saved.generation == 0 && !self.saved.recovery.used.contains(&0)
+    }
+
     /// A request for another id may have run in a lost generation, even if that had this one's number.
     pub(super) fn check_generation_id(&self, terms: &Terms) -> Result<(), Refusal> {
         let is_present = terms.generation_id.is_none_or(|id| id == self.generation_id());
@@ -55,6 +63,9 @@ impl ShardState {
     /// Gives the generation that begins its id, and has the witnesses keep it.
     pub(super) fn name_generation(&mut self, birth: Birth) {
         if self.saved.has_v6_entry {
+            if birth.cause == GenerationCause::Founding && self.saved.has_v7_entry {
+                self.saved.recovery.used.insert(0);
+            }
             self.enter_generation(birth);
             self.saved.v6.backups.note(&birth);
             self.saved.ledger.append(Record::Birth(birth));

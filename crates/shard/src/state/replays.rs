@@ -1,5 +1,7 @@
 //! Keeps a request that signs no generation's id from running twice.
 //!
+//! From level 7 on it is refused. The rest serves a fleet that has yet to raise its level.
+//!
 //! Start a copy of a fleet's disks at 0 s, and approve a payment that is in time until 60 s. Put the copy
 //! back, and start it at 32.768 s. It draws the same number, so the payment would open again. But a
 //! client that signs anew must first read that number, and so makes a request that is in time past 92 s.
@@ -11,6 +13,8 @@ use super::ShardState;
 use quorate_protocol::reply::Gap;
 use quorate_protocol::{Millis, Refusal, Terms};
 
+const LACKS_ID: &str = "its terms sign no generation_id, so it could run twice after a rollback. \
+    Upgrade the client to 0.8.0 or later, or copy the generation_id from a read of the committee";
 const OLD_CLIENTS_WINDOW_MS: Millis = 60_000;
 /// Numbers recur every 32,768 ms, or a little sooner where used ones are skipped.
 const SOONEST_REPEAT_MS: Millis = 30_000;
@@ -34,7 +38,8 @@ impl ShardState {
     /// Only a leader asks, since older logs hold such requests.
     pub(super) fn check_replay(&self, terms: &Terms) -> Result<(), Refusal> {
         if !self.may_be_replayed(terms) {
-            return Ok(());
+            let is_taken = terms.generation_id.is_some() || !self.saved.has_v7_entry;
+            return is_taken.then_some(()).ok_or_else(|| Refusal::invalid(LACKS_ID));
         }
         let reason = "the shard restarted under a minute ago, and cannot tell whether this ran before, \
             since it signs no generation_id. If it is new, sign it again in a minute, or upgrade to 0.8.0";

@@ -251,6 +251,28 @@ fn a_rotation_that_followed_a_backup_that_every_clock_misdated_can_be_proved() {
     assert_eq!(prove(&mut restored_again, &restored.chain()), Ok(4));
 }
 
+/// No date could then tell it from one that the restart had abandoned, so it must not run without its id.
+#[test]
+fn every_rotation_can_be_proved_though_the_last_restart_was_misdated_too() {
+    let [mut lost, mut restored] = [(); 2].map(|()| {
+        let mut shard = misdated();
+        shard.lose_power();
+        shard
+    });
+    correct_clocks(&mut lost);
+    lost.wait(60_000);
+    let next = Arc::new(lost.live().successor(config("ab", 2)).unwrap());
+    let terms = Terms { generation_id: None, ..terms(&mut lost) };
+    let bare = Proposal { next, proposer: key('a').public_key(), terms }.sign(key('a'));
+    let enacted = Approved::by(bare.clone(), [key('a'), key('b')]);
+    for request in [Request::Propose(bare.into()), Request::Enact(enacted.into())] {
+        assert!(matches!(lost.run(request), Err(Refusal::Invalid { .. })));
+    }
+    rotate(&mut lost, "ab");
+    restore(&mut restored);
+    assert_eq!(prove(&mut restored, &lost.chain()), Ok(2));
+}
+
 #[test]
 fn a_rotation_that_an_earlier_restore_gave_up_stays_lost_whatever_its_date() {
     let [mut given_up, mut shard] = [(); 2].map(|()| misdated());

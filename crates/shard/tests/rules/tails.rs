@@ -163,7 +163,7 @@ fn a_generation_that_is_drawn_again_denies_nothing_that_was_too_late_by_then() {
 #[test]
 fn a_generation_that_is_drawn_again_runs_no_request_without_its_id_twice() {
     let [mut lost, mut again] = [0, 1 << 15].map(|later_ms| {
-        let mut shard = Shard::new("abc", 2);
+        let mut shard = of_level_6();
         shard.now += later_ms;
         shard.lose_power();
         shard
@@ -187,8 +187,14 @@ fn a_generation_that_is_drawn_again_runs_no_request_without_its_id_twice() {
     assert_eq!(open_without_id(&mut again, 1000), Ok(()));
 }
 
+/// It still takes requests that sign no id.
+fn of_level_6() -> Shard {
+    Shard::of_format(6, Limits::default(), config("abc", 2))
+}
+
 fn open_without_id(shard: &mut Shard, window_ms: Millis) -> Result<(), Refusal> {
     let mut open = shard.opening('a').body;
+    open.terms.generation_id = None;
     open.terms.generation = shard.state.bookmark().generation;
     [open.terms.submit_by_ms, open.terms.deadline_ms] = [shard.now + window_ms; 2];
     shard.submit_open(&open.sign(key('a'))).map(drop)
@@ -197,7 +203,7 @@ fn open_without_id(shard: &mut Shard, window_ms: Millis) -> Result<(), Refusal> 
 #[test]
 fn only_an_outage_in_which_a_number_can_recur_holds_up_requests_without_an_id() {
     for (outage_ms, is_held) in [(20_000, false), (40_000, true)] {
-        let mut shard = Shard::new("abc", 2);
+        let mut shard = of_level_6();
         for down_ms in [outage_ms, 1000] {
             shard.settle_time();
             shard.now += down_ms;
@@ -224,7 +230,6 @@ fn two_terms_that_activate_the_same_link_have_different_ledgers() {
 
 /// As one that is signed by file. So can any other without an id, if the clocks have gone back too.
 #[test]
-#[should_panic(expected = "open bug B20: ")]
 fn a_generation_that_is_drawn_again_runs_no_request_twice_that_had_over_a_minute() {
     let [mut lost, mut again] = [0, 1 << 15].map(|later_ms| {
         let mut shard = Shard::new("abc", 2);
@@ -232,6 +237,9 @@ fn a_generation_that_is_drawn_again_runs_no_request_twice_that_had_over_a_minute
         shard.lose_power();
         shard
     });
-    assert_eq!(open_without_id(&mut lost, 600_000 + (1 << 15)), Ok(()));
-    assert!(open_without_id(&mut again, 600_000).is_err(), "open bug B20: it opens again");
+    assert_eq!(lost.state.bookmark().generation, again.state.bookmark().generation);
+    for (shard, window_ms) in [(&mut lost, 600_000 + (1 << 15)), (&mut again, 600_000)] {
+        let refusal = open_without_id(shard, window_ms).unwrap_err();
+        assert!(matches!(refusal, Refusal::Invalid { .. }), "{refusal}");
+    }
 }

@@ -53,8 +53,7 @@ impl Script {
         let (submit_by_ms, deadline_ms) = (now + life_ms.min(60_000), now + life_ms);
         Terms {
             generation: view.generation,
-            // So both forms are in use. After an outage, a short life needs the id.
-            generation_id: view.generation_id.filter(|_| view.generation != 0),
+            generation_id: view.generation_id,
             nonce: Nonce(self.world.rng.random()),
             submit_by_ms,
             deadline_ms,

@@ -42,12 +42,15 @@ pub fn found_neighbour(script: &mut Script, name: &str, safeguards: Option<Safeg
 pub fn drill(script: &mut Script, live: &Epoch, choice: Choice) -> (Request, Request) {
     let (key, deadline_ms) = (operator(7).0, script.world.time_of_day() + 10 * MINUTE_MS);
     let nonce = Nonce(script.world.rng.random());
+    let node = script.world.ids().find(|id| script.world.is_up(*id)).unwrap();
+    let read = script.insist(node, Request::Committee { committee: live.committee() });
+    let Ok(Reply::Committee(view)) = read else { panic!("{read:?}") };
     let proposal = Proposal {
         next: Arc::new(live.successor(live.config().clone()).unwrap()),
         proposer: key.public_key(),
         terms: Terms {
-            generation: 0,
-            generation_id: None,
+            generation: view.generation,
+            generation_id: view.generation_id,
             nonce,
             submit_by_ms: deadline_ms,
             deadline_ms,

@@ -148,7 +148,9 @@ fn open_without_id(script: &mut Script, window_ms: Millis) -> Request {
 #[test]
 fn after_a_long_outage_a_request_without_an_id_must_have_been_signed_since() {
     for is_restored in [false, true] {
-        let (mut script, all) = (Script::new(Scenario::calm(3, 3, 1)), [0, 1, 2]);
+        let first_level = if is_restored { fleet::LEVEL } else { fleet::OLDEST_LEVEL };
+        let scenario = Scenario { first_level, ..Scenario::calm(3, 3, 1) };
+        let (mut script, all) = (Script::new(scenario), [0, 1, 2]);
         let backup = Backup::take(&mut script.world, 0).unwrap();
         script.cut_power(&all);
         script.world.sleep(32_000);
@@ -161,8 +163,42 @@ fn after_a_long_outage_a_request_without_an_id_must_have_been_signed_since() {
         let refusal = script.send(0, older.clone()).unwrap_err();
         assert!(refusal.can_clear(&older) && refusal.to_string().contains("upgrade"), "{refusal}");
         let fresh = open_without_id(&mut script, 60_000);
-        assert_eq!(script.send(0, fresh), Ok(Outcome::Open));
+        match script.send(0, fresh) {
+            Err(why) => assert!(is_restored && why.to_string().contains("generation_id"), "{why}"),
+            taken => assert!(!is_restored && taken == Ok(Outcome::Open)),
+        }
         script.world.sleep(55_000);
         assert_eq!(script.send(0, older), Err(Refusal::Interrupted));
     }
+}
+
+#[test]
+fn a_request_without_an_id_is_refused_once_the_level_is_raised_and_one_that_ran_is_still_answered()
+{
+    let scenario = Scenario { first_level: fleet::OLDEST_LEVEL, ..Scenario::calm(3, 3, 1) };
+    let mut script = Script::new(scenario);
+    let [early, late] = [(); 2].map(|()| open_without_id(&mut script, 600_000));
+    assert_eq!(script.send(0, early.clone()), Ok(Outcome::Open));
+    script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();
+    script.world.sleep(3000);
+    assert_eq!(script.send(0, early), Ok(Outcome::Open));
+    let refusal = script.send(0, late.clone()).unwrap_err();
+    assert!(!refusal.can_clear(&late) && refusal.to_string().contains("Upgrade"), "{refusal}");
+}
+
+/// Every machine is set up again from an image of before its first start, and the committee is founded again.
+#[test]
+fn a_second_first_start_passes_for_the_first_in_no_answer() {
+    let [mut first, mut second] = [1, 1].map(|seed| Script::seeded(Scenario::calm(3, 3, 1), seed));
+    let lost = serve(&mut first, &mut SmallRng::seed_from_u64(0));
+    second.cut_power(&[0, 1, 2]);
+    second.world.drop_frames();
+    (0..3).for_each(|id| second.world.machine(id).disk.wipe());
+    second.start(&[0, 1, 2]);
+    second.turn_to(0);
+    assert_eq!(second.read(0).1, 0);
+    (0..5).for_each(|_| second.decide(0));
+    let from_founding = page(&mut second, Some(Cursor::FOUNDING));
+    assert_eq!(from_founding.events[0].change, reply::Change::EpochActivated);
+    judge(&mut second, lost);
 }

@@ -253,7 +253,7 @@ fn after_a_power_cut_only_the_present_fleet_committee_can_write_off_a_node() {
     let at = script.world.time_of_day() + 60_000;
     let terms = Terms {
         generation: 0,
-        generation_id: None,
+        generation_id: script.view(0).generation_id,
         nonce: Nonce([0; 16]),
         submit_by_ms: at,
         deadline_ms: at,
