@@ -1,8 +1,9 @@
 //! Exports from fleets whose clocks were wrong.
 
-use super::{after_the_gaps, time};
+use super::{after_the_gaps, signers, time};
 use crate::backup::{RESTORED, Stopper, UNPINNED, approve, remove_carol};
 use crate::desk::{Desk, treasury};
+use serde_json::{Value, json};
 
 fn now() -> String {
     time(jiff::Timestamp::now().as_millisecond())
@@ -21,8 +22,9 @@ fn clock(offset: &str) -> String {
     format!("LD_PRELOAD='{library}' FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME={offset}")
 }
 
-#[test]
-fn one_slow_clock_beside_two_stopped_nodes_hides_no_approval_and_no_signer() {
+/// Carol is removed while two nodes of five are down, and so many of the others are an hour slow.
+/// Returns who could sign before that, by the service and by an export.
+fn signers_beside_two_stopped_nodes(slow_clocks: u32) -> [Value; 2] {
     let desk = treasury("--nodes 5 --shards 1 --threads 1");
     let cluster = desk.cluster();
     let slow = [
@@ -30,10 +32,12 @@ fn one_slow_clock_beside_two_stopped_nodes_hides_no_approval_and_no_signer() {
         ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
         ("FAKETIME", "-1h"),
     ];
-    cluster.stop(2).unwrap();
-    cluster.set_environment(2, slow.map(|(name, value)| (name, value.into())).into());
-    cluster.start(2).unwrap();
-    desk.ok("quorate fleet status --healthy --wait 120s && sleep 3");
+    for id in 2..2 + slow_clocks {
+        cluster.stop(id).unwrap();
+        cluster.set_environment(id, slow.map(|(name, value)| (name, value.into())).into());
+        cluster.start(id).unwrap();
+        desk.ok("quorate fleet status --healthy --wait 120s && sleep 3");
+    }
     (0..2).for_each(|id| cluster.kill(id).unwrap());
 
     let before = quiet_moment(&desk);
@@ -44,9 +48,26 @@ fn one_slow_clock_beside_two_stopped_nodes_hides_no_approval_and_no_signer() {
     let shown = desk.json(&format!("quorate committee show treasury --at {before}"));
     let verified = desk.json(&format!("quorate verify a.jsonl --at {before}"));
     assert_eq!(export["certificates"], 1);
-    for signers in [&shown["signers"], &verified["committees"][0]["signers"]] {
-        assert_eq!(signers["earliest_epoch"], 1);
-        assert_eq!(signers["earlier_keys"][0]["name"], "carol");
+    [&shown, &verified["committees"][0]].map(|answer| {
+        assert_eq!(answer["signers"]["earliest_epoch"], 1);
+        signers(answer)
+    })
+}
+
+/// The uptime carries the shard's time on. So her removal is dated rightly, unless a stall has cost it seconds.
+#[test]
+fn one_slow_clock_beside_two_stopped_nodes_hides_no_approval_and_no_signer() {
+    for signers in signers_beside_two_stopped_nodes(1) {
+        let name_her = [json!([1, []]), json!([2, [["carol", "may_have_been_live"]]])];
+        assert!(name_her.contains(&signers), "{signers}");
+    }
+}
+
+/// The shard's time stands still, so her removal is dated too early.
+#[test]
+fn nor_do_two_slow_clocks() {
+    for signers in signers_beside_two_stopped_nodes(2) {
+        assert_eq!(signers, json!([2, [["carol", "may_have_been_live"]]]));
     }
 }
 
