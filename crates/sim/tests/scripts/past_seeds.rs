@@ -337,9 +337,8 @@ fn a_leader_that_is_cut_down_to_a_slow_quorum_is_replaced() {
     assert!(took_ms < 1000, "open bug J33: an open still takes {took_ms} ms");
 }
 
-/// Checkpoints go first on the background lane, and here another is always waiting.
+/// Another checkpoint is always waiting for the background lane.
 #[test]
-#[should_panic(expected = "open bug J34: ")]
 fn a_refill_ends_though_checkpoints_keep_the_disk_busy() {
     let mut scenario = Scenario::calm(3, 3, 1);
     (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (300, 500);
@@ -362,8 +361,5 @@ fn a_refill_ends_though_checkpoints_keep_the_disk_busy() {
     script.world.machine(wiped).slow_lanes_ms.clear();
     work(&mut script, 20);
     assert_eq!(left(&script), 0);
-    assert!(
-        left_under_load == 0,
-        "open bug J34: it lacks {left_under_load} entries after a minute"
-    );
+    assert!(left_under_load == 0, "it lacks {left_under_load} entries after a minute");
 }
