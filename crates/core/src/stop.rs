@@ -43,7 +43,11 @@ pub enum Stop {
         "node {peer} has heard more from this node than this process has said, so its memory was restored, \
          or the node was started elsewhere"
     )]
-    Rewound { peer: NodeId },
+    Rewound {
+        peer: NodeId,
+        /// The start that outranks this one was made in answer to it.
+        by_a_copy: bool,
+    },
     #[error("stored data has format {0}, which a later release wrote")]
     NewerFormat(u8),
     #[error(transparent)]

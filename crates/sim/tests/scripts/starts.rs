@@ -95,12 +95,12 @@ fn an_earlier_start_is_no_witness_for_nodes_that_were_cut_off_before_the_later_o
     assert_eq!(script.wake_beside(&stale, node, &earlier), None);
 }
 
-/// A real node takes the second stop within a minute for a copy of itself, and exits.
-#[test]
-#[should_panic(expected = "open bug J32: ")]
-fn a_start_with_a_slow_clock_and_no_list_of_peers_stops_only_once() {
+/// A node with a slow clock and no list of peers first meets one that missed its last start, which came
+/// so long after the one before. Returns, for each time that it stops, whether it blames a copy of itself.
+fn stops_at_its_own_past(apart_ms: u64) -> Vec<bool> {
     let mut script = Script::new(Scenario::calm(5, 5, 1));
     let [.., node, stale] = script.replicas(0)[..] else { panic!("five replicas") };
+    script.world.sleep(apart_ms);
     script.world.isolate(&[stale]);
     script.restart(&[node]);
     script.world.sleep(5000);
@@ -114,9 +114,22 @@ fn a_start_with_a_slow_clock_and_no_list_of_peers_stops_only_once() {
     let stops = [(); 3].map(|()| {
         script.world.sleep(5000);
         script.world.cuts.clear();
-        matches!(script.world.machine(node).stopped.take(), Some(Stop::Rewound { .. }))
+        match script.world.machine(node).stopped.take()? {
+            Stop::Rewound { by_a_copy, .. } => Some(by_a_copy),
+            other => panic!("{other}"),
+        }
     });
     script.decide(node);
-    assert!(stops[0] && !stops[2], "{stops:?}");
-    assert!(!stops[1], "open bug J32: it stops again when it meets the other peers");
+    stops.into_iter().flatten().collect()
+}
+
+#[test]
+fn a_start_with_a_slow_clock_and_no_list_of_peers_stops_only_once() {
+    assert_eq!(stops_at_its_own_past(0), [false]);
+}
+
+/// A real node exits if it blames a copy for its second stop.
+#[test]
+fn nor_does_it_take_a_much_later_start_of_its_own_for_a_copy() {
+    assert_eq!(stops_at_its_own_past(300_000), [false, false]);
 }
