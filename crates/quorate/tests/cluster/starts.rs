@@ -191,6 +191,19 @@ impl Drop for Copy {
     }
 }
 
+/// The committees sign for the generation of their founding throughout.
+#[test]
+fn restarts_in_turn_begin_no_generation_though_nobody_waits_for_readiness() {
+    let network = Network::up(5, 5);
+    let mut committees = network.found_committees();
+    for id in (0..5).cycle().take(15) {
+        network.cluster.stop(id).unwrap();
+        network.cluster.start(id).unwrap();
+    }
+    network.work(&mut committees);
+    network.check(&committees);
+}
+
 #[test]
 fn of_two_copies_of_a_node_one_exits() {
     let network = Network::up(3, 3);

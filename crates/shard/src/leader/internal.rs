@@ -11,12 +11,13 @@ use quorate_protocol::ledger::Ballot;
 use quorate_protocol::{Millis, Name, ShardId};
 
 /// Every node stores every mark, so both spans grow with the number of shards. The fleet then
-/// witnesses at most 20 marks a second for expiries, and 1,000 for everything else.
+/// witnesses at most 20 marks a second for expiries, or one for each shard, and 1,000 for everything else.
 const LEASE_MS_PER_SHARD: u64 = 50;
 const MARK_GAP_MS_PER_SHARD: u64 = 1;
-/// A mark costs each node a sync. So a lease also grows with the fleet, whose 3,000 nodes would otherwise
-/// spend more on the expiries of 50 shards than on their decisions.
+/// A mark costs each node a sync, so a lease also grows with the fleet.
 const LEASE_MS_PER_NODE: u64 = 10;
+/// A restart ends the decisions that are due within the lease, and may do so only a second early.
+const LONGEST_LEASE_MS: u64 = 1000;
 /// The longest between two entries that make a shard with a retention older.
 const MAX_AGE_STEP_MS: u64 = 60_000;
 /// The shortest, unless the retention is so short that it needs more.
@@ -74,7 +75,8 @@ impl InternalCommands {
         }
         if self.mark_at(shard, gate) <= cx.clock() {
             let lease_ms = (LEASE_MS_PER_SHARD * u64::from(cx.settings.charter.shards))
-                .max(LEASE_MS_PER_NODE * cx.roster.nodes().len() as u64);
+                .max(LEASE_MS_PER_NODE * cx.roster.nodes().len() as u64)
+                .min(LONGEST_LEASE_MS);
             commands.push(Command::Mark { lease_ms });
         }
         let begins_hold = cx.is_restored && state.lacks_hold();
