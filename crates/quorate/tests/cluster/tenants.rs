@@ -209,7 +209,11 @@ fn a_credential_for_some_prefixes_learns_nothing_of_other_committees() {
             });
             assert!(real == absent && real.contains("forbidden"), "{real}");
         }
-        let borrowed = network.as_tenant(node, &format!("GET /v1/committees/b-1/decisions/{id}"));
+        let read = network.as_tenant(node, "GET /v1/committees/b-1");
+        let read = serde_json::from_str::<Value>(&read).unwrap();
+        let named = read["generation_id"].as_str().unwrap();
+        let call = format!("GET /v1/committees/b-1/decisions/{id}?generation_id={named}");
+        let borrowed = network.as_tenant(node, &call);
         assert!(borrowed.contains("no_such_item"), "{borrowed}");
     }
 

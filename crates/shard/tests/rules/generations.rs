@@ -162,7 +162,7 @@ fn opens_with_and_without_the_id_share_an_entry_and_keep_their_certificates() {
 
 #[test]
 fn an_entry_holds_the_id_once_for_all_its_opens() {
-    let mut shard = Shard::new("abc", 2);
+    let mut shard = Shard::of_format(6, Limits::default(), config("abc", 2));
     let mut size = |open: fn(&mut Shard) -> Signed<Open>| {
         let opens = Vec::from_iter((0..50).map(|_| Request::Open(Box::new(open(&mut shard)))));
         shard.wait(0);

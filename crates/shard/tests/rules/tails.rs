@@ -125,7 +125,7 @@ fn a_new_term_shows_itself_to_the_witnesses_before_it_says_too_late() {
 #[test]
 fn a_generation_that_is_drawn_again_denies_nothing_that_was_too_late_by_then() {
     let [mut lost, mut again] = [0, 1 << 16].map(|later_ms| {
-        let mut shard = Shard::new("abc", 2);
+        let mut shard = of_level_6();
         shard.settle_time();
         shard.now += later_ms;
         shard.lose_power();

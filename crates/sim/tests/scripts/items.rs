@@ -125,6 +125,17 @@ impl Script {
         self.send(node, item.reading())
     }
 
+    /// Only a read that names the generation's id can be told that there is no such item.
+    pub fn outcome_in_its_generation(
+        &mut self,
+        node: NodeId,
+        item: &Item,
+    ) -> Result<Outcome, Refusal> {
+        let (committee, generation_id) = (item.epoch.committee(), item.request.generation_id());
+        let Item { subject, id, .. } = *item;
+        self.send(node, Request::Item { committee, subject, id, wait_ms: 0, generation_id })
+    }
+
     pub fn approved(&mut self, node: NodeId) -> Item {
         let item = self.open(node, 2000);
         assert_eq!(self.send(node, item.vote(Choice::Approve)), Ok(Outcome::Approved));

@@ -163,7 +163,7 @@ fn a_withdrawal_frees_nothing_until_it_is_witnessed() {
     for request in [first.vote(Choice::Withdraw), second.request.clone()] {
         assert!(matches!(script.world.call(leader, request), Err(Failure::Unknown(_))));
     }
-    assert_eq!(script.outcome(leader, &second), Err(Refusal::NoSuchItem));
+    assert_eq!(script.outcome_in_its_generation(leader, &second), Err(Refusal::NoSuchItem));
     script.world.cuts.clear();
     assert_eq!(script.given(leader, &second), Ok((second.id, Outcome::Open)));
 }

@@ -177,6 +177,11 @@ fn a_request_without_an_id_is_refused_once_the_level_is_raised_and_one_that_ran_
 {
     let scenario = Scenario { first_level: fleet::OLDEST_LEVEL, ..Scenario::calm(3, 3, 1) };
     let mut script = Script::new(scenario);
+    for node in 0..3 {
+        script.world.machine(node).has_next_release = true;
+        script.restart(&[node]);
+        script.world.sleep(5000);
+    }
     let [early, late] = [(); 2].map(|()| open_without_id(&mut script, 600_000));
     assert_eq!(script.send(0, early.clone()), Ok(Outcome::Open));
     script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();

@@ -120,7 +120,7 @@ fn what_was_dropped_is_past_the_retention_whoever_leads() {
         {
             assert_eq!(script.send(other, request), Err(Refusal::PastRetention));
         }
-        assert_eq!(script.outcome(other, &never_sent), Err(Refusal::NoSuchItem));
+        assert_eq!(script.outcome_in_its_generation(other, &never_sent), Err(Refusal::NoSuchItem));
         assert_eq!(script.outcome(other, &recent), Ok(Outcome::Approved));
         script.world.machine(id).disk.wipe();
         script.start(&[id]);

@@ -54,6 +54,19 @@ fn is_unknown(outcome: Result<Outcome, Refusal>) -> bool {
 }
 
 #[test]
+fn a_restart_ends_no_decision_over_a_second_early_however_many_shards_there_are() {
+    let mut script = Script::new(Scenario::calm(3, 3, 200));
+    let item = script.open(0, 9000);
+    for _ in 0..2 {
+        let brief = script.open(0, 200);
+        script.world.sleep(500);
+        assert_eq!(script.outcome(0, &brief), Ok(Outcome::Expired));
+    }
+    script.restart(&FIVE[..3]);
+    assert_eq!(script.send(0, item.vote(Choice::Approve)), Ok(Outcome::Approved));
+}
+
+#[test]
 fn a_power_cut_changes_nothing_that_was_acknowledged() {
     let mut script = Script::new(Scenario::calm(5, 5, 1));
     let [to_approve, to_reject, to_withdraw, withdrawn] = [(); 4].map(|()| script.open(0, DAY_MS));
@@ -458,7 +471,7 @@ fn what_a_restored_leader_writes_is_not_taken_for_the_real_log() {
     script.world.sleep(10_000);
     assert_eq!(script.replicas(0)[0], leader);
     assert_eq!(script.outcome(leader, &real), Ok(Outcome::Open));
-    assert_eq!(script.outcome(leader, &phantom), Err(Refusal::NoSuchItem));
+    assert_eq!(script.outcome_in_its_generation(leader, &phantom), Err(Refusal::NoSuchItem));
 }
 
 #[test]

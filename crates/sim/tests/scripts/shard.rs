@@ -128,7 +128,10 @@ fn a_filling_disk_refuses_decisions_before_rotations_and_a_full_one_still_restar
         Err(Failure::Unknown(Unknown::DiskFull { .. }))
     ));
     script.rotate(0);
-    assert_eq!(script.insist(0, vote.clone()), Err(Refusal::NoSuchItem));
+    let Request::Vote(Vote { committee, subject, id, .. }) = vote else { unreachable!() };
+    let generation_id = open.generation_id();
+    let read = Request::Item { committee, subject, id, wait_ms: 0, generation_id };
+    assert_eq!(script.insist(0, read), Err(Refusal::NoSuchItem));
 
     leave(&mut script, 0);
     script.cut_power(&ALL);

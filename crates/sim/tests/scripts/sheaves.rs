@@ -33,7 +33,7 @@ fn a_vote_counts_though_its_open_is_in_the_same_sheaf() {
         assert!(matches!((opened.0, reopened.0), (Ok(Reply::Opened(_)), Ok(Reply::Opened(_)))));
         assert!(matches!(voted.0, Ok(Reply::Voted(tally)) if tally.approvals == 1), "{voted:?}");
         assert_eq!(again.0, voted.0);
-        assert_eq!(stray.0, Err(Refusal::NoSuchItem.into()));
+        assert!(matches!(stray.0, Err(Failure::Unknown(Unknown::Unsettled { .. }))), "{stray:?}");
     }
 }
 
