@@ -143,9 +143,9 @@ The aim was no wrong answer, and this run missed it too: one seed showed a way t
 | 310098162 | Product, a loss | A shard was rolled back during a move. Its newcomer later won an election, and replaced what the shard had committed since | [C26](../consensus/bugs/c26-a-forgotten-voter-wins.md). That case is mended, and a narrower one is open |
 | 310070502 | Product, a stall | Cut links left a leader needing a follower with a slow disk | [J33](../fleet/bugs/j33-a-leader-with-a-slow-quorum.md), open |
 | 310044268 | Product, a stall | Idle peers still reported old slow syncs, so a slow leader took itself for sound | [J31](../fleet/bugs/j31-idle-peers-report-old-syncs.md), open |
-| 310074905 | Product, a stalled refill | Checkpoints kept copied history off the disk | [J34](../fleet/bugs/j34-checkpoints-starve-a-refill.md), open |
-| 310008395 | Product, slow | A young sync hid a slow search, and a handover came 700 ms late | [J30](../fleet/bugs/j30-a-young-sync-hides-a-slow-search.md), open |
-| 310065912 | Product, a needless stop | A node with a slow clock and an empty disk was outranked twice by its own past | [J32](../fleet/bugs/j32-a-node-takes-itself-for-a-copy.md), open |
+| 310074905 | Product, a stalled refill | Checkpoints kept copied history off the disk | [J34](../fleet/bugs/j34-checkpoints-starve-a-refill.md), mended since |
+| 310008395 | Product, slow | A young sync hid a slow search, and a handover came 700 ms late | [J30](../fleet/bugs/j30-a-young-sync-hides-a-slow-search.md), mended since |
+| 310065912 | Product, a needless stop | A node with a slow clock and an empty disk was outranked twice by its own past | [J32](../fleet/bugs/j32-a-node-takes-itself-for-a-copy.md), mended since |
 | 310005564, 310009141, 310010315, 310033083, 310048363, 310049787, 310075015, 310092648 | Judge | It waited for the note of a vetting from a store that had no segment to vet | Such a store must now report no damage instead. All eight pass with that change alone, and a second model checked it |
 
 Since that run, the simulated code has gained only the fix of C26 and the one below. With the first of those, 29,499 of the 29,500 seeds from 320000000 pass.

@@ -1,4 +1,4 @@
-# B20: a generation repeated after the documented minute off (partly open)
+# B20: a generation repeated after the documented minute off
 
 **Found by** a tester, a model that did not write the code, on real processes.
 
@@ -55,4 +55,13 @@ The second could be traded for the first. We weighed these, and built none:
 | Draw the number at random | With clocks that went back, that is the best possible. But with right clocks two restores within two hours now never collide, and would then |
 
 A second model checked both twins, and agreed. It noted that the second is one only because 0.7.0's signing by file must keep working.
-The row stays among the known issues, and `a_generation_that_is_drawn_again_runs_no_request_twice_that_had_over_a_minute` is expected to fail.
+
+## The last fix, in 0.9.0
+
+Both twins demand that an old client be served. We gave that up: from level 7 on, an open, proposal or enactment that signs no `generation_id` is refused as `invalid`, with a reason that says to upgrade.
+That holds at once in a new network, and after `finish-upgrade` in an old one. A retry of a request that had already run still gets its result. Only the leader applies the rule, so old logs replay as they did.
+
+**Cost.** Clients before 0.8.0 can still read, vote and pay, but cannot open or propose. A fleet that has not raised its level has the old rule and its holes, and so has one that is rolled back to before that.
+
+**Tests.** `a_generation_that_is_drawn_again_runs_no_request_twice_that_had_over_a_minute` was expected to fail, and now finds the request refused in both generations.
+`repeats::a_request_without_an_id_is_refused_once_the_level_is_raised_and_one_that_ran_is_still_answered` has the upgrade. The check of old clients runs them at level 6, and has a new fleet refuse them.

@@ -1,6 +1,6 @@
 # J30: a sync that has just begun hides a slow search
 
-**Found by** the simulator, in seed 310008395 at `db03f51b`. It is open.
+**Found by** the simulator, in seed 310008395 at `db03f51b`.
 
 **How it showed.** A lightly loaded leader's disk began to take 700 ms for each job. Its first job was a search of the index, for an open with a reference.
 The leader handed over 2.1 s after that search began. That is within the three seconds that the manual allows, but another open had timed out 100 ms earlier.
@@ -10,12 +10,8 @@ Its client was still resting before the retry when the judge stopped. No answer 
 A sync under way counts as no shorter than the last *sync*, which was from before the trouble. So that sample passed for fast, and the count of ten began again.
 The cure of seed 65002406 was tested with jobs of 2 s, where the search alone fills the window.
 
-**What would mend it.** `Fitness::tick` can raise `last_sync_ms` to the length of a long search. We tried that one line. The seed then hands over 700 ms sooner and passes, and the test's handover falls from 2,140 to 1,440 ms.
-It came after the release's last change of code, and is not in it. We have not measured whether a long search on a sound disk would then move leaders needlessly. The line goes before the sample is pushed:
+**Fix.** `Fitness::tick` raises `last_sync_ms` to the length of a long search. When that line was first tried, the seed handed over 700 ms sooner and passed. It came too late for 0.8.0.
+We have not measured whether a long search on a sound disk now moves leaders needlessly.
 
-```rust
-self.last_sync_ms = self.last_sync_ms.max(search_ms.filter(|it| *it >= LONG_SEARCH_MS).unwrap_or(0));
-```
-
-**Test.** `past_seeds::a_slow_search_and_the_slow_sync_after_it_add_up` is expected to fail. The handover takes 2,140 ms if the first open has a reference, and 1,440 if it has none.
+**Test.** `past_seeds::a_slow_search_and_the_slow_sync_after_it_add_up`. Without the fix, the handover takes 2,140 ms if the first open has a reference, and 1,440 if it has none.
 A first version sent a plain open 300 ms into the search, and showed only 1,540 ms. Its sync had grown old by the time that the search ended.

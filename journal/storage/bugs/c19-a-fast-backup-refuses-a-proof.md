@@ -1,4 +1,4 @@
-# C19: after a backup under fast clocks, a true rotation could not be proved (partly open)
+# C19: after a backup under fast clocks, a true rotation could not be proved
 
 **Found by** a tester, a model that did not write the code, on real processes.
 
@@ -19,8 +19,12 @@ This is tried last, so old entries replay as they did. The test that was expecte
 
 **Left.** The clocks were fast at the backup, and the rotation is dated before it and no more than a day after the last restart. In the twin the clocks were right, that restart was on old disks, and the proposal was vetoed in the time that it abandoned.
 The restored shard and the chain are the same in both, if whoever has a lost node's key signs the receipt, and the second must be refused: by promise L if it has a time lock, and always because it cannot have run after the backup. A chain could state each link's generation, but that too would be only the lost node's word.
-So the shard refuses, while the fleet is still on hold. The refusal no longer claims that the proposal was not open: it says "if the clocks were right", and tells the user to propose it again. Its test, `…_though_the_last_restart_was_misdated_too`, is expected to fail.
+So the shard refuses, while the fleet is still on hold. The refusal no longer claims that the proposal was not open: it says "if the clocks were right", and tells the user to propose it again. Its test, `…_though_the_last_restart_was_misdated_too`, was expected to fail.
 If the machine that took the backup was fast too, the lost time seems shorter than it was, and a rotation with a time lock may also have to be proposed again.
 
 **Cost.** An abandoned proposal without an id could always be proved if fast clocks had dated it after the backup. Now it is enough that they dated it a day after the rollback.
 A second model checked this argument, and found a third kind of unknown generation: that of a copy which ran beside the fleet, as in a drill. Its rotations without an id were taken if dated after the backup, and now also if dated before.
+
+**The last fix, in 0.9.0.** From level 7 on, [no rotation runs without its id](../../consensus/bugs/b20-generation-repeats.md#the-last-fix-in-090), so every one that follows a backup is proved by descent.
+`generations::every_rotation_can_be_proved_though_the_last_restart_was_misdated_too` takes the old test's place. It has the same clocks, finds the bare rotation refused, and proves the one that ran.
+Dates still judge what ran before the level was raised, and backups that releases before 0.8.0 took.
