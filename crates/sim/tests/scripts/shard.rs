@@ -2,7 +2,7 @@
 
 use crate::script::Script;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Failure, Refusal, Reply, Unknown};
+use quorate_protocol::{Failure, Refusal, Reply, Request, Unknown, Vote};
 use quorate_sim::Scenario;
 
 const ALL: [u32; 5] = [0, 1, 2, 3, 4];

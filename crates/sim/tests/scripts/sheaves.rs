@@ -2,7 +2,7 @@
 //! Most nodes bind them and the others do not, so each story is played at several.
 
 use crate::script::Script;
-use quorate_protocol::{Answer, Failure, NodeId, Refusal, Reply, Request};
+use quorate_protocol::{Answer, Failure, NodeId, Refusal, Reply, Request, Unknown};
 use quorate_sim::Scenario;
 use std::collections::BTreeMap;
 

@@ -1,0 +1,92 @@
+//! A committee of one member, for stages that must choose when each request is sent.
+
+use super::PATIENCE_MS;
+use crate::{World, operator};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{
+    Answer, Choice, Config, Epoch, Failure, Link, Millis, Name, NodeId, Nonce, Open, Payload,
+    Proposal, Reply, Request, ShardId, Subject, Terms, Vote,
+};
+use rand::Rng;
+use std::sync::Arc;
+
+pub(super) struct Loner {
+    pub epoch: Arc<Epoch>,
+    /// The node that it talks to.
+    pub via: NodeId,
+}
+
+pub(super) fn is_approval(answer: &Answer) -> bool {
+    matches!(answer, Ok(Reply::Voted(tally)) if tally.outcome == Outcome::Approved)
+}
+
+impl Loner {
+    pub fn found(world: &mut World, prefix: &str, shard: ShardId, via: NodeId) -> Self {
+        let mut names = (0..).filter_map(|at| format!("{prefix}{at}").parse::<Name>().ok());
+        let name = names.find(|it| it.shard(world.scenario.shards) == shard).expect("a name");
+        let (key, member) = operator(1);
+        let epoch = Epoch::first(world.charter.network(), name, Config::new(vec![member], 1));
+        let epoch = epoch.expect("a valid epoch");
+        let loner = Self { epoch: Arc::new(epoch.clone()), via };
+        loner.insist(world, &Request::Found(Link::found(epoch, [key]).into())).expect("a founding");
+        loner
+    }
+
+    /// Sends a request until it is done or refused.
+    pub fn insist(&self, world: &mut World, request: &Request) -> Answer {
+        let deadline = world.now() + PATIENCE_MS;
+        loop {
+            match world.call(self.via, request.clone()) {
+                Err(Failure::Unknown(why)) => assert!(world.now() < deadline, "{why}: {request:?}"),
+                answer => return answer,
+            }
+            world.sleep(100);
+        }
+    }
+
+    pub fn reading(&self) -> Request {
+        Request::Committee { committee: self.epoch.committee() }
+    }
+
+    fn terms(&self, world: &mut World, life_ms: Millis) -> Terms {
+        let read = self.insist(world, &self.reading());
+        let Ok(Reply::Committee(view)) = read else { panic!("a committee is lost: {read:?}") };
+        assert_eq!(view.epoch, self.epoch, "an old epoch is shown");
+        let deadline_ms = world.time_of_day() + life_ms;
+        Terms {
+            generation: view.generation,
+            generation_id: view.generation_id,
+            nonce: Nonce(world.rng.random()),
+            submit_by_ms: deadline_ms,
+            deadline_ms,
+        }
+    }
+
+    /// An open and its approval. Neither is sent.
+    pub fn decision(&self, world: &mut World, life_ms: Millis) -> [Request; 2] {
+        let key = operator(1).0;
+        let open = Open {
+            committee: self.epoch.committee(),
+            genesis: self.epoch.genesis(),
+            opener: key.public_key(),
+            terms: self.terms(world, life_ms),
+            payload: Payload::default(),
+            reference: None,
+            rule: None,
+        };
+        let vote = Vote::sign(Subject::Decision, &self.epoch, open.id(), Choice::Approve, key);
+        [Request::Open(Box::new(open.sign(key))), Request::Vote(vote)]
+    }
+
+    pub fn rotate(&mut self, world: &mut World) {
+        let (key, terms) = (operator(1).0, self.terms(world, 2 * PATIENCE_MS));
+        let next = Arc::new(self.epoch.successor(self.epoch.config().clone()).expect("an epoch"));
+        let proposal = Proposal { next: next.clone(), proposer: key.public_key(), terms };
+        let vote = Vote::sign(Subject::Proposal, &self.epoch, proposal.id(), Choice::Approve, key);
+        self.insist(world, &Request::Propose(Box::new(proposal.sign(key)))).expect("a proposal");
+        let answer = self.insist(world, &Request::Vote(vote));
+        let is_done = matches!(&answer, Ok(Reply::Proposal(it)) if it.outcome == Outcome::Executed);
+        assert!(is_done, "a rotation failed: {answer:?}");
+        self.epoch = next;
+    }
+}

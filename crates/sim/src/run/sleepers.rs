@@ -1,0 +1,92 @@
+//! A leader is suspended and replaced, and its shard then loses every disk. When it wakes, it must
+//! show no old epoch and undo no approval.
+
+use super::loner::{Loner, is_approval};
+use super::{PATIENCE_MS, Run};
+use crate::{World, pick};
+use quorate_protocol::{NodeId, Reply, ShardId};
+use rand::Rng;
+
+/// The leader of the highest term among `nodes` and its voters, unless it is moving the shard.
+fn group_of(world: &World, shard: ShardId, nodes: &[NodeId]) -> Option<(NodeId, Vec<NodeId>)> {
+    let leads = |id: &NodeId| world.replica(*id, shard).filter(|it| it.leader() == Some(*id));
+    let raft = nodes.iter().filter_map(leads).max_by_key(|it| it.term())?;
+    let membership = raft.membership().filter(|it| !it.is_joint())?;
+    Some((raft.leader()?, Vec::from_iter(membership.voters.iter().copied())))
+}
+
+fn await_readiness(world: &mut World, nodes: &[NodeId]) {
+    let deadline = world.now() + PATIENCE_MS;
+    while let Some(id) = nodes.iter().find(|id| !world.metrics(**id).is_some_and(|it| it.ready)) {
+        assert!(world.now() < deadline, "node {id} is not ready beside a suspended leader");
+        world.sleep(100);
+    }
+    world.sleep(5000);
+}
+
+impl Run {
+    /// Returns whether the fleet is large enough. Those that keep their disks and run must be a majority.
+    pub(super) fn prove_sleeper(&mut self) -> bool {
+        let network = self.await_health().network;
+        let (world, mut awake) =
+            (&mut self.world, Vec::from_iter(network.nodes.iter().map(|it| it.id)));
+        let shard = world.rng.random_range(0..world.scenario.shards);
+        let is_large = awake.len() > 2 * (world.scenario.replicas as usize + 1);
+        let Some((sleeper, _)) = group_of(world, shard, &awake).filter(|_| is_large) else {
+            return false;
+        };
+        tracing::debug!(now = world.now(), shard, sleeper, "sleeper");
+        world.machines.iter_mut().for_each(|machine| machine.clock_error_ms = 0);
+        awake.retain(|id| *id != sleeper);
+        let via = pick(&mut world.rng, &awake);
+        let mut loner = Loner::found(world, "outlived", shard, via);
+        world.sleep(2000);
+        world.isolate(&[sleeper]);
+        world.drop_frames();
+        world.machine(sleeper).paused_until = u64::MAX;
+
+        let deadline = world.now() + world.scenario.tuning.heal_after_ms + 20_000;
+        let hosts = loop {
+            world.sleep(500);
+            match group_of(world, shard, &awake) {
+                Some((_, hosts)) if !hosts.contains(&sleeper) => break hosts,
+                // The zones may leave it no stand-in.
+                _ if world.now() > deadline => return true,
+                _ => {}
+            }
+        };
+        await_readiness(world, &awake);
+        loner.rotate(world);
+        for &id in &hosts {
+            world.kill(id);
+            world.machine(id).disk.wipe();
+        }
+        world.drop_frames();
+        hosts.iter().for_each(|id| world.start(*id));
+        await_readiness(world, &hosts);
+        let [open, approval] = loner.decision(world, 2 * PATIENCE_MS);
+        loner.insist(world, &open).expect("an open");
+        assert!(is_approval(&loner.insist(world, &approval)));
+
+        self.load.client.summary.add("runs", "replaced_leaders_woken", 1);
+        for id in hosts.iter().take(pick(&mut world.rng, &[0, 0, 1, hosts.len()])) {
+            world.kill(*id);
+            world.start(*id);
+        }
+        // Its old followers hear it before any witness can tell it that the shard has moved.
+        world.cuts.retain(|(from, to)| !hosts.contains(from) && !hosts.contains(to));
+        world.machine(sleeper).paused_until = 0;
+        if let Ok(Reply::Committee(view)) = world.call(sleeper, loner.reading()) {
+            assert_eq!(view.epoch, loner.epoch, "a replaced leader shows an old epoch");
+        }
+        world.cuts.clear();
+        world.sleep(2000);
+        let answer = loner.insist(world, &approval);
+        let is_dropped = answer == Err(quorate_protocol::Refusal::PastRetention.into());
+        assert!(
+            is_approval(&answer) || is_dropped,
+            "a replaced leader undid an approval: {answer:?}"
+        );
+        true
+    }
+}
