@@ -82,6 +82,7 @@ class Committee:
 
     async def found(self) -> None:
         await self._client.settle(Request("found", self.name, "", self._keys.found(self._genesis)))
+        await self._read_live()
 
     async def keep_rotating(self) -> None:
         while True:

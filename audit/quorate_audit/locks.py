@@ -45,13 +45,9 @@ class Waiting:
         live = await stage.client.settle(Request("epoch", name))
         proposed = configs.successor(parent, keys, stage.rng, frozen=False)
         old_side = wire.guardians(parent) if recovery else list(wire.weights(parent))
-        generation, is_held = wire.generation_in(live.reply), True
-        # Just after a restart, one that has no generation's id and little time must be signed anew.
-        while is_held:
-            signed = keys.propose(proposed, old_side[0], generation, LONG_LIFE_MS)
-            self.item = wire.proposal_id(signed["body"])
-            call = await stage.client.settle(Request("propose", name, self.item, signed))
-            is_held = call.refusal == "on_hold" and "generation_id" not in signed["body"]["terms"]
+        signed = keys.propose(proposed, old_side[0], wire.generation_in(live.reply), LONG_LIFE_MS)
+        self.item = wire.proposal_id(signed["body"])
+        await stage.client.settle(Request("propose", name, self.item, signed))
         await self.veto(early_vetoes)
         for voter in dict.fromkeys([*wire.weights(proposed), *old_side]):
             await self._vote(voter, "approve")

@@ -155,9 +155,6 @@ class Keyring:
         now_ms = time.time_ns() // 1_000_000
         window_ms = min(life_ms, window_ms or self._rng.choice([SHORT_WINDOW_MS, LONG_LIFE_MS]))
         nonce = self._rng.randbytes(16).hex()
-        # One in four is signed as before generations had ids.
-        if nonce < "4":
-            generation = {"generation": generation["generation"]}
         return generation | {
             "nonce": nonce,
             "submit_by_ms": now_ms + window_ms,
