@@ -3,12 +3,12 @@
 //! Two of five nodes are down, and a third's clock is an hour slow. No quorum's clocks reach any deadline,
 //! so a vote that comes long after one would approve. To go by the fastest clock instead would let one fast
 //! clock stop every vote. So each replica carries the time on by itself, from when it last knew it.
+//! Only a quorum's clocks can tell it that it is no later than some time. A median of fewer may be slow.
 //!
 //! This ends nothing and refuses nothing for good. It only has a request wait until the clocks can tell.
 
 use crate::Context;
 use crate::liveness::LONGEST_GAP_MS;
-use crate::state::MAX_TIME_AHEAD_MS;
 use quorate_protocol::Millis;
 
 /// A leap of most clocks is believed once it has lasted this long. Otherwise one clock that stays wrong
@@ -20,8 +20,6 @@ pub(super) struct Readings {
     /// A quorum's have reached the first, and a quorum's have not passed the second.
     pub reached_ms: Millis,
     pub unpassed_ms: Millis,
-    /// The two middle ones of those that run, which are the same if their number is odd.
-    pub medians_ms: (Millis, Millis),
     /// What their monotonic clocks have [gained](crate::Peers::gained_ms) on this node's.
     pub gained_ms: Millis,
 }
@@ -38,20 +36,16 @@ pub(crate) struct Reckoning {
 }
 
 impl Reckoning {
-    /// Where it cannot know how long it was away, as after a start, it believes the later median.
+    /// Where it cannot know how long it was away, as after a start, it may be as late as a quorum allows.
     pub(super) fn after(last: Option<Self>, cx: &Context<'_>, clocks: &Readings) -> Self {
-        let Readings { reached_ms, unpassed_ms, medians_ms: (early_ms, late_ms), .. } = *clocks;
+        let Readings { reached_ms, unpassed_ms, .. } = *clocks;
         let (lived_ms, elapsed_ms) = (cx.peers.lived_ms(), cx.clock() + clocks.gained_ms);
         let at = |time_ms, leapt_at| Self { time_ms, lived_ms, elapsed_ms, leapt_at };
-        let Some(last) = last else { return at(late_ms, None) };
+        let Some(last) = last else { return at(unpassed_ms, None) };
         let most_ms = last.time_ms + elapsed_ms.saturating_sub(last.elapsed_ms);
-        let time_ms = late_ms.min(most_ms).max(last.time_ms + lived_ms - last.lived_ms);
+        let time_ms = unpassed_ms.min(most_ms).max(last.time_ms + lived_ms - last.lived_ms);
         let leapt_at = last.leapt_at.unwrap_or(lived_ms);
-        if time_ms > unpassed_ms.saturating_add(MAX_TIME_AHEAD_MS) {
-            // A quorum's clocks refute it, so it is no evidence against the slower ones.
-            at(early_ms, None)
-        } else if reached_ms > time_ms + LONGEST_GAP_MS && lived_ms < leapt_at + LEAP_HOLDS_AFTER_MS
-        {
+        if reached_ms > time_ms + LONGEST_GAP_MS && lived_ms < leapt_at + LEAP_HOLDS_AFTER_MS {
             at(time_ms, Some(leapt_at))
         } else {
             // A reading that was held up on its way must not set it back for good.

@@ -85,9 +85,10 @@ fn beside_a_clock_that_stands_still() {
 /// Both of its clocks stop, so that it sees no time pass, and neither does the uptime.
 #[test]
 fn beside_a_machine_that_was_suspended() {
-    for case in BARE_MAJORITIES.into_iter().filter(|it| it.1.len() == 1) {
+    for case in BARE_MAJORITIES {
         let mut it = Dated::new(case);
         it.script.world.sleep(3000);
+        it.script.skew(&it.slow[1..], -HOUR_MS);
         let (now, machine) = (it.script.world.now(), it.script.world.machine(it.slow[0]));
         machine.paused_until = now + 60_000;
         (machine.clock_error_ms, machine.monotonic_error_ms) = (-60_000, -60_000);
@@ -99,7 +100,7 @@ fn beside_a_machine_that_was_suspended() {
 /// No replica then remembers when the clocks last agreed.
 #[test]
 fn after_a_power_cut_beside_nodes_that_are_written_off() {
-    for case in BARE_MAJORITIES.into_iter().filter(|it| it.1.len() == 1) {
+    for case in BARE_MAJORITIES {
         let mut it = Dated::new(case);
         it.script.world.sleep(3000);
         let nodes = it.script.others(&it.up);
@@ -111,6 +112,26 @@ fn after_a_power_cut_beside_nodes_that_are_written_off() {
         it.script.start(&it.up);
         it.assert_none_passes();
     }
+}
+
+/// The first quorum that it hears is its own clock, another slow one and a right one.
+#[test]
+fn under_a_leader_that_restarted_beside_another_slow_clock() {
+    let mut it = Dated::new((5, 0..2, 4..5));
+    let (script, leader, unheard) = (&mut it.script, it.slow[0], it.up.clone());
+    let unheard = unheard.into_iter().find(|id| !it.slow.contains(id)).unwrap();
+    script.skew(&it.slow, -HOUR_MS);
+    script.world.cuts.extend([(leader, unheard), (unheard, leader)]);
+    script.restart(&[leader]);
+    script.world.sleep(4000);
+    script.world.cuts.clear();
+    script.world.sleep(20_000);
+    for id in it.up.iter().filter(|id| **id != leader) {
+        script.world.hand_over(*id);
+    }
+    script.world.sleep(5000);
+    assert_eq!(script.world.replica(leader, 0).unwrap().leader(), Some(leader));
+    it.assert_none_passes();
 }
 
 #[test]
