@@ -42,10 +42,8 @@ pub(crate) struct Inheritance {
 
 impl Inheritance {
     pub fn of(fleet: &Fleet, ledgers: &Ledgers) -> Self {
-        let gives_up_nodes = |order: &Order| {
-            matches!(order, Order::WriteOff { .. } | Order::Revive { .. })
-                || order.rebuilds().is_some()
-        };
+        let gives_up_nodes =
+            |order: &Order| !order.gives_up().is_empty() || order.rebuilds().is_some();
         let orders = fleet.orders().iter().filter(|(_, it)| gives_up_nodes(&it.order));
         Self {
             orders: orders.map(|(id, _)| *id).collect(),

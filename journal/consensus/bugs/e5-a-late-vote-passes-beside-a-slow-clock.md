@@ -39,3 +39,21 @@ Availability, where the running clocks split evenly and a replica cannot tell wh
 With one of three down and one clock *slow*, nothing late passes, but expiry and locks still wait, since the faster clock may be one that stayed wrong.
 
 **Tests.** `clocks::deadlines` has eight bare majorities, with a clock that is set back, stands still or is suspended, and a power cut. All six tests fail without the fix. The tester's script exits with 0.
+
+## Second cases
+
+**A median of too few.** A model tester restarted a leader with a slow clock so that it first heard one slow peer and one right one. It believed that median for good, and a vote 15 s late approved.
+Two slow clocks of three could do the same to a leader that had been suspended. The reckoning now uses no median. Where a replica cannot know, it may be as late as a quorum's clocks allow.
+
+That first failed `a_fast_clock_beside_a_slow_one_and_two_stopped_nodes_postdates_nothing`, whose leader's monotonic clock leaps with its time of day. A span that no running peer has seen pass is now taken for such a leap.
+
+**A correction taken for a leap.** The seeds now end some runs with late votes to a bare majority, and seed 102 failed at once. Most clocks had been slow, and were corrected 20 s earlier. The reckoning would follow them up only after a minute.
+We first had it follow at once as far as it had been set back, which stays. But the seed still failed, since its nodes had *started* in the slow spell. So a leap is now also believed once it has lasted as long as the replica had known the clocks before it.
+
+**What it cost.** A replica that has just started sees the same in two right clocks beside two fast ones as in two slow clocks beside two right ones. So it waits in both, which the same tester showed on processes.
+It also waits beside one fast clock of three that run. `a_false_time_in_the_log_waits_for_the_true_one_beside_a_minority_of_fast_clocks` had the first of these states. After its restart it now signs an open that is in time by every clock.
+
+**What is left,** by reading. In a bare majority, a slow clock can still pass a late request if every running replica was suspended together, or if the leader started while most clocks were slow, ran so for longer than it has since their correction, and that was under a minute ago.
+Only the plainest rule above closes those, and one fast clock would then stop a bare majority's opens.
+
+**Tests.** `clocks::deadlines::under_a_leader_that_restarted_beside_another_slow_clock`. The scripts for a suspension and for a power cut now have two slow clocks too. The tester's script exits with 0.

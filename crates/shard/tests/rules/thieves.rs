@@ -81,7 +81,8 @@ fn a_full_pardon_that_is_refused_for_good_stays_so_after_a_report_and_after_an_u
     for (format, last) in [(FORMAT, public('x')), (6, strangers(139)[0])] {
         let mut shard = with_stuffed_docket();
         shard.format = format;
-        let (live, terms) = (shard.live(), shard.terms());
+        let (live, generation_id) = (shard.live(), shard.generation_id());
+        let terms = Terms { generation_id, ..shard.terms() };
         let keys = (0..).flat_map(strangers).take(MAX_PARDONED - 1).chain([last]);
         let pardon = Pardon::after(&live, keys.map(Suspect::Key), terms.nonce);
         let next = live.settling(live.config().clone(), pardon).unwrap().into();

@@ -176,6 +176,10 @@ fn one_fast_clock_of_two_holds_no_lock_shut() {
 /// Returns by how much its date is early.
 fn assert_listed_by_true_time(script: &mut Script, node: NodeId) -> Millis {
     let item = script.sign_open(node, 60_000);
+    assert_is_listed_by_true_time(script, node, item)
+}
+
+fn assert_is_listed_by_true_time(script: &mut Script, node: NodeId, item: Item) -> Millis {
     let sent_ms = script.world.time_of_day();
     script.send(node, item.request.clone()).unwrap();
     let Ok(Reply::Decision(view)) = script.insist(node, item.reading()) else {
@@ -309,7 +313,14 @@ fn a_false_time_in_the_log_waits_for_the_true_one_beside_a_minority_of_fast_cloc
             script.restart(&shard[..1]);
         }
         script.world.sleep(130_000);
-        assert!(assert_listed_by_true_time(&mut script, shard[0]) < 2000);
+        // A leader that has restarted cannot tell two fast clocks from two slow ones. So it takes only
+        // what is in time by both.
+        let mut item = script.sign_open(shard[0], if restarts { 600_000 } else { 60_000 });
+        let Request::Open(open) = &mut item.request else { unreachable!() };
+        open.body.terms.submit_by_ms = open.body.terms.deadline_ms;
+        **open = open.body.clone().sign(crate::script::signer(&script.epoch));
+        item.id = open.body.id();
+        assert!(assert_is_listed_by_true_time(&mut script, shard[0], item) < 2000);
     }
 }
 

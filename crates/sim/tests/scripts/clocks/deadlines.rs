@@ -97,6 +97,20 @@ fn beside_a_machine_that_was_suspended() {
     }
 }
 
+/// The first frames that it then reads are a minute old, as if its own monotonic clock had leapt.
+#[test]
+fn under_a_leader_that_was_paused() {
+    for case in BARE_MAJORITIES.into_iter().filter(|it| it.2.start > 0) {
+        let mut it = Dated::new(case);
+        it.script.world.sleep(3000);
+        let leader = it.script.replicas(it.up[0])[0];
+        it.script.skew(&it.slow, -HOUR_MS);
+        it.script.world.machine(leader).paused_until = it.script.world.now() + 60_000;
+        it.script.world.sleep(65_000);
+        it.assert_none_passes();
+    }
+}
+
 /// No replica then remembers when the clocks last agreed.
 #[test]
 fn after_a_power_cut_beside_nodes_that_are_written_off() {
