@@ -168,9 +168,11 @@ impl ShardState {
         }
     }
 
-    /// What must be read before a request that the rules allow is carried out.
-    fn search_before(&self, request: &Request) -> Option<Search> {
-        self.vetting_for(request).or_else(|| self.inquiry_for(request))
+    /// What must be read or checked before a request that the rules allow is carried out.
+    pub(super) fn search_before(&self, request: &Request) -> Option<Search> {
+        self.vetting_for(request)
+            .or_else(|| self.inquiry_for(request))
+            .or_else(|| self.precheck_for(request))
     }
 
     /// Those of a committee that the fleet may not have witnessed.
@@ -418,6 +420,9 @@ impl ShardState {
         now: Clocks,
     ) -> Result<Answering, Refusal> {
         let Err(refusal) = self.check_enactment(approved, now) else {
+            if self.takes_precheck(approved) {
+                return Ok(Answering::NotYet);
+            }
             let forged = approved.first_forged(&self.auditor.verifier);
             return forged.map_or(Ok(Answering::NotYet), |_| Err(Refusal::BadSignature));
         };

@@ -187,6 +187,7 @@ pub(super) enum Search {
     History(HistoryPage),
     Stream(Unfinished),
     Vetting(Vetting),
+    Precheck(super::prechecks::Precheck),
     Inquiry(super::reports::Inquiry),
 }
 
@@ -247,6 +248,7 @@ impl Lookup {
             Search::Stream(page) => page.finish(archive),
             Search::History(page) => page.finish(&self, &mut links),
             Search::Inquiry(inquiry) => Err(inquiry.advance(&self, &mut links).err()?),
+            Search::Precheck(precheck) => Err(precheck.advance(request).err()?),
             Search::Vetting(vetting) => Err(vetting.advance(&self.live, &mut links).err()?),
         };
         Some(Gated { answer, reveals })

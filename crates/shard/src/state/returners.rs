@@ -75,7 +75,11 @@ impl Vettings {
 impl Lookup {
     /// What its request must hold until it is answered, or its search could be forgotten at every turn.
     pub(crate) fn place_of_vetting(&self) -> Option<Place> {
-        if let Search::Vetting(it) = &self.search { Some(it.place.clone()) } else { None }
+        match &self.search {
+            Search::Vetting(it) => Some(it.place.clone()),
+            Search::Precheck(it) => Some(it.place.clone()),
+            _ => None,
+        }
     }
 }
 

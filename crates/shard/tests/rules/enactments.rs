@@ -2,9 +2,10 @@
 
 use crate::reports::{DELAY_MS, frozen, locked, report, revoking};
 use crate::shard::{Item, Shard, config, key, outcome_of};
+use quorate_crypto::{Hash, SecretKey};
 use quorate_protocol::reply::Outcome::{self, Executed, Open, Rejected};
 use quorate_protocol::*;
-use quorate_shard::state::{FORMAT, Room};
+use quorate_shard::state::{Command, FORMAT, Room};
 
 /// The first of `by` proposes it.
 pub fn approved(shard: &mut Shard, by: &str, next: Config) -> (Approved, Item) {
@@ -102,6 +103,47 @@ fn one_that_is_refused_for_a_rejection_stays_so_whoever_approves_later() {
         shard.approve(&item, "e");
         assert_eq!(enact(&mut shard, &whole), late_copy);
     }
+}
+
+/// It adds 600 members, and so has more approvals than two stretches.
+fn large(shard: &mut Shard) -> (Approved, Item) {
+    let new =
+        Vec::from_iter((0..600u32).map(|it| SecretKey::from_seed(Hash::of(&it.to_be_bytes()).0)));
+    let member = |(nth, key): (usize, &SecretKey)| {
+        Member::voter(format!("n{nth}").parse().unwrap(), key.public_key())
+    };
+    let next = Config::new(new.iter().enumerate().map(member).collect(), 301);
+    let (whole, item) = approved(shard, "a", next);
+    (Approved::by(whole.proposal, [key('a')].into_iter().chain(&new)), item)
+}
+
+#[test]
+fn no_loop_checks_the_signatures_of_a_large_one() {
+    for (format, checks) in [(6, true), (FORMAT, false)] {
+        let mut shard = Shard::of_format(format, Limits::default(), config("a", 1));
+        let (whole, item) = large(&mut shard);
+        assert_eq!(enact(&mut shard, &whole), Ok(Executed));
+        assert_eq!(shard.follow() > 0, checks);
+        assert_eq!(shard.outcome(&item), Executed);
+    }
+}
+
+#[test]
+fn a_large_one_that_is_forged_before_or_after_its_check_has_no_effect() {
+    let mut shard = Shard::new("a", 1);
+    let (whole, item) = large(&mut shard);
+    assert_eq!(shard.answer(&Request::Enact(whole.clone().into())), None);
+    let mut bytes = Vec::new();
+    stored::V2::encode(&whole, &mut bytes);
+    for at in [0, 255, 256, 600] {
+        let (mut forged, checked) = (Box::new(whole.clone()), Hash::of(&bytes).into());
+        forged.approvals[at].signature = whole.approvals[1].signature.clone();
+        let answer = shard.run_unchecked(&Request::Enact(forged.clone()));
+        assert_eq!(answer, Some(Err(Refusal::BadSignature.into())));
+        shard.command(Command::EnactChecked { approved: forged, has_room: false, checked });
+        assert!(is_unknown(&mut shard, item.clone()));
+    }
+    assert_eq!(enact(&mut shard, &whole), Ok(Executed));
 }
 
 #[test]

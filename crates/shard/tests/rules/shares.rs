@@ -225,7 +225,7 @@ impl Littered {
 
     fn enact(&mut self, proposal: Signed<Proposal>, seats: std::ops::Range<usize>) -> Answer {
         let approved = Approved::by(proposal, &self.keys[seats]);
-        self.shard.run_unchecked(&Request::Enact(approved.into())).unwrap()
+        Ok(self.shard.run(Request::Enact(approved.into()))?)
     }
 
     /// Returns whether the honest seats could remove the first.
