@@ -12,7 +12,7 @@ use quorate_protocol::{Approved, Choice, Proposal, Refusal, Succession};
 use std::collections::BTreeSet;
 
 /// Of a committee's rotations, and again of its recoveries. One that was vetoed counts while it is in memory.
-const WAITS_WITHOUT_ROOM: usize = 2;
+pub(super) const WAITS_WITHOUT_ROOM: usize = 2;
 
 impl ShardState {
     /// Whether it would now execute, or begin its wait.

@@ -120,6 +120,7 @@ impl ShardState {
             return Err(Refusal::limit("foundings_per_min", own, credential(founder)));
         }
         let holding = self.totals.holdings.all.iter().find(|(name, _)| *name == founder);
+        self.check_set_aside_for_founding(genesis, holding.map(|(name, usage)| (*name, usage)))?;
         let held = holding.map_or(0, |(_, usage)| lasting_bytes(usage));
         self.check_beside_promised(|promised| {
             let used = self.totals.all.committee_bytes + promised;
@@ -187,11 +188,16 @@ impl ShardState {
     /// What proposals leave of `whole`. A founder can draw only half of what larger ones leave, and
     /// whatever it holds beyond that came with all its approvals, at no other founder's cost.
     pub(super) fn left_by_proposals(&self, whole: u64) -> u64 {
-        let (holdings, used) = (&self.totals.holdings, self.totals.all.proposal_bytes);
+        self.left_of(whole, |it| it.proposal_bytes)
+    }
+
+    /// No founder counts for more than half of what larger ones leave.
+    pub(super) fn left_of(&self, whole: u64, measure: impl Fn(&Usage) -> u64) -> u64 {
+        let (holdings, used) = (&self.totals.holdings, measure(&self.totals.all));
         if used <= whole / 2 {
             return whole - used;
         }
-        let mut held = Vec::from_iter(holdings.all.iter().map(|(_, it)| it.proposal_bytes));
+        let mut held = Vec::from_iter(holdings.all.iter().map(|(_, it)| measure(it)));
         held.sort_unstable();
         let left = whole.saturating_sub(used.saturating_sub(held.iter().sum()));
         held.iter().rfold(left, |left, held| left.saturating_sub(*held).max(left / 2))

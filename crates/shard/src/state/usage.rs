@@ -5,6 +5,7 @@
 
 use super::committee::Committee;
 use super::founders::Holdings;
+use super::share::set_aside_for;
 use super::{ProposalState, Serial, ShardState, Slot};
 use quorate_crypto::PublicKey;
 use quorate_protocol::{Epoch, EpochNumber, Id, Millis, Seat};
@@ -55,6 +56,8 @@ pub(super) struct Usage {
     /// Live epochs, which are never freed.
     pub committee_bytes: u64,
     pub report_bytes: u64,
+    /// What the live epochs may come to hold without asking for room.
+    pub set_aside_bytes: u64,
 }
 
 impl Usage {
@@ -65,6 +68,7 @@ impl Usage {
         self.proposal_bytes += other.proposal_bytes;
         self.committee_bytes += other.committee_bytes;
         self.report_bytes += other.report_bytes;
+        self.set_aside_bytes += other.set_aside_bytes;
     }
 
     /// Towards the limit `decisions_per_shard`. An open decision may be among the long ids too.
@@ -101,6 +105,10 @@ pub(super) struct Totals {
 }
 
 impl Committee {
+    fn set_aside_bytes(&self) -> u64 {
+        self.epochs.last().map_or(0, |live| set_aside_for(&live.epoch))
+    }
+
     fn count_epochs(&self) -> (u64, u64) {
         let Some((live, old)) = self.epochs.split_last() else { return (0, 0) };
         (epoch_bytes(&live.epoch), old.iter().map(|it| epoch_bytes(&it.epoch)).sum())
@@ -183,8 +191,11 @@ impl ShardState {
         let (was_live, was_old) = self.committee(slot).count_epochs();
         change(self);
         let (live, old) = self.committee(slot).count_epochs();
+        let committee = self.committee(slot);
+        let (was_aside, aside) = (committee.usage.set_aside_bytes, committee.set_aside_bytes());
         // A recovery edits epochs unseen, and counts afresh when it has done.
         self.charge(slot, |it| {
+            it.set_aside_bytes = (it.set_aside_bytes + aside).saturating_sub(was_aside);
             it.committee_bytes = (it.committee_bytes + live).saturating_sub(was_live);
             it.decision_bytes = it.decision_bytes.wrapping_add(old).wrapping_sub(was_old);
         });
@@ -229,6 +240,7 @@ impl ShardState {
             committee.usage = Usage::default();
             committee.epochs.iter_mut().for_each(|kept| kept.long_ids.clear());
             let (live, old) = committee.count_epochs();
+            let aside = committee.set_aside_bytes();
             let holders = committee.epochs.iter().map(|it| (u64::from(it.holders), it.open.len()));
             let count: u64 = holders.clone().map(|(count, _)| count).sum();
             let bytes: u64 = holders.map(|(count, seats)| count * decision_bytes(seats)).sum();
@@ -236,6 +248,7 @@ impl ShardState {
                 it.decisions += count;
                 it.decision_bytes += bytes + old;
                 it.committee_bytes += live;
+                it.set_aside_bytes += aside;
             });
             let name = self.committee(slot).epochs.last().map(|it| it.epoch.committee());
             self.charge_reports(slot, 0, name.map_or(0, |name| self.bytes_of_reports(name)));

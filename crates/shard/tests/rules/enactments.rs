@@ -208,21 +208,3 @@ fn those_that_have_executed_ask_for_a_checkpoint_and_only_frequent_ones_wait_for
     shard.name = busy;
     assert_eq!(rotate(&mut shard), Ok(()));
 }
-
-#[test]
-#[should_panic(expected = "open bug H14: ")]
-fn those_that_wait_stay_within_the_memory() {
-    const MEMORY: u64 = 512 << 10;
-    let mut shard = Shard::new("ab", 2);
-    shard.state.set_room(Room { share_bytes: MEMORY, ..Room::default() });
-    for number in 0..100 {
-        shard.name = format!("vault-{number}").parse().unwrap();
-        shard.run(shard.founding(locked(config("abc", 2)))).unwrap();
-        for threshold in [1, 3] {
-            let (whole, _) = approved(&mut shard, "abc", config("abc", threshold));
-            _ = enact(&mut shard, &whole);
-        }
-    }
-    let held = shard.state.bytes();
-    assert!(held < MEMORY, "open bug H14: waiting proposals bring the shard to {held} bytes");
-}

@@ -2,6 +2,7 @@
 
 mod audits;
 mod bounds;
+mod budgets;
 mod effects;
 mod enactments;
 mod envelopes;

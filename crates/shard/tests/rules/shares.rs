@@ -506,7 +506,7 @@ fn found_large(shard: &mut Shard, size: usize) -> (Vec<SecretKey>, Epoch) {
 #[test]
 fn the_last_room_for_committees_goes_to_small_ones() {
     let mut shard = Shard::new("ab", 2);
-    measure(&mut shard, 256 << 10);
+    shard.state.set_room(Room { witnessed_bytes: 128 << 10, ..Room::default() });
     let mut names = (0..).map(|number| format!("c{number}").parse().unwrap());
     let mut found = |members| {
         shard.name = names.next().unwrap();

@@ -3,6 +3,7 @@
 //! A thief can make proposals, so those must not count against a revocation. But then many may each be
 //! allowed the same room. So room is taken only by an approval, and each approval must find it free.
 
+use super::set_aside::needed_by;
 use crate::state::usage::epoch_bytes;
 use crate::state::{LogIndex, ProposalState, Serial, ShardState, Slot};
 use foldhash::HashMap;
@@ -29,11 +30,17 @@ impl ShardState {
         if (vote.subject, vote.choice) != (Subject::Proposal, Choice::Approve) {
             return None;
         }
-        self.proposal_of(vote.committee, &vote.id).filter(|it| it.growth() > 0 && !it.is_waiting())
+        let grows = |it: &ProposalState| it.growth() > 0 || needed_by(&it.parent, it.next()) > 0;
+        self.proposal_of(vote.committee, &vote.id).filter(|it| grows(it) && !it.is_waiting())
     }
 
     pub(super) fn check_share_of_vote(&self, vote: &Vote) -> Result<(), Refusal> {
-        self.grown_by(vote).map_or(Ok(()), |it| self.check_ceiling(it.slot, it.growth()))
+        let Some(grown) = self.grown_by(vote) else { return Ok(()) };
+        self.check_set_aside_for_growth(grown.slot, grown.next())?;
+        match grown.growth() {
+            0 => Ok(()),
+            more => self.check_ceiling(grown.slot, more),
+        }
     }
 
     /// For a vote that goes into a draft.
@@ -55,7 +62,7 @@ impl ShardState {
     }
 
     /// By committee, the growth that may come with no further vote. Only one of its rivals can execute.
-    fn promised_growth(&self) -> HashMap<Slot, u64> {
+    pub(super) fn promised(&self, growth: impl Fn(&ProposalState) -> u64) -> HashMap<Slot, u64> {
         let (approving, proposals) = (self.sightings.approving.borrow(), &self.saved.proposals);
         let in_flight = (approving.drafted.iter().chain(approving.logged.keys()))
             .filter_map(|serial| proposals.get(serial).filter(|it| it.outcome == Outcome::Open));
@@ -63,7 +70,7 @@ impl ShardState {
         let mut promised = HashMap::<Slot, u64>::default();
         for proposal in in_flight.chain(may_wait.filter(|it| it.is_waiting())) {
             let most = promised.entry(proposal.slot).or_default();
-            *most = proposal.growth().max(*most);
+            *most = growth(proposal).max(*most);
         }
         promised
     }
@@ -75,7 +82,7 @@ impl ShardState {
     ) -> Result<(), Refusal> {
         check(self.most_promised()).or_else(|_| {
             check(0)?;
-            check(self.promised_growth().values().sum())
+            check(self.promised(ProposalState::growth).values().sum())
         })
     }
 
@@ -89,7 +96,9 @@ impl ShardState {
         let at_most = self.most_promised();
         self.check_ceiling_of_founder(slot, more, at_most, at_most).or_else(|_| {
             let (mut own, mut all) = (0, 0);
-            for (other, bytes) in self.promised_growth().into_iter().filter(|it| it.0 != slot) {
+            for (other, bytes) in
+                self.promised(ProposalState::growth).into_iter().filter(|it| it.0 != slot)
+            {
                 own += if self.founder_of(other) == self.founder_of(slot) { bytes } else { 0 };
                 all += bytes;
             }
