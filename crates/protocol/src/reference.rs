@@ -51,10 +51,12 @@ impl Reference {
                 _ => (c.is_whitespace() && c != ' ') || is_ignorable(c),
             }
         };
-        text.char_indices().find(is_stray).map_or(Ok(()), |(_, unseen)| {
-            let unseen = u32::from(unseen);
-            Err(Refusal::invalid(format!("the reference has the unseen character U+{unseen:04X}")))
-        })
+        refuse_unseen(text.char_indices().find(is_stray).map(|(_, unseen)| unseen))
+    }
+
+    /// What level 7 asks besides. Whether a joiner or a selector shows depends on the font, so none is taken.
+    pub fn check_all_seen(&self) -> Result<(), Refusal> {
+        refuse_unseen(self.as_str().chars().find(|c| is_ignorable(*c) || is_blank(*c)))
     }
 
     /// It may hold any printable character, so escape it before it is shown.
@@ -66,6 +68,17 @@ impl Reference {
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
+}
+
+fn refuse_unseen(found: Option<char>) -> Result<(), Refusal> {
+    found.map(u32::from).map_or(Ok(()), |unseen| {
+        Err(Refusal::invalid(format!("the reference has the unseen character U+{unseen:04X}")))
+    })
+}
+
+/// Letters and symbols that are drawn as nothing, though no Unicode property says so.
+fn is_blank(c: char) -> bool {
+    matches!(u32::from(c), 0x2800 | 0xfffc | 0x13441 | 0x13442 | 0x16fe4 | 0x1d159)
 }
 
 /// Unicode's `Default_Ignorable_Code_Point`, which also covers the places that it keeps for more.

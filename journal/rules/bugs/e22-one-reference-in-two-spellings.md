@@ -17,3 +17,10 @@
 **Cost.** A program whose references are decomposed, as file names on a Mac can be, is refused until it normalises them. It must send those that it opened before as it did then: their NFC form is another reference. Letters of two scripts that look alike are still two references.
 
 **Test.** `named_rules::a_free_reference_has_one_spelling_and_a_stored_one_is_found_as_it_was_written`.
+
+## A second case: joiners and selectors
+
+A later model tester got seven more pairs approved twice, on real processes. A joiner or a variation selector was taken after any character outside ASCII, as in `café` with U+FE0F, and so was the blank U+2800.
+
+From level 7 a free reference has none of these. The tester proposed the finer rule by which payloads are shown. But that takes both `™` and its emoji spelling, which many fonts draw alike.
+The cost is that a Persian or Indic word, or an emoji, must be written without its joiners and selectors. The test above has five of the pairs.

@@ -32,7 +32,7 @@ The report proposed to mark `already_voted` as a refusal that can clear. That wo
 
 ## It came back with the fixes of E14 and E25
 
-A second model tester saw a request with a full pardon refused as final, and then executed. Its script was lost, so the case was found again by reading, and shown on the shard's harness. It may not be the very same one.
+A second model tester saw a request with a full pardon refused as final, and then executed. Its script was lost. The case was found again by reading, and a third tester showed it on real processes.
 
 A refusal is final only if nothing can lift it while its epoch is live. Reports, votes, the time and the level all change within an epoch, so each final refusal was read again against those four.
 

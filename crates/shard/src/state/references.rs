@@ -181,7 +181,11 @@ impl ShardState {
     pub(super) fn check_spelling(&self, reference: &Reference) -> Result<(), Refusal> {
         reference.check_new()?;
         let text = reference.as_str();
-        if self.saved.has_v7_entry && !text.is_ascii() && !unicode_normalization::is_nfc(text) {
+        if !self.saved.has_v7_entry || text.is_ascii() {
+            return Ok(());
+        }
+        reference.check_all_seen()?;
+        if !unicode_normalization::is_nfc(text) {
             return Err(Refusal::invalid(
                 "the reference is not in Unicode's normal form NFC, so it has another spelling that looks the same",
             ));

@@ -197,6 +197,11 @@ fn a_free_reference_has_one_spelling_and_a_stored_one_is_found_as_it_was_written
         ("caf\u{e9}-2", "cafe\u{301}-2"),
         ("\u{d55c}", "\u{1112}\u{1161}\u{11ab}"),
         ("K", "\u{212a}"),
+        ("caf\u{e9}-3", "caf\u{e9}\u{fe0f}-3"),
+        ("Acme\u{2122}", "Acme\u{2122}\u{fe0f}"),
+        ("\u{441}\u{447}", "\u{441}\u{200c}\u{447}"),
+        ("\u{8acb}\u{6c42}", "\u{8acb}\u{200d}\u{6c42}"),
+        ("w-4", "w-4\u{2800}"),
     ] {
         assert!(open(&mut shard, composed).is_ok());
         assert!(matches!(open(&mut shard, other), Err(Refusal::Invalid { .. })), "{other:?}");
