@@ -74,3 +74,11 @@ So H14 stays. Its bound is twelve times what the safeguarded committees hold, an
 | Waive the room only for a removal or a thaw | The test would pass, since it changes only thresholds. But whoever holds a quorum's keys can make every wait a removal |
 | Keep a waiting proposal as a difference from its parent epoch | Its approvals remain, a signature for each seat. That lowers the factor of twelve, and still comes on top of the budget |
 | End the longest wait when memory is short | It breaks promise L, and lets one tenant cancel another's recovery |
+
+## Narrowed again in 0.9.0
+
+The room is now set aside in advance, in a count of its own, together with that for first reports. [E41](e41-one-tenant-takes-the-memory-or-the-loop.md) has the design and its cost.
+`budgets::those_that_wait_stay_within_the_memory` is an ordinary test. It founds committees until that is refused, and demands that every wait is taken.
+
+The hole that was foreseen above remains. Each revoked key makes every wait larger, and nothing is set aside for that, so that no revocation is refused sooner than before. Nor is anything set aside for the approvals' envelopes.
+`budgets::so_do_waits_in_committees_that_have_revoked_many_keys` is expected to fail. To keep waiting proposals on disk has still not been tried.

@@ -1,0 +1,45 @@
+# E41: one tenant took a shard's memory, or its loop (partly open)
+
+**Found by** model testers of 0.8.0, which did not write the code, on real processes.
+
+## First reports passed the budget
+
+**How it showed.** On a node with 128 MiB, a tenant founded 1,200 committees of 20 passkeys, and each member made the two reports that are always taken. The states held 83 MiB of their 32, and another tenant could have 9 decisions open.
+
+**Cause.** A seat was charged 128 bytes, and those reports take up to 3,668.
+
+**Fix.** A leader sets room aside for them when it takes the seat, by the kind of its key. It does the same for the waits of [H14](h14-reserved-proposals-pass-the-budget.md). The tester's script now founds 215 committees, the states hold 15 MiB, and the other tenant opens all its 1,000 decisions.
+
+| Option | Fault |
+|---|---|
+| Keep no envelopes in memory | Every replica makes the freeze from memory, and needs the signatures |
+| Charge the seat more in `committee_bytes` | A fleet of 0.8.0 may then be far over that pool, and would refuse revocations. The pool is also cut to what witnesses index |
+| **A count of its own, which no revocation is asked about** | A second check, and the holes below |
+
+**What failed.** At first a founder who was over the pool, as after an upgrade, left nothing to others. Two tests of shares caught that. A founder now counts for at most half of what larger ones leave, as it does among proposals.
+
+**Cost.** By calculation a small fleet takes about a twelfth as many committees of 18: 16,000 on five nodes of 4 GiB. One that is past that after the upgrade takes no founding and no further seat until it has more memory.
+
+**Left.** A member's reports stand when she leaves, and her successor has first reports of her own. A quorum that keeps replacing its keys can so leave 1,000 in each committee. The reports that a waiting enactment implies need no room either.
+
+**Tests.** `budgets::every_members_first_reports_are_taken_and_stay_within_the_memory`, and the one after it. `budgets::so_do_the_first_reports_of_members_who_have_left` is expected to fail.
+
+## Executed proposals did too
+
+An enactment needs no room, and stayed in memory until the next checkpoint, however many came before it. They now bring one on at a quarter of the shard's part, and a committee that rotates often is told `busy` until then.
+The test is `enactments::those_that_have_executed_ask_for_a_checkpoint_and_only_frequent_ones_wait_for_it`.
+
+## Large enactments stalled other tenants
+
+**How it showed.** A tenant within its quota rotated committees of 1,000 P-256 keys. Another on that shard went from 37 to 3.5 decisions a second, and spent 15 s of 20 in waits of over half a second.
+
+**Cause.** Each replica checked all 2,001 signatures in one step of its loop.
+
+**Fix.** From level 7 the leader's reading threads check them, 256 at a time, before it logs the enactment with the hash of what they checked. A replica checks them itself only if the hash differs.
+In one run of the tester's script on a busy machine, the other tenant went from 25 to 19 decisions a second. Its worst wait was 150 ms, and all 75 enactments executed.
+
+The tester also proposed to charge such a request its whole price of 12 s. That makes stalls rarer and no shorter, and lets a thief with the token hold up a large removal.
+
+**Cost.** A new command in the log, and a round of the leader's barrier for each 256 approvals. **Left.** A large proof after a restore is still checked on the loop.
+
+**Tests.** `enactments::no_loop_checks_the_signatures_of_a_large_one` sees a follower check them at level 6. `enactments::a_large_one_that_is_forged_before_or_after_its_check_has_no_effect`.
