@@ -24,7 +24,7 @@ impl<S: Service> Reader<S> {
         }
         let parent = self.epoch(committee, next.number() - 1).await?;
         let added = Vec::from_iter(next.config().holders().filter(|it| !parent.holds(it.1)));
-        if !is_full(&parent) || added.is_empty() {
+        if added.is_empty() {
             return Ok(None);
         }
         let earlier = self.ancestors(parent.clone(), 1).await?;

@@ -14,6 +14,11 @@ A full list also says "revoked" of keys that are not, so their reports were ackn
 
 **Tests.** `returners::a_key_gets_no_seat_in_another_spelling_under_a_full_list_whether_it_has_left_or_is_leaving` and `returners::a_report_of_a_key_that_is_about_to_get_a_seat_stands_under_a_full_list`.
 
+## The rotation that fills the list
+
+A later model tester showed on real processes that the thaw which brings the list to 1,000 could still respell a reported key, with no pardon. Keys were vetted only if the *live* list was full, while reports are settled by the next one.
+The service and the clients now go by the next list. So that rotation cannot bring back a key that left in the ordinary way either. The test is `returners::the_thaw_that_fills_the_list_cannot_respell_a_reported_key`.
+
 ## A certificate that a library saved lacked its mark
 
 A model tester suspected this from reading. It was true: a revoked approval that Python had saved read as `clear` beside a chain from before the revocation.

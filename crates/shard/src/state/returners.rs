@@ -43,7 +43,7 @@ pub(super) struct Vetting {
     next: Arc<Epoch>,
     place: Place,
     at_the_gate: Vec<Arc<Link>>,
-    /// Below level 7 the next leader may compare whole keys, and so take a delayed copy.
+    /// Below level 7 the next leader may vet less, and so take a delayed copy.
     may_be_overruled: bool,
 }
 
@@ -108,7 +108,7 @@ impl ShardState {
         let (next, name) = (&proposal.next, proposal.next.committee());
         let slot = self.slot_of(name).ok()?;
         let live = self.live_in(slot);
-        if live.config().revoked.len() < MAX_REVOKED || added(live, next).next().is_none() {
+        if next.config().revoked.len() < MAX_REVOKED || added(live, next).next().is_none() {
             return None;
         }
         let place =
@@ -138,7 +138,9 @@ impl Vetting {
                     "the key of {name} has left, and counts as revoked since the list of those is \
                      full; it can never have a seat again"
                 );
-                Err(match self.may_be_overruled && !link.epoch().holds(key) {
+                let is_old_rule =
+                    live.config().revoked.len() == MAX_REVOKED && link.epoch().holds(key);
+                Err(match self.may_be_overruled && !is_old_rule {
                     true => {
                         let whose = format!("{}; {why}", live.committee());
                         Refusal::limit("revoked_keys", MAX_REVOKED as u64, whose)

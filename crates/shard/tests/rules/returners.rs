@@ -1,11 +1,16 @@
 //! A full list of revoked keys stands for every key without a seat, so none of those gets one again.
 
+use crate::enactments::{approved, enact};
 use crate::reports::{report, send, standing, suspects};
 use crate::shard::*;
-use quorate_crypto::{Algorithm, Hash, SecretKey};
+use quorate_crypto::{Algorithm, Hash, PublicKey, SecretKey};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
 use quorate_shard::state::{Command, FORMAT};
+
+fn stranger(nth: usize) -> PublicKey {
+    SecretKey::from_seed(Hash::of(&nth.to_le_bytes()).0).public_key()
+}
 
 /// `r` left before the list was full, and `m` after it, with `routine` rotations before each.
 fn with_full_list(routine: usize) -> Shard {
@@ -14,7 +19,6 @@ fn with_full_list(routine: usize) -> Shard {
 
 fn with_full_list_at(format: u8, routine: usize) -> Shard {
     let mut shard = Shard::of_format(format, Limits::default(), config("ab", 2));
-    let stranger = |nth: usize| SecretKey::from_seed(Hash::of(&nth.to_le_bytes()).0).public_key();
     shard.rotate(config("abr", 2));
     shard.rotate(config("ab", 2));
     shard.rotate(Config { revoked: (0..MAX_REVOKED).map(stranger).collect(), ..config("ab", 2) });
@@ -124,4 +128,24 @@ fn a_report_of_a_key_that_is_about_to_get_a_seat_stands_under_a_full_list() {
     let reports = standing(&mut shard);
     assert_eq!(Vec::from_iter(reports.keys.iter().map(|it| it.key)), suspects("c"));
     assert!(reports.epoch.config().frozen);
+}
+
+#[test]
+fn the_thaw_that_fills_the_list_cannot_respell_a_reported_key() {
+    let [plain, passkey] = [Algorithm::P256, Algorithm::Passkey]
+        .map(|algorithm| SecretKey::from_bytes(algorithm, &[7; 32]).unwrap());
+    let mut shard = Shard::new("ab", 2);
+    let seat = |shard: &mut Shard, own: &SecretKey, marks: usize| {
+        let mut next = Config { revoked: (0..marks).map(stranger).collect(), ..config("ab", 2) };
+        next.members.push(Member::voter("p".parse().unwrap(), own.public_key()));
+        let proposal = approved(shard, "a", next).0.proposal;
+        enact(shard, &Approved::by(proposal, [key('a'), key('b'), own]))
+    };
+    seat(&mut shard, &plain, MAX_REVOKED - 1).unwrap();
+    for by in ['a', 'b'] {
+        let report = Report::sign(&shard.live(), plain.public_key(), key(by));
+        send(&mut shard, &report).unwrap();
+    }
+    assert!(is_for_returning(seat(&mut shard, &passkey, MAX_REVOKED).unwrap_err()));
+    assert!(shard.live().config().frozen);
 }
