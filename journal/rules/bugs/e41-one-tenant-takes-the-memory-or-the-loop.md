@@ -17,8 +17,9 @@
 | **A count of its own, which no revocation is asked about** | A second check, and the holes below |
 
 **What failed.** At first a founder who was over the pool, as after an upgrade, left nothing to others. Two tests of shares caught that. A founder now counts for at most half of what larger ones leave, as it does among proposals.
+The first pool was half the shard's part. The benchmark with an abuser, whose nodes have 2 GiB, could then not found its 4,000 committees. It is now 13/16.
 
-**Cost.** By calculation a small fleet takes about a twelfth as many committees of 18: 16,000 on five nodes of 4 GiB. One that is past that after the upgrade takes no founding and no further seat until it has more memory.
+**Cost.** By calculation a small fleet takes about an eighth as many committees of 18: 24,000 on five nodes of 4 GiB. One that is past that after the upgrade takes no founding and no further seat until it has more memory.
 
 **Left.** A member's reports stand when she leaves, and her successor has first reports of her own. A quorum that keeps replacing its keys can so leave 1,000 in each committee. The reports that a waiting enactment implies need no room either.
 

@@ -5,11 +5,13 @@
 
 use super::is_slight;
 use crate::state::enactment::WAITS_WITHOUT_ROOM;
-use crate::state::usage::{REPORT_BYTES, SEAT_BYTES, Usage, proposal_bytes};
+use crate::state::usage::{REPORT_BYTES, SEAT_BYTES, Usage, epoch_bytes, proposal_bytes};
 use crate::state::{ShardState, Slot};
 use quorate_crypto::{Algorithm, PublicKey};
 use quorate_protocol::{Epoch, Name, Refusal};
 
+/// Of a shard's memory. Slight growth gets one more, and the pool of reports has the last two.
+const POOL_SIXTEENTHS: u64 = 13;
 /// The longest envelopes: a path in the largest batch, and what a passkey adds.
 const PATH_BYTES: u64 = 530;
 const ASSERTION_BYTES: u64 = 1040;
@@ -20,6 +22,7 @@ fn first_report_bytes(key: &PublicKey) -> u64 {
     3 * REPORT_BYTES + 2 * (PATH_BYTES + assertion)
 }
 
+/// With the epoch itself. Its marks and pardons are left out, so that none needs this room.
 pub(in crate::state) fn set_aside_for(epoch: &Epoch) -> u64 {
     let kinds =
         epoch.config().safeguards.as_ref().map_or(0, |it| {
@@ -27,7 +30,7 @@ pub(in crate::state) fn set_aside_for(epoch: &Epoch) -> u64 {
         });
     let marks = SEAT_BYTES * epoch.size().saturating_sub(epoch.keys().count()) as u64;
     let waits = (kinds * WAITS_WITHOUT_ROOM) as u64 * (proposal_bytes(epoch, epoch) - 3 * marks);
-    waits + epoch.keys().map(first_report_bytes).sum::<u64>()
+    epoch_bytes(epoch) - marks + waits + epoch.keys().map(first_report_bytes).sum::<u64>()
 }
 
 /// How much more must be set aside before `next` may follow `live`.
@@ -44,7 +47,7 @@ impl ShardState {
         genesis: &Epoch,
         founder: Option<(Name, &Usage)>,
     ) -> Result<(), Refusal> {
-        let (more, pool) = (set_aside_for(genesis), self.room.share_bytes / 2);
+        let (more, pool) = (set_aside_for(genesis), self.room.share_bytes / 16 * POOL_SIXTEENTHS);
         self.check_set_aside(more, pool, None, founder)
     }
 
@@ -54,9 +57,10 @@ impl ShardState {
         slot: Slot,
         next: &Epoch,
     ) -> Result<(), Refusal> {
-        let (live, eighth) = (self.live_in(slot), self.room.share_bytes / 8);
+        let live = self.live_in(slot);
         let more @ 1.. = needed_by(live, next) else { return Ok(()) };
-        let pool = if is_slight(live, next) { 5 * eighth } else { 4 * eighth };
+        let pool =
+            self.room.share_bytes / 16 * (POOL_SIXTEENTHS + u64::from(is_slight(live, next)));
         let founder = self.founder_of(slot).zip(self.totals.holdings.of(slot));
         self.check_set_aside(more, pool, Some(slot), founder)
     }
