@@ -8,7 +8,7 @@
 
 **Cause.** A seat was charged 128 bytes, and those reports take up to 3,668.
 
-**Fix.** A leader sets room aside for them when it takes the seat, by the kind of its key. It does the same for the waits of [H14](h14-reserved-proposals-pass-the-budget.md). The tester's script now founds 215 committees, the states hold 15 MiB, and the other tenant opens all its 1,000 decisions.
+**Fix.** A leader sets room aside for them when it takes the seat, by the kind of its key. It does the same for the waits of [H14](h14-reserved-proposals-pass-the-budget.md). The tester's script now founds 335 committees, the states hold 23 MiB, and the other tenant opens all its 1,000 decisions.
 
 | Option | Fault |
 |---|---|
