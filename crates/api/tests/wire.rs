@@ -201,6 +201,7 @@ impl Samples {
             Request::Found(self.link()),
             order(Order::ChangeRoster { from_version: self.any(), put, remove: nodes() }),
             order(Order::WriteOff { nodes: nodes() }),
+            order(Order::WriteOffByKey { nodes: nodes(), keys: vec![self.node().key] }),
             order(Order::RaiseLevel { level: self.any() }),
             order(Order::CloseProving {}),
             order(Order::Revive { nodes: vec![self.node()], replaces: vec![self.node().key] }),

@@ -4,7 +4,7 @@ use crate::client::ask;
 use crate::{ChainError, Client};
 use quorate_client_core::{Error, Learned, Live, Reader, Roster, Service};
 use quorate_crypto::PublicKey;
-use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::fleet::{Node, RosterHistory};
 use quorate_protocol::proof::{Certificate, Chain, ProofError, Receipt, Trust};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::FeedQuery;
@@ -77,6 +77,17 @@ impl Client {
         }
         let learned = roster.learned();
         Ok((learned.history.unwrap_or(history), learned.trust))
+    }
+
+    /// Whether a process with another key answers under that node's number, as a new machine does that
+    /// waits to be revived at the old address.
+    pub async fn finds_a_successor_of(&self, node: &Node) -> bool {
+        // The last page of the roster's history ends with a receipt by whoever gives it.
+        let last_page = Request::Roster { paged: true, links: u32::MAX, orders: u32::MAX };
+        let response = self.via(node.id).call(last_page).await;
+        let Ok(Reply::Roster(page)) = response.answer else { return false };
+        response.served_by == node.id
+            && page.receipts.last().is_some_and(|it| it.receipt.key != node.key)
     }
 
     /// The longest history that this client has verified.

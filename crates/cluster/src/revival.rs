@@ -17,10 +17,12 @@ use quorate_protocol::fleet::Node;
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
+use tokio::task::JoinSet;
 
 const TIME_TO_MEET: Duration = Duration::from_secs(60);
 /// How much longer than most of the fleet a node may take to start.
 const TIME_TO_REPORT: Duration = Duration::from_secs(10);
+const TIME_TO_ANSWER: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(250);
 
 /// The nodes that are to be revived, and the fleet as it is without them.
@@ -54,6 +56,7 @@ impl Vacancies {
             "half the fleet or more is down, and may have held the only copy of a rotation; \
              start more of the old nodes, or restore a backup"
         );
+        check_none_answers(dir, &dead)?;
         check_none_left_out(dir, ids, Health::of(&fleet).left_out_by(ids))?;
         Ok(Self { dead, contacts: Contacts::of(dir, fleet)? })
     }
@@ -83,6 +86,23 @@ impl Vacancies {
         std::fs::remove_dir_all(node_dir(cluster, id).join(NODE_DATA))?;
         self.contacts.introduce(cluster, id)
     }
+}
+
+/// A node that its peers cannot hear may still answer clients.
+fn check_none_answers(dir: &Path, dead: &[Node]) -> Result<()> {
+    let alive = ask(dir, TIME_TO_ANSWER, async |client| {
+        let probe = |node: Node| {
+            let client = client.clone();
+            async move {
+                let runs =
+                    client.reaches(node.id).await && !client.finds_a_successor_of(&node).await;
+                runs.then_some(node.id)
+            }
+        };
+        let probes = JoinSet::from_iter(dead.iter().cloned().map(probe));
+        Ok(probes.join_all().await.into_iter().flatten().min())
+    })??;
+    alive.map_or(Ok(()), |id| anyhow::bail!("node {id} still answers"))
 }
 
 /// Fails unless each of `left_out` soon reports, since the order would wait for it.

@@ -224,6 +224,7 @@ fn messages() {
         Order::AllowFatalZone { from_version: 4, change: trust().network },
         Order::Drain { nodes: vec![3, 9], made_ms: 1_800_000_000_000, until_ms: 1_800_007_200_000 },
         Order::RaiseLevel { level: 7 },
+        Order::WriteOffByKey { nodes: vec![1, 2], keys: vec![node().key] },
     ]
     .map(|order| {
         let (epoch_hash, deadline_ms) = (trust().fleet_genesis, TERMS.deadline_ms);

@@ -277,6 +277,7 @@ oneofs! {
         AllowFatalZone { from_version, change }
         Drain { nodes, made_ms, until_ms }
         RaiseLevel { level }
+        WriteOffByKey { nodes, keys }
     }
     Reply in reply {
         Voted, Opened, Committee, Decision, Proposal, Chain, Certificate, Items, Events, Committees,

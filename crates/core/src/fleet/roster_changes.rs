@@ -4,7 +4,7 @@
 //! judge that, since it replays its orders. Newcomers are not heard until they are admitted, so here
 //! they count as up, and shards keep their old witnesses until a survey has reached most of the new.
 
-use super::{Statuses, vouching};
+use super::{Statuses, holdings, vouching};
 use crate::host::{Caller, Host, Origin, Pending};
 use quorate_protocol::fleet::{
     MAX_NODES, Node, Order, Roster, has_enough_zones, outlive_any_machine,
@@ -26,7 +26,9 @@ pub(crate) fn awaits_survey(caller: &Caller, request: &Request) -> bool {
 /// Sends it to the fleet committee's shard, with a fresh deadline, unless it would do harm.
 pub(super) fn pass_on(host: &mut Host, pending: Pending, reached: &Statuses) {
     let Request::Order(signed) = &*pending.request else { unreachable!("it awaited a survey") };
-    if let Err(failure) = check(host, &signed.order, reached) {
+    // This node may have missed the revival that shut out one of its keys.
+    let lag = holdings::lag(host, reached).map(|reason| Unknown::Disconnected { reason }.into());
+    if let Some(failure) = check(host, &signed.order, reached).err().or(lag) {
         return host.reply(pending.caller, Err(failure));
     }
     let mut pending = Pending::new(host.clock(), pending.caller.origin, pending.request);
@@ -49,6 +51,12 @@ pub(super) fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<()
     {
         let reason =
             format!("that would leave too few numbers; new nodes start at {}", old.next_id());
+        return Err(Refusal::order(reason).into());
+    }
+    let put = if let Order::ChangeRoster { put, .. } = order { &put[..] } else { &[] };
+    if let Some(Node { id, .. }) = put.iter().find(|it| host.serving(it) != *it) {
+        let reason =
+            format!("a revival or a restore has shut out that key of node {id}; give it a new one");
         return Err(Refusal::order(reason).into());
     }
     let real = |node: &Node| host.serving(node).clone();

@@ -4,6 +4,7 @@
 //! lost disk, and [only its highest start is heard](crate::rewind), even by a peer that has missed the
 //! order. All that the order changes is which key and address the transport takes for it.
 
+use super::holdings::Holdings;
 use super::vouching;
 use crate::host::Host;
 use quorate_crypto::{Hash, PublicKey};
@@ -25,6 +26,8 @@ pub(crate) struct Standing {
     pub drained: BTreeSet<NodeId>,
     /// This node is drained, or readers do not yet trust its receipts.
     pub must_not_lead: bool,
+    /// All the detached orders, and the batch of the witness's store with which they are on disk.
+    pub(super) holdings: Option<(Holdings, u64)>,
 }
 
 impl Standing {
@@ -80,7 +83,9 @@ fn rank_among_rivals(node: &Node) -> (PublicKey, &str, &str) {
 /// Follows the clock and the roster.
 pub(crate) fn update(host: &mut Host) {
     vouching::update(host);
-    let lasting = host.standing.drains.iter().filter(|(_, (_, until))| host.now.wall_ms < *until);
+    // An order that ends a drain does so at once, however far its drafter's clock is ahead of this one.
+    let drains = host.standing.drains.iter();
+    let lasting = drains.filter(|(_, (made, until))| host.now.wall_ms.max(*made) < *until);
     host.standing.drained = lasting.map(|(node, _)| *node).collect();
     let entry = host.witness.roster().node(host.id());
     let is_unlisted =

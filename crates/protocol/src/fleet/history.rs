@@ -103,6 +103,13 @@ impl RosterHistory {
         self.charter.nodes.iter().chain(self.orders.iter().flat_map(|signed| put(signed)))
     }
 
+    /// The first and the last entry that the roster has held for this number.
+    pub fn first_and_last(&self, id: NodeId) -> Option<(&Node, &Node)> {
+        let mut entries = self.entries().filter(|it| it.id == id);
+        let first = entries.next()?;
+        Some((first, entries.last().unwrap_or(first)))
+    }
+
     /// The roster at the last version, in order of the nodes' numbers.
     pub fn nodes(&self) -> Vec<Node> {
         // A number is never used again, so removals may come last.

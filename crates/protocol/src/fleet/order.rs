@@ -17,7 +17,7 @@ pub enum Order {
     /// Makes the next version of the roster. A node in `put` joins, or replaces the key, addresses
     /// and zone of the node with its number.
     ChangeRoster { from_version: u64, put: Vec<Node>, remove: Vec<NodeId> },
-    /// Declares these nodes and their disks gone for good.
+    /// Declares these nodes and their disks gone for good. From level 7, each must still have its first key.
     WriteOff { nodes: Vec<NodeId> },
     /// Restarts a shard that has lost every replica, from what the witnesses hold.
     Rebuild { shard: ShardId, lineage: u32, replicas: Vec<NodeId> },
@@ -43,6 +43,9 @@ pub enum Order {
     Drain { nodes: Vec<NodeId>, made_ms: Millis, until_ms: Millis },
     /// Ends a rolling upgrade: every node goes on at this [level](super::Level), and none can go back.
     RaiseLevel { level: u32 },
+    /// A write-off, with the present keys of those of `nodes` that have been revived or rekeyed. So it
+    /// cannot hit a later holder of a number. It needs level 7.
+    WriteOffByKey { nodes: Vec<NodeId>, keys: Vec<PublicKey> },
 }
 
 impl Order {
@@ -58,6 +61,7 @@ impl Order {
             | Self::SetRetention { from_version, .. }
             | Self::SetLimits { from_version, .. } => Some(from_version),
             Self::WriteOff { .. }
+            | Self::WriteOffByKey { .. }
             | Self::Rebuild { .. }
             | Self::Resume { .. }
             | Self::Revive { .. }
@@ -71,7 +75,7 @@ impl Order {
     /// The nodes whose machines and disks it declares gone for good.
     pub fn gives_up(&self) -> Vec<NodeId> {
         match self {
-            Self::WriteOff { nodes } => nodes.clone(),
+            Self::WriteOff { nodes } | Self::WriteOffByKey { nodes, .. } => nodes.clone(),
             Self::Revive { nodes, .. } => nodes.iter().map(|node| node.id).collect(),
             _ => Vec::new(),
         }
@@ -104,6 +108,10 @@ impl Order {
             | Self::Drain { nodes, .. } => nodes.len(),
             Self::Revive { nodes, replaces } if nodes.len() == replaces.len() => nodes.len(),
             Self::Revive { .. } => return Err(FleetError::KeysOfRevival),
+            Self::WriteOffByKey { nodes, keys } if (1..=nodes.len()).contains(&keys.len()) => {
+                nodes.len()
+            }
+            Self::WriteOffByKey { .. } => return Err(FleetError::KeysOfWriteOff),
             Self::SetRetention { retention_ms, .. } => return check_retention(*retention_ms),
             Self::SetLimits { limits, .. } => return check_limits(limits),
             Self::CloseProving {} | Self::AllowFatalZone { .. } | Self::RaiseLevel { .. } => {
@@ -151,6 +159,9 @@ impl Order {
                 to.number(10u8).list(nodes, id).number(*made_ms).number(*until_ms)
             }
             Self::RaiseLevel { level } => to.number(11u8).number(*level),
+            Self::WriteOffByKey { nodes, keys } => {
+                to.number(12u8).list(nodes, id).list(keys, |to, key| to.key(key))
+            }
         }
     }
 }

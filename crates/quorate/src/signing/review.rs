@@ -177,7 +177,9 @@ pub fn order(order: &Order) -> String {
             let parts = parts.map(|(what, nodes)| format!("{what} {}", numbered("node", nodes)));
             format!("{}, from roster version {from_version}", list(parts))
         }
-        Order::WriteOff { nodes } => format!("write off {}", numbered("node", nodes)),
+        Order::WriteOff { nodes } | Order::WriteOffByKey { nodes, .. } => {
+            format!("write off {}", numbered("node", nodes))
+        }
         Order::Rebuild { shard, lineage, replicas }
         | Order::Resume { shard, lineage, replicas, .. } => {
             format!("rebuild shard {shard} on {} (lineage {lineage})", numbered("node", replicas))
@@ -205,6 +207,7 @@ pub fn order(order: &Order) -> String {
 }
 
 fn consequences(order: &Order) -> String {
+    const WRITE_OFF: &str = "This is final, and each node counts as a lost disk. Sign only if they can never run again.";
     let row = |node: &Node| {
         let text = |text: &str| escape(text, |_| false);
         [
@@ -217,8 +220,9 @@ fn consequences(order: &Order) -> String {
     };
     indent(&match order {
         Order::ChangeRoster { put, .. } => table(put.iter().map(row)),
-        Order::WriteOff { .. } => {
-            "This is final, and each node counts as a lost disk. Sign only if they can never run again.".into()
+        Order::WriteOff { .. } => WRITE_OFF.into(),
+        Order::WriteOffByKey { keys, .. } => {
+            table(keys.iter().map(|key| ["with the key".into(), key.to_string()])) + WRITE_OFF
         }
         Order::Revive { nodes, .. } => {
             table(nodes.iter().map(row)).trim_end().to_owned()

@@ -81,3 +81,61 @@ fn a_founded_fleet_revives_a_node_from_a_fleet_file() {
         quorate("fleet status --healthy --wait 90s");
     }
 }
+
+/// The new machine is to have the old one's address, as a pod does.
+#[test]
+fn a_revival_asks_who_answers_at_the_old_address() {
+    let dir = tempfile::tempdir().unwrap();
+    let command = |line: &str| {
+        format!("QUORATE_HOME=home QUORATE_CLUSTER=net/cluster.toml '{BINARY}' {line}")
+    };
+    let quorate = |line: &str| run("sh", &["-c", &command(line)], dir.path());
+    let refusal = |line: &str| run("sh", &["-c", &format!("! {} 2>&1", command(line))], dir.path());
+    let last = fleet_file("", 1);
+    fs::write(dir.path().join("new.toml"), &last).unwrap();
+    fs::write(dir.path().join("fleet.toml"), fleet_file("replicas = 3\nshards = 2", 2) + &last)
+        .unwrap();
+    quorate("cluster found fleet.toml --out net");
+    let machine = dir.path().join("net/machines/127.0.0.1");
+    let open = || LocalCluster::open(BINARY.as_ref(), &machine).unwrap();
+    let network = Network::of(open(), tempfile::tempdir().unwrap());
+    network.heal();
+
+    // Node 2 listens for peers where none calls, and calls them where none listens.
+    network.kill([2]);
+    let (config, ports) =
+        (machine.join("nodes/2/node.toml"), quorate_cluster::reserve_ports(2).unwrap());
+    let mut settings: toml::Table = fs::read_to_string(&config).unwrap().parse().unwrap();
+    let cut = format!(
+        "peer_listen = '127.0.0.1:{}'\ndial = {{ 0 = '127.0.0.1:{1}', 1 = '127.0.0.1:{1}' }}",
+        ports[0], ports[1]
+    );
+    settings.extend(cut.parse::<toml::Table>().unwrap());
+    fs::write(&config, settings.to_string()).unwrap();
+    run("cp", &["-a", "nodes/2", "old"], &machine);
+    let start = || {
+        open().start(2).unwrap();
+        until("it answers", || network.with_client(async |client| client.reaches(2).await));
+    };
+    start();
+    let prepare = "cluster revive --dir net 2 --fleet new.toml";
+    let said = refusal(prepare);
+    assert!(said.contains("node 2 still answers"), "{said}");
+
+    network.kill([2]);
+    quorate(prepare);
+    let swap =
+        || run("sh", &["-c", "mv nodes/2 other && mv old nodes/2 && mv other old"], &machine);
+    swap();
+    start();
+    let order =
+        "fleet revive net/reviving.json --key net/fleet/operator.key --yes --via 0 --timeout 90s";
+    let said = refusal(order);
+    assert!(said.contains("still answering: node 2"), "{said}");
+
+    network.kill([2]);
+    swap();
+    start();
+    assert!(quorate(order).contains("accepted: revive node 2"));
+    quorate("fleet status --healthy --wait 90s");
+}

@@ -14,7 +14,7 @@ use crate::signing::{Act, Signable};
 use anyhow::{Context, Result};
 use quorate_client::now_ms;
 use quorate_crypto::PublicKey;
-use quorate_protocol::fleet::{Node, Order};
+use quorate_protocol::fleet::{LEVEL, Node, Order};
 use quorate_protocol::reply::{FleetView, NetworkView};
 use quorate_protocol::{Epoch, Millis, Name, NodeId, ShardId, Unknown};
 use std::collections::BTreeSet;
@@ -106,9 +106,27 @@ impl Fleet<'_> {
         if let Some(node) = nodes.iter().find(|node| **node >= fleet.network.next_node) {
             return Err(usage(format!("node {node} is not in the roster")));
         }
-        let order = Order::WriteOff { nodes: Vec::from_iter(nodes) };
+        let nodes = Vec::from_iter(nodes);
+        let order = match self.later_keys(fleet, &nodes).await? {
+            keys if keys.is_empty() => Order::WriteOff { nodes },
+            keys => Order::WriteOffByKey { nodes, keys },
+        };
         self.0.refuse_if_answering(fleet, &order).await?;
         self.while_ailing(fleet, vec![order])
+    }
+
+    /// The present keys of those of `nodes` that may have had another, if the fleet's level lets an order name them.
+    async fn later_keys(&self, fleet: &FleetView, nodes: &[NodeId]) -> Result<Vec<PublicKey>> {
+        if fleet.reports.iter().all(|it| it.level < LEVEL.into()) {
+            return Ok(Vec::new());
+        }
+        let history = self.0.client()?.roster().await.ok();
+        let later_key = |&id: &NodeId| {
+            let (first, last) = history.as_ref().and_then(|(it, _)| it.first_and_last(id)).unzip();
+            let key = find(&fleet.network, id).ok().or(last)?.key;
+            first.is_none_or(|it| it.key != key).then_some(key)
+        };
+        Ok(nodes.iter().filter_map(later_key).collect())
     }
 
     /// Lost shards start again. It gives nothing if none is lost.

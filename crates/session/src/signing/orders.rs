@@ -29,19 +29,19 @@ impl Session {
     /// The fleet may not hear a node that we can, or the other way round, so both are asked.
     pub(crate) async fn refuse_if_answering(&self, fleet: &FleetView, order: &Order) -> Result<()> {
         let successors = if let Order::Revive { nodes, .. } = order { &nodes[..] } else { &[] };
-        let has_successor = |id: &NodeId, is_like: fn(&Node, &Node) -> bool| {
-            let pair = successors
-                .iter()
-                .find(|it| it.id == *id)
-                .zip(fleet.network.nodes.iter().find(|it| it.id == *id));
-            pair.is_some_and(|(new, listed)| is_like(new, listed))
-        };
-        // It may be the new machine that answers: once the order is in force, or at the old address.
-        let nodes = order.gives_up().into_iter().filter(|id| !has_successor(id, |a, b| a == b));
+        let listed = |id: NodeId| fleet.network.nodes.iter().find(|it| it.id == id);
+        // Once a revival is in force, it is the new machine that answers.
+        let is_revived = |id: &NodeId| listed(*id).is_some_and(|it| successors.contains(it));
+        let nodes = order.gives_up().into_iter().filter(|id| !is_revived(id));
         let reported = |node: &NodeId| fleet.reports.iter().any(|report| report.node == *node);
-        let (mut alive, mut silent): (Vec<_>, Vec<_>) = nodes.partition(reported);
-        silent.retain(|id| !has_successor(id, |a, b| a.client_address == b.client_address));
-        alive.extend(self.reachable(&silent).await?);
+        let (mut alive, silent): (Vec<_>, Vec<_>) = nodes.partition(reported);
+        let client = self.client()?.with_deadline(PROBE_TIME);
+        for id in self.reachable(&silent).await? {
+            match listed(id).filter(|_| !successors.is_empty()) {
+                Some(old) if client.finds_a_successor_of(old).await => {}
+                _ => alive.push(id),
+            }
+        }
         alive.sort_unstable();
         if alive.is_empty() {
             return Ok(());

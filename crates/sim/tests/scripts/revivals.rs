@@ -12,14 +12,15 @@ use rand::{Rng, SeedableRng};
 
 impl Script {
     /// Starts new machines for `dead`, and returns the two orders that let them in.
-    fn revival(&mut self, asked: NodeId, dead: &[NodeId]) -> [Order; 2] {
+    pub fn revival(&mut self, asked: NodeId, dead: &[NodeId]) -> [Order; 2] {
         let new = |&id| Node { key: self.world.replace_machine(id), ..node(id) };
         let nodes = Vec::from_iter(dead.iter().map(new));
         self.fleet(asked).network.revive(&nodes).try_into().unwrap()
     }
 }
 
-fn says(refusal: Result<impl std::fmt::Debug, Refusal>, words: &str) {
+#[track_caller]
+pub fn says(refusal: Result<impl std::fmt::Debug, Refusal>, words: &str) {
     let refusal = refusal.unwrap_err().to_string();
     assert!(refusal.contains(words), "{refusal}");
 }

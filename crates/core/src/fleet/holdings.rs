@@ -1,0 +1,68 @@
+//! A detached order is acknowledged only once most of the fleet has stored it.
+//!
+//! Each node's status sums up the orders on its disk. An order is taken, and later answered, only after a
+//! survey in which most of the roster have stored just the orders that this node holds. So it outlasts any
+//! minority of the disks, and whoever judges the next order knows of it.
+
+use super::Statuses;
+use crate::host::Host;
+use serde::{Deserialize, Serialize};
+
+/// Sums up a set of detached orders.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Holdings {
+    count: u32,
+    /// The exclusive or of their digests.
+    digest: [u8; 16],
+}
+
+/// What a node tells a survey of its orders.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) enum Stored {
+    /// It runs 0.8.0, and is taken to have stored every order, as in that release.
+    #[default]
+    Untold,
+    Writing,
+    All(Holdings),
+}
+
+/// The most that [`Stored`] adds to a status.
+pub(super) const STORED_BYTES: usize = 24;
+
+impl Holdings {
+    fn of(host: &Host) -> Self {
+        host.witness.orders().fold(Self::default(), |Self { count, digest }, signed| {
+            let added = signed.order.digest().0;
+            Self { count: count + 1, digest: std::array::from_fn(|at| digest[at] ^ added[at]) }
+        })
+    }
+}
+
+pub(super) fn stored(host: &mut Host) -> Stored {
+    let store = host.witness.store();
+    let (holdings, write) =
+        host.standing.holdings.unwrap_or_else(|| (Holdings::of(host), u64::MAX));
+    let write = write.min(store.staged());
+    host.standing.holdings = Some((holdings, write));
+    if write <= store.durable() { Stored::All(holdings) } else { Stored::Writing }
+}
+
+/// Says so if some node has stored more orders than this one holds.
+pub(super) fn lag(host: &Host, reached: &Statuses) -> Option<String> {
+    let (own, gone) = (host.witness.orders().count(), host.witness.written_off());
+    let has_more = |stored| matches!(stored, Stored::All(theirs) if theirs.count as usize > own);
+    let (node, _) =
+        reached.iter().find(|(node, it)| has_more(it.stored) && !gone.contains(node))?;
+    Some(format!("node {node} holds an order that node {} lacks", host.id()))
+}
+
+/// Why no order can be taken or answered by this survey.
+pub(super) fn hindrance(host: &Host, reached: &Statuses) -> Option<String> {
+    let (own, roster) = (Stored::All(Holdings::of(host)), host.witness.roster());
+    let standing = roster.nodes().iter().filter(|it| !host.witness.written_off().contains(&it.id));
+    let statuses = standing.filter_map(|node| reached.get(&node.id));
+    let holders = statuses.filter(|it| [own, Stored::Untold].contains(&it.stored)).count();
+    (2 * holders <= roster.nodes().len())
+        .then(|| "most nodes have yet to store the fleet committee's orders".into())
+        .or_else(|| lag(host, reached))
+}

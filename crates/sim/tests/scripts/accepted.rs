@@ -1,0 +1,144 @@
+//! An order that is accepted takes effect, hits what its signers meant, and is not forgotten.
+
+use crate::revivals::says;
+use crate::script::Script;
+use quorate_protocol::fleet::{OLDEST_LEVEL, Order};
+use quorate_protocol::{Failure, Millis, NodeId};
+use quorate_sim::{Scenario, node};
+
+const HOUR_MS: Millis = 3_600_000;
+
+fn seven() -> Script {
+    Script::new(Scenario::calm(7, 3, 1))
+}
+
+fn drain(made_ms: Millis, span_ms: Millis) -> Order {
+    Order::Drain { nodes: vec![1], made_ms, until_ms: made_ms + span_ms }
+}
+
+impl Script {
+    fn lose(&mut self, id: NodeId) {
+        self.cut_power(&[id]);
+        self.world.sleep(5000);
+    }
+
+    fn assert_drained(&mut self, nodes: &[NodeId]) {
+        self.world.sleep(500);
+        assert_eq!(self.fleet(0).drained, nodes);
+    }
+}
+
+#[test]
+fn a_drain_that_would_do_nothing_is_refused() {
+    let mut script = seven();
+    let now = script.world.time_of_day();
+    says(script.order(0, drain(now - 120_000, 60_000)), "is over");
+    says(script.order(0, drain(now + HOUR_MS, HOUR_MS)), "after the fleet's time");
+    script.order(0, drain(now, HOUR_MS)).unwrap();
+    says(script.order(2, drain(now - 120_000, 0)), "dated after this one");
+    script.assert_drained(&[1]);
+
+    script.order(0, drain(now + 8000, 0)).unwrap();
+    script.assert_drained(&[]);
+    says(script.order(2, drain(now - 120_000, HOUR_MS)), "dated after this one");
+    says(script.order(2, drain(now, HOUR_MS)), "has replaced it");
+}
+
+#[test]
+fn a_node_that_has_missed_an_order_judges_no_other() {
+    for seed in 0..10 {
+        let mut script = Script::seeded(Scenario::calm(7, 3, 1), seed);
+        let now = script.world.time_of_day();
+        script.world.isolate(&[6]);
+        script.order(0, drain(now, 0)).unwrap();
+        script.world.sleep(2000);
+        script.world.drop_frames();
+        script.world.cuts.clear();
+        says(script.order(6, drain(now - 1, HOUR_MS)), "dated after this one");
+    }
+}
+
+#[test]
+fn an_accepted_order_outlasts_any_minority_of_the_disks() {
+    for slow_disk_ms in [100, 700] {
+        let mut script = seven();
+        script.lose(6);
+        (2..6).for_each(|id| script.world.machine(id).slow_disk_ms = slow_disk_ms);
+        script.order(0, Order::WriteOff { nodes: vec![6] }).unwrap();
+        let living = [0, 1, 2, 3, 4, 5];
+        script.cut_power(&living);
+        script.wipe_disks(&[0, 1]);
+        script.world.drop_frames();
+        (2..6).for_each(|id| script.world.machine(id).slow_disk_ms = 0);
+        script.start(&living);
+        script.world.sleep(15_000);
+        for id in living {
+            assert_eq!(script.fleet(id).network.written_off, [6]);
+        }
+    }
+}
+
+#[test]
+fn an_order_that_is_sent_again_is_not_accepted_by_a_minority() {
+    let mut script = seven();
+    let order = script.sign_order(drain(script.world.time_of_day(), HOUR_MS));
+    (1..7).for_each(|id| script.world.machine(id).slow_disk_ms = 20_000);
+    for _ in 0..3 {
+        let answer = script.world.call(0, order.clone());
+        assert!(matches!(answer, Err(Failure::Unknown(_))), "{answer:?}");
+    }
+    assert_eq!(script.fleet(0).drained, [1]);
+}
+
+#[test]
+fn no_rekey_goes_back_to_a_key_that_a_revival_has_shut_out() {
+    let mut script = seven();
+    script.lose(6);
+    for order in script.revival(0, &[6]) {
+        script.order(0, order).unwrap();
+    }
+    let back = Order::ChangeRoster { from_version: 1, put: vec![node(6)], remove: Vec::new() };
+    says(script.order(0, back), "has shut out that key");
+}
+
+#[test]
+fn a_write_off_does_not_hit_a_later_holder_of_the_number() {
+    for (is_revival, is_listed, is_removed) in
+        [(true, false, false), (true, true, false), (false, true, false), (true, true, true)]
+    {
+        let mut script = seven();
+        let mut signed = vec![Order::WriteOff { nodes: vec![6] }];
+        for _ in 0..2 {
+            script.lose(6);
+            let [revive, list] = script.revival(0, &[6]);
+            for (order, _) in
+                [(revive, is_revival), (list, is_listed)].into_iter().filter(|it| it.1)
+            {
+                script.order(0, order).unwrap();
+            }
+            script.world.sleep(10_000);
+            let keys = vec![script.fleet(0).network.nodes[6].key];
+            signed.push(Order::WriteOffByKey { nodes: vec![6], keys });
+        }
+        if is_removed {
+            let removal = Order::ChangeRoster { from_version: 2, put: Vec::new(), remove: vec![6] };
+            script.order(0, removal).unwrap();
+        }
+        script.lose(6);
+        let meant = signed.pop().unwrap();
+        for stale in signed {
+            says(script.order(0, stale), "does not name its present key");
+        }
+        script.order(0, meant).unwrap();
+        script.restart(&[0]);
+        assert_eq!(script.fleet(0).network.written_off, [6]);
+    }
+}
+
+#[test]
+fn no_write_off_names_a_key_while_a_node_could_not_read_that() {
+    let mut script = Script::new(Scenario { first_level: OLDEST_LEVEL, ..Scenario::calm(7, 3, 1) });
+    script.lose(6);
+    let order = Order::WriteOffByKey { nodes: vec![6], keys: vec![node(6).key] };
+    says(script.order(0, order), "once the upgrade is finished");
+}
