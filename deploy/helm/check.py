@@ -22,8 +22,9 @@ import yaml
 HELM = Path(__file__).resolve().parent
 SIGNED = "--key net/fleet/operator.key --yes"
 KUBECTL = """#!/bin/sh
-# exec --stdin --namespace NAMESPACE POD --container await -- COMMAND...
-[ "$4 $7" = "bank await" ] && cd "volumes/$5" && shift 8 && exec "$@"
+# exec --stdin --namespace NAMESPACE POD --container CONTAINER -- COMMAND...
+[ -e "volumes/$5/machine" ] && running=node || running=await
+[ "$4 $7" = "bank $running" ] && cd "volumes/$5" && shift 8 && exec "$@"
 """
 
 
@@ -117,6 +118,8 @@ def check(stack: ExitStack) -> None:
     Path("net/machines").rename("later")
     Path("net/machines").mkdir()
     Path("later", pods[0].address).rename(Path("net/machines", pods[0].address))
+    # This copy stays, as if the delivery had been cut short.
+    shutil.copytree(Path("net/machines", pods[0].address), Path("later", pods[0].host))
     deliver(pods[:1])
     until("a lone node lives", lambda: pods[0].passes("livenessProbe"))
     assert not pods[0].passes("readinessProbe")
