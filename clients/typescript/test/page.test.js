@@ -172,6 +172,16 @@ test("one touch reports a theft in every committee", async (t) => {
   for (const it of committees) assert.deepEqual((await it.reports()).keys[0].by, [dana.key]);
 });
 
+test("a report reaches a seat that the key has left, and names where it cannot reach", async (t) => {
+  const found = () => foundOn(client, { stop_threshold: 1 });
+  const [left, apart] = [await found(), await found()];
+  const dana = await seated(t, [left], [apart]);
+  await left.enact(successor(await left.refresh(), { remove: ["carol"] }), [alice, bob, carol]);
+  for (const each of ["Report a theft", "carol", "Report as stolen"]) await dana.tap(each);
+  await dana.see(`Frozen: ${left.name}.`);
+  await dana.see(`NOT reported, so ask a member: ${apart.name}.`);
+});
+
 test("it shows no committee but by its pin, and no payload that the opener did not sign", async (t) => {
   const [ours, lure, namesake] = await Promise.all([1, 2, 3].map(() => foundOn(client)));
   const dana = await seated(t, [ours], [{ name: namesake.name, genesis: "1".repeat(64) }]);

@@ -162,14 +162,9 @@ impl Session {
             }
             _ => unreachable!("a step makes a request of its own kind"),
         };
-        let mut done = qualify(self.submit_one(&item).await, &item)?;
+        let done = qualify(self.submit_one(&item).await, &item)?;
         if !done.is_waiting() {
             done.outcome().map_or(Ok(()), succeeded)?;
-        } else if step.next().config().frozen && !item.epoch.config().frozen {
-            done.setback = Some(usage(
-                "it is NOT YET FROZEN, since the plan changes more than that. A freeze alone never waits: \
-                 run `quorate rotation propose NAME --freeze`",
-            ));
         }
         Ok(done)
     }

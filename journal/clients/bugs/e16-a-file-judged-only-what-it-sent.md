@@ -33,3 +33,7 @@ So a proposal that `key revoke` drafts for a file says so in its signed nonce. A
 A key that once sat in a stranger's committee gives exit code 10 until that committee acts. A courier whose credential may only write gets exit code 6. Release 0.8.0 cannot sign a second file that has no report.
 
 **Tests.** The first four in [`carried_files.rs`](../../../crates/quorate/tests/users/carried_files.rs), and [`both_ways.rs`](../../../crates/quorate/tests/users/both_ways.rs), which runs commands online and by file in twin networks.
+
+**The same mistake on the page.** A later tester reported a theft in a browser. The page said "Frozen: hot", and never named a committee that the key had left, where an unpaid approval rested on it.
+It now offers every key that has ever had a seat in the person's committees and is not revoked. It also names the pinned committees in which the key sits and the person cannot report.
+That costs a second reading of each chain. It still shows a P-256 key and its passkey as two keys. The test is in [page.test.js](../../../clients/typescript/test/page.test.js).

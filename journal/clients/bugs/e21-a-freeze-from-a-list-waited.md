@@ -11,6 +11,9 @@ A list can also have drifted in earnest. That freeze must wait, so `submit` says
 
 The service's comparison stays exact, since old chains are verified by it. Dropping the list's other changes in silence would also have frozen at once, but the signers would have signed less than they asked for.
 
-**Cost.** A file can no longer change only the order of the members.
+**Second cases.** A later tester found that only a plan's freeze had learnt this. `rotation propose --freeze` with other changes, and any `--revoke`, still exited with 0 while the rotation waited and the thief's approvals cleared.
+The check now stands where every signed item is sent. It passes a committee that is frozen already, and what `key revoke` drafts, which has a last look of its own.
 
-**Test.** `a_freeze_from_a_list_takes_effect_at_once_in_any_order_or_says_that_it_has_not`, in [`carried_files.rs`](../../../crates/quorate/tests/users/carried_files.rs).
+**Cost.** A file can no longer change only the order of the members. A script that revokes a key under a time lock, without freezing first, now gets the exit code 10.
+
+**Test.** `a_freeze_from_a_list_takes_effect_at_once_in_any_order_or_says_that_it_has_not` and `a_proposed_freeze_or_revocation_that_waits_says_that_payments_go_on`, in [`carried_files.rs`](../../../crates/quorate/tests/users/carried_files.rs).

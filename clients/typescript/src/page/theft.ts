@@ -14,20 +14,42 @@ interface Holder {
 
 const namesOf = (committees: { name: string }[]) => committees.map((it) => it.name).join(", ");
 
-/** A person picks a key by its name, so the names come only from verified epochs. */
-async function colleagues({ client, pins, committee, signer, signal }: MemberVisit) {
-  const [holders, names, unread] = [new Map<string, Holder>(), [] as string[], new Set<string>()];
-  for await (const page of client.committees({ key: signer.publicKey, signal })) {
+function epochOf(link: wire.Link): wire.Epoch {
+  if ("rotation" in link) return link.rotation.proposal.body.next;
+  return "genesis" in link ? link.genesis.epoch : link.stop.epoch;
+}
+
+/** Past seats count too, since an unpaid approval may rest on a key that has left. */
+async function seatsOf(committee: Committee, signal: AbortSignal) {
+  const live = await committee.refresh({ signal });
+  const all = live.number > 1 ? (await committee.chain({ signal })).links.map(epochOf) : [live];
+  const revoked = new Set(live.config.revoked);
+  return all
+    .flatMap(({ config }) => [...config.members, ...(config.safeguards?.recovery?.guardians ?? [])])
+    .filter((it) => !revoked.has(it.key));
+}
+
+/** The pinned committees in which `key` has a seat. Each shard that is away is added to `unread`. */
+async function seatedIn(visit: MemberVisit, key: wire.PublicKey, unread: Set<string>) {
+  const [{ client, pins, signal }, names] = [visit, [] as string[]];
+  for await (const page of client.committees({ key, signal })) {
     names.push(...page.epochs.map((it) => it.committee).filter((it) => Object.hasOwn(pins, it)));
     for (const shard of page.unreachable) unread.add(`the committees of shard ${shard}`);
   }
+  return names;
+}
+
+/** A person picks a key by its name, so the names come only from verified epochs. */
+async function colleagues(visit: MemberVisit) {
+  const { committee, signer, signal } = visit;
+  const [holders, unread] = [new Map<string, Holder>(), new Set<string>()];
+  const names = await seatedIn(visit, signer.publicKey, unread);
   const add = async (name: string) => {
     const it = await committee(name);
-    const { members, safeguards } = (await it.refresh({ signal })).config;
-    for (const { key, name } of [...members, ...(safeguards?.recovery?.guardians ?? [])]) {
+    for (const { key, name } of await seatsOf(it, signal)) {
       const holder = holders.get(key) ?? { key, names: new Set(), committees: [] };
       holder.names.add(key === signer.publicKey ? `${name} (you)` : name);
-      holder.committees.push(it);
+      if (holder.committees.at(-1) !== it) holder.committees.push(it);
       holders.set(key, holder);
     }
   };
@@ -66,7 +88,17 @@ export async function theftView(visit: MemberVisit): Promise<void> {
   );
 }
 
-function confirmView({ client, signer, show, go }: MemberVisit, holder: Holder, lacking: Content) {
+/** Where the key sits and this person cannot report it. */
+async function beyondReach(visit: MemberVisit, { key, committees }: Holder): Promise<Content> {
+  const [unread, reached] = [new Set<string>(), new Set(committees.map((it) => it.name))];
+  const seats = await seatedIn(visit, key, unread).catch(() => ["any other committee of that key"]);
+  const rest = [...seats.filter((it) => !reached.has(it)), ...unread];
+  return rest.length > 0 && notice("bad", `NOT reported, so ask a member: ${rest.join(", ")}.`);
+}
+
+function confirmView(visit: MemberVisit, holder: Holder, lacking: Content) {
+  const [{ client, signer, show, go }, elsewhere] = [visit, el("div", {})];
+  void beyondReach(visit, holder).then((it) => fill(elsewhere, it));
   const [desk, { key, committees }] = [new Desk(), holder];
   const report = async () => {
     const results = await client.report(key, committees, signer);
@@ -99,6 +131,7 @@ function confirmView({ client, signer, show, go }: MemberVisit, holder: Holder, 
     heading(`Report the key of ${labelOf(holder)}`),
     para("Enough reports freeze a committee, and none can be taken back."),
     lacking,
+    elsewhere,
     card("Key", code(key)),
     card(`In ${count(committees.length, "committee")}`, code(namesOf(committees))),
     choices,

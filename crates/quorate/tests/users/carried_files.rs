@@ -299,6 +299,23 @@ fn a_freeze_from_a_list_takes_effect_at_once_in_any_order_or_says_that_it_has_no
 }
 
 #[test]
+fn a_proposed_freeze_or_revocation_that_waits_says_that_payments_go_on() {
+    let all = "-k alice.key -k bob.key -k carol.key";
+    let desk = Desk::with_cluster(ONE_NODE, &PEOPLE);
+    for name in ["mixed", "online", "filed", "frozen"] {
+        desk.json(&format!("quorate committee found {name} alice.pub bob.pub carol.pub --threshold 2 --rotation-delay 2d {all}"));
+    }
+    let propose = |what: &str| format!("quorate rotation propose {what} --approve {all} -y");
+    desk.exits(10, &propose("mixed --freeze --revoke carol.pub"), "NOT YET FROZEN");
+    desk.exits(10, &propose("online --revoke carol.pub"), "NOT YET REVOKED");
+    desk.ok("quorate rotation propose filed --revoke carol.pub --approve --out r.json");
+    desk.ok(&format!("quorate sign r.json {all} -y"));
+    desk.exits(10, "quorate submit r.json", "NOT YET REVOKED");
+    desk.ok(&propose("frozen --freeze"));
+    desk.ok(&propose("frozen --revoke carol.pub"));
+}
+
+#[test]
 fn a_plan_says_what_took_effect_although_it_cannot_pin_that() {
     let desk = treasury(ONE_NODE);
     let people = "people = { alice = 'alice.pub', bob = 'bob.pub' }\n";

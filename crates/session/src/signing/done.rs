@@ -1,7 +1,7 @@
 //! What became of a signed item, key by key.
 
 use super::{Act, Signable};
-use crate::error::Votes;
+use crate::error::{Votes, usage};
 use quorate_protocol::reply::{Opened, Outcome};
 use quorate_protocol::{Clearance, Id, Reply, Reports, Subject, Weight};
 
@@ -61,6 +61,20 @@ impl Done {
     /// Whether its proposal is approved, and waits for vetoes.
     pub fn is_waiting(&self) -> bool {
         matches!(&self.reply, Reply::Proposal(view) if view.is_waiting())
+    }
+
+    /// A freeze or a revocation that waits has stopped no payment. What `key revoke` drafts, it judges itself.
+    pub(super) fn stop_that_waits(&self) -> Option<anyhow::Error> {
+        let (old, new) = (self.item.epoch.config(), self.item.backed()?.config());
+        let is_open_to_thieves = self.is_waiting() && !old.frozen && self.item.stolen().is_none();
+        let what = if new.frozen { "it is NOT YET FROZEN" } else { "the key is NOT YET REVOKED" };
+        (is_open_to_thieves && (new.frozen || new.revoked != old.revoked)).then(|| {
+            usage(format!(
+                "{what}, and payments go on while this waits. A freeze alone never waits: run \
+                 `quorate rotation propose {} --freeze`, and then propose the rest again",
+                self.item.epoch.committee()
+            ))
+        })
     }
 
     /// Where its decision or proposal stands.

@@ -85,7 +85,7 @@ impl Session {
             }
             _ => Ok(()),
         };
-        done.setback = afterwards.err();
+        done.setback = afterwards.err().or_else(|| done.stop_that_waits());
         if let Err(why) = self.first_opened(&done).await {
             done.setback = Some(why.context("the decision that has the reference is not verified"));
         } else if matches!(&done.reply, Reply::Opened(it) if it.tally.outcome == Outcome::Interrupted)
