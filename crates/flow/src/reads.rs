@@ -6,6 +6,8 @@
 
 /// No sound disk takes this long over one lookup, unless that is a large page or meets a stall.
 const LONG_MS: u64 = 500;
+/// The same for a lookup of one item.
+const LONG_FOR_ONE_MS: u64 = 100;
 /// A lane that has work, and has finished none for this long, hangs.
 const SILENT_MS: u64 = 1000;
 /// The same for the lane that stores checkpoints, whose jobs are larger.
@@ -52,9 +54,10 @@ impl ReadDelays {
     }
 
     /// Notes that a lookup has ended, and how long it ran.
-    pub fn finish_lookup(&mut self, took_ms: u64) {
+    pub fn finish_lookup(&mut self, took_ms: u64, is_of_one_item: bool) {
         self.lookups.finish();
-        self.excess_ms += if took_ms >= LONG_MS { took_ms.min(SILENT_MS) } else { 0 };
+        let long_ms = if is_of_one_item { LONG_FOR_ONE_MS } else { LONG_MS };
+        self.excess_ms += if took_ms >= long_ms { took_ms.min(SILENT_MS) } else { 0 };
     }
 
     /// Notes that a job of the lane that stores checkpoints has ended.

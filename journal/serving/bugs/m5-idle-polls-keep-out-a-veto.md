@@ -15,8 +15,13 @@
 | A part for each connection | The holder opens more connections, or drops them and leaves the polls parked |
 | Refuse polls past three quarters | Vetoes would pass, but the watch that calls for them would not |
 
-**Cost.** A node parks 196,608 units and no longer 262,144. While that part is full, clients that poll get empty answers at once, and so ask more often.
+**What the first fix broke.** A later tester opened 340 idle streams of the feed on one node. Each poll past the three quarters came back empty at once, and its stream asked again at once, so the idle node sent 11 to 18 MB/s, against 0.24 on 0.8.0.
+Over HTTP, such an answer is now kept back for half a second, during which it holds nothing of the pool. In two runs of that script the node then sent 0.8 and 1.6 MB/s. A shorter wait at the leader would have filled the last quarter again.
+
+**Cost.** A node parks 196,608 units and no longer 262,144. While that part is full, a credential that holds more than its share gets its news up to half a second late.
+Those polls also count as prompt requests, so a leader that stalls for 200 ms ends their streams with `no_leader`, and the readers must resume. That is our reading of why 299 of the 340 ended in one of those runs, at a load of 110 on 32 cores. None ended in the other.
 
 **What it does not do.** About 64 streams that send pages as fast as they are answered can still keep the last quarter full. That is a flood, which the credential's other users share.
+A poll over gRPC is still answered at once, so its client asks again as fast as it likes.
 
-**Test.** `idle_polls_keep_out_no_page_and_no_other_poll`, in [`overload.rs`](../../../crates/server/tests/front/overload.rs). The tester's script now vetoes the takeover, and revokes the key.
+**Test.** `idle_polls_keep_out_no_page_and_no_other_poll` and `a_poll_that_may_not_wait_cannot_be_repeated_in_a_busy_loop`, in [`overload.rs`](../../../crates/server/tests/front/overload.rs). The tester's script now vetoes the takeover, and revokes the key.

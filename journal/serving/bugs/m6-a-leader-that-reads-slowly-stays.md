@@ -14,8 +14,13 @@ Followers make no lookups, so there is no peer to compare with. A node therefore
 
 **A wrong guess.** The first test asked that no read fail after ten seconds. But a node that has stopped reading shows no more slowness, so it is given its shard again after a rest, which doubles each time. Each try cost two reads of the test's.
 
-**Cost.** A tenant whose large pages take over half a second on a cold disk can now cause a handover, one node at a time. The handover takes about three seconds for a hung read, and about five for a hung checkpoint.
+**A second case.** A later tester made each read take 25 ms, so that a certificate took 460 ms, just under the bar, and asked for 20 a second. Of 506, 6 came. Another committee's veto was `busy`, and its takeover executed.
+The leader kept 16 reads out, oldest first, so the disk worked only for callers who had gone, and the turns between committees counted for nothing.
+Now each read that is out for over 250 ms leaves room for one fewer, and a read whose caller cannot wait for it is dropped if others wait.
+That alone raised the certificates to 64 of 492, which is about the disk's rate, but the veto got through in only one run of three. So a lookup of one item also counts as slow from 100 ms. The leader then handed over, all 110 certificates came, and the veto passed.
 
-**What it does not do.** The node shows as slow in `fleet status`, but stays ready. If a peer is already slow, a second node with slow reads keeps its shards.
+**Cost.** A tenant whose large pages take over half a second on a cold disk, or whose certificates take over a tenth, can now cause a handover, one node at a time. The handover takes about three seconds for a hung read, and about five for a hung checkpoint.
 
-**Test.** `a_leader_whose_reads_are_slow_or_hang_hands_over_although_its_syncs_are_quick`, in [`slow.rs`](../../../crates/sim/tests/scripts/slow.rs). In all three forms of the tester's script, 112 of 112 certificates now came, and the takeover was vetoed.
+**What it does not do.** The node shows as slow in `fleet status`, but stays ready. If a peer is already slow, a second node with slow reads keeps its shards, and a veto that needs several reads there can still be `busy`.
+
+**Test.** `a_leader_whose_reads_are_slow_or_hang_hands_over_although_its_syncs_are_quick` and `more_reads_than_every_disk_can_serve_keep_out_no_other_committees`, in [`slow.rs`](../../../crates/sim/tests/scripts/slow.rs). In all three forms of the tester's script, 112 of 112 certificates now came, and the takeover was vetoed.

@@ -70,6 +70,20 @@ async fn idle_polls_keep_out_no_page_and_no_other_poll() {
 }
 
 #[tokio::test]
+async fn a_poll_that_may_not_wait_cannot_be_repeated_in_a_busy_loop() {
+    let node = TestNode::limited(ServerLimits { waiting: 4800, ..Default::default() }).await;
+    node.mock.script(|request| (request.wait_ms() == 0).then(|| counted(0)));
+    assert_eq!(admitted(&node, wait(), 3600).await, 3600);
+    let poll = format!("GET /v1/committees/{}/decisions/{}?wait_ms=30000", treasury(), Id::ZERO);
+    let began = std::time::Instant::now();
+    while began.elapsed().as_secs() < 2 {
+        assert_eq!(node.http(&poll, &["Host: localhost"], "").await.status, 200);
+    }
+    let polls = node.mock.seen().iter().filter(|it| it.wait_ms() == 0).count();
+    assert!(polls <= 4, "{polls} polls in two seconds");
+}
+
+#[tokio::test]
 async fn large_payloads_count_by_their_size() {
     let node = holding_at_most(400).await;
     assert_eq!(admitted(&node, Request::Open(open(MAX_PAYLOAD_BYTES).into()), 10).await, 2);

@@ -14,6 +14,8 @@ const LEAST_COST: usize = 16 << 10;
 const MAX_WAITING: usize = 2000;
 /// Reads that the host may have at once. Few, so that one shard's flood does not hold up another's.
 const MAX_OUT: usize = 16;
+/// A read that is out for longer leaves room for one fewer, so that on a slow disk they wait here, in turns.
+const PROMPT_MS: u64 = 250;
 
 /// One request's reads of the disk.
 pub struct Read {
@@ -21,6 +23,7 @@ pub struct Read {
     lookup: Box<Lookup>,
     /// A follower has none.
     basis: Option<Basis>,
+    left_at: u64,
     /// The links that it may read are those of the ledger up to here.
     pub witnessed: Head,
 }
@@ -31,6 +34,7 @@ pub struct ReadDone {
     /// None if the request has to be prepared again.
     gated: Option<Gated>,
     basis: Option<Basis>,
+    left_at: u64,
 }
 
 /// A lookup's answer stands only if this has not changed meanwhile. Under another ballot, a ledger
@@ -50,7 +54,7 @@ impl Basis {
 
 impl Read {
     pub(crate) fn of_follower(pending: Pending, lookup: Box<Lookup>, witnessed: Head) -> Self {
-        Self { pending, lookup, basis: None, witnessed }
+        Self { pending, lookup, basis: None, left_at: 0, witnessed }
     }
 
     /// Whether it is for a reader who is far behind, and should yield to everything else.
@@ -61,6 +65,12 @@ impl Read {
     /// The committees whose links it may read.
     pub fn committees(&self) -> Vec<Name> {
         self.lookup.committees()
+    }
+
+    /// Whether it asks for no page, so that a sound disk is quick with it.
+    pub fn is_of_one_item(&self) -> bool {
+        use quorate_protocol::Request::{Certificate, Item};
+        matches!(*self.pending.request, Certificate { .. } | Item { .. })
     }
 
     /// Whether it needs the ledger's births.
@@ -75,8 +85,8 @@ impl Read {
 
     /// Blocks on the disk.
     pub fn run(self, archive: &impl ArchiveReader) -> ReadDone {
-        let Self { pending, lookup, basis, .. } = self;
-        ReadDone { gated: lookup.run(&pending.request, archive), pending, basis }
+        let Self { pending, lookup, basis, left_at, .. } = self;
+        ReadDone { gated: lookup.run(&pending.request, archive), pending, basis, left_at }
     }
 }
 
@@ -101,6 +111,10 @@ pub(super) struct Reads {
     waiting: [Turns<Read>; 2],
     turn: usize,
     out: usize,
+    /// How many fewer than [`MAX_OUT`] may be out.
+    withheld: usize,
+    now: u64,
+    last_took_ms: u64,
 }
 
 impl Reads {
@@ -118,7 +132,11 @@ impl Reads {
             (shard.state.cost(&pending.request), shard.state.payer(&pending.request));
         let waiting = &mut self.waiting[usize::from(lookup.needs_archive())];
         let basis = Some(Basis::of(shard, ballot));
-        waiting.push(payer, cost.max(LEAST_COST), Read { pending, lookup, basis, witnessed });
+        waiting.push(
+            payer,
+            cost.max(LEAST_COST),
+            Read { pending, lookup, basis, left_at: 0, witnessed },
+        );
         if waiting.len() > MAX_WAITING {
             waiting
                 .shed(MAX_WAITING / 8)
@@ -136,10 +154,19 @@ impl Reads {
     }
 
     /// What a checkpoint has taken is neither in memory nor in the store until it is encoded.
-    pub fn hand_out(&mut self, shard: &Replicated, out: &mut Output) {
-        while self.out < MAX_OUT
+    pub fn hand_out(&mut self, now: u64, shard: &Replicated, out: &mut Output) {
+        self.now = now;
+        while self.out + self.withheld < MAX_OUT
             && let Some(mut read) = self.next(shard.checkpoints.are_stored())
         {
+            // Or a disk that is behind would work only for callers who have gone by then.
+            if read.pending.caller.until < now + self.last_took_ms
+                && self.waiting.iter().any(|it| it.len() > 0)
+            {
+                out.give_up(read.pending.caller, Unknown::Busy);
+                continue;
+            }
+            read.left_at = now;
             // Or a queue that is longer than the time between two trims would never get an answer.
             shard.state.note_trims_in(&mut read.lookup);
             let forgotten_before = shard.state.forgotten_before();
@@ -151,7 +178,12 @@ impl Reads {
 
     /// Gives the request, with its answer if that still stands.
     pub fn finish(&mut self, done: ReadDone, now: Basis) -> (Pending, Option<Gated>) {
-        let ReadDone { pending, gated, basis } = done;
+        let ReadDone { pending, gated, basis, left_at } = done;
+        self.last_took_ms = self.now.saturating_sub(left_at);
+        self.withheld = match self.last_took_ms > PROMPT_MS {
+            true => (self.withheld + 1).min(MAX_OUT - 1),
+            false => self.withheld.saturating_sub(1),
+        };
         let is_own = basis.is_some_and(|it| (it.term, it.ballot) == (now.term, now.ballot));
         self.out -= usize::from(is_own && self.out > 0);
         (pending, gated.filter(|_| basis == Some(now)))

@@ -143,10 +143,38 @@ fn a_busy_node_leaves_at_its_first_hung_sync_unless_all_disks_hang() {
 
 /// A veto may need a chain, so a time lock would run out meanwhile.
 #[test]
+fn more_reads_than_every_disk_can_serve_keep_out_no_other_committees() {
+    let mut script = crate::references::archiving(Scenario::calm(5, 5, 1));
+    let (id, leader) = (script.approved(0).id, script.replicas(0)[0]);
+    script.world.sleep(crate::references::ARCHIVED_MS);
+    for node in script.world.ids() {
+        script.world.machine(node).slow_lanes_ms.insert(Lane::Lookup, 400);
+        script.world.machine(node).queues_slow_jobs = true;
+    }
+    let read =
+        Request::Certificate { committee: script.name, id, generation_id: None, times: false };
+    let chain = Request::Chain { committee: Name::fleet(), from: 1, limit: 1, times: false };
+    (0..600).for_each(|nth| script.world.submit_after(50 * nth, leader, nth, read.clone()));
+    (10..30).for_each(|at| script.world.submit_after(1000 * at, leader, 1000 * at, chain.clone()));
+    let mut answers = Vec::new();
+    while answers.len() < 620 {
+        answers.extend(script.world.advance(u64::MAX));
+    }
+    let served = answers.iter().filter(|(_, it)| it.is_ok());
+    let (chains, certificates): (Vec<_>, Vec<_>) = served.partition(|(tag, _)| *tag >= 600);
+    assert_eq!(chains.len(), 20);
+    // In 30 s a disk has time for 55 beside those.
+    assert!(certificates.len() >= 25, "{}", certificates.len());
+}
+
+#[test]
 fn a_leader_whose_reads_are_slow_or_hang_hands_over_although_its_syncs_are_quick() {
-    for (lane, slow_ms) in
-        [(Lane::Lookup, 2500), (Lane::Lookup, 600_000), (Lane::Background, 600_000)]
-    {
+    for (lane, slow_ms) in [
+        (Lane::Lookup, 400),
+        (Lane::Lookup, 2500),
+        (Lane::Lookup, 600_000),
+        (Lane::Background, 600_000),
+    ] {
         let mut script = crate::references::archiving(Scenario::calm(5, 5, 1));
         let (id, leader) = (script.approved(0).id, script.replicas(0)[0]);
         script.world.sleep(crate::references::ARCHIVED_MS);
