@@ -57,28 +57,36 @@ impl LostPeriod {
             && !self.ended.contains(id)
     }
 
+    /// `parent_ms` is how soon after the backup the parent can have been live. Returns the same for its successor.
     fn check(
         &self,
-        parent: &Epoch,
+        (parent, parent_ms): (&Epoch, Millis),
         proposal: &Proposal,
         could_be_submitted: bool,
-    ) -> Result<(), &'static str> {
+    ) -> Result<Millis, &'static str> {
         let longest_wait_ms = match self.open.get(&proposal.id()) {
             Some(longest_ms) => *longest_ms,
-            None if could_be_submitted => self.length_ms,
+            None if could_be_submitted => self.length_ms.saturating_sub(parent_ms),
             None => return Err(NOT_OPEN),
         };
-        match Succession::of(parent, proposal).delay_ms() {
-            Some(delay_ms) if delay_ms > longest_wait_ms => {
-                Err("its delay cannot have passed before the restore; propose it again")
-            }
-            _ => Ok(()),
+        let delay_ms = Succession::of(parent, proposal).delay_ms().unwrap_or(0);
+        match longest_wait_ms.checked_sub(delay_ms) {
+            Some(left_ms) => Ok(self.length_ms.saturating_sub(left_ms)),
+            None => Err("its delay cannot have passed before the restore; propose it again"),
         }
     }
 }
 
-/// The lost period in which a link can have run, and the births that show it, if any were needed.
-type Placed = (usize, Vec<Birth>);
+/// The earliest that a link can have run. Its successor was proposed no sooner, so their delays add up.
+/// Version 7 stores it as it is.
+#[derive(Default, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Earliest {
+    period: usize,
+    after_backup_ms: Millis,
+}
+
+/// When a link can have run, and the births that show it, if any were needed.
+type Placed = (Earliest, Vec<Birth>);
 
 fn command_for(link: &Arc<Link>, descent: Vec<Birth>) -> Command {
     match descent.is_empty() {
@@ -112,6 +120,7 @@ impl ShardState {
         let saved = &mut self.saved;
         if saved.lost_periods.is_empty() {
             saved.v6.backups = Default::default();
+            saved.v7.last_proved.clear();
         }
         if saved.has_v6_entry {
             saved.v6.backups.insert(saved.generation, id, is_origin);
@@ -158,9 +167,9 @@ impl ShardState {
         }
         let Some(next) = lacking.first() else { return Ok(None) };
         let shown = Ancestry::of(&chain.births);
-        let (mut period, descent) = self.period_of_next(next, &shown)?;
+        let (mut ran, descent) = self.period_of_next(next, &shown)?;
         for [parent, link] in lacking.array_windows() {
-            (period, _) = self.period_of(link, &shown, Some(parent.epoch()), period..)?;
+            (ran, _) = self.period_of(link, &shown, Some(parent.epoch()), ran)?;
         }
         Ok(Some(command_for(next, descent)))
     }
@@ -194,21 +203,24 @@ impl ShardState {
         let slot = self.slot_of(link.epoch().committee()).ok();
         let live = slot.map(|slot| self.committee(slot).live());
         let fits = |period: &LostPeriod| live.is_none_or(|live| period.may_have_ended(live));
-        let earliest = self.saved.lost_periods.iter().position(fits);
-        let earliest =
-            earliest.ok_or_else(|| refusal(link, "its parent was activated after the restore"))?;
-        let period = self.period_of(link, shown, live.map(|live| &*live.epoch), earliest..)?;
+        let period = self.saved.lost_periods.iter().position(fits);
+        let period =
+            period.ok_or_else(|| refusal(link, "its parent was activated after the restore"))?;
+        let proved = self.saved.v7.last_proved.get(&link.epoch().committee()).copied();
+        let earliest = proved.filter(|it| it.period == period);
+        let earliest = earliest.unwrap_or(Earliest { period, after_backup_ms: 0 });
+        let period = self.period_of(link, shown, live.map(|live| &*live.epoch), earliest)?;
         link.epoch().check_new().map_err(|why| refusal(link, why))?;
         self.check_signed(link).map(|()| period)
     }
 
-    /// The first of the periods `among` in which `link` can have run. It checks no signature.
+    /// How soon `link` can have run, if its parent ran no sooner than `after`. It checks no signature.
     fn period_of(
         &self,
         link: &Link,
         shown: &Ancestry,
         parent: Option<&Epoch>,
-        among: std::ops::RangeFrom<usize>,
+        after: Earliest,
     ) -> Result<Placed, Refusal> {
         link.check_as_made(parent).map_err(|why| refusal(link, why))?;
         let life_ms = link.epoch().config().max_life_ms;
@@ -216,13 +228,13 @@ impl ShardState {
             return Err(refusal(link, "it holds a time that no clock shows"));
         }
         let (Link::Rotation { proposal, .. }, Some(parent)) = (link, parent) else {
-            return Ok((among.start, Vec::new()));
+            return Ok((after, Vec::new()));
         };
         let (saved, generation) = (&self.saved, proposal.body.terms.generation);
         let is_known = generation == saved.generation || saved.recovery.used.contains(&generation);
         let (id, mut why, mut ids_cannot_tell) = (proposal.body.id(), "", false);
         // Release 0.6.0 allowed for no time that was set back, and a replay must find the period that it did.
-        let periods = saved.lost_periods.iter().enumerate().skip(among.start);
+        let periods = saved.lost_periods.iter().enumerate().skip(after.period);
         let as_logged = periods.clone().map(|(at, it)| (at, it, it.time_ms));
         let if_set_back =
             periods.clone().map(|(at, it)| (at, it, self.earliest_after_backup(it.time_ms)));
@@ -241,8 +253,12 @@ impl ShardState {
                         (period.is_dated_within(&id, is_known, set_back_to_ms), Vec::new())
                     }
                 };
-            match period.check(parent, &proposal.body, could_be_submitted) {
-                Ok(()) => return Ok((at, descent)),
+            let adds_up = saved.has_v7_entry && at == after.period;
+            let parent_ms = if adds_up { after.after_backup_ms } else { 0 };
+            match period.check((parent, parent_ms), &proposal.body, could_be_submitted) {
+                Ok(after_backup_ms) => {
+                    return Ok((Earliest { period: at, after_backup_ms }, descent));
+                }
                 // A restore may log an empty period after its own.
                 Err(_) if period.length_ms == 0 && !why.is_empty() => {}
                 Err(flaw) => why = flaw,
@@ -268,15 +284,18 @@ impl ShardState {
             true => self.period_of_next(&link, &Ancestry::of(births)),
             false => self.check_signed(&link).map(|()| Placed::default()),
         };
-        let Ok((period, descent)) = placed else { return };
+        let Ok((ran, descent)) = placed else { return };
         for birth in descent {
             if self.saved.v6.backups.note_proved(&birth) {
                 self.saved.ledger.append(Record::ProvedBirth(birth));
             }
         }
         let (name, number) = (link.epoch().committee(), link.epoch().number());
-        for period in &mut self.saved.lost_periods[period..] {
+        for period in &mut self.saved.lost_periods[ran.period..] {
             period.proved.insert(name, number);
+        }
+        if self.saved.has_v7_entry {
+            self.saved.v7.last_proved.insert(name, ran);
         }
         let slot = self.slot_for(name);
         self.interrupt(|of| of == slot);

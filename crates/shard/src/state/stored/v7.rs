@@ -3,8 +3,11 @@
 //! An entry has the layout of version 6. Its first byte says by which rules it is applied.
 
 use super::{Image, v6};
+use crate::state::proving::Earliest;
+use quorate_protocol::Name;
 use quorate_protocol::stored::{Unreadable, append};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// The parts of the state that version 6 lacks. Each keeps its default until the log's first entry of
 /// version 7, since no earlier checkpoint holds it.
@@ -12,6 +15,8 @@ use serde::{Deserialize, Serialize};
 pub(in crate::state) struct Added {
     /// Since the last adoption, an election has found that most voters had lost their logs.
     pub has_lost_logs: bool,
+    /// While proving is open, how soon the last proved link of each committee can have run.
+    pub last_proved: BTreeMap<Name, Earliest>,
 }
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {
