@@ -43,7 +43,9 @@ pub fn set_aside(cluster: &Path, id: NodeId) -> Result<PathBuf> {
     create_private_dir(&removed)?;
     let names = [id.to_string()].into_iter().chain((2..).map(|nth| format!("{id}.{nth}")));
     let dir = names.map(|it| removed.join(it)).find(|it| !it.exists()).expect("endless");
-    fs::rename(node_dir(cluster, id), &dir)?;
+    let old = node_dir(cluster, id);
+    fs::rename(&old, &dir)?;
+    quorate_node::make_durable(old.parent().into_iter().chain([&*dir]));
     Ok(dir)
 }
 

@@ -97,15 +97,25 @@ impl Folder {
         found.into_iter().flatten().collect()
     }
 
-    /// Makes `manifest` the backup. Only a file that is damaged or flawed has a draft of its own name.
-    pub fn commit(mut self, manifest: &Manifest) -> Result<()> {
-        for file in manifest.files().filter(|file| self.drafts.contains_key(&file.stamp)) {
-            fs::rename(self.draft(&file.stamp), self.file(&file.stamp))?;
+    /// Makes `manifest` the backup. Until it is saved, the `earlier` one must find its files as they were.
+    ///
+    /// A flawed file is copied again, and may have rotted further under the same stamp. It then gets another.
+    pub fn commit(mut self, mut manifest: Manifest, earlier: Option<&Manifest>) -> Result<()> {
+        for (stamp, checksum) in &self.drafts {
+            if !manifest.checksums.contains_key(stamp) {
+                continue;
+            }
+            let mut name = *stamp;
+            if earlier.and_then(|it| it.checksums.get(stamp)).is_some_and(|old| old != checksum) {
+                name = Hash::of(format!("{stamp}{checksum}").as_bytes());
+                manifest.rename(stamp, name);
+            }
+            fs::rename(self.draft(stamp), self.file(&name))?;
         }
         self.drafts.clear();
         File::open(self.dir.join(FILES))?.sync_all()?;
         manifest.save(&self.dir)?;
-        self.remove_leftovers(Some(manifest))
+        self.remove_leftovers(Some(&manifest))
     }
 
     /// Deletes only what a backup could have written. Without a manifest, that is known only of drafts.

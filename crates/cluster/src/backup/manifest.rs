@@ -96,6 +96,17 @@ impl Manifest {
         Ok(())
     }
 
+    /// Gives a file another stamp.
+    pub fn rename(&mut self, old: &Hash, new: Hash) {
+        let files = self.logs.iter_mut().chain([&mut self.witness]).flat_map(|it| &mut it.files);
+        files.filter(|it| it.stamp == *old).for_each(|it| it.stamp = new);
+        let checksum = self.checksums.remove(old);
+        self.checksums.extend(checksum.map(|it| (new, it)));
+        if self.flawed.remove(old) {
+            self.flawed.insert(new);
+        }
+    }
+
     pub fn listings(&self) -> impl Iterator<Item = &Listing> {
         self.logs.iter().chain([&self.witness])
     }

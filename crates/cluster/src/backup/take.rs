@@ -100,7 +100,7 @@ pub fn take_backup(
     }
     let manifest = outcome.with_context(|| format!("cannot back up to {}", dir.display()))?;
     let summary = BackupSummary::of(&manifest, |stamp| taker.folder.drafts().contains_key(stamp));
-    taker.folder.commit(&manifest)?;
+    taker.folder.commit(manifest, taker.earlier.as_ref().map(|it| &it.manifest))?;
     // This is only for the metrics, so the backup stands if no node hears of it.
     _ = taker.sources.iter().any(|node| taker.source.report_backup(node).is_ok());
     Ok(summary)

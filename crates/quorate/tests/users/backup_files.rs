@@ -310,6 +310,38 @@ fn lose_the_entry_of_an_open_decision() -> (Desk, String, String) {
 }
 
 #[test]
+fn a_backup_that_breaks_off_before_its_manifest_spoils_no_file_that_has_rotted_further() {
+    let desk = treasury(THREE_NODES);
+    desk.id("quorate decision open treasury the-last-copy --approve -k alice.key -k bob.key");
+    approve_many(&desk, 40, 131_072);
+    refill(&desk, 2);
+    // Rot leaves a file's time as it is.
+    let rot = |nth: usize| {
+        for file in desk.ok("grep -l the-last- net/nodes/*/data/log/*.log").lines() {
+            let bytes = fs::read(desk.path(file)).unwrap();
+            desk.ok(&format!("touch -r {file} unchanged"));
+            flip(
+                &desk,
+                file,
+                bytes.windows(9).position(|it| it == b"the-last-").unwrap() + 9 + nth,
+            );
+            desk.ok(&format!("touch -r unchanged {file}"));
+        }
+    };
+    rot(0);
+    desk.exits(10, BACK_UP, "lacks entry");
+    desk.ok("cp -a backup broken-off");
+    rot(1);
+    desk.exits(10, BACK_UP, "lacks entry");
+    // All is in place but the manifest.
+    desk.ok("cp backup/files/* broken-off/files");
+    desk.exits(10, "quorate fleet backup --verify broken-off", "is incomplete: ");
+    for command in [VERIFY, BACK_UP, VERIFY] {
+        desk.exits(10, command, "lacks entry");
+    }
+}
+
+#[test]
 fn an_export_names_a_decision_whose_entry_has_no_good_copy_and_can_pass_it() {
     let (desk, lost, _) = lose_the_entry_of_an_open_decision();
     let export = "quorate audit export treasury --out all.jsonl";
