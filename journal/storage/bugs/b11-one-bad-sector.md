@@ -41,6 +41,7 @@ A node that has lost a record in both files now needs an operator, where it used
 
 If both files lose their ends without a trace, the disk is the same as one that was rolled back, and counts as that. A store of an earlier release has no twin until its first start,
 so damage to its last batch before then still reads as a crash. Earlier damage in it stops the node.
+A power cut in that write leaves the same bytes, so `damage_to_the_last_batch_of_a_store_without_twins_is_noticed` is expected to fail.
 
 ## A wrong guess
 

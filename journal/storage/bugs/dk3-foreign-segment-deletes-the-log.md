@@ -20,4 +20,11 @@ The message names a file of each. It is not reported as damage, whose advice is 
 
 **Cost.** A foreign open segment with a lower number, which used to be deleted, now stops the node too. So would a segment of its own that lost its seal in both files, if the next 65,536 are all gone.
 
-**Left.** Two stores draw numbers within 65,536 of each other about twice in a million, or three times in 100,000 if both were upgraded or restored. [B23](b23-another-nodes-file.md#stores-that-were-upgraded-or-restored) says how those get numbers of their own.
+**What that left.** Two stores draw numbers within 65,536 of each other about twice in a million, or three times in 100,000 if both were upgraded or restored. [B23](b23-another-nodes-file.md#stores-that-were-upgraded-or-restored) says how those get numbers of their own.
+
+## Numbers that lie close together
+
+The test `nor_does_the_open_segment_of_a_store_that_drew_a_number_close_by` showed that loss for 0.9.0. Between drawn numbers, any gap now counts as a wide one.
+A peer's segment must therefore have the very next number, which is 65,536 times less likely.
+
+A node now also stops if a segment that it no longer needs has lost its seal in both files, and the next one is gone. The message names that file, which can be moved out.

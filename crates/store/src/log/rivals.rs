@@ -24,7 +24,7 @@ pub fn check_for_one_log(
     };
     let Some(&newest) = numbers.last() else { return Ok(()) };
     for (&last, &next) in numbers.iter().zip(numbers.iter().skip(1)) {
-        let may_be_foreign = next - last > NEARBY_SEGMENTS || newest < FIRST_OWN_SEGMENT;
+        let may_be_foreign = is_far(last, next) || newest < FIRST_OWN_SEGMENT;
         if may_be_foreign && ends_another_log(dir, names, [last, next, newest])? {
             if let Some(unread) = dir.unread.files().pop_first() {
                 return Err(dir.damaged(unread, "the drive cannot read a part of it"));
@@ -35,12 +35,17 @@ pub fn check_for_one_log(
     Ok(())
 }
 
+/// Stores that draw their numbers may draw them close together, so there any gap counts.
+fn is_far(last: u64, next: u64) -> bool {
+    next - last > if last < FIRST_OWN_SEGMENT { NEARBY_SEGMENTS } else { 1 }
+}
+
 fn ends_another_log(
     dir: &Dir,
     names: &BTreeSet<FileName>,
     [last, next, newest]: [u64; 3],
 ) -> Result<bool, Error> {
-    let is_far = next - last > NEARBY_SEGMENTS;
+    let is_far = is_far(last, next);
     let sealed = dir.open_unchecked(FileName::Segment(last)).and_then(Sealed::open);
     if unless_damaged(sealed)?.is_some() || Twin::read(dir, last)?.has_seal() {
         return Ok(false);

@@ -53,6 +53,19 @@ fn a_bad_last_batch_is_torn_but_a_bad_earlier_one_is_damage() {
     assert_eq!(store.entry(1, 4).unwrap(), entry(4));
 }
 
+/// A power cut in that write leaves the same bytes, and the test above demands that those are dropped.
+#[test]
+#[should_panic(expected = "open bug B11")]
+fn damage_to_the_last_batch_of_a_store_without_twins_is_noticed() {
+    let disk = SimDisk::new(1);
+    fill(&mut open(&disk), 1, 4);
+    remove_twins(&disk);
+    let tail = &files_ending(&disk, ".log")[0];
+    disk.flip_bit(tail, offset_of(&disk, tail, &entry(4)).unwrap() * 8).unwrap();
+    let is_dropped = try_open(&disk).is_ok_and(|(store, _)| store.last_index(1) < 4);
+    assert!(!is_dropped, "open bug B11: it passed for a torn write");
+}
+
 #[test]
 fn a_batch_that_was_just_made_durable_is_not_taken_for_torn() {
     for last in 1..=20 {
@@ -243,6 +256,20 @@ fn a_file_of_another_store_under_its_own_name_never_displaces_the_log() {
             remove_durably(&disk, &path);
             assert!(view(&open(&disk), 1).unwrap() == sound);
         }
+    }
+}
+
+#[test]
+fn nor_does_the_open_segment_of_a_store_that_drew_a_number_close_by() {
+    for entries in [2, 14] {
+        let ([disk, _], other) = (two_stores([1 << 20; 2]), SimDisk::new(3));
+        fill(&mut start(&other, (1 << 20) + 100).unwrap(), 1, entries);
+        let sound = view(&open(&disk), 1).unwrap();
+        let path = files_ending(&other, ".log").pop().unwrap();
+        disk.create(&path).unwrap().write_at(0, &contents(&other, &path)).unwrap();
+        assert!(matches!(try_open(&disk), Err(Error::TwoLogs { .. })), "{path} displaced the log");
+        remove_durably(&disk, &path);
+        assert!(view(&open(&disk), 1).unwrap() == sound);
     }
 }
 
