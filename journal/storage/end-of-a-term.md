@@ -41,7 +41,7 @@ It takes another fault to make such a hole, but [0.3.0 had one](parts.md).
 | Any earlier outcome in the archive shows that this one is due | A stray copy of a dropped outcome would keep a sound node unready |
 | **An earlier outcome whose submit-by time is later than all that were dropped** | Chosen. The state has that time already, and no dropped outcome passes |
 
-A hole among the very oldest outcomes that are kept, with no such outcome before it, still reads as the retention's gap.
+A hole among the very oldest outcomes that are kept, with no such outcome before it, still reads as the retention's gap. `feed::nor_does_it_excuse_the_oldest_outcome_that_it_keeps` is expected to fail.
 
 ## A segment that holds a whole term
 

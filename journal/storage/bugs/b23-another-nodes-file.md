@@ -231,7 +231,7 @@ If a segment needs the peers and one is absent, its entries wait until that one 
 
 **What it does not cover.**
 
-- If no other replica has that entry any more, and nothing on the disk speaks against it, it passes. A sound store looks the same, and must not lose its last copy.
+- If no other replica has that entry any more, and nothing on the disk speaks against it, it passes. A sound store looks the same, and must not lose its last copy. `a_foreign_segment_is_not_believed_though_no_peer_is_left_to_contradict_it` is expected to fail.
 - An entry that an earlier release had already copied out of a foreign segment, by a refill, a repair or a backup, now lies in a file of that store's own. It is found only if it happens to end a vetted segment.
 - A restore appends a few entries in the backup's term. So a term does not tell them from the lost fleet's, if a segment is copied from that fleet into the restored one.
-- A foreign segment that ends a shard's log passes, for consensus to cut. It can then have the sound one before it set aside, and the replica waits for an operator, which is [J29](j29-a-foreign-segment-ends-the-log.md). To believe both instead would let a log that no leader wrote win an election.
+- A foreign segment that ends a shard's log passes, for consensus to cut. It can then have the sound one before it set aside, and in 0.8.0 the replica waited for an operator, which is [J29](j29-a-foreign-segment-ends-the-log.md). To believe both instead would let a log that no leader wrote win an election.

@@ -197,3 +197,20 @@ fn a_restore_takes_an_export_whose_receipt_is_by_a_key_that_is_newer_than_the_ba
     let live = desk.json(&format!("{UNPINNED} committee show treasury"));
     assert_eq!(live["revoked"], json!([desk.read("carol.pub").trim()]));
 }
+
+#[test]
+#[should_panic(expected = "open bug M22")]
+fn a_decision_that_is_open_for_longer_than_the_retention_breaks_no_series_of_exports() {
+    let desk = treasury(ONE_NODE);
+    desk.id("quorate decision open treasury slow");
+    let quick = desk
+        .id("quorate decision open treasury quick --life 20s --approve -k alice.key -k bob.key");
+    let is_dropped =
+        |_| desk.run(&format!("sleep 0.2; quorate decision show treasury {quick}")).0 == 6;
+    desk.json("quorate audit export treasury --out first");
+    desk.json("quorate fleet retention 1s -k net/fleet/operator.key");
+    assert!((0..1200).any(is_dropped), "the retention dropped nothing");
+    let (code, said) = desk.run("quorate audit export treasury --after first --out second");
+    assert!(!said.contains("past the retention"), "open bug M22: {said}");
+    assert_eq!(code, 0, "{said}");
+}

@@ -115,6 +115,25 @@ fn a_retention_excuses_no_outcome_that_follows_one_which_it_keeps() {
     }
 }
 
+#[test]
+#[should_panic(expected = "open bug B6")]
+fn nor_does_it_excuse_the_oldest_outcome_that_it_keeps() {
+    let (mut shard, _) = archiving();
+    for _ in 0..4 {
+        shard.wait(LIFE_MS);
+        shard.command(Command::Age { lived_ms: LIFE_MS, retention_ms: LIFE_MS });
+    }
+    shard.disk.parts.clear();
+    let [oldest, _] = [(); 2].map(|()| {
+        let item = shard.open('a').unwrap();
+        shard.vote(&item, 'a', Choice::Approve).unwrap();
+        item.id
+    });
+    shard.restart();
+    shard.disk.parts[0].1.retain(|(_, id, _)| *id != oldest);
+    assert_eq!(page(&shard, Some(24)), Err(Unknown::Busy.into()), "open bug B6");
+}
+
 /// The first page for a new inbox stream of `who`, and how much of the ledger it waits for.
 fn join(shard: &Shard, who: char) -> (Box<Notices>, u64) {
     let asked = Subscription { joining: vec![key(who).public_key()], ..<_>::default() };

@@ -147,6 +147,18 @@ fn four_foreign_segments_do_not_outvote_the_last_sound_one() {
     fleet.assert_all_are_sound();
 }
 
+/// A sound store whose peers have lost that segment looks the same, and must not lose the last copy.
+#[test]
+#[should_panic(expected = "open bug B23")]
+fn a_foreign_segment_is_not_believed_though_no_peer_is_left_to_contradict_it() {
+    let mut fleet = Fleet::new(MANY_ELECTIONS);
+    fleet.swap(0);
+    (1..5).for_each(|node| fleet.move_out(node));
+    fleet.upgrade(&ALL);
+    fleet.aged.wait_for_the_scrubber();
+    assert!(fleet.entry(1).is_none_or(|it| it == fleet.committed), "open bug B23: it was copied");
+}
+
 #[test]
 fn sound_segments_that_no_disk_can_vouch_for_pass_once_and_for_all() {
     let mut fleet = Fleet::new(MANY_ELECTIONS);
