@@ -34,6 +34,21 @@ impl fmt::Display for Irreplaceable {
 
 impl std::error::Error for Irreplaceable {}
 
+/// An earlier release can restore that backup, and could not restore a new one.
+#[derive(Debug)]
+pub struct WayBack;
+
+impl fmt::Display for WayBack {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "that directory holds a backup in an earlier release's format, which is the way back to that release; {ADVICE}"
+        )
+    }
+}
+
+impl std::error::Error for WayBack {}
+
 impl Earlier {
     /// Reads every file, since a new backup must not take over a damaged one.
     pub fn open(dir: &Path) -> Result<Option<Self>> {
@@ -44,6 +59,10 @@ impl Earlier {
         let (mut sound, damaged) = (manifest.checksums.clone(), folder.damaged(&manifest));
         sound.retain(|stamp, _| !damaged.contains_key(stamp) && !manifest.flawed.contains(stamp));
         Ok(Some(Self { manifest, folder, sound }))
+    }
+
+    pub fn check_version(&self, new: u32) -> Result<(), WayBack> {
+        if self.manifest.version < new { Err(WayBack) } else { Ok(()) }
     }
 
     fn extent(&self, shard: ShardId) -> Result<&Extent> {

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use quorate_core::Extent;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_node::backup::{Listed, Listing};
-use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::fleet::{LEVEL, Level, RosterHistory};
 use quorate_protocol::proof::Trust;
 use quorate_protocol::reply::NetworkView;
 use quorate_protocol::{Millis, checked};
@@ -15,8 +15,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 pub const MANIFEST: &str = "backup.json";
-/// Version 2 added checksums, and 3 `provers`. The files of version 4 may be of data format 6.
-pub const VERSION: u32 = 4;
+/// Version 2 added checksums, and 3 `provers`. The files of version 4 may be of level 6, and each
+/// later level has the next version.
+const VERSION: u32 = version_at(LEVEL);
+
+/// That of a backup of a fleet at this level. The release before cannot read it.
+pub const fn version_at(level: Level) -> u32 {
+    level as u32 - 2
+}
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -2,9 +2,9 @@
 
 use super::BackupSummary;
 use super::contents::{Contents, StoreCopy, blame};
-use super::earlier::{ADVICE, Earlier, Irreplaceable};
+use super::earlier::{ADVICE, Earlier, Irreplaceable, WayBack};
 use super::folder::{Checksum, FILES, Folder};
-use super::manifest::{Manifest, VERSION};
+use super::manifest::{Manifest, version_at};
 use crate::files::create_private_dir;
 use crate::source::{Source, within_rate};
 use anyhow::{Context, Result, bail, ensure};
@@ -12,7 +12,7 @@ use quorate_client::{ChainError, Client, ClusterFile};
 use quorate_core::{BackedUp, Cut, LOG_DIR};
 use quorate_crypto::Hash;
 use quorate_node::backup::{Listing, StoreKind, Wanted};
-use quorate_protocol::fleet::{Charter, Node};
+use quorate_protocol::fleet::{Charter, LEVEL, Node, OLDEST_LEVEL};
 use quorate_protocol::reply::{FleetView, NodeReport, Progress};
 use quorate_protocol::{Failure, NodeId, Refusal, ShardId};
 use quorate_store::{Error, SpoiltEntry};
@@ -70,11 +70,7 @@ pub fn take_backup(
     let manifest = earlier.as_ref().map(|it| &it.manifest);
     let is_ours = manifest.is_none_or(|it| it.trust.network == file.network);
     ensure!(is_ours, "{} holds a backup of another network", dir.display());
-    ensure!(
-        manifest.is_none_or(|it| it.version == VERSION),
-        "{} holds a backup by an earlier release, which is the way back to that release; {ADVICE}",
-        dir.display()
-    );
+    earlier.iter().try_for_each(|it| it.check_version(version_at(OLDEST_LEVEL)))?;
     let folder = Folder::new(dir);
     folder.remove_leftovers(manifest)?;
     let mut taker = Taker {
@@ -93,6 +89,7 @@ pub fn take_backup(
     let (mut outcome, mut attempts) = (taker.attempt(), 1);
     while let Err(why) = &outcome
         && !why.is::<Irreplaceable>()
+        && !why.is::<WayBack>()
         && attempts < ATTEMPTS + taker.repaired.len()
     {
         taker.prepare_to_retry(why);
@@ -110,6 +107,7 @@ impl Taker<'_> {
     fn attempt(&mut self) -> Result<Manifest> {
         let taken_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let fleet = self.survey()?;
+        let first_version = self.version_for(&fleet)?;
         let (roster, trust) = within_rate(
             || self.runtime.block_on(self.client.roster()),
             |it| matches!(it, Err(ChainError::Failure(why)) if is_over_rate(why)),
@@ -147,7 +145,9 @@ impl Taker<'_> {
             false => Vec::new(),
         };
         self.asked_last = None;
-        let network = self.survey()?.network;
+        // An upgrade may have been finished meanwhile.
+        let last = self.survey()?;
+        let (version, network) = (first_version.max(self.version_for(&last)?), last.network);
         let versions = [roster.version(), network.roster_version];
         ensure!(versions == [fleet.network.roster_version; 2], "the roster has changed meanwhile");
         let ordered = contents.shards.iter().find_map(BackedUp::roster).map(|it| it.version());
@@ -158,7 +158,7 @@ impl Taker<'_> {
         let stamps = logs.iter().chain([&witness]).flat_map(|it| &it.files).map(|file| file.stamp);
         let stamps = BTreeSet::from_iter(stamps);
         let manifest = Manifest {
-            version: VERSION,
+            version,
             taken_ms,
             network,
             roster: Arc::unwrap_or_clone(roster),
@@ -172,6 +172,15 @@ impl Taker<'_> {
             provers,
         };
         manifest.check_consistency().map(|()| manifest)
+    }
+
+    /// Fails if a backup of this fleet must not replace the earlier one.
+    fn version_for(&self, fleet: &FleetView) -> Result<u32> {
+        let level =
+            fleet.reports.iter().filter_map(|it| it.level.try_into().ok()).max().unwrap_or(LEVEL);
+        let version = version_at(level.clamp(OLDEST_LEVEL, LEVEL));
+        self.earlier.iter().try_for_each(|it| it.check_version(version))?;
+        Ok(version)
     }
 
     fn held(&self) -> BTreeMap<Hash, Checksum> {
