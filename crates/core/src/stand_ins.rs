@@ -22,9 +22,9 @@ pub struct StandIns {
     /// What its orders are signed for, if it has no id. See [`Self::with_id_for_orders`].
     #[serde(skip)]
     pub orders_for: Option<Hash>,
-    /// The id by which the fleet of the backup greets its peers, if the restore knew it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub old_fleet: Option<Hash>,
+    /// Those of the backup's fleet, if that was itself restored. No roster has their addresses.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_stand_ins: Vec<Node>,
     /// By the number that each has taken.
     pub nodes: BTreeMap<NodeId, StandIn>,
     /// Whose receipt shows that an epoch was activated after the backup.

@@ -22,7 +22,7 @@ const PROBES_AT_ONCE: usize = 256;
 pub enum Suspects {
     /// The old fleet has one of these ids.
     Of(Vec<Hash>),
-    /// Its id is not known, so it is any but the restored fleet, if that exists yet.
+    /// Any but the restored fleet, if that exists yet. No backup knows the id of another restore.
     AllBut(Option<Hash>),
 }
 
@@ -73,10 +73,11 @@ pub struct OldFleet {
 impl OldFleet {
     pub fn of(stand_ins: &StandIns) -> Self {
         let nodes = stand_ins.nodes.values().flat_map(|it| it.replaces.clone());
+        let nodes = nodes.chain(stand_ins.earlier_stand_ins.clone());
         // A restore that drew no id is not on hold, and its nodes greet as the old ones did.
-        let suspects = match (stand_ins.old_fleet, stand_ins.restore) {
-            (None, own @ Some(_)) => Suspects::AllBut(own),
-            (old, _) => Suspects::Of(Vec::from_iter(old)),
+        let suspects = match stand_ins.restore {
+            own @ Some(_) => Suspects::AllBut(own),
+            None => Suspects::Of(Vec::new()),
         };
         Self { nodes: Arc::new(Mutex::new(nodes.collect())), suspects, runtime: Handle::current() }
     }

@@ -22,3 +22,5 @@ The command line asks for each id that the roster's history shows. It now also c
 **Left.** Nodes that joined after the backup are at addresses that nothing here knows. If only those still run, they are not seen.
 
 **Tests.** `drills::a_drill_cannot_close_proving_beside_a_live_fleet_that_has_new_keys` tries all three checks on real processes. `a_node_at_an_old_address_is_told_by_its_fleet_whatever_its_key` covers the other network and the unknown id.
+
+[M26](m26-a-drill-beside-a-restored-fleet.md) found two more cases. Since then the restore and the node always refuse any other fleet.

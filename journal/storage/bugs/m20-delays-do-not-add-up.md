@@ -10,6 +10,6 @@ A true rotation ran on the eighth day. Its successor could not have waited out i
 **Fix.** A proposal can be made only once its parent is live, so each link gets only the time that its parent has left. The shard remembers that for each committee while proving is open.
 A sum over one chain would not do, since the links can be proved one by one.
 
-**Cost.** A new map in the state, at level 7. A fleet at level 6 judges as before, and so does one that is restored from a backup of that level, until its upgrade is finished.
+**Cost.** A new map in the state, at level 7. A fleet at level 6 judges as before, and so does `restore --chain` with a backup of that level.
 
 **Test.** `restores::the_delays_of_proved_links_add_up_also_if_they_are_proved_one_by_one`.

@@ -50,9 +50,8 @@ pub fn restore(
     let mut manifest = Manifest::load(from)?;
     if close_proving {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let suspects =
-            fleet_id(&manifest).map_or(Suspects::AllBut(None), |id| Suspects::Of(vec![id]));
-        runtime.block_on(check_fleet_is_off(manifest.network.nodes.clone(), suspects))?;
+        let old = manifest.network.nodes.clone();
+        runtime.block_on(check_fleet_is_off(old, Suspects::AllBut(None)))?;
     }
     let Contents { mut shards, ledgers } = Contents::read(&folder, &manifest)?;
     let stored = shards.iter().find_map(BackedUp::roster).context("no shard holds the roster")?;
@@ -235,13 +234,6 @@ fn later_links(trust: &Trust, shards: &[BackedUp], paths: &[PathBuf]) -> Result<
     Ok(later)
 }
 
-/// The id by which the backup's fleet greets its peers. A backup does not record that of a restore.
-fn fleet_id(Manifest { network, roster, .. }: &Manifest) -> Option<Hash> {
-    let has_stand_ins = network.nodes.iter().any(|node| roster.entries().all(|it| it != node));
-    let was_restored = has_stand_ins || roster.orders.iter().any(|it| it.restore.is_some());
-    (!was_restored).then_some(network.network)
-}
-
 fn advise_after(error: anyhow::Error) -> anyhow::Error {
     match error.downcast_ref() {
         Some(ProofError::Receipt) => error.context(
@@ -271,10 +263,10 @@ fn write_nodes(
         nodes: running.chain(inherited).chain(successors).copied().collect(),
         ..manifest.trust.clone()
     });
-    let (restore_id, old_fleet) = (Some(restore), fleet_id(manifest));
+    let is_stand_in = |node: &&Node| manifest.roster.entries().all(|it| it != *node);
     let empty = StandIns {
-        restore: restore_id,
-        old_fleet,
+        restore: Some(restore),
+        earlier_stand_ins: nodes.iter().filter(is_stand_in).cloned().collect(),
         earlier,
         has_closed_proving,
         ..StandIns::default()

@@ -41,6 +41,36 @@ fn a_drill_cannot_close_proving_beside_a_live_fleet_that_has_new_keys() {
     assert_it_closes_only_once_the_live_fleet_is_off(desk);
 }
 
+/// Loses the fleet, and puts one that is restored from `backup` in its directory.
+fn replace_by_a_restore(desk: &Desk) {
+    desk.ok("quorate fleet backup --out backup && quorate cluster down --dir net && mv net lost");
+    desk.ok(
+        "quorate cluster restore --from backup --dir net --close-proving && cp -r lost/fleet net",
+    );
+}
+
+#[test]
+fn a_drill_cannot_close_proving_while_a_live_fleet_that_was_itself_restored_answers() {
+    let desk = treasury(ONE_NODE);
+    replace_by_a_restore(&desk);
+    desk.ok("quorate cluster up --dir net && quorate fleet status --healthy --wait 60s");
+    desk.ok("rm -r backup && quorate fleet backup --out backup");
+    assert_it_closes_only_once_the_live_fleet_is_off(desk);
+}
+
+#[test]
+fn a_drill_cannot_close_proving_while_another_restore_answers_at_the_backups_addresses() {
+    let desk = treasury(ONE_NODE);
+    replace_by_a_restore(&desk);
+    let manifest: serde_json::Value = desk.read("backup/backup.json").parse().unwrap();
+    let (address, config) =
+        (&manifest["network"]["nodes"][0]["peer_address"], "net/nodes/0/node.toml");
+    desk.ok(&format!("sed -i '/^peer_listen/d' {config}"));
+    desk.write(config, format!("peer_listen = {address}\n{}", desk.read(config)));
+    desk.ok("quorate cluster up --dir net");
+    assert_it_closes_only_once_the_live_fleet_is_off(desk);
+}
+
 fn assert_it_closes_only_once_the_live_fleet_is_off(desk: Desk) {
     let restore = "quorate cluster restore --from backup --dir restored";
     desk.exits(1, &format!("{restore} --close-proving"), "still answers");
