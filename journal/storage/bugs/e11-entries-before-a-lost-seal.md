@@ -19,8 +19,14 @@ Until the new file is in place, the node does not answer that it lacks such an e
 
 **Cost.** Such a rewrite first reads the segment through, on the lane that checkpoints use. The proof takes a few reads on the core's thread.
 
-**Left.** Batches behind the first one that cannot be read are not salvaged. A segment that was copied or rewritten has none, so with its seal and its twin it loses all. A replica that cannot start proves nothing
+**Left.** A segment that was copied or rewritten has no batches, so with its seal and its twin it loses every entry's place and checksum. Nothing on that disk could then show an entry to be intact. A replica that cannot start proves nothing
 if an election lies among the lost batches, and then waits or asks its peers as before. The witness's store salvages nothing, since every node has its records. In each case the old file stays as `N.log.aside` if an entry is left out.
 
 **Tests.** `lost_seals::an_entry_before_the_cut_is_salvaged_and_never_called_lost` and `an_entry_that_a_lost_batch_had_replaced_is_not_salvaged`, in the simulator.
-`so_is_one_of_a_segment_that_has_lost_its_head_too` shows what is left, and is expected to fail.
+`so_is_one_in_a_segment_that_has_been_rewritten` shows what is left, and is expected to fail.
+
+## Batches behind the damage
+
+The first fix stopped at the first batch that it could not read, and needed the segment's head. A test that also spoilt the head lost the certificate again.
+The salvage now searches for the next header, whose checksum covers its segment and offset. Each run of batches between two damaged places is proved by itself, since a lost batch may have replaced the end of the run before it.
+The tests are `so_is_one_behind_a_lost_head_and_a_lost_batch` and `nor_is_one_that_is_followed_by_damage_and_then_by_sound_entries`.

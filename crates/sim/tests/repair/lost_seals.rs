@@ -32,17 +32,38 @@ impl Aged {
 /// checkpoint covers that segment, and cannot start if none does.
 #[test]
 fn an_entry_before_the_cut_is_salvaged_and_never_called_lost() {
-    [0, 200_000].into_iter().for_each(|settle_ms| cut_four_and_spoil_the_fifth(settle_ms, false));
+    [0, 200_000]
+        .into_iter()
+        .for_each(|settle_ms| cut_four_and_spoil_the_fifth(settle_ms, Loss::End));
 }
 
 #[test]
-#[should_panic(expected = "open bug B13")]
-fn so_is_one_of_a_segment_that_has_lost_its_head_too() {
-    cut_four_and_spoil_the_fifth(200_000, true);
+fn so_is_one_behind_a_lost_head_and_a_lost_batch() {
+    [0, 200_000]
+        .into_iter()
+        .for_each(|settle_ms| cut_four_and_spoil_the_fifth(settle_ms, Loss::EndHeadAndBatch));
 }
 
-fn cut_four_and_spoil_the_fifth(settle_ms: u64, loses_head: bool) {
+/// It has no batches, so nothing says where its entries lie.
+#[test]
+#[should_panic(expected = "open bug B13")]
+fn so_is_one_in_a_segment_that_has_been_rewritten() {
+    cut_four_and_spoil_the_fifth(200_000, Loss::EndOfACopy);
+}
+
+#[derive(PartialEq)]
+enum Loss {
+    End,
+    EndHeadAndBatch,
+    EndOfACopy,
+}
+
+fn cut_four_and_spoil_the_fifth(settle_ms: u64, loss: Loss) {
     let mut aged = Aged::with_large_segments();
+    let (earlier, _) = aged.script.decision(0);
+    let Request::Open(in_lost_batch) = earlier.clone() else { panic!() };
+    aged.script.insist(0, earlier).unwrap();
+    (0..3).for_each(|_| aged.decide());
     let (open, vote) = aged.script.decision(0);
     let (Request::Open(signed), Request::Vote(cast)) = (&open, &vote) else { panic!() };
     let (id, signature) = (signed.body.id(), cast.signature.clone());
@@ -51,32 +72,37 @@ fn cut_four_and_spoil_the_fifth(settle_ms: u64, loses_head: bool) {
         aged.decide();
     }
     aged.script.world.sleep(settle_ms);
+    for node in (1..5).filter(|_| loss == Loss::EndOfACopy) {
+        aged.script.world.kill(node);
+        aged.cut_after(node, signature.bare(), 0);
+        aged.script.start(&[node]);
+        aged.script.world.sleep(settle_ms);
+    }
+    let known = if loss == Loss::EndOfACopy { "open bug B13: " } else { "" };
     aged.script.cut_power(&ALL);
     aged.spoil(0, "log", signature.bare());
     for node in 1..5 {
         let path = aged.cut_after(node, signature.bare(), 5000);
-        if loses_head {
+        if loss == Loss::EndHeadAndBatch {
             let file = aged.disk(node).open(&path).unwrap();
+            let (bytes, mark) = (aged.contents(node, &path), in_lost_batch.signature.bare());
+            let at = bytes.windows(mark.len()).position(|it| it == mark).unwrap();
+            file.write_at(at as u64, &[0; 400]).unwrap();
             file.write_at(0, &[0; 64]).and_then(|()| file.sync()).unwrap();
         }
     }
     aged.script.start(&ALL);
     for turn in 0..200 {
         let answer = aged.script.world.call(turn % 5, aged.certificate(id));
-        assert!(
-            !matches!(answer, Err(Failure::Refused(_))),
-            "{}{answer:?}",
-            if loses_head { "open bug B13: " } else { "" }
-        );
+        assert!(!matches!(answer, Err(Failure::Refused(_))), "{known}{answer:?}");
         aged.script.world.sleep(100);
     }
     assert!(matches!(aged.script.insist(0, aged.certificate(id)), Ok(Reply::Certificate(_))));
     aged.assert_heals();
 }
 
-/// A deposed leader's segment has its own entry before the cut, and lost the batch that replaced it.
-#[test]
-fn an_entry_that_a_lost_batch_had_replaced_is_not_salvaged() {
+/// Returns a deposed leader that is down, and the signature in its entry that was replaced.
+fn with_a_replaced_entry() -> (Aged, NodeId, Vec<u8>) {
     let mut aged = Aged::with_large_segments();
     let leader = aged.script.replicas(0)[0];
     let (open, _) = aged.script.decision(leader);
@@ -90,11 +116,32 @@ fn an_entry_that_a_lost_batch_had_replaced_is_not_salvaged() {
     }
     aged.script.world.sleep(200_000);
     aged.script.cut_power(&[leader]);
-    aged.cut_after(leader, signed.signature.bare(), 200);
-    aged.script.start(&[leader]);
+    (aged, leader, signed.signature.bare().into())
+}
+
+fn assert_heals_without(mut aged: Aged, node: NodeId, doomed: &[u8]) {
+    aged.script.start(&[node]);
     aged.assert_heals();
-    for (path, _) in aged.files(leader, "log", ".log") {
-        let doomed = signed.signature.bare();
-        assert!(aged.contents(leader, &path).windows(doomed.len()).all(|it| it != doomed));
+    for (path, _) in aged.files(node, "log", ".log") {
+        assert!(aged.contents(node, &path).windows(doomed.len()).all(|it| it != doomed));
     }
+}
+
+/// A deposed leader's segment has its own entry before the cut, and lost the batch that replaced it.
+#[test]
+fn an_entry_that_a_lost_batch_had_replaced_is_not_salvaged() {
+    let (mut aged, leader, doomed) = with_a_replaced_entry();
+    aged.cut_after(leader, &doomed, 200);
+    assert_heals_without(aged, leader, &doomed);
+}
+
+/// The later entries are proved, and must not prove those before the damage.
+#[test]
+fn nor_is_one_that_is_followed_by_damage_and_then_by_sound_entries() {
+    let (mut aged, leader, doomed) = with_a_replaced_entry();
+    let path = aged.cut_after(leader, &doomed, 20_000);
+    let at = aged.contents(leader, &path).windows(doomed.len()).position(|it| it == doomed);
+    let file = aged.disk(leader).open(&path).unwrap();
+    file.write_at(at.unwrap() as u64 + 200, &[0; 3000]).and_then(|()| file.sync()).unwrap();
+    assert_heals_without(aged, leader, &doomed);
 }

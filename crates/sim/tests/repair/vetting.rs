@@ -186,12 +186,30 @@ fn such_segments_wait_for_an_absent_replica_until_it_is_written_off() {
 /// All its entries have another term, and no checkpoint reaches the sound segment before it.
 #[test]
 fn a_replica_whose_log_ends_in_a_foreign_segment_mends_itself() {
+    let (mut aged, paths) = end_a_log_in_foreign_segments(1);
+    assert_eq!(aged.damaged(), [0; 5]);
+    aged.assert_all_reads();
+    let aside = Vec::from_iter(aged.files(0, "log", ".aside").into_iter().map(|it| it.0));
+    assert_eq!(aside, [format!("{}.aside", paths[0])]);
+}
+
+#[test]
+#[should_panic(expected = "open bug J29")]
+fn so_does_one_whose_log_ends_in_two() {
+    let (mut aged, _) = end_a_log_in_foreign_segments(2);
+    aged.assert_all_reads();
+    assert_eq!(aged.damaged(), [0; 5], "open bug J29");
+}
+
+/// Does that to node 0, and lets the fleet run. Also returns their paths.
+fn end_a_log_in_foreign_segments(count: usize) -> (Aged, Vec<String>) {
     let mut scenario = Scenario::calm(5, 5, 1);
     (scenario.tuning.segment_bytes, scenario.tuning.checkpoint_ms) = (16 << 10, 600_000);
     let mut aged = Aged { script: Script::new(scenario), approved: Vec::new() };
-    (0..60).for_each(|_| aged.decide());
+    (0..60 * count).for_each(|_| aged.decide());
     aged.script.cut_power(&ALL);
-    let (disk, path) = (aged.disk(0), aged.files(0, "log", ".log").pop().unwrap().0);
+    let newest = aged.files(0, "log", ".log").into_iter().rev().take(count);
+    let (disk, paths) = (aged.disk(0), Vec::from_iter(newest.map(|it| it.0)));
     let open = |opening| {
         let options = Options { opening, ..Options::default() };
         let mut store = Store::open(Arc::new(disk.clone()), "log", options).unwrap().0;
@@ -199,19 +217,17 @@ fn a_replica_whose_log_ends_in_a_foreign_segment_mends_itself() {
     };
     Store::doubt(&disk, "log").unwrap();
     drop(open(1));
-    let before = open_copy(&disk, "log");
-    [&path.replace(".log", ".twin"), &path].iter().for_each(|path| disk.remove(path).unwrap());
-    let mut store = open(0);
-    let (group, want) = store.wants().remove(0);
-    let Supply::Entries(entries) = before.lend(group, &want).run() else { panic!() };
-    let foreign = Supply::Entries(entries.iter().map(|it| in_another_term(it)).collect());
-    assert!(store.supply(group, &want, foreign));
-    store.flush().unwrap();
-
+    for path in &paths {
+        let before = open_copy(&disk, "log");
+        [&path.replace(".log", ".twin"), path].iter().for_each(|path| disk.remove(path).unwrap());
+        let mut store = open(0);
+        let (group, want) = store.wants().remove(0);
+        let Supply::Entries(entries) = before.lend(group, &want).run() else { panic!() };
+        let foreign = Supply::Entries(entries.iter().map(|it| in_another_term(it)).collect());
+        assert!(store.supply(group, &want, foreign));
+        store.flush().unwrap();
+    }
     aged.script.start(&ALL);
     aged.wait_for_the_scrubber();
-    assert_eq!(aged.damaged(), [0; 5]);
-    aged.assert_all_reads();
-    let aside = Vec::from_iter(aged.files(0, "log", ".aside").into_iter().map(|it| it.0));
-    assert_eq!(aside, [format!("{path}.aside")]);
+    (aged, paths)
 }

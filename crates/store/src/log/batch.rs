@@ -240,16 +240,22 @@ pub fn correct(file: &OpenFile, offset: u64) -> Result<Option<Found>, Error> {
 
 /// Whether any batch was begun after `offset`. That proves that the one at `offset` had been synced.
 pub fn any_after(file: &OpenFile, offset: u64) -> Result<bool, Error> {
+    Ok(first_after(file, offset)?.is_some())
+}
+
+/// The offset of the first sound header after `offset`.
+pub fn first_after(file: &OpenFile, offset: u64) -> Result<Option<u64>, Error> {
     let size = file.file.size()?;
     for start in (offset + 1..size).step_by(SEARCH_BYTES as usize) {
         let len = (size - start).min(SEARCH_BYTES + HEADER_BYTES as u64);
         let bytes = file.read_what_is_left(start, len)?;
         let mut places = (start..).zip(bytes.windows(HEADER_BYTES));
-        if places.any(|(at, header)| parse_header(header, file.name.number(), at).is_some()) {
-            return Ok(true);
+        let found = places.find(|(at, it)| parse_header(it, file.name.number(), *at).is_some());
+        if let Some((at, _)) = found {
+            return Ok(Some(at));
         }
     }
-    Ok(false)
+    Ok(None)
 }
 
 #[test]

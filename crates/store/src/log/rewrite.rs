@@ -8,13 +8,13 @@
 //! Entries that are still good are copied, and the others are supplied. The old file stays, and
 //! serves what it can, until the new one holds every entry that is needed.
 //!
-//! If the seal is lost, the batches before the damage still show where their entries lie. But a lost batch may
+//! If the seal is lost, the batches that are left still show where their entries lie. But a lost batch may
 //! have replaced some of those, so they are *salvaged* only as far as the caller proves them to be of its log.
 //!
 //! An entry that is known to be spoilt holds nothing up, since it may have no good copy anywhere. It is
 //! wanted by itself, and goes into the new file as it is if no supply has come.
 
-use super::follow::follow;
+use super::follow::runs;
 use super::sealed::{Sealed, encode_seal};
 use super::{Location, Spoilt, encode_empty_head, write_twin_without_batches};
 use crate::catalog::{Extent, Extents};
@@ -50,10 +50,10 @@ pub struct Part {
     /// Whether the old file has been found to lack the next entry.
     is_stuck: bool,
     spoilt: BTreeMap<u64, Mend>,
-    salvage: Option<Salvage>,
+    salvage: Vec<Salvage>,
 }
 
-/// One group's entries in an old file that has no seal.
+/// A [run](runs) of one group's entries in an old file that has no seal.
 struct Salvage {
     extent: Extent,
     /// Once the caller has judged them: the index before which they are of its log.
@@ -97,25 +97,28 @@ impl Part {
         (self.is_stuck && !self.is_done()).then(|| self.next()..self.until)
     }
 
-    /// The entries of the old file that it needs, if the caller has yet to judge them.
-    pub fn unjudged(&self) -> Option<Range<u64>> {
-        let found = self.salvage.as_ref().filter(|it| it.proven_until.is_none())?.indexes();
-        Some(found.start.max(self.first_index)..found.end.min(self.until))
-            .filter(|it| !it.is_empty())
+    /// The entries of the old file that it needs, in each run that the caller has yet to judge.
+    pub fn unjudged(&self) -> impl Iterator<Item = Range<u64>> {
+        let found =
+            self.salvage.iter().filter(|it| it.proven_until.is_none()).map(Salvage::indexes);
+        let needed = found.map(|it| it.start.max(self.first_index)..it.end.min(self.until));
+        needed.filter(|it| !it.is_empty())
     }
 
     /// Where the old file's batches say that this entry lies.
     pub fn salvaged(&self, index: u64) -> Option<Location> {
-        self.salvage.as_ref()?.location(index)
+        self.salvage.iter().find_map(|it| it.location(index))
     }
 
-    pub fn prove_until(&mut self, until: u64) {
-        self.salvage.iter_mut().for_each(|it| it.proven_until = Some(until));
+    /// Judges the run that has the entry `first`.
+    pub fn prove_until(&mut self, first: u64, until: u64) {
+        let run = self.salvage.iter_mut().filter(|it| it.indexes().contains(&first));
+        run.for_each(|it| it.proven_until = Some(until));
         self.is_stuck = false;
     }
 
     fn is_proven(&self, index: u64) -> bool {
-        self.salvage.as_ref().is_some_and(|it| Some(index) < it.proven_until)
+        self.salvage.iter().any(|it| it.indexes().contains(&index) && Some(index) < it.proven_until)
     }
 
     /// The spoilt entries that have not been supplied.
@@ -174,7 +177,8 @@ impl Part {
         let before = self.next()..self.until;
         self.until = self.until.min(kept.end);
         if kept.start > self.next() && !self.is_done() {
-            let (spoilt, salvage) = (std::mem::take(&mut self.spoilt), self.salvage.take());
+            let (spoilt, salvage) =
+                (std::mem::take(&mut self.spoilt), std::mem::take(&mut self.salvage));
             *self = Self { spoilt, salvage, ..Self::from(kept.start.min(self.until)..self.until) };
         }
         self.spoilt.retain(|index, _| kept.contains(index));
@@ -185,7 +189,7 @@ impl Part {
 impl From<Range<u64>> for Part {
     fn from(Range { start: first_index, end: until }: Range<u64>) -> Self {
         let (written, supplied, spoilt) = Default::default();
-        Self { first_index, written, supplied, until, is_stuck: false, spoilt, salvage: None }
+        Self { first_index, written, supplied, until, is_stuck: false, spoilt, salvage: Vec::new() }
     }
 }
 
@@ -219,7 +223,7 @@ impl Rewrite {
             let is_spoilt =
                 part.spoilt.contains_key(&index) || part.is_stuck && index == part.next();
             !self.has_looked_for_salvage
-                || part.unjudged().is_some_and(|it| it.contains(&index))
+                || part.unjudged().any(|it| it.contains(&index))
                 || part.is_proven(index) && !is_spoilt
         })
     }
@@ -227,11 +231,12 @@ impl Rewrite {
     fn look_for_salvage(&mut self, dir: &Dir) -> Result<(), Error> {
         let sealed = dir.open(FileName::Segment(self.segment)).and_then(Sealed::open);
         if unless_damaged(sealed)?.is_none()
-            && let Some(mut found) = unless_damaged(follow(dir, self.segment))?
+            && let Some(file) = unless_damaged(dir.open_unchecked(FileName::Segment(self.segment)))?
+            && let Some(mut found) = unless_damaged(runs(&file))?
         {
             for (group, part) in &mut self.parts {
-                let extent = found.extents.remove(group);
-                part.salvage = extent.map(|extent| Salvage { extent, proven_until: None });
+                let runs = found.remove(group).into_iter().flatten();
+                part.salvage = runs.map(|extent| Salvage { extent, proven_until: None }).collect();
             }
         }
         self.has_looked_for_salvage = true;
@@ -291,8 +296,8 @@ impl Rewrite {
         if part.has_mends() {
             return part.write_mends(&dir.open(draft)?, group, &mut self.size);
         }
-        let file = unless_damaged(dir.open(name))?;
-        let old = file.clone().map(|it| unless_damaged(Sealed::open(it))).transpose()?.flatten();
+        let file = unless_damaged(dir.open_unchecked(name))?;
+        let old = unless_damaged(dir.open(name).and_then(Sealed::open))?;
         let (mut bytes, mut locations) = (Vec::new(), Vec::new());
         let (mut supplied, mut is_stuck) = (part.supplied.iter(), false);
         for index in part.next()..part.until {

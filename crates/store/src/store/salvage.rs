@@ -10,7 +10,7 @@ use std::ops::Range;
 /// Each costs a read on the caller's thread.
 const MOST_HEADS_TRIED: usize = 64;
 
-/// Entries that a damaged segment's batches still show. A batch that is lost may have replaced the later ones.
+/// Entries that consecutive batches of a damaged segment still show. A batch that is lost may have replaced the later ones.
 #[derive(Clone, Debug)]
 pub struct Salvage {
     segment: u64,
@@ -33,8 +33,9 @@ impl Store {
     /// Give each to [`Store::prove_salvage`].
     pub fn unjudged_salvage(&self) -> Vec<Salvage> {
         let parts = self.rewrites().flat_map(|(n, it)| it.parts.iter().map(move |part| (n, part)));
-        let found = parts.filter_map(|(segment, (&group, part))| {
-            Some(Salvage { segment, group, indexes: part.unjudged()?, last_lost: part.until() - 1 })
+        let found = parts.flat_map(|(segment, (&group, part))| {
+            let last_lost = part.until().saturating_sub(1);
+            part.unjudged().map(move |indexes| Salvage { segment, group, indexes, last_lost })
         });
         found.collect()
     }
@@ -44,7 +45,7 @@ impl Store {
         let rewrite = self.rewrites().find(|it| it.0 == salvage.segment);
         let place = rewrite.and_then(|it| it.1.parts.get(&salvage.group)?.salvaged(index));
         let Some(place) = place else { return Ok(None) };
-        let file = self.dir.unsuspecting().open(FileName::Segment(salvage.segment));
+        let file = self.dir.unsuspecting().open_unchecked(FileName::Segment(salvage.segment));
         unless_damaged(file.and_then(|file| place.read(&file, salvage.group, index)))
     }
 
@@ -54,7 +55,7 @@ impl Store {
         if let Some(Repair::Segment { rewrite, .. }) = repair
             && let Some(part) = rewrite.parts.get_mut(&salvage.group)
         {
-            part.prove_until(until);
+            part.prove_until(salvage.indexes.start, until);
         }
     }
 
