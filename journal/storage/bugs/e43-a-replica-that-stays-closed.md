@@ -19,6 +19,9 @@ So the head of the next segment names the end of the lost one. A closed replica 
 
 **Cost.** A closed replica reads one head for each question, and may send it twice. If the term changed just before the seal, only entries that it knew to be committed are proved.
 
+**What went wrong.** The first version asked with the claim whatever followed the hole. A test for [J29](j29-a-foreign-segment-ends-the-log.md) then found a loss: a replica whose log ended in two foreign segments got the sound one before them,
+won an election with a log that no leader wrote, and an approval read `interrupted`. The claim is now used only if the next entry is a leader's first, or cannot be read. `two_foreign_segments_at_the_end_of_a_log_undo_no_approval` checks that.
+
 **Test.** `lost_segments::an_old_leader_lends_all_of_its_term_by_what_the_holder_had_claimed`.
 
 ## A damaged entry that was never committed

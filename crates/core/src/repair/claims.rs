@@ -3,8 +3,8 @@
 use crate::host::Host;
 use crate::shard::Group;
 use crate::{Stop, format};
-use quorate_consensus::{HardState, Index, Position};
-use quorate_store::Want;
+use quorate_consensus::{Entry, HardState, Index, Payload, Position};
+use quorate_store::{Want, unless_damaged};
 
 /// Nothing, if the replica has stored no claims.
 fn decode(state: &[u8]) -> Option<HardState> {
@@ -18,7 +18,15 @@ pub(super) fn claim_after(
     host: &Host,
     want: &Want,
 ) -> Result<Option<Position>, Stop> {
-    let state = host.disk.store.state_after(group.id(), want)?;
+    // Only an election hides the term before it. Entries of any other term would not fit the next one.
+    let (store, after) = (&host.disk.store, want.entries().end);
+    let next = (after <= store.last_index(group.id())).then(|| store.entry(group.id(), after));
+    let next = unless_damaged(next.transpose())?.flatten();
+    let next = next.map(|it| format::decode::<Entry>(&it).map(|it| it.0.payload)).transpose()?;
+    if next.is_some_and(|it| !matches!(it, Payload::Elected { .. })) {
+        return Ok(None);
+    }
+    let state = store.state_after(group.id(), want)?;
     let Some(HardState { term, claims }) = state.as_deref().and_then(decode) else {
         return Ok(None);
     };

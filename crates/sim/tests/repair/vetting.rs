@@ -197,8 +197,18 @@ fn a_replica_whose_log_ends_in_a_foreign_segment_mends_itself() {
 #[should_panic(expected = "open bug J29")]
 fn so_does_one_whose_log_ends_in_two() {
     let (mut aged, _) = end_a_log_in_foreign_segments(2);
-    aged.assert_all_reads();
     assert_eq!(aged.damaged(), [0; 5], "open bug J29");
+}
+
+/// Its own claims could get it the sound segment before them, and so a log that no leader wrote.
+#[test]
+fn two_foreign_segments_at_the_end_of_a_log_undo_no_approval() {
+    let (mut aged, paths) = end_a_log_in_foreign_segments(2);
+    aged.script.world.kill(0);
+    paths.iter().for_each(|path| aged.disk(0).remove(path).unwrap());
+    aged.script.start(&[0]);
+    aged.wait_for_the_scrubber();
+    aged.assert_all_reads();
 }
 
 /// Does that to node 0, and lets the fleet run. Also returns their paths.
