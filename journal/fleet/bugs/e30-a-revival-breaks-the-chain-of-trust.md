@@ -34,3 +34,5 @@ Each node works out which keys the *stored* history shows to a reader who began 
 
 **Tests.** `revivals::a_survivor_vouches_for_the_keys_that_a_revived_leader_has_listed` runs at both levels, and checks the stored receipts as a reader would.
 `the_last_nodes_that_clients_trust_are_not_removed_before_one_has_vouched` covers the guard, and `a_fleet_with_a_key_that_clients_cannot_learn_is_not_healthy` the status.
+
+The tester's script waits for a decision of a committee whose genesis it does not give, which Python has refused since E17. A copy that gives the genesis passes.

@@ -35,3 +35,6 @@ I first missed one place where a shard tells marks from other records, so an inb
 
 **Tests.** `a_witness_keeps_nothing_of_decisions_that_are_past_the_retention` measures a new disk, and `nor_does_a_witness_that_keeps_its_disk` an old one. The witness's random fleets draw ticks, and
 `ledgers_may_part_anywhere_in_a_run_of_ticks_that_is_partly_witnessed` covers an orphan that begins inside a run.
+
+**On real processes.** For 0.9.0, three nodes ran 2,038 epochs of 251 members amid withdrawals, which took each witness to its third segment. One node or all were killed 26 times, with a backup after each.
+Then each node had a different segment damaged, and one lost a segment with its twin. The fleet healed, and a restore of its backup had every chain. That was one run, and it dropped no unsynced writes.
