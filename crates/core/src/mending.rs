@@ -163,7 +163,7 @@ impl Mending {
             None if self.obstacles.is_empty() && self.store.durable() == self.store.staged() => {
                 return Err(Stop::Mended);
             }
-            Some((shard, record)) if now >= self.complain_at => {
+            Some((shard, record)) if now >= self.complain_at && !self.store.has_failed_reads() => {
                 self.complain_at = now + COMPLAIN_EVERY_MS;
                 tracing::warn!(
                     shard,

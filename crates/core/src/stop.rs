@@ -37,6 +37,12 @@ pub enum Stop {
          instead, stop every node, start them all, and follow `quorate fleet status`"
     )]
     Contradicted { shard: ShardId },
+    #[error(
+        "the drive has failed to read a part of {files}, which may be sound, so nothing was given up. \
+         Start the node once it reads again. If it never will, replace the file by a copy that \
+         `ddrescue` has made, and run this again"
+    )]
+    Unread { files: String },
     #[error("every ledger loads again")]
     Mended,
     #[error(

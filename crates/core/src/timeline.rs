@@ -52,6 +52,7 @@ pub fn give_up(disk: Arc<dyn Disk>, shards: &[ShardId], count: u32) -> Result<()
             logs.drop_group(group.id());
         }
     }
+    [&ledgers, &logs].into_iter().try_for_each(crate::give_up::check_reads)?;
     // The logs go first. If this is cut short, the node still stops, and the operator runs it again.
     logs.flush()?;
     Ok(files::give_up_timeline(&mut ledgers, shards, count)?)

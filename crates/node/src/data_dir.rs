@@ -1,5 +1,7 @@
 //! A data directory belongs to one node of one network, and says so.
 
+pub mod mounts;
+
 use crate::private;
 use anyhow::{Context, Result, ensure};
 use quorate_core::LOG_DIR;
@@ -9,6 +11,7 @@ use quorate_protocol::fleet::{LEVEL, Level, OLDEST_LEVEL};
 use quorate_store::{FileName, RealDisk, remove_twins};
 use rustix::io::Errno;
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
@@ -29,19 +32,29 @@ const ID: &str = "id-";
 const FIRST_FORMAT_WITH_TWINS: Level = 4;
 
 /// Whether no node has claimed the directory.
-pub fn is_unclaimed(dir: &Path) -> bool {
-    !dir.join(OWNER).exists()
+pub fn is_unclaimed(dir: &Path) -> Result<bool> {
+    Ok(!exists(&dir.join(OWNER))?)
+}
+
+/// A lookup that fails shows neither that the file is there nor that it is not.
+fn exists(path: &Path) -> Result<bool> {
+    path.try_exists().with_context(|| format!("cannot look for {}", path.display()))
 }
 
 /// Whether it is unclaimed, or its witness's store has no file. The log may rightly have none.
-fn lacks_ledgers(dir: &Path) -> bool {
+fn lacks_ledgers(dir: &Path) -> Result<bool> {
     let store = dir.join(WITNESS_STORE);
-    is_unclaimed(dir) || !(has_own_file(&store) || store.join(OPENED).exists())
+    Ok(is_unclaimed(dir)? || !(has_own_file(&store)? || exists(&store.join(OPENED))?))
 }
 
-fn has_own_file(store: &Path) -> bool {
-    let mut files = fs::read_dir(store).into_iter().flatten().flatten();
-    files.any(|file| file.file_name().to_str().and_then(FileName::parse).is_some())
+fn has_own_file(store: &Path) -> Result<bool> {
+    let is_own = |name: &OsString| name.to_str().and_then(FileName::parse).is_some();
+    Ok(exists(store)? && names_in(store)?.iter().any(is_own))
+}
+
+fn names_in(dir: &Path) -> Result<Vec<OsString>> {
+    let names = fs::read_dir(dir).and_then(|all| all.map(|it| Ok(it?.file_name())).collect());
+    names.with_context(|| format!("cannot list {}", dir.display()))
 }
 
 /// Says that a node which has never run is to find this directory empty.
@@ -53,11 +66,11 @@ pub fn mark_new(dir: &Path) -> Result<()> {
 
 /// Gives a node that has never run another directory. Refused if `old` holds anything else.
 pub fn move_unused(old: &Path, new: &Path) -> Result<()> {
-    if is_new(old) && fs::read_dir(old)?.count() == 1 {
+    if is_new(old)? && fs::read_dir(old)?.count() == 1 {
         mark_new(new)?;
         fs::remove_dir_all(old)?;
     }
-    ensure!(!old.exists(), "move {} to {} first", old.display(), new.display());
+    ensure!(!exists(old)?, "move {} to {} first", old.display(), new.display());
     Ok(())
 }
 
@@ -72,12 +85,12 @@ pub fn stored_bytes(dir: &Path) -> u64 {
     BTreeMap::from_iter(sizes).values().sum::<u64>() * BLOCK_BYTES
 }
 
-fn is_new(dir: &Path) -> bool {
-    dir.join(NEW).exists()
+fn is_new(dir: &Path) -> Result<bool> {
+    exists(&dir.join(NEW))
 }
 
-fn is_blank(dir: &Path) -> bool {
-    dir.join(BLANK).exists()
+fn is_blank(dir: &Path) -> Result<bool> {
+    exists(&dir.join(BLANK))
 }
 
 /// What a start finds in a directory that it has opened.
@@ -90,17 +103,17 @@ pub enum Contents {
     Ledgers,
 }
 
-pub fn contents(dir: &Path) -> Contents {
-    match is_blank(dir) {
-        true if is_new(dir) => Contents::New,
+pub fn contents(dir: &Path) -> Result<Contents> {
+    Ok(match is_blank(dir)? {
+        true if is_new(dir)? => Contents::New,
         true => Contents::Lost,
         false => Contents::Ledgers,
-    }
+    })
 }
 
 /// Draws the id if the directory has none. A full disk may have no room for that, and must not keep a node from starting.
 pub fn id(dir: &Path) -> Result<Option<String>> {
-    let names = fs::read_dir(dir)?.map(|it| Ok(it?.file_name())).collect::<Result<Vec<_>>>()?;
+    let names = names_in(dir)?;
     if let Some(id) = names.iter().filter_map(|it| it.to_str()?.strip_prefix(ID)).min() {
         return Ok(Some(id.into()));
     }
@@ -128,7 +141,7 @@ pub fn mark_opened(dir: &Path) -> Result<()> {
     remove_mark(dir, NEW)?;
     let store = dir.join(WITNESS_STORE);
     fs::create_dir_all(&store)?;
-    if has_own_file(&store) {
+    if has_own_file(&store)? {
         _ = fs::remove_file(store.join(OPENED));
         return Ok(());
     }
@@ -208,7 +221,7 @@ pub fn open_up_to(
                 [LOG_DIR, WITNESS_STORE].iter().try_for_each(|it| remove_twins(&disk, it))?;
             }
         }
-        if lacks_ledgers(dir) {
+        if lacks_ledgers(dir)? {
             private::write(&dir.join(BLANK), "")?;
         }
         if copy.as_ref() != Some(&ours) {
@@ -380,19 +393,40 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let start = || drop(open(dir.path(), Hash::ZERO, 7).unwrap());
         start();
-        assert!(lacks_ledgers(dir.path()), "a start that fails early hides no loss");
+        assert!(lacks_ledgers(dir.path()).unwrap(), "a start that fails early hides no loss");
         mark_opened(dir.path()).unwrap();
-        assert!(is_blank(dir.path()) && !lacks_ledgers(dir.path()));
+        assert!(is_blank(dir.path()).unwrap() && !lacks_ledgers(dir.path()).unwrap());
         unmark_blank(dir.path()).unwrap();
         start();
-        assert!(!is_blank(dir.path()));
+        assert!(!is_blank(dir.path()).unwrap());
         fs::create_dir(dir.path().join(WITNESS_STORE).join("lost+found")).unwrap();
         mark_opened(dir.path()).unwrap();
         let segment = dir.path().join(WITNESS_STORE).join("000000000000.log");
         fs::write(&segment, "").unwrap();
         unmark_blank(dir.path()).unwrap();
         fs::remove_file(segment).unwrap();
-        assert!(lacks_ledgers(dir.path()), "the mark or a stray file passed for the store's own");
+        assert!(
+            lacks_ledgers(dir.path()).unwrap(),
+            "the mark or a stray file passed for the store's own"
+        );
+    }
+
+    /// A link to itself fails every lookup and listing, as a drive may.
+    #[test]
+    fn a_lookup_that_fails_neither_marks_a_directory_nor_hides_its_mark() {
+        let dir = tempfile::tempdir().unwrap();
+        let [store, away, mark] = [WITNESS_STORE, "away", BLANK].map(|it| dir.path().join(it));
+        let start = || open(dir.path(), Hash::ZERO, 7).and_then(|_| contents(dir.path()));
+        start().unwrap();
+        unmark_blank(dir.path()).unwrap();
+        fs::rename(&store, &away).unwrap();
+        std::os::unix::fs::symlink(&store, &store).unwrap();
+        assert!(start().is_err());
+        fs::remove_file(&store).unwrap();
+        fs::rename(&away, &store).unwrap();
+        assert!(start().unwrap() == Contents::Ledgers);
+        std::os::unix::fs::symlink(&mark, &mark).unwrap();
+        assert!(contents(dir.path()).is_err());
     }
 
     #[test]

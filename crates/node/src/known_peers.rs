@@ -4,17 +4,18 @@
 //! in nodes and keys that were voted out since. So this is kept apart from the data directory,
 //! beside the node's configuration, and outranks whatever older roster the core shows.
 
-use crate::config::read_checked;
-use crate::data_dir::Contents;
+use crate::data_dir::{self, Contents};
 use crate::private;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quorate_core::FleetEpoch;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::{LEVEL, Level, Node, OLDEST_LEVEL};
 use quorate_protocol::reply::NetworkView;
 use quorate_protocol::{NodeId, checked};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +23,8 @@ use tokio::sync::watch;
 use tracing::warn;
 
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
+pub const MUST_NOTE_DIRECTORY: &str =
+    "this node has another data directory than before, and must note that in its list of peers";
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Peer {
@@ -107,6 +110,18 @@ pub struct KnownPeers {
     /// That of the one on which it runs.
     #[serde(skip)]
     directory: Option<String>,
+    /// Where the disk with its own directory was mounted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    own_mount: Option<String>,
+    /// Those above the one on which it runs, nearest first.
+    #[serde(skip)]
+    mounts: Vec<String>,
+    /// It has stopped being blank by an operator's doing, and has not caught up since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    was_helped: bool,
+    /// Only in what [`keep_saved`] shows: the file could not be written.
+    #[serde(skip)]
+    pub is_unsaved: bool,
     /// The highest level that its data directory has had.
     #[serde(default)]
     pub data_format: Level,
@@ -136,6 +151,10 @@ impl KnownPeers {
             is_blank: false,
             own_directory: None,
             directory: None,
+            own_mount: None,
+            mounts: Vec::new(),
+            was_helped: false,
+            is_unsaved: false,
             data_format: 0,
             last_start: 0,
             has_a_rival: false,
@@ -145,34 +164,66 @@ impl KnownPeers {
     }
 
     /// A file that is damaged, or another node's, is passed over: the core knows as much
-    /// unless its disk was lost too.
-    pub fn load(path: &Path, network: Hash, node: NodeId) -> Self {
+    /// unless its disk was lost too. One that the drive fails to read may be sound, and is not.
+    pub fn load(path: &Path, network: Hash, node: NodeId) -> Result<Self> {
         let none = Self { is_blank: true, ..Self::none(network, node) };
-        match path.exists().then(|| read_checked::<Self>(path)) {
+        let text = match std::fs::read_to_string(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(none),
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => bail!(
+                "cannot read {}: {error}. If the drive will never read it, delete it",
+                path.display()
+            ),
+            text => text.map_err(anyhow::Error::from),
+        };
+        match text.and_then(|text| Ok(checked::open::<Self>(&text)?.value)) {
             // Release 0.2.0 also took a peer's word for a removal.
-            Some(Ok(known)) if (known.network, known.node) == (network, node) => {
-                return Self { removed: known.admitted.is_out(node), ..known };
+            Ok(known) if (known.network, known.node) == (network, node) => {
+                return Ok(Self { removed: known.admitted.is_out(node), ..known });
             }
-            Some(Ok(_)) => warn!("{} is another node's, and will be replaced", path.display()),
-            Some(Err(error)) => {
-                warn!("{error:#}; it will be replaced");
+            Ok(_) => warn!("{} is another node's, and will be replaced", path.display()),
+            Err(error) => {
+                warn!("{}: {error:#}; it will be replaced", path.display());
                 // It may have told of a lost disk, and to assume so costs at most a generation.
-                return Self { has_lost_data: true, ..none };
+                return Ok(Self { has_lost_data: true, ..none });
             }
-            None => {}
         }
-        none
+        Ok(none)
     }
 
-    /// For a start on the data directory with this id.
-    pub fn running_on(self, directory: Option<String>) -> Self {
-        Self { directory, ..self }
+    /// For a start on this data directory.
+    pub fn running_on(self, dir: &Path) -> Result<Self> {
+        Ok(Self { directory: data_dir::id(dir)?, mounts: data_dir::mounts::above(dir), ..self })
     }
 
-    /// From now on its present directory counts, and no other. Says whether that is news.
-    pub fn note_caught_up(&mut self) -> bool {
-        let was_own = std::mem::replace(&mut self.own_directory, self.directory.clone());
-        std::mem::take(&mut self.is_blank) || was_own != self.own_directory
+    /// Whether it last caught up on another directory than the one on which it runs.
+    pub fn has_another_directory(&self) -> bool {
+        self.own_directory.is_some() && self.own_directory != self.directory
+    }
+
+    /// Whether it has seen a disk fail to mount, or an operator is still going from node to node.
+    pub fn expects_disks(&self) -> bool {
+        let is_unmounted = self.own_mount.as_ref().is_some_and(|it| !self.mounts.contains(it));
+        self.was_helped || self.is_blank && is_unmounted
+    }
+
+    /// From now on its present directory counts, and no other.
+    fn adopt_directory(&mut self) {
+        self.own_directory = self.directory.clone();
+        (self.own_mount, self.is_blank) = (self.mounts.first().cloned(), false);
+    }
+
+    pub fn accept_empty(&mut self) {
+        self.adopt_directory();
+        self.was_helped = true;
+    }
+
+    pub fn has_to_catch_up(&self) -> bool {
+        self.is_blank || self.was_helped
+    }
+
+    pub fn note_caught_up(&mut self) {
+        self.adopt_directory();
+        self.was_helped = false;
     }
 
     /// Must come before the node writes to its data directory.
@@ -192,18 +243,19 @@ impl KnownPeers {
         self.is_blank = match found {
             Contents::New => self.has_started || self.is_blank,
             Contents::Lost => true,
-            Contents::Ledgers => {
-                self.own_directory.is_some() && self.own_directory != self.directory
-            }
+            Contents::Ledgers => self.has_another_directory(),
         };
         if !self.is_blank {
-            self.note_caught_up();
+            self.adopt_directory();
+            self.was_helped |= before.is_blank && before.has_started;
         }
         self.has_started = true;
         self.has_lost_data |= self.is_blank;
         // A node without this file finds its loss again at each start. Any other would forget it.
         if self.has_lost_data && !before.has_lost_data && !before.is_blank {
             self.note_loss(path)?;
+        } else if self.has_another_directory() {
+            self.save(path).context(MUST_NOTE_DIRECTORY)?;
         } else if *self != before {
             self.save_or_warn(path);
         }
@@ -313,7 +365,7 @@ pub fn keep_saved(
                 };
                 has_failed = !tokio::task::spawn_blocking(save).await.unwrap_or(false);
             }
-            publish.send_replace(latest);
+            publish.send_replace(KnownPeers { is_unsaved: has_failed, ..latest });
         }
     });
     saved
@@ -332,7 +384,7 @@ async fn a_save_that_failed_is_tried_again() {
         let tried = tokio::time::timeout(60 * SAVE_AGAIN_AFTER, saved.changed());
         tried.await.expect("it is tried again").unwrap();
     }
-    assert_eq!(KnownPeers::load(&path, Hash::ZERO, 3).last_start, 7);
+    assert_eq!(KnownPeers::load(&path, Hash::ZERO, 3).unwrap().last_start, 7);
 }
 
 #[test]
@@ -350,7 +402,7 @@ fn a_start_is_the_first_only_if_the_list_and_the_directory_both_say_so() {
     let dir = tempfile::tempdir().unwrap();
     let (config, path) = (dir.path().join("node.toml"), dir.path().join("node.peers.json"));
     let is_blank = |found| {
-        let mut known = KnownPeers::load(&path, Hash::ZERO, 3);
+        let mut known = KnownPeers::load(&path, Hash::ZERO, 3).unwrap();
         known.note_start(&path, found, LEVEL).unwrap();
         known.is_blank
     };
@@ -381,9 +433,15 @@ fn no_node_starts_on_data_from_before_a_later_release_ran_it() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("node.peers.json");
     KnownPeers::none(Hash::ZERO, 0).note_start(&path, Contents::Ledgers, LEVEL).unwrap();
-    let mut known = KnownPeers::load(&path, Hash::ZERO, 0);
+    let mut known = KnownPeers::load(&path, Hash::ZERO, 0).unwrap();
     assert_eq!(known.data_format, OLDEST_LEVEL);
     known.data_format = LEVEL + 1;
     let refusal = known.note_start(&path, Contents::Ledgers, LEVEL).unwrap_err();
     assert!(refusal.to_string().contains("restore a backup"), "{refusal}");
+}
+
+#[test]
+fn a_list_that_the_drive_fails_to_read_is_not_passed_over() {
+    // Nothing is mapped at address 0, so a read fails as on a bad sector.
+    assert!(KnownPeers::load(Path::new("/proc/self/mem"), Hash::ZERO, 3).is_err());
 }

@@ -63,3 +63,15 @@ The simulated disk can now fail a share of its reads and harm nothing, and a wri
 
 `twins_that_are_missing_or_damaged_are_written_again` counts the scrubber's repairs. An append now mends its twin first, so the test lets the idle store write its empty batch before the damage. Its assertions are the same.
 The project has no drive that fails, so only the tester's script runs `RealFile` against one.
+
+## Two second cases
+
+A model tester of this fix found both on real processes. Both lay outside the store, where the first search had not gone.
+
+**A failed listing marked a disk as empty.** For one start, `readdir` gave `EIO` on all three nodes. Each wrote `data/blank`, and the fleet then waited for good on whole disks, and advised a restore.
+`data_dir.rs` took any failed listing or lookup for an absent file. It now returns the error, before it writes a mark. The same mistake could hide the mark of a blank directory.
+The test is `a_lookup_that_fails_neither_marks_a_directory_nor_hides_its_mark`.
+
+**The log advised `--give-up-log`, which cut good entries.** With one replica and one unreadable block, 25 of 40 certificates were gone once the drive read again.
+Neither the advice nor the command asked whether a read had failed. The advice now waits, as does that for a ledger, and all four commands that give something up refuse before they write.
+That costs an operator with a truly bad sector a run of `ddrescue` first, even if the sector is another shard's. The test is `no_command_gives_up_what_a_drive_only_fails_to_read`. Only the tester's script checks the advice.

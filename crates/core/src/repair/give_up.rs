@@ -2,6 +2,7 @@
 //!
 //! Each function makes the disk an older copy of itself, so it counts as lost until the node is ready.
 //! Each first sets the store aside, and returns the record at which it cut, unless it changed nothing.
+//! Each refuses if the drive has failed a read, since what seems damaged may then be sound.
 
 use crate::shard::{Group, cut_short};
 use crate::{LOG_DIR, Stop};
@@ -24,6 +25,7 @@ pub fn log(disk: Arc<dyn Disk>, shard: ShardId) -> Result<Option<u64>, Stop> {
             return Ok(None);
         }
     }
+    check_reads(&store)?;
     store.set_aside(id)?;
     match kept {
         0 => store.drop_group(id),
@@ -38,6 +40,8 @@ pub fn log(disk: Arc<dyn Disk>, shard: ShardId) -> Result<Option<u64>, Stop> {
 pub fn history(disk: Arc<dyn Disk>, shard: ShardId) -> Result<Option<u64>, Stop> {
     let Some((mut store, id)) = open(disk, shard)? else { return Ok(None) };
     let base = store.give_up_history(id)?;
+    // Nothing is written before the flush.
+    check_reads(&store)?;
     Ok(store.flush().map(|()| base)?)
 }
 
@@ -49,6 +53,16 @@ fn open(disk: Arc<dyn Disk>, shard: ShardId) -> Result<Option<(Store, GroupId)>,
 
 /// Drops the shard's ledger, whether or not it is damaged.
 pub fn ledger(disk: Arc<dyn Disk>, shard: ShardId) -> Result<Option<u64>, Stop> {
-    files::give_up(&mut files::open(disk, SEGMENT_BYTES)?, shard)?;
+    let mut store = files::open(disk, SEGMENT_BYTES)?;
+    files::obstacle(&mut store, shard)?;
+    check_reads(&store)?;
+    files::give_up(&mut store, shard)?;
     Ok(Some(0))
+}
+
+pub(crate) fn check_reads(store: &Store) -> Result<(), Stop> {
+    match store.has_failed_reads() {
+        true => Err(Stop::Unread { files: store.unread_files().join(", ") }),
+        false => Ok(()),
+    }
 }

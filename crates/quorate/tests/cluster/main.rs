@@ -9,6 +9,7 @@ mod inboxes;
 mod keys;
 #[cfg(feature = "outside-tools")]
 mod monitoring;
+mod mounts;
 mod orders;
 mod readiness;
 mod reload;

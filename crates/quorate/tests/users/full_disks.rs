@@ -1,5 +1,7 @@
 //! Disks that another program fills to the last byte. These need leave to make namespaces.
 
+mod mounts;
+
 use crate::desk::{Desk, treasury};
 
 /// Moves each node's data onto a small disk, and starts them. `fill` takes all that is free of one.

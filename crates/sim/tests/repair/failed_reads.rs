@@ -1,7 +1,9 @@
 //! Reads that fail for a while on every replica at once, and harm no byte.
 
 use crate::{ALL, Aged};
+use quorate_core::{Stop, give_up, timeline};
 use quorate_protocol::{Failure, NodeId, Request};
+use std::sync::Arc;
 
 impl Aged {
     fn fail_reads(&mut self, ending: &str, share: f64) {
@@ -66,4 +68,27 @@ fn the_last_copy_of_an_entry_is_not_called_lost_while_it_cannot_be_read() {
     aged.assert_nothing_is_called_lost(90_000);
     aged.let_reads_pass();
     aged.assert_heals();
+}
+
+#[test]
+fn no_command_gives_up_what_a_drive_only_fails_to_read() {
+    let mut aged = Aged::new(1);
+    aged.script.rotate(0);
+    aged.decide();
+    aged.script.world.kill(0);
+    let disk = Arc::new(aged.disk(0));
+    for dir in ["log", "witness"] {
+        let (newest, _) = aged.files(0, dir, ".log").pop().unwrap();
+        let end = aged.contents(0, &newest).iter().rposition(|byte| *byte != 0).unwrap();
+        disk.lose_block(&newest, end as u64).unwrap();
+    }
+    for answer in [
+        give_up::log(disk.clone(), 0),
+        give_up::history(disk.clone(), 0),
+        give_up::ledger(disk.clone(), 0),
+        timeline::give_up(disk.clone(), &[0], 1).map(|()| None),
+    ] {
+        assert!(matches!(answer, Err(Stop::Unread { .. })), "{answer:?}");
+    }
+    assert!(aged.copies_aside().is_empty());
 }

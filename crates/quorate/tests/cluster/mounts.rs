@@ -1,0 +1,59 @@
+//! A fleet waits for its disks, and an operator mounts them one machine after another.
+
+use crate::harness::{Committee, Network, until};
+use quorate_protocol::{NodeId, Payload};
+use std::fs;
+use std::time::Duration;
+
+impl Network {
+    /// The last thing that each shard has confirmed is an approval.
+    fn cut_power_and_unmount(&self, unmounted: &[NodeId], committees: &mut [Committee]) {
+        self.with_client(async |client| {
+            for committee in committees {
+                committee.decide_on(client, Payload("pay".into()), 2).await;
+            }
+        });
+        self.cluster.ids().into_iter().for_each(|id| self.cluster.pause(id).unwrap());
+        self.kill(self.cluster.ids());
+        for dir in unmounted.iter().map(|id| self.data_dir(*id)) {
+            fs::rename(&dir, dir.with_file_name("disk")).unwrap();
+        }
+        self.cluster.start_all().unwrap();
+        until("it advises", || self.quorate("fleet status").contains("--accept-empty"));
+    }
+
+    /// The rest gives the fleet time to go on without this disk.
+    fn mount_in_a_while(&self, id: NodeId) {
+        std::thread::sleep(Duration::from_secs(3));
+        self.kill([id]);
+        let dir = self.data_dir(id);
+        fs::remove_dir_all(&dir).unwrap();
+        fs::rename(dir.with_file_name("disk"), dir).unwrap();
+        self.cluster.start(id).unwrap();
+    }
+}
+
+#[test]
+fn a_shard_whose_disks_are_mounted_last_does_not_begin_again_without_them() {
+    let network = Network::up(7, 3);
+    let mut committees = network.found_committees();
+    let (charter, mut ids) = (network.cluster.charter(), network.cluster.ids());
+    let shard = committees[0].name().shard(charter.shards);
+    let replicas = charter.roster().founding_replicas(shard).to_vec();
+    ids.sort_by_key(|id| replicas.contains(id));
+    network.cut_power_and_unmount(&ids, &mut committees);
+    ids.into_iter().for_each(|id| network.mount_in_a_while(id));
+    network.heal();
+    network.check(&committees);
+}
+
+/// Node 0 wins with two blank votes, and its own disk does not prove that its last entries were committed.
+#[test]
+fn an_election_by_blank_nodes_is_held_again_once_they_have_their_disks() {
+    let network = Network::up(3, 3);
+    let mut committees = network.found_committees();
+    network.cut_power_and_unmount(&[1, 2], &mut committees);
+    [1, 2].into_iter().for_each(|id| network.mount_in_a_while(id));
+    network.heal();
+    network.check(&committees);
+}
