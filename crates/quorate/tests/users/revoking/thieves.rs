@@ -80,7 +80,11 @@ impl Thief {
     fn act(&mut self) {
         for _ in 0..self.rng.random_range(0..16) {
             for request in self.requests().into_iter().flatten() {
-                _ = self.send(request);
+                // A vote for an item that was refused stays unsettled, so the client would keep sending it.
+                let is_vote = matches!(request, Request::Vote(_));
+                if self.send(request).is_err() && !is_vote {
+                    break;
+                }
             }
         }
     }
