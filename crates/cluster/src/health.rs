@@ -242,11 +242,27 @@ impl Health {
         let missing_witnesses = BTreeSet::from_iter(short.flat_map(|(_, silent)| silent));
         let witnesses = all_reports.iter().filter(|it| it.witness_sure && !it.stopping);
         let serving = shards.iter().all(|shard| shard.state == ShardState::Serving);
-        let blank = reporting(|it| it.blank);
+        let mut blank = reporting(|it| it.blank);
         let lost_disks = BTreeSet::from_iter(blank.iter().chain(&written_off)).len();
+        let mut lacks_disks = !blank.is_empty() && !are_most(size - lost_disks);
+        let all_blank =
+            BTreeSet::from_iter(all_reports.iter().filter(|it| it.blank).map(|it| it.node));
+        for roster in older_rosters.iter().filter(|it| !it.is_disjoint(&all_blank)) {
+            if 2 * (roster & &(&all_blank | &nodes.gone)).len() > roster.len() {
+                lacks_disks = true;
+                blank = Vec::from_iter(&BTreeSet::from_iter(blank) | &(roster & &all_blank));
+            }
+        }
+        lacks_disks |= shards.iter().any(|it| {
+            let lost =
+                it.replicas.iter().filter(|id| all_blank.contains(id) || nodes.gone.contains(id));
+            it.state != ShardState::Serving
+                && it.waiting_for.iter().any(|id| all_blank.contains(id))
+                && 2 * lost.count() >= it.replicas.len()
+        });
         let mut health = Self {
             serving,
-            lacks_disks: !serving && !blank.is_empty() && !are_most(size - lost_disks),
+            lacks_disks: !serving && lacks_disks,
             blank,
             fatal_zones: fatal_zones_of(network),
             drained: fleet.drained.clone(),

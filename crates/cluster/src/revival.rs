@@ -56,6 +56,15 @@ impl Vacancies {
             "half the fleet or more is down, and may have held the only copy of a rotation; \
              start more of the old nodes, or restore a backup"
         );
+        let (gone, named) =
+            (network.written_off.iter().copied().collect(), ids.iter().copied().collect());
+        if let Some(older) = fleet.older_rosters.iter().find(|it| it.would_end(&gone, &named)) {
+            anyhow::bail!(
+                "that would leave no majority of roster version {}, which still witnesses a shard and may \
+                 have held the only copy of a rotation; start more of its nodes, or restore a backup",
+                older.version
+            );
+        }
         check_none_answers(dir, &dead)?;
         check_none_left_out(dir, ids, Health::of(&fleet).left_out_by(ids))?;
         Ok(Self { dead, contacts: Contacts::of(dir, fleet)? })

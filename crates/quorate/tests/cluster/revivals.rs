@@ -1,5 +1,7 @@
 //! New machines take the places of dead nodes.
 
+mod lost_founders;
+
 use crate::harness::{BINARY, Network, fleet_file, run, until};
 use quorate_cluster::LocalCluster;
 use std::fs;
@@ -138,4 +140,24 @@ fn a_revival_asks_who_answers_at_the_old_address() {
     start();
     assert!(quorate(order).contains("accepted: revive node 2"));
     quorate("fleet status --healthy --wait 90s");
+}
+
+#[test]
+fn a_write_off_is_for_the_machine_that_its_signers_meant() {
+    let network = Network::up(5, 3);
+    let draft = |file: &str| {
+        network.kill([4]);
+        network.quorate(&format!("fleet write-off 4 --out {file} --timeout 90s"));
+        network.quorate(&format!("sign {file} --key fleet/operator.key --yes"));
+    };
+    draft("old.json");
+    assert!(network.cluster.revive(&[4]).unwrap());
+    draft("new.json");
+    let submit = format!("'{BINARY}' submit old.json --cluster cluster.toml --timeout 90s");
+    let said =
+        run("sh", &["-c", &format!("! QUORATE_HOME=home {submit} 2>&1")], network.dir.path());
+    assert!(said.contains("does not name its present key"), "{said}");
+    assert!(
+        network.quorate("submit new.json --timeout 90s").contains("accepted: write off node 4")
+    );
 }

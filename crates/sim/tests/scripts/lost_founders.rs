@@ -1,8 +1,8 @@
 //! Most founders are lost after a growth, before the newcomers witness anything.
 
 use crate::script::Script;
+use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Order;
-use quorate_protocol::{NodeId, Reply};
 use quorate_sim::{Scenario, node};
 
 const LOST: [NodeId; 3] = [0, 1, 2];
@@ -48,22 +48,4 @@ fn founders_that_were_lost_in_a_growth_can_be_revived() {
 #[test]
 fn founders_that_alone_hold_an_epoch_are_not_revived() {
     assert!(!is_revived(&mut lose_founders(true)));
-}
-
-#[test]
-#[should_panic(expected = "open bug M25: ")]
-fn nor_does_the_fleet_go_on_if_they_come_back_empty() {
-    let mut script = lose_founders(true);
-    script.wipe_disks(&LOST);
-    script.start(&LOST);
-    for _ in 0..20 {
-        script.world.sleep(1000);
-        if let Ok(Reply::Committee(view)) = script.world.call(ASKED, script.reading()) {
-            assert_eq!(
-                view.epoch.number(),
-                script.epoch.number(),
-                "open bug M25: an epoch is lost"
-            );
-        }
-    }
 }

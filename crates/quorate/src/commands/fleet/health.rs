@@ -159,13 +159,15 @@ fn describe(health: &Health) -> String {
         text += &format!(
             "  an older roster has no majority, so rotations WAIT in the shards that it witnesses; start {nodes}\n"
         );
+        text += "    they alone may hold a rotation, so they cannot all be revived or written off; if their keys are lost too, `quorate cluster restore` a backup\n";
     } else if !health.healthy && !health.still_witnessing.is_empty() {
         let nodes = numbered("node", &health.still_witnessing);
         text += &format!("  removed, and still witnessing a shard: {nodes}; keep them running\n");
     }
     if health.lacks_disks {
-        text += "  half the fleet or more has no data, so it WAITS for you. If disks are not mounted, stop those nodes and mount them.\n";
-        text += "    If they are lost, `quorate cluster restore` a backup. To go on with only what the other nodes hold, which can\n";
+        text += "  half the fleet or more has no data, or half of a shard, so it WAITS for you. If disks are not mounted, stop those nodes and mount them.\n";
+        text += "    After a change of nodes, the same holds for most of the roster that still witnesses a shard.\n";
+        text += "    If the disks are lost, `quorate cluster restore` a backup. To go on with only what the other nodes hold, which can\n";
         text += "    undo rotations and revocations, stop the empty nodes and run `quorate node --config node.toml --accept-empty` on each\n";
     } else if !health.mute.is_empty() {
         let nodes = numbered("node", &health.mute);

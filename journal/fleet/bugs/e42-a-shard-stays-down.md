@@ -1,0 +1,35 @@
+# E42: a shard stayed down behind one bridge, or after its founders were lost
+
+**Found by** a tester of 0.8.0, a model that did not write the code, on real processes.
+
+## One bridge: fixed
+
+**How it showed.** Only one of five replicas reached the other six nodes. The shard rotated, but after its restart it waited for witnesses until the links were mended.
+
+**Cause.** Later tries of the sweep did start from the bridge. But it handed each block to the same neighbour every time, and some of those were replicas that reached nobody else in their block.
+A gate passed since it needed only one of the six. The sweep needed them all.
+
+**A wrong guess.** The journal and the report said that answers must add up over the tries. They do already, for a sweep that hears everyone, and every try missed the same nodes.
+
+**Fix.** The node from which a later try of a roll call starts asks those who are still missing itself, if they are at most 32. It uses a message that 0.8.0 knows, and no rule of counting changes.
+
+**Cost.** Up to 32 more messages and connections in each such try.
+
+**Test.** `a_restarted_shard_sweeps_through_its_one_bridge` has each replica as the bridge, on 11, 15 and 21 nodes.
+
+## Lost founders: open
+
+**How it showed.** Five nodes grew to nine, and three founders were destroyed with their keys before the newcomers witnessed anything. No revival or write-off was taken.
+
+**Why no order may be taken.** Until the newcomers witness, three founders are a majority of the replicas and of the witnesses. Cut them off for a moment before they die. They may or may not report a rotation in that moment, also of the fleet committee, and the survivors have the same disks either way.
+So whatever lets the fleet go on in one case brings back a removed member in the other. It is the loss of half a fleet of five. `founders_that_alone_hold_an_epoch_are_not_revived` is that twin.
+
+| Option, weighed by reading | Verdict |
+|---|---|
+| Take the revival, as a restart on empty disks | That restart was itself wrong: see [M25](m25-empty-founders-undo-an-epoch.md) |
+| Have the newcomers witness from the order on | If they never start, nothing is witnessed again, not even their removal: see [J8](j8-roster-without-a-majority.md) |
+| An order that accepts the loss | Its signers may have been retired by the rotation that was lost |
+
+**What changed.** The status and `cluster revive` name the cause, and a restore as the way out. The manual advises a backup before a growth.
+
+**Test.** `founders_that_were_lost_in_a_growth_can_be_revived` is expected to fail.
