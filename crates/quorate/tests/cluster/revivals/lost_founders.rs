@@ -4,6 +4,7 @@ use crate::harness::{Network, until};
 use quorate_cluster::Health;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::{Name, NodeId};
+use std::time::{Duration, Instant};
 
 /// The newcomers are not started.
 fn grow(network: &Network, count: u32) {
@@ -23,13 +24,12 @@ fn wipe(network: &Network, ids: &[NodeId]) {
 fn assert_waits_for(network: &Network, lost: &[NodeId]) {
     for _ in 0..2 {
         network.cluster.start_all().unwrap();
-        let mut told = 0;
+        let mut since = None;
         until("the status has kept saying that it waits", || {
             let status = network.quorate("fleet status --timeout 90s");
             assert!(!status.starts_with("healthy"), "it went on without the disks: {status}");
-            told = if status.contains("--accept-empty") { told + 1 } else { 0 };
-            std::thread::sleep(std::time::Duration::from_millis(200));
-            told == 20
+            since = status.contains("--accept-empty").then(|| since.unwrap_or_else(Instant::now));
+            since.is_some_and(|it| it.elapsed() > Duration::from_secs(4))
         });
         network.kill(lost.iter().copied());
     }
