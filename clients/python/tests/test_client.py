@@ -67,7 +67,7 @@ def test_a_takeover_is_vetoed_and_guardians_recover(client, name, config, alice,
         recovery.approve(key)
     assert recovery.wait(30).outcome == "executed"
     chain = quorate.from_json(quorate.to_json(estate.chain(times=True)), quorate.Chain)
-    assert quorate.verify_chain(chain, client.trust).head.config == heirs
+    assert quorate.verify_chain(chain, client.trust, genesis=estate.genesis).head.config == heirs
     assert chain.links[1].activated_ms >= chain.links[0].activated_ms + 300
 
 

@@ -32,7 +32,7 @@ def test_a_config_that_says_nothing_of_the_freeze_keeps_it(committee, config, ro
 
 def test_a_first_page_is_not_taken_for_the_whole_chain(client, committee):
     with pytest.raises(Invalid, match="only a first page"):
-        verify_chain(replace(committee.chain(), live=2), client.trust)
+        verify_chain(replace(committee.chain(), live=2), client.trust, genesis=committee.genesis)
 
 
 def test_a_byte_order_mark_makes_no_second_reference(committee, alice):

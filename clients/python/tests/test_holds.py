@@ -4,9 +4,10 @@ import itertools
 
 import pytest
 from conftest import REPOSITORY
+from msgspec.structs import replace
 from proxy import hurried
 
-from quorate import Config, Held, Invalid, Member, Unknown, from_json, shard_of, to_json
+from quorate import verify_certificate, verify_chain, Certificate, Endorsement, Config, Held, Invalid, Member, Unknown, from_json, shard_of, to_json
 
 
 def approve(committee, payload, opener, *others):
@@ -136,6 +137,43 @@ def test_nothing_is_handed_over_while_the_live_epoch_cannot_be_read(
     proxy.alter = lambda path, answer: answer
     assert payer.take(1) == [("pay", b"pay")]
     payer.feed.close()
+
+
+def test_a_vote_that_was_never_sent_clears_nothing(client, committee, rotate, alice, bob, carol):
+    sound, stolen = approve(committee, b"a", alice, carol), approve(committee, b"b", alice, bob)
+    path = f"/committees/{committee.name}/decisions/{stolen.id}/certificate"
+    plain = client.transport.get(path, Certificate)
+    with client.feed(committee=committee.name, pinned=[committee]) as feed:
+        fed = next(each for page in feed for each in page.certificates)
+    rotate(revoke=[bob.public_key])
+    chain = verify_chain(committee.chain(), client.trust, genesis=committee.genesis)
+
+    def clearance(certificate):
+        saved = from_json(to_json(certificate), Certificate)
+        verify_certificate(saved, chain, client.trust)
+        return saved.clearance(chain.head)
+
+    unsent = Endorsement(carol.public_key, stolen.sign_vote("approve", carol).signature)
+    with pytest.raises(Invalid, match="fetch the certificate again"):
+        clearance(replace(plain, approvals=(*plain.approvals, unsent)))
+    for each in (sound.wait(30), committee.certificate(sound.id), fed):
+        assert clearance(each) == "clear"
+
+
+def test_the_offline_verifier_must_be_told_which_committee_is_meant(client, committee, alice, bob):
+    certificate, chain = approve(committee, b"pay", alice, bob).wait(30), committee.chain()
+    for unset in (None, ""):
+        with pytest.raises(Invalid):
+            verify_chain(chain, client.trust, genesis=unset)
+    assert verify_chain(chain, client.trust, genesis="any").head == committee.epoch
+    with pytest.raises(Invalid, match="another committee"):
+        certificate.clearance(client.committee("fleet").epoch)
+
+
+def test_a_freeze_from_a_list_in_another_order_is_a_plain_freeze(committee):
+    live = committee.epoch
+    freeze = live.config.changed(frozen=True)
+    assert live.successor(replace(freeze, members=freeze.members[::-1])) == live.successor(freeze)
 
 
 def test_the_documented_loop_is_safe_as_written(client, committee, rotate, alice, bob, carol):

@@ -122,7 +122,7 @@ def test_audit_exports(story, cli, name):
     path = cli.directory / "audit.jsonl"
     cli("audit", "export", name, "--out", path)
     seen = []
-    audit = quorate.verify_audit(path, story.trust, on_certificate=seen.append)
+    audit = quorate.verify_audit(path, story.trust, genesis=story.committee.genesis, on_certificate=seen.append)
     assert (audit.outcomes, audit.unverified) == ({"approved": 2}, {"proposal": 2})
     assert {certificate.payload for certificate in seen} == {b"first", b"second"}
 
@@ -139,7 +139,7 @@ def test_audit_exports(story, cli, name):
     ):
         path.write_text("\n".join(spoiled) + "\n")
         with pytest.raises(Invalid):
-            quorate.verify_audit(path, story.trust)
+            quorate.verify_audit(path, story.trust, genesis=story.committee.genesis)
         cli("verify", path, code=DOES_NOT_VERIFY)
 
 
@@ -149,9 +149,9 @@ def test_one_committee_is_verified_in_an_export_of_many(client, cli, committee, 
         decision.approve(key)
     cli("audit", "export", committee.name, "fleet", "--out", "both.jsonl")
     path, found = cli.directory / "both.jsonl", []
-    quorate.verify_audit(path, client.trust, committee=committee.name, on_certificate=found.append)
+    quorate.verify_audit(path, client.trust, committee=committee.name, genesis=committee.genesis, on_certificate=found.append)
     assert [len(it.voted_ms) for it in found] == [2]
-    assert not quorate.verify_audit(path, client.trust, committee="fleet").outcomes
+    assert not quorate.verify_audit(path, client.trust, committee="fleet", genesis="any").outcomes
     for name, words in ((None, "name one `committee`"), ("absent", "does not hold absent")):
         with pytest.raises(quorate.Invalid, match=words):
-            quorate.verify_audit(path, client.trust, committee=name)
+            quorate.verify_audit(path, client.trust, committee=name, genesis="any")

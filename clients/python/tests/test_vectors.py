@@ -149,7 +149,7 @@ def test_chain(case):
     trust, chain = parse(CHAINS["trust"], Trust), parse(case["chain"], Chain)
     trusted = case["trusted"] and parse(case["trusted"], Epoch)
     with verdict(case["valid"]):
-        quorate.verify_chain(chain, trust, trusted=trusted)
+        quorate.verify_chain(chain, trust, trusted=trusted, genesis="any")
 
 
 @each(CERTIFICATES["cases"] + GENERATIONS["certificates"])
@@ -180,7 +180,8 @@ def test_certificate_under_a_rule(case):
 @each(REVOCATIONS["clearances"])
 def test_clearance(case):
     live = parse(REVOCATIONS["epochs"][case["live"]]["epoch"], Epoch)
-    assert parse(case["certificate"], Certificate).clearance(live) == case["clearance"]
+    with verdict(case["provable"]):
+        assert parse(case["certificate"], Certificate).clearance(live) == case["clearance"]
 
 
 @each(ROSTERS["cases"])
@@ -279,7 +280,7 @@ def test_no_value_of_a_chain_can_be_changed(case):
     trust = parse(CHAINS["trust"], Trust)
     for copy in spoiled(case["chain"]):
         with pytest.raises(Invalid):
-            quorate.verify_chain(parse(copy, Chain), trust)
+            quorate.verify_chain(parse(copy, Chain), trust, genesis="any")
 
 
 def test_an_old_chain_with_a_number_above_2_to_the_53_still_verifies():
@@ -289,7 +290,7 @@ def test_an_old_chain_with_a_number_above_2_to_the_53_still_verifies():
     founders = tuple(Endorsement.by(key, epoch.founding_message) for key in keys)
     receipt = Endorsement.by(key_named("node"), epoch_receipt_message(epoch))
     saved = quorate.to_json(Chain((Link(quorate.Genesis(epoch, founders)),), receipt, 1))
-    assert quorate.verify_chain(quorate.from_json(saved, Chain), trust).head == epoch
+    assert quorate.verify_chain(quorate.from_json(saved, Chain), trust, genesis="any").head == epoch
 
 
 def test_references():

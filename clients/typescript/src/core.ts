@@ -8,7 +8,7 @@ import { compiled } from "#host";
 import { type ErrorBody, Failure, Invalid, Refused, Unrecognized, failureOf } from "./errors.js";
 import { encode } from "./input.js";
 import type { Transport } from "./transport.js";
-import { type Abortable, Attempts, Mailbox, PATIENCE_MS, sleep } from "./waiting.js";
+import { Attempts, LONGEST_PAUSE_MS, Mailbox, PATIENCE_MS, type Persistent, sleep } from "./waiting.js";
 
 /** The exports of `binding/lib.rs`. */
 interface Binding {
@@ -70,7 +70,7 @@ export interface Handle {
   toJSON(): number;
 }
 
-interface Running extends Abortable {
+interface Running extends Persistent {
   /** Hears of each time that the task has come to wait. */
   onStep?: () => void;
 }
@@ -114,9 +114,16 @@ export class Session {
     }
   }
 
-  async run<T>(operation: string, fields: object, { signal, onStep }: Running = {}): Promise<T> {
+  async run<T>(operation: string, fields: object, options: Running = {}): Promise<T> {
+    const { signal, onStep, onOutage } = options;
     const [task, answers, ending] = [++lastNumber, new Mailbox<Answer>(), new AbortController()];
     let [underWay, posts]: [number, Posts?] = [0];
+    let tellAt = 0;
+    const onLimit = (limit: Failure) => {
+      if (performance.now() < tellAt) return;
+      tellAt = performance.now() + LONGEST_PAUSE_MS;
+      onOutage?.(limit);
+    };
     try {
       signal?.throwIfAborted();
       let step = this.#start(task, operation, fields);
@@ -125,7 +132,7 @@ export class Session {
           if (ask.elsewhere) this.transport.moveOn();
           const sent = ask.body
             ? this.#post(ask, (posts ??= new Posts(this.transport.timeoutMs)), ending.signal)
-            : this.#get(ask, ending.signal);
+            : this.#get(ask, ending.signal, onLimit);
           sent.then(
             (body) => answers.put({ id, body }),
             (error: unknown) => answers.put({ id, error }),
@@ -150,12 +157,22 @@ export class Session {
     return enter(binding.start_task, `${operation} ${encode(fields)}`, this.#number, task);
   }
 
-  #get({ path, query, wait_ms, is_glance }: Ask, signal: AbortSignal): Promise<string> {
+  /** It waits out a quota here, since a task that began again would spend it on the same reads. */
+  async #get(ask: Ask, signal: AbortSignal, onLimit: (limit: Failure) => void): Promise<string> {
+    const { path, query, wait_ms, is_glance } = ask;
     if (!path) return sleep(wait_ms, signal).then(() => "");
     const search = new URLSearchParams(wait_ms ? { ...query, wait_ms: `${wait_ms}` } : query);
     const target = search.size ? `${path}?${search.toString()}` : path;
-    const attempts = is_glance ? new Attempts(PATIENCE_MS) : undefined;
-    return this.transport.send(target, { waitMs: wait_ms, attempts, signal });
+    const attempts = new Attempts(is_glance ? PATIENCE_MS : this.transport.timeoutMs + wait_ms);
+    for (;;) {
+      try {
+        return await this.transport.send(target, { waitMs: wait_ms, attempts, signal });
+      } catch (error) {
+        const isLimit = error instanceof Failure && error.code === "limit_reached";
+        if (isLimit) onLimit(error);
+        if (!isLimit || !(await attempts.again(signal))) throw error;
+      }
+    }
   }
 
   async #post(ask: Ask, attempts: Posts, signal: AbortSignal): Promise<string> {

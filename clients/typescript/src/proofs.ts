@@ -96,14 +96,29 @@ export function verifyChain(chain: Saved<wire.Chain>, cluster: Cluster, pin: Pin
   return verifySaved({ chain: asText(chain) }, cluster, pin).head;
 }
 
-/** Checks both. It throws `Held` for an approval that is held as of the chain's last epoch. */
+export interface VerifyOptions {
+  /**
+   * Takes an approval whose receipt is by a node that has left. It is off because that key may be in
+   * anyone's hands. Turn it on for old records, and never to pay. See
+   * `journal/clients/bugs/m28-a-departed-nodes-receipt.md`.
+   */
+  allowDeparted?: boolean;
+}
+
+/**
+ * Checks both. It throws `Held` for an approval that is held as of the chain's last epoch, and `Invalid`
+ * if a key that could vote is revoked but the receipt does not say who voted. Then fetch it again.
+ */
 export function verifyCertificate(
   certificate: Saved<wire.Certificate>,
   chain: Saved<wire.Chain>,
   cluster: Cluster,
   pin: Pin,
+  options: VerifyOptions = {},
 ): VerifiedCertificate {
-  const texts = { certificate: asText(certificate), chain: asText(chain) };
+  checkFields("the verifier's options", options, "allowDeparted");
+  const departed = options.allowDeparted ? [] : cluster.retired_keys;
+  const texts = { certificate: asText(certificate), chain: asText(chain), departed };
   const { clearance, certificate: verified } = verifySaved(texts, cluster, pin);
   return new VerifiedCertificate(verified).unlessHeld(clearance);
 }
@@ -120,6 +135,7 @@ interface Verified {
 }
 
 function verifySaved(texts: object, cluster: Cluster, pin: Pin) {
-  const fields = { ...texts, trust: trustOf(cluster), ...fieldsOf(pin) };
+  const meant = pin === "any" ? { genesis: pin } : fieldsOf(pin);
+  const fields = { ...texts, trust: trustOf(cluster), ...meant };
   return call<Verified>("verify_saved", fields);
 }

@@ -2,7 +2,7 @@ import type { Client } from "./client.js";
 import type { Committee } from "./committee.js";
 import { call } from "./core.js";
 import { hashOf } from "./epochs.js";
-import { Failure } from "./errors.js";
+import { Failure, Invalid, Refused } from "./errors.js";
 import { type Signer, signaturesBy } from "./keys.js";
 import { type Abortable, inTurns } from "./waiting.js";
 import type { Hash, PublicKey, Reports } from "./wire.js";
@@ -14,7 +14,7 @@ interface Draft {
   message: string;
 }
 
-/** A committee that cannot be read holds up no other's report. */
+/** A committee that cannot be read or verified holds up no other's report. */
 export async function reportAll(
   client: Client,
   stolen: PublicKey,
@@ -23,17 +23,21 @@ export async function reportAll(
   options?: Abortable,
 ): Promise<(Reports | Failure)[]> {
   const results = new Map<Committee, Reports | Failure>();
+  const flaws: Invalid[] = [];
   const draft = async (committee: Committee) => {
     try {
       const epoch = await committee.refresh(options);
       return [{ committee, ...call<Draft>("report", { epoch, stolen }) }];
     } catch (error) {
-      if (!(error instanceof Failure)) throw error;
-      results.set(committee, error);
+      if (error instanceof Invalid) flaws.push(error);
+      const failure = error instanceof Invalid ? new Refused("invalid", error.message) : error;
+      if (!(failure instanceof Failure)) throw error;
+      results.set(committee, failure);
       return [];
     }
   };
   const drafts = (await inTurns(committees, draft)).flat();
+  if (flaws[0] && flaws.length === committees.length) throw flaws[0];
   const signatures = await signaturesBy(
     by,
     drafts.map((it) => it.message),

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Unknown, successor } from "quorate";
+import { Unknown, successor, verifyCertificate } from "quorate";
 import { alice, approved, bob, carol, first, foundOn, startCluster } from "./cluster.js";
 import { failure, honest, lost, startProxy } from "./proxy.js";
 
@@ -125,6 +125,52 @@ test("a feed stops at a gap, and waits out a limit", async (t) => {
   script(route, failure("refused", "limit_reached"), honest);
   await pay({ onOutage: ({ code }) => outages.push(code) });
   assert.equal(outages[0], "limit_reached");
+});
+
+test("a task that meets a quota keeps the reads that it has made", async (t) => {
+  const { script, committee, client } = await proxied(t);
+  await committee.enact(successor(committee.epoch, {}), [alice, bob]);
+  const { id } = await committee.open({ payload: "pay" }, alice);
+  // The chain takes two reads, and no two in a row are served.
+  const limit = failure("refused", "limit_reached");
+  let served = 0;
+  const counted = (send) => ((served += 1), send());
+  script(`/committees/${committee.name}/chain`, counted, limit, counted, limit, counted);
+  const inbox = client.inbox([carol.publicKey], {
+    pinned: { [committee.name]: committee.genesis },
+    onOutage() {},
+  });
+  const batch = await first(inbox, (it) => it.items.length).finally(() => inbox.return());
+  assert.deepEqual([batch.items[0].id, served], [id, 2]);
+});
+
+test("the verifier passes no approval that others could have made", async (t) => {
+  const { committee, client, read } = await proxied(t);
+  const decision = await approved(committee, "pay", alice, carol);
+  const feed = await client.feed({ committee: committee.name, pinned: [committee] });
+  const page = await first(feed, (it) => it.certificates.length).finally(() => feed.return());
+  await committee.enact(successor(committee.epoch, { revoke: [bob.publicKey] }), [alice, carol]);
+  const [chain, pin] = [await committee.chain(), { genesis: committee.genesis }];
+
+  const plain = await read(`/decisions/${decision.id}/certificate`);
+  assert.throws(() => verifyCertificate(plain, chain, cluster, pin), /does not say who voted/);
+  const ours = [await decision.wait(), await committee.certificate(decision.id)];
+  for (const proof of [...ours, ...page.certificates].map((it) => it.toJSON())) {
+    assert.equal(verifyCertificate(proof, chain, cluster, pin).id, decision.id);
+    const later = { ...cluster, retired_keys: [proof.receipt.key] };
+    assert.throws(() => verifyCertificate(proof, chain, later, pin), /has left the fleet/);
+    assert.ok(verifyCertificate(proof, chain, later, pin, { allowDeparted: true }));
+  }
+});
+
+test("a committee that does not verify holds up no other's report", async (t) => {
+  const { script, committee, client } = await proxied(t);
+  const sound = await foundOn(client);
+  script(`/${committee.name}`, async (send) => ({ ...(await send()), epoch: sound.epoch }));
+  const [failed, taken] = await client.report(bob.publicKey, [committee, sound], alice);
+  assert.equal(failed.code, "invalid");
+  assert.equal(taken.epoch.committee, sound.name);
+  await assert.rejects(committee.report(bob.publicKey, alice), { name: "Invalid" });
 });
 
 /** Answers as the node did before a freeze, once that answer is too old to act on. */

@@ -118,12 +118,11 @@ each(
 
 each(
   "revocations.clearances rules.clearances",
-  ({ certificate, live, clearance, what }, { epochs }) =>
-    assert.equal(
-      call("clearance", { certificate, live: epochs[live]?.epoch ?? live }),
-      clearance,
-      what,
-    ),
+  ({ certificate, live, clearance, provable, what }, { epochs }) => {
+    const judge = () => call("clearance", { certificate, live: epochs[live]?.epoch ?? live });
+    judged(provable, judge, what);
+    if (provable) assert.equal(judge(), clearance, what);
+  },
 );
 
 each("rosters.cases", ({ trust, history, nodes, valid, what }) => {

@@ -85,7 +85,7 @@ impl Client {
         owing: Owing,
     ) -> Result<Approvals, Failure> {
         let committees = Committees::to_pay(pinned).map_err(Refusal::invalid)?;
-        let selection = Selection { proofs: true, ..selection };
+        let selection = Selection { proofs: true, times: true, ..selection };
         let options = FeedOptions { after: owing.after.clone(), ..FeedOptions::new(selection) };
         let places = owing.places(self.network().await?.shards.len() as u32);
         let limits = PayerOptions { approvals_per_page: 1, allow_gaps: true };

@@ -303,25 +303,17 @@ impl Client {
     /// Not verified: check it against [`Client::trust_for`] and the epoch that the chain holds.
     /// It proves an outcome. Whether to act on one is for [`Certificate::clearance`] to say.
     pub async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Failure> {
-        self.read_certificate(committee, id, false).await
+        // Only with times does the receipt cover who voted.
+        ask!(self, Request::Certificate { committee, id, generation_id: None, times: true }, Reply::Certificate(it) | Reply::HeldCertificate { certificate: it, .. } => *it)
     }
 
-    /// The same, with the time of each vote.
+    /// The same as [`Client::certificate`], which had no times in release 0.8.0.
     pub async fn certificate_with_times(
         &self,
         committee: Name,
         id: Id,
     ) -> Result<Certificate, Failure> {
-        self.read_certificate(committee, id, true).await
-    }
-
-    async fn read_certificate(
-        &self,
-        committee: Name,
-        id: Id,
-        times: bool,
-    ) -> Result<Certificate, Failure> {
-        ask!(self, Request::Certificate { committee, id, generation_id: None, times }, Reply::Certificate(it) | Reply::HeldCertificate { certificate: it, .. } => *it)
+        self.certificate(committee, id).await
     }
 
     /// Submits a proposal. Proposing is not a vote.

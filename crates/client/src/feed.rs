@@ -79,15 +79,11 @@ impl Client {
 
     async fn add_proof(&self, ending: &mut Ending) -> Result<(), Failure> {
         match self.outlasting_limits().certificate(ending.committee, ending.id).await {
-            Ok(Certificate { open, approvals, rejections, withdrawal, receipt, .. }) => {
-                ending.proof = Some(Proof {
-                    open,
-                    approvals,
-                    rejections,
-                    withdrawal,
-                    receipt,
-                    voted_ms: Vec::new(),
-                });
+            Ok(Certificate {
+                open, approvals, rejections, withdrawal, receipt, voted_ms, ..
+            }) => {
+                ending.proof =
+                    Some(Proof { open, approvals, rejections, withdrawal, receipt, voted_ms });
                 Ok(())
             }
             Err(why) if crate::why_gone(&why).is_some() => Ok(()),

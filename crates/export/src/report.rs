@@ -14,7 +14,7 @@ use quorate_protocol::reply::{DecisionView, Outcome};
 use quorate_protocol::{Clearance, Epoch, EpochNumber, Id, Link, Millis, Name};
 use serde::Serialize;
 use serde_json::value::RawValue;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io::Write;
 use std::{fs::File, path::Path, sync::Arc};
 
@@ -31,6 +31,8 @@ pub struct Report<'a> {
     pub outcomes: HashMap<Id, Outcome>,
     /// The approvals that are not clear.
     pub held: &'a BTreeMap<Id, Clearance>,
+    /// Approvals whose clearance is not known.
+    pub(crate) unvouched: &'a BTreeSet<Id>,
 }
 
 #[derive(Clone, Default, Serialize)]
@@ -164,7 +166,7 @@ impl Sheet<'_> {
             kind: "decision",
             outcome: Some(*outcome),
             decided: decided_ms.copied().map(exact_time),
-            clearance: (*outcome == Outcome::Approved)
+            clearance: (*outcome == Outcome::Approved && !self.report.unvouched.contains(&id))
                 .then(|| *self.report.held.get(&id).unwrap_or(&Clearance::Clear)),
             reference: short_text(open.reference.as_ref().map(|it| it.as_str())),
             rule: short_text(open.rule.as_ref().map(Name::as_str)),

@@ -4,7 +4,7 @@
 //! judged by the live epoch, and does. Every epoch lists all the keys that its committee has ever
 //! revoked, so those two epochs are all of the chain that is needed. `journal/rules/revocation.md` says why.
 
-use crate::proof::Certificate;
+use crate::proof::{Certificate, ProofError};
 use crate::reply::Outcome;
 use crate::{Epoch, EpochNumber, Jury, MAX_REVOKED};
 use quorate_crypto::PublicKey;
@@ -46,6 +46,42 @@ impl Clearance {
         })
     }
 
+    /// As [`Self::of`], for the `approvers` of a verified certificate that anyone may have handled.
+    ///
+    /// Any key of the captured epoch can sign a vote at home, however long ago it left. Say that Alice
+    /// and a thief approved, and Bob did not:
+    ///
+    /// - A plain receipt fits Alice and Bob as well. So once a juror is revoked, only a receipt that
+    ///   `names_voters` can clear an approval.
+    /// - Such a receipt lists the approvers and then the rejecters, so a rejection by Bob could be passed
+    ///   off as a third approval. But a decision ends with the vote that approves it, so none after
+    ///   that one counts.
+    pub fn of_saved(
+        live: &Epoch,
+        jury: Jury<'_>,
+        approvers: &[PublicKey],
+        names_voters: bool,
+    ) -> Result<Self, ProofError> {
+        let captured = jury.captured();
+        if live.genesis() != captured.genesis()
+            || live.number() <= captured.number() && live != captured
+        {
+            return Err(ProofError::OtherEpoch);
+        }
+        let mut counted = approvers;
+        while let [earlier @ .., _] = counted
+            && names_voters
+            && jury.count(earlier, []).outcome == Outcome::Approved
+        {
+            counted = earlier;
+        }
+        let is_in_doubt = || jury.members().any(|it| live.has_revoked(&it.key));
+        match Self::of(live, jury, counted) {
+            Self::Clear if !names_voters && is_in_doubt() => Err(ProofError::Unvouched),
+            found => Ok(found),
+        }
+    }
+
     /// The clearance of every approval of the epoch `captured`, if they all have the same.
     ///
     /// No epoch seats a key that it has revoked, so the live epoch's own approvals rest on none.
@@ -82,10 +118,24 @@ impl fmt::Display for Clearance {
 
 impl Certificate {
     /// Nothing unless it is an approval. It is as fresh as `live`, so read that just before you act.
+    ///
+    /// This is for one that a node has just given you. Judge any other by [`Self::clearance_as_saved`].
     pub fn clearance(&self, live: &Epoch) -> Option<Clearance> {
         let approvers = self.approvals.iter().map(|by| &by.key);
         let jury = self.jury().ok().filter(|_| self.outcome == Outcome::Approved)?;
         Some(Clearance::of(live, jury, approvers))
+    }
+
+    /// The same for one that has been in a file or in other hands. [Verify](Self::verify) it first.
+    pub fn clearance_as_saved(&self, live: &Epoch) -> Result<Option<Clearance>, ProofError> {
+        let approvers = Vec::from_iter(self.approvals.iter().map(|by| by.key));
+        let jury = self.jury().ok().filter(|_| self.outcome == Outcome::Approved);
+        jury.map(|it| Clearance::of_saved(live, it, &approvers, self.names_voters())).transpose()
+    }
+
+    /// Whether its receipt covers who voted, and in which order.
+    pub fn names_voters(&self) -> bool {
+        !self.voted_ms.is_empty()
     }
 
     /// Those of its opener and its approvers that `live` has revoked.
@@ -170,6 +220,28 @@ mod tests {
         let (network, name, unmarked) = (Hash::ZERO, marked.committee(), config("bc", "", false));
         let forgetful = Epoch::new(network, name, marked.genesis(), 4, marked.hash(), unmarked);
         assert!(later.follows(&marked) && !forgetful.unwrap().follows(&marked));
+    }
+
+    #[test]
+    fn a_saved_approval_is_cleared_only_by_votes_that_were_counted() {
+        let first = first();
+        let saved = |live: &Epoch, approvers: &str, names_voters| {
+            let jury = Jury::new(&first, None, first.seat_of(&key('b')).unwrap());
+            let approvers = Vec::from_iter(approvers.chars().map(key));
+            Clearance::of_saved(live, jury, &approvers, names_voters)
+        };
+        let live = first.successor(config("bcdh", "a", false)).unwrap();
+        assert_eq!(saved(&live, "bc", false), Err(ProofError::Unvouched));
+        assert_eq!(saved(&live, "ab", false), Ok(Revoked));
+        assert_eq!(saved(&live, "bc", true), Ok(Clear));
+        assert_eq!(saved(&live, "ah", true), Ok(Clear));
+        assert_eq!(saved(&live, "abcd", true), Ok(Revoked));
+        let unrelated = first.successor(config("abcdh", "z", false)).unwrap();
+        assert_eq!(saved(&unrelated, "ab", false), Ok(Clear));
+
+        let other = Epoch::first(Hash::ZERO, first.committee(), config("xy", "", false)).unwrap();
+        let later = other.successor(config("xy", "", false)).unwrap();
+        assert_eq!(saved(&later, "ab", true), Err(ProofError::OtherEpoch));
     }
 
     #[test]

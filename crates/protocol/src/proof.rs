@@ -65,6 +65,10 @@ pub enum ProofError {
     BadSignature(PublicKey),
     #[error("the signatures do not support the outcome `{0}`")]
     Unsupported(Outcome),
+    #[error(
+        "a key that could vote on it is revoked, and its receipt does not say who voted; fetch the certificate again"
+    )]
+    Unvouched,
     #[error("the roster's history starts from the charter of another network")]
     OtherCharter,
     #[error("the order that makes version {0} of the roster: {1}")]
@@ -290,7 +294,7 @@ pub struct Certificate {
     /// A node's word that the service ran it, in this epoch and with this outcome.
     pub receipt: Receipt,
     /// Only if times were asked for: when the shard logged each approval, each rejection and then the
-    /// withdrawal. The receipt covers them.
+    /// withdrawal. The receipt covers them, and only then does it cover who voted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub voted_ms: Vec<Millis>,
 }

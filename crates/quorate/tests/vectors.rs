@@ -945,8 +945,31 @@ fn revocations() {
         let outcome = clearance.map_or(Outcome::Open, |_| Outcome::Approved);
         let certificate = certificate(first, open(opener), outcome, [yes, &[], &[]]);
         assert_eq!(certificate.clearance(lives[live]), clearance, "{what}");
-        json!({"what": what, "certificate": certificate, "live": live, "clearance": clearance})
+        // These receipts do not say who voted, and every epoch but the first has revoked Bob.
+        let provable = live == 0 || clearance != Some(Clear);
+        let as_saved = certificate.clearance_as_saved(lives[live]);
+        assert_eq!(as_saved.ok(), provable.then_some(clearance), "{what}");
+        json!({
+            "what": what, "certificate": certificate, "live": live,
+            "clearance": clearance, "provable": provable,
+        })
     });
+    let vouched = [
+        ("its receipt names sound approvers", &["alice", "carol"][..], Clear),
+        ("its receipt names a revoked approver", &["alice", "bob"], Revoked),
+        ("a rejection is passed off as one more approval", &["alice", "bob", "carol"], Revoked),
+    ]
+    .map(|(what, yes, clearance)| {
+        let mut it = certificate(first, open("bot"), Outcome::Approved, [yes, &[], &[]]);
+        it.voted_ms = vec![OPENED_MS; yes.len()];
+        let plain = Certificate::receipt_message(&it.open.body, first, OPENED_MS, it.outcome);
+        let message = Certificate::dated(plain, it.approvals.iter(), &it.voted_ms);
+        it.receipt = Endorsement::new(&key("node"), &message);
+        it.verify(&trust(), first, &BulkVerifier::default()).unwrap();
+        assert_eq!(it.clearance_as_saved(lives[1]), Ok(Some(clearance)), "{what}");
+        json!({"what": what, "certificate": it, "live": 1, "clearance": clearance, "provable": true})
+    });
+    let clearances = [&clearances[..], &vouched].concat();
     let records = [revoking.clone(), rotation(&many, "alice", &["alice"])].map(|link| {
         let record = Record::Link(link.into());
         json!({"record": record, "digest": Head::EMPTY.after(&record).digest})

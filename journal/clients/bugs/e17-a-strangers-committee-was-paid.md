@@ -17,6 +17,10 @@
 
 **Cost.** Programs that waited or followed a feed without a genesis stop with an error until they are given one, even those that pay nothing.
 
+**A second case.** A model tester found that Python's `verify_chain` passed a stranger's chain if `genesis` was left out, or came from an unset variable. TypeScript had that check in its own code, so Python lacked it.
+It is now in the client core, which takes a hash, a trusted epoch or the word `any`. That covers `verify_audit` too. Calls that gave none of these now raise `Invalid`. Rust's `Chain::verify` takes no genesis, and is unchanged: it returns the epoch, for its caller to compare.
+The test is `test_the_offline_verifier_must_be_told_which_committee_is_meant`.
+
 **What it does not do.** A program can still pass the server's own answer back as the genesis, or pay on a certificate that it has fetched by hand.
 
 **Tests.** `waiting_needs_a_genesis_that_somebody_chose` and `a_rust_payer_takes_no_committee_that_only_the_server_has_chosen` in [`holds.rs`](../../../crates/quorate/tests/users/holds.rs), the last two of [`test_permits.py`](../../../clients/python/tests/test_permits.py), and one in `faults.test.js`.

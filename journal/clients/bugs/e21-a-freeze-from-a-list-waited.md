@@ -14,6 +14,8 @@ The service's comparison stays exact, since old chains are verified by it. Dropp
 **Second cases.** A later tester found that only a plan's freeze had learnt this. `rotation propose --freeze` with other changes, and any `--revoke`, still exited with 0 while the rotation waited and the thief's approvals cleared.
 The check now stands where every signed item is sent. It passes a committee that is frozen already, and what `key revoke` drafts, which has a last look of its own.
 
+**In the libraries.** A model tester saw by reading that `successor` does not go through `next_config`. It now also gives the live order to a new freeze that differs in nothing else. The test is `test_a_freeze_from_a_list_in_another_order_is_a_plain_freeze`.
+
 **Cost.** A file can no longer change only the order of the members. A script that revokes a key under a time lock, without freezing first, now gets the exit code 10.
 
 **Test.** `a_freeze_from_a_list_takes_effect_at_once_in_any_order_or_says_that_it_has_not` and `a_proposed_freeze_or_revocation_that_waits_says_that_payments_go_on`, in [`carried_files.rs`](../../../crates/quorate/tests/users/carried_files.rs).

@@ -67,6 +67,7 @@ def verify_audit(
 ) -> Audit:
     """Checks the chain and every certificate. In an export of many, name the `committee`.
 
+    It needs a `genesis`, as `verify_chain` does. It takes receipts by nodes that have left.
     Whoever holds the file can cut a decision out of it, so the result's `coverage` is only a claim.
     """
     number = 0
@@ -120,7 +121,7 @@ def _verify(
             audit.unverified.update(fields)
         else:
             certificate = from_json(line, Certificate)
-            verify_certificate(certificate, audit.chain, trust)
+            verify_certificate(certificate, audit.chain, trust, allow_departed=True)
             if certificate.id in seen:
                 raise Invalid("a decision appears twice")
             seen.add(certificate.id)

@@ -58,7 +58,8 @@ class Cluster(Struct, forbid_unknown_fields=True):
     @property
     def trust(self) -> Trust:
         keys = frozenset(node.key for node in self.nodes).union(self.retired_keys)
-        return Trust(self.network, keys, self.fleet_genesis, frozenset(self.distrusted_keys))
+        distrusted, departed = frozenset(self.distrusted_keys), frozenset(self.retired_keys)
+        return Trust(self.network, keys, self.fleet_genesis, distrusted, departed)
 
     def headers(self) -> dict[str, str]:
         headers = {"Quorate-Network": self.restore or self.network}

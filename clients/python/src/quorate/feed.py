@@ -73,6 +73,7 @@ class _Proof(Struct):
     rejections: tuple[Endorsement, ...]
     withdrawal: Endorsement | None
     receipt: Endorsement
+    voted_ms: tuple[int, ...] | UnsetType = UNSET
     clearance: Literal["revoked"] | UnsetType = UNSET
 
 
@@ -105,7 +106,9 @@ class _Page(Struct):
             proof, roster = it.proof, UNSET if it.roster is None else rosters[it.roster]
             head = proof.open, epochs[it.epoch], it.opened_ms, it.outcome
             signed = proof.approvals, proof.rejections, proof.receipt, proof.withdrawal
-            certificate = Certificate(*head, *signed, roster=roster, held_as=proof.clearance)
+            certificate = Certificate(
+                *head, *signed, voted_ms=proof.voted_ms, roster=roster, held_as=proof.clearance
+            )
             if it.held:
                 held.append(Held(certificate, it.held))
             else:

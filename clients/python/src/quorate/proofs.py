@@ -55,14 +55,18 @@ class Certificate(Signable, frozen=True):
     receipt: Endorsement
     withdrawal: Endorsement | None = None
     voted_ms: tuple[int, ...] | UnsetType = UNSET
-    """In an audit export: when each approval, each rejection and the withdrawal was logged."""
+    """When each vote was logged. Only with these does the receipt cover who voted."""
     roster: RosterHistory | UnsetType = UNSET
     """Shows that the receipt is a node's, if that node is not a founder."""
     held_as: Literal["frozen", "revoked"] | UnsetType = field(default=UNSET, name="clearance")
     """Whether it was revoked when it was read. The HTTP API adds `frozen`. It is not signed."""
 
     def clearance(self, live: Epoch) -> Clearance | None:
-        """`None` unless it is an approval. It is as fresh as `live`."""
+        """`None` unless it is an approval. It is as fresh as `live`. Verify a saved one first.
+
+        It raises `Invalid` if `live` is another committee's or too old, and if a key that could
+        vote is revoked but the receipt does not say who voted. Then fetch the certificate again.
+        """
         given: dict[str, Any] = {"certificate": self._bare(), "held_as": self.held_as or None}
         return cast(Clearance | None, call("clearance", object, live=live, **given))
 

@@ -25,6 +25,8 @@ class Trust(Struct, frozen=True):
     fleet_genesis: Hash
     distrusted: frozenset[PublicKey] = frozenset()
     """Node keys whose receipts never count, such as stolen ones."""
+    departed: frozenset[PublicKey] = frozenset()
+    """Those of `nodes` that have left the fleet. No payment should rest on their receipts."""
 
     def extended(self, history: RosterHistory) -> Trust:
         """This trust, and every key that `history` shows to have been in the roster.
@@ -32,7 +34,7 @@ class Trust(Struct, frozen=True):
         A retired fleet quorum can still sign, and a signed order may never have run. So an order
         adds nothing, and is no error, unless a node that is trusted without it gave a receipt.
         """
-        return call("extend_trust", Trust, trust=self, roster=history)
+        return replace(self, nodes=call("extend_trust", Trust, trust=self, roster=history).nodes)
 
 
 @dataclass(frozen=True)
@@ -65,16 +67,24 @@ def verify_chain(
 ) -> VerifiedChain:
     """Checks a chain that starts at epoch 1 or just after `trusted`, and reaches its own `live`.
 
-    Anyone can found a committee under a free name, so pass the `genesis` hash that its members
-    gave you.
+    Anyone can found a committee under a free name, so it needs `trusted`, or the `genesis` hash
+    that its members gave you. With `genesis="any"`, the chain may be a stranger's.
     """
     proof = {"chain": replace(chain, roster=UNSET), "roster": chain.roster or None}
     hashes = call("verify_chain", list, trust=trust, trusted=trusted, genesis=genesis, **proof)
     return VerifiedChain(chain.links[-1].epoch, tuple(hashes))
 
 
-def verify_certificate(certificate: Certificate, chain: VerifiedChain, trust: Trust) -> None:
-    """Checks that the certificate proves its `outcome`, which need not be an approval."""
+def verify_certificate(
+    certificate: Certificate, chain: VerifiedChain, trust: Trust, *, allow_departed: bool = False
+) -> None:
+    """Checks that the certificate proves its `outcome`, which need not be an approval.
+
+    `allow_departed` takes an approval whose receipt is by a node that has left. It is off because
+    that key may be in anyone's hands. Turn it on for old records, and never to pay. See
+    journal/clients/bugs/m28-a-departed-nodes-receipt.md.
+    """
     proof = {"certificate": certificate._bare(), "roster": certificate.roster or None}
     activated = chain.hash_at(certificate.epoch.number)
-    call("verify_certificate", str, trust=trust, activated=activated, **proof)
+    departed = None if allow_departed else trust.departed
+    call("verify_certificate", str, trust=trust, activated=activated, departed=departed, **proof)

@@ -66,7 +66,7 @@ impl Payer {
             place.bookmark = feed.first_query(*shard).after.unwrap_or(place.bookmark);
         }
         Self {
-            selection: Selection { proofs: false, ..feed.selection.clone() },
+            selection: Selection { proofs: false, times: false, ..feed.selection.clone() },
             options,
             committees,
             places,

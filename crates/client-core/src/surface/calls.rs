@@ -143,29 +143,36 @@ pub fn call(name: &str, arguments: &[u8]) -> Result<Vec<u8>, Error> {
             roster: Option<RosterHistory>,
             trust: Trust,
             trusted: Option<Epoch>,
-            genesis: Option<Hash>,
+            genesis: Option<Genesis>,
         ) => verify_chain(&chain, &extended(trust, roster)?, trusted.as_ref(), genesis)?,
         // `activated` is the hash that a verified chain has at the number of the captured epoch.
+        // An approval whose receipt is by one of `departed` is refused.
         "verify_certificate"(
             certificate: Certificate,
             roster: Option<RosterHistory>,
             trust: Trust,
             activated: Option<Hash>,
+            departed: Option<Vec<PublicKey>>,
         ) => {
+            saved::check_presence(&certificate, &departed.unwrap_or_default())?;
             let (all, trust) = (vec![(certificate, activated)], extended(trust, roster)?);
             VerifiedCertificate::check_all(all, &trust, &VERIFIER)?[0].outcome
         },
         // `held_as` is the `clearance` that a saved certificate may carry.
         "clearance"(certificate: Certificate, live: Epoch, held_as: Option<Clearance>) =>
-            certificate.clearance(&live).map(|it| it.max(held_as.unwrap_or(it))),
+            saved::clearance(&certificate, &live, held_as)?,
         // All of those at once, on the text of files, so that the host rounds no number in them.
         "verify_saved"(
             chain: String,
             certificate: Option<String>,
             trust: Trust,
             trusted: Option<Epoch>,
-            genesis: Option<Hash>,
-        ) => saved::verify(&chain, certificate.as_deref(), trust, trusted.as_ref(), genesis)?,
+            genesis: Option<Genesis>,
+            departed: Option<Vec<PublicKey>>,
+        ) => {
+            let (certificate, departed) = (certificate.as_deref(), departed.unwrap_or_default());
+            saved::verify(&chain, certificate, trust, trusted.as_ref(), genesis, &departed)?
+        },
     }
 }
 
@@ -211,6 +218,10 @@ fn successor(
     pardon: Option<Pardon>,
     routine: &[PublicKey],
 ) -> Result<Epoch, Error> {
+    // Another order of the names would make a freeze wait out the time lock.
+    let freeze = Config { frozen: true, ..epoch.config().clone() };
+    let only_freezes = !epoch.config().frozen && plan::is_unchanged(&freeze, &config);
+    let config = if only_freezes { freeze } else { config };
     let next = epoch.settling(config, pardon).map_err(invalid)?;
     let explained = |key: &PublicKey| next.has_revoked(key) || routine.contains(key);
     if let Some((_, key)) = guards::unexplained_leaver(epoch.config(), next.config(), explained) {
@@ -230,15 +241,36 @@ pub(super) fn extended(trust: Trust, roster: Option<RosterHistory>) -> Result<Tr
     roster.iter().try_fold(trust, |trust, roster| trust.extended(roster))
 }
 
+/// Which committee is meant. An unset variable must not turn the check off, so `any` is spelled out.
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+pub(super) enum Genesis {
+    Any,
+    Is(Hash),
+}
+
+impl TryFrom<String> for Genesis {
+    type Error = <Hash as std::str::FromStr>::Err;
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        if text == "any" { Ok(Self::Any) } else { text.parse().map(Self::Is) }
+    }
+}
+
 pub(super) fn verify_chain(
     chain: &Chain,
     trust: &Trust,
     trusted: Option<&Epoch>,
-    genesis: Option<Hash>,
+    genesis: Option<Genesis>,
 ) -> Result<Vec<Hash>, Error> {
     check_giver(trust, &chain.receipt)?;
     let head = chain.verify(trust, trusted)?;
-    require!(genesis.is_none_or(|it| it == head.genesis()), "the chain has another genesis");
+    require!(
+        genesis.is_some() || trusted.is_some(),
+        "give a genesis or a trusted epoch, since anyone can found a committee under a free name"
+    );
+    if let Some(Genesis::Is(it)) = genesis {
+        require!(it == head.genesis(), "the chain has another genesis");
+    }
     let parent = trusted.filter(|_| chain.links[0].epoch().number() > 1);
     Ok(parent
         .into_iter()

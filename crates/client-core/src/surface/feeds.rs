@@ -94,7 +94,7 @@ impl Feed {
             let flawed = |why| invalid(format!("the bookmark of shard {shard}: {why}"));
             places.insert(shard, text.parse::<Place>().map_err(flawed)?);
         }
-        let selection = Selection { committee, prefix, proofs: true, times: false };
+        let selection = Selection { committee, prefix, proofs: true, times: true };
         let after = places.iter().map(|(shard, it)| (*shard, it.bookmark)).collect();
         let options = FeedOptions { selection, after, from_now, shards: given.shards };
         let begin =

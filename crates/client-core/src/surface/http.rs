@@ -32,6 +32,17 @@ impl Host {
         newer::read(&self.fetch(get).await?)
     }
 
+    /// Only with `times` does a receipt cover who voted. A node of 0.7.0 refuses that field.
+    async fn fetch_proofs(&self, mut get: Ask) -> Result<Vec<u8>, Failure> {
+        match self.fetch(get.clone()).await {
+            Err(Failure::Refused(Refusal::Invalid { reason })) if reason.contains("`times`") => {
+                get.query.remove("times");
+                self.fetch(get).await
+            }
+            answer => answer,
+        }
+    }
+
     /// A page, and the decisions whose proofs only a newer release can read.
     pub async fn outcomes(&self, asked: FeedQuery) -> Result<(Outcomes, Vec<Id>), Error> {
         let FeedQuery { shard, selection, after, from_now, wait_ms, .. } = asked;
@@ -39,11 +50,12 @@ impl Host {
             "committee": selection.committee,
             "prefix": selection.prefix,
             "proofs": selection.proofs,
+            "times": selection.times,
             "after": after,
             "from_now": from_now && after.is_none(),
         });
-        let body =
-            self.fetch(Ask { wait_ms, ..Ask::get(format!("/outcomes/{shard}"), query) }).await?;
+        let get = Ask { wait_ms, ..Ask::get(format!("/outcomes/{shard}"), query) };
+        let body = self.fetch_proofs(get).await?;
         let read = serde_json::from_slice(&body).map(|page| (page, Vec::new()));
         let (page, too_new): (Outcomes, _) =
             read.or_else(|_| salvage(&body)).map_err(unreadable)?;
@@ -82,7 +94,8 @@ impl Service for Host {
 
     async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Error> {
         let path = format!("/committees/{committee}/decisions/{id}/certificate");
-        let mut fields: Map<String, Value> = self.get(Ask::get(path, Value::Null)).await?;
+        let body = self.fetch_proofs(Ask::get(path, json!({"times": true}))).await?;
+        let mut fields: Map<String, Value> = newer::read(&body)?;
         // That is the node's word. The core judges by the chain.
         fields.remove("clearance");
         Certificate::deserialize(Value::from(fields)).map_err(unreadable)

@@ -1,12 +1,13 @@
 //! Verifying a chain and a certificate as `quorate` saves them.
 
-use super::calls::{extended, verify_chain};
+use super::calls::{Genesis, extended, verify_chain};
 use super::{VERIFIER, parse, without_place};
-use crate::error::invalid;
+use crate::error::{invalid, require};
 use crate::{Error, VerifiedCertificate};
-use quorate_crypto::Hash;
+use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::RosterHistory;
-use quorate_protocol::proof::{Certificate, Chain, Trust};
+use quorate_protocol::proof::{Certificate, Chain, ProofError, Trust};
+use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Clearance, Epoch};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value, json};
@@ -35,7 +36,8 @@ pub(super) fn verify(
     certificate: Option<&str>,
     trust: Trust,
     trusted: Option<&Epoch>,
-    genesis: Option<Hash>,
+    genesis: Option<Genesis>,
+    departed: &[PublicKey],
 ) -> Result<Value, Error> {
     let mut fields = Fields::of(chain)?;
     let for_chain = extended(trust.clone(), fields.take("roster")?)?;
@@ -49,13 +51,36 @@ pub(super) fn verify(
     let trust = extended(trust, roster.clone())?;
     let held_as: Option<Clearance> = fields.take("clearance")?;
     let certificate: Certificate = typed(fields.0.into())?;
+    check_presence(&certificate, departed)?;
     let age = head.number().checked_sub(certificate.epoch.number());
     let activated = age.and_then(|age| hashes.iter().rev().nth(age.try_into().ok()?)).copied();
     let checked =
         VerifiedCertificate::check_all(vec![(certificate, activated)], &trust, &VERIFIER)?;
-    let clearance = checked[0].clearance(head).map(|it| it.max(held_as.unwrap_or(it)));
+    let clearance = clearance(&checked[0], head, held_as)?;
     let certificate = Portable { certificate: &checked[0], roster, clearance: held_as };
     Ok(json!({"head": head, "certificate": certificate, "clearance": clearance}))
+}
+
+/// The graver of what `live` says of an approval, and of what it was saved with.
+pub(super) fn clearance(
+    certificate: &Certificate,
+    live: &Epoch,
+    held_as: Option<Clearance>,
+) -> Result<Option<Clearance>, Error> {
+    match certificate.clearance_as_saved(live) {
+        Err(ProofError::Unvouched) if held_as > Some(Clearance::Clear) => Ok(held_as),
+        found => Ok(found?.map(|it| it.max(held_as.unwrap_or(it)))),
+    }
+}
+
+/// A retired quorum and the key on a discarded disk could make an approval between them.
+pub(super) fn check_presence(of: &Certificate, departed: &[PublicKey]) -> Result<(), Error> {
+    let giver = of.receipt.key;
+    require!(
+        of.outcome != Outcome::Approved || !departed.contains(&giver),
+        "the receipt is by {giver}, which has left the fleet and may be in anyone's hands; fetch the certificate again"
+    );
+    Ok(())
 }
 
 /// A certificate with the unsigned fields that it was saved with.

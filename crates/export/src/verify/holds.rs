@@ -5,11 +5,11 @@
 use anyhow::Result;
 use quorate_crypto::Hash;
 use quorate_pins::Pins;
-use quorate_protocol::proof::Certificate;
+use quorate_protocol::proof::{Certificate, ProofError};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Clearance, Epoch, Id, Jury, Name, RuleNumber, Seat};
 use serde::Serialize;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 #[derive(Default)]
@@ -23,6 +23,7 @@ struct Approval {
     opener: Seat,
     rule: Option<RuleNumber>,
     approvers: Box<[Seat]>,
+    names_voters: bool,
     /// What the service said when the certificate was fetched, if it said that it was held.
     stated: Option<Clearance>,
 }
@@ -48,29 +49,40 @@ impl Holds {
         let approvers =
             certificate.approvals.iter().filter_map(|by| epoch.seat_of(&by.key)).collect();
         let (_, all) = self.approvals.entry(epoch.hash()).or_insert((epoch.clone(), Vec::new()));
-        all.push(Approval { id: open.id(), opener, rule, approvers, stated });
+        let names_voters = certificate.names_voters();
+        all.push(Approval { id: open.id(), opener, rule, approvers, names_voters, stated });
     }
 
-    /// Judges by the newest epoch of each committee.
+    /// Judges by the newest epoch of each committee. Also gives those that no certificate here can clear.
     pub fn judge<'a>(
         self,
         pins: &Pins,
         lasts: impl Iterator<Item = &'a Arc<Epoch>>,
-    ) -> Result<Held> {
+    ) -> Result<(Held, BTreeSet<Id>)> {
         let lives = lasts.map(|last| Ok((last.committee(), newest(pins, last)?)));
         let newest = lives.collect::<Result<HashMap<Name, _>>>()?;
-        let mut held = BTreeMap::new();
+        let (mut held, mut unvouched) = (BTreeMap::new(), BTreeSet::new());
         for (captured, approvals) in self.approvals.values() {
             let live = &newest[&captured.committee()];
-            let key = |seat: &Seat| &captured.members()[usize::from(*seat)].key;
-            for Approval { id, opener, rule, approvers, stated } in approvals {
+            let key = |seat: &Seat| captured.members()[usize::from(*seat)].key;
+            for Approval { id, opener, rule, approvers, names_voters, stated } in approvals {
                 let jury = Jury::new(captured, *rule, *opener);
-                let found = Clearance::of(live, jury, approvers.iter().map(key));
-                let gravest = stated.map_or(found, |stated| stated.max(found));
-                held.extend((gravest != Clearance::Clear).then_some((*id, gravest)));
+                let approvers = Vec::from_iter(approvers.iter().map(key));
+                let found = match Clearance::of_saved(live, jury, &approvers, *names_voters) {
+                    Err(ProofError::Unvouched) => None,
+                    found => Some(found?),
+                };
+                unvouched.extend(found.is_none().then_some(*id));
+                let gravest = found.max(*stated).filter(|it| *it != Clearance::Clear);
+                held.extend(gravest.map(|it| (*id, it)));
             }
         }
-        Ok(Held(held))
+        for it in self.approvals.values().flat_map(|(_, all)| all) {
+            if it.names_voters || held.contains_key(&it.id) {
+                unvouched.remove(&it.id);
+            }
+        }
+        Ok((Held(held), unvouched))
     }
 }
 

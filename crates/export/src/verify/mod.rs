@@ -7,16 +7,16 @@ pub use holds::Held;
 
 use crate::timeline::{Past, Signers, Unanswered, When};
 use crate::{Coverage, Refused, Report};
-use anyhow::Result;
+use anyhow::{Result, bail};
 use quorate_client::ClusterFile;
 use quorate_crypto::{Hash, PublicKey};
-use quorate_pins::Pins;
-use quorate_protocol::proof::{Certificate, Chain};
+use quorate_pins::{Distrust, Pins};
+use quorate_protocol::proof::{Certificate, Chain, ProofError};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Epoch, EpochNumber, Id, Millis, Name};
 use reading::Verifier;
 use serde::Serialize;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::{path::PathBuf, sync::Arc};
 
 /// What some files prove.
@@ -31,6 +31,8 @@ pub struct Verified {
     pub not_approved: Option<Outcome>,
     /// The approvals that the newest epoch known here holds.
     pub held: Held,
+    /// The approvals that may rest on a revoked key, since their receipts do not say who voted.
+    pub unvouched: BTreeSet<Id>,
     /// How many decisions are listed with no proof.
     pub unproven: usize,
 }
@@ -78,8 +80,9 @@ pub struct Findings {
 impl Verified {
     /// A chain comes before its certificates. Now and then, `progress` gets the number of decisions so far.
     ///
-    /// If it `is_for_paying`, each committee must be chosen, and no receipt may be by a node that has
-    /// left. The caller must still check [`not_approved`](Self::not_approved) and [`held`](Self::held).
+    /// If it `is_for_paying`, each committee must be chosen, no receipt may be by a node that has
+    /// left, and no approval may be [`unvouched`](Self::unvouched).
+    /// The caller must still check [`not_approved`](Self::not_approved) and [`held`](Self::held).
     pub fn read(
         pins: &Pins,
         cluster: &ClusterFile,
@@ -109,8 +112,11 @@ impl Verified {
             findings.states_all_gaps |=
                 findings.exports.iter().flatten().any(|it| it.dating.is_some());
         }
-        let held = holds.judge(pins, committees.values().map(Findings::last))?;
-        Ok(Self { committees, seen, latest, not_approved, held, unproven })
+        let (held, unvouched) = holds.judge(pins, committees.values().map(Findings::last))?;
+        if let Some(id) = unvouched.first().filter(|_| is_for_paying) {
+            bail!(Distrust::Undecided(format!("decision {id}: {}", ProofError::Unvouched)));
+        }
+        Ok(Self { committees, seen, latest, not_approved, held, unvouched, unproven })
     }
 
     /// What a spreadsheet of the same files needs.
@@ -119,7 +125,7 @@ impl Verified {
             |it: &'a Findings| Ok((it.committee, (&it.chain, holds::newest(pins, it.last())?)));
         let committees = self.committees.values().map(known).collect::<Result<_>>()?;
         let outcomes = self.seen.iter().map(|(id, (_, outcome))| (*id, *outcome)).collect();
-        Ok(Report { committees, outcomes, held: &self.held.0 })
+        Ok(Report { committees, outcomes, held: &self.held.0, unvouched: &self.unvouched })
     }
 }
 

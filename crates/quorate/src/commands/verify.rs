@@ -9,6 +9,7 @@ use quorate_client::guards::Hindsight;
 use quorate_crypto::PublicKey;
 use quorate_export::timeline::{Signers, When};
 use quorate_export::verify::{Findings, Held, Verified};
+use quorate_protocol::proof::ProofError;
 use quorate_protocol::{Clearance, Id, Link, Name};
 use quorate_session::error::succeeded;
 use serde_json::json;
@@ -56,13 +57,14 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     if let Some(csv) = &args.csv {
         verified.report(&session.pins)?.write(&args.files, csv)?;
     }
-    let Verified { committees, seen, latest, unproven, not_approved, held } = verified;
+    let Verified { committees, seen, latest, unproven, not_approved, held, unvouched } = verified;
     let only = latest.filter(|_| seen.len() == 1);
     let json = json!({
         "committees": committees.values().collect::<Vec<_>>(),
         "decision": only.as_ref().map(quorate_daemons::lines::to_json),
         "unproven": unproven,
         "held": held,
+        "unvouched": unvouched,
     });
     session.print(&json, || {
         let mut text: String = committees
@@ -74,6 +76,13 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
             decision::show(certificate, &Hindsight::of(certificate, last))
         }));
         text += &describe_held(&held);
+        for id in unvouched.iter().take(MOST_NAMED) {
+            text += &format!("MAY BE HELD: {}, since {}.\n", short(*id), ProofError::Unvouched);
+        }
+        if unvouched.len() > MOST_NAMED {
+            let all = count(unvouched.len(), "approval");
+            text += &format!("MAY BE HELD: {all} in all; --json lists them.\n");
+        }
         if unproven > 0 {
             text += &format!("Listed without proof: {}.", count(unproven, "decision"));
         }

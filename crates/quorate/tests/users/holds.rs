@@ -3,7 +3,8 @@
 use crate::desk::{Desk, ONE_NODE, treasury};
 use quorate_client::{Approvals, Client, ClusterFile, Committee, Options, Owing, Turn};
 use quorate_crypto::{Hash, SecretKey};
-use quorate_protocol::{MAX_REVOKED, stream::Selection};
+use quorate_protocol::{Choice, Endorsement, MAX_REVOKED, Subject, Vote};
+use quorate_protocol::{proof::Certificate, stream::Selection};
 use serde_json::Value;
 
 const HONEST: &str = "-k alice.key -k bob.key";
@@ -58,6 +59,44 @@ fn waiting_exits_11_for_an_approval_that_is_held() {
         &format!("quorate rotation propose treasury --add carol.pub {HONEST} --yes"),
         "is revoked",
     );
+}
+
+#[test]
+fn a_vote_that_was_never_sent_clears_no_saved_approval() {
+    let desk = treasury(ONE_NODE);
+    let sound = approved(&desk, "treasury", "sound", HONEST);
+    let stolen = desk.id("quorate decision open treasury stolen --approve -k alice.key");
+    desk.json(&format!("quorate decision reject treasury {stolen} -k bob.key"));
+    desk.json(&format!("quorate decision approve treasury {stolen} -k carol.key"));
+    let plain = |id: &str| get(&desk, &format!("committees/treasury/decisions/{id}/certificate"));
+    let ours = |id: &str| desk.ok(&format!("quorate decision certificate treasury {id}"));
+    let (old, new) = (plain(&stolen), ours(&stolen));
+    rotate(&desk, "--revoke carol.pub");
+    desk.ok("quorate committee history treasury --out chain.json");
+
+    let bob = quorate_keys::read_secret_key(desk.path("bob.key"), quorate_keys::no_passphrase);
+    let bob = bob.unwrap();
+    let with_bob = |saved: &str, kept| {
+        let mut it: Certificate = serde_json::from_str(saved).unwrap();
+        let (epoch, id) = (it.epoch.hash(), it.open.body.id());
+        let vote = Vote::message_for(Subject::Decision, &epoch, &id, Choice::Approve);
+        it.rejections.clear();
+        it.approvals.truncate(kept);
+        it.approvals.push(Endorsement::new(&bob, &vote));
+        serde_json::to_string(&it).unwrap()
+    };
+    let gate = |saved: String, code, saying| {
+        std::fs::write(desk.path("proof.json"), saved).unwrap();
+        desk.exits(code, "quorate verify chain.json proof.json --approved", saying);
+    };
+    gate(with_bob(&old, 2), 6, "fetch the certificate again");
+    gate(with_bob(&old, 1), 6, "fetch the certificate again");
+    gate(with_bob(&new, 2), 11, "rests on a revoked key");
+    gate(with_bob(&new, 1), 7, "the receipt is not signed");
+    gate(ours(&sound), 0, "is approved");
+    gate(plain(&sound), 6, "fetch the certificate again");
+    desk.exits(0, "quorate verify chain.json proof.json --csv rows.csv", "MAY BE HELD");
+    assert!(!desk.read("rows.csv").contains(",clear,"));
 }
 
 #[test]

@@ -82,7 +82,12 @@ fn rules() {
             .map(|(yes, clearance)| {
                 let certificate = proof("bot", "large", Approved, yes, "");
                 assert_eq!(certificate.clearance(&live), Some(clearance));
-                json!({"certificate": certificate, "live": live, "clearance": clearance})
+                let provable = clearance == Clearance::Revoked;
+                assert_eq!(certificate.clearance_as_saved(&live).is_ok(), provable);
+                json!({
+                    "certificate": certificate, "live": live,
+                    "clearance": clearance, "provable": provable,
+                })
             });
     let founding = genesis(first, &MEMBERS.map(|it| it.0));
     let stops = [
