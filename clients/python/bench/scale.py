@@ -82,7 +82,9 @@ def main(client):
     report("first use of a short chain", lambda: client.committee("c0"))
     report("first use of the long chain", lambda: client.committee("long"))
     report("the same, from a trusted epoch", lambda: client.committee("long", trusted=long.epoch))
-    report("verify the long chain offline", lambda: verify_chain(chain, client.trust, genesis="any"))
+    report(
+        "verify the long chain offline", lambda: verify_chain(chain, client.trust, genesis="any")
+    )
     report("open, approve twice and wait, on the long chain", decide)
     report(f"open and approve {DECISIONS} in batches", decide_in_bulk)
 

@@ -112,7 +112,11 @@ def test_a_feed_resumes_from_a_bookmark_across_a_restart(
         later, pages = collect(feed, 2)
     assert [(it.payload, it.epoch.number) for it in later] == [(b"second", 1), (b"third", 2)]
     assert {page.gap for page in pages} - {None} == {"restart"}
-    verify_certificate(later[0], verify_chain(committee.chain(), client.trust, genesis=committee.genesis), client.trust)
+    verify_certificate(
+        later[0],
+        verify_chain(committee.chain(), client.trust, genesis=committee.genesis),
+        client.trust,
+    )
 
 
 def test_a_feed_of_another_genesis_is_refused(cluster, client, committee, alice, carol, config):

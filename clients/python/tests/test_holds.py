@@ -7,7 +7,20 @@ from conftest import REPOSITORY
 from msgspec.structs import replace
 from proxy import hurried
 
-from quorate import verify_certificate, verify_chain, Certificate, Endorsement, Config, Held, Invalid, Member, Unknown, from_json, shard_of, to_json
+from quorate import (
+    Certificate,
+    Config,
+    Endorsement,
+    Held,
+    Invalid,
+    Member,
+    Unknown,
+    from_json,
+    shard_of,
+    to_json,
+    verify_certificate,
+    verify_chain,
+)
 
 
 def approve(committee, payload, opener, *others):

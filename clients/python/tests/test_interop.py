@@ -122,7 +122,9 @@ def test_audit_exports(story, cli, name):
     path = cli.directory / "audit.jsonl"
     cli("audit", "export", name, "--out", path)
     seen = []
-    audit = quorate.verify_audit(path, story.trust, genesis=story.committee.genesis, on_certificate=seen.append)
+    audit = quorate.verify_audit(
+        path, story.trust, genesis=story.committee.genesis, on_certificate=seen.append
+    )
     assert (audit.outcomes, audit.unverified) == ({"approved": 2}, {"proposal": 2})
     assert {certificate.payload for certificate in seen} == {b"first", b"second"}
 
@@ -149,7 +151,13 @@ def test_one_committee_is_verified_in_an_export_of_many(client, cli, committee, 
         decision.approve(key)
     cli("audit", "export", committee.name, "fleet", "--out", "both.jsonl")
     path, found = cli.directory / "both.jsonl", []
-    quorate.verify_audit(path, client.trust, committee=committee.name, genesis=committee.genesis, on_certificate=found.append)
+    quorate.verify_audit(
+        path,
+        client.trust,
+        committee=committee.name,
+        genesis=committee.genesis,
+        on_certificate=found.append,
+    )
     assert [len(it.voted_ms) for it in found] == [2]
     assert not quorate.verify_audit(path, client.trust, committee="fleet", genesis="any").outcomes
     for name, words in ((None, "name one `committee`"), ("absent", "does not hold absent")):

@@ -33,7 +33,10 @@ def test_reports_freeze_and_only_a_thaw_that_revokes_passes(client, committee, a
     with pytest.raises(Held, match="revoked"):
         stolen.wait(30)
     assert committee.reports().keys == ()
-    assert verify_chain(committee.chain(times=True), client.trust, genesis=committee.genesis).head == thaw
+    assert (
+        verify_chain(committee.chain(times=True), client.trust, genesis=committee.genesis).head
+        == thaw
+    )
 
 
 def test_an_unfinished_revocation_bars_a_thaw_until_a_pardon(committee, rotate, alice, bob, carol):

@@ -28,7 +28,9 @@ def verify_in_both(cli, cluster_file, chain, certificate, **options):
     trust = Cluster.load(cluster_file).trust
     chain = quorate.from_json((cli.directory / "chain.json").read_bytes(), Chain)
     certificate = quorate.from_json((cli.directory / "proof.json").read_bytes(), Certificate)
-    quorate.verify_certificate(certificate, quorate.verify_chain(chain, trust, genesis="any"), trust, **options)
+    quorate.verify_certificate(
+        certificate, quorate.verify_chain(chain, trust, genesis="any"), trust, **options
+    )
     shutil.rmtree(cli.directory / "home", ignore_errors=True)
     cli("verify", "chain.json", "proof.json", "--cluster", cluster_file)
 
@@ -57,14 +59,19 @@ def test_a_client_and_its_proofs_outlive_every_founding_node(
     for cluster_file in (old_file, cluster):
         verify_in_both(cli, cluster_file, *after)
         verify_in_both(cli, cluster_file, *before, allow_departed=True)
+    cli("fleet", "trust")
     with pytest.raises(Invalid, match="has left the fleet"):
         verify_in_both(cli, cluster, *before)
 
     trust = Cluster.load(old_file).trust
     cli("audit", "export", committee.name, "--out", "audit.jsonl")
-    assert quorate.verify_audit(cli.directory / "audit.jsonl", trust, genesis="any").outcomes == {"approved": 1}
+    assert quorate.verify_audit(cli.directory / "audit.jsonl", trust, genesis="any").outcomes == {
+        "approved": 1
+    }
     chain = after[0]
     with pytest.raises(Invalid, match="not from a node"):
         quorate.verify_chain(replace(chain, roster=UNSET), trust, genesis="any")
     with pytest.raises(Invalid, match="distrusted"):
-        quorate.verify_chain(chain, replace(trust, distrusted=frozenset([chain.receipt.key])), genesis="any")
+        quorate.verify_chain(
+            chain, replace(trust, distrusted=frozenset([chain.receipt.key])), genesis="any"
+        )

@@ -8,7 +8,14 @@ import { compiled } from "#host";
 import { type ErrorBody, Failure, Invalid, Refused, Unrecognized, failureOf } from "./errors.js";
 import { encode } from "./input.js";
 import type { Transport } from "./transport.js";
-import { Attempts, LONGEST_PAUSE_MS, Mailbox, PATIENCE_MS, type Persistent, sleep } from "./waiting.js";
+import {
+  Attempts,
+  LONGEST_PAUSE_MS,
+  Mailbox,
+  PATIENCE_MS,
+  type Persistent,
+  sleep,
+} from "./waiting.js";
 
 /** The exports of `binding/lib.rs`. */
 interface Binding {
