@@ -59,7 +59,7 @@ def test_a_client_and_its_proofs_outlive_every_founding_node(
     for cluster_file in (old_file, cluster):
         verify_in_both(cli, cluster_file, *after)
         verify_in_both(cli, cluster_file, *before, allow_departed=True)
-    cli("fleet", "trust")
+    cli("fleet", "trust", "--yes")
     with pytest.raises(Invalid, match="has left the fleet"):
         verify_in_both(cli, cluster, *before)
 

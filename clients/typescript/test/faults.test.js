@@ -130,18 +130,16 @@ test("a feed stops at a gap, and waits out a limit", async (t) => {
 test("a task that meets a quota keeps the reads that it has made", async (t) => {
   const { script, committee, client } = await proxied(t);
   await committee.enact(successor(committee.epoch, {}), [alice, bob]);
-  const { id } = await committee.open({ payload: "pay" }, alice);
+  const { id } = await approved(committee, "pay", alice, bob);
   // The chain takes two reads, and no two in a row are served.
   const limit = failure("refused", "limit_reached");
   let served = 0;
   const counted = (send) => ((served += 1), send());
   script(`/committees/${committee.name}/chain`, counted, limit, counted, limit, counted);
-  const inbox = client.inbox([carol.publicKey], {
-    pinned: { [committee.name]: committee.genesis },
-    onOutage() {},
-  });
-  const batch = await first(inbox, (it) => it.items.length).finally(() => inbox.return());
-  assert.deepEqual([batch.items[0].id, served], [id, 2]);
+  const pinned = { [committee.name]: committee.genesis };
+  const feed = await client.feed({ committee: committee.name, pinned, onOutage() {} });
+  const page = await first(feed, (it) => it.certificates.length).finally(() => feed.return());
+  assert.deepEqual([page.certificates[0].id, served], [id, 2]);
 });
 
 test("the verifier passes no approval that others could have made", async (t) => {
@@ -166,7 +164,7 @@ test("the verifier passes no approval that others could have made", async (t) =>
 test("a committee that does not verify holds up no other's report", async (t) => {
   const { script, committee, client } = await proxied(t);
   const sound = await foundOn(client);
-  script(`/${committee.name}`, async (send) => ({ ...(await send()), epoch: sound.epoch }));
+  script(`/${committee.name}`, async (send) => ({ ...(await send()), epoch: 0 }));
   const [failed, taken] = await client.report(bob.publicKey, [committee, sound], alice);
   assert.equal(failed.code, "invalid");
   assert.equal(taken.epoch.committee, sound.name);
