@@ -193,7 +193,7 @@ test("it shows no committee but by its pin, and no payload that the opener did n
   await dana.page.goto(addressOf(await namesake.open({ payload: "pay" }, alice)));
   await dana.see("has another genesis");
 
-  await dana.page.route("**/certificate", async (route) => {
+  await dana.page.route("**/certificate*", async (route) => {
     const json = await (await route.fetch()).json();
     if (json.open) json.open.body.payload = Buffer.from("pay 1").toString("hex");
     await route.fulfill({ json, status: json.open ? 200 : 503 });
