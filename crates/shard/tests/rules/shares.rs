@@ -277,6 +277,16 @@ fn a_removal_is_taken_as_it_is_sent_though_a_minority_has_overdrawn_the_pool() {
 }
 
 #[test]
+#[should_panic(expected = "open bug H11: ")]
+fn so_is_a_removal_that_has_yet_to_gather_its_votes() {
+    let mut it = Littered::new(100, Room::default());
+    let mut next = it.live.config().clone();
+    next.members.retain(|member| member.key != it.keys[0].public_key());
+    let removal = it.proposal(99, next);
+    assert!(it.is_taken(&removal), "open bug H11: the removal is refused for room");
+}
+
+#[test]
 fn reports_freeze_a_committee_whose_minority_has_overdrawn_the_pool() {
     let mut it = Littered::new(100, Room { disk_low: Some(2), free_bytes: 0, ..Room::default() });
     for by in &it.keys[it.hostile..] {

@@ -253,24 +253,17 @@ impl Play {
 
 const NODES: NodeId = 7;
 
-fn play(seed: u64) -> BTreeSet<&'static str> {
+fn new_play(seed: u64) -> Play {
     let (mut rng, mut scenario) = (SmallRng::seed_from_u64(seed), Scenario::calm(NODES, 3, 1));
     scenario.tuning.checkpoint_ms = *[1000, 10_000, 600_000].choose(&mut rng).unwrap();
     let (items, copies, backups, feed, first_seen, went_back_at, restored_at, marks) =
         Default::default();
     let script = Script::seeded(scenario, seed);
-    let mut play = Play {
-        script,
-        rng,
-        items,
-        copies,
-        backups,
-        feed,
-        first_seen,
-        went_back_at,
-        restored_at,
-        marks,
-    };
+    Play { script, rng, items, copies, backups, feed, first_seen, went_back_at, restored_at, marks }
+}
+
+fn play(seed: u64) -> BTreeSet<&'static str> {
+    let mut play = new_play(seed);
     let (mut readers, mut lister) = (Vec::new(), None);
     for step in 0..50 {
         play.act();

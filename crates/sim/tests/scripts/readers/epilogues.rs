@@ -87,12 +87,16 @@ impl Play {
 
     /// A leader that restarts drops such a tail, so the whole fleet comes back with its memory.
     ///
-    /// That is past the promises. Only the terms tell the two histories apart, and only until the tail is archived.
+    /// Only the terms tell the two histories apart, and only until the tail is archived. The rest is the open bug D2.
     fn bring_back_an_overwritten_tail(&mut self) {
         self.script.world.scenario.tuning.checkpoint_ms = HOUR_MS;
         self.restart();
         // A handover that was under way would give both histories the same next term.
         self.script.world.sleep(15_000);
+        self.resume_snapshots_for(0);
+    }
+
+    fn resume_snapshots_for(&mut self, more_ms: u64) {
         let reader = &mut self.hire(MEMORIES[0]);
         let (all, leader) = (Vec::from_iter(0..NODES), self.script.replicas(0)[0]);
         let (script, rng) = (&mut self.script, &mut self.rng);
@@ -124,11 +128,26 @@ impl Play {
         (0..).zip(&snapshots).for_each(|(id, it)| world.restore(id, it));
         world.drop_frames();
         self.script.skew(&all, taken_at as i64 - self.went_back_at as i64);
-        self.script.world.sleep(self.rng.random_range(100..400));
+        self.script.world.sleep(self.rng.random_range(100..400) + more_ms);
         self.script.skew(&all, 0);
         self.restart();
         self.approve(1);
         self.catch_up(reader);
         self.list(Some(lister));
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug D2: a loss was not told")]
+fn a_reader_is_told_of_an_overwritten_tail_that_came_back_and_was_archived() {
+    for seed in 0..8 {
+        let mut play = super::new_play(seed);
+        play.script.world.scenario.tuning.checkpoint_ms = 1000;
+        play.restart();
+        play.script.world.sleep(15_000);
+        let run = std::panic::AssertUnwindSafe(|| play.resume_snapshots_for(30_000));
+        if let Err(why) = std::panic::catch_unwind(run) {
+            panic!("open bug D2: {}", why.downcast_ref::<&str>().expect("a judge's verdict"));
+        }
     }
 }
