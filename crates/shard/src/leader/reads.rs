@@ -161,7 +161,7 @@ impl Reads {
         {
             // Or a disk that is behind would work only for callers who have gone by then.
             if read.pending.caller.until < now + self.last_took_ms
-                && self.waiting.iter().any(|it| it.len() > 0)
+                && self.waiting.iter().any(|it| !it.is_empty())
             {
                 out.give_up(read.pending.caller, Unknown::Busy);
                 continue;

@@ -138,8 +138,10 @@ impl Play {
 }
 
 #[test]
-#[should_panic(expected = "open bug D2: a loss was not told")]
-fn a_reader_is_told_of_an_overwritten_tail_that_came_back_and_was_archived() {
+#[should_panic(
+    expected = "open bug D2: assertion `left == right` failed: the feed skipped an outcome"
+)]
+fn a_reader_skips_nothing_of_an_overwritten_tail_that_came_back_and_was_archived() {
     for seed in 0..8 {
         let mut play = super::new_play(seed);
         play.script.world.scenario.tuning.checkpoint_ms = 1000;
@@ -147,7 +149,7 @@ fn a_reader_is_told_of_an_overwritten_tail_that_came_back_and_was_archived() {
         play.script.world.sleep(15_000);
         let run = std::panic::AssertUnwindSafe(|| play.resume_snapshots_for(30_000));
         if let Err(why) = std::panic::catch_unwind(run) {
-            panic!("open bug D2: {}", why.downcast_ref::<&str>().expect("a judge's verdict"));
+            panic!("open bug D2: {}", why.downcast_ref::<String>().expect("a judge's verdict"));
         }
     }
 }
