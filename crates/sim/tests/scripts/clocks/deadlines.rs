@@ -111,6 +111,22 @@ fn under_a_leader_that_was_paused() {
     }
 }
 
+/// No monotonic clock sees the minute pass. So the time of day that is set right looks like one that leapt.
+#[test]
+#[should_panic(expected = "open bug M37: ")]
+fn after_every_running_machine_was_suspended() {
+    let Dated { mut script, up, slow, items, .. } = Dated::new((3, 1..2, 2..3));
+    script.world.sleep(3000);
+    for &id in &up {
+        let (now, machine) = (script.world.now(), script.world.machine(id));
+        (machine.paused_until, machine.monotonic_error_ms) = (now + 60_000, -60_000);
+    }
+    script.skew(&slow, -60_000);
+    script.world.sleep(65_000);
+    let answer = script.world.call(up[0], items[0].vote(Choice::Approve)).map(outcome_of);
+    assert!(answer.is_err(), "open bug M37: a late vote gets {answer:?}");
+}
+
 /// No replica then remembers when the clocks last agreed.
 #[test]
 fn after_a_power_cut_beside_nodes_that_are_written_off() {
