@@ -53,7 +53,8 @@ We first had it follow at once as far as it had been set back, which stays. But 
 **What it cost.** A replica that has just started sees the same in two right clocks beside two fast ones as in two slow clocks beside two right ones. So it waits in both, which the same tester showed on processes.
 It also waits beside one fast clock of three that run. `a_false_time_in_the_log_waits_for_the_true_one_beside_a_minority_of_fast_clocks` had the first of these states. After its restart it now signs an open that is in time by every clock.
 
-**What is left,** by reading. In a bare majority, a slow clock can still pass a late request if every running replica was suspended together, or if the leader started while most clocks were slow, ran so for longer than it has since their correction, and that was under a minute ago.
-Only the plainest rule above closes those, and one fast clock would then stop a bare majority's opens.
+**What is left,** as M37. In a bare majority, a slow clock can still pass a late request if every running replica was suspended together, or if the leader started while most clocks were slow, ran so for longer than it has since their correction, and that was under a minute ago.
+The first has a test that is expected to fail, `after_every_running_machine_was_suspended`. The second is by reading. In both, the twin is a bare majority with one fast clock.
+We then tried the plainest rule above, which is one line. It mends that test. But nine scripts and one seed of 300 then fail, most of which ask that a bare majority serve beside a fast clock, so it is not in.
 
 **Tests.** `clocks::deadlines::under_a_leader_that_restarted_beside_another_slow_clock`. The scripts for a suspension and for a power cut now have two slow clocks too. The tester's script exits with 0.

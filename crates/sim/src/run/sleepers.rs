@@ -4,7 +4,8 @@
 use super::loner::{Loner, is_approval};
 use super::{PATIENCE_MS, Run};
 use crate::{World, pick};
-use quorate_protocol::{NodeId, Reply, ShardId};
+use quorate_consensus::TERM_STEP;
+use quorate_protocol::{NodeId, Refusal, Reply, ShardId};
 use rand::Rng;
 
 /// The leader of the highest term among `nodes` and its voters, unless it is moving the shard.
@@ -13,6 +14,11 @@ fn group_of(world: &World, shard: ShardId, nodes: &[NodeId]) -> Option<(NodeId, 
     let raft = nodes.iter().filter_map(leads).max_by_key(|it| it.term())?;
     let membership = raft.membership().filter(|it| !it.is_joint())?;
     Some((raft.leader()?, Vec::from_iter(membership.voters.iter().copied())))
+}
+
+fn life_of(world: &World, shard: ShardId, id: NodeId) -> Option<u64> {
+    let raft = world.replica(id, shard).filter(|it| it.last_index() > 0)?;
+    Some(raft.position(raft.last_index())?.term % TERM_STEP)
 }
 
 fn await_readiness(world: &mut World, nodes: &[NodeId]) {
@@ -32,7 +38,8 @@ impl Run {
             (&mut self.world, Vec::from_iter(network.nodes.iter().map(|it| it.id)));
         let shard = world.rng.random_range(0..world.scenario.shards);
         let is_large = awake.len() > 2 * (world.scenario.replicas as usize + 1);
-        let Some((sleeper, _)) = group_of(world, shard, &awake).filter(|_| is_large) else {
+        let Some((sleeper, mut stayers)) = group_of(world, shard, &awake).filter(|_| is_large)
+        else {
             return false;
         };
         tracing::debug!(now = world.now(), shard, sleeper, "sleeper");
@@ -68,6 +75,9 @@ impl Run {
         loner.insist(world, &open).expect("an open");
         assert!(is_approval(&loner.insist(world, &approval)));
 
+        let dead = life_of(world, shard, sleeper);
+        // Its stand-in may rightly leave once it is back.
+        stayers.retain(|id| hosts.contains(id));
         self.load.client.summary.add("runs", "replaced_leaders_woken", 1);
         for id in hosts.iter().take(pick(&mut world.rng, &[0, 0, 1, hosts.len()])) {
             world.kill(*id);
@@ -80,9 +90,15 @@ impl Run {
             assert_eq!(view.epoch, loner.epoch, "a replaced leader shows an old epoch");
         }
         world.cuts.clear();
-        world.sleep(2000);
+        for _ in 0..100 {
+            let keep_theirs = stayers
+                .iter()
+                .all(|id| life_of(world, shard, *id).is_some_and(|it| Some(it) != dead));
+            assert!(keep_theirs, "a replaced leader has taken a replica's log away");
+            world.sleep(10);
+        }
         let answer = loner.insist(world, &approval);
-        let is_dropped = answer == Err(quorate_protocol::Refusal::PastRetention.into());
+        let is_dropped = answer == Err(Refusal::PastRetention.into());
         assert!(
             is_approval(&answer) || is_dropped,
             "a replaced leader undid an approval: {answer:?}"
