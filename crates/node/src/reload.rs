@@ -29,21 +29,40 @@ impl Reloader {
     pub async fn run(self, mut hangups: Signal) {
         let this = Arc::new(self);
         this.report_access();
+        let mut last_read = this.running.clone();
         while hangups.recv().await.is_some() {
             let reloader = this.clone();
-            let Ok(reloaded) = tokio::task::spawn_blocking(move || reloader.reload()).await else {
+            let reload = move || {
+                let config = Config::load(&reloader.path).unwrap_or(last_read);
+                (reloader.reload().inspect_err(|_| reloader.withdraw_deleted(&config)), config)
+            };
+            let Ok((reloaded, config)) = tokio::task::spawn_blocking(reload).await else {
                 return;
             };
+            last_read = config;
             this.node.report().reload_failed = reloaded.is_err();
             match reloaded {
                 Ok(()) => info!("reloaded the tokens and the certificate"),
-                Err(error) => error!("cannot reload, so the old credentials stay: {error:#}"),
+                Err(error) => error!(
+                    "cannot reload, so the old credentials stay, except for deleted tokens: {error:#}"
+                ),
             }
         }
     }
 
     fn report_access(&self) {
         self.node.input_queue.push(Input::Access(self.credentials.digest()));
+    }
+
+    /// A mistake anywhere else must not keep a leaked token good. The credentials may be no TOML, so
+    /// whatever stands between their quotes counts. A file that cannot be read shows no deletion.
+    fn withdraw_deleted(&self, config: &Config) {
+        let files = config.token_file.iter().chain(&config.credentials_file);
+        let Ok(texts) = files.map(read_text).collect::<Result<Vec<_>, _>>() else { return };
+        let lines = texts.iter().flat_map(|it| tokens(it));
+        let words = lines.flat_map(|it| it.split('"').chain(it.split('\'')).chain([it]));
+        self.credentials.keep_only(words.map(str::trim));
+        self.report_access();
     }
 
     fn reload(&self) -> Result<()> {

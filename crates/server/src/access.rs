@@ -135,6 +135,19 @@ impl Credentials {
         Ok(())
     }
 
+    /// Withdraws every token but these, and changes nothing else. With none left, nobody is let in.
+    pub fn keep_only<'a>(&self, tokens: impl IntoIterator<Item = &'a str>) {
+        let (old, kept) = (self.access(), BTreeSet::from_iter(tokens.into_iter().map(digest)));
+        let (grants, gone): (HashMap<_, _>, _) = old
+            .grants
+            .clone()
+            .into_iter()
+            .partition(|(key, _)| key.is_none_or(|it| kept.contains(&it)));
+        gone.values().for_each(|it| it.revoke());
+        let (tls, users) = (old.tls.clone(), old.users.clone());
+        self.access.send_replace(Access { tls, grants, users, network: old.network }.into());
+    }
+
     /// Tells listeners with other tokens or credentials apart. It is 0 if no token is asked for.
     pub fn digest(&self) -> u32 {
         let credentials = self.access().hashed_credentials();

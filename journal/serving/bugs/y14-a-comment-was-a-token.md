@@ -11,3 +11,5 @@
 **Cost.** One random base64 token in 4,096 starts with `//`, and is now a comment. The tokens that Quorate makes are hex.
 
 **Test.** `a_comment_in_a_token_file_opens_nothing`, in [`secrets.rs`](../../../crates/quorate/tests/users/secrets.rs). It failed without the fix.
+
+**The second half, in 0.9.0.** A model that read this file noted that any mistake at a reload still kept a deleted token good. A reload that fails now withdraws each token that its files no longer hold, and changes nothing else. To withdraw all would let one typo stop every client. The cost is that a reload of a half-written file shuts out the rest of its tokens until the next one. A file that cannot be read at all still withdraws nothing. The test is `reload::a_deleted_token_is_withdrawn_by_a_reload_that_fails`.

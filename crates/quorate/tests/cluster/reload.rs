@@ -170,3 +170,27 @@ fn a_log_that_nobody_reads_costs_lines_and_no_answers() {
     });
     network.work(&mut committees);
 }
+
+#[test]
+fn a_deleted_token_is_withdrawn_by_a_reload_that_fails() {
+    let network = Network::up(1, 1);
+    let (node, who) = (network.cluster.node(0).unwrap(), network.dir.path().join("who.toml"));
+    let [kept, leaked] = ["kept-0123456789abcdef", "leaked-0123456789abcdef"];
+    fs::write(&who, format!("[all]\nread = ['*']\ntokens = ['{kept}', '{leaked}']")).unwrap();
+    let sound = fs::read_to_string(&node.config).unwrap();
+    fs::write(&node.config, format!("credentials_file = {who:?}\n{sound}")).unwrap();
+    network.reload("reloaded the tokens");
+    let is_good = |token: &str| {
+        let (user, url) = (format!(":{token}"), format!("{}/v1/network", node.http));
+        std::process::Command::new("curl")
+            .args(["-fsu", &user, &url])
+            .output()
+            .unwrap()
+            .status
+            .success()
+    };
+    assert_eq!([kept, leaked].map(is_good), [true, true]);
+    fs::write(&who, format!("[all]\nread = ['*']\ntokens = ['{kept}' # , '{leaked}']")).unwrap();
+    network.reload("cannot reload");
+    assert_eq!([kept, leaked].map(is_good), [true, false]);
+}
