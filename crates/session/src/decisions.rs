@@ -107,6 +107,7 @@ impl Session {
         let terms = self.terms(&view, life_ms, USUAL_LIFE_MS, signing).await?;
         let item = Signable::new(view.epoch, Act::Open { terms, payload, reference, rule });
         self.refuse_if_unsettled(&item)?;
+        self.require_room_for_a_note(&item)?;
         Ok((item, turn))
     }
 

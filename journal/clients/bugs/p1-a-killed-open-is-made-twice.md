@@ -17,3 +17,5 @@ So equal opens take turns, by a lock on a file, and the later one goes on only i
 **Cost.** Four more syncs for an open without a reference. Equal opens from one home run one at a time, and exit 6 if one takes longer than their `--timeout`.
 
 **Left.** A home that cannot be written keeps no note, and nor does another machine. Only a reference makes an open safe to repeat everywhere.
+
+**In 0.9.0** an open without a reference is refused before it is signed, unless its home can be written (`verdicts::an_open_that_cannot_be_noted_needs_a_reference`). `submit` is not, since a file is safe to send twice. Another machine is still left, and so is a disk that fills between that check and the note.

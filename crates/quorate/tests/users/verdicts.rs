@@ -3,6 +3,7 @@
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
 use quorate_protocol::{Open, Payload};
 use serde_json::Value;
+use std::collections::HashMap;
 
 fn approve(desk: &Desk, words: &str) -> String {
     let id = desk.id(&format!("quorate decision open treasury {words} --approve"));
@@ -318,4 +319,57 @@ fn a_file_cannot_ask_for_an_approval_that_its_review_does_not_show() {
     file["items"][0]["approve"] = true.into();
     desk.write("open", file.to_string());
     desk.exits(7, "quorate sign open -y", "was altered");
+}
+
+#[test]
+fn an_open_that_cannot_be_noted_needs_a_reference() {
+    let desk = treasury(ONE_NODE);
+    for folder in ["home/unsettled", "home/unsettled-opens"] {
+        desk.ok(&format!("rm -rf home/unsettled*; touch {folder}"));
+        desk.exits(1, "quorate decision open treasury rent -y", "nothing was sent");
+        desk.json("quorate decision open treasury rent --reference may");
+    }
+    let listed = desk.json("quorate decision list treasury");
+    assert_eq!(listed["decisions"].as_array().unwrap().len(), 1);
+}
+
+/// Two inputs of a 48-bit hash with one output. Only the end of each trail is kept, to save memory.
+fn collision(hash: impl Fn(u64) -> u64) -> [u64; 2] {
+    let step = |&(_, it): &(u64, u64)| (it % 4096 != 0).then(|| (it, hash(it)));
+    let trail = |start| std::iter::successors(Some((start, hash(start))), step);
+    let mut ends = HashMap::new();
+    let meets = |start| Some((start, ends.insert(trail(start).last()?.1, start)?));
+    let (one, other) = (1 << 48..).find_map(meets).unwrap();
+    let inputs = HashMap::<_, _>::from_iter(trail(one).map(|(input, output)| (output, input)));
+    trail(other).find_map(|(input, output)| Some([input, *inputs.get(&output)?])).unwrap()
+}
+
+#[test]
+fn a_vote_by_the_shown_digits_goes_to_no_twin_that_has_replaced_its_decision() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.id("quorate decision open treasury sample");
+    desk.json(&format!("quorate decision withdraw treasury {id}"));
+    let certificate = desk.json(&format!("quorate decision certificate treasury {id}"));
+    let mut sample: Open = serde_json::from_value(certificate["open"]["body"].clone()).unwrap();
+    sample.terms.submit_by_ms += 1_800_000;
+    let paying = |sum: u64| Open { payload: Payload(sum.to_string().into()), ..sample.clone() };
+    let digits = |sum| u64::from_be_bytes(*paying(sum).id().0.first_chunk().unwrap()) >> 16;
+    let [read, twin] = collision(digits).map(paying);
+    let alice = quorate_keys::read_secret_key(desk.path("alice.key"), || unreachable!()).unwrap();
+    let file = quorate_client::ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
+    let open = |it: Open| {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let client = quorate_client::Client::new(&file, Default::default()).unwrap();
+            client.open(it.sign(&alice)).await.unwrap();
+        })
+    };
+    let id = read.id().to_string();
+    open(read);
+    desk.json(&format!("quorate decision withdraw treasury {id}"));
+    open(twin);
+    desk.exits(
+        2,
+        &format!("quorate decision approve treasury {id:.12} -p bob -y"),
+        "give more digits",
+    );
 }

@@ -6,11 +6,12 @@
 use super::{Act, Bundle, Signable};
 use crate::error::Stop;
 use crate::session::Session;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use quorate_crypto::Hash;
 use std::fs;
 use std::path::PathBuf;
 
+const REQUESTS: &str = "unsettled";
 const NOTES: &str = "unsettled-opens";
 
 /// Where a request is saved.
@@ -46,7 +47,7 @@ impl Session {
     pub(super) fn unsettled(&self, item: &Signable) -> Unsettled {
         let digest = Hash::of(&item.message(item.signatures[0].key));
         let name = item.item().map_or(digest, |(_, id)| Hash::of(&id.0));
-        let path = self.home().join(format!("unsettled/{name:.16}.json"));
+        let path = self.home().join(format!("{REQUESTS}/{name:.16}.json"));
         let note = payload_name(item).map(|payload| {
             // An earlier release named it for the payload alone.
             let left = self.notes_of(&payload).find(|(noted, _)| *noted == path.to_string_lossy());
@@ -75,6 +76,17 @@ impl Session {
         let notes = notes.filter(move |it| it.file_name().to_string_lossy().starts_with(payload));
         // One that has gone since it was listed has been reported.
         notes.filter_map(|it| Some((fs::read_to_string(it.path()).ok()?, it.path())))
+    }
+
+    /// An open that cannot be noted would be made twice if its command were killed and run again.
+    pub(crate) fn require_room_for_a_note(&self, item: &Signable) -> Result<()> {
+        let Some(name) = payload_name(item) else { return Ok(()) };
+        for folder in [REQUESTS, NOTES] {
+            quorate_files::private::draft_at_home(&self.home().join(folder).join(format!("trial-{name}")))
+                .and_then(|mut it| it.append(name.as_bytes()))
+                .context("nothing was sent, since only --reference or a note in QUORATE_HOME makes an open safe to repeat")?;
+        }
+        Ok(())
     }
 
     /// To sign it again would make a second decision, and both could be paid.

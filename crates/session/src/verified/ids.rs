@@ -44,9 +44,11 @@ impl FromStr for IdPrefix {
 }
 
 impl Session {
-    /// As many digits as are shown fit a second item only by design, so the search ends at the first.
+    /// An opener can make two decisions that share the digits which are shown, withdraw the one that
+    /// was read, and open the other. A veto cannot wait for the history, so a proposal is the first that fits.
     pub async fn resolve(&self, committee: Name, subject: Subject, id: &IdPrefix) -> Result<Id> {
-        self.resolve_among(committee, subject, id, id.0.len() < SHOWN_DIGITS).await
+        let all = subject == Subject::Decision || id.0.len() < SHOWN_DIGITS;
+        self.resolve_among(committee, subject, id, all).await
     }
 
     /// Looks among what is pending first, and then through the history: `all` of it, or up to a match.
