@@ -3,7 +3,7 @@
 use crate::machine::{Proven, Word};
 use crate::past::{Deed, Past};
 use crate::pool::Pool;
-use crate::record::Obstacle;
+use crate::record::{Obstacle, Origin};
 use crate::shell::is_unanswered;
 use crate::{Halt, Host};
 use anyhow::{Result, ensure};
@@ -30,6 +30,10 @@ pub const FETCHES_AT_ONCE: usize = 64;
 /// The executor's clock may be so far behind the service's.
 const CLOCK_MARGIN: Millis = 600_000;
 
+const OLDER_THAN_HOME: &str = "it is older than this state and this QUORATE_HOME, so an executor whose state is lost may have \
+     paid or skipped it. To pay all such, run once with --once --from-start. To pay none, delete the state and run \
+     once with --once --from-now";
+
 /// Nobody gave the committee's genesis.
 #[derive(Debug, thiserror::Error)]
 #[error("it is {}", Obstacle::Unpinned)]
@@ -37,6 +41,7 @@ pub struct Unpinned;
 
 pub struct Prover<'a, H> {
     host: &'a H,
+    blank_before_ms: Option<Millis>,
     /// Each from the last live epoch that was tied to its committee's pin.
     pasts: RefCell<HashMap<Name, Arc<Past>>>,
     epochs: Cell<usize>,
@@ -55,7 +60,8 @@ struct Claim {
 }
 
 impl<'a, H: Host> Prover<'a, H> {
-    pub fn new(host: &'a H, with_certificate: bool, upgraded_ms: Option<Millis>) -> Self {
+    pub fn new(host: &'a H, with_certificate: bool, origin: &Origin) -> Self {
+        let Origin { upgraded_ms, blank_before_ms, .. } = *origin;
         let threads = thread::available_parallelism().map_or(1, |it| MOST_THREADS.min(it.get()));
         let verifier: Arc<BulkVerifier> = host.verifier();
         let verify = move |claims: Vec<Claim>| {
@@ -73,6 +79,7 @@ impl<'a, H: Host> Prover<'a, H> {
         };
         Self {
             host,
+            blank_before_ms,
             pasts: RefCell::default(),
             epochs: Cell::new(0),
             generations: RefCell::default(),
@@ -228,6 +235,8 @@ impl<'a, H: Host> Prover<'a, H> {
         };
         let is_its_own = certificate.open.body.id() == id;
         ensure!(is_its_own, Halt::Unverified("its request has another id".into()));
+        let is_older = self.blank_before_ms.is_some_and(|it| certificate.opened_ms < it);
+        ensure!(!is_older, Halt::Usage(OLDER_THAN_HOME.into()));
         let trust = match Box::pin(self.host.client().trust_for(&certificate.receipt)).await {
             Ok(trust) => trust,
             Err(ChainError::Failure(why)) => return Err(why.into()),

@@ -56,6 +56,10 @@ pub struct Origin {
     pub from_now: bool,
     /// When it was taken over from a release that had no mark for a revoked key.
     pub upgraded_ms: Option<Millis>,
+    /// Nobody asked for a new state, and its machine remembers nothing before this time. So a state
+    /// that is lost may have paid or skipped what was opened earlier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub blank_before_ms: Option<Millis>,
 }
 
 /// A bookmark passes over whatever was not followed, so a state serves only one choice of these.

@@ -103,10 +103,20 @@ enum Event {
 impl Executor {
     /// `guard` starts a process that calls [`quorate_programs::stand_guard`]. That shares the state's
     /// lock, so no other executor starts while one of this one's programs could still pay.
-    pub fn open(state: &Location, options: Options, guard: Command) -> Result<Self> {
+    ///
+    /// A new state pays nothing that was opened before `blank_before_ms`. Without that and without
+    /// `from_now`, the caller wants everything paid, and an old state loses its bound.
+    pub fn open(
+        state: &Location,
+        options: Options,
+        blank_before_ms: Option<Millis>,
+        guard: Command,
+    ) -> Result<Self> {
         let (lock, is_new) = (state.lock()?, !state.exists());
         let Options { follows, from_now, .. } = options;
-        let mut store = state.open_locked(Some(Origin { follows, from_now, upgraded_ms: None }))?;
+        let blank_before_ms = blank_before_ms.filter(|_| !from_now);
+        let new = Origin { follows, from_now, upgraded_ms: None, blank_before_ms };
+        let mut store = state.open_locked(Some(new))?;
         let (mut machine, mut origin) = (Machine::new(options.rules), None);
         let mut doubted = Vec::new();
         store.read(|record| match record {
@@ -118,7 +128,13 @@ impl Executor {
             record => machine.load(record),
         })?;
         let other = "the state was made for another network, --committee, --prefix or --part; give each its own --state";
-        let origin = origin.filter(|it| it.follows == follows).ok_or(Halt::Usage(other.into()))?;
+        let mut origin =
+            origin.filter(|it| it.follows == follows).ok_or(Halt::Usage(other.into()))?;
+        if !from_now && origin.blank_before_ms.take_if(|_| blank_before_ms.is_none()).is_some() {
+            let record = Record::Origin(origin.clone());
+            let orders = store.save(vec![(record.key(), Some(record))])?;
+            orders.into_iter().for_each(|it| machine.load(Record::Order(0, it)));
+        }
         let (store, guard) = (Arc::new(store.into()), Guard::start(guard, Some(lock))?);
         Ok(Self { options, origin, is_new, doubted, machine, store, stays: state.stays(), guard })
     }
@@ -134,7 +150,7 @@ impl Executor {
             self;
         let ended = {
             let program = Program::start(options.program, options.is_long_lived, guard)?;
-            let prover = Prover::new(host, options.with_certificate, origin.upgraded_ms);
+            let prover = Prover::new(host, options.with_certificate, &origin);
             let turns = Vec::from_iter((0..shards).map(|_| Semaphore::new(TASKS_PER_SHARD)));
             let mut shell = Shell {
                 host,

@@ -67,7 +67,7 @@ fn a_state_of_format_4_is_read_at_any_time_and_written_only_once_its_executor_ha
     assert_eq!(format(), Ok(4));
     drop(executor);
     drop(state.open().unwrap());
-    assert_eq!((format(), records(&state).unwrap()), (Ok(7), before));
+    assert_eq!((format(), records(&state).unwrap()), (Ok(8), before));
 }
 
 #[test]

@@ -21,3 +21,21 @@
 **What it does not do.** A machine with neither home nor state looks new. It pays nothing unless its command has `--genesis` or `--trust-prefix`, and then it starts from the beginning.
 
 **Tests**, in [`lost_states.rs`](../../../crates/quorate/tests/users/executor/lost_states.rs). Those for the missing state and for the `-wal` failed without the fix. Some older tests deleted a state or made a second, and now say so.
+
+## The rest of it, in 0.9.0
+
+A model tester confirmed that a fresh container with `--genesis` in its command repeats every payment.
+
+**Fix.** A state that nobody asked for records when its home was made. The executor proves no approval that was opened before that, so that committee fails and the others go on. The bound is in the state, because a supervisor's second start finds a state that is no longer new. `--once --from-start` removes it.
+
+| Option | Why not |
+|---|---|
+| Refuse only a command that has `--genesis` | An entry script that runs `committee show --genesis` first would pass |
+| Read the feed before the state is made | One shard that is away would keep every first start waiting, and a committee that is pinned later would pass |
+| Take the time at which the state was made | It would cover what is left. But every first run with `--once` by an earlier manual would fail, even on the machine that founded the committee |
+
+**Cost.** A true first run on a new machine needs `--once --from-start` if any decision is older than its home. The state has format 8.
+
+**Left.** A machine that has gone back to an image of itself has an old home that lists no state. So has one whose clock is slow by more than the age of the committee's oldest approval. We did not try a home that is part of a container's image.
+
+**Test.** `a_machine_that_has_lost_its_home_and_its_state_repeats_nothing_unless_it_is_asked`.

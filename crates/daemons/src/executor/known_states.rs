@@ -7,11 +7,12 @@ use anyhow::{Result, ensure};
 use quorate_crypto::Hash;
 use quorate_executor::record::Followed;
 use quorate_files::Version;
-use quorate_protocol::checked;
+use quorate_protocol::{Millis, checked};
 use quorate_session::error::usage;
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::path::Path;
+use std::time::SystemTime;
 
 const FOLDER: &str = "executors";
 
@@ -28,6 +29,17 @@ pub fn note(home: &Path, state: &Path, follows: Followed) -> Result<()> {
     let text = checked::seal(&Known { version: Version, state, follows });
     let path = home.join(format!("{FOLDER}/{:.16}.json", Hash::of(text.as_bytes())));
     if path.exists() { Ok(()) } else { quorate_files::private::write_at_home(&path, text) }
+}
+
+/// When the home was made. It cannot know of a state that was used before that.
+pub fn kept_since_ms(home: &Path) -> Result<Millis> {
+    // First, since a container gets its own copy of an image's folder at the first write.
+    quorate_files::private::create_at_home(&home.join(FOLDER))?;
+    // Some file systems keep no such time. The folder of pins changes only with a new network.
+    let made =
+        fs::metadata(home)?.created().or_else(|_| fs::metadata(home.join("pins"))?.modified());
+    let made = made.unwrap_or_else(|_| SystemTime::now());
+    Ok(made.duration_since(SystemTime::UNIX_EPOCH)?.as_millis() as Millis)
 }
 
 /// Fails if a state has been used here for any committee that the `missing` one would pay for.

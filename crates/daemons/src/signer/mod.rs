@@ -481,6 +481,9 @@ fn is_turned_away(error: &anyhow::Error) -> bool {
     matches!(refusal(error), Some(Refusal::Unauthenticated { .. } | Refusal::Invalid { .. }))
 }
 
+/// While credentials are being changed, one node may forbid what the node of the inbox allows.
 fn is_final(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(|why: &Failure| !why.is_transient()) && !is_turned_away(error)
+    error.downcast_ref().is_some_and(|why: &Failure| !why.is_transient())
+        && !is_turned_away(error)
+        && !matches!(refusal(error), Some(Refusal::Forbidden { .. }))
 }

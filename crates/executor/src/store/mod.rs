@@ -19,7 +19,7 @@ use rusqlite::{Connection, OpenFlags, Rows, TransactionBehavior::Immediate};
 use std::collections::{BTreeMap, HashSet};
 use std::{path::Path, time::Duration};
 
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 /// Its records are read as they are. Its executor cannot read all of today's.
 const OLDEST_FORMAT: u32 = 4;
 /// A commit returns once it would survive a power cut.

@@ -76,7 +76,8 @@ pub fn read(location: &Location) -> Result<Option<Vec<Record>>> {
     let State { version, follows, bookmarks, committees } = read_checked(&location.given)?;
     ensure!(version == 1, "{} is of an unknown version", location.given.display());
     let upgraded_ms = Some(UNIX_EPOCH.elapsed()?.as_millis() as Millis);
-    let mut records = vec![Record::Origin(Origin { follows, from_now: false, upgraded_ms })];
+    let origin = Origin { follows, from_now: false, upgraded_ms, blank_before_ms: None };
+    let mut records = vec![Record::Origin(origin)];
     records.extend(bookmarks.into_iter().map(|(shard, it)| Record::Bookmark(shard, it.into())));
     let mut number = 0;
     for (committee, Committee { queue, more_after, obstacle, held }) in committees {

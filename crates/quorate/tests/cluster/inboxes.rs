@@ -267,7 +267,7 @@ fn the_largest_requests_and_pages_get_through_under_the_least_limits_that_a_node
     assert!(page.starts_with("HTTP/1.1 200") && page.len() > 1 << 20, "{page:.300}");
     let genesis = view.epoch.genesis();
     network.quorate(&format!(
-        "executor --committee pay --genesis {genesis} --state x.db --once -- dd of=paid oflag=append conv=notrunc"
+        "executor --committee pay --genesis {genesis} --state x.db --once --from-start -- dd of=paid oflag=append conv=notrunc"
     ));
     let paid = std::fs::read_to_string(network.dir.path().join("paid")).unwrap();
     assert!(ids.iter().all(|id| paid.contains(id)));

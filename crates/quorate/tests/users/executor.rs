@@ -1,6 +1,7 @@
 //! What the executor pays, what it holds, and what it leaves alone.
 
 mod lost_states;
+mod open_bugs;
 mod programs;
 mod rates;
 mod restores;
@@ -326,7 +327,7 @@ fn a_changed_scope_or_another_shards_bookmark_is_refused_and_skips_nothing() {
 
     desk.write(
         "who.toml",
-        "[wide]\ntokens = ['wide-0123456789abcdef']\nread = ['*']\nwrite = ['*']\n\
+        "[wide]\ntokens = ['wide-0123456789abcdef']\nfound = ['*']\nread = ['*']\nwrite = ['*']\n\
          [narrow]\ntokens = ['narrow-0123456789abcdef']\nread = ['treas*']\n",
     );
     let (config, who) = (node.config.display(), desk.path("who.toml"));
@@ -350,9 +351,18 @@ fn a_changed_scope_or_another_shards_bookmark_is_refused_and_skips_nothing() {
     assert_eq!(desk.execute(3, "-c narrow.toml", "another scope"), NOTHING);
     assert_eq!(desk.execute(0, "", ""), ["hidden"]);
 
+    // An unpinned committee keeps a bookmark of its own, as one with a long backlog does.
+    let elsewhere = "QUORATE_HOME=elsewhere QUORATE_CLUSTER=wide.toml quorate";
+    desk.json(&format!("{elsewhere} committee found treasure bob.pub --threshold 1 -k bob.key"));
+    desk.json(&format!("{elsewhere} decision open treasure owed --approve -k bob.key"));
+    assert_eq!(desk.execute(0, "", "not pinned"), NOTHING);
+
     desk.order("rescope");
     desk.approve("treasury", "seen", "alice bob");
     assert_eq!(desk.execute(0, "-c narrow.toml", ""), ["seen"]);
+    let genesis = desk.json(&format!("{elsewhere} committee show treasure"))["genesis"].take();
+    desk.json(&format!("quorate committee show treasure --genesis {genesis}"));
+    assert_eq!(desk.execute(0, "-c narrow.toml", ""), ["owed"]);
     assert_eq!(desk.execute(3, "", "another scope"), NOTHING);
     desk.ok("rm -rf state.json home/executors");
     desk.execute(3, "-c narrow.toml --prefix oth", "no committee that starts with `oth`");

@@ -43,7 +43,7 @@ pub struct Args {
     // too. Turn it on when an executor takes over from another payer. See `journal/clients/executor-machine.md`.
     #[arg(long)]
     from_now: bool,
-    /// With --once, make a new state that pays from the start, though another here has paid for these committees
+    /// With --once, pay from the start, though an executor with another state may have paid or skipped that
     // It replaces a lost state. It is off because the new one knows of no payment and no skip. Turn it on
     // once the program's own record would refuse both. See
     // `journal/clients/bugs/y12-a-skipped-approval-was-paid.md`.

@@ -3,6 +3,8 @@
 use super::{approve, propose_takeover, vault};
 use crate::desk::{Desk, ONE_NODE, Running};
 use crate::executor::until;
+use crate::new_values::serve_relay;
+use quorate_api::pb::{self, reply::Kind, response::Answer};
 use quorate_client::{Client, ClusterFile, Missing, Options, Position, Progress};
 use quorate_protocol::reply::Change;
 use quorate_protocol::{Failure, Topic};
@@ -145,4 +147,22 @@ fn a_watch_outlasts_a_pager_that_cannot_be_started_for_a_while() {
     desk.ok("chmod +x new; mv new pager");
     until("it pages", || desk.path("paged").exists() || !watch.is_alive());
     assert!(watch.is_alive());
+}
+
+#[test]
+fn an_inboxs_position_is_not_dated_by_a_clock_that_is_ahead_of_the_service() {
+    const HOUR_MS: u64 = 3_600_000;
+    let desk = vault(ONE_NODE);
+    let set_back = |it: &mut pb::Response| {
+        if let Some(Answer::Reply(pb::Reply { kind: Some(Kind::Events(page)) })) = &mut it.answer {
+            page.time_ms -= HOUR_MS;
+        }
+    };
+    let relay = serve_relay(&desk, "relay.toml", |_| true, set_back);
+    let file = ClusterFile::load(desk.path("relay.toml")).unwrap();
+    let key = desk.read("alice.pub").trim().parse().unwrap();
+    let inbox =
+        relay.block_on(async { Client::new(&file, Options::default()).unwrap().inbox(key).await });
+    let position = serde_json::to_value(inbox.unwrap().position).unwrap();
+    assert!(position[0][2]["since_ms"].as_u64().unwrap() < quorate_client::now_ms() - HOUR_MS);
 }

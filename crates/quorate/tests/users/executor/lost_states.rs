@@ -37,3 +37,24 @@ fn a_state_that_is_a_mount_of_its_own_is_refused() {
     let why = quorate_executor::store::Location::of("/proc".as_ref()).err().unwrap();
     assert!(why.to_string().contains("mount its folder"), "{why}");
 }
+
+#[test]
+fn a_machine_that_has_lost_its_home_and_its_state_repeats_nothing_unless_it_is_asked() {
+    let desk = treasury(ONE_NODE);
+    let genesis = desk.json("quorate committee show treasury")["genesis"].take();
+    desk.approve("treasury", "rent", "alice bob");
+    assert_eq!(desk.execute(0, "", ""), ["rent"]);
+    for choice in
+        [&format!("--committee treasury --genesis {genesis}"), "--prefix t --trust-prefix"]
+    {
+        let options = format!("{choice} -c net/cluster.toml");
+        desk.ok("rm -r home state.json*");
+        // A supervisor starts it again, and the state is then no longer new.
+        for _ in 0..2 {
+            assert_eq!(desk.execute(2, &options, "--from-start"), NOTHING);
+        }
+        assert_eq!(desk.execute(0, &format!("{options} --from-start"), ""), ["rent"]);
+        desk.ok("rm -r home state.json*");
+        assert_eq!(desk.execute(0, &format!("{options} --from-now"), ""), NOTHING);
+    }
+}

@@ -2,7 +2,11 @@
 
 use super::{EXECUTOR, HELD, NOTHING, until, within};
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
+use crate::new_values::serve_relay;
+use quorate_protocol::{Id, Request};
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::time::Duration;
 
 const CREDENTIAL: &str =
@@ -242,4 +246,20 @@ fn each_approval_that_a_rate_has_refused_goes_again_alone() {
     let refused = after.1 - before.1;
     let looks = after.0 - before.0 - refused - CROWD;
     assert!(4 * looks >= 3 * refused.min(CROWD), "{looks} looks, for {refused} refusals");
+}
+
+#[test]
+fn the_proofs_of_held_approvals_are_asked_for_a_few_at_a_time() {
+    static ASKED: Mutex<BTreeSet<Id>> = Mutex::new(BTreeSet::new());
+    let desk = treasury(ONE_NODE);
+    (0..20).for_each(|nth| _ = desk.approve("treasury", &format!("n{nth}"), "carol bob"));
+    desk.json("quorate key revoke carol.pub -k alice.key -k bob.key");
+    let passes = |request: &Request| {
+        let Request::Certificate { id, .. } = request else { return true };
+        ASKED.lock().unwrap().insert(*id);
+        false
+    };
+    let _relay = serve_relay(&desk, "slow.toml", passes, |_| {});
+    desk.execute(6, "-c slow.toml --timeout 5s", "");
+    assert_eq!(ASKED.lock().unwrap().len(), 8);
 }

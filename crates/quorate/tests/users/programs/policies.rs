@@ -3,6 +3,9 @@
 use super::OPEN;
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
 use crate::executor::until;
+use crate::new_values::serve_relay;
+use quorate_api::pb::{self, reply::Kind, response::Answer};
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
 const ID: &str = r#"id=${line#*'"id":"'}; id=${id%%'"'*}"#;
 
@@ -59,4 +62,24 @@ fn a_signer_rejects_nothing_in_a_freeze() {
         desk.json(&format!("quorate decision show treasury {id}"))["rejections"].take()
     };
     assert_eq!(["--freeze", "--unfreeze"].map(rejections_after), [0, 1]);
+}
+
+#[test]
+fn a_signer_tries_again_what_one_node_has_forbidden_for_a_moment() {
+    static TO_REFUSE: AtomicU32 = AtomicU32::new(1);
+    let desk = treasury(ONE_NODE);
+    let id = desk.id(OPEN);
+    let forbid = |it: &mut pb::Response| {
+        if let Some(Answer::Reply(pb::Reply { kind: Some(Kind::Committee(_)) })) = &it.answer
+            && TO_REFUSE.swap(0, SeqCst) > 0
+        {
+            let kind = Some(pb::refusal::Kind::Forbidden(<_>::default()));
+            it.answer = Some(Answer::Refused(pb::Refusal { kind }));
+        }
+    };
+    let _relay = serve_relay(&desk, "relay.toml", |_| true, forbid);
+    let _signer = Running::start(&desk, "quorate signer -p bob -c relay.toml -- echo approve");
+    let show = format!("quorate decision show treasury {id}");
+    until("it has voted", || desk.json(&show)["approvals"] == 1);
+    assert_eq!(TO_REFUSE.load(SeqCst), 0);
 }

@@ -1,0 +1,120 @@
+//! Wrong payments that can still happen. `journal/clients/payments-still-at-risk.md` says why.
+
+use super::{EXECUTOR, NOTHING, PAY};
+use crate::backup::{RESTORED, close_proving};
+use crate::desk::{Desk, ONE_NODE, treasury};
+use crate::restores::lose_and_restore;
+use quorate_protocol::{Choice, Subject, Vote};
+
+/// What one more run pays, whatever its exit code.
+fn paid_by(desk: &Desk, options: &str) -> Vec<String> {
+    desk.write("given", "");
+    desk.write("pay", PAY);
+    desk.run(&format!("{EXECUTOR} --once {options} -- sh pay"));
+    desk.paid()
+}
+
+#[test]
+#[should_panic(expected = "open bug Y12: ")]
+fn a_machine_that_has_gone_back_to_before_its_first_run_repeats_no_payment() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "rent", "alice bob");
+    assert_eq!(paid_by(&desk, ""), ["rent"]);
+    desk.ok("rm -r state.json* home/executors");
+    assert_eq!(paid_by(&desk, ""), NOTHING, "open bug Y12: it is paid again");
+}
+
+#[test]
+#[should_panic(expected = "open bug P1: ")]
+fn a_killed_open_is_not_made_again_by_another_machine() {
+    let desk = treasury(ONE_NODE);
+    desk.write("key.sh", "[ $1 = sign ] || exec cat bob.pub; kill -TERM $PPID");
+    let open = "quorate decision open treasury rent --approve -y -c net/cluster.toml -k alice.key";
+    desk.exits(-1, &format!("exec {open} -k 'command:sh key.sh'"), "");
+    desk.run(&format!("QUORATE_HOME=other {open}"));
+    let listed = desk.json("quorate decision list treasury");
+    assert_eq!(listed["decisions"].as_array().unwrap().len(), 1, "open bug P1: it is made twice");
+}
+
+#[test]
+#[should_panic(expected = "open bug C7: ")]
+fn a_detached_child_with_no_environment_ends_with_its_failed_payer() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "rent", "alice bob");
+    desk.write("child", "touch began; until [ -e go ]; do sleep 0.05; done; touch transfer");
+    let detach = "(env -i PATH=$PATH setsid flock alive timeout 120 sh child > /dev/null 2>&1 &)";
+    desk.write("pay", format!("{detach}; until [ -e began ]; do sleep 0.05; done; exit 1"));
+    desk.exits(1, &format!("{EXECUTOR} --once -- sh pay"), "");
+    desk.ok("touch go; flock alive true");
+    assert!(!desk.path("transfer").exists(), "open bug C7: it has outlived the executor");
+}
+
+#[test]
+#[should_panic(expected = "open bug P13: ")]
+fn a_skipped_reference_is_not_paid_when_it_is_opened_again_after_a_restore() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate fleet backup --out backup");
+    assert_eq!(paid_by(&desk, ""), NOTHING);
+    let id = desk.approve("treasury", "rent --reference may", "alice bob");
+    desk.order(&format!("skip treasury {id}"));
+    assert_eq!(paid_by(&desk, ""), NOTHING);
+    let _stopper = lose_and_restore(&desk);
+    close_proving(&desk, "restored");
+    desk.approve("treasury", &format!("rent --reference may {RESTORED}"), "alice bob");
+    let paid = paid_by(&desk, &format!("{RESTORED} --allow-gaps"));
+    assert_eq!(paid, NOTHING, "open bug P13: the skip named only the lost decision");
+}
+
+#[test]
+#[should_panic(expected = "open bug M32: ")]
+fn a_thief_is_not_paid_while_the_recovery_that_revokes_his_keys_waits() {
+    let desk = treasury(ONE_NODE);
+    desk.rotate("--guardian dana.pub -k dana.key");
+    desk.json("quorate rotation propose treasury --revoke carol.pub --approve -k dana.key");
+    desk.run("quorate decision open treasury loot --approve -y -k carol.key -k bob.key");
+    assert_eq!(paid_by(&desk, ""), NOTHING, "open bug M32: nothing holds his approval");
+}
+
+#[test]
+#[should_panic(expected = "open bug T14: ")]
+fn a_revoked_key_cannot_spoil_an_honest_decision_that_was_open() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.approve("treasury", "rent", "alice");
+    desk.json("quorate key revoke carol.pub -k alice.key -k bob.key");
+    let vote = async {
+        let file = quorate_client::ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
+        let client = quorate_client::Client::new(&file, Default::default()).unwrap();
+        let key = quorate_keys::read_secret_key(desk.path("carol.key"), || unreachable!()).unwrap();
+        let id = id.parse().unwrap();
+        let epoch = client.certificate("treasury".parse().unwrap(), id).await.unwrap().epoch;
+        _ = client.vote(Vote::sign(Subject::Decision, &epoch, id, Choice::Approve, &key)).await;
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(vote);
+    desk.run(&format!("quorate decision approve treasury {id} -p bob -y"));
+    assert_eq!(paid_by(&desk, ""), ["rent"], "open bug T14: the thief's vote has it held");
+}
+
+#[test]
+#[should_panic(expected = "open bug M36: ")]
+fn a_thief_is_not_paid_after_a_restore_has_lost_his_revocation() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "loot", "carol bob");
+    desk.json("quorate fleet backup --out backup");
+    let keys = "-k alice.key -k bob.key -c net/cluster.toml";
+    desk.json(&format!("QUORATE_HOME=other quorate key revoke carol.pub {keys}"));
+    let _stopper = lose_and_restore(&desk);
+    close_proving(&desk, "restored");
+    let paid = paid_by(&desk, &format!("{RESTORED} --allow-gaps"));
+    assert_eq!(paid, NOTHING, "open bug M36: nobody has proved the revocation");
+}
+
+#[test]
+#[should_panic(expected = "open bug T1: ")]
+fn a_wait_holds_what_the_executor_holds_for_a_key_that_left_in_a_freeze() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.approve("treasury", "loot", "carol bob");
+    ["--freeze", "--remove carol --routine", "--unfreeze"].iter().for_each(|it| desk.rotate(it));
+    assert_eq!(paid_by(&desk, ""), NOTHING);
+    let code = desk.run(&format!("quorate decision wait treasury {id}")).0;
+    assert_ne!(code, 0, "open bug T1: only the executor holds it");
+}
