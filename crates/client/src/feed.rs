@@ -4,9 +4,9 @@ use crate::client::{ask, of_kind};
 use crate::limits::time_per_request;
 use crate::rounds::Rounds;
 use crate::{Client, FeedOptions};
-use futures_util::future::{BoxFuture, join_all, try_join_all};
+use futures_util::future::{BoxFuture, join_all};
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Located, Outcomes, Proof};
@@ -20,6 +20,9 @@ const FAR_BEHIND: u64 = 16_384;
 /// A page costs a node 10 ms, mostly to sign its receipts, so one at a time cannot keep up with a
 /// very busy shard. A reader who is a little behind asks for up to so many more at once.
 const PAGES_AHEAD: usize = 3;
+/// Held approvals are outside a page's bound on bytes. Fetched all at once over a slow link, the last
+/// would time out, and the page would begin again for ever.
+const PROOFS_AT_ONCE: usize = 8;
 
 /// The pages of every shard that can hold a wanted outcome. A committee's come in order.
 ///
@@ -72,7 +75,8 @@ impl Client {
                     && !it.tally.may_act()
             };
             let all = page.endings.iter_mut().chain(&mut page.withheld);
-            try_join_all(all.filter(is_fenced).map(|it| client.add_proof(it))).await?;
+            let fetches = Vec::from_iter(all.filter(is_fenced).map(|it| client.add_proof(it)));
+            stream::iter(fetches).buffer_unordered(PROOFS_AT_ONCE).try_collect::<()>().await?;
             Ok(page)
         }
     }
