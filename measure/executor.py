@@ -7,6 +7,7 @@ turn. `peak` runs an executor beside the bench, and then has a new one work off 
 import argparse
 import json
 import os
+import shutil
 import signal
 import statistics
 import subprocess
@@ -50,7 +51,9 @@ class Executor:
         self.folder = Path(tempfile.mkdtemp(dir=cluster.directory))
         command = [cluster.binary, "executor", "--state", "state", "--cluster", cluster.file]
         command += ["--prefix", prefix, "--trust-prefix", *MODES[mode][0]]
-        env = os.environ | {"QUORATE_HOME": str(self.folder / "home")}
+        # It pays a backlog only in a home that is older, and that has known no other state.
+        shutil.rmtree(cluster.directory / "executors", ignore_errors=True)
+        env = os.environ | {"QUORATE_HOME": str(cluster.directory)}
         with open(self.folder / "notes", "w") as notes:
             self.process = subprocess.Popen(command, cwd=self.folder, env=env, stderr=notes)
 

@@ -300,9 +300,11 @@ class Cluster:
 
     async def run(self, *arguments: object, **environment: str) -> str:
         words = [str(argument) for argument in arguments]
+        # An executor pays nothing unasked that is older than its home.
+        (home := self._directory.with_name("home")).mkdir(0o700, parents=True, exist_ok=True)
         process = await asyncio.create_subprocess_exec(
             *words,
-            env={"QUORATE_HOME": str(self._directory.with_name("home"))} | environment,
+            env={"QUORATE_HOME": str(home)} | environment,
             stdin=asyncio.subprocess.DEVNULL,
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,

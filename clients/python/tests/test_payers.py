@@ -94,7 +94,7 @@ class Payer:
             "QUORATE_HOME": str((self.folder if self.is_executor else cli.directory) / "home"),
             "QUORATE_CLUSTER": str(cli.cluster),
         }
-        self.folder.mkdir()
+        (self.folder / "home").mkdir(0o700, parents=True)
         (self.folder / "started").touch()
         self.start()
 
