@@ -12,3 +12,5 @@ A model read this journal for what its fixes had left. These cases have an expec
 | T14 | A revoked key votes on an honest decision that was open, which is then held | Refuse that vote. It breaks promise P4, that the captured epoch alone judges a decision |
 | M36 | A restore loses a revocation, nobody proves it, and a payer that never saw it passes the gap | None in the service: neither it nor that payer holds any trace of the revocation |
 | T1 | A stolen key leaves in a freeze without being revoked, and only the executor holds its approvals | Have the service demand a signed reason for each leaver. Old clients could then remove no key in a freeze |
+
+**A lead that was no bug.** `executor rescope` leaves a committee's own bookmark as it is, and we first changed that too. The test for it passed without the change, since the executor drops that bookmark's scope whenever it reads. So the change was undone, and the test stays at the end of `a_changed_scope_or_another_shards_bookmark_is_refused_and_skips_nothing`.

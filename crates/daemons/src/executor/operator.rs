@@ -145,17 +145,10 @@ impl<'a> Operator<'a> {
         let (mut store, _lock, mut changes) = (state.open()?, state.lock()?, Vec::new());
         confirm()?;
         store.read(|record| {
-            let record = match record {
-                Record::Bookmark(shard, bookmark) => {
-                    Record::Bookmark(shard, bookmark.unnamed().starting_here().into())
-                }
-                Record::Backlog(committee, mut backlog) => {
-                    backlog.more_after = backlog.more_after.map(|it| it.unnamed());
-                    Record::Backlog(committee, backlog)
-                }
-                _ => return,
-            };
-            changes.push((record.key(), Some(record)));
+            if let Record::Bookmark(shard, bookmark) = record {
+                let record = Record::Bookmark(shard, bookmark.unnamed().starting_here().into());
+                changes.push((record.key(), Some(record)));
+            }
         })?;
         store.save(changes)?;
         Ok(())
