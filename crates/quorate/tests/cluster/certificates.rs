@@ -91,3 +91,21 @@ fn can_stop_knows_of_a_node_that_died_during_its_handshakes() {
     let said = asking.join().unwrap();
     assert!(said.ends_with("exit 6\n"), "{said}");
 }
+
+#[test]
+#[should_panic(expected = "open bug M40: ")]
+fn a_certificate_for_another_host_does_not_replace_a_working_one() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("fleet.toml"), fleet_file("replicas = 1\nshards = 1", 1)).unwrap();
+    run(BINARY, &["cluster", "found", "fleet.toml", "--out", "net"], dir.path());
+    let machine = dir.path().join("net/machines/127.0.0.1");
+    let network = Network::of(LocalCluster::open(BINARY.as_ref(), &machine).unwrap(), dir);
+    network.heal();
+    let other = rcgen::generate_simple_self_signed(["elsewhere.invalid".into()]).unwrap();
+    fs::write(machine.join("server.pem"), other.cert.pem()).unwrap();
+    fs::write(machine.join("server.key"), other.signing_key.serialize_pem()).unwrap();
+    run("sh", &["-c", &format!("kill -HUP {}", network.cluster.pid(0).unwrap())], &machine);
+    let says = |words| network.log(0).contains(words);
+    until("it has read them", || says("reloaded the tokens") || says("cannot reload"));
+    assert!(says("cannot reload"), "open bug M40: it took another host's certificate");
+}

@@ -42,3 +42,12 @@ fn a_node_whose_contacts_have_all_changed_their_keys_comes_back_under_a_new_one(
     network.work(&mut committees);
     network.check(&committees);
 }
+
+#[test]
+#[should_panic(expected = "open bug M41: ")]
+fn a_prepared_key_is_not_trusted_before_any_vote() {
+    let network = Network::up(1, 1);
+    let key = network.cluster.prepare(1).unwrap()[0].key;
+    let file = quorate_client::ClusterFile::load(network.cluster.cluster_file()).unwrap();
+    assert!(!file.trust().accepts(&key), "open bug M41: its receipts count");
+}
