@@ -148,7 +148,8 @@ fn one_plan_thaws_every_vault_but_only_if_it_settles_the_theft() {
 
     desk.json("quorate decision open v01 pay --rule pay --approve -k a.key -k heir.key");
     let payer = "QUORATE_HOME=payer QUORATE_CLUSTER=net/cluster.toml quorate";
-    let pay = format!("{payer} executor --committee v01 --state state --once --from-start -- tee paid");
+    let pay =
+        format!("{payer} executor --committee v01 --state state --once --from-start -- tee paid");
     desk.exits(2, &pay, "genesis");
     desk.exits(2, &format!("{payer} committee pin thaw.json"), "founds no committee");
     desk.exits(
