@@ -38,7 +38,7 @@ Python now warns of an outcome that it cannot verify before it asks for the page
 
 **A wrong first design.** It left the pause before a retry in the host, after the core's look. That pause grows to a second, and so would have spent every permit. The host now skips the pause after a permit that lapsed unused.
 
-**What the fix broke.** A tester found that at one request a second the signer approved 0 of 8 decisions in 50 s, where 0.8.0 approved all. The permit began before the read's wait for its turn at the rate. The Rust client now begins it at the attempt after that wait (`a_signer_approves_a_backlog_at_one_request_a_second`). The existing tests at that rate had only one decision.
+**What the fix broke.** A tester found that at one request a second the signer approved 0 of 8 decisions in 50 s, where 0.8.0 approved all. The permit began before the read's wait for its turn at the rate. The Rust client now begins it at the attempt after that wait (`a_signer_approves_a_backlog_at_one_request_a_second`). The existing tests at that rate had only one decision. Our first test had six, and passed without the fix. With eight, the unmended signer had approved none after 80 s, and the mended one all after 45 s.
 
 A second tester found that a library's batch over 40 committees, half of them silent, sent none of the other 20 approvals. Each look waited for a few more silent reads under one permit, and five lapses failed everything. The first look now reads every committee, which ends the silent ones before the host's time for sending begins. Later looks take the prompt committees apart from the slow. A batch too large for one permit thus reads each committee twice (`test_silent_and_slow_committees_keep_no_other_approval_of_a_batch_back`).
 

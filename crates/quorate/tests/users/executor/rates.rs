@@ -95,10 +95,10 @@ fn a_signer_approves_at_one_request_a_second() {
 #[test]
 fn a_signer_approves_a_backlog_at_one_request_a_second() {
     let desk = treasury(ONE_NODE);
-    (0..6).for_each(|nth| _ = desk.json(&format!("quorate decision open treasury n{nth}")));
+    (0..8).for_each(|nth| _ = desk.json(&format!("quorate decision open treasury n{nth}")));
     limit_rate(&desk, 1);
     let mut signer = Running::start(&desk, "quorate signer -p bob --json -- echo approve");
-    (0..6).for_each(|_| assert_eq!(signer.next()["action"], "approve"));
+    (0..8).for_each(|_| assert_eq!(signer.next()["action"], "approve"));
 }
 
 #[test]
