@@ -39,3 +39,4 @@ A start that gets `EIO` from the file is refused. A node that has never been abl
 Until the name has moved the old directory still counts, though the node may have confirmed things on the new one. That is a rollback of a disk that was lost throughout, since the node was never ready.
 
 **Tests.** `a_node_that_cannot_note_its_directory_never_becomes_ready`, on real mounts, and `a_list_that_the_drive_fails_to_read_is_not_passed_over`.
+`copies_under_mount_points_do_not_count_once_the_lists_of_peers_are_gone` shows what is left, and is expected to fail.

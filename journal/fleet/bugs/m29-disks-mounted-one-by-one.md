@@ -33,3 +33,4 @@ If a disk is dead and its node is meant to run without that mount, and so is hal
 A voter that was removed from the roster is not waited for.
 
 **Tests.** On real processes: `a_shard_whose_disks_are_mounted_last_does_not_begin_again_without_them`, `an_election_by_blank_nodes_is_held_again_once_they_have_their_disks` and `a_shard_of_a_running_fleet_waits_for_disks_that_are_not_mounted`.
+`a_shard_waits_for_disks_whose_missing_mounts_no_node_can_see` shows what is left, and is expected to fail.

@@ -1,6 +1,6 @@
 //! A fleet waits for its disks, and an operator mounts them one machine after another.
 
-use crate::harness::{Committee, Network, until};
+use crate::harness::{Committee, Network, PATIENCE, until};
 use quorate_protocol::{NodeId, Payload};
 use std::fs;
 use std::time::Duration;
@@ -56,4 +56,51 @@ fn an_election_by_blank_nodes_is_held_again_once_they_have_their_disks() {
     [1, 2].into_iter().for_each(|id| network.mount_in_a_while(id));
     network.heal();
     network.check(&committees);
+}
+
+/// What is left of M29. Under half the fleet is empty and no mount looks different, as in containers.
+#[test]
+#[should_panic(expected = "open bug M29: ")]
+fn a_shard_waits_for_disks_whose_missing_mounts_no_node_can_see() {
+    let network = Network::up(7, 3);
+    let mut committees = network.found_committees();
+    network.work(&mut committees);
+    let charter = network.cluster.charter();
+    let shard = committees[0].name().shard(charter.shards);
+    network.kill(network.cluster.ids());
+    for dir in charter.roster().founding_replicas(shard).iter().map(|id| network.data_dir(*id)) {
+        fs::rename(&dir, dir.with_file_name("disk")).unwrap();
+    }
+    network.cluster.start_all().unwrap();
+    let serving = network.cluster.wait_until_serving(PATIENCE);
+    assert!(serving.is_err(), "open bug M29: the shard went on without its disks");
+}
+
+/// What is left of E8. Only a node's list of peers names its directory.
+#[test]
+#[should_panic(expected = "open bug E8: ")]
+fn copies_under_mount_points_do_not_count_once_the_lists_of_peers_are_gone() {
+    let network = Network::up(3, 3);
+    let beside = |id, name| network.data_dir(id).with_file_name(name);
+    let swap = |id, from, to| {
+        fs::rename(network.data_dir(id), beside(id, to)).unwrap();
+        fs::rename(beside(id, from), network.data_dir(id)).unwrap();
+    };
+    for id in 0..3 {
+        fs::create_dir(beside(id, "mount-point")).unwrap();
+        for (from, to) in [("mount-point", "disk"), ("disk", "mount-point")] {
+            network.kill([id]);
+            swap(id, from, to);
+            network.heal();
+        }
+    }
+    network.found_committees();
+    network.kill(0..3);
+    for id in 0..3 {
+        swap(id, "mount-point", "disk");
+        fs::remove_file(beside(id, "node.peers.json")).unwrap();
+    }
+    network.cluster.start_all().unwrap();
+    let serving = network.cluster.wait_until_serving(PATIENCE);
+    assert!(serving.is_err(), "open bug E8: the copies passed for the disks");
 }
