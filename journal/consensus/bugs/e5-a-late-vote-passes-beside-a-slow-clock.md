@@ -51,7 +51,7 @@ That first failed `a_fast_clock_beside_a_slow_one_and_two_stopped_nodes_postdate
 We first had it follow at once as far as it had been set back, which stays. But the seed still failed, since its nodes had *started* in the slow spell. So a leap is now also believed once it has lasted as long as the replica had known the clocks before it.
 
 **What it cost.** A replica that has just started sees the same in two right clocks beside two fast ones as in two slow clocks beside two right ones. So it waits in both, which the same tester showed on processes.
-It also waits beside one fast clock of three that run. `a_false_time_in_the_log_waits_for_the_true_one_beside_a_minority_of_fast_clocks` had the first of these states. After its restart it now signs an open that is in time by every clock.
+It also waits beside one fast clock of three that run. `a_false_time_in_the_log_waits_for_the_true_one_beside_a_minority_of_fast_clocks` had the first of these states. Release 0.8.0 served there, so this is open as M42. That half of the test is now `a_leader_that_then_restarts_takes_a_timely_open`, and is expected to fail.
 
 **What is left,** as M37. In a bare majority, a slow clock can still pass a late request if every running replica was suspended together, or if the leader started while most clocks were slow, ran so for longer than it has since their correction, and that was under a minute ago.
 The first has a test that is expected to fail, `after_every_running_machine_was_suspended`. The second is by reading. In both, the twin is a bare majority with one fast clock.

@@ -297,31 +297,52 @@ fn one_clock_that_stays_fast_does_not_carry_on_what_most_clocks_leapt_to() {
     }
 }
 
+/// Three clocks of five have put the log two minutes ahead, and one of those has stopped. The true time
+/// has since caught up. Returns the leader.
+fn after_a_false_time(restarts: bool) -> (Script, NodeId) {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let shard = script.replicas(0);
+    script.world.sleep(3000);
+    script.skew(&shard[2..], 120_000);
+    script.world.sleep(3000);
+    let late = script.sign_open(shard[0], 60_000);
+    assert!(matches!(script.send(shard[0], late.request), Err(Refusal::TooLate { .. })));
+    script.cut_power(&shard[4..]);
+    script.world.sleep(3000);
+    if restarts {
+        script.restart(&shard[..1]);
+    }
+    script.world.sleep(130_000);
+    (script, shard[0])
+}
+
 #[test]
 fn a_false_time_in_the_log_waits_for_the_true_one_beside_a_minority_of_fast_clocks() {
-    for restarts in [false, true] {
-        let mut script = Script::new(Scenario::calm(5, 5, 1));
-        let shard = script.replicas(0);
-        script.world.sleep(3000);
-        script.skew(&shard[2..], 120_000);
-        script.world.sleep(3000);
-        let late = script.sign_open(shard[0], 60_000);
-        assert!(matches!(script.send(shard[0], late.request), Err(Refusal::TooLate { .. })));
-        script.cut_power(&shard[4..]);
-        script.world.sleep(3000);
-        if restarts {
-            script.restart(&shard[..1]);
-        }
-        script.world.sleep(130_000);
-        // A leader that has restarted cannot tell two fast clocks from two slow ones. So it takes only
-        // what is in time by both.
-        let mut item = script.sign_open(shard[0], if restarts { 600_000 } else { 60_000 });
-        let Request::Open(open) = &mut item.request else { unreachable!() };
-        open.body.terms.submit_by_ms = open.body.terms.deadline_ms;
-        **open = open.body.clone().sign(crate::script::signer(&script.epoch));
-        item.id = open.body.id();
-        assert!(assert_is_listed_by_true_time(&mut script, shard[0], item) < 2000);
-    }
+    let (mut script, leader) = after_a_false_time(false);
+    assert!(assert_listed_by_true_time(&mut script, leader) < 2000);
+}
+
+/// It cannot tell two fast clocks from two slow ones.
+#[test]
+#[should_panic(expected = "open bug M42: ")]
+fn a_leader_that_then_restarts_takes_a_timely_open() {
+    let (mut script, leader) = after_a_false_time(true);
+    let item = script.sign_open(leader, 60_000);
+    let answer = script.world.call(leader, item.request.clone());
+    let waits = matches!(answer, Err(Failure::Unknown(Unknown::WaitingForReplicas { .. })));
+    assert!(!waits, "open bug M42: it waits beside a minority of fast clocks");
+    assert!(assert_is_listed_by_true_time(&mut script, leader, item) < 2000);
+}
+
+#[test]
+fn a_leader_that_then_restarts_takes_an_open_that_is_in_time_by_every_clock() {
+    let (mut script, leader) = after_a_false_time(true);
+    let mut item = script.sign_open(leader, 600_000);
+    let Request::Open(open) = &mut item.request else { unreachable!() };
+    open.body.terms.submit_by_ms = open.body.terms.deadline_ms;
+    **open = open.body.clone().sign(crate::script::signer(&script.epoch));
+    item.id = open.body.id();
+    assert!(assert_is_listed_by_true_time(&mut script, leader, item) < 2000);
 }
 
 #[test]
