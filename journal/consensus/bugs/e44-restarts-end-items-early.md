@@ -23,6 +23,8 @@
 **Fix.** A node that is told to stop now waits, for up to ten seconds, while some shard has a sure majority only with it. It does not wait if the others are stopping too, or if the shard has no majority anyway.
 Frames already said whether their sender knows its leaders. That flag now also says that it is sure, so no format changes.
 
+**What failed.** The first version went by the node's last sample of its metrics, which could be from before a peer had stopped. Its test failed 2 times in 20. The node now allows 50 ms to notice a closed connection, and goes only by a sample from after the signal.
+
 We did not have `cluster start` wait instead, since that would leave out systemd and Kubernetes.
 
 **What it cost.** To stop a fleet one node at a time takes up to ten seconds longer for each node that ends a majority.
