@@ -16,8 +16,9 @@ Followers make no lookups, so there is no peer to compare with. A node therefore
 
 **A second case.** A later tester made each read take 25 ms, so that a certificate took 460 ms, just under the bar, and asked for 20 a second. Of 506, 6 came. Another committee's veto was `busy`, and its takeover executed.
 The leader kept 16 reads out, oldest first, so the disk worked only for callers who had gone, and the turns between committees counted for nothing.
-Now each read that is out for over 250 ms leaves room for one fewer, and a read whose caller cannot wait for it is dropped if others wait.
+First we had each read that was out for over 250 ms leave room for one fewer, and dropped a read whose caller could not wait for it, if others waited.
 That alone raised the certificates to 64 of 492, which is about the disk's rate, but the veto got through in only one run of three. So a lookup of one item also counts as slow from 100 ms. The leader then handed over, all 110 certificates came, and the veto passed.
+That broke the test in which every disk is slow: 11 of the other committee's 20 reads were served, since each new leader began with room for 16. A leader now begins with room for one, gains one with each prompt read, and halves it at a slow one.
 
 **Cost.** A tenant whose large pages take over half a second on a cold disk, or whose certificates take over a tenth, can now cause a handover, one node at a time. The handover takes about three seconds for a hung read, and about five for a hung checkpoint.
 

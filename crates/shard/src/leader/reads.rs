@@ -14,7 +14,8 @@ const LEAST_COST: usize = 16 << 10;
 const MAX_WAITING: usize = 2000;
 /// Reads that the host may have at once. Few, so that one shard's flood does not hold up another's.
 const MAX_OUT: usize = 16;
-/// A read that is out for longer leaves room for one fewer, so that on a slow disk they wait here, in turns.
+/// A read that is back this soon makes room for one more, and any other halves the room.
+/// So on a slow disk they wait here, in turns.
 const PROMPT_MS: u64 = 250;
 
 /// One request's reads of the disk.
@@ -111,8 +112,8 @@ pub(super) struct Reads {
     waiting: [Turns<Read>; 2],
     turn: usize,
     out: usize,
-    /// How many fewer than [`MAX_OUT`] may be out.
-    withheld: usize,
+    /// How many may be out beside the first.
+    room: usize,
     now: u64,
     last_took_ms: u64,
 }
@@ -156,7 +157,7 @@ impl Reads {
     /// What a checkpoint has taken is neither in memory nor in the store until it is encoded.
     pub fn hand_out(&mut self, now: u64, shard: &Replicated, out: &mut Output) {
         self.now = now;
-        while self.out + self.withheld < MAX_OUT
+        while self.out <= self.room
             && let Some(mut read) = self.next(shard.checkpoints.are_stored())
         {
             // Or a disk that is behind would work only for callers who have gone by then.
@@ -180,9 +181,9 @@ impl Reads {
     pub fn finish(&mut self, done: ReadDone, now: Basis) -> (Pending, Option<Gated>) {
         let ReadDone { pending, gated, basis, left_at } = done;
         self.last_took_ms = self.now.saturating_sub(left_at);
-        self.withheld = match self.last_took_ms > PROMPT_MS {
-            true => (self.withheld + 1).min(MAX_OUT - 1),
-            false => self.withheld.saturating_sub(1),
+        self.room = match self.last_took_ms > PROMPT_MS {
+            true => self.room / 2,
+            false => (self.room + 1).min(MAX_OUT - 1),
         };
         let is_own = basis.is_some_and(|it| (it.term, it.ballot) == (now.term, now.ballot));
         self.out -= usize::from(is_own && self.out > 0);
