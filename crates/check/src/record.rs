@@ -29,6 +29,9 @@ pub struct Header {
     pub expiry_lease: Micros,
     /// The network's cap on the life of an item.
     pub max_life: Micros,
+    /// The level at which the network was founded, or zero if that is not known. No file holds it.
+    #[serde(skip)]
+    pub first_level: u8,
 }
 
 /// A lane's records are in the order in which they happened.

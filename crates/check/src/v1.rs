@@ -117,6 +117,7 @@ struct Committee {
 impl Header {
     pub fn upgrade(&self) -> record::Header {
         record::Header {
+            first_level: 0,
             network: self.network,
             origin_unix_us: self.origin_unix_us,
             is_whole: false,

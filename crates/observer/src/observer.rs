@@ -36,6 +36,7 @@ impl Network {
     /// The header of a history that holds only some of the network's requests.
     pub fn header(&self, origin_unix_us: u64, clock_error: Micros) -> Header {
         Header {
+            first_level: 0,
             network: digest(&self.trust.network),
             origin_unix_us,
             is_whole: false,

@@ -26,9 +26,15 @@ pub struct Referee {
 
 impl Referee {
     /// A referee of a whole network, which sees every request.
-    pub fn new(charter: &Charter, trust: Trust, verifier: Arc<BulkVerifier>) -> Self {
+    pub fn new(
+        charter: &Charter,
+        trust: Trust,
+        verifier: Arc<BulkVerifier>,
+        first_level: u8,
+    ) -> Self {
         let network = Network { trust, shards: charter.shards, limits: charter.limits, verifier };
-        let checker = Checker::new(Header { is_whole: true, ..network.header(0, CLOCK_ERROR) });
+        let checker =
+            Checker::new(Header { is_whole: true, first_level, ..network.header(0, CLOCK_ERROR) });
         let mut observer = Observer::new(network, 0);
         observer.retention(charter.retention_ms);
         observer.begin(0, &charter.fleet_genesis());

@@ -57,7 +57,7 @@ impl Epoch {
     }
 
     /// From level 7 a report refuses it even if it revokes the reporter, and one that comes once it is
-    /// open ends it even if it pardons the key. A record does not show the level, so either may happen.
+    /// open ends it even if it pardons the key.
     fn may_be_barred_by(&self, report: &Report, parent: &Self, was_open: bool) -> bool {
         let is_excused = match was_open {
             true => self.has_revoked(report.reporter),
@@ -231,8 +231,9 @@ impl Committee {
             require!(!is_settled, Justification, "{report:x?} is settled");
         }
         for (report, (at, _)) in standing.iter().filter(|_| !self.chain.is_void()) {
-            let is_due =
-                *at <= moment.sent && live.is_named_by(report) && !live.revokes_either(report);
+            let stands =
+                !live.revokes_either(report) || self.outlasts_reporter(report, live, moment);
+            let is_due = *at <= moment.sent && live.is_named_by(report) && stands;
             require!(
                 !is_due || listed.iter().any(|it| it.0 == *report),
                 T,
@@ -243,13 +244,39 @@ impl Committee {
         Ok(())
     }
 
+    /// Whether it had been shown by `time`, and with a signature.
+    fn was_shown_signed(&self, report: &Report, time: Micros) -> bool {
+        let Reports { signed, implied, standing, .. } = &self.reports;
+        standing.get(report).is_some_and(|(at, _)| *at <= time)
+            && signed.contains(report)
+            && !implied.contains(report)
+            && !self.chain.is_void()
+    }
+
+    /// From level 7, only a thaw or a pardon ends a signed report whose key is not revoked.
+    fn outlasts_reporter(&self, report: &Report, live: &Epoch, moment: &Moment) -> bool {
+        let settles_nothing = |number: u64| {
+            let pair = self.chain.epochs.get(&number).zip(self.chain.epochs.get(&(number + 1)));
+            pair.is_some_and(|(parent, next)| !next.must_settle(parent))
+        };
+        moment.header.first_level >= 7
+            && self.was_shown_signed(report, moment.sent)
+            && !live.has_revoked(report.stolen)
+            && (self.reports.standing[report].1..live.number).all(settles_nothing)
+    }
+
     fn note_standing(&mut self, report: Report, number: u64, at: Micros) {
         let (_, earliest) = self.reports.standing.entry(report).or_insert((at, number));
         *earliest = number.min(*earliest);
     }
 
     pub(super) fn may_be_barred(&self, proposal: &Proposal, was_open: bool) -> bool {
-        let mut sent = self.reports.signed.iter().chain(&self.reports.implied);
+        let is_pardoned = |it: &Report| {
+            proposal.next.pardoned().contains(&it.stolen)
+                && self.was_shown_signed(it, proposal.item.first_sent)
+        };
+        let mut sent =
+            self.reports.signed.iter().chain(&self.reports.implied).filter(|it| !is_pardoned(it));
         let bars = |parent| sent.any(|it| proposal.next.may_be_barred_by(it, parent, was_open));
         proposal.named.as_deref().is_some_and(bars)
     }
@@ -273,6 +300,14 @@ impl Committee {
             );
         }
         let Answer::Proposal { votes, .. } = answer else { return Ok(()) };
+        if let Some(parent) = &proposal.named {
+            for report in self.reports.standing.keys() {
+                let passes = proposal.next.may_be_barred_by(report, parent, false)
+                    && self.was_shown_signed(report, proposal.item.first_sent)
+                    && self.outlasts_reporter(report, parent, moment);
+                require!(!passes, T, "it was taken, though it leaves {report:x?} unsettled");
+            }
+        }
         let approvers = votes.iter().filter(|(_, choice): &&Cast| *choice == Choice::Approve);
         let backers = approvers
             .take(IMPLYING_APPROVERS)

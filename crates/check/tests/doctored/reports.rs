@@ -70,7 +70,7 @@ fn a_thaw_executes_exactly_if_it_settles_each_report() {
         (of_three(2, false), false, [true, true]),
         (epoch(2, &[1, 2], 2, 2), false, [true, true]),
         (Epoch { reporting: pardon(2), ..of_three(2, false) }, false, [true, true]),
-        (Epoch { reporting: pardon(THIEF), ..of_three(2, false) }, true, [false, true]),
+        (Epoch { reporting: pardon(THIEF), ..of_three(2, false) }, true, [false, false]),
         (Epoch { revoked: vec![THIEF], ..epoch(2, &[1, 2], 2, 2) }, true, [false, false]),
         (Epoch { revoked: vec![1], ..epoch(2, &[2], 1, 1) }, true, [true, false]),
     ] {
@@ -120,4 +120,22 @@ fn a_proposal_with_its_approvals_is_applied_whole_or_refused() {
     enact(&[1], invalid())
         .read(5, proposal(&next, Outcome::Open, &[]))
         .breaks(quorate_check::Promise::R);
+}
+
+#[test]
+fn from_level_7_a_signed_report_outlasts_the_revocation_of_its_reporter() {
+    let thaw = Epoch { revoked: vec![1], ..epoch(2, &[2], 1, 1) };
+    let revocation = Epoch { frozen: true, ..thaw.clone() };
+    let story = reported_once(&of_three(1, true));
+    let passed = story.clone().rotate(5, &thaw, &[1, 2]).clone();
+    let mut dropped = story.clone().rotate(5, &revocation, &[1, 2]).clone();
+    let none = Answer::Reports { epoch: revocation.into(), stop_threshold: 1, standing: vec![] };
+    dropped.ask("", Ask::Reports, none);
+    for story in [passed, dropped] {
+        let violations = |first_level| {
+            let header = Header { first_level, ..header() };
+            quorate_check::judge(vec![story.check(header)], 0).by_promise.contains_key(&T)
+        };
+        assert_eq!([6, 7].map(violations), [false, true]);
+    }
 }
