@@ -362,7 +362,7 @@ pub struct Quota {
     pub requests_per_s: Option<NonZeroU32>,
     /// Counted from the node's start. A genesis that is sent again counts once.
     pub foundings_per_day: Option<NonZeroU32>,
-    /// Open at once. A further one takes the place of the longest idle, or else of the oldest.
+    /// Open at once. A further one takes the place of the longest idle, or else of one in the newer half.
     pub connections: Option<NonZeroU32>,
     /// For its requests, waits, replies and connections' buffers.
     pub memory_mib: Option<NonZeroU32>,

@@ -189,8 +189,8 @@ impl Share {
     }
 
     /// Evicts other holders of its credential until that holds at most `most`: the longest idle, or else
-    /// the oldest. Returns how many. To refuse the newcomer would let a thief who has the token shut out
-    /// the members who come to remove him.
+    /// the oldest of the newer half. Returns how many. To refuse the newcomer would let a thief who has the
+    /// token shut out the members who come to remove him, and to evict the oldest would let him end their watch.
     pub fn keep_within(&self, most: usize) -> u64 {
         let (room, state) = (&self.room, &mut *self.room.lock());
         let Some(owner) = state.holders.get(&self.id).map(Holder::owner) else { return 0 };
@@ -199,7 +199,12 @@ impl Share {
             let idlest = state.groups[&owner].dawdlers.values().find(|id| **id != self.id);
             let own =
                 state.holders.iter().filter(|(id, it)| it.owner() == owner && **id != self.id);
-            let Some(&victim) = idlest.or_else(|| own.map(|(id, _)| id).min()) else { break };
+            let middle = || {
+                let mut by_age = Vec::from_iter(own.map(|(id, _)| id));
+                by_age.sort_unstable();
+                by_age.get(by_age.len() / 2).copied()
+            };
+            let Some(&victim) = idlest.or_else(middle) else { break };
             room.remove(state, victim).expect("a victim is a holder").evicted.notify_one();
             evicted += 1;
         }

@@ -10,15 +10,17 @@
 
 **Causes.** An enactment had to find room for the reports that it implies. A connection past the quota was refused, and no idle one gave way. The reads that a removal needs shared one rate, which went to whoever came first.
 
-**Fix.** An enactment asks for no room among the reports. A new connection takes the place of its credential's longest idle one, or else of its oldest. Once a quota is used up, each connection still has an allowance of ten requests a second, of the kinds that a removal needs.
+**Fix.** An enactment asks for no room among the reports. A new connection takes the place of its credential's longest idle one, or else of the oldest in its newer half. Once a quota is used up, each connection still has an allowance of ten requests a second, of the kinds that a removal needs.
 
 The tester proposed to share the rate among connections by turns. But a thief can have hundreds of them, and the members' part would shrink with each. The allowance begins empty, so that to connect again gains nothing.
 
 **What failed.** The first list of those kinds passed its test on a mock, and the third case still showed. `key revoke` also reads events to learn its scope, and reads and rejects decisions. With those added it showed again, since the command reads the shard's time from the feed. A test of the command under a rate had passed by luck, so it now fills the quota of memory, which lets nothing through. That found a third gap: the client does not repeat a rejection that was refused for memory, so those are now exempt.
 
+At first the very oldest gave way. A model tester then showed that a thief who kept connecting delayed the members' running watch by up to 19 s, which 0.8.0 did not allow. `quotas::no_number_of_newcomers_ends_the_oldest_stream` tests that. A watch that starts during such a flood can still be closed.
+
 **Cost.** A credential with many connections can pass its `requests_per_s` for those kinds, by up to ten a second for each, so set `connections` too. A program that opens more than `connections` has its older ones closed, where it used to get a refusal.
 The audit's check of a quota now reads the history, since a read of an epoch has the allowance.
 
-**Left.** By reading, a thief who uses up the rate, and also opens `connections` new connections every tenth of a second, closes the members' before they earn anything. The operator must then give the members a token of their own. `key signed` reads the history, and has no allowance.
+**Left.** By reading, a thief who uses up the rate, and also opens half of `connections` anew every tenth of a second, closes the members' before they earn anything. The operator must then give the members a token of their own. `key signed` reads the history, and has no allowance.
 
 **Tests.** `enactments::a_full_pool_of_reports_keeps_out_no_removal`, `quotas::at_the_quota_of_connections_an_idle_one_gives_way_before_a_busy_one`, `quotas::whoever_uses_up_a_quota_leaves_another_connection_what_a_removal_needs`, and on a real node `revoking::thieves::a_thief_who_uses_up_the_tokens_quota_is_revoked_all_the_same`.

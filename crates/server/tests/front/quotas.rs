@@ -159,6 +159,19 @@ async fn at_the_quota_of_connections_an_idle_one_gives_way_before_a_busy_one() {
 }
 
 #[tokio::test]
+async fn no_number_of_newcomers_ends_the_oldest_stream() {
+    let node = acme_with(json!({"connections": 4}), ServerLimits::default()).await;
+    let mut streams = Vec::new();
+    for _ in 0..12 {
+        streams.push(node.exchange_as(&token("acme")).await.unwrap());
+    }
+    for nth in [0, 11] {
+        streams[nth].send(0, [encoded(&read())]);
+        assert_eq!(streams[nth].codes(1).await, [(0, "done")].into());
+    }
+}
+
+#[tokio::test]
 async fn a_proof_is_held_back_by_its_signatures_and_not_by_its_members() {
     let node = two_tenants(ServerLimits::default()).await;
     let mut greedy = node.exchange_as(&token("greedy")).await.unwrap();
