@@ -409,6 +409,7 @@ impl<S: Source> Reader<S> {
         }
         let first =
             self.first_untold_epoch(&mut chain, told, found.values().chain(&unlisted)).await?;
+        let mut was_concerned = self.concerns(live);
         for number in first..=live.number() {
             let epoch = chain.get(number).await?;
             let parent = if number > 1 { Some(chain.get(number - 1).await?) } else { None };
@@ -417,14 +418,16 @@ impl<S: Source> Reader<S> {
                 events.push(about_epoch(recovery.cursor, &epoch, Change::EpochActivated));
             }
             if let Some(parent) = parent {
+                was_concerned = true;
                 events.extend(reports::that_froze(&parent, &epoch, recovery.cursor));
                 missing.extend(reports::settled_by(&parent, &epoch));
             }
         }
-        let mut standing =
-            self.standing_reports(std::slice::from_ref(live), recovery.cursor).await?;
-        drop_repeats(&mut standing, &events);
-        events.extend(standing);
+        if was_concerned {
+            let mut standing = reports::standing(&self.client, committee, recovery.cursor).await?;
+            drop_repeats(&mut standing, &events);
+            events.extend(standing);
+        }
         for item in unlisted.iter().filter(|it| !found.contains_key(&it.id)) {
             events.extend(item.alarm_events(recovery.cursor));
             events.push(item.event(recovery.cursor, item.outcome, None));

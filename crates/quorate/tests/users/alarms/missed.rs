@@ -166,3 +166,17 @@ fn an_inboxs_position_is_not_dated_by_a_clock_that_is_ahead_of_the_service() {
     let position = serde_json::to_value(inbox.unwrap().position).unwrap();
     assert!(position[0][2]["since_ms"].as_u64().unwrap() < quorate_client::now_ms() - HOUR_MS);
 }
+
+#[test]
+fn a_watch_pages_a_report_of_its_key_that_has_lost_its_seat_since() {
+    let desk = Desk::with_cluster("--nodes 1 --shards 1", &super::MEMBERS);
+    let members = super::MEMBERS.map(|who| format!("{who}.pub -k {who}.key")).join(" ");
+    desk.json(&format!("quorate committee found vault {members} --threshold 3"));
+    let watch = "timeout 60 quorate watch --key bob.pub --state state --count";
+    desk.ok(&format!("{watch} 0"));
+    report(&desk, "alice");
+    desk.json(&format!("quorate rotation propose vault --remove bob --approve {THREE}"));
+    desk.ok(RESTART);
+    desk.ok(&format!("touch paged; {watch} 1 -- sh -c 'cat >> paged'"));
+    assert!(desk.read("paged").contains(r#""reported""#));
+}
