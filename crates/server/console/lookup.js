@@ -78,7 +78,7 @@ export async function byId(committee, id, likely = "decisions") {
       return await committee.get(`/${likely === "decisions" ? "proposals" : "decisions"}/${id}`);
     } catch (error) {
       // It is known not to exist only if both say so.
-      throw failedWith(error, "no_such_item") ? miss : error;
+      throw failedWith(error, "no_such_item") || failedWith(miss, "interrupted") ? miss : error;
     }
   }
 }

@@ -141,10 +141,11 @@ export const listed = () => page.locator(".card").first().locator("tbody a").all
  */
 export async function visitAltered(route, path, alter) {
   await page.route(path, async (request) => {
+    const answer = await request.fetch();
     /** @type {unknown} */
-    const json = await (await request.fetch()).json();
+    const json = await answer.json();
     alter(/** @type {T} */ (json));
-    await request.fulfill({ json });
+    await request.fulfill({ json, status: answer.status() });
   });
   await visit(route);
   const text = await textOf(main);
