@@ -40,6 +40,17 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [C21: one fast clock beside stopped nodes carried a false time on](rules/bugs/c21-one-fast-clock-carries-a-false-time-on.md)
 - [C24: A slow link passed for a slow clock, and put a shard's time ahead](rules/bugs/c24-a-slow-link-passes-for-a-slow-clock.md)
 - [C25: after a restore, a report could outlive a pardon](rules/bugs/c25-a-report-outlives-a-pardon.md)
+- [E6: requests that were refused for good took effect](rules/bugs/e6-refused-requests-take-effect.md)
+- [E7: an open was answered with a decision about another payload](rules/bugs/e7-a-reference-gives-another-payload.md)
+- [E13: under wrong clocks, an export omits an approval and a gap ends early](rules/bugs/e13-exports-and-gaps-under-wrong-clocks.md)
+- [E14: one stolen key could invent reporters, and so keep a committee frozen](rules/bugs/e14-invented-reporters.md)
+- [E19: by default, a desk that could not meet a rule could rotate it away](rules/bugs/e19-one-clause-rotates-the-others-away.md)
+- [E20: a thaw ended reports that none of its signers had pardoned](rules/bugs/e20-reports-that-nobody-pardoned.md)
+- [E22: one invoice was approved in two spellings of its reference](rules/bugs/e22-one-reference-in-two-spellings.md)
+- [E23: a thief kept out his own removal](rules/bugs/e23-a-thief-keeps-out-his-removal.md)
+- [E25: under a full list, a revoked key got a seat again as a passkey](rules/bugs/e25-a-revoked-key-returns-as-a-passkey.md)
+- [E35: a longest life of 1 ms, set through a library, ended all rotation](rules/bugs/e35-a-tiny-life-ends-all-rotation.md)
+- [E41: one tenant took a shard's memory, or its loop (partly open)](rules/bugs/e41-one-tenant-takes-the-memory-or-the-loop.md)
 - [H9: Guardians were not counted, so parked proposals passed the memory budget](rules/bugs/h9-uncounted-guardians.md)
 - [H11: A member could keep out its own removal, by waits or by old proposals](rules/bugs/h11-removal-kept-out.md)
 - [H14: reserved proposals passed the memory budget (partly open)](rules/bugs/h14-reserved-proposals-pass-the-budget.md)
@@ -77,14 +88,23 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [B2: Wiped founders forgot committees](consensus/bugs/b2-founders-forget.md)
 - [B5: Wiped witnesses admitted a rebuild, and the status showed an unsynced epoch](consensus/bugs/b5-unsure-witnesses.md)
 - [B16: an earlier start spoke after a later one, and the chain forked](consensus/bugs/b16-earlier-start.md)
-- [B20: a generation repeated after the documented minute off (partly open)](consensus/bugs/b20-generation-repeats.md)
+- [B20: a generation repeated after the documented minute off](consensus/bugs/b20-generation-repeats.md)
 - [B22: founders that began again served old epochs](consensus/bugs/b22-founders-begin-again.md)
 - [C14: one old disk outranks a shard that began again by slow clocks](consensus/bugs/c14-an-old-disk-outranks-its-shard.md)
 - [C26: a voter that a rollback forgot wins a later election](consensus/bugs/c26-a-forgotten-voter-wins.md)
+- [E1: a leader from an earlier life of the log wakes](consensus/bugs/e1-a-replaced-leader-wakes.md)
+- [E4: an abandoned approval is put on another member](consensus/bugs/e4-an-archive-is-read-in-another-chain.md)
+- [E5: a late vote approves beside one slow clock](consensus/bugs/e5-a-late-vote-passes-beside-a-slow-clock.md)
+- [E9: an abandoned disk passes on its write-off](consensus/bugs/e9-an-abandoned-disk-passes-on-its-write-off.md)
+- [E10: an old disk outranks its shard in the restart that upgrades from 0.7.0](consensus/bugs/e10-an-old-disk-wins-at-the-upgrade.md)
+- [E12: a second first start repeats generation 0](consensus/bugs/e12-a-second-first-start.md)
+- [E44: restarts end items that should stay open](consensus/bugs/e44-restarts-end-items-early.md)
 - [K5: a shard was called lost beside its intact old replicas](consensus/bugs/k5-new-voters-die-mid-move.md)
 - [L1: The mark of an opened store hid a loss of data](consensus/bugs/l1-the-mark-hides-a-loss.md)
 - [L5: A committee can outlive its founding, and then has no chain](consensus/bugs/l5-a-committee-without-a-chain.md)
 - [L6: One disk from an abandoned time can stop the good nodes](consensus/bugs/l6-an-abandoned-disk-stops-the-good-nodes.md)
+- [M12: a roster's version hid a fork, and a write-off could then choose a timeline](consensus/bugs/m12-a-roster-hides-a-fork.md)
+- [M13: keeping a timeline that no replica holds loses the decisions from before the fork (open)](consensus/bugs/m13-a-timeline-with-no-replica.md)
 - [N9: a shard was handed to a replica that could not win](consensus/bugs/n9-handover-to-a-loser.md)
 - [Y1: Two timelines used the same terms, and replicas diverged](consensus/bugs/y1-terms-repeat.md)
 
@@ -142,9 +162,17 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [A30: `can-stop` let the only link between two halves go](fleet/bugs/a30-can-stop-under-a-partial-cut.md)
 - [A31: Shards can wait for a prepared node that was removed](fleet/bugs/a31-a-removed-prepared-node-is-still-awaited.md)
 - [A32: `fleet rebuild` denied or passed over shards that might be lost](fleet/bugs/a32-a-rebuild-passes-over-shards-in-doubt.md)
+- [A delivery that was cut short could not be finished](fleet/bugs/a-delivery-that-was-cut-short.md)
 - [B3: A shard that had just moved was rebuilt while it ran](fleet/bugs/b3-rebuilt-while-it-runs.md)
 - [B17: a retired fleet key wrote off nodes](fleet/bugs/b17-retired-fleet-key.md)
 - [B24: a move ended though its new voters had lost the history](fleet/bugs/b24-move-ends-without-history.md)
+- [E8: copies under bare mount points undid a revocation](fleet/bugs/e8-a-copy-under-a-mount-point.md)
+- [E30: a revival broke the chain of trust, in a fleet that said `healthy`](fleet/bugs/e30-a-revival-breaks-the-chain-of-trust.md)
+- [E32: a removal gave one zone most of a shard](fleet/bugs/e32-a-removal-crowded-a-zone.md)
+- [E33: an accepted order did nothing, or was forgotten](fleet/bugs/e33-an-accepted-order-did-nothing.md)
+- [E34: an order gave up a node that its signers did not mean](fleet/bugs/e34-an-order-gave-up-a-live-node.md)
+- [E37: the chart's budget let a second pod go](fleet/bugs/e37-the-budget-let-a-second-pod-go.md)
+- [E42: a shard stayed down behind one bridge, or after its founders were lost](fleet/bugs/e42-a-shard-stays-down.md)
 - [F2: Nodes of commit 1b36d3dd and new ones accepted each other](fleet/bugs/f2-old-and-new-nodes-meet.md)
 - [G4: An indented certificate, huge pages, and a purge](fleet/bugs/g4-pem-pages-and-purge.md)
 - [G7: An option of the allocator was set too late](fleet/bugs/g7-allocator-options.md)
@@ -170,6 +198,12 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [L2: A move could end unseen, and its shard was then lost with no warning](fleet/bugs/l2-lost-while-shown-mid-move.md)
 - [L3: voters that were written off while they ran overrode the fence](fleet/bugs/l3-an-untrue-write-off-overrides-the-fence.md)
 - [L4: A write-off of a minority stopped shards for good](fleet/bugs/l4-a-write-off-strands-shards.md)
+- [M9: a known loss was told as a harmless restart](fleet/bugs/m9-a-known-loss-told-as-a-restart.md)
+- [M11: a rebuild did not wait for a survivor that was being removed](fleet/bugs/m11-a-rebuild-passed-over-a-leaver.md)
+- [M25: a minority of empty disks undid an epoch after a growth](fleet/bugs/m25-empty-founders-undo-an-epoch.md)
+- [M29: mounting the disks one by one lost approvals](fleet/bugs/m29-disks-mounted-one-by-one.md)
+- [M40: a reload takes another host's certificate](fleet/bugs/m40-a-reload-takes-another-hosts-certificate.md)
+- [M41: a prepared node's key is trusted before any vote](fleet/bugs/m41-a-prepared-key-is-trusted.md)
 - [Refusals that waited ten seconds for no reason](fleet/bugs/needless-doubt.md)
 - [O2: a write-off took nodes that were running](fleet/bugs/o2-write-off-of-running-nodes.md)
 - [O4: growth put most of a shard on one machine](fleet/bugs/o4-majority-on-one-machine.md)
@@ -220,13 +254,19 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [B14: a shard that was cut off went on deleting](storage/bugs/b14-cut-off-shard-deletes.md)
 - [B23: another node's file passed for the node's own](storage/bugs/b23-another-nodes-file.md)
 - [C12: a trim outlives the entry that allowed it, and a history omits items with no gap](storage/bugs/c12-a-trim-outlives-its-entry.md)
-- [C19: after a backup under fast clocks, a true rotation could not be proved (partly open)](storage/bugs/c19-a-fast-backup-refuses-a-proof.md)
+- [C19: after a backup under fast clocks, a true rotation could not be proved](storage/bugs/c19-a-fast-backup-refuses-a-proof.md)
 - [C22: a restore was taken for a salvage, and named a loss from 1970](storage/bugs/c22-a-restore-was-taken-for-a-salvage.md)
 - [C23: a restored fleet says `on_hold` again for a moment, after a shard gets new disks](storage/bugs/c23-on-hold-again-after-new-disks.md)
 - [D1: an upgrade filled the disk with twins](storage/bugs/d1-twins-fill-the-disk.md)
 - [DK2: over 256 dead entries kept every node unready](storage/bugs/dk2-hundreds-of-dead-entries.md)
 - [DK3: another store's segment made a node delete its log](storage/bugs/dk3-foreign-segment-deletes-the-log.md)
 - [DK4: stale twins stopped a second upgrade](storage/bugs/dk4-stale-twins.md)
+- [E2: reads that failed for a while made nodes erase good entries](storage/bugs/e2-failed-reads-erase-entries.md)
+- [E3: a node was ready before its history was on its disk](storage/bugs/e3-ready-before-it-is-stored.md)
+- [E11: a certificate read `interrupted`, though two disks held its bytes](storage/bugs/e11-entries-before-a-lost-seal.md)
+- [E31: a drill closed proving beside a fleet that had new keys](storage/bugs/e31-a-drill-beside-a-rekeyed-fleet.md)
+- [E36: disks that were full to the last byte](storage/bugs/e36-the-last-byte.md)
+- [E43: a replica stayed closed for what a peer had, or for what nobody needed](storage/bugs/e43-a-replica-that-stays-closed.md)
 - [F1: No node could read a checkpoint of commit 1b36d3dd](storage/bugs/f1-checkpoints-of-format-4.md)
 - [F3: An order by the new command ended a running executor of an earlier 0.4.0](storage/bugs/f3-an-order-ends-an-older-executor.md)
 - [F4: An upgrade called all the life of a restored fleet lost](storage/bugs/f4-an-upgrade-calls-a-restored-life-lost.md)
@@ -243,11 +283,19 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [J14: a dead name server, or one broken link, kept nodes unready](storage/bugs/j14-slow-lookup.md)
 - [J16: a lost segment that held a whole term](storage/bugs/j16-segment-with-a-whole-term.md)
 - [J25: One lost entry stopped every export of its committee](storage/bugs/j25-a-lost-entry-stops-exports.md)
-- [J29: a foreign segment at the end of a log holds up its replica (open)](storage/bugs/j29-a-foreign-segment-ends-the-log.md)
+- [J29: a foreign segment at the end of a log holds up its replica](storage/bugs/j29-a-foreign-segment-ends-the-log.md)
 - [K1: a repair that stalls keeps certificates and the feed busy](storage/bugs/k1-stalled-repair.md)
 - [K2: a fleet that lost its stores began again at generation 0](storage/bugs/k2-lost-stores.md)
 - [K7: Voters that had restarted let a leaver drop the last good copy](storage/bugs/k7-a-restart-forgets-the-damage.md)
 - [K8: One flipped bit in `data/owner` stopped a node for good](storage/bugs/k8-a-damaged-owner-file.md)
+- [M14: a backup replaced the last copy of an archive](storage/bugs/m14-a-backup-replaces-the-last-archive.md)
+- [M15: a long chain could not be proved](storage/bugs/m15-a-long-chain-cannot-be-proved.md)
+- [M16: many restarts passed for a second loss, and stopped repeated backups](storage/bugs/m16-restarts-pass-for-a-loss.md)
+- [M20: proving did not add up the delays of a chain](storage/bugs/m20-delays-do-not-add-up.md)
+- [M21: a backup that broke off could spoil the one before](storage/bugs/m21-a-broken-off-backup-spoils-the-last.md)
+- [M22: a decision that outlives the retention breaks a series of exports (open)](storage/bugs/m22-an-open-decision-breaks-a-series-of-exports.md)
+- [M26: a drill closed proving beside a live fleet that was itself restored](storage/bugs/m26-a-drill-beside-a-restored-fleet.md)
+- [M27: after an upgrade, the next backup replaced the one that 0.8.0 could restore](storage/bugs/m27-a-backup-replaces-the-way-back.md)
 - [N4: One request to `/backup` took 270 MiB](storage/bugs/n4-backup-request-memory.md)
 - [N5: backups failed under a rate below the number of shards](storage/bugs/n5-backup-under-a-rate.md)
 - [O1: a backup made during growth restored without a shard](storage/bugs/o1-backup-during-growth.md)
@@ -293,6 +341,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [B9: A failure blanked the id of a stream](serving/bugs/b9-failure-blanks-the-id.md)
 - [B18: An inbox stream stayed open, and never showed the epoch that removed its key](serving/bugs/b18-silent-inbox.md)
 - [C18: A waiting `from_now` page skipped approvals at a failover](serving/bugs/c18-a-waiting-page-takes-a-new-now.md)
+- [E45: a raised quota of foundings still refused](serving/bugs/e45-a-raised-quota-still-refused.md)
 - [G1: Honest gRPC clients lost their connections](serving/bugs/g1-honest-connections-closed.md)
 - [G2: A feed of 128 shards could not be resumed](serving/bugs/g2-id-outgrows-headers.md)
 - [G3: A request that came in pieces was refused](serving/bugs/g3-request-in-pieces.md)
@@ -325,6 +374,9 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [J22: A turn for each credential took a node past its memory, and slow readers took it from each other](serving/bugs/j22-a-turn-for-each-credential.md)
 - [J23: A slow reader keeps another credential's very large inbox from catching up](serving/bugs/j23-a-slow-reader-keeps-the-turn.md)
 - [J24: One lost entry stopped its voters' inbox streams for a whole shard](serving/bugs/j24-a-lost-entry-stops-inboxes.md)
+- [M5: Idle polls kept out vetoes and revocations](serving/bugs/m5-idle-polls-keep-out-a-veto.md)
+- [M6: A leader whose reads were slow kept its shard](serving/bugs/m6-a-leader-that-reads-slowly-stays.md)
+- [M8: One tenant's lists and polls held up another's requests](serving/bugs/m8-one-tenants-reads-hold-up-another.md)
 - [S9: five proposals of one member made each other start again for ever](serving/bugs/s9-vettings-evict-each-other.md)
 - [U4: Two new reads failed under narrow credentials](serving/bugs/u4-new-reads-under-narrow-credentials.md)
 - [W7: an inbox stream omits an alarm](serving/bugs/w7-an-inbox-omits-an-alarm.md)
@@ -351,6 +403,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [One runner for every program of a user's](clients/one-runner-of-programs.md)
 - [One watch for every client](clients/one-watch.md)
 - [References and durations, as people type them](clients/pasted-text.md): References and durations as people paste them.
+- [Wrong payments that can still happen](clients/payments-still-at-risk.md)
 - [Plans: thousands of committees, and one signature from each person](clients/plans.md): `quorate plan` compares a list with the live epochs. Its file holds one signature for each person, over a tree of that person's own part, and `submit` makes the paths.
 - [Why Python's feed is slow at one approval to a page](clients/python-feed.md): Each page waits for a linearizable read. Python's HTTP library doubled that wait, and is gone. The read stays.
 - [Long chains in the Python client](clients/python-long-chains.md): How the Python client verifies a chain of 10,000 epochs.
@@ -384,9 +437,42 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [C9: A thaw passed an unfinished revocation](clients/bugs/c9-thaw-over-an-unfinished-revocation.md)
 - [C20: A watch that last saw fast clocks missed a restore, and what followed it](clients/bugs/c20-a-watch-dated-by-fast-clocks.md)
 - [A client never went back to a node that it had found down](clients/bugs/client-forgets-a-node-that-was-down.md)
+- [E15: A payer that was held up acted on a read from before the freeze](clients/bugs/e15-an-old-read-allowed-a-payment.md)
+- [E16: A revocation by file exited with 0 while the thief was still paid](clients/bugs/e16-a-file-judged-only-what-it-sent.md)
+- [E17: By default, a stranger's committee was paid](clients/bugs/e17-a-strangers-committee-was-paid.md)
+- [E18: Whoever carried a file chose what was pinned, and what a review said](clients/bugs/e18-a-carrier-chose-what-was-pinned-and-reviewed.md)
+- [E21: A freeze from a list waited out the time lock](clients/bugs/e21-a-freeze-from-a-list-waited.md)
+- [E22: A retry that failed on its own machine forgot an unsettled open](clients/bugs/e22-a-failed-retry-forgot-an-open.md)
+- [E24: A watch dropped a settled report, and stopped reading behind refused events](clients/bugs/e24-a-settled-report-was-dropped.md)
+- [E26: `verifyCertificate` gave a payload that nobody signed](clients/bugs/e26-a-payload-nobody-signed.md)
+- [E27: A heartbeat passed for service](clients/bugs/e27-a-heartbeat-is-not-service.md)
+- [E28: A browser sent a write twice, and an open that ran was called refused](clients/bugs/e28-a-browser-sends-twice.md)
+- [E29: Input was misread in silence](clients/bugs/e29-input-misread-in-silence.md)
+- [E38: A watch died with its pager, and no webhook reached a P-384 receiver](clients/bugs/e38-a-pager-that-cannot-be-reached.md)
+- [E39: One committee's backlog or payload left a signer's other committees unsigned](clients/bugs/e39-one-committee-starved-a-signer.md)
+- [E40: A balancer, a watch and a stranger each stopped a client](clients/bugs/e40-one-trouble-stopped-the-rest.md)
+- [E45: `submit` of a plan said FAILED of steps that took effect](clients/bugs/e45-a-plan-called-an-executed-step-failed.md)
+- [E46: Python held back an approval that was made on purpose](clients/bugs/e46-a-deliberate-approval-was-held-back.md)
+- [E46: A payer's child outlived the executor](clients/bugs/e46-a-payers-child-outlived-the-executor.md)
+- [E46: `openMany` failed with a passkey](clients/bugs/e46-open-many-with-a-passkey.md)
+- [E47: An authority that was appended to `ca.pem` was dropped](clients/bugs/e47-an-appended-authority-was-dropped.md)
+- [E48: Python's `Decision.wait` failed against nodes of 0.7.0](clients/bugs/e48-a-wait-failed-against-old-nodes.md)
+- [E49: The pages showed old news as new](clients/bugs/e49-the-pages-showed-old-news.md)
 - [G9: any user could take the executor's lock](clients/bugs/g9-executor-lock-is-open-to-all.md)
 - [G9: Python refused a token file of two lines](clients/bugs/g9-python-token-file.md)
 - [An executor that lost its pins paid nothing, and was healthy](clients/bugs/lead-executor-loses-its-pins.md)
+- [M1: A library's watch gave no report that was made before it began, or while it was off](clients/bugs/m1-a-librarys-watch-gave-no-standing-report.md)
+- [M2: A watch that began from an inbox's list missed a rotation under a time lock](clients/bugs/m2-a-listed-watch-missed-a-locked-rotation.md)
+- [M3: `verify --approved` passed a payment that only the fleet's operator had signed](clients/bugs/m3-verify-took-the-fleet-for-chosen.md)
+- [M4: A signer sent rejections in a frozen committee](clients/bugs/m4-a-signer-rejected-in-a-freeze.md)
+- [M23: Python's feed put a roster's history in the wrong field](clients/bugs/m23-the-feed-misplaced-a-roster.md)
+- [M24: A vote that was never sent cleared a revoked approval](clients/bugs/m24-a-vote-that-was-never-sent.md)
+- [M28: The libraries' verifiers passed an approval on a departed node's receipt](clients/bugs/m28-a-departed-nodes-receipt.md)
+- [M30: Under a small quota, TypeScript's inbox never gave an item](clients/bugs/m30-an-inbox-under-a-quota.md)
+- [M31: One committee that did not verify kept a theft from being reported in any](clients/bugs/m31-one-committee-stops-all-reports.md)
+- [M34: A signer gave up a decision that one node had forbidden](clients/bugs/m34-a-signer-gave-up-at-forbidden.md)
+- [M35: A fast clock dated the start of a watch by key](clients/bugs/m35-a-fast-clock-dated-a-watch.md)
+- [M39: The proofs of a page's held approvals were all fetched at once](clients/bugs/m39-held-approvals-flooded-a-slow-link.md)
 - [N1: an executor of 0.3.0 stops at a revocation, and its advice drops a payment](clients/bugs/n1-old-executor-stops-at-a-revocation.md)
 - [N2: A pager of 0.3.0 missed a takeover after a revocation](clients/bugs/n2-old-pager-is-blind.md)
 - [N3: a page that may lag gave a thief's proof](clients/bugs/n3-lagging-pages-give-a-thiefs-proof.md)
@@ -564,6 +650,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Schedules aimed at pairs of mechanisms](testing/hostile-rounds.md): Schedules aimed at restarts and moves, two mechanisms at a time.
 - [Hostile rounds: retention, locks, the feed, restores and references](testing/hostile-rounds-history.md): The same for retention, locks, the feed, restores and references.
 - [Checking losses and safe defaults from outside](testing/losses-from-outside.md): Real fleets went through rollbacks, forks and restores beside wrong clocks, with every kind of reader. An export and both watches had a fault each.
+- [What is open on the way to 0.9.0](testing/open-finds.md): The suspected bugs, untried leads and missing checks that the known issues do not list.
 - [The seeds that failed, and why](testing/open-seeds.md): The cause of each rare seed that failed.
 - [All planted bugs of 0.8.0, from one build](testing/planted-bugs-in-full.md)
 - [Requests at their limits](testing/requests-at-their-limits.md): Small nodes under every request at its limits.
@@ -573,6 +660,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [Random seeds judge losses against the true time](testing/seeds-against-true-time.md): No wrong clock or loss excuses a history or a reader, and three quick schedules meet what the ordinary seeds are too thin for.
 - [The simulator, and what it found](testing/simulator.md): The shipped code runs under seeded faults, and what that found.
 - [Plots, and what the simulator forgave](testing/simulator-plots.md): Plots line up the faults that chance does not.
+- [Tests and documents that gave way](testing/tests-that-gave-way.md): Which weakened tests and promises of 0.8.0 are restored, and what a second reader said of the tests that changed since.
 - [A suite that is quick and steady on two cores](testing/test-suite.md): How the suite stays quick and steady on two cores.
 - [A second reading of the last changes in 0.8.0](testing/the-last-changes-of-080.md): Five late changes were read against the code that they replaced. We found no wrong answer, one needless refusal and one stricter read.
 - [The last check of release 0.8.0, by a model that wrote none of its features](testing/the-last-check-of-080.md): The final code broke no rule. Before that, a repair that could destroy the last sound copy of an entry was reverted, and two changed tests were tightened.
