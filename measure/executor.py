@@ -98,6 +98,7 @@ def running_cluster(binary: str, nodes: int) -> Iterator[LocalCluster]:
         cluster = LocalCluster(binary, Path(directory))
         try:
             cluster.up(nodes, None)
+            (cluster.directory / "pins").mkdir(0o700, exist_ok=True)
             yield cluster
         finally:
             cluster.down()

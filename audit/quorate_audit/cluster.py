@@ -302,6 +302,7 @@ class Cluster:
         words = [str(argument) for argument in arguments]
         # An executor pays nothing unasked that is older than its home.
         (home := self._directory.with_name("home")).mkdir(0o700, parents=True, exist_ok=True)
+        (home / "pins").mkdir(0o700, exist_ok=True)
         process = await asyncio.create_subprocess_exec(
             *words,
             env={"QUORATE_HOME": str(home)} | environment,

@@ -20,7 +20,8 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 - Seeds 550000007 and 550000342 stalled, of 1,200 on the code near `e8881fde`. A proposal stays `unsettled` for the drain's 60 s while its shard serves. By reading, it waits for a `submit_by_ms` that equals that patience. They were not traced.
 - Parts of the independent check missed their 45 s at a load of 110 to 146 on 32 cores: the final resending in two clusters, and `crowd_a_shard` with seed 468612. Nobody has shown that the load was the cause.
-- `executor::stalls::an_executor_that_is_held_up_in_one_launch…` failed once at such a load.
+- `executor::stalls::an_executor_that_is_held_up_in_one_launch…` failed once at such a load. By reading, it filled a pipe whose reader had yet to stop, so it now waits for that. The failure was not seen again, before or after.
+- M29's wait is not behind level 7, so a leader of 0.8.0 does not wait. In one run of a half-upgraded fleet, an approval then read `open`.
 - With a hung disk, a tester's probes of `/healthz` got no answer.
 - A node's receipt does not name its voters in the stream `/v1/outcomes`. Rust's `Chain::verify` takes no genesis, and its `Certificate` carries no mark of a revocation.
 - A fleet that an earlier release restored keeps the old names of its zones (A9).
@@ -29,8 +30,10 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 ## Known only from reading
 
 - Below level 7, B20, C19 and E6 remain. A full pardon that a leader of 0.8.0 refused can be taken after the upgrade. Dates still judge a rotation after a backup by a release before 0.8.0.
-- M29's wait is not behind level 7, so a leader of 0.8.0 does not wait. No seed draws it, since the simulator has no blank nodes. A sweep does not wait for a voter that was removed.
+- No seed draws M29's wait, since the simulator has no blank nodes. A sweep does not wait for a voter that was removed.
 - Two detached orders that enter at different nodes at one moment are judged without each other. An old write-off can hit a node that was revived, never listed, and then removed.
+- A node stays blank while any of its replicas is unsure, so one lost shard can keep it from counting for orders. In a move, M9's rule records a loss if most outgoing voters are lost, though the incoming ones are whole.
+- One tenant's `connections` can evict a connection that a proxy shares with another tenant.
 - A restore of the same backup at other addresses is not seen when proving is closed.
 - A reference that was stored in another spelling before level 7 does not bar its plain form.
 - A thief who uses up a shared token's rate, and keeps reconnecting, can still shut out its other users.

@@ -21,13 +21,11 @@ Of the 18 places where the documents contradict each other, these are not settle
 
 ## Since then
 
-A model that wrote none of the changes read every hunk from `e4f912c3` to `bc6468c0` that removes a line from a test or a judge. Most were as strict, or as much looser as a changed rule needs. Four were not.
+A model that wrote none of the changes read every hunk from `e4f912c3` to `aa0e53b8` that removes a line from a test or a judge. Most were as strict, or as much looser as a changed rule needs. Four were not.
 
 | What was weakened | Now |
 |---|---|
 | The checker took either level's answer to a thaw, so no seed judged E20 | It is strict for signed reports in runs that were founded at level 7. It stays lenient for the bench, for level 6 and for implied reports |
 | A test of fast clocks got an open with more time, in order to pass | Its old input is back, as the expected failure of M42 |
 | The independent check no longer sends requests without a `generation_id`, and does not check that they are refused | Not mended |
-| A planted bug of C26 went with the branch that it changed, but the journal still cited it | Mended |
-
-Later changes have had no second reader. They include that checker, the tests for M24 and Y12, a test of thaws that now expects exit code 10 from a revocation that waits, and the console's `visitAltered`, which now keeps an answer's status.
+| A planted bug of C26 went with the branch that it changed, but the journal still cited it | The journal is corrected. Its test remains, but the planted bug is not remade |

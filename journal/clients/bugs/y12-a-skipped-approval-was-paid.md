@@ -36,6 +36,8 @@ A model tester confirmed that a fresh container with `--genesis` in its command 
 
 **Cost.** A true first run on a new machine needs `--once --from-start` if any decision is older than its home. The state has format 8.
 
+**A second case.** A later tester made the home a mount point, and left its volume unmounted. The folder was older than every approval, so all were paid again. The home is now dated by the folders that we make in it, and `nor_does_one_whose_home_is_a_bare_mount_point` shows that.
+
 **Left.** A machine that has gone back to an image of itself has an old home that lists no state. So has one whose clock is slow by more than the age of the committee's oldest approval. We did not try a home that is part of a container's image.
 
 **Test.** `a_machine_that_has_lost_its_home_and_its_state_repeats_nothing_unless_it_is_asked`.

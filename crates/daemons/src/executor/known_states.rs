@@ -31,14 +31,15 @@ pub fn note(home: &Path, state: &Path, follows: Followed) -> Result<()> {
     if path.exists() { Ok(()) } else { quorate_files::private::write_at_home(&path, text) }
 }
 
-/// When the home was made. It cannot know of a state that was used before that.
+/// When the home was first used. It cannot know of a state that was used before that.
+/// Its own folder does not tell, since that may be a mount point which has lost its volume.
 pub fn kept_since_ms(home: &Path) -> Result<Millis> {
     // First, since a container gets its own copy of an image's folder at the first write.
     quorate_files::private::create_at_home(&home.join(FOLDER))?;
     // Some file systems keep no such time. The folder of pins changes only with a new network.
-    let made =
-        fs::metadata(home)?.created().or_else(|_| fs::metadata(home.join("pins"))?.modified());
-    let made = made.unwrap_or_else(|_| SystemTime::now());
+    let made = ["pins", FOLDER].into_iter().flat_map(|it| fs::metadata(home.join(it)));
+    let made = made.flat_map(|it| it.created().or_else(|_| it.modified())).min();
+    let made = made.unwrap_or_else(SystemTime::now);
     Ok(made.duration_since(SystemTime::UNIX_EPOCH)?.as_millis() as Millis)
 }
 

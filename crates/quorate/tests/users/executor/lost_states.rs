@@ -58,3 +58,14 @@ fn a_machine_that_has_lost_its_home_and_its_state_repeats_nothing_unless_it_is_a
         assert_eq!(desk.execute(0, &format!("{options} --from-now"), ""), NOTHING);
     }
 }
+
+#[test]
+fn nor_does_one_whose_home_is_a_bare_mount_point() {
+    let desk = treasury(ONE_NODE);
+    let genesis = desk.json("quorate committee show treasury")["genesis"].take();
+    desk.approve("treasury", "rent", "alice bob");
+    assert_eq!(desk.execute(0, "", ""), ["rent"]);
+    desk.ok("rm -r home/* state.json*");
+    let options = format!("--committee treasury --genesis {genesis} -c net/cluster.toml");
+    assert_eq!(desk.execute(2, &options, "--from-start"), NOTHING);
+}

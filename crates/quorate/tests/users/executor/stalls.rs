@@ -26,7 +26,10 @@ fn an_executor_that_is_held_up_in_one_launch_makes_no_other_after_a_freeze() {
     until("it follows", || desk.read("notes").contains("caught up"));
     let children = || desk.ok("cat /proc/$(cat pid)/task/*/children");
     let guard = children().trim().to_owned();
-    desk.ok(&format!("kill -STOP {guard} $(cat pid); {FILL} > /proc/{guard}/fd/0; true"));
+    desk.ok(&format!("kill -STOP {guard} $(cat pid)"));
+    // Until it has stopped, its read can still make room in the pipe.
+    until("the guard has stopped", || desk.ok(&format!("ps -o state= {guard}")).trim() == "T");
+    desk.ok(&format!("{FILL} > /proc/{guard}/fd/0; true"));
     for shop in &shops {
         desk.approve(shop, "first", "alice");
     }
