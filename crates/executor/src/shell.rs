@@ -185,7 +185,9 @@ impl Executor {
     async fn open_feed(&mut self, host: &impl Host) -> Result<(Feed, u32)> {
         let follows = self.origin.follows;
         let (client, once) = (host.client(), self.options.rules.once);
-        let selection = Selection { proofs: true, ..follows.selection() };
+        // Only with times does a receipt cover who voted, which a certificate's later verifier needs.
+        let times = self.options.with_certificate;
+        let selection = Selection { proofs: true, times, ..follows.selection() };
         let from_now = self.origin.from_now || self.options.from_now;
         let mut options = FeedOptions { from_now, ..FeedOptions::new(selection) };
         if from_now && self.is_new {

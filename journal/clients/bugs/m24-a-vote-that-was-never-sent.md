@@ -6,7 +6,8 @@
 
 **Cause.** A plain receipt covers the outcome, and not the voters. That proves an outcome, but a clearance depends on who voted.
 
-**Fix.** A receipt that is asked for with `times=true` already covers the list of voters. The command line and the Rust, Python and TypeScript clients now ask for it, for single certificates and in their payers' feeds. The executor's lines hold no signatures, so its feed is as it was.
+**Fix.** A receipt that is asked for with `times=true` already covers the list of voters. The command line and the Rust, Python and TypeScript clients now ask for it, for single certificates and in their payers' feeds.
+We first left out the executor, believing that its lines hold no signatures. With `--certificate` they do, and a tester showed that a program which verifies them then stalled after any revocation. That feed now asks for times too, which the executor's test in `streams.rs` checks.
 
 `Clearance::of_saved` judges for all three verifiers. It never says `clear` by a plain receipt if a key that could vote is revoked. `verify --approved` then exits with 6, and the libraries raise `Invalid`. A plain `verify` still passes such a file, but lists it as `unvouched` and leaves its clearance out of a spreadsheet.
 

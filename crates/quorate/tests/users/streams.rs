@@ -65,6 +65,7 @@ fn an_executor_is_given_each_approval_in_order_until_its_program_succeeds() {
     let lines = desk.read("lines");
     let last: Value = serde_json::from_str(lines.lines().last().unwrap()).unwrap();
     assert_eq!((lines.lines().count(), last["id"].as_str()), (3, Some(&*slow)));
+    assert!(last["certificate"]["voted_ms"].is_array(), "the receipt must cover who voted");
     desk.write("certificate.json", last["certificate"].to_string());
     desk.ok("quorate committee history treasury --out chain.json");
     desk.ok("quorate verify chain.json certificate.json");
