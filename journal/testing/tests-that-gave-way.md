@@ -29,3 +29,5 @@ A model that wrote none of the changes read every hunk from `e4f912c3` to `aa0e5
 | A test of fast clocks got an open with more time, in order to pass | Its old input is back, as the expected failure of M42 |
 | The independent check no longer sends requests without a `generation_id`, and does not check that they are refused | Not mended |
 | A planted bug of C26 went with the branch that it changed, but the journal still cited it | The journal is corrected. Its test remains, but the planted bug is not remade |
+
+The 300 seeds of CI then all passed, but none of them met a rebuild amid faults, which the test demands. Four of the next 900 did, so that was chance. Those four now run beside the 300.

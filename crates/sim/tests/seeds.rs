@@ -32,9 +32,12 @@ const EXPECTED: &[(&str, &str)] = &[
     ("upsets", "Restart Loss FleetLoss Clocks SplitClocks"),
 ];
 
+/// Only about one seed in 300 meets that, so the first 300 often do not.
+const REBUILD_AMID_FAULTS: [u64; 4] = [443, 769, 804, 870];
+
 #[test]
 fn three_hundred_seeds_pass_and_meet_everything() {
-    let (total, failed) = simulate_all(0..300, 3);
+    let (total, failed) = simulate_all((0..300).chain(REBUILD_AMID_FAULTS), 3);
     assert_eq!(failed, [0; 0], "these seeds failed");
     let listed =
         EXPECTED.iter().flat_map(|(kind, names)| names.split(' ').map(|it| (*kind, it.into())));
