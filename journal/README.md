@@ -204,6 +204,7 @@ The letter in a bug's id only says in which group it was found. `journal/index` 
 - [M29: mounting the disks one by one lost approvals](fleet/bugs/m29-disks-mounted-one-by-one.md)
 - [M40: a reload takes another host's certificate](fleet/bugs/m40-a-reload-takes-another-hosts-certificate.md)
 - [M41: a prepared node's key is trusted before any vote](fleet/bugs/m41-a-prepared-key-is-trusted.md)
+- [M43: an accepted disk ends the wait for the others (open)](fleet/bugs/m43-an-accepted-disk-ends-the-wait.md)
 - [Refusals that waited ten seconds for no reason](fleet/bugs/needless-doubt.md)
 - [O2: a write-off took nodes that were running](fleet/bugs/o2-write-off-of-running-nodes.md)
 - [O4: growth put most of a shard on one machine](fleet/bugs/o4-majority-on-one-machine.md)

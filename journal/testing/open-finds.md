@@ -8,6 +8,7 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 | Bug | What could be tried |
 |---|---|
+| M43 | While any voter is blank, count one that was just accepted as lost too |
 | M37 | One line cures it: `reckon` returns `unpassed_ms`. Nine scripts and seed 160 then fail, most because they demand service beside a fast clock in a bare majority. Safety outranks that, so each needs a replacement and a second reader |
 | M29 | Have every shard wait whose replicas are mostly empty, and not only one that sees a missing mount |
 | D2 | Put a hash of the outcomes into the bookmark. Then the draw in `bring_back_an_overwritten_tail` can be as wide as it first was |
@@ -23,7 +24,6 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - Parts of the independent check missed their 45 s at a load of 110 to 146 on 32 cores: the final resending in two clusters, and `crowd_a_shard` with seed 468612. Nobody has shown that the load was the cause.
 - `executor::stalls::an_executor_that_is_held_up_in_one_launch…` failed once at such a load. By reading, it filled a pipe whose reader had yet to stop, so it now waits for that. The failure was not seen again, before or after.
 - M29's wait is not behind level 7, so a leader of 0.8.0 does not wait. In one run of a half-upgraded fleet, an approval then read `open`.
-- If one disk of three is dead and `--accept-empty` comes before the others are mounted, the shards go on once the first is. Each one's last approval then reads `open`, which breaks promise D. The manual warns of that, and that is no fix.
 - A newcomer without `data/new` now stays blank for about 1.3 s after `fleet add`. A power cut then stops every shard until `--accept-empty`.
 - With a hung disk, a tester's probes of `/healthz` got no answer.
 - A node's receipt does not name its voters in the stream `/v1/outcomes`. Rust's `Chain::verify` takes no genesis, and its `Certificate` carries no mark of a revocation.

@@ -104,3 +104,21 @@ fn copies_under_mount_points_do_not_count_once_the_lists_of_peers_are_gone() {
     let serving = network.cluster.wait_until_serving(PATIENCE);
     assert!(serving.is_err(), "open bug E8: the copies passed for the disks");
 }
+
+/// Only an approval of the last second before the cut is at risk, and one round may miss that.
+#[test]
+#[should_panic(expected = "open bug M43: ")]
+fn a_dead_disk_may_be_accepted_before_the_others_are_mounted() {
+    for _ in 0..3 {
+        let network = Network::up(3, 3);
+        let mut committees = network.found_committees();
+        network.cut_power_and_unmount(&[0, 1, 2], &mut committees);
+        network.kill([0]);
+        network.accept_empty(0);
+        network.cluster.start(0).unwrap();
+        [1, 2].into_iter().for_each(|id| network.mount_in_a_while(id));
+        network.heal();
+        let check = std::panic::AssertUnwindSafe(|| network.check(&committees));
+        assert!(std::panic::catch_unwind(check).is_ok(), "open bug M43: an approval is lost");
+    }
+}
