@@ -21,6 +21,8 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 
 - Seeds 550000007 and 550000342 stalled, of 1,200 on the code near `e8881fde`. A proposal stays `unsettled` for the drain's 60 s while its shard serves. By reading, it waits for a `submit_by_ms` that equals that patience. They were not traced.
 - Of seeds 0 to 1,199 at `aa0e53b8`, four stall: 313, 325, 346 and 1162. In each a proposal waits while a node is down. Three show a serving leader that waits for that one of its three replicas, and the simulator leaves one clock wrong. That fits M42, but was not traced further.
+- **`audit/run` does not pass.** With seed 478520, on an unoptimised build, its plan `restores` crashed in `watch_through_restarts`, since `quorate watch --json` printed a line with no `epoch`. That may be E24's new line for settled reports, which could break users' scripts too. The records of the other 21 plans broke no promise, in 1,067,743 calls under 93 faults.
+- `quorate bench workloads/peak.toml --nodes 5 --scale 0.1 --faults all` has no verdict. Its one run was stopped after 170 s.
 - Parts of the independent check missed their 45 s at a load of 110 to 146 on 32 cores: the final resending in two clusters, and `crowd_a_shard` with seed 468612. Nobody has shown that the load was the cause.
 - `executor::stalls::an_executor_that_is_held_up_in_one_launch…` failed once at such a load. By reading, it filled a pipe whose reader had yet to stop, so it now waits for that. The failure was not seen again, before or after.
 - M29's wait is not behind level 7, so a leader of 0.8.0 does not wait. In one run of a half-upgraded fleet, an approval then read `open`.

@@ -99,8 +99,9 @@ test("with only a browser, a person joins, approves beside two signers, and veto
   await dana.see("You vetoed this. It was vetoed.");
   assert.equal((await takeover.wait()).outcome, "vetoed");
 
-  const pay = `executor --timeout=60s --committee withdrawals --genesis ${vault.genesis} --state payer.db --once --from-start -- tee -a paid`;
-  for (const line of [pay, pay]) await cli(...line.split(" "));
+  const pay = `executor --timeout=60s --committee withdrawals --genesis ${vault.genesis} --state payer.db --once`;
+  for (const line of [`${pay} --from-start`, pay])
+    await cli(...line.split(" "), "--", "tee", "-a", "paid");
   assert.equal(JSON.parse(await readFile(join(folder, "paid"))).id, withdrawal.id);
   await save("chain.json", JSON.stringify(await vault.chain()));
   await save("proof.json", JSON.stringify(await withdrawal.wait()));

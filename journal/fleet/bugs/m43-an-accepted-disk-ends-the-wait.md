@@ -8,4 +8,4 @@
 
 **Why it is open.** No cure has been built yet. The manual says to mount first, which is a warning and no fix.
 
-**Test.** `a_dead_disk_may_be_accepted_before_the_others_are_mounted` is expected to fail. An approval was lost in 14 of 14 runs with at most a second between it and the cut, and in none of 6 with two seconds or more.
+**Test.** `a_dead_disk_may_be_accepted_before_the_others_are_mounted` is expected to fail. An approval was lost in 14 of 14 runs with at most a second between it and the cut, and in none of 6 with two seconds or more. So the test does depend on timing, and makes up to three rounds.

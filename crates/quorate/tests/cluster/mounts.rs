@@ -119,6 +119,10 @@ fn a_dead_disk_may_be_accepted_before_the_others_are_mounted() {
         [1, 2].into_iter().for_each(|id| network.mount_in_a_while(id));
         network.heal();
         let check = std::panic::AssertUnwindSafe(|| network.check(&committees));
-        assert!(std::panic::catch_unwind(check).is_ok(), "open bug M43: an approval is lost");
+        if let Err(why) = std::panic::catch_unwind(check) {
+            let why = why.downcast_ref::<String>().expect("a comparison has failed");
+            assert!(why.contains("(1, 1, Open)") && why.contains("(1, 2, Approved)"), "{why}");
+            panic!("open bug M43: an approval is lost");
+        }
     }
 }
