@@ -12,6 +12,8 @@
 
 The report suggested the handshake at the peer address. But that is the port which is cut off, in the tester's own script too.
 
+The chart's check then failed in one run of three: `fleet revive` called a successor that had just started "still answering". By reading, a probe that got no answer from that node counted as the old node. It is now repeated up to ten times before the refusal. That cause was not confirmed.
+
 **Test.** `a_revival_asks_who_answers_at_the_old_address`, on processes.
 
 ## An old write-off hit the successor
