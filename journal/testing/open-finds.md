@@ -27,7 +27,6 @@ The [known issues](../../docs/known-issues.md) have every open bug that has a te
 - `executor::stalls::an_executor_that_is_held_up_in_one_launch…` failed once at such a load. By reading, it filled a pipe whose reader had yet to stop, so it now waits for that. The failure was not seen again, before or after.
 - M29's wait is not behind level 7, so a leader of 0.8.0 does not wait. In one run of a half-upgraded fleet, an approval then read `open`.
 - A newcomer without `data/new` now stays blank for about 1.3 s after `fleet add`. A power cut then stops every shard until `--accept-empty`.
-- `.ci/chart` failed once, when `fleet revive` called a new successor "still answering". E34's probe now retries, but the cause was only read.
 - With a hung disk, a tester's probes of `/healthz` got no answer.
 - A node's receipt does not name its voters in the stream `/v1/outcomes`. Rust's `Chain::verify` takes no genesis, and its `Certificate` carries no mark of a revocation.
 - A fleet that an earlier release restored keeps the old names of its zones (A9).

@@ -137,10 +137,14 @@ impl Client {
         Self { via: Some(node), ..self.clone() }
     }
 
+    /// As [`Self::via`], but it asks that node even if it is in doubt.
+    pub(crate) fn probing(&self, node: NodeId) -> Self {
+        Self { probes: true, ..self.via(node) }
+    }
+
     /// Whether that node itself answers before the deadline, if only that it is mending a ledger.
     pub async fn reaches(&self, node: NodeId) -> bool {
-        let probe = Self { probes: true, ..self.via(node) };
-        let Response { answer, served_by } = probe.call(Request::Network).await;
+        let Response { answer, served_by } = self.probing(node).call(Request::Network).await;
         // The client turns to another node when this one is silent, so look at who answered.
         served_by == node && answer.err().is_none_or(|it| it == Unknown::mending(node).into())
     }

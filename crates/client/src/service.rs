@@ -84,17 +84,10 @@ impl Client {
     pub async fn finds_a_successor_of(&self, node: &Node) -> bool {
         // The last page of the roster's history ends with a receipt by whoever gives it.
         let last_page = Request::Roster { paged: true, links: u32::MAX, orders: u32::MAX };
-        // A node that has just started may not answer yet, which says nothing of its key.
-        for _ in 0..10 {
-            let response = self.via(node.id).call(last_page.clone()).await;
-            if let Ok(Reply::Roster(page)) = response.answer
-                && response.served_by == node.id
-            {
-                return page.receipts.last().is_some_and(|it| it.receipt.key != node.key);
-            }
-            self.pause(500).await;
-        }
-        false
+        let response = self.probing(node.id).call(last_page).await;
+        let Ok(Reply::Roster(page)) = response.answer else { return false };
+        response.served_by == node.id
+            && page.receipts.last().is_some_and(|it| it.receipt.key != node.key)
     }
 
     /// The longest history that this client has verified.

@@ -12,7 +12,8 @@
 
 The report suggested the handshake at the peer address. But that is the port which is cut off, in the tester's own script too.
 
-The chart's check then failed in one run of three: `fleet revive` called a successor that had just started "still answering". By reading, a probe that got no answer from that node counted as the old node. It is now repeated up to ten times before the refusal. That cause was not confirmed.
+**What that broke.** On a busy machine the chart's check failed in 8 runs of 20, since `fleet revive` called a true successor "still answering". A successor refuses other requests, so the client doubted it, and sent the question to another node.
+We first guessed that it was slow to start, and repeated the question, which only outwaited the doubt. The question now goes to that node whatever is thought of it, and 40 runs of 40 passed.
 
 **Test.** `a_revival_asks_who_answers_at_the_old_address`, on processes.
 
