@@ -31,3 +31,5 @@ A model that wrote none of the changes read every hunk from `e4f912c3` to `aa0e5
 | A planted bug of C26 went with the branch that it changed, but the journal still cited it | The journal is corrected. Its test remains, but the planted bug is not remade |
 
 The 300 seeds of CI then all passed, but none of them met a rebuild amid faults, which the test demands. Four of the next 900 did, so that was probably chance, though we have no rate for 0.8.0. Those four now run beside the 300, and a second reader accepted that.
+
+`a_stranger_is_not_paid_until_its_genesis_is_given…` forgot its pins by deleting their folder, and then expected the same approvals again. That is now refused, as Y12's second case. The test empties the folder instead, with the same assertions. This change has had no second reader.

@@ -163,7 +163,7 @@ fn a_stranger_is_not_paid_until_its_genesis_is_given_and_then_misses_nothing() {
     assert_eq!(desk.execute(0, "", ""), numbers(3));
 
     let ours = desk.json("quorate committee show treasury")["genesis"].take();
-    desk.ok("rm -rf state.json home/executors home/pins");
+    desk.ok("rm -rf state.json home/executors home/pins/*");
     assert_eq!(desk.execute(2, "--prefix treasury-", "not pinned"), NOTHING);
     assert_eq!(desk.execute(0, "--prefix treasury- --trust-prefix", ""), numbers(3));
     desk.ok("rm -rf state.json home/executors");
