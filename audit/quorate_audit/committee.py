@@ -301,6 +301,8 @@ class Committee:
         await self._intrude(pending)
         if rng.random() < 0.1:
             await self._forge(judge, request.item)
+        if rng.random() < 0.1:
+            await self._omit_the_generation_id()
         voters = pending.voters
         rng.shuffle(voters)
         lingers_before = rng.choice(voters) if rng.random() < 0.4 else None
@@ -342,6 +344,22 @@ class Committee:
         await self._client.settle(
             replace(opened, content=other.content | {"body": opened.content["body"]})
         )
+
+    async def _omit_the_generation_id(self) -> None:
+        """Signs an open or a proposal as before generations had ids, and then looks for it."""
+        whole, self._generation = self._generation, {"generation": self._generation["generation"]}
+        request = self.sign_open() if self._rng.random() < 0.7 else self._sign_a_drill()
+        self._generation = whole
+        await self._client.settle(request)
+        read = Request(Pending(request, self.live).subject, self.name, request.item)
+        await self._client.settle(read)
+
+    def _sign_a_drill(self) -> Request:
+        """Unlike `sign_proposal`, it has no bearing on what later proposals must revoke."""
+        proposed = configs.successor(self.live, self._keys, self._rng, frozen=False)
+        proposer = self._rng.choice(wire.voters(self.live))
+        signed = self._keys.propose(proposed, proposer, self._generation, LONG_LIFE_MS)
+        return Request("propose", self.name, wire.proposal_id(signed["body"]), signed)
 
     async def _vote(self, judge: Json, subject: str, item: str, voter: str, choice: str) -> Call:
         vote = self._keys.vote(judge, subject, item, voter, choice)

@@ -147,7 +147,7 @@ async def watch_through_restarts(stage: Stage) -> None:
     async def catch_up() -> None:
         """Watches until an epoch that is yet to come."""
         live, options = committee.live["number"], ("--json", "--state", state, "-c", cluster.file)
-        while not any(each["epoch"] > live + 1 and not each.get("recovered") for each in events):
+        while not any(e.get("epoch", 0) > live + 1 and not e.get("recovered") for e in events):
             output = await cluster.quorate("watch", committee.name, "--count", 10, *options)
             events.extend(map(json.loads, output.splitlines()))
 

@@ -83,7 +83,13 @@ class History:
             if call.kind in ("open", "propose", "vote")
             and not proofs.is_well_signed(call.kind, call.request)
         }
-        # These count as never sent, so any effect of theirs is a breach.
+        self.without_id = {
+            call
+            for call in record.calls
+            if call.kind in ("open", "propose")
+            and "generation_id" not in call.request["body"]["terms"]
+        }
+        # Forgeries and wrong tokens count as never sent, so any effect of theirs is a breach.
         calls = [call for call in record.calls if call.token is None and call not in self.forged]
         for call in calls:
             self._index_request(call)

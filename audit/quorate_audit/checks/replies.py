@@ -15,6 +15,12 @@ def check(history: History, findings: Findings) -> None:
         check_form(findings, call)
         if call.settled and (call in history.forged or call.refusal == "bad_signature"):
             findings.expect(Rule.SIGNATURE, call in history.forged and not call.done, call)
+        if call.settled and call in history.without_id:
+            findings.expect(Rule.NEEDS_ID, not call.done, call)
+        elif call.settled and call.kind in ("open", "propose"):
+            findings.expect(
+                Rule.ON_HOLD, call.refusal != "on_hold" or _may_hold(history, call), call
+            )
         if call.done and call.kind == "chain":
             for link in call.reply["links"]:
                 parent = history.epoch(call.committee, wire.epoch_of_link(link)["number"] - 1)
@@ -41,6 +47,16 @@ def check_form(findings: Findings, call: Call) -> None:
         shut_out = call.refusal == "unauthenticated"
         if shut_out or call.token is not None:
             findings.expect(Rule.TOKEN, shut_out and call.token is not None, call)
+
+
+def _may_hold(history: History, call: Call) -> bool:
+    """A restore holds everything while it lasts, and a loss holds references from then on."""
+    losses = history.upsets(call.committee, "loss", "restore")
+    losses = [loss for loss in losses if loss.start < call.received]
+    if call.request["body"].get("reference"):
+        return bool(losses)
+    restores = [backup.restored for backup in history.record.backups]
+    return any(loss.start < at < loss.end > call.sent for loss in losses for at in restores)
 
 
 def _is_kept_from_a_lagging_page(clearances: Clearances, page: Call, ending: Json) -> bool:

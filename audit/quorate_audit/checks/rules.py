@@ -52,6 +52,8 @@ class Rule(Enum):
     NO_DENIAL = "F", "What such a shard lost reads interrupted, and never as absent"
     PRICE = "F", "Only a shard that mostly restarted says interrupted, and only as documented"
     STAYS_INTERRUPTED = "F", "What it called interrupted never runs"
+    NEEDS_ID = "F", "A request that signs no generation's id is refused"
+    ON_HOLD = "F", "Only a restore that is under way, or a loss of references, holds a request"
     GENERATION = "F", "The generation changes when most of a shard restarts, and only then"
     LOCK_DELAY = "L", "A rotation or recovery that has to wait executes only after its whole delay"
     LOCK_END = "L", "It never executes once vetoed, and is vetoed only by enough members"

@@ -9,6 +9,7 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
+from .. import wire
 from ..record import Call, Watch
 from ..wire import Json, without_nulls
 from .durability import listed_ids
@@ -51,8 +52,11 @@ def _streams(history: History) -> Iterator[tuple[list[Call], list[list[Call]]]]:
 
 
 def _check_shipped_watch(history: History, findings: Findings, watch: Watch) -> None:
-    printed = Counter(_change_of(event) for event in watch.events if not event.get("alarm"))
-    alarms = Counter((_change_of(e), str(e["alarm"])) for e in watch.events if e.get("alarm"))
+    events = [line for line in watch.events if "change" in line]
+    others = [line.get("missing") for line in watch.events if "change" not in line]
+    findings.expect(Rule.SHIPPED_WATCH, others == _settlements(history, events), watch)
+    printed = Counter(_change_of(event) for event in events if not event.get("alarm"))
+    alarms = Counter((_change_of(e), str(e["alarm"])) for e in events if e.get("alarm"))
     once = max(printed.values(), default=0) == 1 and max(alarms.values(), default=1) == 1
     findings.expect(Rule.SHIPPED_WATCH, once, watch)
     for item in history.items_of[watch.committee]:
@@ -62,6 +66,19 @@ def _check_shipped_watch(history: History, findings: Findings, watch: Watch) -> 
             if ended.outcome == "executed":
                 seen = seen and ("epoch", item.body["next"]["number"]) in printed
             findings.expect(Rule.SHIPPED_WATCH, seen, watch, ended.call)
+
+
+def _settlements(history: History, events: list[Json]) -> list[Json]:
+    """All that a watch may call missing: the reports that a recovered epoch can have settled."""
+    due = []
+    for event in events:
+        committee, number = event["committee"], event["epoch"]
+        if event["change"] == "epoch_activated" and event.get("recovered"):
+            parent, epoch = history.epoch(committee, number - 1), history.epoch(committee, number)
+            pardons = (epoch["config"].get("pardon") or {}).get("epoch") == number
+            if pardons or set(wire.revoked(epoch)) - set(wire.revoked(parent)):
+                due.append({"reports": {"committee": committee, "epoch": number}})
+    return due
 
 
 def _check_order(findings: Findings, pages: list[Call]) -> set[Change]:

@@ -361,7 +361,10 @@ def timely_open_is_interrupted_under_clocks_that_are_barely_wrong(history: Histo
 
 @breaks(Rule.STAYS_INTERRUPTED)
 def interrupted_open_runs(history: History) -> None:
-    refuse(ended(history, "approved").submissions[0], 410, "interrupted")
+    for item in history.items.values():
+        first, end = item.submissions[0], item.ended
+        if end and end.outcome == "approved" and first.received < end.call.sent:
+            return refuse(first, 410, "interrupted")
 
 
 @breaks(Rule.GENERATION)
@@ -452,6 +455,23 @@ def shipped_watch_repeats_an_event(history: History) -> None:
 def shipped_watch_skips_approvals(history: History) -> None:
     events = watch_all(history)
     events[:] = [event for event in events if "approved" not in str(event["change"])]
+
+
+@breaks(Rule.SHIPPED_WATCH)
+def shipped_watch_calls_something_missing(history: History) -> None:
+    events = watch_all(history)
+    events.append({"missing": {"reports": {"committee": events[0]["committee"], "epoch": 2}}})
+
+
+@breaks(Rule.NEEDS_ID)
+def open_without_a_generation_id_is_accepted(history: History) -> None:
+    call = next(call for call in history.record.calls if call in history.without_id)
+    call.status, call.reply = 200, done(history, call.kind)[0].reply
+
+
+@breaks(Rule.ON_HOLD)
+def open_is_held_after_a_mere_restart(history: History) -> None:
+    refuse(done(history, "open")[-1], 409, "on_hold")
 
 
 @breaks(Rule.INBOX)

@@ -43,7 +43,7 @@ def reader_is_forbidden_its_own(history: History) -> None:
 
 @breaks(Rule.SCOPE, "tenants")
 def name_covers_its_neighbour(history: History) -> None:
-    scope = history.record.credentials[0].named["reader"]["read"]
+    scope = history.record.credentials[0].named["elsewhere"]["read"]
     scope[0] = scope[0].removesuffix("*")
 
 

@@ -30,7 +30,8 @@ def approval_has_no_clearance(history: History) -> None:
 
 @breaks(Rule.HELD_IN_READ, SAMPLE)
 def read_misses_a_revocation(history: History) -> None:
-    reads = (view for call, view in surely(history, "decision", "revoked") if not call.request)
+    held = surely(history, "decision", "revoked")
+    reads = (view for call, view in held if "wait_ms" not in call.request)
     next(reads)["tally"]["clearance"] = "clear"
 
 
