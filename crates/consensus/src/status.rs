@@ -98,12 +98,9 @@ impl Raft {
         log.has_committed() && !log.is_in_memory(log.applied() + 1)
     }
 
-    /// The data of its last entry, if that has any and is in memory.
-    pub fn last_data(&self) -> Option<&[u8]> {
-        match &self.local.log.last_entry()?.payload {
-            crate::Payload::Data(data) => Some(data),
-            _ => None,
-        }
+    /// The entries that [`take_committed`](Self::take_committed) gives next, if they are in memory.
+    pub fn next_committed(&self) -> impl Iterator<Item = &crate::Entry> {
+        self.local.log.next_committed()
     }
 
     /// The end of its log.

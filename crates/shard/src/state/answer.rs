@@ -420,10 +420,10 @@ impl ShardState {
         now: Clocks,
     ) -> Result<Answering, Refusal> {
         let Err(refusal) = self.check_enactment(approved, now) else {
-            if self.takes_precheck(approved) {
+            if super::prechecks::takes_precheck(approved) {
                 return Ok(Answering::NotYet);
             }
-            let forged = approved.first_forged(&self.auditor.verifier);
+            let forged = approved.first_forged(&self.verifier);
             return forged.map_or(Ok(Answering::NotYet), |_| Err(Refusal::BadSignature));
         };
         let proposal = &approved.proposal.body;

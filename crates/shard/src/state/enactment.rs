@@ -4,9 +4,7 @@
 //! It needs no room among the open proposals, since the next checkpoint archives one that has executed.
 //! One that has to wait stays in memory, so only a few of those are let in without room.
 
-use super::prechecks::hash_of;
 use super::{Clocks, ShardState, Slot};
-use quorate_crypto::Hash;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Approved, Choice, Proposal, Refusal, Succession};
 use std::collections::BTreeSet;
@@ -52,14 +50,7 @@ impl ShardState {
             || like.count() < WAITS_WITHOUT_ROOM
     }
 
-    /// `checked` is the hash of what its leader has [checked](super::prechecks).
-    pub(super) fn apply_enactment(
-        &mut self,
-        approved: Approved,
-        has_room: bool,
-        checked: Option<Hash>,
-        clocks: Clocks,
-    ) {
+    pub(super) fn apply_enactment(&mut self, approved: Approved, has_room: bool, clocks: Clocks) {
         let id = approved.proposal.body.id();
         let earlier = self.proposal_serials.get(&id).copied();
         if earlier.is_some_and(|serial| !self.passes_audit(serial)) {
@@ -67,8 +58,7 @@ impl ShardState {
         }
         let Ok(slot) = self.check_enactment(&approved, self.no_earlier(clocks)) else { return };
         if !(has_room || self.needs_no_room(slot, &approved.proposal.body))
-            || !(checked.is_some_and(|it| it == hash_of(&approved))
-                || self.auditor.is_true(&approved))
+            || !self.is_true(&approved)
         {
             return;
         }

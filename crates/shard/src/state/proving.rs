@@ -275,7 +275,7 @@ impl ShardState {
             return Err(Refusal::invalid("the chain is of another network"));
         }
         let live = self.live_epoch(epoch.committee()).map(|live| &**live);
-        link.check(live, &self.auditor.verifier).map_err(|why| refusal(link, why))
+        link.check(live, &self.verifier).map_err(|why| refusal(link, why))
     }
 
     /// Whatever is open under the old epoch may rest on a key that had been removed by then.

@@ -118,12 +118,13 @@ fn large(shard: &mut Shard) -> (Approved, Item) {
 }
 
 #[test]
-fn no_loop_checks_the_signatures_of_a_large_one() {
-    for (format, checks) in [(6, true), (FORMAT, false)] {
+fn a_follower_checks_every_signature_of_a_large_one_and_few_in_any_step() {
+    for format in [6, FORMAT] {
         let mut shard = Shard::of_format(format, Limits::default(), config("a", 1));
         let (whole, item) = large(&mut shard);
         assert_eq!(enact(&mut shard, &whole), Ok(Executed));
-        assert_eq!(shard.follow() > 0, checks);
+        let steps = shard.follow();
+        assert!(steps.iter().sum::<u64>() > 601 && steps.iter().all(|it| *it < 10), "{steps:?}");
         assert_eq!(shard.outcome(&item), Executed);
     }
 }
@@ -133,14 +134,14 @@ fn a_large_one_that_is_forged_before_or_after_its_check_has_no_effect() {
     let mut shard = Shard::new("a", 1);
     let (whole, item) = large(&mut shard);
     assert_eq!(shard.answer(&Request::Enact(whole.clone().into())), None);
-    let mut bytes = Vec::new();
-    stored::V2::encode(&whole, &mut bytes);
     for at in [0, 255, 256, 600] {
-        let (mut forged, checked) = (Box::new(whole.clone()), Hash::of(&bytes).into());
+        let mut forged = Box::new(whole.clone());
         forged.approvals[at].signature = whole.approvals[1].signature.clone();
         let answer = shard.run_unchecked(&Request::Enact(forged.clone()));
         assert_eq!(answer, Some(Err(Refusal::BadSignature.into())));
-        shard.command(Command::EnactChecked { approved: forged, has_room: false, checked });
+        shard.command(Command::Enact { approved: forged, has_room: false });
+        assert!(is_unknown(&mut shard, item.clone()));
+        shard.follow();
         assert!(is_unknown(&mut shard, item.clone()));
     }
     assert_eq!(enact(&mut shard, &whole), Ok(Executed));

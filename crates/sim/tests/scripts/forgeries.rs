@@ -1,9 +1,10 @@
-//! Forged votes get into the log while leaders change and followers lag. Since followers skip the
-//! signatures that a leader vouches for, one that trusted too much would count a forgery and diverge.
+//! Forged votes get into the log while leaders change and followers lag. A replica that skipped a
+//! signature would count a forgery and diverge.
 
 use crate::items::FIVE;
-use crate::script::Script;
+use crate::script::{Script, signer};
 use crate::zones::seeds;
+use quorate_crypto::{Hash, SecretKey};
 use quorate_protocol::*;
 use quorate_sim::Scenario;
 use rand::rngs::SmallRng;
@@ -79,5 +80,32 @@ fn assert_none_stopped(script: &mut Script) {
     for id in FIVE {
         let stopped = &script.world.machine(id).stopped;
         assert!(stopped.is_none(), "node {id} stopped: {stopped:?}");
+    }
+}
+
+/// Each follower holds that entry back while it checks the signatures.
+#[test]
+fn every_replica_applies_a_large_enactment_and_what_follows_it() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let (Request::Propose(small), _) = script.prepare_rotation(0) else { unreachable!() };
+    let key = |nth: u32| SecretKey::from_seed(Hash::of(&nth.to_be_bytes()).0);
+    let new = Vec::from_iter((0..300).map(key));
+    let mut config = script.epoch.config().clone();
+    config.members.extend(
+        new.iter()
+            .enumerate()
+            .map(|(nth, key)| Member::voter(format!("n{nth}").parse().unwrap(), key.public_key())),
+    );
+    let next = script.epoch.successor(Config::new(config.members, 1)).unwrap().into();
+    let old = signer(&script.epoch);
+    let whole = Approved::by(Proposal { next, ..small.body }.sign(old), new.iter().chain([old]));
+    script.execute(0, Request::Enact(whole.into()));
+    for _ in 0..2 {
+        script.decide(0);
+        script.world.sleep(35_000);
+        assert_none_stopped(&mut script);
+        let leader = script.replicas(0)[0];
+        script.restart(&[leader]);
+        assert_eq!(script.read(0).0, 2);
     }
 }

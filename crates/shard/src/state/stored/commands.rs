@@ -79,10 +79,4 @@ enum Command {
     ProveByDescent(#[serde(with = "V2")] Arc<Link>, Vec<quorate_protocol::Birth>),
     /// Since version 7.
     Abandon(Vec<state::Slot>),
-    EnactChecked {
-        #[serde(with = "V2")]
-        approved: Box<quorate_protocol::Approved>,
-        has_room: bool,
-        checked: Box<Hash>,
-    },
 }
