@@ -39,3 +39,4 @@ So the audit still checks the proposer of a proposal that 0.3.0 stored.
 ## What remains
 
 A forged vote that no true one follows shows as counted until the audit, and keeps the proposal out of that key's inbox meanwhile.
+Level 7 [ends that](bugs/m44-followers-took-their-leaders-word.md) by the first option, and pays its price.

@@ -34,7 +34,7 @@ The followers' checks had never guarded the chain. The leader applies an entry a
 Whether an entry meets a forgery follows from the log, so they can be told. A follower reads that from the last entry that it holds, which nearly always covers its whole stride. On an idle shard no such entry comes, and it checks as before.
 
 The price: a leader whose verifier *accepts* a forgery, at the front and again from the bytes of the log, used to publish the bad link and be outvoted at the next checkpoint. Now its followers keep that link too.
-The link was on the witnesses either way, and no client accepts it.
+The link was on the witnesses either way, and no client accepts it. Release 0.9.0 [took vouching out again](../rules/bugs/m44-followers-took-their-leaders-word.md).
 
 ## Sound keys
 

@@ -43,4 +43,6 @@ The tester also proposed to charge such a request its whole price of 12 s. That 
 
 **Cost.** A new command in the log, and a round of the leader's barrier for each 256 approvals. **Left.** A large proof after a restore is still checked on the loop.
 
-**Tests.** `enactments::no_loop_checks_the_signatures_of_a_large_one` sees a follower check them at level 6. `enactments::a_large_one_that_is_forged_before_or_after_its_check_has_no_effect`.
+That command had followers take their leader's word, so it was [taken out again](m44-followers-took-their-leaders-word.md). The figures above are from before that.
+
+**Test.** `enactments::a_large_one_that_is_forged_before_or_after_its_check_has_no_effect`.
