@@ -159,8 +159,9 @@ impl Mending {
         }
         self.obstacles = left;
         let wanting = self.wanting();
+        let loads = self.obstacles.is_empty() && !files::orders(&self.store)?.contains(&None);
         match self.obstacles.iter().find(|(shard, _)| wanting.contains(shard)) {
-            None if self.obstacles.is_empty() && self.store.durable() == self.store.staged() => {
+            None if loads && self.store.durable() == self.store.staged() => {
                 return Err(Stop::Mended);
             }
             Some((shard, record)) if now >= self.complain_at && !self.store.has_failed_reads() => {

@@ -7,9 +7,16 @@ use crate::frame::Message;
 use crate::outbox::Outbox;
 use crate::{Job, Stop};
 use quorate_protocol::{NodeId, ShardId};
-use quorate_store::{Store, Supply, Want};
-use quorate_witness::files::Voucher;
+use quorate_store::{GroupId, Store, Supply, Want};
+use quorate_witness::files::{self, ORDERS, Voucher};
 use serde::{Deserialize, Serialize};
+
+/// Stands for the detached orders. A node of 0.8.0 says that it has no such ledger.
+const OF_ORDERS: ShardId = ORDERS as ShardId;
+
+fn group_of(shard: ShardId) -> GroupId {
+    if shard == OF_ORDERS { ORDERS } else { shard.into() }
+}
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LedgerMessage {
@@ -27,7 +34,9 @@ pub(crate) struct LedgerRepairs {
 impl LedgerRepairs {
     /// Says whether there is anything to ask for.
     pub fn note_wants(&mut self, store: &Store, shards: u32) -> bool {
-        let of_ledgers = store.wants().into_iter().filter(|(group, _)| *group < shards.into());
+        let of_ledgers = store.wants().into_iter().filter(|(group, want)| {
+            *group < shards.into() || want.needs_same_log_through().is_none()
+        });
         self.errands.set(of_ledgers.map(|(group, want)| (group as ShardId, want)).collect());
         !self.errands.is_empty()
     }
@@ -61,9 +70,16 @@ impl LedgerRepairs {
     ) -> Result<(), Stop> {
         match message {
             LedgerMessage::Ask(..) if self.loans_out >= MAX_LOANS => {}
+            // Nodes store them in any order.
+            LedgerMessage::Ask(OF_ORDERS, want @ Want::Entry { .. }, _) => {
+                let mut all = files::orders(store)?.into_iter().flatten();
+                let found = all.find(|it| want.is_met_by(ORDERS, it));
+                let supply = found.map_or(Supply::Absent, |it| Supply::Entries(vec![it]));
+                lend(from, OF_ORDERS, want, supply, outbox);
+            }
             LedgerMessage::Ask(shard, want, voucher) => {
                 let shared = voucher.map_or(Ok(0), |it| it.shared_with(store, shard))?;
-                match want.within(shared).map(|part| store.lend(shard.into(), &part)) {
+                match want.within(shared).map(|part| store.lend(group_of(shard), &part)) {
                     Some(loan) => {
                         self.loans_out += 1;
                         outbox.output.jobs.push(Job::of_ledger_loan(from, shard, want, loan));
@@ -72,7 +88,7 @@ impl LedgerRepairs {
                 }
             }
             LedgerMessage::Lend(shard, want, supply) => {
-                let take = |want: &Want| store.supply(shard.into(), want, supply);
+                let take = |want: &Want| store.supply(group_of(shard), want, supply);
                 self.errands.handle_answer(from, (shard, want), Lack::Other, take);
             }
         }

@@ -2,7 +2,9 @@
 
 use crate::{ALL, Aged};
 use quorate_core::{Stop, give_up, timeline};
+use quorate_protocol::fleet::Order;
 use quorate_protocol::{Failure, NodeId, Request};
+use quorate_sim::Scenario;
 use std::sync::Arc;
 
 impl Aged {
@@ -91,4 +93,55 @@ fn no_command_gives_up_what_a_drive_only_fails_to_read() {
         assert!(matches!(answer, Err(Stop::Unread { .. })), "{answer:?}");
     }
     assert!(aged.copies_aside().is_empty());
+}
+
+/// Five stopped nodes that have written off a sixth, and where each has that order, in a sealed segment.
+fn with_an_old_write_off() -> (Aged, [(String, u64); 5]) {
+    let mut scenario = Scenario::calm(6, 5, 1);
+    scenario.tuning.witness_segment_bytes = 4096;
+    let mut aged = Aged::of(scenario, 1);
+    aged.script.world.kill(5);
+    aged.script.order(0, Order::WriteOff { nodes: vec![5] }).unwrap();
+    // A checkpoint of the ledger must cover that segment, or the ledger alone keeps the node from starting.
+    while ALL.iter().any(|node| aged.files(*node, "witness", ".checkpoint").is_empty()) {
+        aged.script.rotate(0);
+    }
+    aged.script.world.sleep(5000);
+    aged.script.cut_power(&ALL);
+    let signed = aged.script.world.charter.fleet_genesis().hash().0;
+    let places = ALL.map(|node| {
+        let mut files = aged.files(node, "witness", ".log").into_iter().rev().skip(1);
+        let place = files.find_map(|(path, _)| {
+            let at = aged.contents(node, &path).windows(32).rposition(|it| it == signed)?;
+            Some((path, at as u64))
+        });
+        place.expect("a sealed segment has the order")
+    });
+    (aged, places)
+}
+
+fn assert_all_know_the_write_off(aged: &mut Aged) {
+    aged.wait_for_the_scrubber();
+    for node in ALL {
+        assert_eq!(aged.script.fleet(node).network.written_off, [5], "node {node}");
+    }
+    assert_eq!(aged.damaged(), [0; 5]);
+}
+
+#[test]
+fn a_write_off_outlasts_a_start_at_which_no_drive_reads_it() {
+    let (mut aged, places) = with_an_old_write_off();
+    ALL.into_iter().for_each(|node| aged.disk(node).fail_reads(&places[node as usize].0, 1.0));
+    aged.script.start(&ALL);
+    aged.script.world.sleep(5000);
+    aged.let_reads_pass();
+    assert_all_know_the_write_off(&mut aged);
+}
+
+#[test]
+fn a_write_off_in_a_bad_sector_is_borrowed_from_a_peer() {
+    let (mut aged, [(path, at), ..]) = with_an_old_write_off();
+    aged.disk(0).lose_block(&path, at).unwrap();
+    aged.script.start(&ALL);
+    assert_all_know_the_write_off(&mut aged);
 }

@@ -5,7 +5,7 @@ use crate::archive::{Gap, Search, Stamps, stamp};
 use crate::backfill::{Lack, Loanable, Piece};
 use crate::catalog::CheckpointFile;
 use crate::files::{Dir, checksum};
-use crate::{Error, Key, Run, Snapshot, checkpoint};
+use crate::{Error, GroupId, Key, Run, Snapshot, checkpoint};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -112,6 +112,11 @@ impl Want {
                 Some(index)
             }
         }
+    }
+
+    /// Whether it is for one entry of that group, and these are its bytes.
+    pub fn is_met_by(&self, group: GroupId, bytes: &[u8]) -> bool {
+        matches!(*self, Self::Entry { index, checksum: it } if checksum(bytes, (group, index)) as u32 == it)
     }
 
     /// The entries that cannot be read without it.

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use quorate_protocol::ShardId;
 use quorate_protocol::ledger::{Head, Record};
 use quorate_store::{Disk, GroupId, Options, Store, Want, unless_damaged};
@@ -14,6 +15,9 @@ use serde::{Deserialize, Serialize};
 use super::format::{Entry, State};
 use super::prefix::Prefix;
 use crate::{Error, STORE_DIR};
+
+/// The store's group for detached orders. The others are numbered after their shards.
+pub const ORDERS: GroupId = GroupId::MAX;
 
 /// Opens a witness's store. Each shard's ledger is the group of that number, and the detached
 /// orders are a later group. It is [`Error::Damaged`] only if the end of its log is past repair.
@@ -117,19 +121,24 @@ pub fn tend(store: &mut Store, shards: u32, now: u64) -> Result<(), Error> {
     Ok(())
 }
 
-/// Leaves out the detached orders that cannot be read. Nodes store them in any order, so they are
-/// not fetched by index; gossip brings them back.
+/// The stored bytes of each detached order, where they can be read.
+pub fn orders(store: &Store) -> Result<Vec<Option<Bytes>>, Error> {
+    (1..=store.last_index(ORDERS)).map(|at| unless_damaged(store.entry(ORDERS, at))).collect()
+}
+
+/// Leaves out the detached orders that are damaged, for gossip to bring back.
+///
+/// One that the drive only fails to read may be sound, and unreadable on every node. So it stays, and
+/// the node does not start until the drive or a peer gives it.
 pub(crate) fn shed_damaged_orders(store: &mut Store, shards: u32) -> Result<(), Error> {
     let Some(group) = store.groups().find(|group| *group >= shards.into()) else { return Ok(()) };
-    let read = |store: &Store| -> Result<Vec<_>, Error> {
-        (1..=store.last_index(group)).map(|at| unless_damaged(store.entry(group, at))).collect()
-    };
-    if read(store)?.contains(&None) {
+    if orders(store)?.contains(&None) && !store.has_failed_reads() {
         // The store may be able to put it right by itself.
         store.flush()?;
     }
-    let orders = read(store)?;
-    if orders.contains(&None) {
+    let orders = orders(store)?;
+    if orders.contains(&None) && !store.has_failed_reads() {
+        tracing::warn!("a stored order is damaged, and is forgotten unless another node has it");
         store.drop_group(group);
         (1..).zip(orders.iter().flatten()).for_each(|(at, order)| store.append(group, at, order));
     }
