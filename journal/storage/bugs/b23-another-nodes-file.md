@@ -231,7 +231,19 @@ If a segment needs the peers and one is absent, its entries wait until that one 
 
 **What it does not cover.**
 
-- If no other replica has that entry any more, and nothing on the disk speaks against it, it passes. A sound store looks the same, and must not lose its last copy. `a_foreign_segment_is_not_believed_though_no_peer_is_left_to_contradict_it` is expected to fail.
+- If no other replica had that entry any more, it passed, until [the next section](#a-last-copy-waits-for-its-operator).
 - An entry that an earlier release had already copied out of a foreign segment, by a refill, a repair or a backup, now lies in a file of that store's own. It is found only if it happens to end a vetted segment.
 - A restore appends a few entries in the backup's term. So a term does not tell them from the lost fleet's, if a segment is copied from that fleet into the restored one.
 - A foreign segment that ends a shard's log passes, for consensus to cut. It can then have the sound one before it set aside, and in 0.8.0 the replica waited for an operator, which is [J29](j29-a-foreign-segment-ends-the-log.md). To believe both instead would let a log that no leader wrote win an election.
+
+## A last copy waits for its operator
+
+A sound store looks the same as one with a foreign segment, once every peer has lost that entry. We had let both pass, so as not to lose a last copy. But a withheld segment is not lost.
+
+**Fix.** If every other replica answers that it cannot tell, the entries stay withheld. The log names the file, and says how the operator vouches for it, who alone can know whether files were copied.
+This applies only if the checkpoint covers the entry, or a peer has the one after it. Any other may be a deposed leader's tail, which no peer ever had and which consensus will cut. A shard with one replica has no peer's segment, and passes.
+
+**Tests.** `a_foreign_segment_is_not_believed_though_no_peer_is_left_to_contradict_it` was expected to fail, and a new test follows the advice with a sound copy.
+`four_foreign_segments_do_not_outvote_the_last_sound_one` ends in that very state, so its operator now vouches too.
+
+**Cost.** Such a last copy needs an operator, once, in a store that began before 0.4.0 or that 0.4.0 restored.

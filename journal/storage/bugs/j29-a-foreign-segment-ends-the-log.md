@@ -16,6 +16,6 @@ For that choice to be wrong, every such peer would need foreign entries on both 
 
 **Cost.** Where the earlier segment is the foreign one, it is condemned after one peer's answer, and no longer at the start. It had to be fetched from peers anyway.
 
-**Left.** If two or more foreign segments end the log and agree with each other, the replica still waits, and so does its shard if most of it has restarted. Stop it, and move them out of `log`. `so_does_one_whose_log_ends_in_two` is expected to fail.
+**Several foreign segments.** The first fix remembered only the very last segment as unproved. If two ended the log and agreed with each other, the earlier of them passed for proved, and the replica still waited. A segment that passes only by an unproved one is now unproved too, and they lose together. `so_does_one_whose_log_ends_in_two` was expected to fail, and now also checks the reads.
 
 **Test.** `vetting::a_replica_whose_log_ends_in_a_foreign_segment_mends_itself` was expected to fail. It is the same case, without the operator's way out, and now also checks which file is kept aside.

@@ -7,10 +7,10 @@
 //! But an election can follow anything, and a checkpoint lists only its last 64 terms. Then the other
 //! replicas are asked, and the entry passes once all have answered and none contradicts it. Their word
 //! never condemns a segment. Replicas copy from each other, so all four may have one foreign entry, and
-//! this node the last true one. A segment that they dispute stays withheld, and as it is.
+//! this node the last true one. A segment that they dispute, or have all lost, stays withheld and as it is.
 //!
-//! They do settle a *rivalry*. A segment that ends a log passes unproved, so if it does not go on from the one
-//! before, the disk shows that one of the two is foreign, and not which.
+//! They do settle a *rivalry*. The segments that end a log pass unproved, so if they do not go on from the one
+//! before, the disk shows that one side is foreign, and not which.
 
 use super::{ask, holders, is_left_behind};
 use crate::host::Host;
@@ -38,8 +38,8 @@ pub(crate) struct Vetting {
     summaries: BTreeMap<GroupId, Summary>,
     /// By segment and group.
     polls: BTreeMap<(u64, GroupId), Poll>,
-    /// For a group's last segment but one, the last, if that has passed only because it ends the log.
-    unproved_ends: BTreeMap<(u64, GroupId), u64>,
+    /// For one segment of a group, all the later ones, if they have passed only because they end the log.
+    unproved_ends: BTreeMap<(u64, GroupId), Vec<u64>>,
     report_at: Option<u64>,
 }
 
@@ -51,6 +51,8 @@ struct Poll {
     answers: BTreeMap<NodeId, Option<Answer>>,
     /// Those that have the last entry, and another next one.
     with_another_next: BTreeSet<NodeId>,
+    /// The checkpoint covers the entry, or a peer has the next. So it is no tail that consensus will cut.
+    is_settled: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -58,6 +60,12 @@ enum Answer {
     Agrees,
     Contradicts,
     CannotTell,
+}
+
+#[derive(PartialEq)]
+enum Rival {
+    Earlier,
+    End,
 }
 
 #[derive(Debug, PartialEq)]
@@ -115,15 +123,17 @@ impl Vetting {
                 let last: Entry = format::decode(last)?.0;
                 let verdict = judge(&last, next.as_ref(), summary, end);
                 let is_unlisted = judge(&last, None, summary, Index::MAX) == Verdict::Open;
-                if is_unlisted && last.index == end {
-                    let before = store.withheld().rev().find(|it| it.1 == id && it.0 < segment);
-                    self.unproved_ends.extend(before.map(|it| (it, segment)));
-                }
                 let is_rivalry = is_unlisted && verdict == Verdict::Foreign;
                 if is_rivalry && self.unproved_ends.contains_key(&(segment, id)) {
                     return Ok(Some(seam));
                 }
-                self.unproved_ends.remove(&(segment, id));
+                let mut ends = self.unproved_ends.remove(&(segment, id)).unwrap_or_default();
+                if is_unlisted && verdict == Verdict::Own && (last.index == end || !ends.is_empty())
+                {
+                    ends.push(segment);
+                    let before = store.withheld().rev().find(|it| it.1 == id && it.0 < segment);
+                    self.unproved_ends.extend(before.map(|it| (it, ends)));
+                }
                 verdict
             }
         };
@@ -147,11 +157,14 @@ impl Vetting {
             let last_round = self.polls.remove(&key);
             if let Some(seam) = self.judge_alone(&mut host.disk.store, segment, id)? {
                 let mut poll = last_round.filter(|it| it.seam == seam).unwrap_or(Poll::of(seam));
+                let covered = self.summaries.get(&id).map_or(0, |it| it.index);
+                poll.is_settled |= matches!(poll.seam, Seam::At { index, .. } if index <= covered);
                 let passes = poll.passes_or_asks(host, shards, Group::from_id(id))?;
-                let end = self.unproved_ends.get(&key).copied();
-                if let Some(foreign) = end.and_then(|end| poll.loser(passes, segment, end)) {
-                    self.unproved_ends.remove(&key);
-                    disown(&mut host.disk.store, foreign);
+                if let Some(loser) = poll.loser(passes)
+                    && let Some(ends) = self.unproved_ends.remove(&key)
+                {
+                    let foreign = if loser == Rival::End { ends } else { vec![segment] };
+                    foreign.into_iter().for_each(|it| disown(&mut host.disk.store, it));
                     continue;
                 } else if !passes {
                     // However many stay open, the older ones get their turn.
@@ -177,9 +190,12 @@ impl Vetting {
             {
                 *answer = Some(compare(last, next.as_ref(), supply));
                 if let (Supply::Entries(entries), Some(own)) = (supply, next)
-                    && matches!(&entries[..], [theirs, after] if theirs == last && !after.is_empty() && after != own)
+                    && let [theirs, after] = &entries[..]
                 {
-                    poll.with_another_next.insert(from);
+                    poll.is_settled |= after == own;
+                    if theirs == last && !after.is_empty() && after != own {
+                        poll.with_another_next.insert(from);
+                    }
                 }
             }
         }
@@ -202,6 +218,13 @@ impl Vetting {
                      It may be the sound one: delete nothing. Find the node to which a peer's segment \
                      was copied, stop it, and move that file and its twin out of `log`"
                 );
+            } else if poll.is_last_copy() {
+                tracing::error!(
+                    shard, %file,
+                    "no other replica still has the end of this segment of the log, so it is not read. \
+                     It is the last copy: delete nothing. If nobody ever copied a file to this node's `log`, \
+                     stop the node, remove `log/unvetted` if it exists, and create the empty file `log/vetted`"
+                );
             }
         }
         for (node, shard) in silent {
@@ -222,19 +245,26 @@ impl Poll {
             rest_ms: 0,
             answers: BTreeMap::new(),
             with_another_next: BTreeSet::new(),
+            is_settled: false,
         }
     }
 
-    /// Which of two rivals is foreign, once that is settled. The `end` loses only if every holder has answered,
+    /// Whether all the other replicas have lost the entry. Only the operator can then know whose this one is.
+    fn is_last_copy(&self) -> bool {
+        let cannot_tell = self.who(Some(Answer::CannotTell)).count();
+        self.is_settled && cannot_tell > 0 && cannot_tell == self.answers.len()
+    }
+
+    /// Which rival is foreign, once that is settled. The end loses only if every holder has answered,
     /// and all that have the entry before it go on otherwise.
-    fn loser(&self, passes: bool, segment: u64, end: u64) -> Option<u64> {
+    fn loser(&self, passes: bool) -> Option<Rival> {
         let agreeing = BTreeSet::from_iter(self.who(Some(Answer::Agrees)));
         match passes {
             true if !agreeing.is_empty() && agreeing.is_subset(&self.with_another_next) => {
-                Some(end)
+                Some(Rival::End)
             }
-            true => Some(segment),
-            false => self.who(Some(Answer::Contradicts)).next().map(|_| segment),
+            true => Some(Rival::Earlier),
+            false => self.who(Some(Answer::Contradicts)).next().map(|_| Rival::Earlier),
         }
     }
 
@@ -259,7 +289,7 @@ impl Poll {
         // sure until this replica has started.
         let has_started = shards.get(&group.shard).is_some_and(|it| it.group() == group);
         let knows_holders = any(Some(Answer::Agrees)) || host.witness_is_sure() || !has_started;
-        if knows_holders && !any(None) && !any(Some(Answer::Contradicts)) {
+        if knows_holders && !self.is_last_copy() && !any(None) && !any(Some(Answer::Contradicts)) {
             return Ok(true);
         }
         for &node in self.answers.keys() {

@@ -84,6 +84,14 @@ impl Fleet {
         }
     }
 
+    /// What the node's log advises for a last copy.
+    fn vouch_for(&mut self, node: NodeId) {
+        self.aged.script.world.kill(node);
+        self.aged.disk(node).remove("log/unvetted").unwrap();
+        self.aged.disk(node).create("log/vetted").unwrap();
+        self.aged.script.start(&[node]);
+    }
+
     fn file(&mut self, node: NodeId, ending: &str) -> Vec<u8> {
         self.aged.contents(node, &format!("{}{ending}", self.paths[node as usize]))
     }
@@ -144,19 +152,31 @@ fn four_foreign_segments_do_not_outvote_the_last_sound_one() {
     fleet.aged.script.cut_power(&ALL);
     (1..5).for_each(|node| fleet.move_out(node));
     fleet.aged.script.start(&ALL);
+    fleet.vouch_for(0);
     fleet.assert_all_are_sound();
 }
 
-/// A sound store whose peers have lost that segment looks the same, and must not lose the last copy.
 #[test]
-#[should_panic(expected = "open bug B23")]
 fn a_foreign_segment_is_not_believed_though_no_peer_is_left_to_contradict_it() {
     let mut fleet = Fleet::new(MANY_ELECTIONS);
     fleet.swap(0);
     (1..5).for_each(|node| fleet.move_out(node));
     fleet.upgrade(&ALL);
     fleet.aged.wait_for_the_scrubber();
-    assert!(fleet.entry(1).is_none_or(|it| it == fleet.committed), "open bug B23: it was copied");
+    assert!(fleet.entry(1).is_none_or(|it| it == fleet.committed), "it was copied");
+}
+
+#[test]
+fn a_sound_last_copy_looks_the_same_and_mends_the_others_once_the_operator_vouches() {
+    let mut fleet = Fleet::new(MANY_ELECTIONS);
+    (1..5).for_each(|node| fleet.move_out(node));
+    fleet.upgrade(&ALL);
+    fleet.aged.wait_for_the_scrubber();
+    assert_eq!(fleet.aged.damaged()[0], 1);
+    fleet.aged.decide();
+
+    fleet.vouch_for(0);
+    fleet.assert_all_are_sound();
 }
 
 #[test]
@@ -194,10 +214,10 @@ fn a_replica_whose_log_ends_in_a_foreign_segment_mends_itself() {
 }
 
 #[test]
-#[should_panic(expected = "open bug J29")]
 fn so_does_one_whose_log_ends_in_two() {
     let (mut aged, _) = end_a_log_in_foreign_segments(2);
-    assert_eq!(aged.damaged(), [0; 5], "open bug J29");
+    assert_eq!(aged.damaged(), [0; 5]);
+    aged.assert_all_reads();
 }
 
 /// Its own claims could get it the sound segment before them, and so a log that no leader wrote.
