@@ -13,3 +13,6 @@ The default of a checkpoint every 30 s or 2 MiB leaves a disk far more room than
 A checkpoint can so wait for one more piece of history.
 
 **Test.** `past_seeds::a_refill_ends_though_checkpoints_keep_the_disk_busy`. Without the fix, a wiped replica still lacks 66 entries after a minute of load.
+
+**The same mistake elsewhere.** Compactions and the scrubber still came after both, so a disk that checkpoints kept busy was never scrubbed. All four now take turns, and a checkpoint can wait for one step of each.
+The test is `the_scrubber_finds_damage_though_checkpoints_keep_the_disk_busy`.

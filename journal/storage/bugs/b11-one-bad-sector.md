@@ -39,9 +39,20 @@ A node that has lost a record in both files now needs an operator, where it used
 
 ## What is left
 
-If both files lose their ends without a trace, the disk is the same as one that was rolled back, and counts as that. A store of an earlier release has no twin until its first start,
-so damage to its last batch before then still reads as a crash. Earlier damage in it stops the node.
-A power cut in that write leaves the same bytes, so `damage_to_the_last_batch_of_a_store_without_twins_is_noticed` is expected to fail.
+If both files lose their ends without a trace, the disk is the same as one that was rolled back, and counts as that.
+
+## A store with no twin
+
+A store from before 0.4.0 has no twin until its first start, so damage to its last batch read as a crash. We had called that impossible to fix, since a power cut in that write leaves the same bytes.
+That was wrong: it shows only that the store cannot know, and a store that cannot know can refuse.
+
+**Fix.** If the open segment has no twin, and anything but zeros follows its last good batch, the store does not open and changes nothing. The message gives the length to which an operator can cut the file.
+We also thought of keeping such a batch and fetching its entries. That works only if its list of changes is intact.
+
+**Tests.** `damage_to_the_last_batch_of_a_store_without_twins_is_noticed` was expected to fail. The test before it had demanded that such a batch be dropped. It now demands the refusal, twice, and then follows the advice.
+
+**Cost.** A node of 0.3.0 whose last write was torn by a power cut must be started once on that release, or have its file cut. So must any node that loses its open segment's twin and has a torn write too.
+A last batch that has become all zeros, with no twin, still reads as a disk that was rolled back.
 
 ## A wrong guess
 

@@ -14,5 +14,22 @@ flipped in the seal of a copied segment on each node, and certificates read `bus
 
 **Cost.** 16 bytes more for each entry.
 
-**Not done.** If the seal is lost in both files, the entries before it are still fetched from peers and not salvaged. The node then says that it lacks them, and a certificate with no other copy reads `interrupted`.
-An upgraded store is in that state until the scrubber's first pass has written its twins.
+## With the twin lost too
+
+[E11](e11-entries-before-a-lost-seal.md) salvaged such a segment by its batches. One that a refill or a repair had written has none, so nothing said where its entries lay.
+
+**Fix.** Each entry there now follows a label with its group, index, length and checksum. The salvage searches for labels, and the core proves those entries by their terms as it does any others. The scrubber writes a damaged label again from the seal.
+
+| Option | Verdict |
+|---|---|
+| Search the file for the checksum that a peer wants | It helps only while some peer still has its seal |
+| Write such segments as batches | A batch lists its entries at its end, so a cut would lose a whole step of the copy. An entry that is mended late would also seem to replace all after it |
+| **A label before each entry** | Chosen |
+
+Labels need no level. Every release finds entries by the seal alone, and rewritten segments have always had unused bytes between entries.
+
+**Test.** `lost_seals::so_is_one_in_a_segment_that_has_been_rewritten` was expected to fail, and is unchanged.
+
+**Cost.** 32 bytes for each entry of such a segment, and one more small read for each in the scrubber's pass.
+
+**Left.** The segments that an earlier release has copied or rewritten have no labels. Once their seal and twin are both gone, no byte on that disk can show an entry of theirs to be intact.

@@ -28,3 +28,5 @@ The test `nor_does_the_open_segment_of_a_store_that_drew_a_number_close_by` show
 A peer's segment must therefore have the very next number, which is 65,536 times less likely.
 
 A node now also stops if a segment that it no longer needs has lost its seal in both files, and the next one is gone. The message names that file, which can be moved out.
+
+We leave the very next number, and the same one. Two new stores draw from 2^36 numbers and two upgraded ones from 2^32, so either is about as likely as damage that passes an entry's checksum of 32 bits.

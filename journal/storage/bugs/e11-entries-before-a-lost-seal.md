@@ -23,7 +23,7 @@ Until the new file is in place, the node does not answer that it lacks such an e
 if an election lies among the lost batches, and then waits or asks its peers as before. The witness's store salvages nothing, since every node has its records. In each case the old file stays as `N.log.aside` if an entry is left out.
 
 **Tests.** `lost_seals::an_entry_before_the_cut_is_salvaged_and_never_called_lost` and `an_entry_that_a_lost_batch_had_replaced_is_not_salvaged`, in the simulator.
-`so_is_one_in_a_segment_that_has_been_rewritten` shows what is left, and is expected to fail.
+Copied and rewritten segments have since got [labels](b13-entries-behind-a-lost-seal.md#with-the-twin-lost-too).
 
 ## Batches behind the damage
 

@@ -44,9 +44,8 @@ fn so_is_one_behind_a_lost_head_and_a_lost_batch() {
         .for_each(|settle_ms| cut_four_and_spoil_the_fifth(settle_ms, Loss::EndHeadAndBatch));
 }
 
-/// It has no batches, so nothing says where its entries lie.
+/// It has no batches, so only their labels say where its entries lie.
 #[test]
-#[should_panic(expected = "open bug B13")]
 fn so_is_one_in_a_segment_that_has_been_rewritten() {
     cut_four_and_spoil_the_fifth(200_000, Loss::EndOfACopy);
 }
@@ -78,7 +77,6 @@ fn cut_four_and_spoil_the_fifth(settle_ms: u64, loss: Loss) {
         aged.script.start(&[node]);
         aged.script.world.sleep(settle_ms);
     }
-    let known = if loss == Loss::EndOfACopy { "open bug B13: " } else { "" };
     aged.script.cut_power(&ALL);
     aged.spoil(0, "log", signature.bare());
     for node in 1..5 {
@@ -94,7 +92,7 @@ fn cut_four_and_spoil_the_fifth(settle_ms: u64, loss: Loss) {
     aged.script.start(&ALL);
     for turn in 0..200 {
         let answer = aged.script.world.call(turn % 5, aged.certificate(id));
-        assert!(!matches!(answer, Err(Failure::Refused(_))), "{known}{answer:?}");
+        assert!(!matches!(answer, Err(Failure::Refused(_))), "{answer:?}");
         aged.script.world.sleep(100);
     }
     assert!(matches!(aged.script.insist(0, aged.certificate(id)), Ok(Reply::Certificate(_))));

@@ -6,7 +6,7 @@ use crate::catalog::{CheckpointFile, Extent};
 use crate::files::{
     Dir, FRAME_HEADER_BYTES, FileName, PREAMBLE_BYTES, checksum, pieces, u32_at, u64_at,
 };
-use crate::log::{Location, encode_empty_head, encode_seal, write_twin_without_batches};
+use crate::log::{Labelled, Location, encode_empty_head, encode_seal, write_twin_without_batches};
 use crate::{Error, File, GroupId};
 use bytes::Bytes;
 use std::ops::Range;
@@ -111,15 +111,12 @@ impl Draft {
             unreachable!("only a segment is continued by entries")
         };
         let number = self.name.number();
-        let mut bytes = if self.size == 0 { encode_empty_head(number) } else { Vec::new() };
+        let bytes = if self.size == 0 { encode_empty_head(number) } else { Vec::new() };
+        let mut labelled = Labelled { segment: number, start: self.size, bytes };
         for (index, entry) in indexes.clone().skip(locations.len()).zip(entries) {
-            let offset = self.size + bytes.len() as u64;
-            locations.push(match entry {
-                Some(entry) => Location::of(self.group, index, entry, offset),
-                None => Location::of_hole(self.group, index, offset),
-            });
-            bytes.extend_from_slice(entry.map_or(&[], |it| it));
+            locations.push(labelled.push(self.group, index, entry.map(|it| &it[..])));
         }
+        let mut bytes = labelled.bytes;
         bytes.extend(self.seal().into_iter().flat_map(|(_, seal)| seal));
         bytes
     }

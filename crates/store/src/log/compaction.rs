@@ -1,6 +1,7 @@
 //! Rewrites a sealed segment without its old states and the entries that have been trimmed, if they are most of it.
 
 use super::Rewrite;
+use super::label::LABEL_BYTES;
 use super::sealed::Sealed;
 use super::write::encode_empty_head;
 use crate::files::{Dir, FileName};
@@ -48,7 +49,7 @@ impl Compaction {
             let start = held.start.max(kept.start).min(end);
             if start < end {
                 let locations = sealed.locations(group, start, end - start)?;
-                bytes += locations.iter().map(|it| u64::from(it.len)).sum::<u64>();
+                bytes += locations.iter().map(|it| LABEL_BYTES + u64::from(it.len)).sum::<u64>();
             }
             ranges.push((group, start..end));
         }

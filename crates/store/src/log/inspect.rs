@@ -5,6 +5,7 @@
 //! What the segment lacks beside entries is first put back from its twin, and the twin is mended last.
 
 use super::batch::{self, Spoilt};
+use super::label;
 use super::recover::{SegmentHead, head_or_rebuild, read_head};
 use super::sealed::{Sealed, encode_seal};
 use super::twin::{Record, Records, Restored, Twin};
@@ -33,6 +34,7 @@ enum Stage {
     },
     /// A rewritten segment has only entries and a seal.
     Entries {
+        has_labels: bool,
         /// The last in the file comes first, so that the file is read once from end to end.
         left: Vec<Spoilt>,
         spoilt: Vec<Spoilt>,
@@ -63,7 +65,9 @@ impl Walk {
             Some((_, head_end)) => {
                 restore(&mut twin, &file, u64::MAX, tally)?;
                 let sealed = Sealed::open(file.clone())?;
-                let stage = Stage::Entries { left: entries_in(&sealed)?, spoilt: Vec::new() };
+                let left = entries_in(&sealed)?;
+                let has_labels = label::have_labels(&left, head_end);
+                let stage = Stage::Entries { has_labels, left, spoilt: Vec::new() };
                 (stage, head_end, Some(read_seal(&file, sealed.start())?))
             }
             None => {
@@ -140,10 +144,12 @@ impl Walk {
                 }
                 Ok(None)
             }
-            Stage::Entries { left, spoilt } => {
+            Stage::Entries { has_labels, left, spoilt } => {
                 while let Some(entry @ Spoilt { group, index, location }) = left.pop() {
                     if unless_damaged(location.read(file, group, index))?.is_none() {
                         spoilt.push(entry);
+                    } else if *has_labels {
+                        tally.corrected += u64::from(label::mend(file, entry)?);
                     }
                     tally.bytes += u64::from(location.len);
                     if tally.bytes >= STEP_BYTES {

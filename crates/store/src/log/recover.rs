@@ -2,7 +2,8 @@
 //!
 //! A batch is written only after the one before it was synced, and so is its record in the
 //! [twin](super::twin). So a crash can spoil the last batch alone, and a bad batch with a later one
-//! behind it, or with a record, is damage. After a mere crash, recovery needs no free space.
+//! behind it, or with a record, is damage. After a mere crash, recovery needs no free space. With no twin
+//! at all, as before release 0.4.0, a bad last batch may be either, and the store does not open.
 //!
 //! A damaged entry keeps its place, to be fetched later, and the rest is restored from the twin. If
 //! that fails too, the store does not open: it would pass for one that had never held what follows.
@@ -230,6 +231,12 @@ impl Tail {
             false => self.file.read(end, rest)?,
         };
         let torn = rest.iter().rposition(|byte| *byte != 0).map_or(0, |last| last as u64 + 1);
+        if torn > 0 && self.abandoned.is_none() && self.twin_size == 0 {
+            return Err(self.file.damaged(format_args!(
+                "its last batch is spoilt, and it has no twin to tell whether that was confirmed. \
+                 If a power cut or a full disk broke off that write, keep a copy of the file and cut it to {end} bytes"
+            )));
+        }
         // After a failed fsync, Linux keeps the pages readable but marks them clean, so syncing
         // again would not save them. Writing them again does.
         if !self.is_in_twin() {

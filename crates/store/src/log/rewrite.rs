@@ -2,19 +2,20 @@
 //! has no batches and a bad entry.
 //!
 //! ```text
-//! rewritten segment = preamble frame() entry... seal
+//! rewritten segment = preamble frame() (label entry)... seal
 //! ```
 //!
 //! Entries that are still good are copied, and the others are supplied. The old file stays, and
 //! serves what it can, until the new one holds every entry that is needed.
 //!
-//! If the seal is lost, the batches that are left still show where their entries lie. But a lost batch may
+//! If the seal is lost, the batches or [labels](label) that are left still show where entries lie. But a lost batch may
 //! have replaced some of those, so they are *salvaged* only as far as the caller proves them to be of its log.
 //!
 //! An entry that is known to be spoilt holds nothing up, since it may have no good copy anywhere. It is
 //! wanted by itself, and goes into the new file as it is if no supply has come.
 
 use super::follow::runs;
+use super::label::{self, Labelled};
 use super::sealed::{Sealed, encode_seal};
 use super::{Location, Spoilt, encode_empty_head, write_twin_without_batches};
 use crate::catalog::{Extent, Extents};
@@ -154,17 +155,16 @@ impl Part {
         group: GroupId,
         size: &mut u64,
     ) -> Result<(), Error> {
-        let mut bytes = Vec::new();
-        for mend in self.spoilt.values() {
+        let (mut labelled, mut placed) = (Labelled::at(draft.name.number(), *size), Vec::new());
+        for (&index, mend) in &self.spoilt {
             if let Mend::Supplied(entry) = mend {
-                bytes.extend_from_slice(entry);
+                placed.push((index, labelled.push(group, index, Some(entry))));
             }
         }
-        draft.overwrite(*size, &bytes)?;
-        for (&index, mend) in &mut self.spoilt {
-            let Mend::Supplied(entry) = mend else { continue };
-            let location = Location::of(group, index, entry, *size);
-            (*mend, *size) = (Mend::Written(location), location.end());
+        draft.overwrite(*size, &labelled.bytes)?;
+        *size += labelled.bytes.len() as u64;
+        for (index, location) in placed {
+            self.spoilt.insert(index, Mend::Written(location));
             if let Some(copied) = self.written.get_mut((index - self.first_index) as usize) {
                 *copied = location;
             }
@@ -234,6 +234,9 @@ impl Rewrite {
             && let Some(file) = unless_damaged(dir.open_unchecked(FileName::Segment(self.segment)))?
             && let Some(mut found) = unless_damaged(runs(&file))?
         {
+            if found.is_empty() {
+                found = unless_damaged(label::runs(&file))?.unwrap_or_default();
+            }
             for (group, part) in &mut self.parts {
                 let runs = found.remove(group).into_iter().flatten();
                 part.salvage = runs.map(|extent| Salvage { extent, proven_until: None }).collect();
@@ -298,22 +301,26 @@ impl Rewrite {
         }
         let file = unless_damaged(dir.open_unchecked(name))?;
         let old = unless_damaged(dir.open(name).and_then(Sealed::open))?;
-        let (mut bytes, mut locations) = (Vec::new(), Vec::new());
+        let (mut labelled, mut locations) = (Labelled::at(self.segment, self.size), Vec::new());
         let (mut supplied, mut is_stuck) = (part.supplied.iter(), false);
         for index in part.next()..part.until {
-            let (offset, given) = (self.size + bytes.len() as u64, supplied.next());
-            if given.is_none() && bytes.len() as u64 >= STEP_BYTES {
+            let given = supplied.next();
+            if given.is_none() && labelled.bytes.len() as u64 >= STEP_BYTES {
                 break;
             }
-            let sound = |entry: Vec<u8>| (Location::of(group, index, &entry, offset), entry);
+            let mut sound = |entry: Vec<u8>| labelled.push(group, index, Some(&entry));
             let placed = match (given, part.spoilt.get(&index), &old) {
-                (_, Some(Mend::Written(location)), _) => Some((*location, Vec::new())),
+                (_, Some(Mend::Written(location)), _) => Some(*location),
                 (Some(entry), ..) => Some(sound(entry.to_vec())),
-                (_, Some(Mend::Wanted(was)), _) => {
-                    let read = old.as_ref().map(|it| it.file.read(was.offset, was.len.into()));
-                    let kept = read.map(unless_damaged).transpose()?.flatten();
-                    let hole = (Location::of_hole(group, index, offset), Vec::new());
-                    Some(kept.map_or(hole, |bytes| (Location { offset, ..*was }, bytes)))
+                (_, Some(&Mend::Wanted(location)), _) => {
+                    let Location { offset, len, .. } = location;
+                    let read = old.as_ref().map(|it| it.file.read(offset, len.into()));
+                    Some(match read.map(unless_damaged).transpose()?.flatten() {
+                        Some(kept) => {
+                            labelled.push_as_it_is(Spoilt { group, index, location }, &kept)
+                        }
+                        None => labelled.push(group, index, None),
+                    })
                 }
                 (.., Some(old)) => unless_damaged(old.entry(group, index))?.map(sound),
                 (.., None) => match part
@@ -325,15 +332,14 @@ impl Rewrite {
                     None => None,
                 },
             };
-            let Some((location, entry)) = placed else {
+            let Some(location) = placed else {
                 is_stuck = true;
                 break;
             };
             locations.push(location);
-            bytes.extend(entry);
         }
-        dir.open(draft)?.overwrite(self.size, &bytes)?;
-        self.size += bytes.len() as u64;
+        dir.open(draft)?.overwrite(self.size, &labelled.bytes)?;
+        self.size += labelled.bytes.len() as u64;
         part.written.extend(locations);
         (part.supplied, part.is_stuck) = (Vec::new(), is_stuck);
         Ok(())

@@ -118,7 +118,7 @@ impl Store {
             options,
             write_lane_busy: false,
             background: None,
-            is_backfills_turn: false,
+            turn: 0,
             queued: VecDeque::new(),
             garbage,
             next_file,

@@ -31,7 +31,7 @@ fn last_index_in(disk: &SimDisk, dir: &str, group: u64) -> u64 {
 }
 
 #[test]
-fn a_bad_last_batch_is_torn_but_a_bad_earlier_one_is_damage() {
+fn without_twins_only_an_operator_can_call_a_last_batch_torn_and_a_bad_earlier_one_is_damage() {
     let disk = SimDisk::new(1);
     let mut store = open(&disk);
     fill(&mut store, 1, 4);
@@ -44,8 +44,12 @@ fn a_bad_last_batch_is_torn_but_a_bad_earlier_one_is_damage() {
     };
 
     spoil(4);
-    let (_, recovered) = try_open(&disk).unwrap();
-    assert!(recovered.groups[&1].last_index == 3 && recovered.torn_bytes > 0);
+    let spoilt = contents(&disk, tail);
+    let [_, refusal] = [(); 2].map(|()| try_open(&disk).err().unwrap().to_string());
+    assert_eq!(contents(&disk, tail), spoilt);
+    let advised = refusal.strip_suffix(" bytes").unwrap().rsplit(' ').next().unwrap();
+    disk.open(tail).unwrap().truncate(advised.parse().unwrap()).unwrap();
+    assert_eq!(try_open(&disk).unwrap().1.groups[&1].last_index, 3);
 
     spoil(3);
     let store = open(&disk);
@@ -53,9 +57,7 @@ fn a_bad_last_batch_is_torn_but_a_bad_earlier_one_is_damage() {
     assert_eq!(store.entry(1, 4).unwrap(), entry(4));
 }
 
-/// A power cut in that write leaves the same bytes, and the test above demands that those are dropped.
 #[test]
-#[should_panic(expected = "open bug B11")]
 fn damage_to_the_last_batch_of_a_store_without_twins_is_noticed() {
     let disk = SimDisk::new(1);
     fill(&mut open(&disk), 1, 4);
@@ -63,7 +65,7 @@ fn damage_to_the_last_batch_of_a_store_without_twins_is_noticed() {
     let tail = &files_ending(&disk, ".log")[0];
     disk.flip_bit(tail, offset_of(&disk, tail, &entry(4)).unwrap() * 8).unwrap();
     let is_dropped = try_open(&disk).is_ok_and(|(store, _)| store.last_index(1) < 4);
-    assert!(!is_dropped, "open bug B11: it passed for a torn write");
+    assert!(!is_dropped, "it passed for a torn write");
 }
 
 #[test]

@@ -3,7 +3,9 @@
 use crate::damage::{offset_of, remove_twins};
 use crate::model::{Player, View, view};
 use crate::{DIR, entry, files_ending, fill, open, remove_durably, stamped, tiny, try_open};
-use quorate_store::{Disk, Error, Options, Run, Scrub, SimDisk, SimImage, Store, unless_damaged};
+use quorate_store::{
+    Disk, Error, Options, Run, Scrub, SimDisk, SimImage, Store, Want, unless_damaged,
+};
 use std::sync::Arc;
 
 const GROUPS: std::ops::Range<u64> = 0..3;
@@ -469,4 +471,30 @@ fn a_lost_segment_is_wanted_in_bulk_and_an_entry_with_no_copy_holds_up_no_other(
     while borrow(&mut store, &[&peer]).unwrap() {}
     let lacking = (1..=2001).filter(|index| store.entry(1, *index).is_err());
     assert_eq!(Vec::from_iter(lacking), [1, 256, 700]);
+}
+
+/// Does `steps` jobs in the background, with a checkpoint waiting at each.
+fn work_beside_checkpoints(store: &mut Store, steps: u64) {
+    for step in 0..steps {
+        let index = store.last_index(9) + 1;
+        store.append(9, index, &entry(index));
+        store.checkpoint(9, index, 0, 1, "state", Run::new());
+        while let Some(job) = store.take_write() {
+            store.finish(job.run()).unwrap();
+        }
+        store.tick(step * 3_600_000);
+        let job = store.take_background().unwrap();
+        store.finish(job.run()).unwrap();
+    }
+}
+
+#[test]
+fn the_scrubber_finds_damage_though_checkpoints_keep_the_disk_busy() {
+    let disk = SimDisk::new(1);
+    let mut store = open(&disk);
+    fill(&mut store, 1, 20);
+    let first = &files_ending(&disk, ".log")[0];
+    disk.flip_bit(first, offset_of(&disk, first, &entry(2)).unwrap() * 8).unwrap();
+    work_beside_checkpoints(&mut store, 100);
+    assert!(matches!(store.wants()[..], [(1, Want::Entry { index: 2, .. })]));
 }
