@@ -5,9 +5,9 @@ use crate::{Entry, Refused};
 use anyhow::{Result, bail};
 use quorate_client::{Client, now_ms};
 use quorate_protocol::dating::Dating;
-use quorate_protocol::reply::{Gap, GapCause, Items};
-use quorate_protocol::stream::Bookmark;
-use quorate_protocol::{Millis, Name, Refusal, Topic};
+use quorate_protocol::reply::{Gap, GapCause, Items, Outcome};
+use quorate_protocol::stream::{Bookmark, FeedQuery, Selection};
+use quorate_protocol::{Failure, Id, Millis, Name, Refusal, Topic};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use std::{collections::BTreeMap, ops::Range, path::Path};
@@ -21,6 +21,8 @@ pub(super) struct Period {
     pub dates: Range<Millis>,
     /// After an earlier export: the kinds of gap that there have been since.
     missed: Option<Vec<GapCause>>,
+    /// That export, if it holds what the retention has taken of this period.
+    pub kept_by: Option<Coverage>,
 }
 
 impl Period {
@@ -29,7 +31,7 @@ impl Period {
         let since_ms = asked.start;
         let first_ms = page.dating.as_ref().map_or(since_ms, |it| it.earliest_date_ms(since_ms));
         let dates = first_ms..end_of_dates(asked.end, page);
-        Self { since_ms, until_ms: asked.end, dates, missed: None }
+        Self { since_ms, until_ms: asked.end, dates, missed: None, kept_by: None }
     }
 
     /// By the place that `previous` has in the shard's lineage, so no outage or older loss matters.
@@ -40,7 +42,7 @@ impl Period {
         client: &Client,
         committee: Name,
     ) -> Result<Self> {
-        let Some(bookmark) = previous.bookmark else {
+        let Some(bookmark) = previous.bookmark.as_deref() else {
             let since = exact_time(asked.start);
             bail!(Refused::Usage(format!(
                 "an export by a release before 0.8.0 has no bookmark; pass --since {since}"
@@ -53,10 +55,18 @@ impl Period {
             Gap::END_UNKNOWN_MS.. => (Some(GapCause::Loss), asked.start),
             from_ms => (None, from_ms.max(asked.start)),
         };
-        let missed = Some(hold.into_iter().chain(located.gap).collect());
+        let is_kept = located.gap == Some(GapCause::Retention)
+            && previous.has_all_that_is_dropped(client, committee).await?;
+        let missed = Some(hold.into_iter().chain(located.gap.filter(|_| !is_kept)).collect());
         // If its generation is lost, the shard goes by an ancestor's end, at which older decisions were open.
         let dates = located.from_ms.min(asked.start)..end_of_dates(asked.end, page);
-        Ok(Self { since_ms, until_ms: asked.end, dates, missed })
+        Ok(Self {
+            since_ms,
+            until_ms: asked.end,
+            dates,
+            missed,
+            kept_by: is_kept.then_some(previous),
+        })
     }
 
     fn has(&self, gap: &Gap) -> bool {
@@ -94,6 +104,9 @@ pub struct Coverage {
     pub dating: Option<Dating>,
     /// Where the shard was when the export began, for `--after`.
     pub(super) bookmark: Option<Box<Bookmark>>,
+    /// The proposals that were open, if it was read from an export that had no `--until`.
+    #[serde(skip)]
+    open_proposals: Option<Vec<Id>>,
 }
 
 impl Coverage {
@@ -110,7 +123,13 @@ impl Coverage {
                 cause: GapCause::Loss,
             });
         }
-        let ends = gaps.iter().filter(|gap| is_certain(gap)).map(|gap| gap.until_ms + 1);
+        let is_kept_earlier =
+            |it: &&Gap| it.cause == GapCause::Retention && period.kept_by.is_some();
+        let lacking = gaps
+            .iter()
+            .filter(|gap| is_certain(gap))
+            .chain(page.gaps.iter().filter(is_kept_earlier));
+        let ends = lacking.map(|gap| gap.until_ms + 1);
         Self {
             complete_from_ms: ends.fold(period.since_ms, Millis::max),
             complete_until_ms: period.until_ms,
@@ -118,19 +137,47 @@ impl Coverage {
             other_gaps,
             dating: page.dating.clone(),
             bookmark: None,
+            open_proposals: None,
         }
+    }
+
+    /// Whether all that the retention has dropped had ended when this export began.
+    pub(super) async fn has_all_that_is_dropped(
+        &self,
+        client: &Client,
+        committee: Name,
+    ) -> Result<bool> {
+        let (Some(began), Some(open)) = (self.bookmark.as_deref(), &self.open_proposals) else {
+            return Ok(false);
+        };
+        for &id in open {
+            match client.proposal(committee, id).await {
+                Err(Failure::Refused(_)) => return Ok(false),
+                found => drop(found?),
+            }
+        }
+        let selection = Selection { committee: Some(committee), ..Selection::default() };
+        let query = FeedQuery { selection, after: Some(began.unnamed()), ..FeedQuery::default() };
+        let ended_since = client.outcomes(query).await?.gap;
+        let opened_since = client.locate(Topic::Committee(committee), *began).await?.gap;
+        Ok([ended_since, opened_since].iter().flatten().all(|it| *it == GapCause::Restart))
     }
 
     /// That of each section of an export, which is taken at its word. It must have one of `committees`.
     pub fn read(path: &Path, committees: &[Name]) -> Result<BTreeMap<Name, Self>> {
-        let (mut all, mut open) = (BTreeMap::new(), None);
+        let (mut all, mut open, mut proposals) = (BTreeMap::new(), None, None);
         let broken = || Refused::Usage("it is not a whole audit export".into());
         let values = serde_json::Deserializer::from_reader(quorate_files::open_text(path)?);
         for value in values.into_iter::<Box<RawValue>>() {
             match (serde_json::from_str(value.map_err(|_| broken())?.get()), open) {
-                (Ok(Entry::Export { committee, .. }), None) => open = Some(committee),
+                (Ok(Entry::Export { committee, until_ms, .. }), None) => {
+                    (open, proposals) = (Some(committee), until_ms.is_none().then(Vec::new));
+                }
+                (Ok(Entry::Proposal(it)), Some(_)) if it.outcome == Outcome::Open => {
+                    proposals.iter_mut().for_each(|all| all.push(it.id));
+                }
                 (Ok(Entry::End { coverage: Some(it), .. }), Some(committee)) => {
-                    all.insert(committee, it);
+                    all.insert(committee, Self { open_proposals: proposals.take(), ..it });
                     open = None;
                 }
                 (Ok(Entry::Export { .. } | Entry::End { .. }), _) | (_, None) => bail!(broken()),

@@ -17,7 +17,7 @@ use quorate_crypto::PublicKey;
 use quorate_files::Version;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, Receipt};
-use quorate_protocol::reply::{DecisionView, Items, Outcome, ProposalView};
+use quorate_protocol::reply::{DecisionView, GapCause, Items, Outcome, ProposalView};
 use quorate_protocol::stream::{Ending, FeedQuery, Selection};
 use quorate_protocol::{EpochNumber, Failure, Id, Millis, Name, Refusal};
 use serde::{Deserialize, Serialize};
@@ -159,7 +159,10 @@ impl Listed {
 
 impl Contents {
     fn check(&self, page: &Items) -> Result<Coverage> {
-        let coverage = Coverage::of(&self.period, page);
+        self.allow(Coverage::of(&self.period, page))
+    }
+
+    fn allow(&self, coverage: Coverage) -> Result<Coverage> {
         if self.allow_gaps { Ok(coverage) } else { coverage.check().map(|()| coverage) }
     }
 
@@ -179,7 +182,14 @@ impl Contents {
 
     /// Gaps only grow, so those at the end cover all that was read before.
     async fn coverage(&self) -> Result<Coverage> {
-        self.check(&listing::end(&self.client, self.committee).await?)
+        let mut coverage = self.check(&listing::end(&self.client, self.committee).await?)?;
+        if let Some(earlier) = &self.period.kept_by
+            && !earlier.has_all_that_is_dropped(&self.client, self.committee).await?
+        {
+            let Coverage { gaps, other_gaps, .. } = &mut coverage;
+            gaps.extend(other_gaps.extract_if(.., |it| it.cause == GapCause::Retention));
+        }
+        self.allow(coverage)
     }
 }
 

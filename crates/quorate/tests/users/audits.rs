@@ -199,10 +199,9 @@ fn a_restore_takes_an_export_whose_receipt_is_by_a_key_that_is_newer_than_the_ba
 }
 
 #[test]
-#[should_panic(expected = "open bug M22")]
 fn a_decision_that_is_open_for_longer_than_the_retention_breaks_no_series_of_exports() {
     let desk = treasury(ONE_NODE);
-    desk.id("quorate decision open treasury slow");
+    let slow = desk.id("quorate decision open treasury slow");
     let quick = desk
         .id("quorate decision open treasury quick --life 20s --approve -k alice.key -k bob.key");
     let is_dropped =
@@ -211,6 +210,14 @@ fn a_decision_that_is_open_for_longer_than_the_retention_breaks_no_series_of_exp
     desk.json("quorate fleet retention 1s -k net/fleet/operator.key");
     assert!((0..1200).any(is_dropped), "the retention dropped nothing");
     let (code, said) = desk.run("quorate audit export treasury --after first --out second");
-    assert!(!said.contains("past the retention"), "open bug M22: {said}");
+    assert!(!said.contains("past the retention"), "{said}");
     assert_eq!(code, 0, "{said}");
+
+    // No export holds how the slow one ends.
+    desk.json(&format!("quorate decision approve treasury {slow} -k alice.key -k bob.key"));
+    let is_dropped =
+        |_| desk.run(&format!("sleep 0.2; quorate decision show treasury {slow}")).0 == 6;
+    assert!((0..1200).any(is_dropped), "the retention dropped nothing more");
+    let (code, said) = desk.run("quorate audit export treasury --after second --out third");
+    assert!(code == 3 && said.contains("past the retention"), "{said}");
 }
