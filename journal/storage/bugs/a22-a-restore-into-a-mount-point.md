@@ -14,7 +14,8 @@
 
 **Test.** `a_restore_says_why_it_cannot_replace_a_directory_and_leaves_no_draft` failed before. The tester's script finds nothing left behind. It still exits with 1, since it wants the restore to succeed there.
 
-**Cost.** None, but the refusal still comes only after the copying.
+**Refusing early.** Since 0.9.0 the restore looks at its target before it reads the backup, and changes nothing to do so. The same test names a backup that does not exist.
+A bind mount of the same file system looks like any directory, and is still refused only at the end.
 
 **A restore that is killed.** For 0.9.0, 40 restores were each given from 8 to 320 ms. Three left a target with all its files, and the others none. A trace shows `syncfs`, the rename and the parent's sync in that order; no power was cut.
 A killed restore does leave its hidden draft, with a copy of the data and keys that no fleet uses.

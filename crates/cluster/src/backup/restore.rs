@@ -24,6 +24,7 @@ use quorate_store::{BulkReader, Options, RealDisk, Store, remove_twins, write_bu
 use quorate_witness::STORE_DIR;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -46,6 +47,7 @@ pub fn restore(
 ) -> Result<String> {
     let is_vacant = fs::read_dir(out).map_or(!out.exists(), |mut it| it.next().is_none());
     ensure!(is_vacant, "{} is not empty", out.display());
+    ensure!(can_be_replaced(out), cannot_replace(out));
     let (_lock, folder) = (lock_for_reading(from)?, Folder::new(from));
     let mut manifest = Manifest::load(from)?;
     if close_proving {
@@ -151,14 +153,24 @@ pub fn restore(
         open_log(data(id))?.flush()?;
     }
     rustix::fs::syncfs(File::open(draft.path())?)?;
-    fs::rename(draft.path(), out).with_context(|| {
-        format!(
-            "cannot replace {}; if it is a mount point, a link or the working directory, name a new directory inside it",
-            out.display()
-        )
-    })?;
+    fs::rename(draft.path(), out).with_context(|| cannot_replace(out))?;
     File::open(parent)?.sync_all()?;
     Ok(report(&manifest, &later, close_proving))
+}
+
+/// It spares the copying where the last rename is sure to fail.
+fn can_be_replaced(out: &Path) -> bool {
+    let (Ok(own), Ok(parent)) = (fs::symlink_metadata(out), fs::metadata(out.join(".."))) else {
+        return true;
+    };
+    own.is_dir() && own.dev() == parent.dev() && out.file_name().is_some()
+}
+
+fn cannot_replace(out: &Path) -> String {
+    format!(
+        "cannot replace {}; if it is a mount point, a link or the working directory, name a new directory inside it",
+        out.display()
+    )
 }
 
 fn copy_files(

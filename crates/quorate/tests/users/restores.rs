@@ -498,6 +498,8 @@ fn a_restore_says_why_it_cannot_replace_a_directory_and_leaves_no_draft() {
         let restore =
             format!("cd {from} && quorate cluster restore --from ../../backup --dir {dir}");
         desk.exits(1, &restore, "a new directory inside it");
+        // It says so before it reads anything.
+        desk.exits(1, &restore.replace("/backup", "/unread"), "a new directory inside it");
         assert_eq!(desk.ok("find place | sort"), "place\nplace/disk\nplace/link\n");
     }
     desk.ok("quorate cluster restore --from backup --dir place/link/fleet");
