@@ -7,6 +7,8 @@ use quorate_protocol::NodeId;
 use quorate_store::Store;
 use rand::Rng;
 
+const ABSENT_MS: u64 = 10_000;
+
 fn count_files(world: &World, id: NodeId, ending: &str) -> usize {
     world.machines[id as usize].disk.files().iter().filter(|it| it.0.ends_with(ending)).count()
 }
@@ -21,9 +23,12 @@ impl Run {
     pub(super) fn prove_vetting(&mut self) {
         let world = &mut self.world;
         let mut nodes = Vec::from_iter(world.ids());
-        // An upgrade starts every node, and the stage before may have left one dead.
         nodes.retain(|id| world.machines[*id as usize].stopped.is_none());
-        nodes.iter().for_each(|id| world.start(*id));
+        // The stage before may have left one dead. A segment that only peers can vouch for then waits for it.
+        let mut late = nodes.clone();
+        if world.rng.random() {
+            late.drain(..).for_each(|id| world.start(id));
+        }
         let share = if world.rng.random() { 1.0 } else { 0.3 };
         nodes.retain(|id| {
             world.metrics(*id).is_some_and(|it| it.ready && it.shards > 0)
@@ -42,6 +47,11 @@ impl Run {
             let asks = world.metrics(id).is_some_and(|it| it.health.damaged > 0);
             assert!(!(asks && empty.contains(&id)), "node {id} finds damage in an empty store");
             self.load.client.summary.add("vettings", if asks { "by_peers" } else { "alone" }, 1);
+        }
+        if late.iter().any(|id| world.metrics(*id).is_none()) {
+            world.sleep(ABSENT_MS);
+            self.load.client.summary.add("vettings", "beside_a_dead_node", 1);
+            late.into_iter().for_each(|id| world.start(id));
         }
         let deadline = world.now() + PATIENCE_MS;
         for (id, aside) in nodes.into_iter().zip(aside) {
