@@ -48,4 +48,4 @@ If the outcome is missing and nothing was ever dropped, the answer is `busy`. Re
 
 - A merged part of 256 MiB is read once for each 65,536 outcomes. Not measured.
 - A stray copy of a dropped outcome, in a file that 0.3.0 repaired, may be given to a new reader and be followed by a gap. That ends when the file expires.
-- Under a retention, an outcome that is missing for an unknown reason is reported as the retention's gap if it is [among the oldest](end-of-a-term.md#two-more-suspects). The state's own number would tell them apart.
+- Under a retention, an outcome that is missing for an unknown reason is reported as the retention's gap if it is [among the oldest](end-of-a-term.md#two-more-suspects). From level 7 on, [the state's own number](bugs/b6-feed-after-repair.md#the-oldest-outcome-that-is-kept) tells them apart.

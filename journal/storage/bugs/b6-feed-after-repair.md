@@ -14,3 +14,11 @@
 - [`the_feed_is_whole_after_repairs_and_refills`](../../../crates/sim/tests/scripts/repaired_archives.rs)
 - [`the_feed_is_whole_after_repairs_and_refills_under_a_retention`](../../../crates/sim/tests/scripts/repaired_archives.rs)
 - [`every_reader_finds_the_same_after_any_repairs_refills_and_restores`](../../../crates/store/tests/suite/rereading.rs)
+
+## The oldest outcome that is kept
+
+If another fault had removed that one, the feed still blamed the retention, since it judged by dates and had no earlier outcome to compare with.
+At level 7 the state notes, for each cohort of checkpoints, the last outcome before it. An outcome after that number, in a cohort that the store has not trimmed, is reported as lacking, and the reader is told to try again.
+`nor_does_it_excuse_the_oldest_outcome_that_it_keeps` was expected to fail. The cost is two numbers for each cohort. What was archived below level 7 is judged as before, until the retention takes it.
+
+The first version took a store that does not say how far it has trimmed for one that has trimmed nothing. `no_layout_of_the_archive_hides_an_outcome_or_a_gap` caught that.

@@ -289,7 +289,8 @@ oneofs! {
     Notice in notice {
         Epoch, Decision, Proposal;
         CaughtUp {}
-        Missed { shard },
+        Missed { shard }
+        Lost { committee, id },
         not Unrecognized
     }
     Change in change {;

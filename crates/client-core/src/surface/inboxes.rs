@@ -31,6 +31,13 @@ struct Notice {
     proposal: Option<ProposalView>,
     caught_up: Option<IgnoredAny>,
     missed: Option<IgnoredAny>,
+    lost: Option<Lost>,
+}
+
+#[derive(Deserialize)]
+struct Lost {
+    committee: Name,
+    id: Id,
 }
 
 #[derive(Deserialize)]
@@ -99,6 +106,10 @@ impl Inbox {
         heard.sign = Sign::of_batch(too_new.chain(notices.iter().map(Notice::sign)));
         // Anyone can invite a key, and so choose how many chains there are to read.
         let covered = |name: &Name| self.committees.covers(name);
+        let lost = notices.iter().flat_map(|it| &it.lost).filter(|it| covered(&it.committee));
+        heard.unrecognized.extend(lost.map(|Lost { committee, id }| {
+            format!("{committee}: the request of decision {id} is damaged on every replica")
+        }));
         let rotated = notices.iter().flat_map(|it| &it.epoch).filter(|it| covered(&it.committee));
         lock(&self.told).extend(rotated.map(|it| (it.committee, it.number)));
         let names = BTreeSet::from_iter(notices.iter().filter_map(Notice::item_of).filter(covered));

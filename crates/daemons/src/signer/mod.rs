@@ -301,7 +301,15 @@ impl<'a, P: Policy> Daemon<'a, P> {
                             "{committee}: a notice needs a newer release of quorate"
                         ));
                     }
-                    Notice::Decision(_) | Notice::Proposal(_) | Notice::Unrecognized { .. } => {}
+                    Notice::Lost { committee, id } if self.covers(committee) => {
+                        self.log.note(&format!(
+                            "{committee}: the request of decision {id} is lost, so it gets no vote"
+                        ));
+                    }
+                    Notice::Decision(_)
+                    | Notice::Lost { .. }
+                    | Notice::Proposal(_)
+                    | Notice::Unrecognized { .. } => {}
                 }
             }
         }

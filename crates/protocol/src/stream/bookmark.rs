@@ -3,7 +3,7 @@
 //! A bookmark passes over every outcome before it, so a wrong one skips payments in silence. Its
 //! text therefore names the feed that it is a place in, and ends with a checksum.
 
-use super::{Ending, Selection, Start, Tag, Trail};
+use super::{Ending, OutcomesHash, Selection, Start, Strand, Tag, Trail};
 use crate::prefixes::fingerprint;
 use crate::stored::append;
 use crate::{Generation, GenerationId, Id, Millis, Name, Prefixes, Refusal, ShardId};
@@ -117,7 +117,8 @@ impl Bookmark {
     /// This place, for the reader that was at `earlier`.
     pub fn keeping_start_of(self, earlier: &Self) -> Self {
         let Trail { start, fence, .. } = earlier.trail;
-        Self { trail: Trail { start, fence, ..self.trail }, ..self }
+        let strand = Strand { ladder: self.trail.strand.ladder, ..earlier.trail.strand };
+        Self { trail: Trail { start, fence, strand, ..self.trail }, ..self }
     }
 
     /// For a reader that began with `from_now`. If this has not kept where, its own place stands in.
@@ -140,14 +141,20 @@ impl Bookmark {
 /// Places in feeds that have one network and scope, or that name none. Users keep these bytes.
 type Run = (Option<(u32, u32)>, Vec<(ShardId, u64, Generation, u64, Millis, Option<(Name, Id)>)>);
 
+/// The top of its ladder is mixed with the bookmark's number, which is nearly the same.
+type PackedStrand = (u64, Vec<OutcomesHash>, Millis);
+
 /// Packed bookmarks leave out the oldest ancestors, until they take no more than this many with none.
 const PACKED_ROOM: usize = 128;
+/// They keep their top rung, and this many more for each ancestor that has room.
+const RUNGS_PER_ANCESTOR: usize = 3;
 
 impl Bookmark {
     /// A bookmark for each of several shards, with only what a feed needs of it. Each must be
     /// [of its shard](Self::is_of).
     pub fn pack(all: &BTreeMap<ShardId, Self>) -> Vec<u8> {
-        let (mut runs, mut trails) = (Vec::<Run>::new(), Vec::new());
+        let (mut runs, mut trails, mut strands) =
+            (Vec::<Run>::new(), Vec::new(), Vec::<PackedStrand>::new());
         for (&shard, &Self { number, generation, term, time_ms, inherited, feed, trail }) in all {
             let (generation, time_ms) =
                 if trail.tag == Tag::UNSTATED { (generation, time_ms) } else { (0, 0) };
@@ -157,12 +164,19 @@ impl Bookmark {
                 Some((_, places)) => places.push(place),
                 None => runs.push((name, vec![place])),
             }
-            let kept = trail.ancestors.iter().take((PACKED_ROOM / all.len()).saturating_sub(1));
+            let room = (PACKED_ROOM / all.len()).saturating_sub(1);
+            let kept = trail.ancestors.iter().take(room);
+            let ladder = trail.strand.ladder.cut_to(1 + room * RUNGS_PER_ANCESTOR);
+            let (top, hashes): (u64, _) = ladder.into();
+            strands.push((top ^ number, hashes, trail.strand.fence_ms));
             trails.push(Trail { ancestors: kept.copied().collect(), ..trail });
         }
         let mut bytes = postcard::to_stdvec(&runs).expect("it serialises");
         if trails.iter().any(|it| *it != Trail::default()) {
             append(&trails, &mut bytes);
+        }
+        if all.values().any(|it| it.trail.strand != Strand::default()) {
+            append(&strands, &mut bytes);
         }
         bytes.extend(fingerprint(Hash::of(&bytes)).to_be_bytes());
         bytes
@@ -172,12 +186,17 @@ impl Bookmark {
     pub fn unpack(bytes: &[u8]) -> Option<BTreeMap<ShardId, Self>> {
         let (body, _checksum) = bytes.split_last_chunk::<4>()?;
         let (runs, rest) = postcard::take_from_bytes::<Vec<Run>>(body).ok()?;
-        let mut trails = postcard::from_bytes::<Vec<Trail>>(rest).unwrap_or_default().into_iter();
+        let (trails, rest) = postcard::take_from_bytes::<Vec<Trail>>(rest).unwrap_or_default();
+        let strands = postcard::from_bytes::<Vec<PackedStrand>>(rest).unwrap_or_default();
+        let (mut trails, mut strands) = (trails.into_iter(), strands.into_iter());
         let mut all = BTreeMap::new();
         for (name, places) in runs {
             for (shard, number, generation, term, time_ms, inherited) in places {
                 let feed = name.map(|(network, scope)| FeedName { network, shard, scope });
-                let trail = trails.next().unwrap_or_default();
+                let strand = strands.next().map_or(Strand::default(), |(top, hashes, fence_ms)| {
+                    Strand { ladder: (top ^ number, hashes).into(), fence_ms }
+                });
+                let trail = Trail { strand, ..trails.next().unwrap_or_default() };
                 let bookmark = Self { number, generation, term, time_ms, inherited, feed, trail };
                 all.insert(shard, bookmark.is_in_range().then_some(bookmark)?);
             }
@@ -206,7 +225,11 @@ impl fmt::Display for Bookmark {
             format!("{network:x}-{shard:x}-{scope:x}")
         });
         if *trail != Trail::default() {
-            rest = rest + "_" + &hex::encode(postcard::to_stdvec(trail).expect("it serialises"));
+            let mut bytes = postcard::to_stdvec(trail).expect("it serialises");
+            if trail.strand != Strand::default() {
+                append(&trail.strand, &mut bytes);
+            }
+            rest = rest + "_" + &hex::encode(bytes);
         }
         if rest.is_empty() {
             return f.write_str(&place);
@@ -248,7 +271,12 @@ impl Bookmark {
             self.feed = Some(FeedName { network: next()?, shard: next()?, scope: next()? });
         }
         if !trail.is_empty() {
-            self.trail = postcard::from_bytes(&hex::decode(trail).ok()?).ok()?;
+            let bytes = hex::decode(trail).ok()?;
+            let strand;
+            (self.trail, strand) = postcard::take_from_bytes(&bytes).ok()?;
+            if !strand.is_empty() {
+                self.trail.strand = postcard::from_bytes(strand).ok()?;
+            }
         }
         if let Some((_, number)) = old_start.rsplit_once('-') {
             let number = u64::from_str_radix(number, 16).ok()?;
@@ -307,6 +335,28 @@ mod tests {
         Bookmark { trail: Trail { tag, ancestors, ..Trail::default() }, ..bookmark }.starting_here()
     }
 
+    fn with_ladder(mut bookmark: Bookmark) -> Bookmark {
+        bookmark.trail.strand.ladder = (bookmark.number, vec![[0xfe; 4]; 32]).into();
+        bookmark
+    }
+
+    #[test]
+    fn with_their_ladders_the_bookmarks_of_128_old_shards_still_fit_a_header_of_8_kib() {
+        let (number, term) = (1 << 41, 1 << 55);
+        let old = |shard| {
+            let feed = Some(feed("ours", shard, Some("acme-")));
+            (shard, with_ladder(with_trail(Bookmark { number, term, feed, ..Bookmark::default() })))
+        };
+        for count in 1..=128 {
+            let bytes = Bookmark::pack(&(4096 - count..4096).map(old).collect());
+            assert!(bytes.len() * 4 / 3 < 8100, "{count} shards");
+            let [packed, whole] = [Bookmark::unpack(&bytes).unwrap()[&4095], old(4095).1]
+                .map(|it| it.trail.strand.ladder.rungs());
+            assert!(!packed.is_empty() && whole.starts_with(&packed));
+            assert!(count > 12 || packed == whole);
+        }
+    }
+
     #[test]
     fn a_start_that_a_library_of_0_7_0_kept_becomes_the_nodes() {
         let read = |start: &str| {
@@ -325,7 +375,7 @@ mod tests {
         let inherited = Some(("a.b".parse().unwrap(), Id::ZERO));
         let (old, new) = (Bookmark { number: 0, inherited, ..bookmark() }, with_trail(bookmark()));
         assert!(new.to_string().len() < 600);
-        for bookmark in [bookmark(), old, new, new.unnamed()] {
+        for bookmark in [bookmark(), old, new, new.unnamed(), with_ladder(new)] {
             let text = bookmark.to_string();
             assert_eq!(format!(" {text}\r\n").parse(), Ok(bookmark));
             for bit in 0..text.len() * 8 {

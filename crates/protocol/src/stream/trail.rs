@@ -1,5 +1,6 @@
 //! What a bookmark holds of its reader's history, so that a shard can tell where their two histories part.
 
+use super::Ladder;
 use crate::reply::GapCause;
 use crate::{Generation, GenerationId, Id, Millis};
 use schemars::JsonSchema;
@@ -68,6 +69,18 @@ pub struct Trail {
     pub fence: Option<Tag>,
     /// Where earlier generations ended, the latest first.
     pub ancestors: Ancestors,
+    /// It is stored after the rest, where a client of 0.8.0 passes over it.
+    #[serde(skip)]
+    pub strand: Strand,
+}
+
+/// What tells apart two histories of one generation. It is empty below level 7.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Strand {
+    /// Of the shard's outcomes when it gave out the bookmark.
+    pub ladder: Ladder,
+    /// In the fence's own generation, what opened before this date is withheld too.
+    pub fence_ms: Millis,
 }
 
 /// A short list that can be copied.

@@ -353,7 +353,7 @@ fn an_export_names_a_decision_whose_entry_has_no_good_copy_and_can_pass_it() {
 
 #[test]
 fn an_open_decision_whose_entry_has_no_good_copy_stops_no_inbox() {
-    let (desk, _, later) = lose_the_entry_of_an_open_decision();
+    let (desk, lost, later) = lose_the_entry_of_an_open_decision();
     let (node, key) = (desk.cluster().node(0).unwrap().http, desk.read("bob.pub"));
     let url = format!("{node}/v1/inbox?keys={}", key.split_whitespace().next().unwrap());
     desk.ok(&format!(
@@ -362,6 +362,10 @@ fn an_open_decision_whose_entry_has_no_good_copy_stops_no_inbox() {
     ));
     let notices = desk.read("notices");
     assert!(notices.contains(&later) && notices.contains("caught_up"), "{notices}");
+    assert!(
+        notices.contains(&format!(r#""lost":{{"committee":"treasury","id":"{lost}"}}"#)),
+        "{notices}"
+    );
 }
 
 #[test]

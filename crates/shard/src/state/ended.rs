@@ -9,6 +9,7 @@ use super::decision::Decision;
 use super::ids::IdIndex;
 use super::stored::Row;
 use quorate_protocol::Id;
+use quorate_protocol::stream::OutcomesHash;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -73,9 +74,12 @@ impl Ended {
         self.full.front().map_or(&self.filling, |block| block).after
     }
 
-    pub fn push(&mut self, decision: &Decision) {
+    pub fn push(&mut self, decision: &Decision, hash_before: Option<OutcomesHash>) {
         let number = self.last() + 1;
-        self.append(&decision.id, |to| Row::encode(decision, number, to));
+        self.append(&decision.id, |to| match hash_before {
+            Some(before) => Row::encode_hashed(decision, number, before, to),
+            None => Row::encode(decision, number, to),
+        });
     }
 
     /// Takes back a row that a checkpoint held.

@@ -5,7 +5,7 @@
 //! index: whatever a checkpoint archived before the store's archive begins is gone.
 
 use super::retention::Recall;
-use super::{ArchiveReader, LogIndex, ShardState};
+use super::{ArchiveReader, LogIndex, OutcomeNumber, ShardState};
 use quorate_protocol::{Failure, Millis};
 use serde::{Deserialize, Serialize};
 
@@ -77,14 +77,17 @@ impl Trims {
 }
 
 impl ShardState {
-    /// The checkpoint of this entry archives something.
-    pub(super) fn note_archiving(&mut self) {
+    /// The checkpoint of this entry archives something. Earlier ones have the outcomes up to `before`.
+    pub(super) fn note_archiving(&mut self, before: OutcomeNumber) {
         if self.saved.has_v6_entry {
             let (first, uptime_ms) = (self.progress().index, self.uptime_ms());
             let (retention, trims) = (&self.saved.retention, &mut self.saved.v6.trims);
             let date_ms = retention.released.opened_ms.min(self.saved.time_ms);
             trims.kept.push(Archiving { first, stamp: retention.age_ms, uptime_ms, date_ms });
             trims.join(|stamp| stamp);
+            if self.saved.has_v7_entry && trims.kept.last().is_some_and(|it| it.first == first) {
+                self.saved.v7.archived_before.insert(first, before);
+            }
         }
     }
 
@@ -94,6 +97,8 @@ impl ShardState {
         let past = trims.kept.partition_point(|it| it.stamp < retention.forgotten_before);
         trims.forgotten = trims.kept.drain(..past).next_back().or(trims.forgotten);
         trims.join(|stamp| retention.cohorts.partition_point(|it| it.stamp < stamp) as u64);
+        let is_kept = |first: LogIndex| trims.kept.iter().any(|it| it.first == first);
+        self.saved.v7.archived_before.retain(|first, _| is_kept(*first));
     }
 
     pub(super) fn known_trims(&self) -> KnownTrims {

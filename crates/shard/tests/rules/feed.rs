@@ -116,7 +116,6 @@ fn a_retention_excuses_no_outcome_that_follows_one_which_it_keeps() {
 }
 
 #[test]
-#[should_panic(expected = "open bug B6")]
 fn nor_does_it_excuse_the_oldest_outcome_that_it_keeps() {
     let (mut shard, _) = archiving();
     for _ in 0..4 {
@@ -131,7 +130,7 @@ fn nor_does_it_excuse_the_oldest_outcome_that_it_keeps() {
     });
     shard.restart();
     shard.disk.parts[0].1.retain(|(_, id, _)| *id != oldest);
-    assert_eq!(page(&shard, Some(24)), Err(Unknown::Busy.into()), "open bug B6");
+    assert_eq!(page(&shard, Some(24)), Err(Unknown::Busy.into()));
 }
 
 /// The first page for a new inbox stream of `who`, and how much of the ledger it waits for.

@@ -216,3 +216,80 @@ fn only_a_bookmark_from_before_what_the_retention_took_is_told_of_that() {
     });
     assert_eq!([before, after].map(|it| locate(&mut shard, it).gap), [Some(Retention), None]);
 }
+
+/// All that a reader is given and withheld until it has caught up, and whether it is told of a loss.
+fn read_on(shard: &mut Shard, mut bookmark: Bookmark) -> (Vec<Id>, Vec<Id>, bool, Bookmark) {
+    let (mut given, mut withheld, mut is_told) = (Vec::new(), Vec::new(), false);
+    loop {
+        let next = page(shard, bookmark);
+        given.extend(ids(&next.endings));
+        withheld.extend(ids(&next.withheld));
+        is_told |= next.gap == Some(Loss);
+        bookmark = next.bookmark.to_string().parse().unwrap();
+        if next.is_caught_up() {
+            return (given, withheld, is_told, bookmark);
+        }
+    }
+}
+
+/// Snapshots with their memory go on in the same generation and term.
+#[test]
+fn a_reader_skips_nothing_of_a_branch_that_only_its_outcomes_tell_apart() {
+    for (seen, unseen) in [(1, 1), (2, 5), (5, 2), (40, 3), (40, 29), (3, 40)] {
+        for (is_archived, has_restarted) in
+            [(false, false), (true, false), (false, true), (true, true)]
+        {
+            let [mut lost, mut resumed] = copies();
+            (0..seen).for_each(|_| _ = approve(&mut lost));
+            resumed.wait(1);
+            let due = Vec::from_iter((0..unseen).map(|_| approve(&mut resumed)));
+            is_archived.then(|| resumed.restart());
+            has_restarted.then(|| recover(&mut resumed, 2));
+            let (given, _, is_told, _) = read_on(&mut resumed, lost.state.bookmark());
+            assert!(is_told && given.ends_with(&due), "{seen}, {unseen}, {is_archived}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_list_of_what_has_opened_since() {
+    for is_archived in [false, true] {
+        let [mut lost, mut resumed] = copies();
+        lost.wait(5000);
+        approve(&mut lost);
+        let (unseen, opened_ms) = (approve(&mut resumed), resumed.now);
+        approve(&mut resumed);
+        is_archived.then(|| resumed.restart());
+        let since = locate(&mut resumed, lost.state.bookmark());
+        assert_eq!(since.gap, Some(Loss));
+        assert!(since.from_ms <= opened_ms && since.is_new(&unseen, opened_ms), "{since:?}");
+    }
+}
+
+#[test]
+fn such_a_branch_is_withheld_from_a_reader_that_began_on_the_other() {
+    let [mut lost, mut resumed] = copies();
+    let by_hand = approve(&mut resumed);
+    lost.wait(5000);
+    approve(&mut lost);
+    let (given, withheld, _, place) = read_on(&mut resumed, lost.state.bookmark().starting_here());
+    assert_eq!((given, withheld.last()), (vec![], Some(&by_hand)));
+    resumed.wait(1);
+    let due = approve(&mut resumed);
+    assert_eq!(read_on(&mut resumed, place).0, [due]);
+}
+
+#[test]
+fn a_rollback_of_disks_repeats_at_most_three_times_as_many_outcomes_as_it_took() {
+    let [mut live] = copies();
+    (1..150).for_each(|_| _ = approve(&mut live));
+    for kept in (90..150).step_by(7) {
+        let [mut old] = copies();
+        (1..kept).for_each(|_| _ = approve(&mut old));
+        old.restart();
+        recover(&mut old, 2);
+        let (again, _, is_told, _) = read_on(&mut old, live.state.bookmark());
+        let most = if 150 - kept < 8 { 0 } else { 3 * (150 - kept) };
+        assert!(is_told && again.len() <= most, "{} after {kept}", again.len());
+    }
+}

@@ -17,6 +17,9 @@ pub(in crate::state) struct Added {
     pub has_lost_logs: bool,
     /// While proving is open, how soon the last proved link of each committee can have run.
     pub last_proved: BTreeMap<Name, Earliest>,
+    pub hashes: crate::state::lineage::Hashes,
+    /// By the first checkpoint of each cohort that is kept, the last outcome that was archived before it.
+    pub archived_before: BTreeMap<crate::state::LogIndex, crate::state::OutcomeNumber>,
 }
 
 pub(super) fn encode_image(image: &Image, to: &mut Vec<u8>) {

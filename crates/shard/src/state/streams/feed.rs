@@ -2,14 +2,15 @@
 
 use super::inherited::Inherited;
 use super::locate::{Fence, Resumption};
+use super::windows::Shelf;
 use super::{Cache, PAGE_BYTES};
 use crate::state::decision::Decision;
-use crate::state::lineage::Continuity;
+use crate::state::lineage::{Continuity, Rung};
 use crate::state::stored::Row;
-use crate::state::{Answering, ArchiveReader, LogIndex, Lookup, OutcomeNumber, ShardState, Slot};
+use crate::state::{Answering, ArchiveReader, Lookup, OutcomeNumber, ShardState, Slot};
 use quorate_protocol::reply::{GapCause, Outcome, Tally};
 use quorate_protocol::stream::{Bookmark, Ending, FeedName, FeedQuery, Outcomes};
-use quorate_protocol::{Answer, Clearance, Epoch, Failure, Millis, Name, Prefixes, Refusal, Reply};
+use quorate_protocol::{Answer, Clearance, Epoch, Failure, Name, Prefixes, Refusal, Reply};
 use std::sync::{Arc, MutexGuard};
 
 /// A few milliseconds of a reader's time, so that one who catches up does not hold up the others.
@@ -32,6 +33,8 @@ pub(super) struct Page {
     /// Where the last salvage's hole ends, if this page takes its reader into a new generation.
     hole_end: Option<OutcomeNumber>,
     fence: Option<Fence>,
+    /// If the archive has another hash at this rung, the page only sends its reader back to this place.
+    unless: Option<(Rung, Shelf, Bookmark)>,
 }
 
 enum Source {
@@ -40,11 +43,7 @@ enum Source {
     Archive {
         /// By slot, the live epoch of each committee that is wanted.
         wanted: Vec<Option<Arc<Epoch>>>,
-        /// The last outcome that it holds, and an index that no checkpoint is after.
-        last: OutcomeNumber,
-        newest: LogIndex,
-        /// The latest submit-by time that the retention has dropped, if it has dropped anything.
-        dropped_ms: Option<Millis>,
+        shelf: Shelf,
         continuity: Continuity,
     },
 }
@@ -79,8 +78,8 @@ fn choose<'a>(
 }
 
 fn fenced(mut page: Outcomes, fence: &Option<Fence>) -> Reply {
-    if let Some(Fence { generations, .. }) = fence {
-        page.withhold(|it| !generations.contains(&it.id.generation()));
+    if let Some(fence) = fence {
+        page.withhold(|it| !fence.lets_through(it));
     }
     Reply::Outcomes(page.into())
 }
@@ -88,16 +87,18 @@ fn fenced(mut page: Outcomes, fence: &Option<Fence>) -> Reply {
 impl ShardState {
     /// The next page of the feed, cut down to the committees in `scope`.
     pub fn answer_feed(&self, query: &FeedQuery, scope: &Prefixes) -> Answering {
-        let mut head = match self.name_feed(query, scope) {
+        let head = match self.name_feed(query, scope) {
             Ok(name) => Bookmark { feed: Some(name), ..self.bookmark() },
             Err(refusal) => return Answering::Done(self.gated_by(Err(refusal.into()), 0)),
         };
-        let Resumption { mut number, mut gap, start, fence } = match &query.after {
+        let resumption = match &query.after {
             Some(bookmark) => self.resume(bookmark),
             None if query.from_now => self.resume(&head.starting_here()),
             None => Resumption { gap: self.first_notice(), ..Resumption::default() },
         };
-        (head.trail.start, head.trail.fence) = (start, fence.as_ref().map(|it| it.tag));
+        let resumed = resumption.place(head);
+        let Resumption { mut number, mut gap, fence, unless, .. } = resumption;
+        let unless = unless.map(|(rung, instead)| (rung, self.shelf(), instead.place(head)));
         let wanted = |slot: Slot| {
             let live = &self.saved.committees.get(slot.0 as usize)?.epochs.last()?.epoch;
             let name = live.committee();
@@ -128,13 +129,10 @@ impl ShardState {
             (None, None) => Source::Archive {
                 wanted: (0..self.saved.committees.len() as u32).map(Slot).map(wanted).collect(),
                 continuity: self.saved.recovery.continuity.clone(),
-                last: self.ended.archived(),
-                newest: self.saved.ledger.marks.as_ref().map_or(0, |it| it.entry.index),
-                dropped_ms: (self.forgotten_before() > 0)
-                    .then_some(self.saved.retention.forgotten.submit_by_ms),
+                shelf: self.shelf(),
             },
         };
-        let (shard, bookmark) = (query.shard, Bookmark { number, ..head });
+        let (shard, bookmark) = (query.shard, Bookmark { number, ..resumed });
         let mut reply =
             Outcomes { shard, gap, bookmark, newest: head.number, ..Outcomes::default() };
         let proofs = query.selection.proofs;
@@ -143,7 +141,7 @@ impl ShardState {
         let reveals = if gives_clearances { self.gate_of_clearances(&source) } else { 0 };
         let needs_reader = |it: &Chosen| proofs || gives_clearances && it.needs_signers();
         match source {
-            Source::Memory(chosen) if !chosen.iter().any(needs_reader) => {
+            Source::Memory(chosen) if unless.is_none() && !chosen.iter().any(needs_reader) => {
                 reply.endings =
                     chosen.iter().map(|it| it.ending(it.tally(gives_clearances))).collect();
                 Answering::Done(self.gated_by(Ok(fenced(reply, &fence)), reveals))
@@ -158,6 +156,7 @@ impl ShardState {
                     is_first: query.after.is_none(),
                     hole_end: gap.and(self.saved.recovery.continuity.end_of_last_hole()),
                     fence,
+                    unless,
                 };
                 self.hand_to_reader(super::Page::Feed(page.into()), reveals)
             }
@@ -268,7 +267,7 @@ impl Chosen {
 
 impl Page {
     pub fn needs_archive(&self) -> bool {
-        !matches!(self.source, Source::Memory(_))
+        self.unless.is_some() || !matches!(self.source, Source::Memory(_))
     }
 
     pub fn committees(&self) -> Vec<Name> {
@@ -288,6 +287,12 @@ impl Page {
 
     pub fn finish(&self, mut cache: MutexGuard<'_, Cache>, archive: &impl ArchiveReader) -> Answer {
         let mut reply = self.reply.clone();
+        if let Some((rung, shelf, bookmark)) = &self.unless
+            && cache.windows.contradict(*rung, shelf, archive)?
+        {
+            (reply.gap, reply.bookmark) = (Some(GapCause::Loss), *bookmark);
+            return Ok(Reply::Outcomes(reply.into()));
+        }
         let archived;
         let chosen = match &self.source {
             Source::Memory(chosen) => chosen,
@@ -296,17 +301,17 @@ impl Page {
                 reply.gap = archive.lost().map(|_| GapCause::Loss).or(reply.gap);
                 &archived
             }
-            Source::Archive { wanted, last, newest, dropped_ms, continuity } => {
+            Source::Archive { wanted, shelf, continuity } => {
                 let passed = &mut reply.bookmark.number;
-                // An open decision keeps the log whole, long after the first outcomes have gone.
-                let dropped_ms = match archive.lost() {
-                    Some(_) => Some(Millis::MAX),
-                    None => dropped_ms.or((!archive.is_whole()).then_some(Millis::MAX)),
-                };
-                let found =
-                    cache.windows.find(*passed + 1..=*last, *newest, dropped_ms, archive)?;
+                let found = cache.windows.find(*passed + 1, shelf, archive)?;
                 let first = found.and_then(|it| it.first_from(*passed + 1));
-                let kept_after = first.map_or(*last, |first| first - 1);
+                let kept_after = first.map_or(shelf.last, |first| first - 1);
+                let excused = shelf.kept_after(archive).filter(|_| archive.lost().is_none());
+                if let Some(excused) = excused.map(|it| continuity.past_holes(it.max(*passed)))
+                    && kept_after > excused
+                {
+                    return Err(archive.lacks_outcome(excused + 1));
+                }
                 if kept_after > *passed {
                     *passed = kept_after;
                     // What a salvage lost is past the retention only once a later outcome is.

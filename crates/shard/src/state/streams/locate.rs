@@ -1,12 +1,13 @@
 //! Where a bookmark lies in the shard's [lineage](crate::state::lineage). Feeds, watches and exports all resume by this.
 
-use crate::state::lineage::Row;
+use super::windows::{Shelf, Windows};
+use crate::state::lineage::{Agreement, Row, Rung};
 use crate::state::retention::Recall;
 use crate::state::trims::KnownTrims;
 use crate::state::{Answering, ArchiveReader, OutcomeNumber, ShardState};
 use quorate_protocol::reply::GapCause;
-use quorate_protocol::stream::{Bookmark, Located, Position, Start, Tag};
-use quorate_protocol::{Answer, Generation, Reply};
+use quorate_protocol::stream::{Bookmark, Ending, Located, Position, Start, Tag};
+use quorate_protocol::{Answer, Generation, Millis, Reply};
 
 /// Where a reader's history and the shard's part, if they do.
 struct Fork {
@@ -25,12 +26,32 @@ pub(super) struct Resumption {
     pub gap: Option<GapCause>,
     pub start: Option<Start>,
     pub fence: Option<Fence>,
+    /// A rung of the reader's that only the archive can check, and how to go on if that has another.
+    pub unless: Option<(Rung, Box<Self>)>,
+}
+
+impl Resumption {
+    /// The reader's place, in a shard that ends at `head`.
+    pub fn place(&self, mut head: Bookmark) -> Bookmark {
+        (head.trail.start, head.trail.fence) = (self.start, self.fence.as_ref().map(|it| it.tag));
+        head.trail.strand.fence_ms = self.fence.as_ref().map_or(0, |it| it.from_ms);
+        Bookmark { number: self.number, ..head }
+    }
 }
 
 /// Only what opened in one of these generations is surely from after a reader's start.
 pub(super) struct Fence {
-    pub tag: Tag,
-    pub generations: Vec<Generation>,
+    tag: Tag,
+    generations: Vec<Generation>,
+    /// In the first of them, only from this date on.
+    from_ms: Millis,
+}
+
+impl Fence {
+    pub fn lets_through(&self, ending: &Ending) -> bool {
+        let at = self.generations.iter().position(|it| *it == ending.id.generation());
+        at.is_some_and(|at| at > 0 || ending.opened_ms >= self.from_ms)
+    }
 }
 
 struct Search<'a> {
@@ -81,64 +102,111 @@ impl Search<'_> {
 
 impl ShardState {
     pub(super) fn resume(&self, bookmark: &Bookmark) -> Resumption {
+        let (believed, agreement) = self.check(bookmark);
+        let back_to = |number| Resumption {
+            gap: Some(GapCause::Loss),
+            ..self.resume_within(bookmark, number).0
+        };
+        let Agreement { through, unchecked, floor, .. } = agreement;
+        let unless = unchecked.map(|rung| (rung, back_to(floor).into()));
+        Resumption { unless, ..if through < believed.number { back_to(through) } else { believed } }
+    }
+
+    /// What the lineage says of a bookmark, and how much of that its hashes bear out.
+    fn check(&self, bookmark: &Bookmark) -> (Resumption, Agreement) {
+        let (believed, at) = self.resume_within(bookmark, OutcomeNumber::MAX);
+        let agreement = self.agreement(&bookmark.trail.strand.ladder, at, believed.number);
+        (believed, agreement)
+    }
+
+    /// For a reader that shares no outcome after `most`. Also returns the last row that it knows.
+    fn resume_within(&self, bookmark: &Bookmark, most: OutcomeNumber) -> (Resumption, usize) {
         let (search, trail) = (Search { state: self, bookmark }, &bookmark.trail);
         let fork = search.fork();
         let is_whole = fork.as_ref().is_some_and(|it| it.is_whole);
         let shared = fork.as_ref().map_or(0, |Fork { at, position, .. }| {
-            self.row(*at).shared(position.term, position.number)
+            self.row(*at).shared(position.term, position.number).min(most)
         });
         // A reader that has lost nothing has outlived a generation that is not found.
         let find = |tag| search.find(tag).or(is_whole.then_some(0));
         let start = trail.start.and_then(|Start { tag, number }| {
             let (row, number) = (self.row(find(tag)?), number.min(bookmark.number));
-            let is_kept = number <= shared.max(row.shared(bookmark.term, number));
+            let is_kept = number <= shared.max(row.shared(bookmark.term, number)).min(most);
             is_kept.then_some(Start { tag: row.tag, number })
         });
         // Not at the fork: the shard may have returned to a branch that is older than the start.
         let present = self.lineage().len() - 1;
-        let fence = match trail.start.is_some() && start.is_none() {
-            true => Some(present),
-            false => trail.fence.map(|tag| find(tag).unwrap_or(present)),
+        let fence = match trail.start.filter(|_| start.is_none()) {
+            // This branch of the start's own generation may be the older one too.
+            Some(lost) if self.saved.has_v7_entry && find(lost.tag) == Some(present) => {
+                Some((present, self.saved.time_ms + 1))
+            }
+            Some(_) => Some((present, 0)),
+            None => (trail.fence)
+                .map(|tag| find(tag).map_or((present, 0), |at| (at, trail.strand.fence_ms))),
         };
-        Resumption {
+        let known = fork.as_ref().map(|it| it.at).max(start.and_then(|it| find(it.tag)));
+        let resumption = Resumption {
             number: shared.max(start.map_or(0, |it| it.number)),
             gap: search.gap(fork.as_ref()),
             start,
-            fence: fence.map(|at| Fence {
+            fence: fence.map(|(at, from_ms)| Fence {
                 tag: self.row(at).tag,
                 generations: search.generations_from(at),
+                from_ms,
             }),
-        }
+            unless: None,
+        };
+        (resumption, known.unwrap_or(0))
     }
 
     /// Where to list from, for all that has opened since `bookmark`.
     pub(in crate::state) fn locate(&self, bookmark: &Bookmark) -> Answering {
+        let (believed, Agreement { through, unchecked, has_parted, .. }) = self.check(bookmark);
+        let page = Page {
+            located: self.located(bookmark, has_parted && through < believed.number),
+            unless: unchecked.map(|rung| (rung, self.shelf(), self.located(bookmark, true))),
+            recall: self.recall(),
+            trims: self.known_trims(),
+        };
+        self.hand_to_reader(super::Page::Located(page.into()), 0)
+    }
+
+    /// Hashes do not say when two histories have parted, so then all of that generation may be new.
+    fn located(&self, bookmark: &Bookmark, has_parted: bool) -> Located {
         let search = Search { state: self, bookmark };
         let fork = search.fork();
-        let mut located = Located { gap: search.gap(fork.as_ref()), ..Located::default() };
+        let gap = if has_parted { Some(GapCause::Loss) } else { search.gap(fork.as_ref()) };
+        let mut located = Located { gap, ..Located::default() };
         if let Some(Fork { at, position, .. }) = fork {
-            located.shared_ms = self.row(at).shared_ms(position.term, position.time_ms);
+            let row = self.row(at);
+            let until_ms = if has_parted { row.first_ms } else { Millis::MAX };
+            located.shared_ms = row.shared_ms(position.term, position.time_ms).min(until_ms);
             if located.shared_ms > 0 {
                 located.generations = search.generations_from(at);
             }
             located.from_ms =
                 search.after(at).map(|it| it.first_ms).fold(located.shared_ms, u64::min);
         }
-        let page = Page { located, recall: self.recall(), trims: self.known_trims() };
-        self.hand_to_reader(super::Page::Located(page.into()), 0)
+        located
     }
 }
 
 /// An answer that has yet to allow for what has left the archive.
 pub(super) struct Page {
     located: Located,
+    /// The answer instead, if the archive has another hash at this rung.
+    unless: Option<(Rung, Shelf, Located)>,
     recall: Recall,
     trims: KnownTrims,
 }
 
 impl Page {
-    pub fn finish(&self, archive: &impl ArchiveReader) -> Answer {
-        let mut located = self.located.clone();
+    pub fn finish(&self, windows: &mut Windows, archive: &impl ArchiveReader) -> Answer {
+        let mut located = match &self.unless {
+            Some((rung, shelf, it)) if windows.contradict(*rung, shelf, archive)? => it.clone(),
+            _ => self.located.clone(),
+        };
         let dropped_ms = self.trims.dropped(&self.recall, archive)?.map(|it| it.date_ms);
         if archive.lost().is_some_and(|it| it.until_ms >= located.from_ms) {
             located.gap = Some(GapCause::Loss);

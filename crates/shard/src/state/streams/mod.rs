@@ -104,7 +104,7 @@ impl Unfinished {
         let mut cache = self.cache.lock().expect("no holder of this lock panics");
         match &self.page {
             Page::Feed(page) => page.finish(cache, archive),
-            Page::Located(page) => page.finish(archive),
+            Page::Located(page) => page.finish(&mut cache.windows, archive),
             Page::Inbox(page) => page.finish(|it: &Decision, captured: &Epoch| {
                 match cache.evidence.open_of(it, captured, archive) {
                     Err(Failure::Refused(Refusal::Interrupted)) => Ok(None),

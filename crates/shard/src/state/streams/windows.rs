@@ -7,9 +7,11 @@
 //! Guesses find nearly every number: the part after the last one read, or a bisection. Only [`walk`]
 //! may conclude that a number is not there.
 
+use crate::state::lineage::Rung;
 use crate::state::stored::Row;
-use crate::state::{ArchiveReader, LogIndex, OutcomeNumber, Slot};
+use crate::state::{ArchiveReader, LogIndex, OutcomeNumber, ShardState, Slot};
 use quorate_protocol::{Failure, Id, Millis};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 /// Readers at different places that can each keep their window in memory.
@@ -19,6 +21,37 @@ const REACH: u64 = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct Windows(Vec<Window>);
+
+/// What the state knows of its archived outcomes.
+pub(super) struct Shelf {
+    pub last: OutcomeNumber,
+    /// No checkpoint is after this.
+    newest: LogIndex,
+    /// The latest submit-by time that the retention has dropped, if it has dropped anything.
+    dropped_ms: Option<Millis>,
+    /// For some checkpoints within the retention, the last outcome that was archived before.
+    archived_before: BTreeMap<LogIndex, OutcomeNumber>,
+}
+
+impl ShardState {
+    pub(super) fn shelf(&self) -> Shelf {
+        Shelf {
+            last: self.ended.archived(),
+            newest: self.saved.ledger.marks.as_ref().map_or(0, |it| it.entry.index),
+            dropped_ms: (self.forgotten_before() > 0)
+                .then_some(self.saved.retention.forgotten.submit_by_ms),
+            archived_before: self.saved.v7.archived_before.clone(),
+        }
+    }
+}
+
+impl Shelf {
+    /// The retention has taken no later outcome. The store may have trimmed further than the log knows.
+    pub fn kept_after(&self, archive: &impl ArchiveReader) -> Option<OutcomeNumber> {
+        let through = archive.trimmed().map(|cut| cut.index).or(archive.is_whole().then_some(0))?;
+        self.archived_before.iter().find(|(first, _)| **first > through).map(|(_, it)| *it)
+    }
+}
 
 /// The outcomes of one part that lie near a wanted number.
 #[derive(Default)]
@@ -99,17 +132,32 @@ impl Window {
 }
 
 impl Windows {
-    /// A window with the least of `kept` that the archive has, if it has any. That is the first of them,
-    /// unless history has been dropped. If so, `dropped_ms` bounds its submit-by times. No checkpoint is
-    /// after `newest`.
+    /// Whether the archive has another hash there. If that is gone, so is all that the reader could skip.
+    pub fn contradict(
+        &mut self,
+        (number, hash): Rung,
+        shelf: &Shelf,
+        archive: &impl ArchiveReader,
+    ) -> Result<bool, Failure> {
+        let window = self.find(number + 1, shelf, archive)?;
+        let next = window.and_then(|it| it.rows_from(number + 1).next());
+        Ok(next.is_some_and(|(_, row)| row.hash_before() != hash))
+    }
+
+    /// A window with the least outcome from `number` on that the archive has, if it has any. That is
+    /// `number`, unless history has been dropped.
     pub fn find(
         &mut self,
-        kept: RangeInclusive<OutcomeNumber>,
-        newest: LogIndex,
-        dropped_ms: Option<Millis>,
+        number: OutcomeNumber,
+        shelf: &Shelf,
         archive: &impl ArchiveReader,
     ) -> Result<Option<&Window>, Failure> {
-        let number = *kept.start();
+        let (kept, newest) = (number..=shelf.last, shelf.newest);
+        // An open decision keeps the log whole, long after the first outcomes have gone.
+        let dropped_ms = match archive.lost() {
+            Some(_) => Some(Millis::MAX),
+            None => shelf.dropped_ms.or((!archive.is_whole()).then_some(Millis::MAX)),
+        };
         let mut found = self.0.iter().position(|it| it.holds(number)).map(|at| self.0.remove(at));
         if found.is_none()
             && let Some(before) = self.0.iter().find(|it| it.holds(number - 1))

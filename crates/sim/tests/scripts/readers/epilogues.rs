@@ -86,13 +86,8 @@ impl Play {
     }
 
     /// A leader that restarts drops such a tail, so the whole fleet comes back with its memory.
-    ///
-    /// Only the terms tell the two histories apart, and only until the tail is archived. The rest is the open bug D2.
     fn bring_back_an_overwritten_tail(&mut self) {
-        self.script.world.scenario.tuning.checkpoint_ms = HOUR_MS;
         self.restart();
-        // A handover that was under way would give both histories the same next term.
-        self.script.world.sleep(15_000);
         self.resume_snapshots_for(0);
     }
 
@@ -138,18 +133,12 @@ impl Play {
 }
 
 #[test]
-#[should_panic(
-    expected = "open bug D2: assertion `left == right` failed: the feed skipped an outcome"
-)]
 fn a_reader_skips_nothing_of_an_overwritten_tail_that_came_back_and_was_archived() {
     for seed in 0..8 {
         let mut play = super::new_play(seed);
         play.script.world.scenario.tuning.checkpoint_ms = 1000;
         play.restart();
         play.script.world.sleep(15_000);
-        let run = std::panic::AssertUnwindSafe(|| play.resume_snapshots_for(30_000));
-        if let Err(why) = std::panic::catch_unwind(run) {
-            panic!("open bug D2: {}", why.downcast_ref::<String>().expect("a judge's verdict"));
-        }
+        play.resume_snapshots_for(30_000);
     }
 }

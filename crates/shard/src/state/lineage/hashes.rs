@@ -1,0 +1,105 @@
+//! The shard's side of a bookmark's [`Ladder`]: its own running hash, and how far a reader's agrees.
+//!
+//! Each outcome's row has the hash of all before it, so any rung can be checked for as long as a reader
+//! at that rung could go on.
+
+use crate::state::decision::Decision;
+use crate::state::slab::Place;
+use crate::state::{OutcomeNumber, ShardState};
+use quorate_crypto::Hash;
+use quorate_protocol::stream::{Ladder, OutcomesHash};
+use serde::{Deserialize, Serialize};
+
+/// Version 7 stores it as it is.
+#[derive(Default, Clone, Serialize, Deserialize)]
+pub(in crate::state) struct Hashes {
+    /// The last outcome before the first that was hashed.
+    after: Option<OutcomeNumber>,
+    pub(super) ladder: Ladder,
+}
+
+pub(in crate::state) type Rung = (OutcomeNumber, OutcomesHash);
+
+/// How far a reader's outcomes are the shard's.
+pub(in crate::state) struct Agreement {
+    pub through: OutcomeNumber,
+    /// That holds only if the archive has this rung too. If not, it holds up to `floor`.
+    pub unchecked: Option<Rung>,
+    pub floor: OutcomeNumber,
+    /// They are known to differ further on, and the shard does not merely end sooner.
+    pub has_parted: bool,
+}
+
+impl ShardState {
+    /// Gives the next number to the decision at `place`.
+    pub(in crate::state) fn number_outcome(&mut self, place: Place) {
+        let (decision, hashes) = (&self.decisions[place], &mut self.saved.v7.hashes);
+        let before = self.saved.has_v7_entry.then(|| hashes.ladder.top());
+        self.ended.push(decision, before);
+        if let Some(before) = before {
+            hashes.after.get_or_insert(self.ended.last() - 1);
+            hashes.ladder.climb(self.ended.last(), extended(before, decision));
+        }
+    }
+
+    /// The numbers of a hole stand for no outcome, so they keep the hash from before it.
+    pub(super) fn hash_hole(&mut self, (after, last): (OutcomeNumber, OutcomeNumber)) {
+        if self.saved.v7.hashes.after.is_some() {
+            let hash = self.hash_through(after).expect("what is not archived is in memory");
+            (after + 1..=last).for_each(|number| self.saved.v7.hashes.ladder.climb(number, hash));
+        }
+    }
+
+    /// None if the next outcome has left memory.
+    fn hash_through(&self, number: OutcomeNumber) -> Option<OutcomesHash> {
+        let next = self.ended.rows_after(number)?.next();
+        Some(next.map_or(self.saved.v7.hashes.ladder.top(), |(_, row)| row.hash_before()))
+    }
+
+    /// Tests the belief that a reader shares the outcomes up to `claimed`, in the generation of row `at`.
+    pub(in crate::state) fn agreement(
+        &self,
+        ladder: &Ladder,
+        at: usize,
+        claimed: OutcomeNumber,
+    ) -> Agreement {
+        let (row, continuity) = (self.row(at), &self.saved.recovery.continuity);
+        let floor = row.inherited.max(self.saved.v7.hashes.after.unwrap_or(OutcomeNumber::MAX));
+        let holes = continuity.holes.iter();
+        let needed =
+            holes.rfold(claimed, |it, hole| if it <= hole.1 { it.min(hole.0) } else { it });
+        let mut rungs = ladder.rungs();
+        let mut found = Agreement { through: claimed, unchecked: None, floor, has_parted: false };
+        // A client of 0.8.0 keeps no ladder.
+        if needed <= floor || rungs.is_empty() {
+            return found;
+        }
+        rungs.retain(|(number, _)| (floor + 1..=row.end.outcomes).contains(number));
+        let past_holes = |number| continuity.past_holes(number);
+        let mut through = floor;
+        for &(number, theirs) in &rungs {
+            match self.hash_through(past_holes(number)) {
+                Some(ours) if ours != theirs => {
+                    found.has_parted = true;
+                    continue;
+                }
+                Some(_) => {}
+                None => {
+                    // The lowest that will do lies nearest to what the page reads anyway.
+                    let lowest = rungs.iter().rfind(|it| it.0 >= needed.min(number));
+                    found.unchecked = lowest.map(|&(number, hash)| (past_holes(number), hash));
+                }
+            }
+            through = number;
+            break;
+        }
+        Agreement { through: if through < needed { through } else { claimed }, ..found }
+    }
+}
+
+/// The votes are left out, since a reader that has had a decision's outcome needs it no second time.
+fn extended(before: OutcomesHash, decision: &Decision) -> OutcomesHash {
+    let mut bytes = [&before[..], &decision.id.0, &decision.slot.0.to_le_bytes()].concat();
+    quorate_protocol::stored::V2::encode(&decision.outcome, &mut bytes);
+    *Hash::of(&bytes).0.first_chunk().expect("a hash is longer")
+}

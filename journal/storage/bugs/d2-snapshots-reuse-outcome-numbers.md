@@ -1,0 +1,25 @@
+# D2: after snapshots with memory, the feed skipped outcomes
+
+**Found by** the simulator's readers, in 6 of 261 seeds. Commit 753b8a9e narrowed the draw, and promise O got a caveat. A model that read the history pointed out that a fix exists.
+
+**How it showed.** Every node was resumed from a snapshot with its memory. The shard gave numbers that a reader had passed to other outcomes, and the reader never got those.
+
+**Cause.** A bookmark was judged by its generation, its term and what had been archived. Resumed machines repeat all three. They need not even restart, and then no gap was told at all.
+
+**Fix.** At level 7 a shard keeps a running hash of its outcomes, and each outcome's record has the hash of all before it. A bookmark has a *ladder*: the hashes at the last eight numbers, and at about twenty earlier ones, each twice as far back.
+The feed goes on as before if a rung at or after that place agrees. Otherwise it tells of a loss, and goes back to the highest rung that agrees, or to the generation's start.
+A reader whose `from_now` is lost within one generation gets a fence by date. A list of what has opened since a bookmark covers the whole generation if a rung disagrees.
+
+| Option | Verdict |
+|---|---|
+| The last outcome's id in the bookmark | It needs no new format, but two branches can expire the same decision at the same number |
+| One hash, and the generation's start on a mismatch | After any restore the shard ends before the reader, and cannot check that hash. Either every restore would repeat a whole generation, or a shorter branch would be skipped |
+| Hashes only in the state | The state cannot keep one for every place at which a reader may rest |
+| **A hash in each record, and a ladder in the bookmark** | Chosen |
+
+**Tests.** The expected failure in `readers/epilogues.rs` passes, and the draw is as wide as before 753b8a9e. In `rules/lineage.rs`, four tests cover longer and shorter branches, in memory and archived, with and without a restart.
+
+**Cost.** One hash and five bytes for each outcome, and up to about 250 characters in a bookmark. After a loss of eight outcomes or more, a reader can get some again that it had before the loss: up to three times as many as were lost.
+If about half a million or more were lost, or the bookmark is one of over 64 in a stream, that can be the whole generation. A reader that is far behind can be told `loss` of a rollback that took nothing of what it saw.
+
+**Limits.** A client of 0.8.0 drops the ladder, and is served as before. So are outcomes from before level 7. A hash has 32 bits. Branches that differ in no outcome look the same, so a watch can still miss what only opened on the other one.
