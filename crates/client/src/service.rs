@@ -8,7 +8,7 @@ use quorate_protocol::fleet::{Node, RosterHistory};
 use quorate_protocol::proof::{Certificate, Chain, ProofError, Receipt, Trust};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::FeedQuery;
-use quorate_protocol::{EpochNumber, Failure, Id, Name, Refusal, Reply, Request};
+use quorate_protocol::{EpochNumber, Failure, Id, Name, NodeId, Refusal, Reply, Request};
 use rand::seq::SliceRandom;
 use std::sync::Arc;
 use std::time::Duration;
@@ -79,15 +79,22 @@ impl Client {
         Ok((learned.history.unwrap_or(history), learned.trust))
     }
 
-    /// Whether a process with another key answers under that node's number, as a new machine does that
-    /// waits to be revived at the old address.
+    /// Whether a process answers under that node's number with a key that the node never had, as a new
+    /// machine does that waits to be revived at the old address.
     pub async fn finds_a_successor_of(&self, node: &Node) -> bool {
+        let Some(key) = self.key_that_answers_as(node.id).await else { return false };
+        let Ok(()) = self.fetch_history(&self.knowledge.roster).await else { return false };
+        let history = self.known_history().expect("one was just learned");
+        history.entries().chain([node]).all(|it| it.key != key)
+    }
+
+    /// The key of the process that answers under this number, by its own word.
+    pub async fn key_that_answers_as(&self, node: NodeId) -> Option<PublicKey> {
         // The last page of the roster's history ends with a receipt by whoever gives it.
         let last_page = Request::Roster { paged: true, links: u32::MAX, orders: u32::MAX };
-        let response = self.probing(node.id).call(last_page).await;
-        let Ok(Reply::Roster(page)) = response.answer else { return false };
-        response.served_by == node.id
-            && page.receipts.last().is_some_and(|it| it.receipt.key != node.key)
+        let response = self.probing(node).call(last_page).await;
+        let Ok(Reply::Roster(page)) = response.answer else { return None };
+        page.receipts.last().filter(|_| response.served_by == node).map(|it| it.receipt.key)
     }
 
     /// The longest history that this client has verified.

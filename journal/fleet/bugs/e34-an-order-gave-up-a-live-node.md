@@ -37,3 +37,5 @@ We first guessed that it was slow to start, and repeated the question, which onl
 **Left.** A node that was revived, never listed and then removed is judged by the key in the roster.
 
 **Tests.** `a_write_off_does_not_hit_a_later_holder_of_the_number` in the simulator, and `a_write_off_is_for_the_machine_that_its_signers_meant` on processes.
+
+**A regression.** The probe took any key but the roster's for a successor's. A model tester had a node rekeyed while it went on running with its old key, and it was then revived though it answered; 0.8.0 had refused that. Now the order passes only if the answering key is the one that it names, and its preparation only if the roster never had that key (`a_node_that_still_runs_with_its_replaced_key_is_not_revived`).

@@ -142,6 +142,42 @@ fn a_revival_asks_who_answers_at_the_old_address() {
     quorate("fleet status --healthy --wait 90s");
 }
 
+/// Its peers no longer hear it, and it answers with a key that is not the roster's.
+#[test]
+fn a_node_that_still_runs_with_its_replaced_key_is_not_revived() {
+    let dir = tempfile::tempdir().unwrap();
+    let command = |line: &str| {
+        format!("QUORATE_HOME=home QUORATE_CLUSTER=net/cluster.toml '{BINARY}' {line}")
+    };
+    let quorate = |line: &str| run("sh", &["-c", &command(line)], dir.path());
+    let refusal = |line: &str| run("sh", &["-c", &format!("! {} 2>&1", command(line))], dir.path());
+    let elsewhere = fleet_file("", 1).replace("127.0.0.1", "127.0.0.2");
+    fs::write(dir.path().join("new.toml"), elsewhere).unwrap();
+    fs::write(dir.path().join("fleet.toml"), fleet_file("replicas = 3\nshards = 2", 3)).unwrap();
+    quorate("cluster found fleet.toml --out net");
+    let machine = dir.path().join("net/machines/127.0.0.1");
+    let open = || LocalCluster::open(BINARY.as_ref(), &machine).unwrap();
+    let network = Network::of(open(), tempfile::tempdir().unwrap());
+    network.heal();
+    quorate("key generate other.key");
+    let as_operator = "--key net/fleet/operator.key --yes --via 0 --timeout 90s";
+    quorate(&format!("fleet rekey 2 other.pub {as_operator}"));
+    until("its peers miss it", || {
+        let status: serde_json::Value =
+            serde_json::from_str(&quorate("fleet status --json --via 0")).unwrap();
+        status["down"] == serde_json::json!([2])
+    });
+    let prepare = "cluster revive --dir net 2 --fleet new.toml";
+    let said = refusal(prepare);
+    assert!(said.contains("node 2 still answers"), "{said}");
+
+    network.cluster.pause(2).unwrap();
+    quorate(prepare);
+    network.cluster.resume(2).unwrap();
+    let said = refusal(&format!("fleet revive net/reviving.json {as_operator}"));
+    assert!(said.contains("still answering: node 2"), "{said}");
+}
+
 #[test]
 fn a_write_off_is_for_the_machine_that_its_signers_meant() {
     let network = Network::up(5, 3);

@@ -37,8 +37,8 @@ impl Session {
         let (mut alive, silent): (Vec<_>, Vec<_>) = nodes.partition(reported);
         let client = self.client()?.with_deadline(PROBE_TIME);
         for id in self.reachable(&silent).await? {
-            match listed(id).filter(|_| !successors.is_empty()) {
-                Some(old) if client.finds_a_successor_of(old).await => {}
+            match successors.iter().find(|it| it.id == id) {
+                Some(new) if client.key_that_answers_as(id).await == Some(new.key) => {}
                 _ => alive.push(id),
             }
         }
