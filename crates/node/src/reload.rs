@@ -30,16 +30,22 @@ impl Reloader {
         let this = Arc::new(self);
         this.report_access();
         let mut last_read = this.running.clone();
+        let mut last_texts = texts_of(&last_read, <_>::default());
         while hangups.recv().await.is_some() {
             let reloader = this.clone();
             let reload = move || {
                 let config = Config::load(&reloader.path).unwrap_or(last_read);
-                (reloader.reload().inspect_err(|_| reloader.withdraw_deleted(&config)), config)
+                let texts = texts_of(&config, last_texts);
+                (
+                    reloader.reload().inspect_err(|_| reloader.withdraw_deleted(&texts)),
+                    config,
+                    texts,
+                )
             };
-            let Ok((reloaded, config)) = tokio::task::spawn_blocking(reload).await else {
+            let Ok((reloaded, config, texts)) = tokio::task::spawn_blocking(reload).await else {
                 return;
             };
-            last_read = config;
+            (last_read, last_texts) = (config, texts);
             this.node.report().reload_failed = reloaded.is_err();
             match reloaded {
                 Ok(()) => info!("reloaded the tokens and the certificate"),
@@ -55,10 +61,8 @@ impl Reloader {
     }
 
     /// A mistake anywhere else must not keep a leaked token good. The credentials may be no TOML, so
-    /// whatever stands between their quotes counts. A file that cannot be read shows no deletion.
-    fn withdraw_deleted(&self, config: &Config) {
-        let files = config.token_file.iter().chain(&config.credentials_file);
-        let Ok(texts) = files.map(read_text).collect::<Result<Vec<_>, _>>() else { return };
+    /// whatever stands between their quotes counts.
+    fn withdraw_deleted(&self, texts: &[String]) {
         let lines = texts.iter().flat_map(|it| tokens(it));
         let words = lines.flat_map(|it| it.split('"').chain(it.split('\'')).chain([it]));
         self.credentials.keep_only(words.map(str::trim));
@@ -158,4 +162,14 @@ mod tests {
         let changed = needing_restart(&old, &new).unwrap();
         assert_eq!(Vec::from_iter(changed), ["dial", "disk_reserve_mib"]);
     }
+}
+
+/// The files of tokens and of credentials, less whatever is no text. One that cannot be read shows no deletion.
+fn texts_of(config: &Config, [tokens, credentials]: [String; 2]) -> [String; 2] {
+    let text = |bytes: Vec<u8>| {
+        String::from_utf8_lossy(&bytes).replace(['\0', '\u{feff}', '\u{fffd}'], "")
+    };
+    [(&config.token_file, tokens), (&config.credentials_file, credentials)].map(|(path, last)| {
+        path.as_ref().map(|it| std::fs::read(it).map_or(last, text)).unwrap_or_default()
+    })
 }

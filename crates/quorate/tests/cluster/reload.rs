@@ -193,4 +193,23 @@ fn a_deleted_token_is_withdrawn_by_a_reload_that_fails() {
     fs::write(&who, format!("[all]\nread = ['*']\ntokens = ['{kept}' # , '{leaked}']")).unwrap();
     network.reload("cannot reload");
     assert_eq!([kept, leaked].map(is_good), [true, false]);
+
+    // So is one of the other file, if the credentials are no text or are gone.
+    let (token, credential) =
+        (network.dir.path().join("token"), format!("[all]\nread = ['*']\ntokens = ['{kept}']"));
+    fs::write(&node.config, format!("token_file = {token:?}\ncredentials_file = {who:?}\n{sound}"))
+        .unwrap();
+    for is_gone in [false, true] {
+        fs::write(&who, &credential).unwrap();
+        fs::write(&token, leaked).unwrap();
+        network.reload("reloaded the tokens");
+        assert_eq!([kept, leaked].map(is_good), [true, true]);
+        fs::write(&token, "fresh-0123456789abcdef").unwrap();
+        match is_gone {
+            true => fs::remove_file(&who).unwrap(),
+            false => fs::write(&who, [credential.as_bytes(), b" # caf\xe9"].concat()).unwrap(),
+        }
+        network.reload("cannot reload");
+        assert_eq!([kept, leaked].map(is_good), [true, false]);
+    }
 }
