@@ -12,6 +12,7 @@ mod cast;
 mod direct;
 mod epochs;
 mod fresh;
+mod latency;
 mod monitor;
 mod places;
 mod policy;
@@ -28,6 +29,7 @@ use fresh::FreshEpochs;
 use futures_util::future::{self, LocalBoxFuture};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use latency::Timed;
 use monitor::Monitor;
 use places::{LATELY, Places};
 use quorate_client::guards::Hindsight;
@@ -129,7 +131,7 @@ pub struct Daemon<'a, P> {
     single_file: Mutex<()>,
     /// Each committee's places in the queues for those, so that committees take turns.
     places: RefCell<HashMap<Name, Rc<Places>>>,
-    policy: Arc<P>,
+    policy: Arc<Timed<P>>,
     last_answer: Cell<Instant>,
     epochs: Epochs<'a>,
     fresh: FreshEpochs,
@@ -153,7 +155,7 @@ impl<'a, P: Policy> Daemon<'a, P> {
             session,
             log,
             signer: signer.clone(),
-            policy: policy.into(),
+            policy: Timed::new(policy, options.jobs.into()).into(),
             last_answer: Instant::now().into(),
             active: Semaphore::new(IN_FLIGHT.max(options.jobs.into())),
             jobs: Semaphore::new(options.jobs.into()),
@@ -332,7 +334,7 @@ impl<'a, P: Policy> Daemon<'a, P> {
             drop(place);
             if !matches!(verdict, Ok(Verdict::Needless) | Err(_)) {
                 self.last_answer.set(Instant::now());
-                places.earn();
+                places.earn(self.policy.latency());
             }
             match verdict {
                 Ok(Verdict::HeldBack { live, .. }) => return Some((decision.committee, live)),
@@ -349,7 +351,7 @@ impl<'a, P: Policy> Daemon<'a, P> {
         loop {
             sleep(LATELY / 3).await;
             if self.last_answer.get().elapsed() >= LATELY && self.policy.has_taken_all() {
-                places.earn();
+                places.earn(self.policy.latency());
             }
         }
     }

@@ -3,7 +3,7 @@
 //! A long-lived policy may take its lines in turn, and then another committee's decision waits behind
 //! all that it has been given. But one that answers many at once, or in microseconds, needs hundreds
 //! to keep busy. So beyond its first few places, a committee has one for each answer that it has had
-//! lately. What it has queued then takes the policy about that long, however slow the policy is.
+//! lately. A line then waits about that much longer than with no queue, however slow the policy is.
 //! A policy that reads on and answers nothing may be gathering lines, and that earns places too.
 
 use std::cell::RefCell;
@@ -12,12 +12,12 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
-/// How long an answer counts.
+/// How long an answer counts, beyond the policy's own latency.
 pub const LATELY: Duration = Duration::from_secs(3);
 
 pub struct Places {
     free: Semaphore,
-    /// When each added place was earned, the oldest first.
+    /// When each added place lapses, the oldest first.
     earned: RefCell<VecDeque<Instant>>,
     most_earned: usize,
 }
@@ -35,16 +35,16 @@ impl Places {
     pub async fn take(&self) -> SemaphorePermit<'_> {
         loop {
             let place = self.free.acquire().await.expect("it is never closed");
-            match self.earned.borrow_mut().pop_front_if(|it| it.elapsed() >= LATELY) {
+            match self.earned.borrow_mut().pop_front_if(|it| *it <= Instant::now()) {
                 Some(_) => place.forget(),
                 None => return place,
             }
         }
     }
 
-    pub fn earn(&self) {
+    pub fn earn(&self, latency: Duration) {
         let mut earned = self.earned.borrow_mut();
-        earned.push_back(Instant::now());
+        earned.push_back(Instant::now() + latency + LATELY);
         if earned.len() > self.most_earned {
             earned.pop_front();
         } else {

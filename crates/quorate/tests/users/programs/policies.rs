@@ -34,6 +34,28 @@ fn one_committees_backlog_puts_only_a_few_lines_before_anothers() {
     assert!(place < 50, "{place} went first");
 }
 
+/// Each line takes from 3 to 7 s, so the policy is never silent for long.
+#[test]
+fn a_slow_policy_that_judges_many_lines_at_once_is_given_many() {
+    let desk = treasury(ONE_NODE);
+    open_many(&desk, 200);
+    let judge = "echo in >> lines; (sleep $((3 + n % 5)); echo out >> lines; echo $id abstain) &";
+    desk.write("policy", format!("while read -r line; do {ID}; n=$((n + 1)); {judge} done"));
+    let _signer =
+        Running::start(&desk, "quorate signer -p bob --long-lived -- sh policy > /dev/null");
+    until("it has 50 at once", || {
+        let lines = desk.noted("lines");
+        let given = lines.iter().filter(|it| *it == "in").count();
+        let at_once = lines.iter().scan(0, |now, it| {
+            *now += if it == "in" { 1 } else { -1 };
+            Some(*now)
+        });
+        let most = at_once.max().unwrap_or(0);
+        assert!(given < 200 || most >= 50, "it never had more than {most}");
+        most >= 50
+    });
+}
+
 /// Eight lines take it longer in all than its time for one.
 #[test]
 fn a_long_lived_policy_is_stopped_for_a_line_that_it_passes_over_and_not_for_a_queue() {
