@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
-import { opener, successor, voter, walletSigner } from "quorate";
+import { PrivateKey, opener, successor, voter, walletSigner } from "quorate";
 import { loadKey } from "quorate/node";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { SERVER, phone, servePage } from "./browser.js";
@@ -181,6 +181,20 @@ test("a report reaches a seat that the key has left, and names where it cannot r
   for (const each of ["Report a theft", "carol", "Report as stolen"]) await dana.tap(each);
   await dana.see(`Frozen: ${left.name}.`);
   await dana.see(`NOT reported, so ask a member: ${apart.name}.`);
+});
+
+test("a member's present key comes before the one that she has replaced", async (t) => {
+  const committee = await foundOn(client);
+  const dana = await seated(t, [committee]);
+  const fresh = await PrivateKey.generate();
+  const edits = { remove: ["carol"], add: [voter("carol", fresh.publicKey)] };
+  await committee.enact(successor(await committee.refresh(), edits), [alice, bob, carol, fresh]);
+  await dana.tap("Report a theft");
+  await dana.see("carol (a FORMER key)");
+  await dana.page.locator("a.card", { hasText: "carol" }).first().click();
+  await dana.tap("Report as stolen");
+  await dana.see("NOT frozen until more members report it");
+  assert.equal((await committee.reports()).keys[0].key, fresh.publicKey);
 });
 
 test("it shows no committee but by its pin, and no payload that the opener did not sign", async (t) => {

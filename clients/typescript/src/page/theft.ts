@@ -10,6 +10,8 @@ interface Holder {
   key: wire.PublicKey;
   names: Set<string>;
   committees: Committee[];
+  /** Whether it has a seat in any live epoch. */
+  sits: boolean;
 }
 
 const namesOf = (committees: { name: string }[]) => committees.map((it) => it.name).join(", ");
@@ -19,14 +21,21 @@ function epochOf(link: wire.Link): wire.Epoch {
   return "genesis" in link ? link.genesis.epoch : link.stop.epoch;
 }
 
+const holdersOf = ({ config }: wire.Epoch) => [
+  ...config.members,
+  ...(config.safeguards?.recovery?.guardians ?? []),
+];
+
 /** Past seats count too, since an unpaid approval may rest on a key that has left. */
 async function seatsOf(committee: Committee, signal: AbortSignal) {
   const live = await committee.refresh({ signal });
   const all = live.number > 1 ? (await committee.chain({ signal })).links.map(epochOf) : [live];
   const revoked = new Set(live.config.revoked);
+  const present = new Set(holdersOf(live).map((it) => it.key));
   return all
-    .flatMap(({ config }) => [...config.members, ...(config.safeguards?.recovery?.guardians ?? [])])
-    .filter((it) => !revoked.has(it.key));
+    .flatMap(holdersOf)
+    .filter((it) => !revoked.has(it.key))
+    .map((it) => ({ ...it, sits: present.has(it.key) }));
 }
 
 /** The pinned committees in which `key` has a seat. Each shard that is away is added to `unread`. */
@@ -46,8 +55,9 @@ async function colleagues(visit: MemberVisit) {
   const names = await seatedIn(visit, signer.publicKey, unread);
   const add = async (name: string) => {
     const it = await committee(name);
-    for (const { key, name } of await seatsOf(it, signal)) {
-      const holder = holders.get(key) ?? { key, names: new Set(), committees: [] };
+    for (const { key, name, sits } of await seatsOf(it, signal)) {
+      const holder = holders.get(key) ?? { key, names: new Set(), committees: [], sits };
+      holder.sits ||= sits;
       holder.names.add(key === signer.publicKey ? `${name} (you)` : name);
       if (holder.committees.at(-1) !== it) holder.committees.push(it);
       holders.set(key, holder);
@@ -60,7 +70,8 @@ async function colleagues(visit: MemberVisit) {
   return { holders: [...holders.values()], unread: [...unread] };
 }
 
-const labelOf = (holder: Holder) => [...holder.names].sort().join(", ");
+const labelOf = (holder: Holder) => 
+  [...holder.names].sort().join(", ") + (holder.sits ? "" : " (a FORMER key)");
 
 export async function theftView(visit: MemberVisit): Promise<void> {
   visit.show(heading("Report a theft"), para("Verifying your committees…"));
@@ -84,7 +95,7 @@ export async function theftView(visit: MemberVisit): Promise<void> {
         ? "Whose key is stolen?"
         : "No committee was found in which you have a seat.",
     ),
-    holders.sort((a, b) => labelOf(a).localeCompare(labelOf(b))).map(row),
+    holders.sort((a, b) => Number(b.sits) - Number(a.sits) || labelOf(a).localeCompare(labelOf(b))).map(row),
   );
 }
 
