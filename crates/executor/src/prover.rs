@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
 use quorate_client::{ChainError, VerifiedCertificate};
 use quorate_crypto::{BulkVerifier, Hash};
+use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, ProofError, Trust};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::Ending;
@@ -41,6 +42,7 @@ pub struct Unpinned;
 
 pub struct Prover<'a, H> {
     host: &'a H,
+    pub with_certificate: bool,
     blank_before_ms: Option<Millis>,
     /// Each from the last live epoch that was tied to its committee's pin.
     pasts: RefCell<HashMap<Name, Arc<Past>>>,
@@ -56,6 +58,8 @@ pub struct Prover<'a, H> {
 struct Claim {
     certificate: Certificate,
     trust: Arc<Trust>,
+    /// What a later verifier needs, if the receipt is not a founder's.
+    roster: Option<Arc<RosterHistory>>,
     past: Arc<Past>,
 }
 
@@ -65,20 +69,25 @@ impl<'a, H: Host> Prover<'a, H> {
         let threads = thread::available_parallelism().map_or(1, |it| MOST_THREADS.min(it.get()));
         let verifier: Arc<BulkVerifier> = host.verifier();
         let verify = move |claims: Vec<Claim>| {
-            let (certificates, grounds): (Vec<_>, Vec<_>) =
-                claims.into_iter().map(|it| (it.certificate, (it.trust, it.past))).unzip();
-            let all = certificates.into_iter().zip(&grounds).map(|(it, (trust, past))| {
+            let (certificates, grounds): (Vec<_>, Vec<_>) = claims
+                .into_iter()
+                .map(|it| (it.certificate, (it.trust, it.past, it.roster)))
+                .unzip();
+            let all = certificates.into_iter().zip(&grounds).map(|(it, (trust, past, _))| {
                 let captured = past.epoch(it.epoch.number()).expect("it was reached");
                 (it, &**trust, &**captured)
             });
             let verdicts = VerifiedCertificate::check_each(all.collect(), &verifier).into_iter();
             verdicts
                 .zip(&grounds)
-                .map(|(it, (_, past))| Ok(proven::<H>(&it?, past, with_certificate, upgraded_ms)))
+                .map(|(it, (_, past, roster))| {
+                    Ok(proven::<H>(&it?, past, with_certificate, roster.as_deref(), upgraded_ms))
+                })
                 .collect()
         };
         Self {
             host,
+            with_certificate,
             blank_before_ms,
             pasts: RefCell::default(),
             epochs: Cell::new(0),
@@ -237,12 +246,17 @@ impl<'a, H: Host> Prover<'a, H> {
         ensure!(is_its_own, Halt::Unverified("its request has another id".into()));
         let is_older = self.blank_before_ms.is_some_and(|it| certificate.opened_ms < it);
         ensure!(!is_older, Halt::Usage(OLDER_THAN_HOME.into()));
-        let trust = match Box::pin(self.host.client().trust_for(&certificate.receipt)).await {
-            Ok(trust) => trust,
-            Err(ChainError::Failure(why)) => return Err(why.into()),
-            Err(ChainError::Proof(why)) => return Err(H::unproven(why)),
+        let (client, receipt) = (self.host.client(), &certificate.receipt);
+        let unproven = |why| match why {
+            ChainError::Failure(why) => why.into(),
+            ChainError::Proof(why) => H::unproven(why),
         };
-        Ok(Claim { certificate, trust, past: past.clone() })
+        let trust = Box::pin(client.trust_for(receipt)).await.map_err(unproven)?;
+        let roster = match self.with_certificate {
+            true => Box::pin(client.history_for(receipt)).await.map_err(unproven)?,
+            false => None,
+        };
+        Ok(Claim { certificate, trust, roster, past: past.clone() })
     }
 
     /// Extends `past` back to the epoch with this number, and returns that.
@@ -267,6 +281,7 @@ fn proven<H: Host>(
     certificate: &VerifiedCertificate,
     past: &Past,
     with_certificate: bool,
+    roster: Option<&RosterHistory>,
     upgraded_ms: Option<Millis>,
 ) -> Proven {
     let (live, mut line) = (&**past.live(), H::describe(certificate));
@@ -278,6 +293,9 @@ fn proven<H: Host>(
     line["retired_keys"] = json!(BTreeSet::from_iter(retired.iter().map(|(_, key)| key)));
     if with_certificate {
         line["certificate"] = json!(certificate);
+    }
+    if let Some(roster) = roster {
+        line["certificate"]["roster"] = json!(roster);
     }
     let is_inherited = upgraded_ms.is_some_and(|it| certificate.opened_ms < it + CLOCK_MARGIN);
     let inferred = past.unmarked_incident(certificate, is_inherited);

@@ -478,6 +478,7 @@ impl<'a, H: Host> Shell<'a, H> {
                         selection: Selection {
                             committee: Some(committee),
                             proofs: self.rules.lines_at_once > 1,
+                            times: prover.with_certificate,
                             ..Selection::default()
                         },
                         // The stored bookmarks are named for the executor's own selection.

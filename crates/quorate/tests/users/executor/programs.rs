@@ -249,3 +249,30 @@ fn a_skip_by_digits_stays_its_payment_for_as_long_as_it_searches_the_history() {
         assert_eq!((desk.banks_running(), desk.waiting().len()), (0, 0), "{mode}");
     }
 }
+
+/// A lane that is stuck lets go of its proofs, and reads them again later.
+#[test]
+fn the_certificates_of_a_long_backlog_name_their_voters() {
+    let desk = treasury(ONE_NODE);
+    desk.flood(["busy".into()], &super::numbers(1500));
+    let run = "--long-lived --batches --certificate --prefix busy --trust-prefix";
+    desk.exits(1, &format!("{EXECUTOR} --once {run} -- false"), "");
+    assert_eq!(desk.execute(0, run, "").len(), 1500);
+    let bare = desk.given().iter().position(|it| !it["certificate"]["voted_ms"].is_array());
+    assert_eq!(bare, None);
+}
+
+#[test]
+fn a_certificate_by_a_later_node_carries_the_roster() {
+    let desk = treasury("--nodes 1 --replicas 1 --shards 1 --threads 1");
+    desk.ok("cp net/cluster.toml founding.toml && quorate cluster grow --dir net --nodes 2");
+    desk.ok("quorate fleet remove 0 -k net/fleet/operator.key --yes");
+    desk.ok("quorate fleet status --healthy --wait 90s");
+    desk.approve("treasury", "late", "alice bob");
+    desk.execute(0, "--certificate", "");
+    let mut line = desk.given().remove(0);
+    let roster = serde_json::from_value(line["certificate"]["roster"].take()).unwrap();
+    let by = serde_json::from_value(line["certificate"]["receipt"]["key"].take()).unwrap();
+    let founders = quorate_client::ClusterFile::load(desk.path("founding.toml")).unwrap().trust();
+    assert!(!founders.accepts(&by) && founders.extended(&roster).unwrap().accepts(&by));
+}
