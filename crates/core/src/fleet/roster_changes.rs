@@ -4,11 +4,12 @@
 //! judge that, since it replays its orders. Newcomers are not heard until they are admitted, so here
 //! they count as up, and shards keep their old witnesses until a survey has reached most of the new.
 
-use super::{Statuses, holdings, vouching};
+use super::{Statuses, holdings, older_rosters, vouching};
 use crate::host::{Caller, Host, Origin, Pending};
 use quorate_protocol::fleet::{
     MAX_NODES, Node, Order, Roster, has_enough_zones, outlive_any_machine,
 };
+use quorate_protocol::reply::OlderRoster;
 use quorate_protocol::{Failure, NodeId, Refusal, Request, Unknown};
 
 /// In a smaller roster no key could ever be replaced, if the others had to be a majority.
@@ -104,6 +105,12 @@ pub(super) fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<()
     let is_at_leisure =
         old.nodes().iter().all(|it| new.node(it.id).is_some() && !gone.contains(&it.id));
     let worse_zone = || Some(comes_to_crowd(Node::zone).filter(|_| is_at_leisure)?.1);
+    // No leave can be stored by a growth whose newcomers never came, and no shard has yet relied on them.
+    let calls_off_a_growth = || {
+        let is_it =
+            |older: &OlderRoster| older.nodes.iter().eq(new.nodes().iter().map(|it| &it.id));
+        put.is_empty() && !has_majority(old, reached) && older_rosters(host).iter().any(is_it)
+    };
     let is_silent = |node| old.node(node).is_some() && !reached.contains_key(&node);
     if stops_without(&|_| false) {
         let dead = Vec::from_iter(gone.iter().filter(|node| new.node(**node).is_some()));
@@ -132,8 +139,9 @@ pub(super) fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<()
         let reason = "that would replace the last nodes that clients trust, before one has vouched for the newer keys; \
                       see `quorate fleet status`";
         Err(Unknown::Disconnected { reason: reason.into() }.into())
-    } else if let Some(zone) =
-        newly_fatal_zone().or_else(worse_zone).filter(|_| !is_allowed(order.digest()))
+    } else if let Some(zone) = newly_fatal_zone()
+        .or_else(worse_zone)
+        .filter(|_| !is_allowed(order.digest()) && !calls_off_a_growth())
     {
         let reason = format!(
             "the zone {zone} would hold most of a shard or half the nodes, so the fleet would stop \

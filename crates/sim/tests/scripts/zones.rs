@@ -85,6 +85,21 @@ fn a_zone_gets_half_the_nodes_only_if_that_very_change_is_signed_as_intended() {
 }
 
 #[test]
+fn a_growth_into_new_zones_can_be_called_off_if_its_nodes_never_come() {
+    for do_they_come in [false, true] {
+        let mut script = Script::new(Scenario { has_one_zone: true, ..Scenario::calm(3, 3, 2) });
+        let (growth, new) = (script.growth(&[1, 1, 1, 2, 2, 2]), Vec::from_iter(3..9));
+        if !do_they_come {
+            script.cut_power(&new);
+        }
+        script.order(0, growth).unwrap();
+        script.world.sleep(20_000);
+        let removal = Order::ChangeRoster { from_version: 1, put: Vec::new(), remove: new };
+        assert_eq!(script.refuses_for_a_zone(0, &removal), do_they_come);
+    }
+}
+
+#[test]
 fn a_zone_that_is_written_off_can_be_dropped_with_no_more_ado() {
     let mut script = Script::new(Scenario::calm(9, 5, 4));
     let removal = Order::ChangeRoster { from_version: 0, put: Vec::new(), remove: vec![2, 5, 8] };
