@@ -16,4 +16,6 @@ Only refused openings and outcomes now fill the queue. While it is full the save
 
 **A second case.** Another model tester had the watched key reported, and then plainly removed. The report still stood, but the recovery read reports only where the key still sat. It now also reads them where the key has left meanwhile (`a_watch_pages_a_report_of_its_key_that_has_lost_its_seat_since`).
 
+**A third case.** A third tester had that key revoked one epoch after its removal, which ended the report before the watch came back. Now every epoch after one in which the key sat is searched for settled reports (`a_watch_pages_the_settling_of_a_report_after_its_key_has_lost_its_seat`).
+
 **Tests.** `a_report_that_was_pardoned_or_revoked_while_the_watch_was_off_is_an_alarm` and `a_watch_gives_the_reports_of_a_freeze_that_has_since_ended` in [`missed.rs`](../../../crates/quorate/tests/users/alarms/missed.rs), and `an_alarm_arrives_though_the_queue_is_full_of_openings_that_are_not_taken` in [`webhooks.rs`](../../../crates/quorate/tests/users/webhooks.rs). The queue's unit test demanded that refused alarms stop the watch, and was replaced.

@@ -409,21 +409,22 @@ impl<S: Source> Reader<S> {
         }
         let first =
             self.first_untold_epoch(&mut chain, told, found.values().chain(&unlisted)).await?;
-        let mut was_concerned = self.concerns(live);
+        let mut has_sat = false;
         for number in first..=live.number() {
             let epoch = chain.get(number).await?;
             let parent = if number > 1 { Some(chain.get(number - 1).await?) } else { None };
-            let parent = parent.filter(|it| self.concerns(it));
-            if self.concerns(&epoch) || parent.is_some() {
+            let sat_in_parent = parent.as_ref().is_some_and(|it| self.concerns(it));
+            if self.concerns(&epoch) || sat_in_parent {
                 events.push(about_epoch(recovery.cursor, &epoch, Change::EpochActivated));
             }
-            if let Some(parent) = parent {
-                was_concerned = true;
+            // A report outlasts the key's seat, so any later epoch can have settled it.
+            has_sat |= sat_in_parent;
+            if let Some(parent) = parent.filter(|_| has_sat) {
                 events.extend(reports::that_froze(&parent, &epoch, recovery.cursor));
                 missing.extend(reports::settled_by(&parent, &epoch));
             }
         }
-        if was_concerned {
+        if has_sat || self.concerns(live) {
             let mut standing = reports::standing(&self.client, committee, recovery.cursor).await?;
             drop_repeats(&mut standing, &events);
             events.extend(standing);

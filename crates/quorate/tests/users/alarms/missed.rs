@@ -180,3 +180,19 @@ fn a_watch_pages_a_report_of_its_key_that_has_lost_its_seat_since() {
     desk.ok(&format!("touch paged; {watch} 1 -- sh -c 'cat >> paged'"));
     assert!(desk.read("paged").contains(r#""reported""#));
 }
+
+#[test]
+fn a_watch_pages_the_settling_of_a_report_after_its_key_has_lost_its_seat() {
+    let desk = Desk::with_cluster("--nodes 1 --shards 1", &super::MEMBERS);
+    let members = super::MEMBERS.map(|who| format!("{who}.pub -k {who}.key")).join(" ");
+    desk.json(&format!("quorate committee found vault {members} --threshold 3"));
+    let watch = "timeout 60 quorate watch --key bob.pub --state state --count";
+    desk.ok(&format!("{watch} 0"));
+    report(&desk, "alice");
+    for change in ["--remove bob", "--revoke bob.pub"] {
+        desk.json(&format!("quorate rotation propose vault {change} --approve {THREE}"));
+    }
+    desk.ok(RESTART);
+    desk.ok(&format!("touch paged; {watch} 1 -- sh -c 'cat >> paged'"));
+    assert!(desk.read("paged").contains("epoch 3 has PARDONED OR REVOKED"));
+}
