@@ -116,6 +116,16 @@ fn needing_restart(old: &Config, new: &Config) -> Result<BTreeSet<String>> {
     Ok(old.keys().chain(new.keys()).filter(differs).cloned().collect())
 }
 
+/// The files of tokens and of credentials, less whatever is no text. One that cannot be read shows no deletion.
+fn texts_of(config: &Config, [tokens, credentials]: [String; 2]) -> [String; 2] {
+    let text = |bytes: Vec<u8>| {
+        String::from_utf8_lossy(&bytes).replace(['\0', '\u{feff}', '\u{fffd}'], "")
+    };
+    [(&config.token_file, tokens), (&config.credentials_file, credentials)].map(|(path, last)| {
+        path.as_ref().map(|it| std::fs::read(it).map_or(last, text)).unwrap_or_default()
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -162,14 +172,4 @@ mod tests {
         let changed = needing_restart(&old, &new).unwrap();
         assert_eq!(Vec::from_iter(changed), ["dial", "disk_reserve_mib"]);
     }
-}
-
-/// The files of tokens and of credentials, less whatever is no text. One that cannot be read shows no deletion.
-fn texts_of(config: &Config, [tokens, credentials]: [String; 2]) -> [String; 2] {
-    let text = |bytes: Vec<u8>| {
-        String::from_utf8_lossy(&bytes).replace(['\0', '\u{feff}', '\u{fffd}'], "")
-    };
-    [(&config.token_file, tokens), (&config.credentials_file, credentials)].map(|(path, last)| {
-        path.as_ref().map(|it| std::fs::read(it).map_or(last, text)).unwrap_or_default()
-    })
 }

@@ -10,6 +10,6 @@
 
 **Cost.** The roster's history is repeated in each of those lines. It grows with the fleet, and we did not measure it.
 
-**A wrong first test.** It only had a long backlog, and passed without the fix. A lane lets go of its proofs only once it has been stuck.
+**Two wrong tests.** One only had a long backlog, and one a program that failed at first. Both passed without the fix, so the test now freezes the committee, as the tester did.
 
 **Tests.** `the_certificates_of_a_long_backlog_name_their_voters` and `a_certificate_by_a_later_node_carries_the_roster` in [`programs.rs`](../../../crates/quorate/tests/users/executor/programs.rs).

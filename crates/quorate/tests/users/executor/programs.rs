@@ -250,13 +250,17 @@ fn a_skip_by_digits_stays_its_payment_for_as_long_as_it_searches_the_history() {
     }
 }
 
-/// A lane that is stuck lets go of its proofs, and reads them again later.
+/// A frozen lane lets go of its proofs, and reads them again later.
 #[test]
 fn the_certificates_of_a_long_backlog_name_their_voters() {
     let desk = treasury(ONE_NODE);
     desk.flood(["busy".into()], &super::numbers(1500));
     let run = "--long-lived --batches --certificate --prefix busy --trust-prefix";
-    desk.exits(1, &format!("{EXECUTOR} --once {run} -- false"), "");
+    let key = quorate_crypto::SecretKey::from_seed([7; 32]);
+    quorate_keys::write_secret_key(desk.path("flood.key"), &key, None).unwrap();
+    desk.json("quorate rotation propose busy --freeze --approve -k flood.key");
+    assert_eq!(desk.execute(super::HELD, run, ""), NOTHING);
+    desk.json("quorate rotation propose busy --unfreeze --approve -k flood.key");
     assert_eq!(desk.execute(0, run, "").len(), 1500);
     let bare = desk.given().iter().position(|it| !it["certificate"]["voted_ms"].is_array());
     assert_eq!(bare, None);
