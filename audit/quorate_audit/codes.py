@@ -13,7 +13,7 @@ _CONFLICT = Code(409, "FAILED_PRECONDITION")
 _CONFLICT_FOR_NOW = Code(409, "FAILED_PRECONDITION", can_clear=True)
 _UNKNOWNS = (
     "busy unsettled no_leader waiting_for_witnesses waiting_for_replicas disk_full timed_out "
-    "disconnected not_admitted"
+    "disconnected not_admitted waiting_for_clocks"
 )
 
 CODES = {

@@ -71,6 +71,7 @@ fn classify(failure: &Failure) -> (&'static str, Class) {
             NoLeader { .. } => ("no_leader", UNKNOWN),
             WaitingForReplicas { .. } => ("waiting_for_replicas", UNKNOWN),
             WaitingForWitnesses { .. } => ("waiting_for_witnesses", UNKNOWN),
+            WaitingForClocks { .. } => ("waiting_for_clocks", UNKNOWN),
             TimedOut => ("timed_out", UNKNOWN),
             Disconnected { .. } => ("disconnected", UNKNOWN),
             Unsettled { .. } => ("unsettled", UNKNOWN),

@@ -491,6 +491,11 @@ impl Samples {
             NoLeader { shard },
             WaitingForReplicas { shard, nodes: self.some(Self::any) },
             WaitingForWitnesses { shard },
+            WaitingForClocks {
+                ahead: self.some(Self::any),
+                behind: self.some(Self::any),
+                unheard: self.some(Self::any),
+            },
             TimedOut,
             Disconnected { reason: self.text() },
         ];

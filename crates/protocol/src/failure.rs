@@ -244,6 +244,12 @@ pub enum Unknown {
     /// This copy had no effect and never will, so it puts no later refusal in doubt.
     #[error("the node is overloaded and did not take the request; retry")]
     NotAdmitted { try_another_node: bool },
+    /// No majority of the clocks says that the request is in time, and none that it is late.
+    #[error(
+        "the request is late by the clocks of nodes {ahead:?}, and in time by those of nodes {behind:?}; {}",
+        crate::dispute::way_out(unheard)
+    )]
+    WaitingForClocks { ahead: Vec<NodeId>, behind: Vec<NodeId>, unheard: Vec<NodeId> },
 }
 
 impl Unknown {

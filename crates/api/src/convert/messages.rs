@@ -342,6 +342,7 @@ oneofs! {
         Disconnected { reason }
         Unsettled { reason }
         NotAdmitted { try_another_node }
+        WaitingForClocks { ahead, behind, unheard }
     }
 }
 
