@@ -57,6 +57,12 @@ pub struct FollowerStatus {
 }
 
 impl Raft {
+    /// Whether this replica leads, and that follower has answered the [round](Self::request_round) while sure.
+    pub fn has_answered(&self, node: NodeId, round: crate::Round) -> bool {
+        let State::Leader(leader) = &self.state else { return false };
+        leader.followers.get(&node).is_some_and(|it| it.counted_round() >= round)
+    }
+
     /// What this replica is doing.
     pub fn role(&self) -> Role {
         match &self.state {

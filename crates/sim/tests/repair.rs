@@ -419,8 +419,9 @@ fn spoil_an_entry_that_was_never_committed(aged: &mut Aged) -> NodeId {
     let leader = aged.script.replicas(0)[0];
     let (open, _) = aged.script.decision(leader);
     let Request::Open(signed) = open.clone() else { panic!() };
+    aged.script.send_to_be_logged(leader, &[open], 0);
     aged.script.world.isolate(&[leader]);
-    aged.script.world.call(leader, open).unwrap_err();
+    aged.script.next_answer().unwrap_err();
     aged.script.cut_power(&[leader]);
     aged.spoil(leader, "log", signed.signature.bare());
     aged.script.start(&[leader]);
@@ -630,8 +631,9 @@ fn a_damaged_entry_that_a_leader_alone_has_logged_waits_only_if_it_was_committed
         let Request::Open(signed) = open.clone() else { panic!() };
         let others = aged.script.others(&[leader]);
         let helpers = &others[..if was_committed { 2 } else { 0 }];
+        aged.script.send_to_be_logged(leader, &[open], 0);
         aged.script.cut_power(&others[helpers.len()..]);
-        assert_eq!(aged.script.world.call(leader, open).is_ok(), was_committed);
+        assert_eq!(aged.script.next_answer().is_ok(), was_committed);
         aged.script.cut_power(&[&[leader], helpers].concat());
         helpers.iter().for_each(|id| aged.script.world.machine(*id).disk.wipe());
         aged.script.start(&[leader]);

@@ -8,6 +8,8 @@
 
 ## Fix
 
+The reckoning that this page describes has [since been removed](m37-m42-only-a-quorum-can-say-in-time.md), which ended M37 and M42.
+
 - **What may be late waits.** Each replica keeps a *reckoning*: the time when it last knew it, carried on by its own monotonic clock. If that and some voter's clock are both past a request's limit, the leader answers `waiting_for_replicas`.
   This covers opens, proposals, enactments, orders and approvals. A rejection, veto, withdrawal or report never waits. The reckoning ends nothing, so one machine's word is enough for it.
 - **The uptime carries the shard's time on,** as far as most running clocks agree, and less the uptime's slack of 2 s. So with three of five running and one slow, items expire and locks open.

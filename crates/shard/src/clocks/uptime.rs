@@ -97,7 +97,6 @@ impl Replicated {
         let is_due = |it: &Uptime| it.lived_ms + COUNT_EVERY_MS <= cx.peers.lived_ms();
         if self.uptime.as_ref().is_none_or(is_due) && self.knows_the_time(cx) {
             self.count_uptime(cx);
-            self.reckon(cx);
         }
     }
 

@@ -3,26 +3,38 @@
 //! Only what could make something happen waits. A rejection, a veto, a withdrawal or a report never does.
 
 use super::ShardState;
-use quorate_protocol::{Choice, Millis, NodeId, Request, Subject, Unknown};
+use quorate_protocol::fleet::LEVEL;
+use quorate_protocol::{Choice, Dispute, Millis, Request, Subject, Unknown};
 
-/// What a leader knows while its running clocks disagree.
+/// What a leader knows of how late it is.
 #[derive(Debug, Clone, PartialEq)]
 pub(crate) struct Overdue {
-    /// It may be this late.
+    /// Every request that it has queued had come by then.
     pub time_ms: Millis,
-    /// The voters whose clocks would settle that.
-    pub unheard: Vec<NodeId>,
+    /// Without one, only the age of the readings leaves a doubt, and that is soon over.
+    pub dispute: Option<Dispute>,
 }
 
 impl ShardState {
-    /// A leader does this before it prepares anything.
-    pub(crate) fn set_overdue(&mut self, overdue: Option<Overdue>) {
-        self.overdue = overdue;
+    /// A leader does this before it queues a request that can be late.
+    pub(crate) fn set_overdue(&mut self, overdue: Overdue) {
+        self.overdue = Some(overdue);
     }
 
-    /// Why a request must wait, if its time may be over though it is not by `reached_ms`.
+    /// What to answer a request that [may be late](Self::doubtful_limit), unless the clocks will soon tell.
     pub(super) fn why_overdue(&self, request: &Request, reached_ms: Millis) -> Option<Unknown> {
-        let Overdue { time_ms, unheard } = self.overdue.as_ref()?;
+        let dispute = self.overdue.as_ref()?.dispute.as_ref()?;
+        Some(match dispute.about(self.doubtful_limit(request, reached_ms)?) {
+            Unknown::WaitingForClocks { unheard, .. } if self.level() < LEVEL => {
+                Unknown::WaitingForReplicas { shard: self.shard, nodes: unheard }
+            }
+            why => why,
+        })
+    }
+
+    /// The time from which a request is late, if that may have come though it has not by `reached_ms`.
+    pub(super) fn doubtful_limit(&self, request: &Request, reached_ms: Millis) -> Option<Millis> {
+        let time_ms = self.overdue.as_ref()?.time_ms;
         let limit_ms = match request {
             Request::Open(open) => open.body.terms.submit_by_ms,
             Request::Propose(proposal) => proposal.body.terms.submit_by_ms,
@@ -41,7 +53,6 @@ impl ShardState {
             },
             _ => return None,
         };
-        let why = || Unknown::WaitingForReplicas { shard: self.shard, nodes: unheard.clone() };
-        (reached_ms < limit_ms && limit_ms <= *time_ms).then(why)
+        (reached_ms < limit_ms && limit_ms <= time_ms).then_some(limit_ms)
     }
 }

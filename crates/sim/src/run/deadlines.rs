@@ -7,8 +7,8 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 const LIFE_MS: u64 = 10_000;
-/// A replica believes a leap of most clocks only after a minute.
-const SETTLING_MS: u64 = 65_000;
+/// By then every node has heard the corrected clocks.
+const SETTLING_MS: u64 = 2000;
 
 impl Run {
     pub(super) fn prove_deadline(&mut self) {

@@ -105,8 +105,9 @@ fn with_a_replaced_entry() -> (Aged, NodeId, Vec<u8>) {
     let leader = aged.script.replicas(0)[0];
     let (open, _) = aged.script.decision(leader);
     let Request::Open(signed) = open.clone() else { panic!() };
+    aged.script.send_to_be_logged(leader, &[open], 0);
     aged.script.world.isolate(&[leader]);
-    aged.script.world.call(leader, open).unwrap_err();
+    aged.script.next_answer().unwrap_err();
     aged.script.world.sleep(5000);
     aged.script.world.cuts.clear();
     while aged.files(leader, "log", ".log").len() < 3 {

@@ -14,11 +14,9 @@ fn strand_a_tail(script: &mut Script, rng: &mut SmallRng) {
     let opens = Vec::from_iter((0..rng.random_range(1..30)).map(|_| script.decision(0).0));
     let leader = script.world.ids().find_map(|id| script.world.replica(id, 0)?.leader());
     let Some(leader) = leader else { return };
+    script.send_to_be_logged(leader, &opens, 5);
     script.world.isolate(&[leader]);
-    for (ticket, open) in (1 << 40..).zip(opens) {
-        script.world.submit(leader, ticket, open);
-        script.world.advance(script.world.now() + 5);
-    }
+    script.world.sleep(5 * opens.len() as u64);
     script.world.advance(script.world.now() + rng.random_range(0..3000));
 }
 

@@ -10,6 +10,39 @@ use quorate_sim::Scenario;
 
 const YEAR_MS: i64 = 365 * DAY_MS as i64;
 
+impl Script {
+    /// The shard has no quorum without the `fast` clocks. Its time must not be ahead. A timely request
+    /// must wait, with those clocks named in the error and the status. They are then corrected.
+    /// Returns by how much the time was behind.
+    pub fn correct_needed_clocks(
+        &mut self,
+        node: NodeId,
+        fast: &[NodeId],
+        timely: Request,
+    ) -> Millis {
+        let from_now = stream::FeedQuery { from_now: true, ..Default::default() };
+        let Ok(Reply::Outcomes(page)) = self.insist(node, Request::Outcomes(from_now.into()))
+        else {
+            panic!("no feed")
+        };
+        let lag_ms = self.world.time_of_day().checked_sub(page.bookmark.time_ms);
+        let answer = self.world.call(node, timely);
+        let Err(Failure::Unknown(Unknown::WaitingForClocks { ahead, unheard, .. })) = answer else {
+            panic!("it does not wait: {answer:?}")
+        };
+        assert_eq!(self.others(&ahead), self.others(fast));
+        assert!(unheard.iter().copied().eq(self.world.ids().filter(|id| !self.world.is_up(*id))));
+        let causes = self.fleet(node).reports.into_iter().flat_map(|it| it.held_back);
+        let (causes, way_out) = (String::from_iter(causes), format!("or start nodes {unheard:?}"));
+        assert!(
+            causes.contains("the clocks of shard 0 disagree") && causes.contains(&way_out),
+            "{causes}"
+        );
+        self.skew(fast, 0);
+        lag_ms.expect("the shard's time is not ahead")
+    }
+}
+
 #[test]
 fn a_jump_of_both_of_a_leaders_clocks_expires_nothing() {
     let mut script = Script::new(Scenario::calm(5, 5, 1));
@@ -31,6 +64,7 @@ fn two_fast_clocks_expire_nothing_while_two_other_nodes_are_down() {
     script.cut_power(&shard[3..]);
     script.skew(&shard[..2], YEAR_MS);
     script.world.sleep(5000);
+    script.correct_needed_clocks(shard[0], &shard[..2], item.vote(Choice::Approve));
     assert_eq!(script.send(shard[0], item.vote(Choice::Approve)), Ok(Outcome::Approved));
 }
 
@@ -116,6 +150,8 @@ fn time_is_not_set_back_to_a_clock_that_is_still_fast() {
     script.skew(&shard[..1], 0);
     script.skew(&shard[1..2], DAY_MS as i64);
     script.world.sleep(3000);
+    let item = script.sign_open(shard[0], 60_000);
+    script.correct_needed_clocks(shard[0], &shard[1..2], item.request);
     script.decide(shard[0]);
 }
 
@@ -144,10 +180,12 @@ fn waiting_with_one_down(error_ms: i64) -> (Script, NodeId, Item) {
     let locking = script.propose(shard[0], |config| config.safeguards = Some(safeguards));
     script.execute(shard[0], locking.vote(Choice::Approve));
     script.cut_power(&shard[2..]);
-    script.skew(&shard[..1], error_ms);
+    // Beside a fast clock, the proposal might be late.
+    script.skew(&shard[..1], error_ms.min(30_000));
     script.world.sleep(5000);
     let waiting = script.propose(shard[0], |config| config.safeguards = None);
     assert_eq!(script.send(shard[0], waiting.vote(Choice::Approve)), Ok(Outcome::Open));
+    script.skew(&shard[..1], error_ms);
     (script, shard[0], waiting)
 }
 
@@ -177,6 +215,13 @@ fn one_fast_clock_of_two_holds_no_lock_shut() {
 fn assert_listed_by_true_time(script: &mut Script, node: NodeId) -> Millis {
     let item = script.sign_open(node, 60_000);
     assert_is_listed_by_true_time(script, node, item)
+}
+
+/// The same, where the open has to wait until the `fast` clocks are corrected.
+fn assert_listed_after(script: &mut Script, node: NodeId, fast: &[NodeId]) -> Millis {
+    let item = script.sign_open(node, 60_000);
+    let lag_ms = script.correct_needed_clocks(node, fast, item.request.clone());
+    lag_ms.max(assert_is_listed_by_true_time(script, node, item))
 }
 
 fn assert_is_listed_by_true_time(script: &mut Script, node: NodeId, item: Item) -> Millis {
@@ -243,7 +288,7 @@ fn a_fast_clock_beside_a_slow_one_and_two_stopped_nodes_postdates_nothing() {
         let machine = script.world.machine(shard[0]);
         (machine.clock_error_ms, machine.monotonic_error_ms) = (YEAR_MS, round * 3_600_000);
         script.world.sleep(3000);
-        assert!(assert_listed_by_true_time(&mut script, shard[0]) < 2000);
+        assert!(assert_listed_after(&mut script, shard[0], &shard[..1]) < 2000);
     }
 }
 
@@ -258,7 +303,7 @@ fn a_link_that_is_slow_by_turns_does_not_let_a_fast_clock_pull_the_time_ahead() 
         script.world.machine(shard[1]).slow_link_ms = slow_link_ms;
         script.world.sleep(15_000);
     }
-    assert!(assert_listed_by_true_time(&mut script, shard[0]) < 2000);
+    assert!(assert_listed_after(&mut script, shard[0], &shard[..1]) < 2000);
 }
 
 #[test]
@@ -292,14 +337,16 @@ fn one_clock_that_stays_fast_does_not_carry_on_what_most_clocks_leapt_to() {
             script.skew(&up[corrected.clone()], 0);
             script.world.sleep(60_000);
             assert_eq!(script.outcome(up[0], &item), Ok(Outcome::Open));
+            let fast = script.others(&[down, &up[corrected.clone()]].concat());
+            script.correct_needed_clocks(up[0], &fast, item.vote(Choice::Approve));
             script.approved(up[0]);
         }
     }
 }
 
 /// Three clocks of five have put the log two minutes ahead, and one of those has stopped. The true time
-/// has since caught up. Returns the leader.
-fn after_a_false_time(restarts: bool) -> (Script, NodeId) {
+/// has since caught up. Returns the replicas.
+fn after_a_false_time(restarts: bool) -> (Script, Vec<NodeId>) {
     let mut script = Script::new(Scenario::calm(5, 5, 1));
     let shard = script.replicas(0);
     script.world.sleep(3000);
@@ -313,30 +360,53 @@ fn after_a_false_time(restarts: bool) -> (Script, NodeId) {
         script.restart(&shard[..1]);
     }
     script.world.sleep(130_000);
-    (script, shard[0])
+    (script, shard)
 }
 
 #[test]
 fn a_false_time_in_the_log_waits_for_the_true_one_beside_a_minority_of_fast_clocks() {
-    let (mut script, leader) = after_a_false_time(false);
-    assert!(assert_listed_by_true_time(&mut script, leader) < 2000);
+    for restarts in [false, true] {
+        let (mut script, shard) = after_a_false_time(restarts);
+        assert!(assert_listed_after(&mut script, shard[0], &shard[2..4]) < 2000);
+    }
 }
 
-/// It cannot tell two fast clocks from two slow ones.
 #[test]
-#[should_panic(expected = "open bug M42: ")]
-fn a_leader_that_then_restarts_takes_a_timely_open() {
-    let (mut script, leader) = after_a_false_time(true);
-    let item = script.sign_open(leader, 60_000);
-    let answer = script.world.call(leader, item.request.clone());
-    let waits = matches!(answer, Err(Failure::Unknown(Unknown::WaitingForReplicas { .. })));
-    assert!(!waits, "open bug M42: it waits beside a minority of fast clocks");
-    assert!(assert_is_listed_by_true_time(&mut script, leader, item) < 2000);
+fn a_timely_open_that_waits_for_the_clocks_is_taken_once_the_missing_node_starts() {
+    let (mut script, shard) = after_a_false_time(true);
+    let item = script.sign_open(shard[0], 60_000);
+    assert!(script.world.call(shard[0], item.request.clone()).is_err());
+    script.skew(&shard[4..], 0);
+    script.start(&shard[4..]);
+    script.world.sleep(5000);
+    assert!(assert_is_listed_by_true_time(&mut script, shard[0], item) < 2000);
+    assert!(script.fleet(shard[0]).reports.iter().all(|it| it.held_back.is_empty()));
+}
+
+#[test]
+fn a_fast_clock_holds_up_nothing_while_a_quorum_of_right_ones_runs() {
+    for (nodes, fast, down) in [(3, 0..1, 3..3), (3, 1..2, 3..3), (5, 0..2, 5..5), (5, 1..2, 4..5)]
+    {
+        let mut script = Script::new(Scenario::calm(nodes, nodes, 1));
+        let shard = script.replicas(0);
+        script.cut_power(&shard[down]);
+        script.skew(&shard[fast], YEAR_MS);
+        script.world.machine(shard[2]).slow_link_ms = 10;
+        script.world.sleep(5000);
+        for _ in 0..10 {
+            let (open, vote) = script.decision(shard[0]);
+            let began = script.world.now();
+            script.world.call(shard[0], open).unwrap();
+            script.world.call(shard[0], vote).unwrap();
+            assert!(script.world.now() < began + 300);
+        }
+    }
 }
 
 #[test]
 fn a_leader_that_then_restarts_takes_an_open_that_is_in_time_by_every_clock() {
-    let (mut script, leader) = after_a_false_time(true);
+    let (mut script, shard) = after_a_false_time(true);
+    let leader = shard[0];
     let mut item = script.sign_open(leader, 600_000);
     let Request::Open(open) = &mut item.request else { unreachable!() };
     open.body.terms.submit_by_ms = open.body.terms.deadline_ms;
@@ -402,7 +472,8 @@ fn one_fast_clock_does_not_carry_on_a_false_time_that_most_nodes_started_with() 
     script.world.sleep(120_000);
     let item = script.sign_open(shard[0], 60_000);
     // One of two right clocks that was set back looks the same, and the open would then be late.
-    let waits = Unknown::WaitingForReplicas { shard: 0, nodes: vec![shard[2]] };
+    let [ahead, behind, unheard] = [0, 1, 2].map(|nth| vec![shard[nth]]);
+    let waits = Unknown::WaitingForClocks { ahead, behind, unheard };
     assert_eq!(script.world.call(shard[0], item.request.clone()), Err(waits.into()));
     script.skew(&shard[..1], 0);
     assert_eq!(script.send(shard[0], item.request), Ok(Outcome::Open));

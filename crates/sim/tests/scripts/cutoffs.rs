@@ -191,6 +191,7 @@ fn the_last_word_of_a_wrong_clock_that_has_stopped_expires_nothing() {
     }
     script.skew(&[shard[3]], DAY_MS as i64);
     script.world.sleep(3000);
+    script.correct_needed_clocks(shard[0], &[shard[3]], item.vote(Choice::Approve));
     assert_eq!(script.send(shard[0], item.vote(Choice::Approve)), Ok(Outcome::Approved));
 }
 

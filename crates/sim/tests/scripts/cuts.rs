@@ -37,8 +37,8 @@ fn a_shard_comes_back_from_a_power_cut_with_a_link_of_its_best_log_broken() {
         let mut script = Script::new(Scenario::calm(nodes, nodes, 1));
         let shard = script.replicas(0);
         let open = script.sign_open(shard[0], 60_000).request;
+        script.send_to_be_logged(shard[0], &[open], 0);
         script.world.isolate(&shard[..1]);
-        script.world.submit(shard[0], 1 << 40, open);
         script.world.sleep(100);
         script.cut_power(&shard);
         script.world.cuts.clear();
@@ -67,8 +67,8 @@ fn an_election_by_all_gets_round_a_broken_link_at_a_replica_that_kept_running() 
         let shard = script.replicas(0);
         let restarted = Vec::from_iter(places.iter().map(|place| shard[*place]));
         let open = script.sign_open(shard[0], 60_000).request;
+        script.send_to_be_logged(shard[0], &[open], 0);
         shard.iter().for_each(|id| script.world.isolate(&[*id]));
-        script.world.submit(shard[0], 1 << 40, open);
         script.world.sleep(2000);
         script.cut_power(&restarted);
         script.world.cuts.clear();
@@ -135,10 +135,11 @@ fn a_sweeping_leader_that_the_fleet_cannot_hear_is_heard_through_its_replicas() 
         let shard = script.replicas(0);
         if has_longest_log {
             let (open, _) = script.decision(shard[0]);
+            script.send_to_be_logged(shard[0], &[open], 0);
+            script.world.isolate(&shard[..1]);
             script.cut_power(&shard[1..]);
-            script.world.submit(shard[0], 0, open);
-            script.world.drop_frames();
             script.world.sleep(100);
+            script.world.cuts.clear();
         }
         script.world.isolate(&shard);
         script.restart(&shard);

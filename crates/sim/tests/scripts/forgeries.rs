@@ -49,8 +49,8 @@ fn forge_under_a_fault(script: &mut Script, rng: &mut SmallRng, forged: &Request
     let shard = script.replicas(0);
     // Half the time the leader is among them, and logs the forgery in a tail that is overwritten.
     let away = &shard[rng.random_range(0..2)..][..rng.random_range(0..3)];
+    script.send_to_be_logged(shard[0], std::slice::from_ref(forged), 0);
     script.world.isolate(away);
-    script.world.submit(shard[0], 0, forged.clone());
     if rng.random_bool(0.7) {
         assert_eq!(script.insist(shard[4], forged.clone()), Err(Refusal::BadSignature));
         for _ in 0..rng.random_range(0..3) {

@@ -121,11 +121,9 @@ fn a_deposed_leader_lends_nothing_in_place_of_a_lost_term() {
     script.world.sleep(1000);
     let kept =
         Vec::from_iter(script.world.ids().map(|node| sealed_segments(&mut script, node).len()));
+    script.send_to_be_logged(deposed, &opens, 10);
     script.world.isolate(&[deposed]);
-    for (ticket, open) in (1..).zip(opens) {
-        script.world.submit(deposed, ticket, open);
-        script.world.sleep(10);
-    }
+    script.world.sleep(200);
     script.world.kill(deposed);
     script.read(nodes[1]);
     script.world.sleep(1000);

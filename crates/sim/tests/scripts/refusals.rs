@@ -51,9 +51,9 @@ fn a_report_that_was_filed_is_not_refused_for_a_rotation_in_the_same_entry() {
     let report = Request::Report(Report::sign(&first, stays.key, reports).into());
 
     // They wait for the leader together, and so share its next entry.
+    script.send_to_be_logged(leader, &[Request::Enact(rotation.into())], 0);
     script.world.machine(leader).paused_until = script.world.now() + 20;
     script.world.submit(leader, 1, report.clone());
-    script.world.submit_after(5, leader, 2, Request::Enact(rotation.into()));
     script.world.sleep(1000);
     let mut answers = script.world.advance(0);
     answers.sort_by_key(|(ticket, _)| *ticket);

@@ -30,12 +30,9 @@ fn back_up_a_doomed_tail(
     wait_ms: u64,
 ) -> Vec<(NodeId, SimImage)> {
     script.world.sleep(20);
+    script.send_to_be_logged(shard[0], tail, 10);
     script.world.isolate(&shard[..1]);
-    for request in tail {
-        script.world.submit(shard[0], 0, request.clone());
-        script.world.sleep(10);
-    }
-    script.world.sleep(wait_ms);
+    script.world.sleep(10 * tail.len() as u64 + wait_ms);
     let backups = script.back_up(shard);
     script.cut_power(&shard[..1]);
     script.world.cuts.clear();

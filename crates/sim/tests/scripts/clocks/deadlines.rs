@@ -113,7 +113,6 @@ fn under_a_leader_that_was_paused() {
 
 /// No monotonic clock sees the minute pass. So the time of day that is set right looks like one that leapt.
 #[test]
-#[should_panic(expected = "open bug M37: ")]
 fn after_every_running_machine_was_suspended() {
     let Dated { mut script, up, slow, items, .. } = Dated::new((3, 1..2, 2..3));
     script.world.sleep(3000);
@@ -124,7 +123,139 @@ fn after_every_running_machine_was_suspended() {
     script.skew(&slow, -60_000);
     script.world.sleep(65_000);
     let answer = script.world.call(up[0], items[0].vote(Choice::Approve)).map(outcome_of);
-    assert!(answer.is_err(), "open bug M37: a late vote gets {answer:?}");
+    assert!(answer.is_err(), "a late vote gets {answer:?}");
+}
+
+/// The vote is the first thing that it reads, and by its own clocks it has only just heard its peers'.
+#[test]
+fn under_a_leader_that_has_just_woken_from_a_suspension() {
+    // The last replica stops before the suspension, or during it.
+    for (nodes, stopped_ms) in [(3, 3000), (3, 0), (5, 3000), (5, 0)] {
+        let Dated { mut script, items, unsent, .. } = Dated::new((nodes, 0..0, 0..0));
+        let shard = script.replicas(0);
+        script.cut_power(&shard[shard.len() / 2 + 1..]);
+        script.world.sleep(stopped_ms);
+        script.view(shard[0]);
+        let (now, machine) = (script.world.now(), script.world.machine(shard[0]));
+        machine.paused_until = now + 60_000;
+        (machine.clock_error_ms, machine.monotonic_error_ms) = (-60_000, -60_000);
+        script.world.stalls.extend(shard[1..].iter().map(|id| ((*id, shard[0]), now + 60_020)));
+        script.world.sleep(59_990);
+        let votes = items.each_ref().map(|it| it.vote(Choice::Approve));
+        for (ticket, request) in (0..).zip(votes.into_iter().chain([unsent.request.clone()])) {
+            script.world.submit(shard[0], ticket, request);
+        }
+        script.world.sleep(5000);
+        script.skew(&shard, 0);
+        script.world.sleep(3000);
+        for item in &items {
+            assert_eq!(script.outcome(shard[0], item), Ok(Outcome::Expired));
+        }
+        assert_eq!(script.outcome_in_its_generation(shard[0], &unsent), Err(Refusal::NoSuchItem));
+    }
+}
+
+/// The leader knew the slow clocks for longer than it has known the corrected one.
+#[test]
+fn just_after_a_spell_of_slow_clocks_in_which_the_leader_started() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let shard = script.replicas(0);
+    script.skew(&shard, -HOUR_MS);
+    script.restart(&shard[..1]);
+    script.world.sleep(120_000);
+    assert_eq!(script.replicas(0), shard);
+    script.skew(&shard, 0);
+    script.world.sleep(2000);
+    let item = script.open(shard[0], 10_000);
+    script.cut_power(&shard[2..]);
+    script.skew(&shard[1..2], -HOUR_MS);
+    script.world.sleep(20_000);
+    let answer = script.world.call(shard[0], item.vote(Choice::Approve)).map(outcome_of);
+    assert!(answer.is_err(), "a late vote gets {answer:?}");
+}
+
+#[test]
+fn beside_a_clock_that_is_first_fast_and_then_slow() {
+    for case in BARE_MAJORITIES {
+        let mut it = Dated::new(case);
+        for error_ms in [HOUR_MS, -HOUR_MS] {
+            it.script.skew(&it.slow, error_ms);
+            it.script.world.sleep(11_000);
+        }
+        it.assert_none_passes();
+    }
+}
+
+/// It has never known a time at which the clocks agreed.
+#[test]
+fn beside_a_stand_in_that_joined_while_a_clock_was_slow() {
+    for is_its_own in [true, false] {
+        let mut scenario = Scenario::calm(6, 3, 1);
+        scenario.tuning.heal_after_ms = 3000;
+        let mut script = Script::new(scenario);
+        let shard = script.replicas(0);
+        let item = script.open(shard[0], 40_000);
+        let spares = script.others(&shard);
+        script.skew(if is_its_own { &spares } else { &shard[1..2] }, -HOUR_MS);
+        script.cut_power(&shard[2..]);
+        script.world.sleep(30_000);
+        let voters = &script.world.replica(shard[1], 0).unwrap().membership().unwrap().voters;
+        let healed = Vec::from_iter(voters.iter().copied());
+        assert!(!healed.contains(&shard[2]));
+        script.skew(&script.others(&healed), 0);
+        script.cut_power(&shard[..1]);
+        script.world.sleep(10_000);
+        for _ in 0..10 {
+            let answer = script.world.call(shard[1], item.vote(Choice::Approve)).map(outcome_of);
+            assert!(answer.is_err(), "a late vote gets {answer:?}");
+            script.world.sleep(100);
+        }
+    }
+}
+
+/// No clock is wrong, but the followers' are old by the time that the leader reads them.
+#[test]
+fn behind_slow_links() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    script.world.ids().for_each(|id| script.world.machine(id).slow_link_ms = 50);
+    script.world.sleep(5000);
+    let leader = script.replicas(0)[0];
+    let item = script.open(leader, 5000);
+    let Request::Open(open) = &item.request else { unreachable!() };
+    script.world.sleep(open.body.terms.deadline_ms + 5 - script.world.time_of_day());
+    assert_ne!(script.send(leader, item.vote(Choice::Approve)), Ok(Outcome::Approved));
+}
+
+/// The last reading of its clock is from before the deadline, and so agrees with the slow clock.
+#[test]
+fn beside_a_replica_that_has_only_just_stopped() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let shard = script.replicas(0);
+    script.skew(&shard[1..2], -HOUR_MS);
+    let item = script.open(shard[0], 5000);
+    script.world.sleep(4900);
+    script.view(shard[0]);
+    script.world.isolate(&shard[2..]);
+    script.world.sleep(600);
+    let answer = script.world.call(shard[0], item.vote(Choice::Approve)).map(outcome_of);
+    assert!(answer.is_err(), "a late vote gets {answer:?}");
+}
+
+/// The node where it enters judges it, by the clocks of a survey.
+#[test]
+fn nor_does_a_write_off() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    script.cut_power(&[2]);
+    script.skew(&[1], -HOUR_MS);
+    let order = fleet::Order::WriteOff { nodes: vec![2] };
+    let (epoch, now_ms) = (script.world.charter.fleet_genesis(), script.world.time_of_day());
+    let mut late = fleet::SignedOrder::unsigned(order.clone(), epoch.hash(), now_ms + 10_000);
+    late.approvals.push(Endorsement::new(quorate_sim::operator(0).0, &late.message()));
+    script.world.sleep(30_000);
+    let why = script.world.call(0, Request::Order(late.into())).unwrap_err().to_string();
+    assert!(why.contains("late by the clocks of nodes [0]"), "{why}");
+    assert!(script.world.core(0).unwrap().written_off().is_empty());
+    script.order(0, order).unwrap();
 }
 
 /// No replica then remembers when the clocks last agreed.
@@ -170,7 +301,9 @@ fn a_rejection_does_not_wait_for_the_clocks() {
     it.script.skew(&it.slow, -HOUR_MS);
     it.script.world.sleep(30_000);
     let [approval, rejection] = [Choice::Approve, Choice::Reject].map(|at| it.items[0].vote(at));
-    let waits = Unknown::WaitingForReplicas { shard: 0, nodes: it.script.others(&it.up) };
+    let (behind, unheard) = (it.slow.clone(), it.script.others(&it.up));
+    let ahead = it.script.others(&[&behind[..], &unheard].concat());
+    let waits = Unknown::WaitingForClocks { ahead, behind, unheard };
     assert_eq!(it.script.world.call(it.up[0], approval), Err(waits.into()));
     assert_eq!(it.script.send(it.up[0], rejection), Ok(Outcome::Rejected));
 }

@@ -101,10 +101,9 @@ impl Play {
             script.send(0, item.request.clone()).ok();
         }
         script.world.sleep(20);
+        let requests = tail.iter().flat_map(|it| [it.request.clone(), it.vote(Choice::Approve)]);
+        script.send_to_be_logged(leader, &Vec::from_iter(requests), 0);
         script.world.isolate(&[leader]);
-        for request in tail.iter().flat_map(|it| [it.request.clone(), it.vote(Choice::Approve)]) {
-            script.world.submit(leader, 0, request);
-        }
         script.world.sleep(20);
         let snapshots = Vec::from_iter(all.iter().map(|id| script.world.snapshot(*id)));
         let taken_at = script.world.now();
