@@ -23,6 +23,10 @@ const LINK_TICKS: usize = 5;
 const TOLERATED_MS: u64 = 1500;
 /// A shorter search says nothing of the disk, which it may not have touched.
 const LONG_SEARCH_MS: u64 = 100;
+/// An idle node stops telling its peers of a sync that took over [`LONG_SYNC_MS`], once it is this old.
+/// The disk may have recovered, and its old delay would excuse a leader's that is slow now.
+const STALE_AFTER_MS: u64 = 2000;
+const LONG_SYNC_MS: u64 = 100;
 /// How long it stays slow after the last sign of it. Each relapse doubles that, up to the longest.
 const LEAST_REST_MS: u64 = 5000;
 const LONGEST_REST_MS: u64 = 320_000;
@@ -77,21 +81,30 @@ pub struct Fitness {
     worst_ms: Option<u64>,
 }
 
+/// Each sample with its time, the newest first.
 #[derive(Default)]
-struct Window(VecDeque<u64>);
+struct Window(VecDeque<(u64, u64)>);
 
 impl Window {
-    fn push(&mut self, sample: u64) {
+    fn push(&mut self, now: u64, sample: u64) {
         self.0.truncate(WINDOW_TICKS - 1);
-        self.0.push_front(sample);
+        self.0.push_front((now, sample));
+    }
+
+    fn samples(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().map(|(_, sample)| *sample)
     }
 
     fn best(&self, ticks: usize) -> u64 {
-        self.0.iter().take(ticks).copied().min().filter(|_| self.0.len() >= ticks).unwrap_or(0)
+        self.samples().take(ticks).min().filter(|_| self.0.len() >= ticks).unwrap_or(0)
     }
 
     fn worst(&self) -> Option<u64> {
-        self.0.iter().copied().max()
+        self.samples().max()
+    }
+
+    fn worst_of_late(&self, now: u64) -> Option<u64> {
+        self.0.iter().filter(|(at, _)| now <= at + STALE_AFTER_MS).map(|(_, sample)| *sample).max()
     }
 }
 
@@ -165,10 +178,11 @@ impl Fitness {
         let sync_ms = (std::mem::take(&mut self.has_synced) || self.syncing_since.is_some())
             .then(|| self.last_sync_ms.max(now - self.syncing_since.unwrap_or(now)));
         if let Some(sample) = sync_ms.max(search_ms) {
-            self.syncs.push(sample);
+            self.syncs.push(now, sample);
         }
-        self.round_trips.push(peers.round_trip_ms);
-        let worst = self.syncs.worst().zip(self.round_trips.worst());
+        self.round_trips.push(now, peers.round_trip_ms);
+        let worst = self.syncs.worst().filter(|it| *it <= LONG_SYNC_MS);
+        let worst = worst.or(self.syncs.worst_of_late(now)).zip(self.round_trips.worst());
         self.worst_ms = worst.map(|(sync, trip)| sync + trip);
         let best = self.syncs.best(WINDOW_TICKS) + self.round_trips.best(LINK_TICKS);
         let excess_ms = peers.sound_delay_ms.map_or(0, |sound| best.saturating_sub(sound));

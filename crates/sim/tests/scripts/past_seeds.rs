@@ -53,9 +53,8 @@ fn a_slow_search_and_the_slow_sync_after_it_add_up() {
     assert!(took_ms < plain_ms + 300, "it took {took_ms} ms instead of {plain_ms}");
 }
 
-/// An idle node goes on telling its peers of its last syncs, however old they are.
+/// An idle node went on telling its peers of its last syncs, however old they were.
 #[test]
-#[should_panic(expected = "open bug J31: ")]
 fn a_slow_leader_hands_over_though_its_idle_peers_were_once_slower() {
     let [usual_ms, took_ms] = [0, 2000].map(|earlier_ms| {
         let mut script = Script::new(Scenario::calm(6, 3, 2));
@@ -81,7 +80,7 @@ fn a_slow_leader_hands_over_though_its_idle_peers_were_once_slower() {
         script.world.now() - began
     });
     assert!(usual_ms < 3000, "it took {usual_ms} ms");
-    assert!(took_ms < 3000, "open bug J31: it took {took_ms} ms instead of {usual_ms}");
+    assert!(took_ms < 3000, "it took {took_ms} ms instead of {usual_ms}");
 }
 
 /// A shard of five whose `nth` replica has stored its checkpoints slowly, until `rested` decisions ago.
@@ -237,6 +236,7 @@ fn a_follower_that_started_on_a_slow_disk_does_not_delay_the_next_failover() {
         script.world.sleep(100);
     }
     script.world.machine(slow).slow_disk_ms = 0;
+    script.world.finish_jobs();
     while !script.world.metrics(slow).is_some_and(|it| it.ready) {
         script.world.sleep(100);
     }
@@ -315,7 +315,6 @@ fn a_dozing_leader_whose_link_slows_is_replaced_in_time() {
 
 /// The leader's only quorum needs the slow disk, whereas three followers are sound and in touch.
 #[test]
-#[should_panic(expected = "open bug J33: ")]
 fn a_leader_that_is_cut_down_to_a_slow_quorum_is_replaced() {
     let mut script = Script::new(Scenario::calm(5, 5, 1));
     let replicas = script.replicas(0);
@@ -334,7 +333,19 @@ fn a_leader_that_is_cut_down_to_a_slow_quorum_is_replaced() {
     let took_ms = time_of_last_open(&mut script);
     script.world.kill(leader);
     assert!(time_of_last_open(&mut script) < 100, "it is slow without that leader too");
-    assert!(took_ms < 1000, "open bug J33: an open still takes {took_ms} ms");
+    assert!(took_ms < 1000, "an open still takes {took_ms} ms");
+}
+
+#[test]
+fn it_stays_if_every_heir_would_need_the_slow_disk_too() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let replicas = script.replicas(0);
+    let term = |script: &Script| script.world.replica(replicas[2], 0).unwrap().term();
+    let first = term(&script);
+    script.cut_power(&replicas[3..]);
+    script.world.machine(replicas[1]).slow_disk_ms = 700;
+    (0..15).for_each(|_| script.decide(replicas[2]));
+    assert_eq!(term(&script), first);
 }
 
 /// Another checkpoint is always waiting for the background lane.
