@@ -16,13 +16,31 @@ fn reading(cx: &Context<'_>, node: NodeId, counts: impl Fn(NodeId) -> bool) -> O
     last_clock_of(cx, node).filter(|_| node == cx.id() || counts(node))
 }
 
+/// The most that the clock can show by now.
+fn aged_reading(cx: &Context<'_>, node: NodeId, counts: impl Fn(NodeId) -> bool) -> Option<Millis> {
+    Some(reading(cx, node, counts)?.saturating_add(cx.peers.greatest_age_ms(cx.clock(), node)))
+}
+
+fn unpassed_by(voters: &Membership, read: impl Fn(NodeId) -> Option<Millis>) -> Millis {
+    !voters.reached_by_quorum(|node| !read(node).unwrap_or(Millis::MAX))
+}
+
 /// The time that a quorum's clocks had not passed, by those readings that count.
 pub(crate) fn unpassed_ms(
     cx: &Context<'_>,
     voters: &Membership,
     counts: impl Fn(NodeId) -> bool,
 ) -> Millis {
-    !voters.reached_by_quorum(|node| !reading(cx, node, &counts).unwrap_or(Millis::MAX))
+    unpassed_by(voters, |node| reading(cx, node, &counts))
+}
+
+/// What to expect of that time, if those clocks were read anew.
+pub(crate) fn expected_ms(
+    cx: &Context<'_>,
+    voters: &Membership,
+    counts: impl Fn(NodeId) -> bool,
+) -> Millis {
+    unpassed_by(voters, |node| aged_reading(cx, node, &counts))
 }
 
 /// Those readings, if they are a quorum's and no quorum agrees, even allowing for their age.
@@ -31,11 +49,9 @@ pub(crate) fn dispute_by(
     voters: &Membership,
     counts: impl Fn(NodeId) -> bool,
 ) -> Option<Dispute> {
-    let read = |node| reading(cx, node, &counts);
-    let reached_ms = voters.reached_by_quorum(|node| {
-        read(node).map_or(0, |ms| ms.saturating_add(cx.peers.greatest_age_ms(cx.clock(), node)))
-    });
-    let readings = voters.voters.union(&voters.outgoing).map(|node| (*node, read(*node)));
+    let reached_ms = voters.reached_by_quorum(|node| aged_reading(cx, node, &counts).unwrap_or(0));
+    let readings =
+        voters.voters.union(&voters.outgoing).map(|node| (*node, reading(cx, *node, &counts)));
     (reached_ms > 0 && unpassed_ms(cx, voters, &counts) > reached_ms.saturating_add(FRESH_MS))
         .then(|| Dispute(readings.collect()))
 }

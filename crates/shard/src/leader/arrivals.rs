@@ -5,7 +5,7 @@
 //! Once logged, that vote would count, since no follower can tell it from one that came just before the suspension.
 
 use super::queue::MAX_QUEUED;
-use crate::clocks::lateness::{dispute_by, unpassed_ms};
+use crate::clocks::lateness::{dispute_by, expected_ms, unpassed_ms};
 use crate::liveness::LONGEST_GAP_MS;
 use crate::peers::FRESH_MS;
 use crate::replicated::Replicated;
@@ -87,7 +87,7 @@ impl Arrivals {
         let runs = |node| is_new(node) || cx.peers.runs(cx.clock(), node);
         let time_ms = unpassed_ms(cx, voters, is_new);
         // The first quorum to answer may hold a fast clock, which the rest will outvote.
-        let may_fall = time_ms.saturating_sub(unpassed_ms(cx, voters, runs)) > FRESH_MS;
+        let may_fall = time_ms.saturating_sub(expected_ms(cx, voters, runs)) > FRESH_MS;
         if may_fall && cx.clock() < began_at + LONGEST_GAP_MS {
             return None;
         }

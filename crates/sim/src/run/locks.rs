@@ -57,6 +57,10 @@ impl Run {
             self.tick();
         }
         assert_eq!(self.load.outcomes[&id], Outcome::Executed);
+        // The later stages start no node.
+        while self.world.now() <= crashed_at + 1000 {
+            self.tick();
+        }
     }
 
     pub(super) fn found_locked(

@@ -403,6 +403,19 @@ fn a_fast_clock_holds_up_nothing_while_a_quorum_of_right_ones_runs() {
     }
 }
 
+/// The far clock's old reading must not look like one that would outvote the leader's.
+#[test]
+fn a_slow_clock_has_no_request_wait_for_a_far_follower() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let shard = script.replicas(0);
+    script.skew(&shard[1..2], -YEAR_MS);
+    script.world.machine(shard[2]).slow_link_ms = 400;
+    script.world.sleep(5000);
+    let began = script.world.now();
+    script.decide(shard[0]);
+    assert!(script.world.now() < began + 300);
+}
+
 #[test]
 fn a_leader_that_then_restarts_takes_an_open_that_is_in_time_by_every_clock() {
     let (mut script, shard) = after_a_false_time(true);
