@@ -16,6 +16,17 @@ fn group_of(world: &World, shard: ShardId, nodes: &[NodeId]) -> Option<(NodeId, 
     Some((raft.leader()?, Vec::from_iter(membership.voters.iter().copied())))
 }
 
+/// Whether every shard that still has the sleeper would keep a majority without it and the `wiped`.
+/// Any other would rightly wait for it.
+fn can_lose(world: &World, wiped: &[NodeId], sleeper: NodeId, awake: &[NodeId]) -> bool {
+    (0..world.scenario.shards).all(|shard| {
+        group_of(world, shard, awake).is_some_and(|(_, voters)| {
+            let left = voters.iter().filter(|id| **id != sleeper && !wiped.contains(id));
+            !voters.contains(&sleeper) || 2 * left.count() > voters.len()
+        })
+    })
+}
+
 fn life_of(world: &World, shard: ShardId, id: NodeId) -> Option<u64> {
     let raft = world.replica(id, shard).filter(|it| it.last_index() > 0)?;
     Some(raft.position(raft.last_index())?.term % TERM_STEP)
@@ -52,11 +63,11 @@ impl Run {
         world.drop_frames();
         world.machine(sleeper).paused_until = u64::MAX;
 
-        let deadline = world.now() + world.scenario.tuning.heal_after_ms + 20_000;
+        let deadline = world.now() + 2 * world.scenario.tuning.heal_after_ms + 20_000;
         let hosts = loop {
             world.sleep(500);
             match group_of(world, shard, &awake) {
-                Some((_, hosts)) if !hosts.contains(&sleeper) => break hosts,
+                Some((_, hosts)) if can_lose(world, &hosts, sleeper, &awake) => break hosts,
                 // The zones may leave it no stand-in.
                 _ if world.now() > deadline => return true,
                 _ => {}
