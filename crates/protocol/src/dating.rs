@@ -55,7 +55,9 @@ impl Dating {
     /// The greatest date of anything that may have happened before the true time `time_ms`, as far as
     /// the shard's dates have since fallen behind the uptime. `now_ms` is the reader's time.
     ///
-    /// Only such a fall shows that dates were ahead. They are then taken to have been off by all of it.
+    /// Only such a fall shows that dates were ahead. It does not show by how much, since an outage hides
+    /// part of it, and an earlier rise may have been a first step of the error. So such dates are judged
+    /// by the lowest offset before them that has not fallen. If there is none, they all count.
     pub fn latest_date_ms(&self, time_ms: Millis, now_ms: Millis) -> Millis {
         let offset_now = self.now_ms.min(now_ms) as i64 - self.uptime_ms as i64;
         let mut lowest_after = Vec::from_iter(self.offsets.iter().skip(1).map(|it| it.offset_ms));
@@ -63,14 +65,14 @@ impl Dating {
         for at in (1..lowest_after.len()).rev() {
             lowest_after[at - 1] = lowest_after[at - 1].min(lowest_after[at]);
         }
-        let (mut latest_ms, mut true_offset) = (time_ms, i64::MAX);
+        let (mut latest_ms, mut true_offset) = (time_ms, None::<i64>);
         for ((row, end_ms), lowest) in self.rows().zip(lowest_after) {
             if row.offset_ms <= lowest.saturating_add_unsigned(Self::SLACK_MS + Self::SPREAD_MS) {
-                true_offset = row.offset_ms;
+                true_offset = Some(true_offset.map_or(row.offset_ms, |it| it.min(row.offset_ms)));
                 continue;
             }
-            true_offset = true_offset.min(lowest);
-            let reached_ms = time_ms.saturating_sub_signed(true_offset).min(end_ms);
+            let reached_ms = true_offset
+                .map_or(end_ms, |it| time_ms.saturating_sub_signed(it.min(lowest)).min(end_ms));
             if reached_ms >= row.uptime_ms {
                 let date_ms = reached_ms.saturating_add_signed(row.offset_ms);
                 latest_ms = latest_ms.max(date_ms.saturating_add(Self::SPREAD_MS));
@@ -133,4 +135,17 @@ fn the_latest_date_allows_for_a_spell_that_was_dated_ahead() {
     let offsets = dating.offsets[..2].into();
     let dating = Dating { now_ms: 4_750_000, uptime_ms: 150_000, offsets, ..dating };
     assert_eq!(dating.latest_date_ms(1_140_000, 1_150_000), 4_742_000);
+}
+
+#[test]
+fn the_latest_date_allows_for_an_outage_that_hides_part_of_the_fall() {
+    // It began at 1,000 s. Its dates were an hour ahead until 200 s, and it was then off for 25 s.
+    let in_two_steps = [(0, 1_000_000), (50_000, 1_020_000), (100_000, 4_600_000)];
+    for spell in [&in_two_steps[..], &[(0, 4_600_000)]] {
+        let rows = spell.iter().chain(&[(200_000, 1_025_000)]);
+        let offsets =
+            rows.map(|&(uptime_ms, offset_ms)| DateOffset { uptime_ms, offset_ms }).collect();
+        let dating = Dating { now_ms: 1_425_000, uptime_ms: 400_000, offsets, trusted_until_ms: 0 };
+        assert!(dating.latest_date_ms(1_110_000, dating.now_ms) >= 4_710_000, "{spell:?}");
+    }
 }
