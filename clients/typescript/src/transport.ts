@@ -35,7 +35,7 @@ export const isFinal = (failure: Failure, isWrite = false) => judge(failure, isW
 /** No connection opened, so nothing was sent. */
 class Unreached extends Unknown {}
 
-interface Sending extends Abortable {
+export interface Sending extends Abortable {
   /** It makes the request a POST. */
   body?: string;
   /** How long the node may hold its answer back. */
@@ -45,9 +45,13 @@ interface Sending extends Abortable {
   onDoubt?: () => void;
   /** In place of those of the cluster file. */
   headers?: Record<string, string>;
+  /** In place of the one that all requests share. */
+  connector?: Connector;
 }
 
 export class Transport {
+  /** Its connections are its own, and its user closes it. */
+  readonly newConnector: () => Connector;
   readonly #nodes: Nodes;
   readonly #connector: Connector;
   readonly #headers: Record<string, string>;
@@ -75,7 +79,8 @@ export class Transport {
     };
     this.#nodes = new Nodes(cluster, gateway);
     this.#followsRoster = !gateway;
-    this.#connector = connector(cluster.ca);
+    this.newConnector = () => connector(cluster.ca);
+    this.#connector = this.newConnector();
   }
 
   close(): Promise<void> {
@@ -202,14 +207,14 @@ export class Transport {
 
   /** The parts of a successful answer, of which each must come within `limitMs`. */
   async *#exchange(origin: string, path: string, limitMs: number, sending: Sending) {
-    const { body, signal, headers } = sending;
+    const { body, signal, headers, connector = this.#connector } = sending;
     const ending = new AbortController();
     const end = () => ending.abort(new Error("no answer in time"));
     signal?.throwIfAborted();
     const forget = [onAbort(this.#closing.signal, end), onAbort(signal, end)];
     let [timer, isWhole] = [setTimeout(end, limitMs), false];
     try {
-      const answer = await this.#connector.send({
+      const answer = await connector.send({
         origin,
         path: `/v1${path}`,
         method: body ? "POST" : "GET",
@@ -229,7 +234,7 @@ export class Transport {
       signal?.throwIfAborted();
       this.#closing.signal.throwIfAborted();
       if (error instanceof Failure) throw error;
-      const kind = this.#connector.isUnreached(error) ? Unreached : Unknown;
+      const kind = connector.isUnreached(error) ? Unreached : Unknown;
       throw new kind("disconnected", `${origin}: ${messageOf(error)}`);
     } finally {
       clearTimeout(timer);
@@ -244,7 +249,7 @@ async function* decoded(chunks: AsyncIterable<Uint8Array>): AsyncGenerator<strin
   for await (const chunk of chunks) yield decoder.decode(chunk, { stream: true });
 }
 
-async function whole(parts: AsyncIterable<string>): Promise<string> {
+export async function whole(parts: AsyncIterable<string>): Promise<string> {
   let text = "";
   for await (const part of parts) {
     text += part;

@@ -22,6 +22,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const SECOND: Duration = Duration::from_secs(1);
 /// The most that a connection's [`Allowance`] gives in a second.
 const ALLOWED_PER_S: u32 = 10;
+/// The longest that a watch waits at a time while the quota of memory is used up.
+const ALLOWED_WAIT_MS: u32 = 1000;
 
 /// The things that are counted. Those before `Connections` are bytes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -156,7 +158,7 @@ impl Allowance {
     }
 }
 
-/// Whether members send it in order to stop or remove a key.
+/// Whether members send it in order to learn of a theft, or to stop or remove a key.
 fn serves_a_removal(request: &Request) -> bool {
     match request {
         Request::Prove(_) => false,
@@ -169,13 +171,18 @@ fn serves_a_removal(request: &Request) -> bool {
         | Request::Proposals { .. }
         | Request::Pending { .. }
         | Request::Item { wait_ms: 0, .. }
-        | Request::Events { wait_ms: 0, .. }
+        | Request::Events { .. }
+        | Request::Locate { .. }
         | Request::Certificate { .. }
         | Request::Vote(Vote { choice: Choice::Reject, .. })
         | Request::Network
         | Request::Roster { .. } => true,
         _ => request.is_governance(),
     }
+}
+
+fn fits_in(mib: NonZeroU32, bytes: usize) -> bool {
+    bytes <= (mib.get() as usize) << 20
 }
 
 impl Account {
@@ -299,12 +306,17 @@ impl Account {
     }
 
     /// Counts a request against the quota, or says which part of that is used up.
-    pub fn spend(&self, quota: &Quota, request: &Request) -> Result<(), Refusal> {
+    pub fn spend(&self, quota: &Quota, request: &mut Request) -> Result<(), Refusal> {
         let verdict = self.spend_shared(quota, request);
         let is_limited = quota.requests_per_s.or(quota.memory_mib).is_some();
         let is_allowed = is_limited
             && serves_a_removal(request)
             && Connection::current().take_allowance(quota, verdict.is_ok());
+        if let Request::Events { wait_ms, .. } = request
+            && quota.memory_mib.is_some_and(|mib| !fits_in(mib, self.bytes()))
+        {
+            *wait_ms = ALLOWED_WAIT_MS.min(*wait_ms);
+        }
         if is_allowed { Ok(()) } else { verdict }
     }
 
@@ -332,8 +344,7 @@ impl Account {
     }
 
     pub fn check_memory(&self, quota: &Quota, bytes: usize) -> Result<(), Refusal> {
-        let fits = |mib: NonZeroU32| bytes <= (mib.get() as usize) << 20;
-        self.within("memory_mib", quota.memory_mib, fits)
+        self.within("memory_mib", quota.memory_mib, |mib| fits_in(mib, bytes))
     }
 
     fn within(

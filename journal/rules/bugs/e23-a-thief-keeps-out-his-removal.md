@@ -24,3 +24,20 @@ The audit's check of a quota now reads the history, since a read of an epoch has
 **Left.** By reading, a thief who uses up the rate, and also opens half of `connections` anew every tenth of a second, closes the members' before they earn anything. The operator must then give the members a token of their own. `key signed` reads the history, and has no allowance.
 
 **Tests.** `enactments::a_full_pool_of_reports_keeps_out_no_removal`, `quotas::at_the_quota_of_connections_an_idle_one_gives_way_before_a_busy_one`, `quotas::whoever_uses_up_a_quota_leaves_another_connection_what_a_removal_needs`, and on a real node `revoking::thieves::a_thief_who_uses_up_the_tokens_quota_is_revoked_all_the_same`.
+
+## Second cases: watches and the page
+
+**Found by** a model tester of the fix above, on real processes, with `requests_per_s = 20` and one flooding connection to each node.
+
+**How it showed.** Of eight takeovers, a running `watch -k` gave two to four alarms until the flood stopped. The libraries' watches gave some up to 40 s late, and others only then. The page loaded in none of 15 tries, so a member with a passkey could neither veto nor report.
+
+**Causes.** Only a read of events that does not wait had the allowance, and every watch waits. The page's server checked the token by one read, and took its refusal as final. It also relayed each refusal, though its new connections have nothing in hand.
+
+**Fix.** A read of events has the allowance whether or not it waits, and so has the read that places a resumed watch. While the quota of memory is used up, such a wait is cut to a second. That rule is in the node, so it serves old clients too.
+The page's server takes a used-up quota as proof of the token. It sends a refused read, report, rejection, proposal or vote on one again, on a connection of its own, since a thief can spend the pooled ones through that same server. It never sends an approval of a decision late.
+
+**Cost.** A connection can start ten waits a second past its rate. A request that the quota refuses costs the page's server a connection, and up to 1.1 s.
+
+**Left.** A watch whose cursor has expired reads the history, which has no allowance. It gives the alarms of open proposals meanwhile, and the rest once the flood ends.
+
+**Tests.** `quotas::whoever_uses_up_a_quota_silences_no_watch`, and `page-quota.test.js` in a browser. Both failed before.

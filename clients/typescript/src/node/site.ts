@@ -14,6 +14,7 @@ import type { Cluster } from "../cluster.js";
 import { Failure, Refused } from "../errors.js";
 import type { Geneses } from "../streams.js";
 import type { Transport } from "../transport.js";
+import { isQuota, relayPastQuota } from "./quota.js";
 
 const MAX_BODY_BYTES = 4 << 20;
 
@@ -75,12 +76,12 @@ export function site(
       headers: authorization ? { authorization } : undefined,
     };
     if (url.startsWith("/v1/")) {
-      const parts = nodes.relay(url.slice(3), { ...asCaller, body: await bodyOf(request) });
-      return forward(parts, answer);
+      const sending = { ...asCaller, body: await bodyOf(request) };
+      return forward(relayPastQuota(nodes, url.slice(3), sending), answer);
     }
     // The committees' names are only for those whom the nodes let in.
     const path = url.split("?")[0] ?? "";
-    if (path === "/pins.json") await nodes.send("/network", asCaller);
+    if (path === "/pins.json") await nodes.send("/network", asCaller).catch(unlessQuota);
     const found = files.get(path);
     if (!found) throw new Refused("no_such_route", "there is no such file");
     found(request, answer);
@@ -90,6 +91,11 @@ export function site(
     answer.setHeaders(new Map(Object.entries(GUARDS)));
     serve(request, answer).catch((error: unknown) => fail(error, answer));
   };
+}
+
+/** Only a token that the nodes let in has a quota to use up. */
+function unlessQuota(error: unknown): void {
+  if (!(error instanceof Refused && isQuota(error))) throw error;
 }
 
 function file(type: string, content: Buffer | string): RequestListener {

@@ -143,6 +143,36 @@ async fn whoever_uses_up_a_quota_leaves_another_connection_what_a_removal_needs(
 }
 
 #[tokio::test]
+async fn whoever_uses_up_a_quota_silences_no_watch() {
+    let topic = Topic::Committee(genesis().committee());
+    let poll = Request::Events { topic, after: Some(Cursor::FOUNDING), wait_ms: 30_000 };
+    let by_rate = (json!({"requests_per_s": 4}), 30_000);
+    // A long wait would hold the very memory that is used up.
+    for (quota, due_wait_ms) in [by_rate, (json!({"memory_mib": 1}), 1000)] {
+        let node = acme_with(quota, ServerLimits::default()).await;
+        node.mock.script(move |request| match request {
+            Request::Events { wait_ms, .. } if *wait_ms == due_wait_ms => Some(counted(0)),
+            Request::Events { .. } => {
+                Some(Response { answer: Err(Refusal::CursorExpired.into()), served_by: 0 })
+            }
+            _ => None,
+        });
+        let mut member = node.exchange_as(&token("acme")).await.unwrap();
+        let mut thief = node.exchange_as(&token("acme")).await.unwrap();
+        let ticking = stop_time();
+        tokio::time::advance(Duration::from_secs(1)).await;
+        thief.send(0, repeat_n(encoded(&wait()), 1000));
+        assert!(thief.codes(1).await.values().all(|code| *code == "limit_reached"));
+        member.send(0, [encoded(&poll), encoded(&wait())]);
+        assert_eq!(member.codes(2).await, [(0, "done"), (1, "limit_reached")].into());
+        member.send(0, repeat_n(encoded(&poll), 20));
+        assert!(member.codes(20).await.values().filter(|code| **code == "done").count() < 10);
+        ticking.abort();
+        tokio::time::resume();
+    }
+}
+
+#[tokio::test]
 async fn at_the_quota_of_connections_an_idle_one_gives_way_before_a_busy_one() {
     let node = acme_with(json!({"connections": 2}), ServerLimits::default()).await;
     let mut busy = node.exchange_as(&token("acme")).await.unwrap();
