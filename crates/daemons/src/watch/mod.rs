@@ -102,7 +102,8 @@ struct State {
     may_lack_reports: bool,
 }
 
-/// Runs until it has told enough. It fails with [`Stop::Incomplete`] once it has delivered a gap.
+/// Runs until it has told enough. It fails with [`Stop::Incomplete`] once it has told of a gap, unless it
+/// has a [`Delivery`] and no count.
 pub async fn run(
     session: &Session,
     options: Options,
@@ -147,6 +148,8 @@ pub async fn run(
     let is_untried = old_state.is_none() && key.is_none();
     let (mut watch, mut saved) = (client.watch(position), String::new());
     let (mut printed, mut has_started, mut is_gapless) = (0, false, true);
+    // A pager gets the gap as an alarm, and a takeover is never more likely than after a loss.
+    let outlasts_gaps = pager.has_program() && options.count.is_none();
 
     // While the queue has no room for openings and outcomes, `watch` stays before them, and this one
     // reads on for everything else. `watch` repeats that later.
@@ -176,7 +179,7 @@ pub async fn run(
             }
             busy_since = None;
         }
-        if !is_gapless && pager.queue.is_done() {
+        if !is_gapless && !outlasts_gaps && pager.queue.is_done() {
             let summary = "some outcomes cannot be recovered; run this again to go on without them";
             return Err(Stop::Incomplete(summary.into()).into());
         }

@@ -375,6 +375,30 @@ fn a_locked_proposal_that_a_restart_interrupts_or_a_rollback_loses_is_an_alarm()
 }
 
 #[test]
+fn a_running_pager_gets_a_loss_and_then_the_takeover_that_follows_it() {
+    let desk = vault(ONE_NODE);
+    let restart = |between: &str| desk.ok(&RESTART.replace("&&", &format!("&& {between} &&")));
+    let evict = |name: &str| {
+        let signers = "-k alice.key -k bob.key -k carol.key";
+        desk.id(&format!("quorate rotation propose vault --remove {name} --approve {signers}"))
+    };
+    restart("cp -R net/nodes/0/data backup");
+    desk.ok(": > paged; quorate watch vault --state pager --count 0");
+    let mut watch =
+        Running::start(&desk, "quorate watch vault --state pager --json -- sh -c 'cat >> paged'");
+    let mut await_page = |text: &str| {
+        crate::executor::until(text, || {
+            assert!(watch.is_alive(), "the watch has ended");
+            desk.read("paged").contains(text)
+        })
+    };
+    await_page(&evict("erin"));
+    restart("rm -r net/nodes/0/data && mv backup net/nodes/0/data");
+    await_page(r#""cause":"loss""#);
+    await_page(&evict("dana"));
+}
+
+#[test]
 fn an_alarm_is_paged_although_the_watchs_next_read_is_refused() {
     let desk = vault("--nodes 1 --shards 1");
     paged(&desk, "vault", 0);
@@ -525,7 +549,8 @@ fn a_watch_tells_an_epoch_whose_number_it_has_told_of_another_and_pages_the_fork
 
     desk.ok(&format!("quorate committee forget treasury -y {RESTORED}"));
     let takeover = remove("alice", RESTORED);
-    let told = desk.exits(6, &watch(&format!("{RESTORED} -- sh -c 'cat >> paged'")), "GAP");
+    let pager = format!("{RESTORED} --count 1000 -- sh -c 'cat >> paged'");
+    let told = desk.exits(6, &watch(&pager), "GAP");
     let executed = format!("{} is executed", &takeover[..12]);
     assert!(told.contains("epoch 2 is live") && told.contains(&executed), "{told}");
     assert!(desk.read("paged").contains(r#""unverified":"treasury""#), "{told}");
