@@ -17,7 +17,7 @@ An old disk must restart, and so cannot stand in an ordinary one. This newcomer 
 Beside such a newcomer, a failover took up to 2.3 s.
 
 **A first fix was worse than its bug.** It asked whether the log `contains` that entry, and a log forgets all but 64 terms. So it ignored an honest voter that had missed more, and one crash then stalled a healthy majority.
-It passed every other script and 900 seeds. A second model, which reviewed the change, showed that stall with `a_voter_that_missed_more_terms_than_a_log_remembers_still_counts`. That version was a planted bug, until [E1](e1-a-replaced-leader-wakes.md) deleted the rule.
+It passed every other script and 900 seeds. A second model, which reviewed the change, showed that stall with `a_voter_that_missed_more_terms_than_a_log_remembers_still_counts`. [E1](e1-a-replaced-leader-wakes.md) has deleted the rule, and a planted bug puts that version of it back.
 
 **Test.** `terms::a_voter_from_a_move_that_was_rolled_back_does_not_outrank_its_shard` fails without the fix.
 A first version only cut the leader off, and lost nothing in 20 schedules. The script now keeps the five from each other for 3 s, so that the newcomer can stand first.
