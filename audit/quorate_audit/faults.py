@@ -4,7 +4,7 @@ The first line of each docstring is its name in the report.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from dataclasses import replace
 from itertools import product
 from pathlib import Path
@@ -277,6 +277,14 @@ async def kill_all_but_one_shard(stage: Stage) -> None:
     await stage.cluster.start(victims)
 
 
+async def _accept_loss(stage: Stage, wiped: Collection[int]) -> None:
+    """Lets their shard wait for these disks for a while, and then says that they are gone."""
+    await stage.hold()
+    await stage.cluster.kill(wiped)
+    await stage.cluster.accept_empty(wiped)
+    await stage.cluster.start(wiped)
+
+
 async def wipe_shard(stage: Stage) -> None:
     """Wipe all replicas of a shard, and two more nodes."""
     committee = stage.any_committee()
@@ -287,6 +295,7 @@ async def wipe_shard(stage: Stage) -> None:
         await stage.cluster.kill(victims)
         await stage.cluster.wipe(victims)
         await stage.cluster.start(victims)
+        await _accept_loss(stage, cell)
 
 
 async def wipe_shard_majority(stage: Stage) -> None:
@@ -301,6 +310,7 @@ async def wipe_shard_majority(stage: Stage) -> None:
         await stage.cluster.wipe(victims)
         await stage.heal()
         await stage.cluster.start(victims)
+        await _accept_loss(stage, victims)
         await stage.whole()
 
 
@@ -313,6 +323,7 @@ async def power_cut_with_lost_shard(stage: Stage) -> None:
         await stage.cluster.kill(stage.nodes)
         await stage.cluster.wipe(cell)
         await stage.cluster.start(stage.nodes)
+        await _accept_loss(stage, cell)
 
 
 async def destroy_shard(stage: Stage) -> None:

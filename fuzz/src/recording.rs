@@ -25,6 +25,7 @@ pub fn start(id: NodeId) -> Core {
     let tuning = Tuning { pace_ms: 0, checkpoint_bytes: 1000, ..Tuning::default() };
     let (key, charter) = (node_key(id).clone(), STORY.charter.clone());
     let settings = Settings {
+        data: Default::default(),
         id,
         key,
         charter,

@@ -92,6 +92,13 @@ impl Contacts {
         quorate_node::introduce(&config, fleet, id, &self.admitted)
     }
 
+    /// The same for one that takes a dead node's place.
+    pub fn introduce_successor(&self, cluster: &Path, id: NodeId) -> Result<()> {
+        let config = node_dir(cluster, id).join(NODE_CONFIG);
+        let fleet = ClusterFile::load(cluster.join(CLUSTER_FILE))?.fleet_id();
+        quorate_node::introduce_successor(&config, fleet, id, &self.admitted)
+    }
+
     /// Tells the nodes and the clients of `dir` about `joining`, and lists them for the order.
     pub fn write(&self, dir: &Path, joining: &[Node]) -> Result<()> {
         let nodes = [&self.nodes, joining].concat();

@@ -253,13 +253,14 @@ impl Health {
                 blank = Vec::from_iter(&BTreeSet::from_iter(blank) | &(roster & &all_blank));
             }
         }
-        lacks_disks |= shards.iter().any(|it| {
-            let lost =
-                it.replicas.iter().filter(|id| all_blank.contains(id) || nodes.gone.contains(id));
-            it.state != ShardState::Serving
-                && it.waiting_for.iter().any(|id| all_blank.contains(id))
-                && 2 * lost.count() >= it.replicas.len()
-        });
+        // Others also wait for a replica that they have yet to hear. It names itself only for its disk.
+        let awaits_its_disk = |node: &NodeReport| {
+            node.blank && node.replicas.iter().any(|it| it.waiting_for.contains(&node.node))
+        };
+        for report in all_reports.iter().filter(|it| awaits_its_disk(it)) {
+            lacks_disks = true;
+            blank = Vec::from_iter(&BTreeSet::from_iter(blank) | &[report.node].into());
+        }
         let mut health = Self {
             serving,
             lacks_disks: !serving && lacks_disks,

@@ -93,7 +93,7 @@ impl Vacancies {
     /// Its empty disk must count as a lost one, and never as that of a first start.
     fn introduce(&self, cluster: &Path, id: NodeId) -> Result<()> {
         std::fs::remove_dir_all(node_dir(cluster, id).join(NODE_DATA))?;
-        self.contacts.introduce(cluster, id)
+        self.contacts.introduce_successor(cluster, id)
     }
 }
 

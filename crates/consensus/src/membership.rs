@@ -125,7 +125,7 @@ impl Membership {
         self.voter_sets().all(|set| stands(set, written_off))
     }
 
-    fn voter_sets(&self) -> impl Iterator<Item = &BTreeSet<NodeId>> {
+    pub(crate) fn voter_sets(&self) -> impl Iterator<Item = &BTreeSet<NodeId>> {
         [&self.voters, &self.outgoing].into_iter().filter(|set| !set.is_empty())
     }
 }

@@ -169,6 +169,10 @@ impl Claimant {
         self.has_unwritten_news |= self.claims.unclaimed.take_if(|it| *it == LOST).is_some();
     }
 
+    pub fn has_lost_claims(&self) -> bool {
+        self.claims.are_lost()
+    }
+
     pub fn wants_write(&self, log: &Log, for_record: bool) -> bool {
         self.has_unwritten_news || for_record && log.reach(self.claims.committed) < log.commit()
     }

@@ -54,6 +54,7 @@ fn main() {
     let (charter, verifier) = (Arc::new(charter(&keys, shards)), Arc::<BulkVerifier>::default());
     let open = |id: NodeId| {
         let settings = Settings {
+            data: Default::default(),
             id,
             key: keys[id as usize].clone(),
             charter: charter.clone(),

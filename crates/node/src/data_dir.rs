@@ -1,7 +1,5 @@
 //! A data directory belongs to one node of one network, and says so.
 
-pub mod mounts;
-
 use crate::private;
 use anyhow::{Context, Result, ensure};
 use quorate_core::LOG_DIR;
@@ -111,14 +109,16 @@ pub fn contents(dir: &Path) -> Result<Contents> {
     })
 }
 
-/// Draws the id if the directory has none. A full disk may have no room for that, and must not keep a node from starting.
+/// A directory has none until a node of release 0.9.0 or later has started on it.
 pub fn id(dir: &Path) -> Result<Option<String>> {
     let names = names_in(dir)?;
-    if let Some(id) = names.iter().filter_map(|it| it.to_str()?.strip_prefix(ID)).min() {
-        return Ok(Some(id.into()));
-    }
+    Ok(names.iter().filter_map(|it| it.to_str()?.strip_prefix(ID)).min().map(String::from))
+}
+
+/// A full disk may have no room for that, and must not keep a node from starting.
+pub fn draw_id(dir: &Path) -> Option<String> {
     let id = format!("{:016x}", rand::random::<u64>());
-    Ok(private::write(&dir.join(format!("{ID}{id}")), "").is_ok().then_some(id))
+    private::write(&dir.join(format!("{ID}{id}")), "").is_ok().then_some(id)
 }
 
 /// From now on the directory counts as a disk of the fleet.

@@ -7,7 +7,7 @@
 use crate::data_dir::{self, Contents};
 use crate::private;
 use anyhow::{Context, Result, bail, ensure};
-use quorate_core::FleetEpoch;
+use quorate_core::{Data, FleetEpoch};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::{LEVEL, Level, Node, OLDEST_LEVEL};
 use quorate_protocol::reply::NetworkView;
@@ -23,6 +23,8 @@ use tokio::sync::watch;
 use tracing::warn;
 
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// No directory has this id.
+const FORGOTTEN: &str = "forgotten";
 pub const MUST_NOTE_DIRECTORY: &str =
     "this node has another data directory than before, and must note that in its list of peers";
 
@@ -110,15 +112,12 @@ pub struct KnownPeers {
     /// That of the one on which it runs.
     #[serde(skip)]
     directory: Option<String>,
-    /// Where the disk with its own directory was mounted.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    own_mount: Option<String>,
-    /// Those above the one on which it runs, nearest first.
-    #[serde(skip)]
-    mounts: Vec<String>,
-    /// It has stopped being blank by an operator's doing, and has not caught up since.
+    /// An operator has said that its own directory is gone, and it has not caught up since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    was_helped: bool,
+    is_accepted: bool,
+    /// It has taken a dead node's place, and has yet to catch up for the first time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_successor: bool,
     /// Only in what [`keep_saved`] shows: the file could not be written.
     #[serde(skip)]
     pub is_unsaved: bool,
@@ -151,9 +150,8 @@ impl KnownPeers {
             is_blank: false,
             own_directory: None,
             directory: None,
-            own_mount: None,
-            mounts: Vec::new(),
-            was_helped: false,
+            is_accepted: false,
+            is_successor: false,
             is_unsaved: false,
             data_format: 0,
             last_start: 0,
@@ -191,39 +189,52 @@ impl KnownPeers {
     }
 
     /// For a start on this data directory.
-    pub fn running_on(self, dir: &Path) -> Result<Self> {
-        Ok(Self { directory: data_dir::id(dir)?, mounts: data_dir::mounts::above(dir), ..self })
+    ///
+    /// A list that is missing, damaged or older than the directory's id cannot tell the node's disk from
+    /// a copy under its mount point. So none counts.
+    pub fn running_on(mut self, dir: &Path) -> Result<Self> {
+        let id = data_dir::id(dir)?;
+        if !self.has_started && (self.is_blank || id.is_some()) {
+            self.own_directory = Some(FORGOTTEN.into());
+        }
+        Ok(Self { directory: id.or_else(|| data_dir::draw_id(dir)), ..self })
     }
 
-    /// Whether it last caught up on another directory than the one on which it runs.
-    pub fn has_another_directory(&self) -> bool {
+    fn is_elsewhere(&self) -> bool {
         self.own_directory.is_some() && self.own_directory != self.directory
     }
 
-    /// Whether it has seen a disk fail to mount, or an operator is still going from node to node.
-    pub fn expects_disks(&self) -> bool {
-        let is_unmounted = self.own_mount.as_ref().is_some_and(|it| !self.mounts.contains(it));
-        self.was_helped || self.is_blank && is_unmounted
+    /// Whether another directory than the one on which it runs would count at its next start.
+    pub fn has_another_directory(&self) -> bool {
+        self.is_elsewhere() && self.own_directory.as_deref() != Some(FORGOTTEN)
+    }
+
+    pub fn data(&self) -> Data {
+        match (self.is_blank, self.is_accepted) {
+            (true, _) if self.is_successor => Data::Inherited,
+            (true, _) => Data::Blank,
+            (_, true) => Data::Lost,
+            _ => Data::Own,
+        }
     }
 
     /// From now on its present directory counts, and no other.
     fn adopt_directory(&mut self) {
-        self.own_directory = self.directory.clone();
-        (self.own_mount, self.is_blank) = (self.mounts.first().cloned(), false);
+        (self.own_directory, self.is_blank) = (self.directory.clone(), false);
     }
 
     pub fn accept_empty(&mut self) {
         self.adopt_directory();
-        self.was_helped = true;
+        self.is_accepted = true;
     }
 
     pub fn has_to_catch_up(&self) -> bool {
-        self.is_blank || self.was_helped
+        self.data() != Data::Own
     }
 
     pub fn note_caught_up(&mut self) {
         self.adopt_directory();
-        self.was_helped = false;
+        (self.is_accepted, self.is_successor) = (false, false);
     }
 
     /// Must come before the node writes to its data directory.
@@ -243,11 +254,10 @@ impl KnownPeers {
         self.is_blank = match found {
             Contents::New => self.has_started || self.is_blank,
             Contents::Lost => true,
-            Contents::Ledgers => self.has_another_directory(),
+            Contents::Ledgers => self.is_elsewhere(),
         };
         if !self.is_blank {
             self.adopt_directory();
-            self.was_helped |= before.is_blank && before.has_started;
         }
         self.has_started = true;
         self.has_lost_data |= self.is_blank;
@@ -310,6 +320,16 @@ pub fn default_path(config: &Path) -> PathBuf {
 /// `fleet` is the id of the restore, or else of the network.
 pub fn introduce(config: &Path, fleet: Hash, node: NodeId, network: &NetworkView) -> Result<()> {
     newcomer(fleet, node, network).save(&default_path(config))
+}
+
+/// The same for a node that takes a dead one's place. Its shards do not wait for that one's disk.
+pub fn introduce_successor(
+    config: &Path,
+    fleet: Hash,
+    node: NodeId,
+    network: &NetworkView,
+) -> Result<()> {
+    KnownPeers { is_successor: true, ..newcomer(fleet, node, network) }.save(&default_path(config))
 }
 
 /// The same for a node of a restored fleet. No earlier release runs in that, so it begins at this one's level.

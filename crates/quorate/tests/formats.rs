@@ -79,6 +79,7 @@ impl Node {
     fn open(desk: &Desk, disk: Arc<RealDisk>, started_ms: Millis) -> Self {
         let stand_ins = Some(desk.path("stand-ins.json")).filter(|it| it.exists());
         let settings = Settings {
+            data: Default::default(),
             stand_ins: stand_ins.map(|it| Arc::new(read_checked(&it).unwrap())).unwrap_or_default(),
             id: 0,
             key: key(desk, "node.key"),

@@ -36,9 +36,6 @@ pub enum Event {
     /// The records after `witnessed` may exist on a few nodes only. Read them before polling again,
     /// and keep them in the shard's tail until they are witnessed.
     Swept { shard: ShardId, ballot: Ballot, witnessed: Head, best: Head },
-    /// The sweep was given up, because a voter may have got its disk back since it voted. A provisional
-    /// leader must be elected again. Any other sweeps again.
-    Recount { shard: ShardId },
     /// The sweep was given up, because the shard now lives at `placement`.
     Superseded { shard: ShardId, placement: Placement },
     /// Restarted witnesses wait for this shard's head. If this node leads it, run a ReadIndex round

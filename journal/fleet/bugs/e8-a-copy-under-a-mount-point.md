@@ -21,7 +21,6 @@ The id is in the name of an empty file, so it needs no free block and no read th
 **Cost.** If most nodes have really run on their mount points, and all get their disks back at once, the fleet waits. That is right, since the disks lack what was confirmed meanwhile. The same goes for most disks being put back to before they were replaced.
 
 **Left.** A directory that an operator copied has the id of its original, so the one left behind is a rollback like any other. Copies that 0.8.0 left have no id, and are told apart only once the node has run on its disk under this release.
-A start under 0.8.0 drops the name from the file, and so does damage to the file or its deletion. The next start then takes whichever directory it finds.
 
 **Test.** `starts::the_copies_that_refills_left_under_mount_points_never_pass_for_the_disks`, on real processes.
 
@@ -39,4 +38,19 @@ A start that gets `EIO` from the file is refused. A node that has never been abl
 Until the name has moved the old directory still counts, though the node may have confirmed things on the new one. That is a rollback of a disk that was lost throughout, since the node was never ready.
 
 **Tests.** `a_node_that_cannot_note_its_directory_never_becomes_ready`, on real mounts, and `a_list_that_the_drive_fails_to_read_is_not_passed_over`.
-`copies_under_mount_points_do_not_count_once_the_lists_of_peers_are_gone` shows what is left, and is expected to fail.
+
+## A third case: the list of peers was lost
+
+A missing or damaged `node.peers.json` named no directory, so the next start took whichever it found.
+
+**Fix.** No directory counts then, and the node is blank until it has caught up. The same holds for a fresh copy of the founding's list beside a directory that has an id. The new list says so, since a second start would otherwise trust it.
+
+I weighed a mark on every directory that began as a refill. But the refill may be the true disk, and the first directory the leftover.
+
+**Cost.** If half the nodes of a shard lose that file at once, it takes `--accept-empty`, and the shard records a loss though it may have had none. That now includes the manual's way of forgetting later nodes.
+A node that cannot keep the file is blank at every start, so a fleet of such nodes needs a lasting `peers_file` before it can come back from a power cut.
+
+**Left.** The first start on a list that 0.8.0 wrote takes whichever directory it finds. That release stored nothing outside the directory which names it. So a start on an old copy has the same files as a start on the disk, had the fleet been idle since the copy was left.
+To wait there would stop every upgrade that restarts the whole fleet, as one from 0.7.0 must, and would record a loss in every shard.
+
+**Test.** `copies_under_mount_points_do_not_count_once_the_lists_of_peers_are_gone` was expected to fail.

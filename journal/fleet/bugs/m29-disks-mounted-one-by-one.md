@@ -8,7 +8,7 @@ Where one replica had its disk, only the last approval went, and read `open`.
 
 **Cause.** Blank nodes were weighed against the fleet's majority, and never against a shard's.
 
-**Fix.** A node says in each roll call whether disks may come back. It knows so if its own disk's mount is missing, or if it was blank at its last start and an operator has since mounted or accepted it.
+**The first fix,** which is now gone. A node says in each roll call whether disks may come back. It knows so if its own disk's mount is missing, or if it was blank at its last start and an operator has since mounted or accepted it.
 A sweep that hears this waits while half of its shard's voters are blank or written off. A node now stays blank until every ledger is stored and each of its replicas counts. Before, the fleet committee's ledger was enough, which would have ended the wait at once.
 
 | Option | Verdict |
@@ -17,7 +17,7 @@ A sweep that hears this waits while half of its shard's voters are blank or writ
 | A mostly blank shard always waits | A shard whose disks are truly gone would no longer recover by itself |
 | A node that has seen the fleet wait stays out | One that boots late, or restarts, has not seen it |
 | A node exits if its mount is missing | The status could not list it. And in a container the volume is a mount, whether or not the host's disk is under it |
-| **Both kinds of evidence travel with the roll call** | Chosen. A half-blank fleet starts only once a node has been helped, and that node has to answer |
+| **Both kinds of evidence travel with the roll call** | Chosen at first. A half-blank fleet starts only once a node has been helped, and that node has to answer |
 
 I ran only the last, and judged the others by reading.
 
@@ -29,8 +29,35 @@ The news travels as a reserved number in the set of blank nodes, so no message c
 **Cost.** Each shard that starts after such a wait holds at least one more election. A shard that waits asks every node for a new promise each second.
 If a disk is dead and its node is meant to run without that mount, and so is half a shard, it takes `--accept-empty`.
 
-**Left.** A node cannot know if its mounts look as they did, as in a container, and less than half the fleet is blank. That is the same in every way as new disks, and the shard recovers as from their loss.
-A voter that was removed from the roster is not waited for.
+## The second fix: always wait, and do so in the poll
 
-**Tests.** On real processes: `a_shard_whose_disks_are_mounted_last_does_not_begin_again_without_them`, `an_election_by_blank_nodes_is_held_again_once_they_have_their_disks` and `a_shard_of_a_running_fleet_waits_for_disks_that_are_not_mounted`.
-`a_shard_waits_for_disks_whose_missing_mounts_no_node_can_see` shows what is left, and is expected to fail.
+The first left five holes. Model testers showed the first four on real processes, and the last was known from reading.
+
+- A container, or systemd's `ReadWritePaths=`, hides a missing mount.
+- A leader of 0.8.0 did not wait.
+- A node that had been accepted no longer counted as lost: [M43](m43-an-accepted-disk-ends-the-wait.md).
+- A rebuild took an unmounted survivor for one with no log, and began a new log. All six certificates of that shard then read `interrupted`.
+- No sweep waited for a voter that had been removed.
+
+**Cause.** The rule rested on evidence that a node often lacks, and it ran after the election, in the winner alone.
+
+**Fix.** Each answer to an election's poll says whether that replica has its disk, has lost it or is blank. No unanimous campaign begins while half of a voter set lack theirs and one of those is blank.
+That removes the table of mounts, the flag in the roll call and the second election. A rebuild waits for a blank voter too.
+
+The news is in the top bits of the poll's number, which 0.8.0 echoes. So each side can tell the other's release: a blank replica backs no poller of 0.8.0, and a voter of 0.8.0 that claims nothing counts as blank.
+It is not behind level 7, on purpose. The level comes only after the upgrade, which is when that hole has closed anyway, and the rule does nothing but wait.
+
+| Option, weighed by reading | Verdict |
+|---|---|
+| Keep the rule in the sweep, and drop its condition | A leader of 0.8.0 would still go on |
+| A blank replica never votes | One wiped disk and a power cut would need an operator |
+| Judge the votes and not the poll | Every try would cost a term, and a vote for an empty log clears [M9](m9-a-known-loss-told-as-a-restart.md)'s mark of a loss |
+
+**A wrong guess.** I took a revived node for a first start. It is blank, so a revival of most of a shard waited for ever in our own test. Its list of peers now says that it is a successor, and its logs count as lost.
+
+**Cost.** A shard that loses half its disks no longer recovers by itself. It takes `--accept-empty` or a revival. Ten tests on processes and three of the audit's faults now have that step.
+So does a founder whose disk hides `data/new`, and a successor whose files 0.8.0 made, if its shard lacks half its disks. During the upgrade, one blank replica can hold up a restarted shard whose best log is on 0.8.0.
+
+**Left.** A shard goes on as before if its winner and all its empty replicas still run 0.8.0.
+
+**Tests.** `mounts.rs` on processes, where `a_shard_waits_for_disks_whose_missing_mounts_no_node_can_see` was expected to fail, and `disks.rs` in the consensus crate, which also plays either side as 0.8.0.

@@ -14,6 +14,8 @@ use quorate_consensus::{
 
 #[derive(Clone, Default)]
 pub struct Disk {
+    /// Its host says that the replica has had another.
+    pub is_blank: bool,
     pub hard_state: HardState,
     base: Option<Base>,
     checkpoint: Option<Base>,
@@ -127,6 +129,9 @@ impl Process {
         let state = disk.checkpoint.as_ref().and_then(State::decode).unwrap_or_default();
         let mut restored = Restored::new(disk.hard_state.clone(), state.summary.clone());
         disk.after(state.summary.index).iter().for_each(|entry| restored.push(entry));
+        if disk.is_blank {
+            restored.admit_blankness();
+        }
         let start = config.start;
         let raft = Raft::new(config, restored, now);
         Self { raft, start, unsynced: VecDeque::new(), state, apply_stalled: false }

@@ -2,6 +2,7 @@
 
 mod behaviour;
 mod checker;
+mod disks;
 mod host;
 mod lives;
 mod moves;

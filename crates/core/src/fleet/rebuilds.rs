@@ -51,13 +51,16 @@ pub(super) fn check(
 
 /// Why a rebuild must wait: a voter that is neither heard nor written off may have the only history.
 /// That holds for one that was removed too, and surveys ask it for as long as it is placed.
+/// It also holds for a blank one, whose disk may only be unmounted.
 pub(super) fn hindrance(host: &Host, shard: ShardId, reached: &Statuses) -> Option<String> {
     let gone = host.witness.written_off();
     let is_awaited = |node: &NodeId| {
-        !gone.contains(node) && reached.get(node).is_none_or(|it| it.closed.contains(&shard))
+        !gone.contains(node)
+            && reached.get(node).is_none_or(|it| it.report.blank || it.closed.contains(&shard))
     };
     let node = host.witness.placement(shard).nodes().find(is_awaited)?;
     Some(format!(
-        "node {node} may hold the history of shard {shard}; start it, mend it or write it off"
+        "node {node} may hold the history of shard {shard}; start it, mend it or write it off. \
+         If its disk is empty, mount it or run `quorate node --accept-empty` there"
     ))
 }

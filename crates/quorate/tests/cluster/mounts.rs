@@ -1,6 +1,6 @@
 //! A fleet waits for its disks, and an operator mounts them one machine after another.
 
-use crate::harness::{Committee, Network, PATIENCE, until};
+use crate::harness::{BINARY, Committee, Network, run, until};
 use quorate_protocol::{NodeId, Payload};
 use std::fs;
 use std::time::Duration;
@@ -58,27 +58,23 @@ fn an_election_by_blank_nodes_is_held_again_once_they_have_their_disks() {
     network.check(&committees);
 }
 
-/// What is left of M29. Under half the fleet is empty and no mount looks different, as in containers.
+/// Under half the fleet is empty and no mount looks different, as in containers.
 #[test]
-#[should_panic(expected = "open bug M29: ")]
 fn a_shard_waits_for_disks_whose_missing_mounts_no_node_can_see() {
     let network = Network::up(7, 3);
     let mut committees = network.found_committees();
     network.work(&mut committees);
     let charter = network.cluster.charter();
     let shard = committees[0].name().shard(charter.shards);
-    network.kill(network.cluster.ids());
-    for dir in charter.roster().founding_replicas(shard).iter().map(|id| network.data_dir(*id)) {
-        fs::rename(&dir, dir.with_file_name("disk")).unwrap();
-    }
-    network.cluster.start_all().unwrap();
-    let serving = network.cluster.wait_until_serving(PATIENCE);
-    assert!(serving.is_err(), "open bug M29: the shard went on without its disks");
+    let replicas = charter.roster().founding_replicas(shard).to_vec();
+    network.cut_power_and_unmount(&replicas, &mut committees);
+    replicas.into_iter().for_each(|id| network.mount_in_a_while(id));
+    network.heal();
+    network.check(&committees);
 }
 
-/// What is left of E8. Only a node's list of peers names its directory.
+/// Only a node's list of peers names its directory.
 #[test]
-#[should_panic(expected = "open bug E8: ")]
 fn copies_under_mount_points_do_not_count_once_the_lists_of_peers_are_gone() {
     let network = Network::up(3, 3);
     let beside = |id, name| network.data_dir(id).with_file_name(name);
@@ -94,35 +90,62 @@ fn copies_under_mount_points_do_not_count_once_the_lists_of_peers_are_gone() {
             network.heal();
         }
     }
-    network.found_committees();
+    let mut committees = network.found_committees();
+    network.work(&mut committees);
     network.kill(0..3);
     for id in 0..3 {
         swap(id, "mount-point", "disk");
         fs::remove_file(beside(id, "node.peers.json")).unwrap();
     }
-    network.cluster.start_all().unwrap();
-    let serving = network.cluster.wait_until_serving(PATIENCE);
-    assert!(serving.is_err(), "open bug E8: the copies passed for the disks");
+    // The second start finds the lists that the first has written.
+    for _ in 0..2 {
+        network.start_and_wait_for_an_operator(&committees);
+        network.kill(0..3);
+    }
+    for id in 0..3 {
+        swap(id, "disk", "mount-point");
+        network.accept_empty(id);
+    }
+    network.heal();
+    network.check(&committees);
 }
 
-/// Only an approval of the last second before the cut is at risk, and one round may miss that.
+/// Node 1's disk alone does not prove that the last approval was committed.
 #[test]
-#[should_panic(expected = "open bug M43: ")]
 fn a_dead_disk_may_be_accepted_before_the_others_are_mounted() {
-    for _ in 0..3 {
-        let network = Network::up(3, 3);
-        let mut committees = network.found_committees();
-        network.cut_power_and_unmount(&[0, 1, 2], &mut committees);
-        network.kill([0]);
-        network.accept_empty(0);
-        network.cluster.start(0).unwrap();
-        [1, 2].into_iter().for_each(|id| network.mount_in_a_while(id));
-        network.heal();
-        let check = std::panic::AssertUnwindSafe(|| network.check(&committees));
-        if let Err(why) = std::panic::catch_unwind(check) {
-            let why = why.downcast_ref::<String>().expect("a comparison has failed");
-            assert!(why.contains("(1, 1, Open)") && why.contains("(1, 2, Approved)"), "{why}");
-            panic!("open bug M43: an approval is lost");
-        }
-    }
+    let network = Network::up(3, 3);
+    let mut committees = network.found_committees();
+    network.cut_power_and_unmount(&[0, 1, 2], &mut committees);
+    network.kill([0]);
+    network.accept_empty(0);
+    network.cluster.start(0).unwrap();
+    network.mount_in_a_while(1);
+    until("it waits", || network.quorate("fleet status").contains("for node 2 to be mounted"));
+    network.mount_in_a_while(2);
+    network.heal();
+    network.check(&committees);
+}
+
+#[test]
+fn a_rebuild_waits_for_a_survivor_whose_disk_is_not_mounted() {
+    let network = Network::up(9, 3);
+    let mut committees = network.found_committees();
+    committees.truncate(1);
+    network.work(&mut committees);
+    let charter = network.cluster.charter();
+    let shard = committees[0].name().shard(charter.shards);
+    let [a, b, survivor] = *charter.roster().founding_replicas(shard) else { panic!() };
+    network.cut_power_and_unmount(&[a, b, survivor], &mut []);
+    network.kill([a, b]);
+    let order = |it: &str| {
+        let line = format!("\"$0\" fleet {it} --key fleet/operator.key --yes 2>&1 || true");
+        let settings = ["QUORATE_HOME=home", "QUORATE_CLUSTER=cluster.toml"];
+        run("env", &[&settings[..], &["sh", "-c", &line, BINARY]].concat(), network.dir.path())
+    };
+    until("they are written off", || order(&format!("write-off {a},{b}")).contains("accepted: "));
+    until("the order names the survivor", || {
+        let said = order("rebuild --lost --timeout 3s");
+        assert!(!said.contains(&format!("accepted: rebuild shard {shard} ")), "{said}");
+        said.contains(&format!("node {survivor} may hold the history"))
+    });
 }

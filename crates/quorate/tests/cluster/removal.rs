@@ -276,6 +276,7 @@ fn no_write_off_takes_the_majority_of_a_roster_that_still_witnesses_a_shard() {
     let said = run("sh", &["-c", &refused], network.dir.path());
     assert!(said.contains("no majority of roster version 0"), "{said}");
 
+    network.accept_empty(c);
     network.cluster.start(c).unwrap();
     network.quorate(&signed(&format!("fleet write-off {a},{b}")));
     until("status advises it", || network.quorate("fleet status").contains("fleet rebuild"));

@@ -10,8 +10,16 @@ impl Network {
         self.quorate(&format!("node --config nodes/{id}/node.toml --accept-empty"));
     }
 
+    /// Starts every node, and does what the status says once a shard waits for the disks of these.
+    pub fn accept_when_advised(&self, wiped: &[NodeId]) {
+        self.cluster.start_all().unwrap();
+        until("it advises", || self.quorate("fleet status").contains("--accept-empty"));
+        self.kill(wiped.iter().copied());
+        wiped.iter().for_each(|id| self.accept_empty(*id));
+    }
+
     /// Starts all three nodes, which must serve nothing and say why.
-    fn start_and_wait_for_an_operator(&self, committees: &[Committee]) {
+    pub fn start_and_wait_for_an_operator(&self, committees: &[Committee]) {
         self.start_without(&[0, 1, 2], &[], committees);
         until("it advises", || self.quorate("fleet status").contains("--accept-empty"));
         assert!(self.log(0).contains("If its disk is not mounted"));
@@ -33,6 +41,7 @@ fn founders_that_have_lost_all_they_knew_do_not_begin_again() {
     let committees = network.found_committees();
     network.make_blank(&[0, 1, 2]);
     network.start_without(&[0, 1, 2], &later, &committees);
+    network.accept_when_advised(&[0, 1, 2]);
     network.heal();
     network.check_epochs(&committees);
 }
@@ -55,6 +64,7 @@ fn a_founder_that_missed_the_growth_does_not_recover_with_two_that_have_lost_all
     network.kill([0]);
     network.wipe(&[1]);
     network.start_without(&[0, 1, 2], &later, &committees);
+    network.accept_when_advised(&[0, 1]);
     network.heal();
     network.check_epochs(&committees);
 }
@@ -178,6 +188,7 @@ fn founders_that_began_again_and_changed_their_roster_stop_once_a_later_node_cal
     drop(network.cluster.start(0));
     until("it stops again", || has_split() == 2);
     network.make_blank(&[0, 1, 2]);
+    network.accept_when_advised(&[0, 1, 2]);
     network.heal();
     network.check_epochs(&committees);
 }

@@ -60,6 +60,7 @@ fn a_founder_that_missed_the_growth_waits_for_the_nodes_that_wiped_founders_reca
     network.wipe(&[0, 1]);
     fs::write(network.contacts(), first_contacts).unwrap();
     network.start_without(&[0, 1, 2], &later, &committees);
+    network.accept_when_advised(&[0, 1]);
     network.heal();
     network.check_epochs(&committees);
 }
@@ -99,6 +100,7 @@ fn a_wiped_founder_that_has_lost_its_list_of_peers_waits_for_the_nodes_that_othe
     network.reinstall(&[0, 1]);
     fs::write(network.contacts(), first_contacts).unwrap();
     network.start_without(&[0, 1, 2], &later, &committees);
+    network.accept_when_advised(&[2]);
     network.heal();
     network.check_epochs(&committees);
 }
@@ -166,6 +168,7 @@ fn founders_that_have_begun_again_stop_once_a_later_node_calls() {
     network.wipe(&[0, 1, 2]);
     network.start_without(&[0, 1, 2], &later, &committees);
     fs::write(network.contacts(), contacts).unwrap();
+    network.accept_when_advised(&[0, 1, 2]);
     network.heal();
     network.check_epochs(&committees);
 }
@@ -270,6 +273,7 @@ fn founders_that_are_wiped_after_the_fleet_has_grown_wait_for_the_later_nodes() 
         let response = network.get(0, &path);
         assert!(response.starts_with("HTTP/1.1 503"), "{response}");
     }
+    network.accept_when_advised(&[0, 1, 2]);
     network.heal();
     network.check(&committees);
 }

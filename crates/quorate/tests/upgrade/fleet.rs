@@ -105,6 +105,7 @@ impl Fleet {
     pub fn start(&mut self, id: NodeId) {
         self.starts += 1;
         let settings = Settings {
+            data: Default::default(),
             stand_ins: Default::default(),
             id,
             key: key_of(&self.recorded.key_owners[&id], Algorithm::Ed25519),

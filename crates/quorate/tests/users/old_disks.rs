@@ -8,6 +8,12 @@ fn data_of(desk: &Desk, node: u32) -> String {
     desk.cluster().node(node).unwrap().data_dir.display().to_string()
 }
 
+fn accept_empty_replicas(desk: &Desk, status: &serde_json::Value) {
+    for node in status["shards"][0]["replicas"].as_array().unwrap() {
+        desk.ok(&format!("quorate node --config net/nodes/{node}/node.toml --accept-empty"));
+    }
+}
+
 #[test]
 fn one_old_disk_does_not_outrank_a_shard_that_began_again_by_slow_clocks() {
     let desk = treasury("--nodes 7 --replicas 3 --shards 1 --threads 1");
@@ -16,6 +22,7 @@ fn one_old_disk_does_not_outrank_a_shard_that_began_again_by_slow_clocks() {
     let data = [0, 1, 2].map(|at| data_of(&desk, replicas[at].as_u64().unwrap() as u32));
     desk.ok("quorate cluster down --dir net");
     desk.ok(&format!("cp -a {} old && rm -r {}", data[1], data.join(" ")));
+    accept_empty_replicas(&desk, &status);
     let library = quorate_bench::LIBFAKETIME;
     let slow = format!("LD_PRELOAD='{library}' FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME=-20m");
     desk.ok(&format!("{slow} quorate cluster up --dir net"));
@@ -40,6 +47,7 @@ fn no_export_is_complete_over_a_loss_that_slow_clocks_dated() {
         let node = desk.cluster().node(node.as_u64().unwrap() as u32).unwrap();
         std::fs::remove_dir_all(node.data_dir).unwrap();
     }
+    accept_empty_replicas(&desk, &status);
     let library = quorate_bench::LIBFAKETIME;
     let slow = format!("LD_PRELOAD='{library}' FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME=-60m");
     desk.ok(&format!("{slow} quorate cluster up --dir net"));

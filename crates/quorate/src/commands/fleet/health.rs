@@ -168,7 +168,8 @@ fn describe(health: &Health) -> String {
         text += "  half the fleet or more has no data, or half of a shard, so it WAITS for you. If disks are not mounted, stop those nodes and mount them.\n";
         text += "    After a change of nodes, the same holds for most of the roster that still witnesses a shard.\n";
         text += "    If the disks are lost, `quorate cluster restore` a backup. To go on with only what the other nodes hold, which can\n";
-        text += "    undo rotations and revocations, stop the empty nodes and run `quorate node --config node.toml --accept-empty` on each\n";
+        text += "    lose decisions and, with half the fleet, undo rotations and revocations,\n";
+        text += "    stop the empty nodes and run `quorate node --config node.toml --accept-empty` on each\n";
     } else if !health.mute.is_empty() {
         let nodes = numbered("node", &health.mute);
         text += &format!(
@@ -212,6 +213,9 @@ fn trouble(health: &Health, shard: &ShardHealth) -> String {
             let must_start =
                 any_of(&health.later) || !health.takes_orders && any_of(&health.missing_witnesses);
             let goal = match (any_of(&health.mute), must_start) {
+                _ if health.lacks_disks && any_of(&health.blank) => {
+                    "be mounted or accepted as empty"
+                }
                 (true, _) => "answer",
                 (_, true) => "be started",
                 _ => "be started or written off",

@@ -1,0 +1,89 @@
+//! No unanimous election does without disks that may only be unmounted.
+
+use quorate_consensus::message::Body;
+use quorate_consensus::{NodeId, Role};
+
+use crate::host::Disk;
+use crate::network::{Fate, Group};
+use crate::script::*;
+
+const ALL: [NodeId; 3] = [A, B, C];
+
+impl Group {
+    /// The power fails once "x" is applied, before any disk has recorded its commit.
+    fn after_a_power_cut() -> (Self, [Disk; 3]) {
+        let mut group = Self::led_by_a(3, 3);
+        let index = group.propose(A, "x");
+        group.wait("it is applied", |it| it.applied(A) >= index);
+        ALL.into_iter().for_each(|id| group.crash(id));
+        let disks = ALL.map(|id| group.copy_disk(id));
+        ALL.into_iter().for_each(|id| group.restart(id));
+        (group, disks)
+    }
+
+    fn unmount(&mut self, id: NodeId) {
+        let mut disk = Disk::default();
+        disk.is_blank = true;
+        self.restore(id, disk);
+    }
+
+    /// Whether A wins while the polls of `old`, and their answers, are as release 0.8.0 sends them.
+    fn a_wins_beside(&mut self, old: &[NodeId]) -> bool {
+        self.route(|it| if it.is_poll() && it.from != A { Fate::Lost } else { Fate::Held });
+        (0..LONG).any(|_| {
+            for packet in self.held.iter_mut().filter(|it| old.contains(&it.from)) {
+                match &mut packet.message.body {
+                    Body::Poll { number, .. } => *number &= u64::MAX >> 3,
+                    Body::PollReply { number, .. } => *number &= u64::MAX >> 2,
+                    _ => {}
+                }
+            }
+            self.release();
+            self.run(1);
+            matches!(self.raft(A).role(), Role::Provisional | Role::Leader)
+        })
+    }
+}
+
+#[test]
+fn a_blank_minority_holds_nothing_up() {
+    for old in [&[][..], &[B, C]] {
+        let (mut group, _) = Group::after_a_power_cut();
+        group.unmount(C);
+        assert!(group.a_wins_beside(old));
+        group.converge();
+    }
+}
+
+#[test]
+fn a_blank_voter_is_waited_for_beside_a_lost_one() {
+    let (mut group, [.., disk]) = Group::after_a_power_cut();
+    group.restore(B, Disk::default());
+    group.unmount(C);
+    assert!(!group.a_wins_beside(&[]));
+    assert_eq!(group.raft(A).awaited_disks(), [C].into());
+    group.restore(C, disk);
+    group.converge();
+    assert!(group.is_committed("x"));
+}
+
+#[test]
+fn a_blank_voter_is_waited_for_beside_one_that_is_written_off() {
+    let (mut group, _) = Group::after_a_power_cut();
+    group.crash(B);
+    group.written_off.insert(B);
+    group.restart(A);
+    group.unmount(C);
+    assert!(!group.a_wins_beside(&[]));
+    assert_eq!(group.raft(A).awaited_disks(), [C].into());
+}
+
+#[test]
+fn blank_voters_are_waited_for_whichever_side_runs_the_last_release() {
+    for (old, knows) in [(&[A][..], C), (&[B, C], A)] {
+        let (mut group, _) = Group::after_a_power_cut();
+        [B, C].into_iter().for_each(|id| group.unmount(id));
+        assert!(!group.a_wins_beside(old));
+        assert!(group.raft(knows).awaited_disks().contains(&C));
+    }
+}
