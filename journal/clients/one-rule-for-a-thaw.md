@@ -23,4 +23,4 @@ The planted bug that makes a word ignore a freeze now lies in the core.
 ## What still differs
 
 The executor holds more than the libraries do. In a committee that has never revoked a key, it treats a key that left during a freeze as revoked, [for the sake of 0.3.0's clients](old-programs.md).
-An operator can release such a hold, and a library has no operator. So that rule exists once, in the executor.
+An operator can release such a hold, and a library has no operator. So that rule existed only in the executor, until [0.9.0 gave it to all](bugs/t1-only-the-executor-held-a-leavers-approvals.md).

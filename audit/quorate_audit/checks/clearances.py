@@ -71,11 +71,16 @@ class Clearances:
         self._proposed: defaultdict[tuple[str, int], list[Json]] = defaultdict(list)
         self._voted: defaultdict[str, list[tuple[float, int]]] = defaultdict(lambda: [(-inf, 1)])
         """By committee, when the first vote for each higher epoch was sent."""
+        self._locked: defaultdict[str, list[tuple[float, Json]]] = defaultdict(list)
+        """By committee, each epoch that was proposed under safeguards, and its first vote."""
         self._approvals: dict[str, tuple[Json, set[str], float] | None] = {}
         proposals = [item for item in history.items.values() if not item.is_decision and item.votes]
         for item in sorted(proposals, key=_first_vote):
             proposed, rises = item.body["next"], self._voted[item.committee]
             self._proposed[item.committee, proposed["number"]].append(proposed)
+            parent = history.epoch(item.committee, proposed["number"] - 1)
+            if parent and parent["config"].get("safeguards"):
+                self._locked[item.committee].append((_first_vote(item), proposed))
             if rises[-1][1] < proposed["number"]:
                 rises.append((_first_vote(item), proposed["number"]))
 
@@ -91,10 +96,21 @@ class Clearances:
             return []
         captured, approvers, complete = approval
         shown = history.shown_before(item.committee, max(start, complete))[0]
-        return [
+        found = [
             (live, _clearance(captured, item.body, approvers, live))
             for live in self._live_by(item.committee, max(shown, captured["number"]), end)
         ]
+        clear = [live for live, clearance in found if clearance == "clear"]
+        return found + [(live, "frozen") for live in clear if self._may_be_revoking(live, end)]
+
+    def _may_be_revoking(self, live: Json, end: float) -> bool:
+        """Whether a revocation that has to wait had a vote by then, and is not settled."""
+        pardoned = (live["config"].get("pardon") or {}).get("epoch", 0)
+        return any(
+            sent < end and pardoned < proposed["number"] <= live["number"] + 1
+            for sent, proposed in self._locked[live["committee"]]
+            if not set(wire.revoked(proposed)) <= set(wire.revoked(live))
+        )
 
     def may_keep_proof(self, ending: Json, end: float) -> bool:
         """Whether a node that lags can have known, by then, of a revocation that holds it."""

@@ -60,7 +60,8 @@ def test_a_wait_raises_for_an_approval_that_is_held(committee, rotate, alice, bo
     with pytest.raises(Held) as held:
         sound.wait(30)
     assert (held.value.clearance, held.value.certificate.id) == ("frozen", sound.id)
-    rotate(frozen=False, remove=["bob"], routine=True)
+    rotate(frozen=False)
+    rotate(remove=["bob"])
     assert stolen.wait(30).outcome == "approved"
     rotate(revoke=[bob.public_key])
     assert sound.wait(30).outcome == "approved"
@@ -204,3 +205,11 @@ def test_the_documented_loop_is_safe_as_written(client, committee, rotate, alice
 
     exec(loop, {"client": client, "treasury": committee, "pay": pay, "paid": paid})
     assert paid == [b"first", b"pay Acme"]
+
+
+def test_a_wait_holds_what_a_key_signed_that_left_in_a_freeze(committee, rotate, alice, bob):
+    stolen = approve(committee, b"loot", alice, bob)
+    rotate(frozen=True)
+    rotate(frozen=False, remove=["bob"], routine=True)
+    with pytest.raises(Held, match="revoked"):
+        stolen.wait(30)

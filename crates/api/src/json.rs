@@ -28,6 +28,9 @@ pub struct LiveEpoch {
     /// What they should name too. Nodes before 0.8.0 give none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub generation_id: Option<GenerationId>,
+    /// If this is present, act on none of its approvals.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revocation: Option<Revocation>,
     pub members: Vec<Member>,
     pub threshold: Weight,
     pub rotation_threshold: Weight,
@@ -48,7 +51,9 @@ pub struct LiveEpoch {
 }
 
 impl From<&CommitteeView> for LiveEpoch {
-    fn from(CommitteeView { epoch, generation, generation_id }: &CommitteeView) -> Self {
+    fn from(
+        CommitteeView { epoch, generation, generation_id, revocation }: &CommitteeView,
+    ) -> Self {
         let Config {
             members,
             threshold,
@@ -71,6 +76,7 @@ impl From<&CommitteeView> for LiveEpoch {
             network: epoch.network(),
             generation: *generation,
             generation_id: *generation_id,
+            revocation: *revocation,
             members,
             threshold,
             rotation_threshold,

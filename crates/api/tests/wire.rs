@@ -376,6 +376,7 @@ impl Samples {
             Reply::Voted(self.tally()),
             Reply::Opened(Opened { epoch_hash: self.hash(), tally: self.tally(), id: None }),
             Reply::Committee(CommitteeView {
+                revocation: Some(Revocation::Unfinished),
                 epoch: self.epoch(),
                 generation: self.any(),
                 generation_id: self.maybe(GenerationId([7; 16])),

@@ -101,6 +101,29 @@ impl Proposal {
         self.passes_if(|key| self.item.ballots.may_count((key, Choice::Approve)))
     }
 
+    /// The keys that it revokes, if it has to wait and the old quorum has sent its approvals.
+    pub fn may_have_waited_to_revoke(&self) -> impl Iterator<Item = Key> {
+        let was_sent = |key| self.item.ballots.was_sent((key, Choice::Approve));
+        let locked = self.succession().filter(|it| it.delay().is_some());
+        let is_backed = locked.is_some_and(|it| it.has_old_quorum_if(was_sent));
+        self.revokes().filter(move |_| is_backed)
+    }
+
+    /// Whether it was seen by then to wait for a revocation in `live`, and no vetoes can have ended that.
+    pub fn surely_holds(&self, live: &Epoch, by: Micros) -> bool {
+        self.next.parent == live.hash
+            && self.wait.shown_at.is_some_and(|at| at < by)
+            && self.revokes().next().is_some()
+            && !self.may_be_vetoed()
+    }
+
+    fn revokes(&self) -> impl Iterator<Item = Key> {
+        self.named.iter().flat_map(|old| {
+            let keys = old.keys().chain(self.next.revoked.iter().copied());
+            keys.filter(|key| self.next.has_revoked(*key) && !old.has_revoked(*key))
+        })
+    }
+
     /// Whether its delay, or the vetoes that were ever acknowledged, forbid it to have run by `now`.
     fn is_locked(&self, now: Micros) -> bool {
         self.wait.earliest_end.is_some_and(|end| now < end)

@@ -71,6 +71,11 @@ impl Succession<'_> {
         JointTally { lock, ..self.joint_tally(approves) }
     }
 
+    pub fn has_old_quorum_if(self, approves: impl Fn(Key) -> bool) -> bool {
+        let (weight, needed) = self.old_side(approves);
+        weight >= needed
+    }
+
     pub fn passes_if(self, approves: impl Fn(Key) -> bool) -> bool {
         let JointTally { sides, consents_missing, .. } = self.joint_tally(approves);
         consents_missing == 0 && sides.iter().all(|(weight, needed)| weight >= needed)

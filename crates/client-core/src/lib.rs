@@ -23,6 +23,7 @@ mod doubts;
 mod error;
 pub mod feed;
 pub mod guards;
+pub mod leavers;
 mod permit;
 pub mod plan;
 pub mod retirement;

@@ -3,7 +3,7 @@
 use crate::{Error, Learned, Moment, Roster};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::proof::{Certificate, Chain};
-use quorate_protocol::reply::{CommitteeView, GapCause};
+use quorate_protocol::reply::{CommitteeView, GapCause, Revocation};
 use quorate_protocol::stream::FeedQuery;
 use quorate_protocol::{Epoch, EpochNumber, Generation, GenerationId, Id, Name};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,8 @@ pub struct Live {
     pub genesis: Hash,
     pub generation: Generation,
     pub generation_id: Option<GenerationId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revocation: Option<Revocation>,
 }
 
 /// Where an epoch that is said to be live stands to one that was verified before the question was asked.
@@ -50,9 +52,17 @@ impl Live {
 }
 
 impl From<CommitteeView> for Live {
-    fn from(CommitteeView { epoch, generation, generation_id }: CommitteeView) -> Self {
+    fn from(CommitteeView { epoch, generation, generation_id, revocation }: CommitteeView) -> Self {
         let (committee, hash, genesis) = (epoch.committee(), epoch.hash(), epoch.genesis());
-        Self { committee, epoch: epoch.number(), hash, genesis, generation, generation_id }
+        Self {
+            committee,
+            epoch: epoch.number(),
+            hash,
+            genesis,
+            generation,
+            generation_id,
+            revocation,
+        }
     }
 }
 

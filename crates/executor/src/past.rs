@@ -1,38 +1,14 @@
 //! The end of a committee's chain, and the hold that it puts on an approval.
 
 use crate::record::Hold;
+use quorate_client::leavers::{Deed, is_unmarked_incident, removes};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::{Clearance, Epoch, EpochNumber};
 use std::sync::Arc;
 
-/// What an approval can rest on.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Deed {
-    Opened,
-    Approved,
-}
-
-impl Deed {
-    pub fn is_allowed(self, epoch: &Epoch, key: &PublicKey) -> bool {
-        match self {
-            Self::Opened => epoch.member(key).is_some_and(|member| member.may_open),
-            Self::Approved => epoch.decides(key),
-        }
-    }
-
-    pub fn all_in(certificate: &Certificate) -> impl Iterator<Item = (Self, PublicKey)> {
-        let approvals = certificate.approvals.iter().map(|by| (Self::Approved, by.key));
-        [(Self::Opened, certificate.open.body.opener)].into_iter().chain(approvals)
-    }
-}
-
 fn revokes(parent: &Epoch, child: &Epoch, _: Deed, key: &PublicKey) -> bool {
     child.has_revoked(key) && !parent.has_revoked(key)
-}
-
-fn removes(parent: &Epoch, child: &Epoch, deed: Deed, key: &PublicKey) -> bool {
-    deed.is_allowed(parent, key) && !deed.is_allowed(child, key)
 }
 
 /// Newest first, from the live epoch.
@@ -69,8 +45,7 @@ impl Past {
     pub fn unmarked_incident(&self, certificate: &Certificate, is_inherited: bool) -> Option<Hold> {
         let is_calm = |step: &&[Arc<Epoch>]| step.iter().all(|epoch| !epoch.config().frozen);
         let steps = self.steps(certificate).skip_while(is_calm);
-        let steps =
-            steps.filter(|it| is_inherited || !is_calm(it) && it[0].config().revoked.is_empty());
+        let steps = steps.filter(|it| is_inherited || is_unmarked_incident(&it[1], &it[0]));
         self.last_step(steps, certificate, "retired in an incident", removes)
     }
 

@@ -1,22 +1,21 @@
 //! Checks approvals against their committee's pinned chain, and makes the program's lines.
 
 use crate::machine::{Proven, Word};
-use crate::past::{Deed, Past};
+use crate::past::Past;
 use crate::pool::Pool;
-use crate::record::{Obstacle, Origin};
+use crate::record::{Obstacle, Origin, ReferenceHash};
 use crate::shell::is_unanswered;
 use crate::{Halt, Host};
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
+use quorate_client::leavers::Deed;
 use quorate_client::{ChainError, VerifiedCertificate};
 use quorate_crypto::{BulkVerifier, Hash};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, ProofError, Trust};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::Ending;
-use quorate_protocol::{
-    Epoch, EpochNumber, Failure, Generation, GenerationId, Id, Millis, Name, Refusal,
-};
+use quorate_protocol::{Epoch, EpochNumber, Failure, Id, Millis, Name, Refusal};
 use serde_json::json;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap};
@@ -31,7 +30,7 @@ pub const FETCHES_AT_ONCE: usize = 64;
 /// The executor's clock may be so far behind the service's.
 const CLOCK_MARGIN: Millis = 600_000;
 
-const OLDER_THAN_HOME: &str = "it is older than this state and this QUORATE_HOME, so an executor whose state is lost may have \
+const OLDER_THAN_HOME: &str = "it is older than this state, and than this QUORATE_HOME or the start of this machine, so an executor whose state is lost may have \
      paid or skipped it. To pay all such, run once with --once --from-start. To pay none, delete the state and run \
      once with --once --from-now";
 
@@ -47,8 +46,8 @@ pub struct Prover<'a, H> {
     /// Each from the last live epoch that was tied to its committee's pin.
     pasts: RefCell<HashMap<Name, Arc<Past>>>,
     epochs: Cell<usize>,
-    /// In which each of those was last read.
-    generations: RefCell<HashMap<Name, (Generation, Option<GenerationId>)>>,
+    /// That of the last read of each of those.
+    words: RefCell<HashMap<Name, Word>>,
     /// When each epoch that holds an approval was activated, and whether its shard has lost data.
     times: RefCell<HashMap<Hash, (Millis, bool)>>,
     pool: Arc<Pool<Claim, Result<Proven, ProofError>>>,
@@ -91,7 +90,7 @@ impl<'a, H: Host> Prover<'a, H> {
             blank_before_ms,
             pasts: RefCell::default(),
             epochs: Cell::new(0),
-            generations: RefCell::default(),
+            words: RefCell::default(),
             times: RefCell::default(),
             pool: Pool::new(threads, verify),
         }
@@ -114,24 +113,22 @@ impl<'a, H: Host> Prover<'a, H> {
     /// It verifies nothing anew unless the committee has rotated, by the service's word or by the pin.
     async fn read_live(&self, committee: Name) -> Result<Arc<Past>> {
         ensure!(self.host.is_chosen(committee)?, Unpinned);
-        let (past, generation) = if let Some(known) = self.known(committee)
+        let (word, past) = if let Some(known) = self.known(committee)
             && self.host.pinned(committee)?.as_ref() == Some(known.live())
             && let view = self.host.client().committee(committee).await?
             && view.epoch == *known.live()
         {
-            (known, (view.generation, view.generation_id))
+            (Word::of(known.live(), view.into())?, known)
         } else {
             let view = Box::pin(self.host.live(committee)).await?;
-            (self.keep(Past(vec![view.epoch])), (view.generation, view.generation_id))
+            (Word::of(&view.epoch, view.clone().into())?, self.keep(Past(vec![view.epoch])))
         };
-        self.generations.borrow_mut().insert(committee, generation);
+        self.words.borrow_mut().insert(committee, word);
         Ok(past)
     }
 
     fn word_of(&self, past: &Past) -> Word {
-        let live = past.live();
-        let (generation, generation_id) = self.generations.borrow()[&live.committee()];
-        Word::of(live, generation, generation_id)
+        self.words.borrow()[&past.live().committee()]
     }
 
     fn keep(&self, past: Past) -> Arc<Past> {
@@ -146,7 +143,7 @@ impl<'a, H: Host> Prover<'a, H> {
         past
     }
 
-    /// One result for each approval, in order, or none if the committee is frozen. The epoch that they
+    /// One result for each approval, in order, or none if all are held. The epoch that they
     /// are judged by may no longer be live.
     pub async fn prove(
         &self,
@@ -155,7 +152,7 @@ impl<'a, H: Host> Prover<'a, H> {
     ) -> Result<(Word, Vec<Result<Proven>>)> {
         let is_enough = |past: &Arc<Past>| {
             let is_covered = |it: &Ending| it.tally.epoch <= past.live().number();
-            !self.word_of(past).is_frozen
+            !self.word_of(past).holds_all()
                 && approvals.iter().all(|it| it.1.as_deref().is_some_and(is_covered))
         };
         let mut past = match self.known(committee).filter(is_enough) {
@@ -163,7 +160,7 @@ impl<'a, H: Host> Prover<'a, H> {
             None => self.read_live(committee).await?,
         };
         let (word, mut claims) = (self.word_of(&past), Vec::with_capacity(approvals.len()));
-        if word.is_frozen {
+        if word.holds_all() {
             return Ok((word, Vec::new()));
         }
         let fetch = async |(id, ending): (Id, Option<Box<Ending>>)| match ending {
@@ -300,5 +297,6 @@ fn proven<H: Host>(
     let is_inherited = upgraded_ms.is_some_and(|it| certificate.opened_ms < it + CLOCK_MARGIN);
     let inferred = past.unmarked_incident(certificate, is_inherited);
     let hold = inferred.into_iter().chain(past.revocation(certificate)).max_by_key(|it| it.since);
-    Proven { line: quorate_programs::one_line(line), hold }
+    let reference = ReferenceHash::of(live.committee(), &certificate.open.body.reference);
+    Proven { line: quorate_programs::one_line(line), hold, reference }
 }

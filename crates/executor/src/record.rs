@@ -2,9 +2,10 @@
 
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::stream::{Bookmark, Selection};
-use quorate_protocol::{EpochNumber, Id, Millis, Name, ShardId};
+use quorate_protocol::{EpochNumber, Id, Millis, Name, Reference, ShardId};
 use serde::{Deserialize, Serialize};
-use std::{collections::HashMap, fmt};
+use std::collections::{HashMap, HashSet};
+use std::fmt;
 
 /// So many of the last payments are remembered. Every command reads them all, so there is a bound.
 pub const PAID_KEPT: u64 = 1 << 16;
@@ -94,6 +95,7 @@ pub struct Backlog {
 pub enum Obstacle {
     Unpinned,
     Frozen(EpochNumber),
+    Revoking,
     Failing(String),
     Slow,
 }
@@ -107,6 +109,20 @@ pub struct Approval {
     pub id: Id,
     /// Stored before the program is given it. So if this is false, it never was.
     pub may_have_started: bool,
+    /// A skip needs it, and the service may have lost it by then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<ReferenceHash>,
+}
+
+/// Stands for one reference of one committee.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReferenceHash(Hash);
+
+impl ReferenceHash {
+    pub fn of(committee: Name, reference: &Option<Reference>) -> Option<Self> {
+        let text = format!("{committee} {}", reference.as_ref()?.as_str());
+        Some(Self(Hash::of(text.as_bytes())))
+    }
 }
 
 /// Why an approval waits for an operator.
@@ -137,7 +153,13 @@ impl Hold {
         Self { why: why.into(), ..Self::default() }
     }
 
-    fn is_withheld(&self) -> bool {
+    /// For an approval that has the reference of one that was skipped. It names no epoch either.
+    pub fn skipped_before() -> Self {
+        let why = "its reference is that of another decision, which was skipped";
+        Self { why: why.into(), ..Self::default() }
+    }
+
+    fn names_no_epoch(&self) -> bool {
         self.since == 0
     }
 }
@@ -158,6 +180,9 @@ pub struct Order {
     /// before 6 lack them, and nothing else tells for sure whether such a release came before a restore.
     #[serde(default)]
     pub answered: Option<Vec<Hash>>,
+    /// That of a skipped decision. A restore can lose the decision, and so free its reference.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<ReferenceHash>,
 }
 
 impl Order {
@@ -169,7 +194,7 @@ impl Order {
             self.excused.iter_mut().for_each(|keys| keys.extend(&hold.revoked));
             self.answered.iter_mut().for_each(|epochs| epochs.extend(hold.since_hash));
             // That hold spoke of no revoked key, so its release excuses none.
-            if hold.is_withheld() {
+            if hold.names_no_epoch() {
                 *epoch = hold.since;
             }
         }
@@ -179,19 +204,29 @@ impl Order {
 
 /// The orders for each approval.
 #[derive(Default)]
-pub struct Rulings(HashMap<Id, Vec<Order>>);
+pub struct Rulings {
+    by_id: HashMap<Id, Vec<Order>>,
+    skipped: HashSet<ReferenceHash>,
+}
 
 impl Rulings {
     pub fn add(&mut self, order: Order) {
-        self.0.entry(order.id).or_default().push(order);
+        self.skipped.extend(order.reference);
+        self.by_id.entry(order.id).or_default().push(order);
     }
 
     fn any(&self, id: Id, test: impl Fn(&Order) -> bool) -> bool {
-        self.0.get(&id).is_some_and(|all| all.iter().any(test))
+        self.by_id.get(&id).is_some_and(|all| all.iter().any(test))
     }
 
     pub fn skips(&self, id: Id) -> bool {
         self.any(id, |it| it.ruling == Ruling::Skipped)
+    }
+
+    /// The hold of an approval whose reference was skipped, unless it has been released.
+    pub fn hold_by_reference(&self, id: Id, reference: Option<ReferenceHash>) -> Option<Hold> {
+        let hold = self.skipped.contains(&reference?).then(Hold::skipped_before)?;
+        (!self.excuses(id, &hold)).then_some(hold)
     }
 
     /// Whether a release knew of all that it is held for.
@@ -275,6 +310,9 @@ impl fmt::Display for Obstacle {
                 "not pinned; to act for one, run `quorate committee show NAME --genesis HASH`",
             ),
             Self::Frozen(epoch) => write!(f, "frozen in epoch {epoch}"),
+            Self::Revoking => f.write_str(
+                "waiting to revoke a key; if that proposal has ended, revoke or pardon the key",
+            ),
             Self::Failing(why) => f.write_str(why),
             Self::Slow => f.write_str("the program has taken over a second"),
         }

@@ -474,10 +474,9 @@ impl<'a, H: Host> Shell<'a, H> {
                 Effect::Reread(committee, after) => {
                     let query = FeedQuery {
                         shard: committee.shard(turns.len() as u32),
-                        // A program that takes a line at a time would keep the proofs of many lanes long.
                         selection: Selection {
                             committee: Some(committee),
-                            proofs: self.rules.lines_at_once > 1,
+                            proofs: true,
                             times: prover.with_certificate,
                             ..Selection::default()
                         },

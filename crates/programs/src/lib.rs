@@ -4,7 +4,7 @@
 //! its pipes, and to end it is to end all of them. A [`Guard`] does that if the caller is killed.
 //! In a container, [`init`] collects the processes that have lost their parents.
 //!
-//! A process that detaches itself as a daemon does is found by a mark in its environment. Once its
+//! A process that detaches itself as a daemon does is found by a mark that it inherits. Once its
 //! program has succeeded, it has left the tree.
 //! `journal/clients/one-runner-of-programs.md` has the reasons for this design.
 

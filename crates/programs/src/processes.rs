@@ -1,14 +1,25 @@
 //! Finds the processes of a program in `/proc`, and kills them.
 
-use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, getrlimit, kill_process, kill_process_group, setrlimit,
+    test_kill_process,
+};
 use std::collections::HashSet;
 use std::{fs, io, thread, time::Duration};
 
-/// The variable that holds the number of a program's start, and that all its descendants inherit.
+/// The variable that holds the number of a program's start, for where a hard limit leaves no room for [`mark`].
 pub const MARK: &str = "QUORATE_PROGRAM";
 
 const FIRST_LOOK: Duration = Duration::from_millis(2);
 const LAST_LOOK: Duration = Duration::from_millis(250);
+
+/// Marks this process and all its descendants with the number of a start. It does not allocate.
+///
+/// The mark is the soft limit on file locks, which Linux keeps but does not enforce. A child that clears its
+/// environment, closes its files and founds a session still has it.
+pub fn mark(start: u64) -> io::Result<()> {
+    Ok(setrlimit(Resource::Locks, Rlimit { current: Some(start), ..getrlimit(Resource::Locks) })?)
+}
 
 /// Kills a process and its descendants, parents first.
 pub fn end_family(first: Pid) {
@@ -35,7 +46,7 @@ pub fn keep_inhabited(sessions: &mut HashSet<i32>) {
 /// have the mark of one of `starts`. Returns once none of them runs. A member that may not be killed,
 /// such as one under `sudo`, is waited for.
 pub fn end_sessions(mut sessions: HashSet<i32>, starts: &[u64]) {
-    let marks = HashSet::from_iter(starts.iter().map(|it| format!("{MARK}={it}").into_bytes()));
+    let marks = HashSet::from_iter(starts.iter().map(u64::to_string));
     let mut pause = FIRST_LOOK;
     while !sessions.is_empty() {
         let (processes, mut members) = (running_processes(), HashSet::new());
@@ -68,10 +79,18 @@ struct Process {
 }
 
 impl Process {
-    fn has_any(&self, marks: &HashSet<Vec<u8>>) -> bool {
-        // Another user's cannot be read, nor could it be killed.
-        let read = || fs::read(format!("/proc/{}/environ", self.id)).unwrap_or_default();
-        !marks.is_empty() && read().split(|byte| *byte == 0).any(|it| marks.contains(it))
+    fn has_any(&self, marks: &HashSet<String>) -> bool {
+        let shows = |file: &str, separator: char, label: &str| {
+            let text = fs::read(format!("/proc/{}/{file}", self.id)).unwrap_or_default();
+            let text = String::from_utf8_lossy(&text);
+            let values = text.split(separator).filter_map(|it| it.strip_prefix(label));
+            values.flat_map(|it| it.split([' ', '='])).any(|it| marks.contains(it))
+        };
+        // Anyone can read a limit and copy it, and so have us wait for a process that we cannot kill.
+        let is_ours = || Pid::from_raw(self.id).is_some_and(|it| test_kill_process(it).is_ok());
+        !marks.is_empty()
+            && (shows("limits", '\n', "Max file locks") || shows("environ", '\0', MARK))
+            && is_ours()
     }
 }
 

@@ -5,7 +5,7 @@
 //! person for a PIN stays in ours, and its tree is found by parents alone.
 
 use crate::guard::{Guard, News};
-use crate::processes::{MARK, end_family, end_sessions};
+use crate::processes::{MARK, end_family, end_sessions, mark};
 use rustix::process::{Pid, setsid};
 use std::hash::{BuildHasher, RandomState};
 use std::{future::pending, io, process::ExitStatus, thread, time::Duration};
@@ -45,10 +45,11 @@ impl Tree {
         let (start, own) = (RandomState::new().hash_one(()), guard.clone());
         command.env(MARK, start.to_string());
         let enlist = move || {
+            _ = mark(start);
             let session = setsid()?;
             own.iter().try_for_each(|guard| guard.tell(start, News::Began(session)))
         };
-        // SAFETY: `enlist` makes two system calls, and neither allocates nor takes a lock.
+        // SAFETY: `enlist` only makes system calls, and neither allocates nor takes a lock.
         let first = spawn(unsafe { command.pre_exec(enlist) })
             .inspect_err(|_| guard.iter().for_each(|guard| _ = guard.tell(start, News::Gone)))?;
         let id = id_of(&first).expect("it has just started");

@@ -20,7 +20,7 @@ use std::{collections::BTreeSet, fmt};
 pub enum Clearance {
     /// It may.
     Clear,
-    /// Not until its committee thaws.
+    /// Not until its committee thaws, or has settled a revocation that it has approved.
     Frozen,
     /// Not even then: a revoked key opened it, or it is short of its threshold or its rule without such keys.
     Revoked,
@@ -89,6 +89,12 @@ impl Clearance {
     pub fn whoever_signed(live: &Epoch, captured: EpochNumber) -> Option<Self> {
         (captured == live.number() || live.config().revoked.is_empty())
             .then(|| Self::if_sound(live))
+    }
+
+    /// What it becomes if a revocation is [unfinished](crate::reply::Revocation), which no epoch shows.
+    #[inline]
+    pub fn held_if(self, is_revoking: bool) -> Self {
+        if is_revoking { self.max(Self::Frozen) } else { self }
     }
 
     /// Whether every approval has the same clearance under `next` as under `live`, as after a routine rotation.

@@ -1,16 +1,18 @@
 //! Everything that the service can answer.
 
 mod branch;
+mod committee;
 
 pub use branch::{Branch, BranchEpoch};
+pub use committee::{CommitteeView, Revocation};
 
 use crate::dating::Dating;
 use crate::fleet::{Node, RosterHistory};
 use crate::proof::{Certificate, Chain};
 use crate::stream::{Bookmark, Located, Notices, Outcomes};
 use crate::{
-    Alarm, Choice, Clearance, Cursor, Epoch, EpochNumber, Failure, Generation, Id, JointTally,
-    Limits, Millis, Name, NodeId, Proposal, Reference, ShardId, Signed, Subject, Weight,
+    Alarm, Choice, Clearance, Cursor, Epoch, EpochNumber, Failure, Id, JointTally, Limits, Millis,
+    Name, NodeId, Proposal, Reference, ShardId, Signed, Subject, Weight,
 };
 use quorate_crypto::{Hash, PublicKey};
 use schemars::JsonSchema;
@@ -155,17 +157,6 @@ pub struct Opened {
     pub id: Option<Box<Id>>,
 }
 crate::stored::in_json_or_as_fields!(Opened { epoch_hash, tally, id });
-
-/// A committee as it is now.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CommitteeView {
-    /// The live epoch.
-    pub epoch: Arc<Epoch>,
-    /// What new opens and proposals must name.
-    pub generation: Generation,
-    /// What they should name too. Nodes before 0.8.0 give none.
-    pub generation_id: Option<crate::GenerationId>,
-}
 
 /// A vote that was counted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -3,12 +3,15 @@
 use crate::Session;
 use crate::error::{failure, unverified, usage};
 use crate::signing::{Act, MINUTE_MS, Signable, Signing, Turn};
+use crate::verified::read_error;
 use anyhow::{Context, Result, ensure};
 use quorate_client::guards::Hindsight;
-use quorate_client::{Permit, Permits, VerifiedCertificate};
+use quorate_client::{Committee, Permit, Permits, VerifiedCertificate};
 use quorate_protocol::proof::Certificate;
-use quorate_protocol::reply::{Cast, Outcome};
-use quorate_protocol::{Choice, Epoch, Failure, Id, Millis, Name, Payload, Reference, Refusal};
+use quorate_protocol::reply::{Cast, CommitteeView, Outcome, Revocation};
+use quorate_protocol::{
+    Choice, Clearance, Epoch, Failure, Millis, Name, Payload, Reference, Refusal,
+};
 use std::sync::Arc;
 
 const USUAL_LIFE_MS: Millis = 24 * 60 * MINUTE_MS;
@@ -26,6 +29,17 @@ pub struct NewDecision {
     pub rule: Option<Name>,
     /// How long it stays open. The default is a day, or as long as the epoch allows.
     pub life_ms: Option<Millis>,
+}
+
+/// What one read of its committee says of a decision.
+#[derive(Debug, Clone)]
+pub struct Verdict {
+    /// The live epoch.
+    pub live: Arc<Epoch>,
+    /// Nothing unless it is approved.
+    pub clearance: Option<Clearance>,
+    /// How long a payment may rest on that read.
+    pub permit: Permit,
 }
 
 impl Session {
@@ -58,29 +72,51 @@ impl Session {
         Ok(())
     }
 
-    /// The live epoch of a committee that the user chose, and how long a payment may rest on it.
-    pub async fn live_for_paying(&self, committee: Name) -> Result<(Arc<Epoch>, Permit)> {
+    /// Whether a [verified decision](Self::decision) may be acted on, if its committee is the user's choice.
+    pub async fn verdict(&self, certificate: &VerifiedCertificate) -> Result<Verdict> {
+        let (view, permit) = self.live_now(certificate.epoch.committee()).await?;
+        let pin = Committee::trusting(view.epoch.clone());
+        self.judge(certificate, view, permit, &pin).await
+    }
+
+    /// As [`Self::verdict`], but it demands that choice, and its permit is good.
+    pub async fn verdict_for_paying(&self, certificate: &VerifiedCertificate) -> Result<Verdict> {
+        let committee = certificate.epoch.committee();
         self.require_choice(committee)?;
-        let mut permits = Permits::default();
+        let (mut permits, mut pin) =
+            (Permits::default(), Committee::trusting(certificate.epoch.clone()));
         loop {
             let (view, permit) = self.live_now(committee).await?;
+            // A long chain can outlast a permit, so the next try does not read it again.
+            if pin.head() != view.epoch {
+                pin = Committee::trusting(view.epoch.clone());
+            }
+            let verdict = self.judge(certificate, view, permit, &pin).await?;
             if permit.is_good() {
-                return Ok((view.epoch, permit));
+                return Ok(verdict);
             }
             permits.next(self.client()?).await?;
         }
     }
 
-    /// A verified decision of a committee that the user chose, and the epoch by which to judge its
-    /// [clearance](Certificate::clearance) now.
-    pub async fn decision_and_live(
+    /// `pin` ends with the epoch of `view`.
+    async fn judge(
         &self,
-        committee: Name,
-        id: Id,
-    ) -> Result<(VerifiedCertificate, Arc<Epoch>)> {
-        let certificate = self.decision(committee, id).await?;
-        // Read last, so that it shows every freeze and revocation that was reported by now.
-        Ok((certificate, self.live_for_paying(committee).await?.0))
+        certificate: &VerifiedCertificate,
+        view: CommitteeView,
+        permit: Permit,
+        pin: &Committee,
+    ) -> Result<Verdict> {
+        let mut clearance = None;
+        if certificate.outcome == Outcome::Approved {
+            let (reader, captured) = (self.client()?.reader(), &certificate.epoch);
+            reader
+                .check_activated(pin, captured.number(), captured.hash())
+                .await
+                .map_err(read_error)?;
+            clearance = pin.clearance(certificate, Revocation::holds(view.revocation)?);
+        }
+        Ok(Verdict { live: view.epoch, clearance, permit })
     }
 
     /// It fails if an earlier open of this payload, with no reference, may have gone through.

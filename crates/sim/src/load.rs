@@ -327,7 +327,7 @@ impl Load {
         now: Millis,
         may_last: bool,
     ) -> Option<(Arc<Epoch>, Terms)> {
-        let CommitteeView { epoch: newest, generation, generation_id } =
+        let CommitteeView { epoch: newest, generation, generation_id, .. } =
             self.committees[&committee].known.clone()?;
         let lags = !self.is_calm && newest.number() > 1 && world.rng.random_bool(0.15);
         let epoch = if lags { self.epochs[&newest.parent()].clone() } else { newest };

@@ -17,6 +17,7 @@ use std::sync::Arc;
 struct Story {
     script: Script,
     nonces: u128,
+    is_revoking: bool,
 }
 
 const THIEF: usize = 3;
@@ -44,7 +45,7 @@ impl Story {
     fn new(nodes: u32, checkpoint_ms: u64) -> Self {
         let mut scenario = Scenario::calm(nodes, 3, 1);
         scenario.tuning.checkpoint_ms = checkpoint_ms;
-        let mut story = Self { script: Script::new(scenario), nonces: 1 << 64 };
+        let mut story = Self { script: Script::new(scenario), nonces: 1 << 64, is_revoking: false };
         let seated = Config::new([1, 2, THIEF].map(|who| operator(who).1).into(), 1);
         let last = story.prepare(0, seated, &[1, 2, THIEF]);
         story.script.execute(0, last);
@@ -179,7 +180,10 @@ impl Story {
             }
             other => panic!("{other:?}"),
         };
-        assert_eq!(certificate.clearance(&self.script.epoch), Some(expected));
+        let found = certificate.clearance(&self.script.epoch);
+        assert_eq!(found.map(|it| it.held_if(self.is_revoking)), Some(expected));
+        let revocation = self.is_revoking.then_some(reply::Revocation::Unfinished);
+        assert_eq!(self.script.view(0).revocation, revocation);
     }
 }
 
@@ -221,6 +225,47 @@ fn every_answer_about_an_approval_follows_the_freeze_the_revocation_and_the_thaw
         story.script.start(&[0, 1, 2]);
         expect(&mut story, [Clear, Revoked, Revoked]);
     }
+}
+
+#[test]
+fn every_answer_holds_an_approval_while_a_revocation_waits_and_after_a_power_cut_has_ended_it() {
+    for checkpoint_ms in [1000, 10_000_000] {
+        let mut story = Story::new(3, checkpoint_ms);
+        let loot = story.decide(THIEF, THIEF);
+        let lock = Safeguards { rotation_delay_ms: 3_600_000, veto_threshold: 2, recovery: None };
+        story.rotate(0, |it| it.safeguards = Some(lock));
+        let last = story.prepare_edit(0, revoke_thief);
+        story.expect(&loot, Clear);
+        story.script.insist(0, last).unwrap();
+        story.is_revoking = true;
+        let late = story.open(THIEF, THIEF);
+        assert_eq!(story.approve(&late), Some(Frozen));
+        for _ in 0..3 {
+            story.script.world.sleep(5000);
+            story.expect(&loot, Frozen);
+            story.expect(&late, Frozen);
+            story.script.cut_power(&[0, 1, 2]);
+            story.script.start(&[0, 1, 2]);
+        }
+    }
+}
+
+#[test]
+fn a_waiting_revocation_is_not_denied_while_its_shard_is_down_nor_forgotten_with_its_disks() {
+    let mut story = Story::new(9, 10_000_000);
+    let lock = Safeguards { rotation_delay_ms: 3_600_000, veto_threshold: 2, recovery: None };
+    story.rotate(0, |it| it.safeguards = Some(lock));
+    let last = story.prepare_edit(0, revoke_thief);
+    let script = &mut story.script;
+    script.insist(0, last).unwrap();
+    let shard = script.replicas(0);
+    let other = script.others(&shard)[0];
+    script.cut_power(&shard);
+    assert_eq!(script.view(other).revocation, Some(reply::Revocation::Unknown));
+    shard.iter().for_each(|node| script.world.machine(*node).disk.wipe());
+    script.start(&shard);
+    script.world.sleep(30_000);
+    assert_eq!(script.view(shard[0]).revocation, Some(reply::Revocation::Unfinished));
 }
 
 #[test]

@@ -10,6 +10,12 @@
 
 **Cost.** A helper that a program leaves behind now ends with the daemon. To end a program reads the environment of each of the user's processes.
 
-**What it does not do.** A child that detaches itself runs on once its program has succeeded, as a shared agent must. So does one that also clears its environment.
+**What it does not do.** A child that detaches itself runs on once its program has succeeded, as a shared agent must.
 
 **Tests.** `what_a_payer_leaves_in_the_background_runs_until_the_executor_ends_and_no_longer` and `a_child_that_has_detached_itself_outlives_neither_a_skip_nor_a_killed_executor` in [`programs.rs`](../../../crates/quorate/tests/users/programs.rs). An older test there expected a policy's helper to outlive the signer, and now expects the opposite.
+
+## A child with no environment
+
+`env -i setsid` escaped that mark, which was the rest of C7. The mark is now also the soft limit on file locks. Linux passes that on to every child and no longer enforces it, and shows it in `/proc`. A cgroup would need privileges, and a subreaper one more process for each program, which a SIGKILL could take too.
+
+To end a program now reads the limits of each process. A child that resets this limit as well still escapes, as does one that has another service do its work. `a_detached_child_with_no_environment_ends_with_its_failed_payer` was expected to fail, and now passes.

@@ -16,3 +16,15 @@ A record of every payment was not chosen: each command reads and checks the whol
 **Cost.** One more row is written for each payment, up to about 10 MB in all. The warning also comes for an unpaid decision that is as old.
 
 **Left.** A payment that is older, that an earlier release made, or that a crash kept from the record, can be listed as held, with "MAY ALREADY BE PAID". Only the program's own record knows.
+
+## A skipped reference, in 0.9.0
+
+A model that read the guide's warning showed this. A restore lost a skipped decision, its reference was approved again, and the executor paid that.
+
+**Fix.** A skip records the hash of its reference, and any other approval with it is held until it is released or skipped. The guide has operators skip after the restore, when the service no longer knows the decision. So each waiting or held approval stores that hash too.
+
+**Cost.** A committee that has fallen behind reads its feed again with proofs. A skip of a waiting approval that has no reference asks the service for up to half a second.
+
+**Left.** A skip by an earlier release names no reference until it is given again. A reference that was paid is still for the program's own record to refuse, as after any crash.
+
+**Tests.** Both are in [`skipped_references.rs`](../../../crates/quorate/tests/users/executor/skipped_references.rs). The first was expected to fail.

@@ -41,3 +41,13 @@ A model tester confirmed that a fresh container with `--genesis` in its command 
 **Left.** A machine that has gone back to an image of itself has an old home that lists no state. So has one whose clock is slow by more than the age of the committee's oldest approval. We did not try a home that is part of a container's image.
 
 **Test.** `a_machine_that_has_lost_its_home_and_its_state_repeats_nothing_unless_it_is_asked`.
+
+## Images
+
+A model tester built a container's image with the pin in it. Each fresh container paid everything again, since the folder of pins kept the image's date. The fix for the bare mount point had brought that in.
+
+**Fix.** The bound is now no earlier than the start of process 1, since a container or a machine that goes back to an image starts anew. The folder of pins is also touched first, so that a container has its own copy.
+
+**Cost.** A true first run needs `--once --from-start` if any approval is older than the last boot.
+
+**Test.** `a_machine_that_has_started_from_an_image_of_before_its_first_run_repeats_no_payment`. [What is left](../payments-still-at-risk.md) needs a rollback with no restart.

@@ -128,6 +128,7 @@ enumerations! {
     GenerationCause { Origin, Founding, Restart, TimeSetBack, Salvage, Rebuild, Wipe, Restore }
     GapCause { Retention, Loss, Restart }, else Loss {}
     Clearance { Clear, Frozen, Revoked }, else Frozen {}
+    Revocation { Unfinished, Unknown }, else Unfinished {}
 }
 
 structs! {
@@ -164,7 +165,7 @@ structs! {
     Tally { epoch, outcome, approvals, rejections, threshold, clearance }
     JointTally { old_weight, old_needed, new_weight, new_needed, consents_missing }
     Opened { epoch_hash, tally, id }
-    CommitteeView { epoch, generation, generation_id }
+    CommitteeView { epoch, generation, generation_id, revocation }
     Cast { voter, key, choice }
     DecisionView {
         committee, id, epoch_hash, tally, opener, opened_ms, deadline_ms, votes, reference, rule

@@ -30,8 +30,15 @@ impl Committee {
                             && is_short(&|key| ballots.has_counted((key, Choice::Approve)))
                 }
                 _ => {
-                    live.frozen == (shown == Clearance::Frozen)
-                        && (live.revoked.is_empty() || !is_stolen && !is_short(&may_approve))
+                    let is_revoking = || {
+                        moment.header.first_level >= 7
+                            && self.proposals.values().any(|it| it.surely_holds(live, moment.sent))
+                    };
+                    let is_due = match shown {
+                        Clearance::Frozen => live.frozen || self.may_be_revoking(live, moment),
+                        _ => !live.frozen && !is_revoking(),
+                    };
+                    is_due && (live.revoked.is_empty() || !is_stolen && !is_short(&may_approve))
                 }
             }
         };

@@ -20,6 +20,8 @@ pub(super) struct Reports {
     signed: BTreeSet<Report>,
     /// By a proposal or an approval that was sent.
     implied: BTreeSet<Report>,
+    /// The keys whose revocation may have begun to wait.
+    awaited: BTreeSet<Key>,
     /// When each was first shown to stand, and the earliest epoch under which it was.
     standing: BTreeMap<Report, (Micros, u64)>,
     /// The epochs that reports were seen to make.
@@ -115,6 +117,15 @@ impl Committee {
     pub(super) fn note_backer(&mut self, item: ItemId, key: Key) {
         let proposal = self.proposals.get(&item);
         self.reports.implied.extend(proposal.into_iter().flat_map(|it| it.implies(key)));
+        self.reports.awaited.extend(proposal.iter().flat_map(|it| it.may_have_waited_to_revoke()));
+    }
+
+    /// Whether a revocation may be unfinished under `live`. After a loss, any that was proposed may.
+    pub(super) fn may_be_revoking(&self, live: &Epoch, moment: &Moment) -> bool {
+        let Reports { implied, awaited, .. } = &self.reports;
+        let mut left =
+            implied.iter().filter(|it| live.is_named_by(it) && !live.has_revoked(it.stolen));
+        left.any(|it| awaited.contains(&it.stolen) || moment.upset_since(Upset::Loss, 0))
     }
 
     /// The freeze that the reports sent so far may have made of `parent`. Its hash is unknown.

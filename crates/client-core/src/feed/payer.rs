@@ -161,16 +161,17 @@ impl Payer {
         let Some(rest) = self.in_hand.front() else { return Ok(None) };
         let (shard, bookmark) = (rest.shard, rest.bookmark);
         self.pass(shard, rest.notes.gap)?;
-        let (count, mut waits) = self.read_for_page(reader).await?;
+        let (count, waits) = self.read_for_page(reader).await?;
         let has_lost = waits.values().any(|it| *it == Some(Wait::Feed));
-        waits.retain(|_, wait| *wait != Some(Wait::Thaw));
 
         let rest = &mut self.in_hand[0];
         let mut page = Page { shard, notes: std::mem::take(&mut rest.notes), ..Page::default() };
         page.notes.gap = has_lost.then_some(GapCause::Loss).or(page.notes.gap);
         let place = self.places.entry(shard).or_default();
         for Entry { id, bookmark, committee, certificate } in rest.left.drain(..count) {
-            let (name, clearance) = (committee.name(), certificate.clearance(&committee.head()));
+            let name = committee.name();
+            let is_held = waits.get(&name) == Some(&Some(Wait::Thaw));
+            let clearance = committee.clearance(&certificate, is_held);
             place.bookmark = bookmark;
             match clearance {
                 None => page.certificates.push(certificate),
@@ -207,6 +208,7 @@ impl Payer {
         if head.config().frozen || self.silent.contains(&name) {
             match reader.service.glance(name).await {
                 Err(Error::Failure(Failure::Unknown(_))) => return Ok(None),
+                Ok(live) if live.revocation.is_some() => return Ok(None),
                 Ok(live) if head.config().frozen && live.hash == head.hash() => return Ok(None),
                 read => read?,
             };
@@ -222,11 +224,11 @@ impl Payer {
                         break wait;
                     }
                 };
-                match certificate.clearance(&committee.head()) {
+                match committee.clearance(&certificate, wait == Some(Wait::Thaw)) {
                     // The feed's next page tells of the loss, which must come first.
                     _ if wait == Some(Wait::Feed) => return Ok(None),
                     Some(Clearance::Revoked) => page.held.push((certificate, Clearance::Revoked)),
-                    Some(Clearance::Clear) if wait.is_none() => page.certificates.push(certificate),
+                    Some(Clearance::Clear) => page.certificates.push(certificate),
                     _ => return Ok(None),
                 }
             }
@@ -255,8 +257,7 @@ impl Payer {
         after: Bookmark,
     ) -> Result<Option<Wait>, Error> {
         let live = reader.live(committee).await?;
-        let wait =
-            Word::of(&committee.head(), live.generation, live.generation_id).wait(Some(&after));
+        let wait = Word::of(&committee.head(), live)?.wait(Some(&after));
         if wait != Some(Wait::Feed) {
             return Ok(wait);
         }

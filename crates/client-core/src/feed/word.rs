@@ -3,9 +3,11 @@
 //! Each keeps its own queue, one in a line of text and one in a database. Just before either starts an
 //! approval, new or held since a freeze, it reads the committee and asks [`Word::wait`].
 
+use crate::Live;
 use quorate_crypto::Hash;
+use quorate_protocol::reply::Revocation;
 use quorate_protocol::stream::Bookmark;
-use quorate_protocol::{Epoch, EpochNumber, Generation, GenerationId, Millis};
+use quorate_protocol::{Epoch, EpochNumber, Failure, Generation, GenerationId, Millis};
 
 /// How often a committee that is owed is asked whether it has thawed.
 pub const LOOK_EVERY_MS: Millis = 1000;
@@ -19,6 +21,8 @@ pub struct Word {
     pub hash: Hash,
     /// Whether it is frozen.
     pub is_frozen: bool,
+    /// Whether a revocation is [unfinished](Revocation::Unfinished).
+    pub is_revoking: bool,
     /// Its shard's, when it was read.
     pub generation: Generation,
     /// That generation's id. A lost generation may have had its number.
@@ -28,7 +32,7 @@ pub struct Word {
 /// What all of a committee's approvals wait for. They keep their order meanwhile.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Wait {
-    /// The end of a freeze, which may also revoke a key that they rest on.
+    /// The end of a freeze or of an unfinished revocation. Either may revoke a key that they rest on.
     Thaw,
     /// The feed's account of a new generation. The shard may have lost a freeze or a revocation, and
     /// only its feed tells of a loss.
@@ -36,16 +40,23 @@ pub enum Wait {
 }
 
 impl Word {
-    /// That of a read in which `live` was the live epoch.
-    pub fn of(live: &Epoch, generation: Generation, generation_id: Option<GenerationId>) -> Self {
-        let is_frozen = live.config().frozen;
-        Self { number: live.number(), hash: live.hash(), is_frozen, generation, generation_id }
+    /// That of a `read` which has verified the chain up to `live`. It fails if that read cannot tell.
+    pub fn of(live: &Epoch, read: Live) -> Result<Self, Failure> {
+        let Live { generation, generation_id, revocation, .. } = read;
+        let (number, hash) = (live.number(), live.hash());
+        let (is_frozen, is_revoking) = (live.config().frozen, Revocation::holds(revocation)?);
+        Ok(Self { number, hash, is_frozen, is_revoking, generation, generation_id })
+    }
+
+    /// Whether every approval must [wait for a thaw](Wait::Thaw).
+    pub fn holds_all(&self) -> bool {
+        self.is_frozen || self.is_revoking
     }
 
     /// Nothing, if an approval that rests on no revoked key may start now. `feed` is how far the payer
     /// has read this shard's feed.
     pub fn wait(&self, feed: Option<&Bookmark>) -> Option<Wait> {
-        match self.is_frozen {
+        match self.holds_all() {
             true => Some(Wait::Thaw),
             false => self.is_beyond(feed).then_some(Wait::Feed),
         }

@@ -7,7 +7,7 @@ use crate::{Committee, Error, Live, Permits, Reader, VerifiedCertificate};
 use quorate_crypto::Hash;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::Certificate;
-use quorate_protocol::reply::{DecisionView, Opened, Outcome, ProposalView};
+use quorate_protocol::reply::{DecisionView, Opened, Outcome, ProposalView, Revocation};
 use quorate_protocol::*;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -173,14 +173,14 @@ impl Reader<Host> {
         let has_ended = proof.outcome != Outcome::Open;
         require!(has_ended, "the decision is said to have ended, but its certificate is open");
         let roster = self.history_for(&proof.receipt).await?;
-        let mut permits = Permits::default();
+        let (mut permits, mut is_revoking) = (Permits::default(), false);
         let mut is_judged = proof.outcome != Outcome::Approved;
         while !is_judged {
             let permit = permits.next(&self.service).await?;
-            self.live(of).await?;
+            is_revoking = Revocation::holds(self.live(of).await?.revocation)?;
             is_judged = permit.is_good();
         }
-        let clearance = proof.clearance(&of.head());
+        let clearance = of.clearance(&proof, is_revoking);
         Ok(Some(Ending { proof: Marked::new(proof, clearance), roster, clearance }))
     }
 

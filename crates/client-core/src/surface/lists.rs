@@ -118,13 +118,13 @@ impl Source for Lists {
             }
             // That route flattens the epoch, so a field of a newer release would go unnoticed there.
             Request::Committee { committee } => {
-                let Live { epoch, generation, generation_id, .. } =
+                let Live { epoch, generation, generation_id, revocation, .. } =
                     self.get(Ask::get(format!("/committees/{committee}"), Value::Null)).await?;
                 let query = json!({"from": epoch, "limit": 1});
                 let page: Chain = self.get(of(committee, "chain", query)).await?;
                 let epoch =
                     page.links.first().ok_or(malformed("the chain is empty"))?.epoch().clone();
-                Reply::Committee(CommitteeView { epoch, generation, generation_id })
+                Reply::Committee(CommitteeView { epoch, generation, generation_id, revocation })
             }
             _ => unreachable!("a watch asks for nothing else"),
         })

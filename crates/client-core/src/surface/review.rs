@@ -83,8 +83,13 @@ impl Reader<Host> {
     ) -> Result<Review, Error> {
         let mut review = if subject == Subject::Decision {
             let certificate = self.certificate(of, item.id).await?;
-            self.live(of).await?;
-            of_decision(&certificate, of.head(), voter)?
+            let may_be_revoking = self.live(of).await?.revocation.is_some();
+            of_decision(
+                &certificate,
+                of.head(),
+                of.clearance(&certificate, may_be_revoking),
+                voter,
+            )?
         } else {
             let seen = self.rotation(of, item).await?;
             let parent = self.epoch(of, seen.proposal.body.next.number() - 1).await?;
@@ -107,7 +112,12 @@ fn verdicts(may_vote: bool) -> Vec<Choice> {
     if may_vote { vec![Choice::Approve, Choice::Reject] } else { Vec::new() }
 }
 
-fn of_decision(it: &Certificate, live: Arc<Epoch>, voter: &PublicKey) -> Result<Review, Error> {
+fn of_decision(
+    it: &Certificate,
+    live: Arc<Epoch>,
+    clearance: Option<Clearance>,
+    voter: &PublicKey,
+) -> Result<Review, Error> {
     let (open, jury) = (&it.open.body, it.jury().map_err(invalid)?);
     let cast = |by: &Endorsement, choice| {
         Some(Cast { voter: it.epoch.name_of(&by.key)?, key: by.key, choice })
@@ -128,12 +138,7 @@ fn of_decision(it: &Certificate, live: Arc<Epoch>, voter: &PublicKey) -> Result<
         Err(_) => vec![hex::encode(&open.payload.0)],
     };
     let reference = open.reference.as_ref().map(|it| visible::line(it.as_str()).collect());
-    let matter = Matter::Decision {
-        reference,
-        lines,
-        is_text: text.is_ok(),
-        clearance: it.clearance(&live),
-    };
+    let matter = Matter::Decision { reference, lines, is_text: text.is_ok(), clearance };
     let objection = Hindsight::of(it, live).objection(&it.epoch, &open.opener, voter);
     Ok(Review {
         outcome: it.outcome,

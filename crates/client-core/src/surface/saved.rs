@@ -3,6 +3,7 @@
 use super::calls::{Genesis, extended, verify_chain};
 use super::{VERIFIER, parse, without_place};
 use crate::error::{invalid, require};
+use crate::leavers::Leavers;
 use crate::{Error, VerifiedCertificate};
 use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::RosterHistory;
@@ -56,7 +57,9 @@ pub(super) fn verify(
     let activated = age.and_then(|age| hashes.iter().rev().nth(age.try_into().ok()?)).copied();
     let checked =
         VerifiedCertificate::check_all(vec![(certificate, activated)], &trust, &VERIFIER)?;
-    let clearance = clearance(&checked[0], head, held_as)?;
+    let mut leavers = Leavers::of(&chain.links);
+    trusted.inspect(|it| leavers.note(it, chain.links[0].epoch()));
+    let clearance = leavers.judge(&checked[0], clearance(&checked[0], head, held_as)?);
     let certificate = Portable { certificate: &checked[0], roster, clearance: held_as };
     Ok(json!({"head": head, "certificate": certificate, "clearance": clearance}))
 }

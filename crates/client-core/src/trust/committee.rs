@@ -1,9 +1,10 @@
 //! A committee's pin: its genesis, and the part of its chain that has been verified.
 
 use crate::error::require;
-use crate::{Error, Reader, Service, lock};
+use crate::leavers::Leavers;
+use crate::{Error, Reader, Service, VerifiedCertificate, lock};
 use quorate_crypto::Hash;
-use quorate_protocol::{Epoch, EpochNumber, Name};
+use quorate_protocol::{Clearance, Epoch, EpochNumber, Name};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 
@@ -21,6 +22,7 @@ struct Verified {
     /// The newest first.
     hashes: VecDeque<Hash>,
     kept: VecDeque<Arc<Epoch>>,
+    leavers: Leavers,
     /// Otherwise it is whichever committee the server showed under its name.
     is_chosen: bool,
 }
@@ -43,8 +45,8 @@ impl Committee {
     }
 
     pub(super) fn starting(head: Arc<Epoch>, is_chosen: bool) -> Self {
-        let hashes = [head.hash()].into();
-        Self(Arc::new(Mutex::new(Verified { head, hashes, kept: VecDeque::new(), is_chosen })))
+        let (hashes, (kept, leavers)) = ([head.hash()].into(), Default::default());
+        Self(Arc::new(Mutex::new(Verified { head, hashes, kept, leavers, is_chosen })))
     }
 
     /// For whatever leads to a payment. Anyone can found a committee under a free name.
@@ -60,6 +62,13 @@ impl Committee {
     /// The newest epoch that has been verified.
     pub fn head(&self) -> Arc<Epoch> {
         lock(&self.0).head.clone()
+    }
+
+    /// Whether an approval that was verified against this pin may be acted on, as of the last [`Reader::live`].
+    /// That read also says whether the committee [`is_revoking`](quorate_protocol::reply::Revocation::holds).
+    pub fn clearance(&self, of: &VerifiedCertificate, is_revoking: bool) -> Option<Clearance> {
+        let it = lock(&self.0);
+        it.leavers.judge(of, of.clearance(&it.head)).map(|found| found.held_if(is_revoking))
     }
 
     /// Its name.
@@ -91,7 +100,8 @@ impl Committee {
         let mut it = lock(&self.0);
         if epoch.follows(&it.head) {
             it.hashes.push_front(epoch.hash());
-            it.head = epoch.clone();
+            let parent = std::mem::replace(&mut it.head, epoch.clone());
+            it.leavers.note(&parent, epoch);
         }
         let (name, number) = (epoch.committee(), epoch.number());
         require!(it.hash_at(number) == Some(epoch.hash()), "{name} forks at epoch {number}");
@@ -99,8 +109,9 @@ impl Committee {
     }
 
     /// Adds the ancestors from epoch `from` on, whose hashes lead to one that it holds.
-    pub(super) fn push_ancestors(&self, from: EpochNumber, hashes: &[Hash]) {
+    pub(super) fn push_ancestors(&self, from: EpochNumber, hashes: &[Hash], leavers: Leavers) {
         let mut it = lock(&self.0);
+        it.leavers.merge(leavers);
         let lacking = it.first().saturating_sub(from) as usize;
         it.hashes.extend(hashes[..lacking].iter().rev());
     }

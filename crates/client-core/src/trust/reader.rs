@@ -2,6 +2,7 @@
 
 use super::check_giver;
 use crate::error::{invalid, require};
+use crate::leavers::Leavers;
 use crate::{Committee, Error, Learned, Live, Place, Roster, Service, VerifiedCertificate};
 use futures_util::future::try_join;
 use quorate_crypto::{BulkVerifier, Hash, PublicKey};
@@ -296,6 +297,7 @@ impl<S: Service> Reader<S> {
             return Ok(());
         }
         let (name, mut hashes, mut oldest) = (committee.name(), Vec::new(), None);
+        let (mut leavers, mut last) = (Leavers::default(), None);
         while let next = from + hashes.len() as u64
             && next <= anchor
         {
@@ -305,12 +307,13 @@ impl<S: Service> Reader<S> {
                 require!(follows, "the chain of {name} breaks at epoch {number}");
                 hashes.push(epoch.hash());
                 oldest.get_or_insert_with(|| epoch.clone());
+                last.replace(epoch.clone()).inspect(|parent| leavers.note(parent, epoch));
                 see(epoch);
             }
         }
         let leads_there = hashes.last().copied() == committee.hash_at(anchor);
         require!(leads_there, "the chain of {name} does not lead to the trusted epoch");
-        committee.push_ancestors(from, &hashes);
+        committee.push_ancestors(from, &hashes, leavers);
         oldest.into_iter().for_each(|it| committee.keep(it));
         Ok(())
     }

@@ -7,7 +7,7 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::{Charter, RosterHistory, RosterReceipt, SignedOrder};
 use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::proof::Chain;
-use quorate_protocol::reply::{CommitteeView, Committees};
+use quorate_protocol::reply::{CommitteeView, Committees, Revocation};
 use quorate_protocol::{
     Answer, Link, MAX_PAGE_SEATS, Name, Prefixes, Refusal, Reply, Request, ShardId, Unknown,
     Verified,
@@ -59,7 +59,10 @@ pub(super) fn answer(
     };
     let Request::Chain { from, limit, times, .. } = **request else {
         let (generation, generation_id) = (view.generation(), view.generation_id());
-        return Ok(Ok(Reply::Committee(CommitteeView { epoch, generation, generation_id })));
+        let is_in_doubt = host.level >= 7 && view.has_had_reports(&committee);
+        let revocation = is_in_doubt.then_some(Revocation::Unknown);
+        let view = CommitteeView { epoch, generation, generation_id, revocation };
+        return Ok(Ok(Reply::Committee(view)));
     };
     let first = from.max(1);
     let links = view.links(&committee, first, first.saturating_add(u64::from(limit) - 1))?;

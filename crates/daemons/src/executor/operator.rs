@@ -1,10 +1,10 @@
 //! An operator's orders to an executor, which may be running meanwhile.
 
 use anyhow::{Result, ensure};
-use quorate_client::now_ms;
+use quorate_client::{Client, now_ms};
 use quorate_executor::Past;
 use quorate_executor::machine::Stay;
-use quorate_executor::record::{Approval, Order, Record, Ruling};
+use quorate_executor::record::{Approval, Order, Record, ReferenceHash, Ruling};
 use quorate_executor::store::{Location, Overview, Store};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::{Epoch, Failure, Id, Name, Refusal, Subject};
@@ -18,6 +18,8 @@ use std::time::{Duration, Instant};
 
 /// How long a skip waits for the executor to end a payment that has started.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// How long it waits for the service to give a reference that the state may lack.
+const GLANCE: Duration = Duration::from_millis(500);
 
 /// Releases and skips the approvals in one executor's state.
 pub struct Operator<'a> {
@@ -103,17 +105,39 @@ impl<'a> Operator<'a> {
             let (oldest, captured) = (past.oldest().clone(), certificate.epoch.number());
             past.0.extend(session.ancestors(oldest, captured).await?);
             let answered = Some(past.grounds_for_holding(&certificate));
-            let order = Order { committee, id, ruling, at_ms, excused, answered };
+            let order = Order { committee, id, ruling, at_ms, excused, answered, reference: None };
             orders.push(held.get(&id).into_iter().fold(order, |order, hold| order.answering(hold)));
         }
         Ok(orders)
     }
 
-    /// Orders that keep these approvals from the program for good.
-    pub fn draft_skips(committee: Name, ids: Vec<Id>) -> Vec<Order> {
-        let (ruling, at_ms) = (Ruling::Skipped, now_ms());
-        let order = |id| Order { committee, id, ruling, at_ms, excused: None, answered: None };
-        ids.into_iter().map(order).collect()
+    /// Orders that keep these approvals from the program for good, and hold any others with their references.
+    pub async fn draft_skips(&self, committee: Name, ids: Vec<Id>) -> Result<Vec<Order>> {
+        let own = self.overview.committees.get(&committee).into_iter();
+        let known = own.flat_map(|it| it.held.iter().map(|(it, _)| it).chain(&it.waiting));
+        let known = BTreeMap::from_iter(known.map(|it| (it.id, it.reference)));
+        let (ruling, at_ms, mut orders) = (Ruling::Skipped, now_ms(), Vec::new());
+        let client = self.session.client()?;
+        let mut is_away = false;
+        for id in ids {
+            let ask = async |client: &Client| {
+                let view = client.decision(committee, id).await?;
+                Ok::<_, Failure>(ReferenceHash::of(committee, &view.reference))
+            };
+            let reference = match known.get(&id) {
+                None => ask(client).await?,
+                // An earlier release may have stored it, but a skip must work without the service.
+                Some(None) if !is_away => {
+                    let asked = ask(&client.with_deadline(GLANCE)).await;
+                    is_away = asked.as_ref().is_err_and(Failure::is_transient);
+                    asked.ok().flatten()
+                }
+                Some(stored) => *stored,
+            };
+            let (excused, answered) = (None, None);
+            orders.push(Order { committee, id, ruling, at_ms, excused, answered, reference });
+        }
+        Ok(orders)
     }
 
     /// No payment whose id starts with `digits` begins until the result is dropped.

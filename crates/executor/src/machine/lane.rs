@@ -2,7 +2,7 @@
 
 use super::context::{Context, Counter, Intake};
 use super::{Answer, Effect, PATIENCE, Probes, Proofs, Proven, Rules, Trouble, Word};
-use crate::record::{Approval, Backlog, Hold, Key, Obstacle, Record};
+use crate::record::{Approval, Backlog, Hold, Key, Obstacle, Record, ReferenceHash};
 use quorate_client_core::feed::{LOOK_EVERY_MS, Wait};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, Ending, Outcomes};
@@ -38,6 +38,7 @@ pub struct Lane {
 struct Entry {
     number: u64,
     id: Id,
+    reference: Option<ReferenceHash>,
     stage: Stage,
     /// The program has been given it, or may have been before a crash.
     was_given: bool,
@@ -84,13 +85,21 @@ enum Step {
 }
 
 impl Entry {
-    fn new(Approval { number, id, may_have_started, .. }: Approval) -> Self {
-        Self { number, id, stage: Stage::Bare, was_given: may_have_started, is_marked: false }
+    fn new(Approval { number, id, may_have_started, reference, .. }: Approval) -> Self {
+        Self {
+            number,
+            id,
+            reference,
+            stage: Stage::Bare,
+            was_given: may_have_started,
+            is_marked: false,
+        }
     }
 
     fn approval(&self, committee: Name) -> Approval {
         let may_have_started = self.was_given || self.is_marked;
-        Approval { number: self.number, committee, id: self.id, may_have_started }
+        let Self { number, id, reference, .. } = *self;
+        Approval { number, committee, id, may_have_started, reference }
     }
 
     /// It is as it was before the start, and the program must show again that it is reading.
@@ -225,6 +234,9 @@ impl Lane {
             }
             true
         });
+        if self.queue.iter().any(|it| cx.ledger.hold_by_reference(it.id, it.reference).is_some()) {
+            self.judge = None;
+        }
         self.pause = FIRST_PAUSE;
         self.wake(cx);
     }
@@ -307,7 +319,8 @@ impl Lane {
         }
         for ending in page.endings {
             let is_withheld = withheld.contains(&ending.id);
-            self.push(ending, reader.generation, is_withheld, true, cx);
+            // A program that takes a line at a time would keep the proofs of many lanes long.
+            self.push(ending, reader.generation, is_withheld, cx.rules.lines_at_once > 1, cx);
         }
         self.set_more_after(Some(page.bookmark).filter(|it| !it.has_passed(reader.number)), cx);
         self.go_on(cx);
@@ -337,7 +350,7 @@ impl Lane {
         let Step::Proving(numbers) = &mut self.step else { unreachable!("it asked for proofs") };
         let (numbers, committee) = (mem::take(numbers), self.committee);
         let proofs = match proofs {
-            Ok((word, _)) if word.is_frozen => return self.meet(Obstacle::Frozen(word.number), cx),
+            Ok((word, _)) if word.holds_all() => return self.meet(obstacle_in(word), cx),
             Ok((word, proofs)) => {
                 self.judge = Some(word);
                 proofs
@@ -353,10 +366,16 @@ impl Lane {
             if let (0, Err(Trouble::Gone(cause))) = (at, &proof) {
                 self.check_leave(*cause, cx);
             }
+            let proof = proof.map(|it| {
+                self.queue[at].reference = it.reference;
+                let hold = it.hold.filter(|hold| !cx.ledger.excuses(id, hold));
+                Proven {
+                    hold: hold.or_else(|| cx.ledger.hold_by_reference(id, it.reference)),
+                    ..it
+                }
+            });
             match proof {
-                Ok(Proven { hold: Some(hold), .. })
-                    if !cx.ledger.excuses(id, &hold) && !cx.ledger.has_paid(id) =>
-                {
+                Ok(Proven { hold: Some(hold), .. }) if !cx.ledger.has_paid(id) => {
                     let entry = Entry { is_marked: false, ..self.remove(at, cx) };
                     cx.hold(entry.approval(committee), hold);
                 }
@@ -450,11 +469,14 @@ impl Lane {
 
     fn act_on(&mut self, word: Word, cx: &mut Context) {
         match word.wait(cx.ledger.bookmarks().get(&self.shard(cx))) {
-            Some(Wait::Thaw) => return self.meet(Obstacle::Frozen(word.number), cx),
+            Some(Wait::Thaw) => return self.meet(obstacle_in(word), cx),
             Some(Wait::Feed) => return self.wait_for_reader(cx),
             None => {}
         }
-        if matches!(self.obstacle(), Some(Obstacle::Unpinned | Obstacle::Frozen(_))) {
+        if matches!(
+            self.obstacle(),
+            Some(Obstacle::Unpinned | Obstacle::Frozen(_) | Obstacle::Revoking)
+        ) {
             self.set_obstacle(None, cx);
         }
         if self.judge != Some(word) {
@@ -647,7 +669,9 @@ impl Lane {
     ) {
         let (number, committee) = (cx.ledger.next_number(), self.committee);
         let may_have_started = cx.ledger.may_repeat(self.shard(cx), ending.id, present);
-        let approval = Approval { number, committee, id: ending.id, may_have_started };
+        let open = ending.proof.as_ref().map(|it| &it.open.body);
+        let reference = open.and_then(|it| ReferenceHash::of(committee, &it.reference));
+        let approval = Approval { number, committee, id: ending.id, may_have_started, reference };
         if is_withheld {
             // One that has a record was not passed over, and is only repeated.
             if !cx.ledger.is_held(ending.id) && self.queue.iter().all(|it| it.id != ending.id) {
@@ -706,4 +730,9 @@ impl Lane {
     fn shard(&self, cx: &Context) -> ShardId {
         self.committee.shard(cx.shards)
     }
+}
+
+/// For a word that holds every approval.
+fn obstacle_in(word: Word) -> Obstacle {
+    if word.is_frozen { Obstacle::Frozen(word.number) } else { Obstacle::Revoking }
 }

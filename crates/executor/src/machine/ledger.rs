@@ -1,6 +1,6 @@
 //! The machine's memory of bookmarks, holds, payments and orders, and the changes that it has yet to save.
 
-use crate::record::{Approval, Changes, Hold, Key, Order, Record, Rulings};
+use crate::record::{Approval, Changes, Hold, Key, Order, Record, ReferenceHash, Rulings};
 use quorate_client::Bookmarks;
 use quorate_protocol::stream::Bookmark;
 use quorate_protocol::{Generation, Id, Name, ShardId};
@@ -10,8 +10,7 @@ use std::collections::{HashMap, HashSet};
 pub struct Ledger {
     changes: Changes,
     bookmarks: Bookmarks,
-    /// Each with whether it may have started.
-    holds: HashMap<Id, (Hold, bool)>,
+    holds: HashMap<Id, (Hold, Approval)>,
     rulings: Rulings,
     served: HashSet<Name>,
     rewound: HashSet<ShardId>,
@@ -27,7 +26,7 @@ impl Ledger {
         match record {
             Record::Bookmark(shard, bookmark) => drop(self.bookmarks.insert(*shard, **bookmark)),
             Record::Held(approval, hold) => {
-                self.holds.insert(approval.id, (hold.clone(), approval.may_have_started));
+                self.holds.insert(approval.id, (hold.clone(), *approval));
             }
             Record::Served(committee) => drop(self.served.insert(*committee)),
             Record::Rewound(shard, _) => drop(self.rewound.insert(*shard)),
@@ -114,20 +113,24 @@ impl Ledger {
         self.rulings.skips(id)
     }
 
+    pub fn hold_by_reference(&self, id: Id, reference: Option<ReferenceHash>) -> Option<Hold> {
+        self.rulings.hold_by_reference(id, reference)
+    }
+
     pub fn excuses(&self, id: Id, hold: &Hold) -> bool {
         self.rulings.excuses(id, hold)
     }
 
     /// Returns the approval if the order has released it from its hold.
     pub fn obey(&mut self, order: Order) -> Option<Approval> {
-        let Order { committee, id, .. } = order;
+        let id = order.id;
         self.rulings.add(order);
-        let &(ref hold, may_have_started) = self.holds.get(&id)?;
+        let &(ref hold, approval) = self.holds.get(&id)?;
         if !self.skips(id) && !self.excuses(id, hold) {
             return None;
         }
         self.drop_hold(id);
         let number = self.next_number();
-        (!self.skips(id)).then_some(Approval { number, committee, id, may_have_started })
+        (!self.skips(id)).then_some(Approval { number, ..approval })
     }
 }

@@ -22,7 +22,7 @@ mod lane;
 mod ledger;
 mod places;
 
-use crate::record::{Changes, Floor, Hold, Key, Obstacle, Order, Record};
+use crate::record::{Changes, Floor, Hold, Key, Obstacle, Order, Record, ReferenceHash};
 use context::{Context, Intake};
 use lane::Lane;
 use quorate_client::Bookmarks;
@@ -115,6 +115,7 @@ pub enum Trouble {
 pub struct Proven {
     pub line: String,
     pub hold: Option<Hold>,
+    pub reference: Option<ReferenceHash>,
 }
 
 /// One result for each approval, in order, and the epoch that they were judged by.

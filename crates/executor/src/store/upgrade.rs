@@ -83,7 +83,7 @@ pub fn read(location: &Location) -> Result<Option<Vec<Record>>> {
     for (committee, Committee { queue, more_after, obstacle, held }) in committees {
         let mut approval = |id, may_have_started| {
             number += 1;
-            Approval { number, committee, id, may_have_started }
+            Approval { number, committee, id, may_have_started, reference: None }
         };
         // Those releases did not record what they had started.
         records.extend(held.into_iter().map(|Held { id, removed_in, why }| {
@@ -114,6 +114,7 @@ pub fn orders(location: &Location) -> Result<impl Iterator<Item = Record> + use<
             // Those releases could read no epoch that revokes a key.
             excused: Some(Vec::new()),
             answered: None,
+            reference: None,
         }));
     }
     Ok((1..).zip(all).map(|(number, order)| Record::Order(number, order)))

@@ -108,8 +108,15 @@ impl World {
         let ruling = Ruling::ReleasedIn(self.service.committees[&committee].epoch);
         let excused =
             has_keys.then(|| Vec::from_iter(standing.map(|_| self.service.public_key(id))));
-        let mut order =
-            Order { committee, id, ruling, at_ms: self.now + ahead, excused, answered: None };
+        let mut order = Order {
+            committee,
+            id,
+            ruling,
+            at_ms: self.now + ahead,
+            excused,
+            answered: None,
+            reference: None,
+        };
         let mut known = Vec::from_iter(standing);
         if let Some(Record::Held(_, hold)) = self.disk.get(&Key::Held(id)).filter(|_| has_keys) {
             assert!(self.service.is_true(id, hold), "{id} is held for a revocation that never was");
@@ -151,6 +158,7 @@ impl World {
             at_ms: self.now,
             excused: None,
             answered: None,
+            reference: None,
         });
         self.account.skipped_at.entry(id).or_insert(self.now);
         let found = self.disk.values().find_map(|record| match record {

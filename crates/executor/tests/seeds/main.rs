@@ -212,7 +212,8 @@ fn a_leave_to_pass_gaps_covers_a_queued_approval_only_if_it_was_lost_before_the_
         let id = service.committees[&committee].approvals[0];
         let rules = Rules { once: true, allow_gaps: true, ..Rules::per_payment(1) };
         let mut machine = Machine::new(rules);
-        let queued = Approval { number: 0, committee, id, may_have_started: false };
+        let queued =
+            Approval { number: 0, committee, id, may_have_started: false, reference: None };
         machine.load(Record::Waiting(queued));
         machine.start(0);
         let after = Some(service.page(0, None, None, 10).bookmark);

@@ -261,7 +261,8 @@ impl Service {
         let word = Word {
             number: it.epoch,
             hash: Hash([it.restores; 32]),
-            is_frozen: it.frozen_since.is_some(),
+            is_frozen: it.frozen_since.is_some() && it.epoch.is_multiple_of(2),
+            is_revoking: it.frozen_since.is_some() && !it.epoch.is_multiple_of(2),
             generation: generation(cuts),
             generation_id: Some(generation_id(cuts)),
         };
@@ -279,7 +280,7 @@ impl Service {
                 ..Hold::default()
             });
             (*has_proof || !self.approvals[id].is_gone)
-                .then_some(Proven { line: String::new(), hold })
+                .then_some(Proven { line: String::new(), hold, reference: None })
                 .ok_or(Trouble::Gone(GapCause::Loss))
         };
         (word, claims.iter().map(prove).collect())

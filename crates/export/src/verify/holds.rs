@@ -2,7 +2,9 @@
 //!
 //! A later file may bring a later epoch, so each approval is kept, in brief, until all are read.
 
+use super::Findings;
 use anyhow::Result;
+use quorate_client::leavers::{Deed, Leavers};
 use quorate_crypto::Hash;
 use quorate_pins::Pins;
 use quorate_protocol::proof::{Certificate, ProofError};
@@ -57,13 +59,14 @@ impl Holds {
     pub fn judge<'a>(
         self,
         pins: &Pins,
-        lasts: impl Iterator<Item = &'a Arc<Epoch>>,
+        chains: impl Iterator<Item = &'a Findings>,
     ) -> Result<(Held, BTreeSet<Id>)> {
-        let lives = lasts.map(|last| Ok((last.committee(), newest(pins, last)?)));
+        let lives = chains
+            .map(|it| Ok((it.committee, (newest(pins, it.last())?, Leavers::of(&it.chain.links)))));
         let newest = lives.collect::<Result<HashMap<Name, _>>>()?;
         let (mut held, mut unvouched) = (BTreeMap::new(), BTreeSet::new());
         for (captured, approvals) in self.approvals.values() {
-            let live = &newest[&captured.committee()];
+            let (live, leavers) = &newest[&captured.committee()];
             let key = |seat: &Seat| captured.members()[usize::from(*seat)].key;
             for Approval { id, opener, rule, approvers, names_voters, stated } in approvals {
                 let jury = Jury::new(captured, *rule, *opener);
@@ -73,6 +76,9 @@ impl Holds {
                     found => Some(found?),
                 };
                 unvouched.extend(found.is_none().then_some(*id));
+                let deeds = approvers.iter().map(|it| (Deed::Approved, *it));
+                let deeds = deeds.chain([(Deed::Opened, key(opener))]);
+                let found = found.max(leavers.hold(captured.number(), deeds));
                 let gravest = found.max(*stated).filter(|it| *it != Clearance::Clear);
                 held.extend(gravest.map(|it| (*id, it)));
             }

@@ -112,7 +112,7 @@ impl Verified {
             findings.states_all_gaps |=
                 findings.exports.iter().flatten().any(|it| it.dating.is_some());
         }
-        let (held, unvouched) = holds.judge(pins, committees.values().map(Findings::last))?;
+        let (held, unvouched) = holds.judge(pins, committees.values())?;
         if let Some(id) = unvouched.first().filter(|_| is_for_paying) {
             bail!(Distrust::Undecided(format!("decision {id}: {}", ProofError::Unvouched)));
         }

@@ -17,7 +17,7 @@ use quorate_protocol::{
     Choice, Clearance, Epoch, EpochNumber, MAX_PAYLOAD_BYTES, Millis, Name, Payload, Reference,
     Subject,
 };
-use quorate_session::decisions::{NewDecision, votes};
+use quorate_session::decisions::{NewDecision, Verdict, votes};
 use quorate_session::error::succeeded;
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -131,15 +131,14 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         }
         Command::Certificate { target, out } => {
             let certificate = fetch(session, &target).await?;
-            let live = session.live(target.committee).await?.epoch;
+            let Verdict { clearance, .. } = session.verdict(&certificate).await?;
             let mut portable = session.portable(&certificate, &certificate.receipt).await?;
             // A freeze ends, and the file must then still verify as approved.
-            portable.clearance =
-                certificate.clearance(&live).filter(|it| *it == Clearance::Revoked);
+            portable.clearance = clearance.filter(|it| *it == Clearance::Revoked);
             let Some(path) = out else { return terminal::print_json(&portable) };
             files::write_json(&path, &portable)?;
             session.print(&json!({"file": path, "outcome": certificate.outcome}), || {
-                format!("wrote {}: {}", path.display(), headline(&certificate, &live))
+                format!("wrote {}: {}", path.display(), headline(&certificate, clearance))
             })
         }
     }
@@ -153,14 +152,21 @@ async fn wait(session: &Session, wait: Wait) -> Result<()> {
     session.live(committee).await?;
     wait.bound(session.client()?.wait_decision(committee, id)).await?;
     let certificate = session.decision(committee, id).await?;
-    let (mut live, permit) = session.live_for_paying(committee).await?;
-    session.print(&with_hindsight(&certificate, &live), || headline(&certificate, &live))?;
-    succeeded(certificate.outcome).and(not_held(certificate.clearance(&live)))?;
+    let mut verdict = session.verdict_for_paying(&certificate).await?;
+    session
+        .print(&to_json(&certificate, &verdict), || headline(&certificate, verdict.clearance))?;
+    succeeded(certificate.outcome).and(not_held(verdict.clearance))?;
     // The exit code is the act, and the output may have waited for its reader.
-    if !permit.is_good() {
-        (live, _) = session.live_for_paying(committee).await?;
+    if !verdict.permit.is_good() {
+        verdict = session.verdict_for_paying(&certificate).await?;
     }
-    not_held(certificate.clearance(&live))
+    not_held(verdict.clearance)
+}
+
+fn to_json(certificate: &Certificate, verdict: &Verdict) -> serde_json::Value {
+    let mut json = with_hindsight(certificate, &verdict.live);
+    json["clearance"] = json!(verdict.clearance);
+    json
 }
 
 #[derive(serde::Serialize)]
@@ -170,8 +176,11 @@ struct Listed<'a> {
 }
 
 async fn print(session: &Session, certificate: &VerifiedCertificate) -> Result<()> {
-    let hindsight = session.hindsight(certificate).await?;
-    session.print(&with_hindsight(certificate, &hindsight.live), || show(certificate, &hindsight))
+    let verdict = session.verdict(certificate).await?;
+    let hindsight = Hindsight::of(certificate, verdict.live.clone());
+    session.print(&to_json(certificate, &verdict), || {
+        show_as(certificate, &hindsight, verdict.clearance)
+    })
 }
 
 async fn fetch(session: &Session, target: &Target) -> Result<VerifiedCertificate> {
@@ -218,8 +227,8 @@ async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
     print_done(session, session.ask_and_send_one(item, "", &ballot.offline).await?)
 }
 
-fn headline(certificate: &Certificate, live: &Epoch) -> String {
-    let (open, clearance) = (&certificate.open.body, certificate.clearance(live));
+fn headline(certificate: &Certificate, clearance: Option<Clearance>) -> String {
+    let open = &certificate.open.body;
     format!(
         "{} decision {} is {}",
         open.committee,
@@ -229,6 +238,14 @@ fn headline(certificate: &Certificate, live: &Epoch) -> String {
 }
 
 pub fn show(certificate: &Certificate, hindsight: &Hindsight) -> String {
+    show_as(certificate, hindsight, certificate.clearance(&hindsight.live))
+}
+
+fn show_as(
+    certificate: &Certificate,
+    hindsight: &Hindsight,
+    clearance: Option<Clearance>,
+) -> String {
     let (open, epoch, cast) = (&certificate.open.body, &*certificate.epoch, votes(certificate));
     let name = |key: &PublicKey| past_holder(key, epoch, &hindsight.live);
     let mut facts = vec![
@@ -249,7 +266,7 @@ pub fn show(certificate: &Certificate, hindsight: &Hindsight) -> String {
         warnings = hindsight.warnings(epoch, &open.opener);
     }
     let payload = describe::payload(&open.payload);
-    format!("{}\n{}{payload}{warnings}", headline(certificate, &hindsight.live), fields(facts))
+    format!("{}\n{}{payload}{warnings}", headline(certificate, clearance), fields(facts))
 }
 
 fn table(

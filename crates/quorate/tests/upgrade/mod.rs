@@ -323,7 +323,7 @@ impl Fleet {
 
     /// An open by the first member of the live epoch.
     fn opening(&mut self, committee: Name) -> (Open, Arc<Epoch>) {
-        let CommitteeView { epoch, generation, generation_id } = self.live(committee);
+        let CommitteeView { epoch, generation, generation_id, .. } = self.live(committee);
         let now_ms = self.now().wall_ms;
         let open = Open {
             committee,

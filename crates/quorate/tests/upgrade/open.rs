@@ -61,7 +61,7 @@ fn every_item_is_as_release_0_7_0_left_it() {
 fn what_was_open_ends_beside_a_decision_that_signs_the_generations_id() {
     for (desk, mut node, committee) in PLAIN.map(start) {
         let ((certificates, proposals), alice) = (exported(&desk), key(&desk, "alice.key"));
-        let CommitteeView { epoch, generation, generation_id } = live(&mut node, committee);
+        let CommitteeView { epoch, generation, generation_id, .. } = live(&mut node, committee);
         assert!(generation_id.is_some());
         let (by_ms, old) = (node.now().wall_ms + 60_000, &certificates[0].open);
         let (nonce, deadline_ms) = (Nonce::ZERO, old.body.terms.deadline_ms);

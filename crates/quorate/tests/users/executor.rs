@@ -5,8 +5,10 @@ mod open_bugs;
 mod programs;
 mod rates;
 mod restores;
+mod skipped_references;
 mod stalls;
 mod state;
+mod unmarked;
 
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
 use quorate_client::{Client, ClusterFile, Options};

@@ -42,7 +42,8 @@ fn waiting_exits_11_for_an_approval_that_is_held() {
     };
     rotate(&desk, "--freeze");
     wait(11, &sound, "HELD, since the committee is frozen");
-    rotate(&desk, "--unfreeze --remove carol --routine");
+    rotate(&desk, "--unfreeze");
+    rotate(&desk, "--remove carol");
     wait(0, &stolen, "is approved");
 
     let revoke =

@@ -82,8 +82,8 @@ async fn a_program_revokes_a_key_only_if_its_reviewer_agrees() -> Result<()> {
     let planner =
         |reviewer| Planner::new(&honest, goal, Default::default(), Signing::Now, reviewer);
     let clearance = async || {
-        let (certificate, live) = honest.decision_and_live(name(), stolen).await.unwrap();
-        certificate.clearance(&live)
+        let certificate = honest.decision(name(), stolen).await.unwrap();
+        honest.verdict_for_paying(&certificate).await.unwrap().clearance
     };
 
     let declined = planner(&Says(false))?.carry_out(Duration::ZERO).await;

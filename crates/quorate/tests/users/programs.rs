@@ -112,7 +112,7 @@ fn as_process_one_a_daemon_collects_orphans_and_passes_on_signals_and_its_exit_c
     let desk = treasury(ONE_NODE);
     let executor = "unshare --map-root-user --pid --fork --kill-child --mount-proc quorate executor --state state";
     desk.id(APPROVED);
-    desk.exits(1, &format!("{executor} --once -- false"), "the program failed");
+    desk.exits(1, &format!("{executor} --once --from-start -- false"), "the program failed");
     // An orphan stays in /proc until process 1 has waited for it.
     let orphan = "pid=$(sleep 0.1 > /dev/null & echo $!)";
     let gone = "while [ -e /proc/$pid ]; do sleep 0.05; done";

@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 async fn the_live_epoch_is_flat_and_only_a_missing_committee_is_404() {
     let node = TestNode::start().await;
     node.mock.always(Ok(Reply::Committee(CommitteeView {
+        revocation: None,
         epoch: genesis().into(),
         generation: 3,
         generation_id: None,

@@ -54,6 +54,7 @@ async fn a_bare_cursor_is_told_of_its_loss_though_its_generations_number_is_draw
                 Reply::Events(Events { events, alarms, cursor, time_ms, scope, bookmark }.into())
             }
             Request::Committee { .. } => Reply::Committee(CommitteeView {
+                revocation: None,
                 epoch: genesis().into(),
                 generation: 7,
                 generation_id: None,

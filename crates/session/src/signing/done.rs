@@ -63,14 +63,20 @@ impl Done {
         matches!(&self.reply, Reply::Proposal(view) if view.is_waiting())
     }
 
-    /// A freeze or a revocation that waits has stopped no payment. What `key revoke` drafts, it judges itself.
+    /// A freeze or a revocation that waits has yet to stop a thief. What `key revoke` drafts, it judges itself.
     pub(super) fn stop_that_waits(&self) -> Option<anyhow::Error> {
         let (old, new) = (self.item.epoch.config(), self.item.backed()?.config());
         let is_open_to_thieves = self.is_waiting() && !old.frozen && self.item.stolen().is_none();
         let what = if new.frozen { "it is NOT YET FROZEN" } else { "the key is NOT YET REVOKED" };
+        let meanwhile = match new.revoked == old.revoked {
+            true => "payments go on while this waits",
+            false => {
+                "while this waits, only a fleet and payers that are upgraded to 0.9.0 hold its approvals"
+            }
+        };
         (is_open_to_thieves && (new.frozen || new.revoked != old.revoked)).then(|| {
             usage(format!(
-                "{what}, and payments go on while this waits. A freeze alone never waits: run \
+                "{what}, and {meanwhile}. A freeze alone never waits: run \
                  `quorate rotation propose {} --freeze`, and then propose the rest again",
                 self.item.epoch.committee()
             ))

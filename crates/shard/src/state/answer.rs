@@ -1,12 +1,13 @@
 //! How things stand for a request.
 
+use super::committee::Present;
 use super::decision::Decision;
 use super::lists::Window;
 use super::lookup::Search;
 use super::references::{Referenced, Screened};
 use super::{Clocks, Lookup, Novelty, ProposalState, ShardState};
 use quorate_protocol::fleet::SignedOrder;
-use quorate_protocol::reply::{Change, CommitteeView, Outcome};
+use quorate_protocol::reply::{Change, CommitteeView, Outcome, Revocation};
 use quorate_protocol::{
     Answer, Approved, Cursor, Epoch, Failure, Id, Link, Millis, Name, Prefixes, Proposal, Refusal,
     Reply, Report, Request, Signed, Subject, Topic, Unknown, Vote,
@@ -219,6 +220,7 @@ impl ShardState {
             committee,
             slot,
             live: self.live_in(slot).clone(),
+            is_revoking: self.is_revoking(slot),
             clearance_position: self.committee(slot).live().clearance_position,
             recall,
             search,
@@ -283,10 +285,12 @@ impl ShardState {
 
     pub(super) fn committee_reply(&self, epoch: &Arc<Epoch>) -> Reply {
         let generation_id = self.saved.has_v6_entry.then(|| self.generation_id());
+        let is_revoking = self.slot_of(epoch.committee()).is_ok_and(|it| self.is_revoking(it));
         Reply::Committee(CommitteeView {
             epoch: epoch.clone(),
             generation: self.saved.generation,
             generation_id,
+            revocation: is_revoking.then_some(Revocation::Unfinished),
         })
     }
 
@@ -303,7 +307,7 @@ impl ShardState {
         let slot = self.slot_of(committee)?;
         let found = |decision: &Decision, reveals: u64| {
             let (live, reveals) =
-                (self.live_in(slot), reveals.max(self.gate_of_clearance(decision)));
+                (self.present(slot), reveals.max(self.gate_of_clearance(decision)));
             let captured = self.epoch(slot, decision.epoch);
             match captured.filter(|_| !matches!(request, Request::Certificate { .. })) {
                 Some(captured) => {
@@ -466,7 +470,7 @@ pub(super) fn about_decision(
     request: &Request,
     decision: &Decision,
     captured: &Epoch,
-    live: &Epoch,
+    live: Present<'_>,
 ) -> Standing {
     let tally = || decision.tally(captured, live);
     Ok(match request {

@@ -42,6 +42,13 @@ pub(super) struct KeptEpoch {
     pub long_ids: Vec<u64>,
 }
 
+/// What gives a committee's approvals their clearances.
+#[derive(Clone, Copy)]
+pub(super) struct Present<'a> {
+    pub live: &'a Epoch,
+    pub is_revoking: bool,
+}
+
 impl KeptEpoch {
     pub fn new(epoch: Arc<Epoch>, ledger_position: u64) -> Self {
         let (number, quorum, open) =
@@ -135,6 +142,10 @@ impl ShardState {
             Outcome::Approved => self.committee(decision.slot).live().clearance_position,
             _ => 0,
         }
+    }
+
+    pub(super) fn present(&self, slot: Slot) -> Present<'_> {
+        Present { live: self.live_in(slot), is_revoking: self.is_revoking(slot) }
     }
 
     pub(super) fn live_in(&self, slot: Slot) -> &Arc<Epoch> {

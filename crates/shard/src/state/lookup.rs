@@ -4,6 +4,7 @@
 //! finish the answer from that and an [`ArchiveReader`].
 
 use super::answer::{about_decision, about_proposal};
+use super::committee::Present;
 use super::decision::Decision;
 use super::duplicates::Met;
 use super::lists::HistoryPage;
@@ -150,6 +151,7 @@ pub struct Lookup {
     pub(super) committee: Name,
     pub(super) slot: Slot,
     pub(super) live: Arc<Epoch>,
+    pub(super) is_revoking: bool,
     pub(super) recall: Recall,
     pub(super) search: Search,
     /// The ledger position that the answer reveals.
@@ -192,6 +194,10 @@ pub(super) enum Search {
 }
 
 impl Lookup {
+    pub(super) fn present(&self) -> Present<'_> {
+        Present { live: &self.live, is_revoking: self.is_revoking }
+    }
+
     pub(crate) fn committees(&self) -> Vec<Name> {
         match &self.search {
             Search::Stream(page) => page.committees(),
@@ -379,7 +385,7 @@ impl Lookup {
                 },
             );
         }
-        Ok(about_decision(request, decision, &captured, &self.live)?.expect("it has ended"))
+        Ok(about_decision(request, decision, &captured, self.present())?.expect("it has ended"))
     }
 }
 

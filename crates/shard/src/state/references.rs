@@ -83,11 +83,11 @@ impl Decision {
     }
 
     /// The answer to another open with its reference.
-    fn answer_rival(&self, open: &Open, captured: &Epoch, live: &Epoch) -> Answer {
+    fn answer_rival(&self, open: &Open, captured: &Epoch, lookup: &Lookup) -> Answer {
         let has_its_rule = self.jury(captured).rule().map(|it| it.name) == open.rule;
         match &self.claim {
             Some(claim) if has_its_rule && claim.payload == digest_of_question(open) => {
-                Ok(self.opened(captured, live))
+                Ok(self.opened(captured, lookup.present()))
             }
             _ => Err(Refusal::ReferenceTaken { id: self.id.into() }.into()),
         }
@@ -451,7 +451,7 @@ impl Referenced {
         let answer_rival = |(captured, holder): Found, links: &mut ReadAhead<'_, _>| {
             let captured = captured.map_or_else(|| links.epoch(holder.epoch), Ok)?;
             holder.check_seats(&captured).map_err(|why| archive.unreadable(why))?;
-            holder.answer_rival(&open.body, &captured, &lookup.live)
+            holder.answer_rival(&open.body, &captured, lookup)
         };
         let (mut met, mut absence) = (self.met, self.otherwise.clone());
         if let (Some(id), None) = (&self.own, met) {

@@ -11,10 +11,12 @@ mod docket;
 mod doubts;
 mod elders;
 mod salvage;
+mod unfinished;
 
 pub(super) use backers::Backing;
 pub(super) use elders::{Inquiries, Inquiry};
 pub use salvage::Witnessed;
+pub(super) use unfinished::CutShort;
 
 use super::share::Holder;
 use super::{ShardState, Slot};
@@ -273,6 +275,7 @@ impl ShardState {
         if self.count_reports(live.committee()) > 0 {
             self.end_reports(slot, live, parent);
         }
+        self.hold_while_reported(live.committee(), Vec::new());
         for (by, stolen) in implied_by(link, parent, self.backing()) {
             self.imply(slot, by, &[stolen]);
         }

@@ -61,6 +61,11 @@ impl<'a> View<'a> {
         self.directory.committees(self.entries().min(reports.end_of_elders.unwrap_or(u64::MAX)))
     }
 
+    /// Whether a key has ever been reported in this committee, or proposed for revocation.
+    pub fn has_had_reports(&self, committee: &Name) -> bool {
+        self.directory.reports.newest(committee) > 0
+    }
+
     /// A committee's reports since the last pardon that `live` shows, the newest first.
     pub fn reports(&self, live: &Epoch) -> Result<Vec<Filing>, Error> {
         let (mut index, mut all) = (self.directory.reports.newest(&live.committee()), Vec::new());

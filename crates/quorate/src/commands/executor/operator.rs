@@ -69,7 +69,7 @@ fn status(session: &Session, path: &Path) -> Result<()> {
         let kind = match it.backlog.obstacle {
             None | Some(Obstacle::Slow) => "queued",
             Some(Obstacle::Unpinned) => "unpinned",
-            Some(Obstacle::Frozen(_)) => "frozen",
+            Some(Obstacle::Frozen(_) | Obstacle::Revoking) => "frozen",
             Some(Obstacle::Failing(_)) => "failing",
         };
         let why = it.backlog.obstacle.as_ref().map(Obstacle::to_string).unwrap_or_default();
@@ -164,7 +164,7 @@ async fn skip(session: &Session, choice: Choice) -> Result<()> {
     if stay.is_none() {
         confirm(ids.len())?;
     }
-    choice.order(session, &operator, &Operator::draft_skips(choice.committee, ids))
+    choice.order(session, &operator, &operator.draft_skips(choice.committee, ids).await?)
 }
 
 fn rescope(session: &Session, path: &Path) -> Result<()> {

@@ -69,3 +69,16 @@ fn nor_does_one_whose_home_is_a_bare_mount_point() {
     let options = format!("--committee treasury --genesis {genesis} -c net/cluster.toml");
     assert_eq!(desk.execute(2, &options, "--from-start"), NOTHING);
 }
+
+/// A new process 1 stands for a new container, or for a machine that has started from an image.
+#[cfg(feature = "outside-tools")]
+#[test]
+fn a_machine_that_has_started_from_an_image_of_before_its_first_run_repeats_no_payment() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "rent", "alice bob");
+    assert_eq!(desk.execute(0, "", ""), ["rent"]);
+    desk.ok("rm -r state.json* home/executors");
+    let boot = "unshare --map-root-user --pid --fork --kill-child --mount-proc";
+    desk.exits(2, &format!("{boot} {EXECUTOR} --once -- sh pay"), "--from-start");
+    assert_eq!(desk.paid(), ["rent"]);
+}

@@ -37,45 +37,6 @@ fn a_killed_open_is_not_made_again_by_another_machine() {
 }
 
 #[test]
-#[should_panic(expected = "open bug C7: ")]
-fn a_detached_child_with_no_environment_ends_with_its_failed_payer() {
-    let desk = treasury(ONE_NODE);
-    desk.approve("treasury", "rent", "alice bob");
-    desk.write("child", "touch began; until [ -e go ]; do sleep 0.05; done; touch transfer");
-    let detach = "(env -i PATH=$PATH setsid flock alive timeout 120 sh child > /dev/null 2>&1 &)";
-    desk.write("pay", format!("{detach}; until [ -e began ]; do sleep 0.05; done; exit 1"));
-    desk.exits(1, &format!("{EXECUTOR} --once -- sh pay"), "");
-    desk.ok("touch go; flock alive true");
-    assert!(!desk.path("transfer").exists(), "open bug C7: it has outlived the executor");
-}
-
-#[test]
-#[should_panic(expected = "open bug P13: ")]
-fn a_skipped_reference_is_not_paid_when_it_is_opened_again_after_a_restore() {
-    let desk = treasury(ONE_NODE);
-    desk.json("quorate fleet backup --out backup");
-    assert_eq!(paid_by(&desk, ""), NOTHING);
-    let id = desk.approve("treasury", "rent --reference may", "alice bob");
-    desk.order(&format!("skip treasury {id}"));
-    assert_eq!(paid_by(&desk, ""), NOTHING);
-    let _stopper = lose_and_restore(&desk);
-    close_proving(&desk, "restored");
-    desk.approve("treasury", &format!("rent --reference may {RESTORED}"), "alice bob");
-    let paid = paid_by(&desk, &format!("{RESTORED} --allow-gaps"));
-    assert_eq!(paid, NOTHING, "open bug P13: the skip named only the lost decision");
-}
-
-#[test]
-#[should_panic(expected = "open bug M32: ")]
-fn a_thief_is_not_paid_while_the_recovery_that_revokes_his_keys_waits() {
-    let desk = treasury(ONE_NODE);
-    desk.rotate("--guardian dana.pub -k dana.key");
-    desk.json("quorate rotation propose treasury --revoke carol.pub --approve -k dana.key");
-    desk.run("quorate decision open treasury loot --approve -y -k carol.key -k bob.key");
-    assert_eq!(paid_by(&desk, ""), NOTHING, "open bug M32: nothing holds his approval");
-}
-
-#[test]
 #[should_panic(expected = "open bug T14: ")]
 fn a_revoked_key_cannot_spoil_an_honest_decision_that_was_open() {
     let desk = treasury(ONE_NODE);
@@ -106,15 +67,4 @@ fn a_thief_is_not_paid_after_a_restore_has_lost_his_revocation() {
     close_proving(&desk, "restored");
     let paid = paid_by(&desk, &format!("{RESTORED} --allow-gaps"));
     assert_eq!(paid, NOTHING, "open bug M36: nobody has proved the revocation");
-}
-
-#[test]
-#[should_panic(expected = "open bug T1: ")]
-fn a_wait_holds_what_the_executor_holds_for_a_key_that_left_in_a_freeze() {
-    let desk = treasury(ONE_NODE);
-    let id = desk.approve("treasury", "loot", "carol bob");
-    ["--freeze", "--remove carol --routine", "--unfreeze"].iter().for_each(|it| desk.rotate(it));
-    assert_eq!(paid_by(&desk, ""), NOTHING);
-    let code = desk.run(&format!("quorate decision wait treasury {id}")).0;
-    assert_ne!(code, 0, "open bug T1: only the executor holds it");
 }

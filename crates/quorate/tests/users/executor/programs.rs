@@ -280,3 +280,15 @@ fn a_certificate_by_a_later_node_carries_the_roster() {
     let founders = quorate_client::ClusterFile::load(desk.path("founding.toml")).unwrap().trust();
     assert!(!founders.accepts(&by) && founders.extended(&roster).unwrap().accepts(&by));
 }
+
+#[test]
+fn a_detached_child_with_no_environment_ends_with_its_failed_payer() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "rent", "alice bob");
+    desk.write("child", "touch began; until [ -e go ]; do sleep 0.05; done; touch transfer");
+    let detach = "(env -i PATH=$PATH setsid flock alive timeout 120 sh child > /dev/null 2>&1 &)";
+    desk.write("pay", format!("{detach}; until [ -e began ]; do sleep 0.05; done; exit 1"));
+    desk.exits(1, &format!("{EXECUTOR} --once -- sh pay"), "");
+    desk.ok("touch go; flock alive true");
+    assert!(!desk.path("transfer").exists(), "it has outlived the executor");
+}

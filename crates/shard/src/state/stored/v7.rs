@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 pub(in crate::state) struct Added {
     /// Since the last adoption, an election has found that most voters had lost their logs.
     pub has_lost_logs: bool,
+    pub cut_short: crate::state::reports::CutShort,
     /// While proving is open, how soon the last proved link of each committee can have run.
     pub last_proved: BTreeMap<Name, Earliest>,
     pub hashes: crate::state::lineage::Hashes,

@@ -4,6 +4,7 @@ use super::inherited::Inherited;
 use super::locate::{Fence, Resumption};
 use super::windows::Shelf;
 use super::{Cache, PAGE_BYTES};
+use crate::state::committee::Present;
 use crate::state::decision::Decision;
 use crate::state::lineage::{Continuity, Rung};
 use crate::state::stored::Row;
@@ -11,6 +12,7 @@ use crate::state::{Answering, ArchiveReader, Lookup, OutcomeNumber, ShardState, 
 use quorate_protocol::reply::{GapCause, Outcome, Tally};
 use quorate_protocol::stream::{Bookmark, Ending, FeedName, FeedQuery, Outcomes};
 use quorate_protocol::{Answer, Clearance, Epoch, Failure, Name, Prefixes, Refusal, Reply};
+use std::collections::BTreeSet;
 use std::sync::{Arc, MutexGuard};
 
 /// A few milliseconds of a reader's time, so that one who catches up does not hold up the others.
@@ -28,6 +30,8 @@ pub(super) struct Page {
     times: bool,
     /// It was made behind a barrier, so its live epochs are fresh.
     gives_clearances: bool,
+    /// Those of its committees that have an unfinished revocation.
+    revoking: BTreeSet<Slot>,
     /// Its reader had no bookmark, so it has missed nothing that the retention took.
     is_first: bool,
     /// Where the last salvage's hole ends, if this page takes its reader into a new generation.
@@ -140,10 +144,13 @@ impl ShardState {
         let gives_clearances = !query.may_lag;
         let reveals = if gives_clearances { self.gate_of_clearances(&source) } else { 0 };
         let needs_reader = |it: &Chosen| proofs || gives_clearances && it.needs_signers();
+        let revoking = self.revoking_in(&source);
         match source {
             Source::Memory(chosen) if unless.is_none() && !chosen.iter().any(needs_reader) => {
-                reply.endings =
-                    chosen.iter().map(|it| it.ending(it.tally(gives_clearances))).collect();
+                reply.endings = chosen
+                    .iter()
+                    .map(|it| it.ending(it.tally(gives_clearances, &revoking)))
+                    .collect();
                 Answering::Done(self.gated_by(Ok(fenced(reply, &fence)), reveals))
             }
             source => {
@@ -153,12 +160,27 @@ impl ShardState {
                     proofs,
                     times: query.selection.times,
                     gives_clearances,
+                    revoking,
                     is_first: query.after.is_none(),
                     hole_end: gap.and(self.saved.recovery.continuity.end_of_last_hole()),
                     fence,
                     unless,
                 };
                 self.hand_to_reader(super::Page::Feed(page.into()), reveals)
+            }
+        }
+    }
+
+    fn revoking_in(&self, source: &Source) -> BTreeSet<Slot> {
+        let is_revoking = |slot: &Slot| self.is_revoking(*slot);
+        match source {
+            Source::Memory(all) => {
+                all.iter().map(|it| it.decision.slot).filter(is_revoking).collect()
+            }
+            Source::Inherited(inherited) => inherited.slots().filter(is_revoking).collect(),
+            Source::Archive { wanted, .. } => {
+                let wanted = (0..).zip(wanted).filter(|(_, it)| it.is_some());
+                wanted.map(|(at, _)| Slot(at)).filter(is_revoking).collect()
             }
         }
     }
@@ -246,9 +268,10 @@ impl Chosen {
     }
 
     /// It has no clearance if that needs its signers.
-    fn tally(&self, with_clearance: bool) -> Tally {
+    fn tally(&self, with_clearance: bool, revoking: &BTreeSet<Slot>) -> Tally {
         let is_due = with_clearance && self.decision.outcome == Outcome::Approved;
         let clearance = Clearance::whoever_signed(&self.live, self.decision.epoch);
+        let clearance = clearance.map(|it| it.held_if(revoking.contains(&self.decision.slot)));
         Tally { clearance: clearance.filter(|_| is_due), ..self.decision.count() }
     }
 
@@ -334,11 +357,12 @@ impl Page {
         }
         let (mut collected, mut bytes) = (Vec::new(), 0);
         for each in chosen {
-            let (mut tally, mut found) = (each.tally(true), None);
+            let (mut tally, mut found) = (each.tally(true, &self.revoking), None);
             if (self.gives_clearances || self.proofs) && each.needs_signers() {
                 let captured = cache.epoch(each.epoch(), each.decision.epoch, archive)?;
                 each.decision.check_seats(&captured).map_err(|why| archive.unreadable(why))?;
-                tally = each.decision.tally(&captured, &each.live);
+                let is_revoking = self.revoking.contains(&each.decision.slot);
+                tally = each.decision.tally(&captured, Present { live: &each.live, is_revoking });
             }
             // An epoch that may be stale clears nothing, but is enough to keep a proof back.
             let is_fenced = tally.clearance.is_some_and(|it| it.is_fenced(&each.live));

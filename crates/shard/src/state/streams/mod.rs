@@ -145,6 +145,7 @@ impl ShardState {
             committee: Name::fleet(),
             slot: Slot(0),
             live: self.fleet_genesis.clone(),
+            is_revoking: false,
             clearance_position: 0,
             recall: self.recall(),
             search: Search::Stream(Unfinished { cache: self.streams.cache.clone(), page }),

@@ -1,0 +1,87 @@
+//! The keys that left in a freeze, and that nobody marked as stolen.
+//!
+//! Release 0.3.0 had no mark, and its guide stopped a thief by a freeze, a removal and a thaw. A client of
+//! one's own can still do that. So until a committee has revoked a key, and so shown that it can, every
+//! payer takes such a key for stolen.
+
+use quorate_crypto::PublicKey;
+use quorate_protocol::proof::Certificate;
+use quorate_protocol::{Clearance, Epoch, EpochNumber, Link};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// What an approval can rest on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs, reason = "each is what a key did to the decision")]
+pub enum Deed {
+    Opened,
+    Approved,
+}
+
+impl Deed {
+    /// Whether `key` may do this in `epoch`.
+    pub fn is_allowed(self, epoch: &Epoch, key: &PublicKey) -> bool {
+        match self {
+            Self::Opened => crate::guards::may_open(epoch, key),
+            Self::Approved => epoch.decides(key),
+        }
+    }
+
+    /// Each with its key, and the open first.
+    pub fn all_in(certificate: &Certificate) -> impl Iterator<Item = (Self, PublicKey)> {
+        let approvals = certificate.approvals.iter().map(|by| (Self::Approved, by.key));
+        [(Self::Opened, certificate.open.body.opener)].into_iter().chain(approvals)
+    }
+}
+
+/// Whether this step of a chain takes that power from `key`.
+pub fn removes(parent: &Epoch, child: &Epoch, deed: Deed, key: &PublicKey) -> bool {
+    deed.is_allowed(parent, key) && !deed.is_allowed(child, key)
+}
+
+/// Whether the keys that this step [`removes`] are taken for stolen.
+pub fn is_unmarked_incident(parent: &Epoch, child: &Epoch) -> bool {
+    (parent.config().frozen || child.config().frozen) && child.config().revoked.is_empty()
+}
+
+/// For each power that a key has lost so, the last epoch that took it.
+#[derive(Debug, Default)]
+pub struct Leavers(BTreeMap<(Deed, PublicKey), EpochNumber>);
+
+impl Leavers {
+    /// Those of consecutive links.
+    pub fn of(links: &[Arc<Link>]) -> Self {
+        let mut all = Self::default();
+        links.windows(2).for_each(|step| all.note(step[0].epoch(), step[1].epoch()));
+        all
+    }
+
+    /// Steps may come in any order.
+    pub fn note(&mut self, parent: &Epoch, child: &Epoch) {
+        if is_unmarked_incident(parent, child) {
+            let powers =
+                parent.keys().flat_map(|key| [(Deed::Opened, *key), (Deed::Approved, *key)]);
+            let lost = powers.filter(|(deed, key)| removes(parent, child, *deed, key));
+            self.merge(Self(lost.map(|it| (it, child.number())).collect()));
+        }
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        for (power, number) in other.0 {
+            self.0.entry(power).and_modify(|it| *it = number.max(*it)).or_insert(number);
+        }
+    }
+
+    /// `Revoked` if one of an approval's `deeds` is by a key that has left so since the epoch `captured`.
+    pub fn hold(
+        &self,
+        captured: EpochNumber,
+        mut deeds: impl Iterator<Item = (Deed, PublicKey)>,
+    ) -> Option<Clearance> {
+        deeds.any(|it| self.0.get(&it) > Some(&captured)).then_some(Clearance::Revoked)
+    }
+
+    /// The clearance of a certificate to which the last of these epochs alone gives `found`.
+    pub fn judge(&self, certificate: &Certificate, found: Option<Clearance>) -> Option<Clearance> {
+        found.and(self.hold(certificate.epoch.number(), Deed::all_in(certificate))).or(found)
+    }
+}

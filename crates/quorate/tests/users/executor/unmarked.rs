@@ -1,0 +1,93 @@
+//! Stolen keys that no epoch marks: their revocation is unfinished, or they only left in a freeze.
+
+use super::{HELD, NOTHING};
+use crate::desk::{Desk, ONE_NODE, treasury};
+use quorate_client::{Client, ClusterFile, Turn};
+use quorate_protocol::Clearance;
+
+impl Desk {
+    /// Has a guardian approve the revocation of Carol's key. Returns that recovery.
+    fn begin_recovery(&self) -> String {
+        self.rotate("--guardian dana.pub -k dana.key");
+        let recover = "quorate rotation propose treasury --revoke carol.pub --approve";
+        let id = self.id(&format!("{recover} -k dana.key"));
+        let approve = format!("quorate rotation approve treasury {id} -k alice.key -k bob.key -y");
+        self.exits(10, &approve, "is approved, and waits");
+        id
+    }
+
+    /// How a wait and a library's feed judge the first approval, which is `id`.
+    #[track_caller]
+    fn expect_clearance(&self, id: &str, expected: Clearance) {
+        let code = if expected == Clearance::Clear { 0 } else { HELD };
+        self.exits(code, &format!("quorate decision wait treasury {id}"), "");
+        let shown = self.json(&format!("quorate decision show treasury {id}"));
+        assert_eq!(shown["clearance"], expected.to_string());
+        let first_turn = async {
+            let file = ClusterFile::load(self.path("net/cluster.toml"))?;
+            let client = Client::new(&file, Default::default())?;
+            let genesis = serde_json::from_value(shown["genesis"].clone())?;
+            let pin = client.reader().committee("treasury".parse()?, genesis, None).await?;
+            let mut feed =
+                client.approvals_of([pin], Default::default(), Default::default()).await?;
+            match feed.next().await? {
+                Turn::Act(_) => Ok(Clearance::Clear),
+                Turn::Held(_, clearance) => Ok(clearance),
+                Turn::Gap(cause) => anyhow::bail!("{cause:?}"),
+            }
+        };
+        assert_eq!(tokio::runtime::Runtime::new().unwrap().block_on(first_turn).unwrap(), expected);
+    }
+}
+
+#[test]
+fn a_thief_is_not_paid_while_the_recovery_that_revokes_his_keys_waits() {
+    let desk = treasury(ONE_NODE);
+    let recovery = desk.begin_recovery();
+    let id = desk.approve("treasury", "loot", "carol bob");
+    assert_eq!(desk.execute(HELD, "", "waiting to revoke a key"), NOTHING);
+    desk.expect_clearance(&id, Clearance::Frozen);
+    desk.exits(0, "quorate decision list treasury --all", "HELD");
+
+    desk.json(&format!("quorate rotation veto treasury {recovery} -k alice.key -k bob.key"));
+    desk.expect_clearance(&id, Clearance::Clear);
+    assert_eq!(desk.execute(0, "", ""), ["loot"]);
+}
+
+#[test]
+fn nor_once_the_guardians_have_approved_it_and_the_new_members_have_yet_to() {
+    let desk = treasury(ONE_NODE);
+    desk.rotate("--guardian dana.pub -k dana.key");
+    desk.json("quorate rotation propose treasury --revoke carol.pub --approve -k dana.key");
+    desk.approve("treasury", "loot", "carol bob");
+    assert_eq!(desk.execute(HELD, "", "waiting to revoke a key"), NOTHING);
+}
+
+#[test]
+fn nor_after_a_restart_has_cancelled_it() {
+    let desk = treasury(ONE_NODE);
+    desk.begin_recovery();
+    let id = desk.approve("treasury", "loot", "carol bob");
+    desk.approve("treasury", "rent", "alice bob");
+    desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+    assert_eq!(desk.execute(HELD, "", "waiting to revoke a key"), NOTHING);
+    desk.exits(HELD, &format!("quorate decision wait treasury {id}"), "revocation");
+    desk.exits(0, "quorate committee show treasury", "revocation is unfinished");
+
+    desk.rotate("--revoke carol.pub");
+    assert_eq!(desk.execute(HELD, "", "revoked"), ["rent"]);
+}
+
+#[test]
+fn every_payer_holds_the_approvals_of_a_key_that_left_in_a_freeze() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.approve("treasury", "loot", "carol bob");
+    let honest = desk.approve("treasury", "rent", "alice bob");
+    desk.json(&format!("quorate decision certificate treasury {id} --out loot.json"));
+    ["--freeze", "--remove carol --routine", "--unfreeze"].iter().for_each(|it| desk.rotate(it));
+    assert_eq!(desk.execute(HELD, "", "retired in an incident"), ["rent"]);
+    desk.expect_clearance(&id, Clearance::Revoked);
+    desk.ok(&format!("quorate decision wait treasury {honest}"));
+    desk.json("quorate committee history treasury --out chain.json");
+    desk.exits(HELD, "quorate verify --approved chain.json loot.json", "left in a freeze");
+}
