@@ -33,6 +33,11 @@ impl Checker {
         }
     }
 
+    /// Call this before an order to raise the level is sent, if the header has a first level.
+    pub fn expect_upgrade(&mut self) {
+        self.circumstances.may_have_risen = true;
+    }
+
     /// Returns the promise that this record breaks. The findings count it too.
     pub fn handle(&mut self, record: &Record) -> Option<Violation> {
         self.verdict.records += 1;

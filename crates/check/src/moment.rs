@@ -33,6 +33,8 @@ pub(crate) struct Circumstances {
     pub retention: Option<Micros>,
     /// Each rise of the latest `submit_by` among proposals, with its time.
     pub horizons: Vec<(Micros, Micros)>,
+    /// An order to raise the level has been sent.
+    pub may_have_risen: bool,
 }
 
 impl Circumstances {
@@ -53,6 +55,7 @@ impl Circumstances {
             upsets,
             retention: self.retention,
             horizons: &self.horizons,
+            may_have_risen: self.may_have_risen,
         }
     }
 }
@@ -65,6 +68,7 @@ pub(crate) struct Moment<'a> {
     pub upsets: Upsets,
     pub retention: Option<Micros>,
     pub horizons: &'a [(Micros, Micros)],
+    pub may_have_risen: bool,
 }
 
 impl Moment<'_> {
@@ -75,6 +79,13 @@ impl Moment<'_> {
     pub fn upset_since(&self, kind: Upset, time: Micros) -> bool {
         let holds = |kind: Upset| self.upsets.0[kind as usize] >= Some(time);
         holds(kind) || kind == Upset::Loss && holds(Upset::FleetLoss)
+    }
+
+    /// Whether the rules of level 7 are sure not to hold yet. A restore may bring them with no order.
+    pub fn is_at_level_6(&self) -> bool {
+        self.header.first_level == 6
+            && !self.may_have_risen
+            && !self.upset_since(Upset::FleetLoss, 0)
     }
 
     /// Whether most of the shard has restarted, with or without its disks.

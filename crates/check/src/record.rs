@@ -10,6 +10,8 @@ pub type Digest = u64;
 /// Names a decision or proposal.
 pub type ItemId = Digest;
 pub type Key = Digest;
+/// In a pardon, it stands for whichever keys were reported in a part of the history that is gone.
+pub const LOST: Key = 0;
 pub type Generation = u16;
 /// A generation, and a place within it.
 pub type Cursor = (Generation, u64);

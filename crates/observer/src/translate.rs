@@ -116,6 +116,9 @@ fn rule(rule: &Rule, epoch: &Epoch) -> record::Rule {
 }
 
 fn suspect(suspect: &Suspect) -> Key {
+    if *suspect == Suspect::LOST {
+        return record::LOST;
+    }
     suspect.key().map_or_else(|| text(suspect.as_bytes()), key)
 }
 

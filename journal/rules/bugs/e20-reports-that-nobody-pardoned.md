@@ -26,4 +26,4 @@ The ledger does not show which reports ended with their reporter, so after a sal
 **Left.** A report that is sent again is the same bytes, so a member whose report already stands cannot bar the pardon by repeating it. She can veto. A pardon from a file covers the reports that came between its signing and its submission, since it signs no time and no list of reports. The owner of a key that a waiting thaw revokes is as silent as its thief.
 
 **Tests.** `thieves::a_pardon_that_waits_covers_no_later_report_and_a_retry_is_none` sees the thaw execute at level 6. `thieves::what_a_revoked_member_has_reported_needs_a_pardon_in_the_same_rotation_or_a_later_one`.
-Four tests asserted the old rule, and now pardon the thief's victim or expect the refusal. The audit's thaws do the same, and its check is stricter. That check then rightly failed on its own sample, which held such a thaw by the old release, so the sample was recorded anew. At first the checker allowed what either level does, and a model that read the change found that weaker than before. The simulator now tells it the first level, and from level 7 it demands these rules for signed reports. A benchmark's record shows no level, so there a revoked reporter's report may still end or stand.
+Four tests asserted the old rule, and now pardon the thief's victim or expect the refusal. The audit's thaws do the same, and its check is stricter. That check then rightly failed on its own sample, which held such a thaw by the old release, so the sample was recorded anew. At first the checker allowed what either level does, and a model that read the change found that weaker than before. The simulator now tells it the first level, and from level 7 it demands these rules for signed reports, and for implied ones of a seated key. At level 6 it demands the old rules, until an order to raise the level is sent. After such an order it allows either. So it does in a benchmark's record, which shows no level; the benchmark signs no reports.

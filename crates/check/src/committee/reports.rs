@@ -4,8 +4,8 @@ use super::Committee;
 use crate::moment::Moment;
 use crate::proposal::Proposal;
 use crate::record::{
-    Answer, Ask, Cast, Choice, Epoch, ItemId, Key, Micros, Outcome, Refusal, Report, Reporting,
-    Rule, Upset,
+    Answer, Ask, Cast, Choice, Epoch, ItemId, Key, LOST, Micros, Outcome, Refusal, Report,
+    Reporting, Rule, Upset,
 };
 use crate::violation::{Checked, breach, require};
 use std::collections::{BTreeMap, BTreeSet};
@@ -238,7 +238,8 @@ impl Committee {
         for (report, is_signed) in listed {
             let was_sent = if *is_signed { signed } else { implied }.contains(report);
             require!(was_sent || !moment.header.is_whole, Justification, "nobody sent {report:x?}");
-            let is_settled = live.revoked.contains(&report.stolen);
+            let is_settled = live.revoked.contains(&report.stolen)
+                || moment.is_at_level_6() && live.revokes_either(report);
             require!(!is_settled, Justification, "{report:x?} is settled");
         }
         for (report, (at, _)) in standing.iter().filter(|_| !self.chain.is_void()) {
@@ -255,25 +256,44 @@ impl Committee {
         Ok(())
     }
 
-    /// Whether it had been shown by `time`, and with a signature.
-    fn was_shown_signed(&self, report: &Report, time: Micros) -> bool {
+    /// Whether it had been shown by `time`, in the only form that was sent. One that was implied
+    /// counts anew when it is signed.
+    fn was_shown(&self, report: &Report, time: Micros) -> bool {
         let Reports { signed, implied, standing, .. } = &self.reports;
         standing.get(report).is_some_and(|(at, _)| *at <= time)
-            && signed.contains(report)
-            && !implied.contains(report)
+            && signed.contains(report) != implied.contains(report)
             && !self.chain.is_void()
     }
 
-    /// From level 7, only a thaw or a pardon ends a signed report whose key is not revoked.
+    /// From level 7, only a thaw or a pardon ends a report whose key is not revoked, if it is signed
+    /// or the key has a seat.
     fn outlasts_reporter(&self, report: &Report, live: &Epoch, moment: &Moment) -> bool {
-        let settles_nothing = |number: u64| {
+        let weighs_in =
+            |epoch: &Epoch| self.reports.signed.contains(report) || epoch.holds(report.stolen);
+        let leaves_it = |number: u64| {
             let pair = self.chain.epochs.get(&number).zip(self.chain.epochs.get(&(number + 1)));
-            pair.is_some_and(|(parent, next)| !next.must_settle(parent))
+            pair.is_some_and(|(parent, next)| !next.must_settle(parent) && weighs_in(parent))
         };
         moment.header.first_level >= 7
-            && self.was_shown_signed(report, moment.sent)
+            && self.was_shown(report, moment.sent)
             && !live.has_revoked(report.stolen)
-            && (self.reports.standing[report].1..live.number).all(settles_nothing)
+            && weighs_in(live)
+            && (self.reports.standing[report].1..live.number).all(leaves_it)
+    }
+
+    /// A restored fleet refuses a thaw for the reports that it may have lost, until those are pardoned.
+    fn may_be_in_doubt(&self, thaw: &Proposal, moment: &Moment) -> bool {
+        let is_after_the_loss = |epoch: &Epoch| {
+            let mut makers = self.proposals.values().filter(|it| it.next.hash == epoch.hash);
+            moment.header.is_whole
+                && makers.all(|it| !moment.upset_since(Upset::FleetLoss, it.item.first_sent))
+        };
+        let mut ancestors = std::iter::successors(thaw.named.clone(), |it| self.parent_of(it));
+        moment.upset_since(Upset::FleetLoss, 0)
+            && !thaw.next.frozen
+            && thaw.named.as_ref().is_none_or(|parent| parent.frozen)
+            && !thaw.next.pardoned().contains(&LOST)
+            && !ancestors.any(|it| it.pardoned().contains(&LOST) && is_after_the_loss(&it))
     }
 
     fn note_standing(&mut self, report: Report, number: u64, at: Micros) {
@@ -281,14 +301,24 @@ impl Committee {
         *earliest = number.min(*earliest);
     }
 
-    pub(super) fn may_be_barred(&self, proposal: &Proposal, was_open: bool) -> bool {
+    pub(super) fn may_be_barred(
+        &self,
+        proposal: &Proposal,
+        was_open: bool,
+        moment: &Moment,
+    ) -> bool {
         let is_pardoned = |it: &Report| {
             proposal.next.pardoned().contains(&it.stolen)
-                && self.was_shown_signed(it, proposal.item.first_sent)
+                && self.was_shown(it, proposal.item.first_sent)
         };
         let mut sent =
             self.reports.signed.iter().chain(&self.reports.implied).filter(|it| !is_pardoned(it));
-        let bars = |parent| sent.any(|it| proposal.next.may_be_barred_by(it, parent, was_open));
+        let bars = |parent| {
+            sent.any(|it| match moment.is_at_level_6() {
+                true => proposal.next.is_barred_by(it, parent),
+                false => proposal.next.may_be_barred_by(it, parent, was_open),
+            })
+        };
         proposal.named.as_deref().is_some_and(bars)
     }
 
@@ -298,14 +328,10 @@ impl Committee {
         if let Answer::Proposal { outcome: Outcome::Barred, .. }
         | Answer::Refused(Refusal::Reported | Refusal::ProposalEnded(Outcome::Barred)) = answer
         {
-            // A restored fleet refuses a thaw for the reports that it may have lost.
             let was_open = !matches!(answer, Answer::Refused(Refusal::Reported));
-            let is_in_doubt = !was_open
-                && moment.upset_since(Upset::FleetLoss, 0)
-                && !proposal.next.frozen
-                && proposal.named.as_ref().is_none_or(|parent| parent.frozen);
+            let is_in_doubt = !was_open && self.may_be_in_doubt(proposal, moment);
             require!(
-                is_in_doubt || self.may_be_barred(proposal, was_open),
+                is_in_doubt || self.may_be_barred(proposal, was_open, moment),
                 Justification,
                 "no report bars it"
             );
@@ -314,7 +340,7 @@ impl Committee {
         if let Some(parent) = &proposal.named {
             for report in self.reports.standing.keys() {
                 let passes = proposal.next.may_be_barred_by(report, parent, false)
-                    && self.was_shown_signed(report, proposal.item.first_sent)
+                    && self.was_shown(report, proposal.item.first_sent)
                     && self.outlasts_reporter(report, parent, moment);
                 require!(!passes, T, "it was taken, though it leaves {report:x?} unsettled");
             }

@@ -139,3 +139,42 @@ fn from_level_7_a_signed_report_outlasts_the_revocation_of_its_reporter() {
         assert_eq!([6, 7].map(violations), [false, true]);
     }
 }
+
+fn breaks_at(story: &Story, first_level: u8) -> bool {
+    let header = Header { first_level, ..header() };
+    quorate_check::judge(vec![story.check(header)], 0).violations > 0
+}
+
+#[test]
+fn from_level_7_so_does_one_that_was_implied_of_a_seated_key() {
+    let mut story = Story::founded(&of_three(1, true));
+    let revoking = Epoch { hash: 7, frozen: true, revoked: vec![THIEF], ..epoch(2, &[1, 2], 2, 2) };
+    story.propose("", 3, 1, &revoking, proposal(&revoking, Outcome::Open, &[]));
+    story.rotate(5, &Epoch { revoked: vec![1], ..epoch(2, &[2, THIEF], 2, 2) }, &[2, THIEF]);
+    assert_eq!([6, 7].map(|level| breaks_at(&story, level)), [false, true]);
+}
+
+#[test]
+fn at_level_6_no_report_bars_a_thaw_that_revokes_its_reporter() {
+    let thaw = Epoch { revoked: vec![1], ..epoch(2, &[2], 1, 1) };
+    let mut story = reported_once(&of_three(1, true));
+    story.propose("", 5, 1, &thaw, Answer::Refused(Refusal::Reported));
+    assert_eq!([6, 7].map(|level| breaks_at(&story, level)), [true, false]);
+}
+
+#[test]
+fn a_loss_excuses_the_refusal_of_a_thaw_only_until_it_is_pardoned() {
+    let reporting = Reporting { pardon: Some((2, vec![LOST])), ..Default::default() };
+    let [thaw, freeze, second_thaw] =
+        [2, 3, 4].map(|it| Epoch { reporting: reporting.clone(), ..of_three(it, it == 3) });
+    let refuse = |story: &Story, next| {
+        story.clone().propose("", 9, 1, next, Answer::Refused(Refusal::Reported)).clone()
+    };
+    let (mut story, bare_thaw) = (Story::founded(&of_three(1, true)), of_three(2, false));
+    story.upset(Upset::FleetLoss);
+    refuse(&story, &bare_thaw).passes();
+    refuse(&story, &thaw).breaks_as(Justification, "no report bars");
+    story.rotate(5, &thaw, &[1, 2]).rotate(7, &freeze, &[1, 2]);
+    refuse(&story, &second_thaw).breaks_as(Justification, "no report bars");
+    refuse(story.upset(Upset::FleetLoss), &second_thaw).passes();
+}
