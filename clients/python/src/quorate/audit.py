@@ -121,7 +121,9 @@ def _verify(
             audit.unverified.update(fields)
         else:
             certificate = from_json(line, Certificate)
-            verify_certificate(certificate, audit.chain, trust, allow_departed=True)
+            verify_certificate(
+                certificate, audit.chain, trust, allow_departed=True, allow_held=True
+            )
             if certificate.id in seen:
                 raise Invalid("a decision appears twice")
             seen.add(certificate.id)

@@ -1,6 +1,6 @@
 """The offline verifier, as "Verifying" in docs/signed-bytes.md describes it.
 
-Every function either returns or raises `Invalid`, so a forgotten `if` cannot accept a forgery.
+Every function either returns or raises, so a forgotten `if` cannot accept a forgery.
 """
 
 from __future__ import annotations
@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from .core import call
 from .encoding import Hash, PublicKey
 from .epochs import Epoch
+from .errors import Held
 from .proofs import Certificate, Chain
 from .roster import RosterHistory
 
@@ -76,9 +77,19 @@ def verify_chain(
 
 
 def verify_certificate(
-    certificate: Certificate, chain: VerifiedChain, trust: Trust, *, allow_departed: bool = False
+    certificate: Certificate,
+    chain: VerifiedChain,
+    trust: Trust,
+    *,
+    allow_departed: bool = False,
+    allow_held: bool = False,
 ) -> None:
     """Checks that the certificate proves its `outcome`, which need not be an approval.
+
+    It raises `Held` for an approval that is held as of the chain's last epoch, and `Invalid` where
+    `Certificate.clearance` does. `allow_held` leaves that check out. It is off because a program
+    would pay a thief. Turn it on for old records, and never to pay. See
+    journal/clients/bugs/m55-python-verifies-a-held-approval.md.
 
     `allow_departed` takes an approval whose receipt is by a node that has left. It is off because
     that key may be in anyone's hands. Turn it on for old records, and never to pay. See
@@ -88,3 +99,6 @@ def verify_certificate(
     activated = chain.hash_at(certificate.epoch.number)
     departed = None if allow_departed else trust.departed
     call("verify_certificate", str, trust=trust, activated=activated, departed=departed, **proof)
+    clearance = None if allow_held else certificate.clearance(chain.head)
+    if clearance in ("frozen", "revoked"):
+        raise Held(certificate, clearance)
