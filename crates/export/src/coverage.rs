@@ -1,7 +1,7 @@
 //! Of which time an export holds every decision.
 
 use crate::dates::{self, exact_time, is_certain};
-use crate::{Entry, Refused};
+use crate::{AllowedGaps, Entry, Refused};
 use anyhow::{Result, bail};
 use quorate_client::{Client, now_ms};
 use quorate_protocol::dating::Dating;
@@ -203,9 +203,10 @@ impl Coverage {
         }
     }
 
-    /// Fails if any part of the period is known to be missing.
-    pub(super) fn check(&self) -> Result<()> {
-        let Some(gap) = self.gaps.iter().rfind(|gap| is_certain(gap)) else { return Ok(()) };
+    /// Fails if any part of the period is known to be missing, and is not `allowed` to be.
+    pub(super) fn check(&self, allowed: AllowedGaps) -> Result<()> {
+        let bars = |gap: &&Gap| is_certain(gap) && !allowed.covers(gap);
+        let Some(gap) = self.gaps.iter().rfind(bars) else { return Ok(()) };
         let refusal = match gap.cause {
             GapCause::Retention => Refusal::PastRetention,
             _ => Refusal::Interrupted,
@@ -216,7 +217,8 @@ impl Coverage {
             _ => format!("--since {}, or ", exact_time(self.complete_from_ms + Dating::SLACK_MS)),
         };
         let (stop, why) = (anyhow::Error::from(Refused::Incomplete(refusal)), dates::gap(gap));
-        Err(stop.context(format!("nothing is written, because {why}; pass {since}--allow-gaps")))
+        let allow = AllowedGaps::option_for(self.complete_from_ms);
+        Err(stop.context(format!("nothing is written, because {why}; pass {since}{allow}")))
     }
 
     /// Pairs of a label and a value. `label` is that of the period, and says whose word it is.
@@ -257,6 +259,6 @@ fn only_a_certain_gap_within_the_period_fails_an_export() {
     ] {
         let coverage = Coverage::of(&Period::of(asked.clone(), &page), &page);
         assert_eq!((coverage.complete_from_ms, coverage.gaps.len()), (complete_from, stated));
-        assert_eq!(coverage.check().is_ok(), complete_from == asked.start);
+        assert_eq!(coverage.check(AllowedGaps::default()).is_ok(), complete_from == asked.start);
     }
 }

@@ -5,6 +5,7 @@
 
 #![warn(missing_docs)]
 
+mod allowed;
 mod coverage;
 pub mod dates;
 pub mod listing;
@@ -14,6 +15,7 @@ mod spans;
 pub mod timeline;
 pub mod verify;
 
+pub use allowed::AllowedGaps;
 pub use coverage::Coverage;
 pub use report::Report;
 pub use section::{Entry, Summary};
@@ -70,8 +72,8 @@ pub struct Export {
     pub until_ms: Option<Millis>,
     /// For these committees, only what an earlier export with this coverage lacks.
     pub after: BTreeMap<Name, Coverage>,
-    /// Whether to write it although part of the period is gone.
-    pub allow_gaps: bool,
+    /// It is written although these parts of the period are gone.
+    pub allow_gaps: AllowedGaps,
 }
 
 impl Export {

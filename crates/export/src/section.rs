@@ -8,7 +8,7 @@
 
 use crate::coverage::Period;
 use crate::dates;
-use crate::{Coverage, Export, Host, Refused, listing, spans};
+use crate::{AllowedGaps, Coverage, Export, Host, Refused, listing, spans};
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream};
 use quorate_client::Client;
@@ -136,7 +136,7 @@ struct Contents {
     listed_from_ms: Millis,
     /// The chain may have lacked a later epoch that was already in use as the export began.
     last_epoch: EpochNumber,
-    allow_gaps: bool,
+    allow_gaps: AllowedGaps,
 }
 
 /// The decisions of an export's period.
@@ -163,7 +163,7 @@ impl Contents {
     }
 
     fn allow(&self, coverage: Coverage) -> Result<Coverage> {
-        if self.allow_gaps { Ok(coverage) } else { coverage.check().map(|()| coverage) }
+        coverage.check(self.allow_gaps).map(|()| coverage)
     }
 
     async fn list(&self) -> Result<(Listed, Vec<ProposalView>)> {
@@ -302,11 +302,13 @@ impl Export {
         let mut first_lacking_ms = listed.first_left_out_ms.unwrap_or(Millis::MAX);
         let mut fetched = stream::iter(listed.ids.into_iter().filter(|id| !written.contains(id)))
             .map(async |id| match client.certificate_with_times(committee, id).await {
-                Err(Failure::Refused(why))
-                    if why == Refusal::PastRetention
-                        || why == Refusal::Interrupted && allow_gaps =>
-                {
-                    (id, client.decision(committee, id).await.map(Err))
+                Err(Failure::Refused(why @ (Refusal::PastRetention | Refusal::Interrupted))) => {
+                    let unproven = client.decision(committee, id).await.and_then(|view| {
+                        let is_allowed = why == Refusal::PastRetention
+                            || allow_gaps.covers_loss_at(view.opened_ms);
+                        if is_allowed { Ok(Err(view)) } else { Err(why.into()) }
+                    });
+                    (id, unproven)
                 }
                 certificate => (id, certificate.map(Ok)),
             })

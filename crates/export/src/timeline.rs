@@ -8,6 +8,7 @@
 //! Release 0.1.0 did not record when it activated an epoch. Such a time is still bounded: a proposal
 //! is accepted at most a day before its `submit_by_ms`, and executes by its deadline, unless it has to wait.
 
+use crate::AllowedGaps;
 use crate::dates::{bounds, parse as time};
 use quorate_crypto::PublicKey;
 use quorate_protocol::dating::Dating;
@@ -43,8 +44,8 @@ pub struct Past {
     pub gaps: Vec<Gap>,
     /// One from each source that has any. A bare chain has none.
     pub datings: Vec<Dating>,
-    /// Whether to answer from the chain as it is, for a time that lies in a loss.
-    pub allow_gaps: bool,
+    /// For a time that lies in these losses, the answer comes from the chain as it is.
+    pub allow_gaps: AllowedGaps,
 }
 
 /// Who could sign at some time.
@@ -125,7 +126,9 @@ impl Signers {
         let lost = Vec::from_iter(
             losses().filter(|gap| overlaps(gap, &(when.from_ms..=when.until_ms))).copied(),
         );
-        if let Some(gap) = lost.first().filter(|_| !allow_gaps) {
+        if let Some(gap) =
+            lost.iter().filter(|it| !allow_gaps.covers(it)).max_by_key(|it| it.until_ms)
+        {
             return Err(Unanswered::Lost(*gap));
         }
         // No epoch is activated during an outage. So the shard's time was set back over this one, which
@@ -246,7 +249,7 @@ mod tests {
         Past {
             gaps: vec![Gap { from_ms, until_ms, cause }],
             datings: Vec::new(),
-            allow_gaps: false,
+            allow_gaps: AllowedGaps::default(),
         }
     }
 
@@ -270,7 +273,7 @@ mod tests {
             [Some((1, 1)), None, None, Some((2, 2))]
         );
         assert_eq!(epochs(&with_gap(0, 1000, GapCause::Loss), 500), None);
-        assert_eq!(epochs(&Past { allow_gaps: true, ..past }, 500), Some((1, 1)));
+        assert_eq!(epochs(&Past { allow_gaps: AllowedGaps::ALL, ..past }, 500), Some((1, 1)));
     }
 
     #[test]
@@ -282,7 +285,8 @@ mod tests {
             offsets,
             trusted_until_ms: 0,
         };
-        let past = Past { gaps: Vec::new(), datings: vec![dating], allow_gaps: false };
+        let past =
+            Past { gaps: Vec::new(), datings: vec![dating], allow_gaps: AllowedGaps::default() };
         assert_eq!(
             [899, 900, 1199, 1200].map(|at| epochs(&past, at).unwrap()),
             [(1, 1), (1, 2), (1, 2), (2, 2)]

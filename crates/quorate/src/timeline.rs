@@ -3,14 +3,16 @@
 use crate::describe::{self, exact_time};
 use crate::exit::{Stop, failure};
 use crate::terminal::{indent, table};
+use quorate_export::AllowedGaps;
 use quorate_export::timeline::{Because, EarlierKey, Signers, Unanswered};
 use quorate_protocol::{EpochNumber, Link, Name, Refusal};
 
 pub fn unanswered(committee: Name, why: Unanswered) -> anyhow::Error {
     let summary = match why {
         Unanswered::Lost(gap) => format!(
-            "the shard may have lost or misdated the epoch that {committee} had then: {}; --allow-gaps answers from the chain as it is",
-            describe::gap(&gap)
+            "the shard may have lost or misdated the epoch that {committee} had then: {}; {} answers from the chain as it is",
+            describe::gap(&gap),
+            AllowedGaps::option_for(gap.until_ms)
         ),
         Unanswered::SetBack => why.to_string(),
         Unanswered::FoundedLater(ms) => {

@@ -6,7 +6,7 @@ mod reading;
 pub use holds::Held;
 
 use crate::timeline::{Past, Signers, Unanswered, When};
-use crate::{Coverage, Refused, Report};
+use crate::{AllowedGaps, Coverage, Refused, Report};
 use anyhow::{Result, bail};
 use quorate_client::ClusterFile;
 use quorate_crypto::{Hash, PublicKey};
@@ -136,7 +136,7 @@ impl Findings {
     }
 
     /// Fills in [`at`](Self::at) and [`signers`](Self::signers).
-    pub fn ask_about(&mut self, when: When, allow_gaps: bool) -> Result<(), Unanswered> {
+    pub fn ask_about(&mut self, when: When, allow_gaps: AllowedGaps) -> Result<(), Unanswered> {
         let seen_live = |number| self.first_opened_ms.get(&number).copied();
         let exports = || self.exports.iter().flatten();
         let past = Past {

@@ -8,7 +8,7 @@ use crate::{edits, files, terminal};
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use quorate_client::Client;
-use quorate_export::{Coverage, Export, Host, Summary, dates};
+use quorate_export::{AllowedGaps, Coverage, Export, Host, Summary, dates};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::{Millis, Name};
@@ -21,6 +21,8 @@ use std::sync::Arc;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Write chains, every decision's certificate and every proposal, for `quorate verify`
+    ///
+    /// If part of the period is gone, it is refused with exit code 3 and writes nothing. Code 6 means that another try may succeed.
     Export {
         /// The committees' names
         #[arg(value_parser = edits::name, required_unless_present_any = ["prefix", "all"])]
@@ -45,11 +47,12 @@ pub enum Command {
         /// Only decisions whose opening is dated before this time
         #[arg(long, value_name = "TIME", value_parser = dates::parse)]
         until: Option<Millis>,
-        /// Write what there is, although part of the period is lost or past the retention
+        /// Write what there is, although part of the period is lost or past the retention. With TIME, a loss that ends later still fails it
         // It gives an export after a loss. It is off because a script would take that for the whole period.
         // Turn it on once the auditor knows of the gap. See `journal/clients/off-by-default.md`.
-        #[arg(long)]
-        allow_gaps: bool,
+        #[arg(long, value_name = "TIME", num_args = 0..=1, require_equals = true)]
+        #[arg(default_missing_value = "all", value_parser = AllowedGaps::parse)]
+        allow_gaps: Option<AllowedGaps>,
     },
 }
 
@@ -106,6 +109,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     let committees = Vec::from_iter(names);
     let read = |path: PathBuf| Coverage::read(&path, &committees).context(files::shown(&path));
     let after = after.map(read).transpose()?.unwrap_or_default();
+    let allow_gaps = allow_gaps.unwrap_or_default();
     let export = Export { committees, since_ms: since, until_ms: until, after, allow_gaps };
     let desk = Desk { session, client, progress: terminal::progress("exporting", None) };
     let sections = export.write(&desk, &out).await?;

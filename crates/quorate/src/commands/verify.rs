@@ -7,6 +7,7 @@ use crate::{files, terminal, timeline};
 use anyhow::Result;
 use quorate_client::guards::Hindsight;
 use quorate_crypto::PublicKey;
+use quorate_export::AllowedGaps;
 use quorate_export::timeline::{Signers, When};
 use quorate_export::verify::{Findings, Held, Verified};
 use quorate_protocol::proof::ProofError;
@@ -35,11 +36,12 @@ pub struct Args {
     /// Also show who could sign at this time, such as 2027-01-01T09:30:00Z, or on this day in UTC
     #[arg(long, value_name = "TIME", value_parser = When::parse)]
     at: Option<When>,
-    /// With --at, answer although the shard may have lost part of that time
+    /// With --at, answer although the shard may have lost part of that time. With TIME, a loss that ends later still fails it
     // It gives an answer after a loss. It is off because that may omit a key that could sign. Turn it on once
     // you know that no epoch was lost. See `journal/clients/who-could-sign.md`.
-    #[arg(long, requires = "at")]
-    allow_gaps: bool,
+    #[arg(long, requires = "at", value_name = "TIME", num_args = 0..=1, require_equals = true)]
+    #[arg(default_missing_value = "all", value_parser = AllowedGaps::parse)]
+    allow_gaps: Option<AllowedGaps>,
     /// Also write a row for each signature to this spreadsheet
     #[arg(long, value_name = "FILE", value_parser = files::new_path)]
     csv: Option<PathBuf>,
@@ -50,7 +52,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     if let Some(at) = args.at {
         for (committee, findings) in &mut verified.committees {
             findings
-                .ask_about(at, args.allow_gaps)
+                .ask_about(at, args.allow_gaps.unwrap_or_default())
                 .map_err(|why| timeline::unanswered(*committee, why))?;
         }
     }

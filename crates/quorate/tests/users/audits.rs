@@ -103,6 +103,34 @@ fn a_date_covers_its_whole_day() {
 }
 
 #[test]
+fn to_accept_one_loss_hides_no_later_one() {
+    let desk = treasury("--nodes 1 --shards 1");
+    let _stopper = Stopper(&desk, "restored");
+    let restore = |lost: &str| {
+        desk.ok(&format!("quorate cluster down --dir {lost} && rm -rf restored reader"));
+        desk.ok("quorate cluster restore --from backup --dir restored");
+        desk.ok("quorate cluster up --dir restored");
+        crate::backup::close_proving(&desk, "restored");
+    };
+    let quorate = "QUORATE_HOME=reader QUORATE_CLUSTER=restored/cluster.toml quorate";
+    desk.json("quorate fleet backup --out backup");
+    let before = jiff::Timestamp::now();
+    restore("net");
+    let known = format!("--allow-gaps={}", after_the_gaps(&desk, quorate));
+    let export =
+        |allow| format!("rm -f audit; {quorate} audit export treasury --out audit {allow}");
+    let questions = ["committee show treasury", "verify audit"]
+        .map(|command| format!("{quorate} {command} --at {before} {known}"));
+    desk.exits(0, &export(known.as_str()), "GAP");
+    questions.iter().for_each(|it| drop(desk.exits(0, it, "may be missing")));
+
+    restore("restored");
+    desk.exits(3, &export(&known), "--allow-gaps=");
+    desk.exits(0, &export("--allow-gaps"), "GAP");
+    questions.iter().for_each(|it| drop(desk.exits(6, it, "--allow-gaps=")));
+}
+
+#[test]
 fn after_a_restore_no_key_that_could_sign_is_left_out() {
     let desk = treasury(ONE_NODE);
     let _stopper = Stopper(&desk, "restored");
