@@ -70,7 +70,7 @@ async function colleagues(visit: MemberVisit) {
   return { holders: [...holders.values()], unread: [...unread] };
 }
 
-const labelOf = (holder: Holder) => 
+const labelOf = (holder: Holder) =>
   [...holder.names].sort().join(", ") + (holder.sits ? "" : " (a FORMER key)");
 
 export async function theftView(visit: MemberVisit): Promise<void> {
@@ -95,7 +95,9 @@ export async function theftView(visit: MemberVisit): Promise<void> {
         ? "Whose key is stolen?"
         : "No committee was found in which you have a seat.",
     ),
-    holders.sort((a, b) => Number(b.sits) - Number(a.sits) || labelOf(a).localeCompare(labelOf(b))).map(row),
+    holders
+      .sort((a, b) => Number(b.sits) - Number(a.sits) || labelOf(a).localeCompare(labelOf(b)))
+      .map(row),
   );
 }
 
