@@ -403,6 +403,22 @@ fn a_fast_clock_holds_up_nothing_while_a_quorum_of_right_ones_runs() {
     }
 }
 
+/// Only one follower answers, so no second frame wakes the leader.
+#[test]
+fn an_open_with_a_reference_goes_on_as_soon_as_the_clocks_are_read() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let shard = script.replicas(0);
+    script.cut_power(&shard[2..]);
+    script.world.sleep(5000);
+    for number in 0..20 {
+        let open = script.refer(shard[0], &format!("invoice/{number}"), "pay").request;
+        script.world.sleep(137);
+        let began = script.world.now();
+        script.world.call(shard[0], open).unwrap();
+        assert!(script.world.now() < began + 40, "it waited for a tick");
+    }
+}
+
 /// The far clock's old reading must not look like one that would outvote the leader's.
 #[test]
 fn a_slow_clock_has_no_request_wait_for_a_far_follower() {
