@@ -216,6 +216,14 @@ impl Records {
         dir.can_spare(self.bytes.len() as u64)
     }
 
+    /// Whether their twin exists already.
+    pub fn has_twin(&self, dir: &Dir) -> io::Result<bool> {
+        match dir.disk.open_cached(&dir.path_of(FileName::Twin(self.segment))) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            opened => opened.map(|_| true),
+        }
+    }
+
     /// Each write opens the twin by its name, so that none goes to a file that has been deleted.
     fn open(&self, dir: &Dir) -> io::Result<Arc<dyn File>> {
         let name = FileName::Twin(self.segment);

@@ -99,8 +99,13 @@ fn create_segment(dir: &Dir, segment: u64, head: &[u8]) -> io::Result<Arc<dyn Fi
     let file = dir.create(draft)?;
     file.append(0, head)?;
     file.sync()?;
+    let records = Records::of_head(segment, head.into());
+    // An earlier try may have begun the record of a batch, which must go before that batch does.
+    if records.has_twin(dir)? {
+        records.write_as_last(dir)?;
+    }
     dir.disk.rename(&dir.path_of(draft), &dir.path_of(name))?;
     dir.sync()?;
-    Records::of_head(segment, head.into()).write_as_last(dir)?;
+    records.write_as_last(dir)?;
     Ok(file)
 }

@@ -111,6 +111,21 @@ fn crash_throughout(disk: &SimDisk, change: impl Fn(&mut Store), check: impl Fn(
     }
 }
 
+/// The second try makes the first segment anew, while the twin has part of the first try's record.
+#[test]
+fn a_first_write_that_met_a_full_disk_can_crash_anywhere_in_its_next_try() {
+    for capacity in (0..1500).step_by(8) {
+        let disk = SimDisk::new(capacity);
+        let first_try = |store: &mut Store| {
+            disk.set_capacity(capacity);
+            store.append(1, 1, &entry(1));
+            assert!(matches!(store.flush(), Ok(()) | Err(Error::Full)));
+            disk.set_capacity(u64::MAX);
+        };
+        crash_throughout(&disk, first_try, |store, _| assert_eq!(store.health().damaged, 0));
+    }
+}
+
 /// etcd once saved its applied index before the entry's effects, so a crash skipped the entry.
 #[test]
 fn a_checkpoint_never_outlives_its_entries_or_its_run() {
