@@ -25,13 +25,16 @@ pub(crate) struct Stalls {
     knows_of: BTreeMap<(NodeId, NodeId), u64>,
     hosted: BTreeMap<(ShardId, NodeId), u64>,
     probed: BTreeMap<ShardId, u64>,
+    /// The nodes that were down at the last look. None is started while the operator waits for an answer.
+    down: BTreeSet<NodeId>,
 }
 
 impl Stalls {
     pub fn observe(&mut self, world: &World) {
         let now = world.now();
         for id in world.ids() {
-            let metrics = world.metrics(id).filter(|_| world.is_sound(id));
+            let metrics =
+                world.metrics(id).filter(|_| world.is_sound(id) && !self.down.contains(&id));
             // A low disk is no excuse until it takes no more writes.
             let is_full = |it: &Metrics| it.disk_low && it.unready == Some("disk_stalled");
             let metrics =
@@ -48,6 +51,7 @@ impl Stalls {
                 self.knows_of.entry((id, *gone)).or_insert(now);
             }
         }
+        self.down = world.ids().filter(|id| !world.is_up(*id)).collect();
         self.knows_of.retain(|(id, _), _| world.is_up(*id));
         let stalled = world.stalls.iter().filter(|(_, until)| **until > now).map(|(link, _)| link);
         self.cut.extend(world.cuts.iter().chain(stalled).map(|link| (*link, now)));

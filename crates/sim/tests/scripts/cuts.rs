@@ -171,6 +171,22 @@ fn a_gate_opens_once_any_one_replica_reaches_the_fleet() {
     }
 }
 
+#[test]
+fn so_does_a_sweep_end() {
+    for (reaching, down) in (0..5).flat_map(|it| [(it, 0), (it, 1)]) {
+        println!("replica {reaching} reaches the fleet, of which {down} are down");
+        // The nodes that keep running are a bare majority.
+        let mut script = Script::new(Scenario::calm(11 + 2 * down as u32, 5, 1));
+        let shard = script.replicas(0);
+        script.rotate(shard[0]);
+        script.cut_power(&script.others(&shard)[..down]);
+        script.world.isolate(&shard);
+        script.world.cuts.retain(|(from, to)| ![*from, *to].contains(&shard[reaching]));
+        script.restart(&shard);
+        script.decide(shard[0]);
+    }
+}
+
 /// Restarted witnesses ask for the ledger's end by way of one node, which may be any of them.
 #[test]
 fn witnesses_catch_up_though_one_node_is_cut_from_the_leader() {

@@ -374,3 +374,23 @@ fn a_refill_ends_though_checkpoints_keep_the_disk_busy() {
     assert_eq!(left(&script), 0);
     assert!(left_under_load == 0, "it lacks {left_under_load} entries after a minute");
 }
+
+/// An order holds until its deadline, whatever the node has done since it was signed.
+#[test]
+fn a_write_off_that_comes_after_its_node_was_back_stops_only_that_node() {
+    let mut script = Script::new(Scenario::calm(5, 3, 1));
+    let [leader, _, gone] = script.replicas(0)[..] else { panic!("three replicas") };
+    script.cut_power(&[gone]);
+    let order = script.sign_order(Order::WriteOff { nodes: vec![gone] });
+    script.start(&[gone]);
+    script.world.sleep(5000);
+    script.insist(leader, order.clone()).expect_err("the node runs");
+    let item = script.approved(gone);
+    script.cut_power(&[gone]);
+    script.insist(leader, order).unwrap();
+    script.start(&[gone]);
+    script.world.sleep(10_000);
+    assert!(matches!(script.world.machine(gone).stopped, Some(quorate_core::Stop::WrittenOff)));
+    assert_eq!(script.outcome(leader, &item), Ok(Outcome::Approved));
+    assert_eq!(script.gaps(leader), []);
+}
