@@ -41,7 +41,7 @@ The Python client ran only in the audit's errands and as its payer.
 | `fleet drain --for 0s` was refused as no duration, though its help and the manual end a drain so | Product | Mended in `92129607`, with `zones::a_drain_for_no_time_ends_the_last`. The drains before seed 8601 ended with `1ms` |
 | 97312149: a leader's link slowed to 700 ms. It noticed after 2.1 s, and an open had waited 1.9 s when the judge stopped it | Product, a slow answer | **Open**, traced in part, and with no test. It resembles 61000807 in [the open seeds](open-seeds.md) |
 | 97315090 and 97316565: a revived machine restarted once as "rewound", because the dead one had started under a fast clock | Judge | A wiped machine was already allowed that start, and now a revived one is. Both seeds fail without the change and pass with it |
-| 97315226: a node stopped as written off. It had been destroyed, a plot had started it again, and a write-off was accepted while it was next down | Simulator, probably | **Open**. The trace does not show when the order was signed; we take it for a late copy |
+| 97315226: a node stopped as written off. It had been destroyed, a plot had started it again, and a write-off was accepted while it was next down | Simulator, probably | The trace does not show when the order was signed; we take it for a late copy. `past_seeds::a_write_off_that_comes_after_its_node_was_back…` shows that such a copy stops that node, and loses nothing |
 | Audit seed 8303 broke O twice: after a rollback, a reader `from_now` was given two outcomes in `withheld`, with the gap `loss` | Judge | That is documented. The audit now accepts it only for such a reader, after a loss, of an older decision. The same record then passes, and a new lie shows that withholding with no loss fails |
 | The audit crashed in its faults of reports, which still signed a bare generation | The audit | Mended. CI runs none of the audit's faults, so T had no working outside check |
 | Our first loss of a zone stalled | Our mistake | The cluster had one zone, so the fault wiped every node |

@@ -155,6 +155,26 @@ It extends its allowance from the first slow sync, and knows nothing of searches
 Its reviewer also ran the consensus tests with `SEEDS=0..3000`. There `corrupt_messages_never_panic_a_replica` overflowed a subtraction in `Log::last_possible_match`, with the fix or without.
 A corrupt message had left a term that began at index 0. The subtraction now saturates, all 3,000 pass, and seed 933 always runs.
 
+## On the way to 0.9.0
+
+Seeds 313, 325, 346 and 1162 stalled at `10de5de5`, and 550000007 and 550000342 at `e8881fde`. Each was replayed there. In each, a destroyed node and a fast clock left a shard [no quorum of right clocks](../consensus/bugs/m37-m42-only-a-quorum-can-say-in-time.md), so it rightly waited.
+We had guessed that the last two waited for a `submit_by_ms` which equals the judge's patience. That only decided which request the judge saw.
+
+Two runs on unlanded commits just before `81f2d36a` followed. Nine of 4,000 from 600000000 failed, and after the first two cures, eight of 10,000 from 601000000. None lost data or approved anything wrongly.
+Schedules shift with each cure, so these seeds were not run again.
+
+| Seeds | Whose fault | Cause | Cure and test |
+|---|---|---|---|
+| 600000475, 600001208; by their messages 600002779, 600003413 and 600003501 | Product, in the first draft of M37's fix | Beside one slow clock, the old reading of a far follower looked as if it would outvote the leader's clock, so every write waited for that follower | That guess allows for a reading's age. `clocks::a_slow_clock_has_no_request_wait…` |
+| 600000086, 600003588 | Simulator | The stage of locks ended while a leader that it had killed was down, and no later stage starts nodes | It runs until that node has started |
+| 601001893, 601005611 | Product, in M37's fix | An open with a reference was let in just after the step's screening. In a bare majority no second frame woke the leader, so it waited for a tick | `clocks::an_open_with_a_reference_goes_on…` |
+| 601001340 | Product | A new store would not open after a full disk and a crash | [M54](../storage/bugs/m54-a-second-try-of-the-first-write.md) |
+| 601002760, 601008732 | Simulator | A late open rightly waited, beside a destroyed node and a slow clock | The operator corrects a slow clock that a quorum needs, once a request is told to wait |
+| 600003517; by its message 601003508 | Simulator | The stage of the sleeper wiped two replicas of another shard, whose third was the sleeper | It waits until no shard would need the sleeper |
+| 601001408 | Judge | The operator waited 11 s for one answer, and no node was started or observed meanwhile. So a node that had just started passed for long sound | A node that was down at the last look was unsound until this one |
+| 601003527 | Judge | Two replicas of five dropped expired logs on full disks, and a third was wiped. The feed told of a `loss`, since most logs were empty. The judge counted the first two as restarts | While their logs are empty, they count beside a disk that really was lost |
+| 600001926 | Product, slow | A shard's replicas all restarted, one on a disk from an abandoned timeline. That node stopped only 9.8 s after the links had healed, and the shard then served. By reading, only random gossip with a sure node can stop it | None, and no test |
+
 ## Three seeds of 0.4.0
 
 Of 100,000 seeds at `ea2da43`, three failed. That commit is not in the history, so for four releases we held that they could not be replayed, and that one may have been a wrong answer.
@@ -208,6 +228,6 @@ The rest come from reading.
 
 - **A stand-in that wins, beside logs that end at its base with no record of that commit.** They still wait for each other. Within the bounds, both followers must crash
   within a second of that entry, and the leader's disk be lost. Wiping the stand-in should end it.
-- **A sweep whose shard has one bridge to the fleet.** If only one of five replicas reaches any other node, a gate passes, since its answers add up over the tries. A sweep needs a sure majority in one try.
+- **A sweep whose shard has one bridge to the fleet** was thought never to end. It does, within a script's 30 s, also with another node down: `cuts::so_does_a_sweep_end`. A first version of that script left no sure majority running, and so rightly waited.
 - A return to the preferred leader while another voter is down takes two rounds for each entry, which may be more than the judge allows.
 - The simulator does not keep out, as real nodes do, a removed node that an old disk lists.

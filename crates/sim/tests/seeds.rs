@@ -1,6 +1,6 @@
 //! A quick, fixed share of the seeds. The `seeds` example runs any number.
 
-use quorate_sim::{kinds_of_fault, simulate, simulate_all};
+use quorate_sim::{Theme, kinds_of_fault, simulate, simulate_all, theme_of};
 
 /// What these seeds must meet, or the checker has had nothing to judge.
 const EXPECTED: &[(&str, &str)] = &[
@@ -37,7 +37,9 @@ const REBUILD_AMID_FAULTS: [u64; 4] = [443, 769, 804, 870];
 
 #[test]
 fn three_hundred_seeds_pass_and_meet_everything() {
-    let (total, failed) = simulate_all((0..300).chain(REBUILD_AMID_FAULTS), 3);
+    // Nor do they always give up a timeline in both ways.
+    let forks = (1000..).filter(|seed| theme_of(*seed) == Some(Theme::Timelines)).take(25);
+    let (total, failed) = simulate_all((0..300).chain(REBUILD_AMID_FAULTS).chain(forks), 3);
     assert_eq!(failed, [0; 0], "these seeds failed");
     let listed =
         EXPECTED.iter().flat_map(|(kind, names)| names.split(' ').map(|it| (*kind, it.into())));
