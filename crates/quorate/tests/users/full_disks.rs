@@ -54,3 +54,27 @@ fn disks_that_are_full_to_the_last_byte_free_themselves_under_a_retention() {
     "#;
     on_small_disks(&treasury("--nodes 3 --shards 1 --retention 10s"), script);
 }
+
+/// A file system that nobody serves is laid over the data. Closing its device ends the hang.
+#[test]
+fn a_node_whose_disk_hangs_still_says_that_it_runs() {
+    if let Err(why) = std::fs::File::open("/dev/fuse") {
+        return eprintln!("no disk can be made to hang here: /dev/fuse: {why}");
+    }
+    for threads in [1, 2] {
+        let desk = treasury(&format!("--nodes 1 --shards 1 --threads {threads}"));
+        let url = desk.cluster().node(0).unwrap().http;
+        let script = format!(
+            r#"
+            exec 3<> /dev/fuse
+            mount -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 hung net/nodes/0/data
+            for _ in 1 2 3; do
+                sleep 1
+                curl -s --max-time 1 {url}/readyz || true
+                curl -fsS --max-time 60 {url}/healthz
+            done
+            "#
+        );
+        on_small_disks(&desk, &script);
+    }
+}
