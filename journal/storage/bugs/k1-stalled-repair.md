@@ -19,4 +19,4 @@ Any old file is kept as `N.log.aside`, since it may have the entry's last bytes.
 `a_lost_file_that_no_peer_can_fill_keeps_its_node_unready` demanded the stall. It now has one holder down, and demands the repair once that is back.
 In the store, `a_rewrite_goes_past_an_entry_when_told_to_and_still_takes_a_good_copy`. The case was not run again on real processes.
 
-**Cost.** Each such entry takes two seconds. While a holder is away, or lacks that history, the node waits as before, and may lead meanwhile.
+**Cost.** Each such entry takes two seconds. While a holder is away, or lacks that history, the node waits as before, and since [M47](m47-a-leader-that-cannot-read-stays.md) hands over its shards once a reader has failed.

@@ -98,7 +98,8 @@ impl InternalCommands {
         commands
             .extend(self.receipt(cx, shard).map(|it| Command::RosterReceipt(it.clone().into())));
         commands.extend(self.step_of_age(cx, shard, gate));
-        let lengths_ms = shard.state.next_step_ms().map(|longest_ms| MIN_LOCK_STEP_MS..=longest_ms);
+        let longest_ms = shard.state.next_step_ms().filter(|_| !cx.fails_readers);
+        let lengths_ms = longest_ms.map(|longest_ms| MIN_LOCK_STEP_MS..=longest_ms);
         let probe = Probe { ledger: shard.group.shard, takes_round: true };
         let served_ms = self.lock_clock.advance(cx, shard, gate, probe, lengths_ms);
         commands.extend(served_ms.map(|span_ms| Command::Served { span_ms }));

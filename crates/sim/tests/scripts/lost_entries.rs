@@ -207,11 +207,14 @@ fn a_node_whose_reads_keep_failing_says_that_it_is_damaged() {
     scrub(&mut script);
     assert_eq!((script.replicas(0)[0], awaiting_repair(&mut script)), (0, vec![]));
 
-    for _ in 0..7 {
+    for _ in 0..6 {
         assert_eq!(script.world.call(0, after(None)), Err(Unknown::Busy.into()));
         script.world.sleep(1000);
     }
     assert_eq!(awaiting_repair(&mut script), [0]);
+    // It has also handed its shard to a sound replica.
+    let (endings, gaps) = feed(&mut script);
+    assert_eq!((endings.len(), gaps), (2, vec![]));
 }
 
 #[test]
@@ -336,4 +339,59 @@ fn an_entry_with_no_good_copy_does_not_keep_a_replica_that_the_shard_has_left() 
     spoil_approval(&mut script, leaver, &item);
     await_the_drop(&mut script, leaver);
     assert_eq!(script.certify(leaver, &item), Err(Refusal::Interrupted));
+}
+
+/// Asks once a second for half a minute.
+fn count_certificates(script: &mut Script, node: NodeId, item: &Item) -> usize {
+    let (committee, id) = (script.name, item.id);
+    let read = Request::Certificate { committee, id, generation_id: None, times: false };
+    let is_given = |_: &u32| {
+        script.world.sleep(1000);
+        script.world.call(node, read.clone()).is_ok()
+    };
+    (0..30).filter(is_given).count()
+}
+
+#[test]
+fn a_leader_whose_drive_fails_reads_hands_over() {
+    let mut script = archiving();
+    let [item] = archived(&mut script);
+    let leader = script.replicas(0)[0];
+    script.world.machine(leader).disk.fail_reads(".archive", 1.0);
+    let given = count_certificates(&mut script, leader, &item);
+    assert!(given >= 20, "only {given} of 30 were given");
+}
+
+#[test]
+fn so_does_one_whose_repair_waits_for_a_replica_that_is_away() {
+    let mut script = archiving();
+    let [lost, kept] = archived(&mut script);
+    ALL.into_iter().for_each(|node| spoil_approval(&mut script, node, &lost));
+    let [leader, away, _] = script.replicas(0)[..] else { panic!() };
+    script.replace_disk(leader);
+    scrub(&mut script);
+    assert_eq!(script.world.metrics(leader).unwrap().leading, 1);
+    script.world.kill(away);
+    let disk = script.world.machine(leader).disk.clone();
+    let copied = disk.files().into_iter().filter(|(path, _)| path.starts_with("log/1"));
+    copied.for_each(|(path, _)| disk.open(&path).unwrap().truncate(0).unwrap());
+    let given = count_certificates(&mut script, leader, &kept);
+    assert!(given >= 20, "only {given} of 30 were given");
+}
+
+#[test]
+fn no_lock_runs_while_every_replicas_drive_fails_reads() {
+    let mut script = archiving();
+    let safeguards = Safeguards { rotation_delay_ms: 20_000, veto_threshold: 1, recovery: None };
+    let locking = script.propose(0, |config| config.safeguards = Some(safeguards));
+    script.execute(0, locking.vote(Choice::Approve));
+    let [item] = archived(&mut script);
+    let waiting = script.propose(0, |config| config.safeguards = None);
+    assert_eq!(script.send(0, waiting.vote(Choice::Approve)), Ok(Outcome::Open));
+    ALL.into_iter().for_each(|node| script.world.machine(node).disk.fail_reads(".archive", 1.0));
+    count_certificates(&mut script, 0, &item);
+    ALL.into_iter().for_each(|node| script.world.machine(node).disk.fail_reads("", 0.0));
+    assert_eq!(script.outcome(0, &waiting), Ok(Outcome::Open));
+    script.world.sleep(60_000);
+    assert_eq!(script.outcome(0, &waiting), Ok(Outcome::Executed));
 }
