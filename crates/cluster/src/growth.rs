@@ -99,11 +99,12 @@ impl Contacts {
         quorate_node::introduce_successor(&config, fleet, id, &self.admitted)
     }
 
-    /// Tells the nodes and the clients of `dir` about `joining`, and lists them for the order.
+    /// Tells the nodes of `dir` about `joining`, and lists them for the order. Clients trust every
+    /// key in their file, so it gets only those that have been voted in.
     pub fn write(&self, dir: &Path, joining: &[Node]) -> Result<()> {
         let nodes = [&self.nodes, joining].concat();
         files::guard_secrets(dir)?;
-        files::change_cluster_file(dir, |clients| clients.add_nodes(&nodes))?;
+        files::change_cluster_file(dir, |clients| clients.add_nodes(&self.fleet.network.nodes))?;
         files::write(&dir.join(CONTACTS), &contacts_text(&[&nodes[..], &self.lingering].concat()))?;
         files::write_json(&dir.join(JOINING), &joining)
     }
@@ -178,19 +179,18 @@ impl LocalCluster {
         Ok(ids.iter().copied().filter(|id| *id >= network.next_node).collect())
     }
 
-    /// Undoes [`Self::write_newcomers`]. Clients would trust their keys, and nodes wait for them after a power cut.
+    /// Undoes [`Self::write_newcomers`]. Nodes would wait for them after a power cut.
     fn discard(&self, ids: &[NodeId]) -> Result<()> {
         self.end(ids, Signal::KILL)?;
         for id in ids {
             self.nodes.write().expect("no holder panics").remove(id);
             std::fs::remove_dir_all(self.process(*id).dir)?;
         }
-        self.drop_from_cluster_file(ids)?;
         std::fs::remove_file(self.dir.join(JOINING))?;
         self.drop_contacts(ids)
     }
 
-    /// Only for nodes that never joined. The others have signed receipts.
+    /// Only for nodes that never joined, which releases before 0.9.0 listed. The others have signed receipts.
     fn drop_from_cluster_file(&self, ids: &[NodeId]) -> Result<()> {
         files::change_cluster_file(&self.dir, |it| it.nodes.retain(|node| !ids.contains(&node.id)))
     }
@@ -299,7 +299,10 @@ impl LocalCluster {
             false => {
                 let roster = ask(&self.dir, PATIENCE, async |client| Ok(client.roster().await))???;
                 put.extend(roster.0.stand_ins_to_list(&network, &put, &remove));
-                self.order(Order::ChangeRoster { from_version, put, remove })?
+                let joined = put.clone();
+                let version = self.order(Order::ChangeRoster { from_version, put, remove })?;
+                files::change_cluster_file(&self.dir, |clients| clients.add_nodes(&joined))?;
+                version
             }
         };
         let is_done =

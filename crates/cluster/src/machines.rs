@@ -82,6 +82,9 @@ pub fn prepare(path: &Path, out: &Path, certify: bool) -> Result<Vec<Node>> {
     for (host, newcomers) in &machines {
         let dir = out.join(MACHINES).join(host);
         newcomers.iter().try_for_each(|newcomer| contacts.introduce(&dir, newcomer.node.id))?;
+        // No order updates this copy, and its commands must outlive the founders. It lies beside these keys.
+        let own = Vec::from_iter(newcomers.iter().map(|it| it.node.clone()));
+        files::change_cluster_file(&dir, |clients| clients.add_nodes(&own))?;
     }
     Ok(joining)
 }

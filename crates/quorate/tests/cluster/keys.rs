@@ -1,11 +1,16 @@
 //! Nodes whose keys are replaced.
 
 use crate::harness::Network;
+use quorate_client::ClusterFile;
 use quorate_crypto::{Algorithm, SecretKey};
 use quorate_protocol::NodeId;
 use std::fs;
 
 impl Network {
+    fn clients_file(&self) -> ClusterFile {
+        ClusterFile::load(self.cluster.cluster_file()).unwrap()
+    }
+
     /// Stops the node first, so that it does not learn the order.
     fn rekey(&self, id: NodeId) {
         let key = SecretKey::generate(Algorithm::Ed25519);
@@ -44,10 +49,27 @@ fn a_node_whose_contacts_have_all_changed_their_keys_comes_back_under_a_new_one(
 }
 
 #[test]
-#[should_panic(expected = "open bug M41: ")]
 fn a_prepared_key_is_not_trusted_before_any_vote() {
     let network = Network::up(1, 1);
-    let key = network.cluster.prepare(1).unwrap()[0].key;
-    let file = quorate_client::ClusterFile::load(network.cluster.cluster_file()).unwrap();
-    assert!(!file.trust().accepts(&key), "open bug M41: its receipts count");
+    let first = network.cluster.prepare(1).unwrap();
+    let key = first[0].key;
+    assert!(!network.clients_file().trust().accepts(&key), "its receipts count");
+    let second = network.cluster.prepare(1).unwrap()[0].key;
+    let trusted = || [key, second].map(|it| network.clients_file().trust().accepts(&it));
+    assert_eq!(trusted(), [false, false]);
+    network.cluster.admit(first).unwrap();
+    assert_eq!(trusted(), [true, false]);
+}
+
+#[test]
+fn pruning_drops_a_prepared_key_that_an_older_release_listed() {
+    let network = Network::up(1, 1);
+    let (prepared, mut file) = (network.cluster.prepare(1).unwrap(), network.clients_file());
+    let key = prepared[0].key;
+    file.add_nodes(&prepared);
+    fs::write(network.cluster.cluster_file(), file.to_toml()).unwrap();
+    network.quorate("fleet trust --prune --yes");
+    assert!(!network.clients_file().trust().accepts(&key));
+    network.cluster.admit(prepared).unwrap();
+    assert!(network.clients_file().trust().accepts(&key));
 }

@@ -82,9 +82,9 @@ impl Fleet<'_> {
 
         let mut new = old.clone();
         new.add_nodes(&serving);
-        // A number that the roster has never had is that of a node which is prepared to join.
-        let is_prepared = |id| history.entries().all(|it| it.id < id);
-        new.nodes.retain(|it| is_prepared(it.id) || serving.iter().any(|node| node.id == it.id));
+        // This roster may be old. Or a release before 0.9.0 listed the node when it was prepared.
+        let is_unheard_of = |id| history.entries().all(|it| it.id < id);
+        new.nodes.retain(|it| is_unheard_of(it.id) || serving.iter().any(|node| node.id == it.id));
         // Nothing tells a gateway from the address of a node that this history has never heard of.
         let known = || history.entries().chain(&map.nodes);
         new.keep_gateways(old, |entry| {
@@ -94,6 +94,8 @@ impl Fleet<'_> {
         new.retire(trust.nodes.iter().copied());
         if prune {
             new.distrusted_keys.append(&mut new.retired_keys);
+            // These are not distrusted, since they may yet be voted in.
+            new.nodes.retain(|it| !is_unheard_of(it.id));
         }
 
         let only_in = |file: &ClusterFile, other: &ClusterFile| -> Vec<NodeEntry> {
