@@ -125,6 +125,11 @@ impl Membership {
         self.voter_sets().all(|set| stands(set, written_off))
     }
 
+    /// Whether the two have a whole voter set in common.
+    pub(crate) fn shares_voters_with(&self, other: &Self) -> bool {
+        self.voter_sets().any(|set| other.voter_sets().any(|it| it == set))
+    }
+
     pub(crate) fn voter_sets(&self) -> impl Iterator<Item = &BTreeSet<NodeId>> {
         [&self.voters, &self.outgoing].into_iter().filter(|set| !set.is_empty())
     }

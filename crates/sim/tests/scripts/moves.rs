@@ -293,3 +293,54 @@ fn a_shard_goes_on_with_its_new_voters_when_the_old_are_written_off() {
     assert!(!is_lost, "a shard is called lost beside its intact new voters");
     assert_eq!(script.certify(old[0], &approved), Ok(Outcome::Approved));
 }
+
+/// Learners come and go, which is on no record. The shard then loses its disks, begins again, and moves
+/// off two of its nodes. The voter that has stayed comes back on its old disk, and so do `others` of those two.
+#[test]
+fn an_old_log_does_not_outrank_a_move_by_the_learners_that_it_has_counted() {
+    for others in 0..2 {
+        let mut scenario = Scenario { has_one_zone: true, ..Scenario::calm(7, 3, 1) };
+        scenario.tuning.heal_after_ms = 1500;
+        let mut script = Script::new(scenario);
+        let (all, old) = (script.others(&[]), script.replicas(0));
+        let spare = script.others(&old);
+        let slow = |script: &mut Script, ms| {
+            spare
+                .iter()
+                .for_each(|id| _ = script.world.machine(*id).slow_lanes_ms.insert(Lane::Log, ms))
+        };
+        slow(&mut script, 600_000);
+        for _ in 0..6 {
+            script.world.isolate(&old[2..]);
+            script.world.sleep(8000);
+            script.world.cuts.clear();
+            script.world.sleep(8000);
+        }
+        let version =
+            |it: &Script| it.world.replica(old[0], 0).unwrap().membership().unwrap().version;
+        let (disks, old_version) = (script.back_up(&old), version(&script));
+        slow(&mut script, 0);
+        script.cut_power(&all);
+        old.iter().for_each(|id| script.world.machine(*id).disk.wipe());
+        script.start(&all);
+        let item = script.approved(old[0]);
+        for leaver in [1, 2] {
+            script.world.sleep(10_000);
+            script.cut_power(&[old[leaver]]);
+        }
+        script.world.sleep(10_000);
+        let new = script.replicas(old[0]);
+        assert!(!new.contains(&old[1]) && !new.contains(&old[2]), "{new:?}");
+        assert!(version(&script) < old_version, "{old_version}");
+
+        script.cut_power(&all);
+        script.world.drop_frames();
+        old.iter().for_each(|id| script.world.machine(*id).disk.wipe());
+        disks[..=others]
+            .iter()
+            .for_each(|(id, image)| script.world.machine(*id).disk.restore(image));
+        script.start(&all);
+        script.world.sleep(30_000);
+        assert_eq!(script.outcome(0, &item), Ok(Outcome::Approved), "{others} others");
+    }
+}
