@@ -1,10 +1,11 @@
 //! The operator's part where disks from two timelines have met: seeing both, and giving one up.
 
 use crate::host::Host;
-use crate::shard::{Group, beginning_on_disk, head_of};
+use crate::shard::{Group, beginning_on_disk, format_on_disk, head_of};
 use crate::stop::unless_damaged;
 use crate::{LOG_DIR, Stop};
 use quorate_protocol::ShardId;
+use quorate_protocol::fleet::LEVEL;
 use quorate_protocol::reply::{Branch, BranchEpoch};
 use quorate_store::{Disk, Options, Store};
 use quorate_witness::{Error, Fork, SEGMENT_BYTES, files};
@@ -41,10 +42,27 @@ pub(crate) fn branches(host: &Host) -> Vec<Branch> {
 ///
 /// Any other log stays. A witness can have copied the abandoned ledger while its node holds a live log.
 pub fn give_up(disk: Arc<dyn Disk>, shards: &[ShardId], count: u32) -> Result<(), Stop> {
+    give_up_but_keep(disk, shards, &[], count)
+}
+
+/// The same, but it keeps the logs of the shards `kept`, of which the other timeline has no replica. Their
+/// salvage hides what came after the fork. A log below level 7 cannot do that, so it goes all the same.
+///
+/// It is not for other shards: machines that resumed with their memory may have used one term in both timelines.
+pub fn give_up_but_keep(
+    disk: Arc<dyn Disk>,
+    shards: &[ShardId],
+    kept: &[ShardId],
+    count: u32,
+) -> Result<(), Stop> {
     let mut ledgers = files::open(disk.clone(), SEGMENT_BYTES)?;
     let (mut logs, recovered) = Store::open(disk, LOG_DIR, Options::default())?;
     let groups = logs.groups().map(Group::from_id).filter(|group| shards.contains(&group.shard));
     for group in Vec::from_iter(groups) {
+        let format = || format_on_disk(&logs, group, recovered.groups.get(&group.id())?);
+        if kept.contains(&group.shard) && format() >= Some(LEVEL) {
+            continue;
+        }
         let found = recovered.groups.get(&group.id()).map(|it| beginning_on_disk(&logs, group, it));
         let beginning = unless_damaged(found.transpose())?.flatten().unwrap_or_default();
         if files::holds(&ledgers, group.shard, head_of(beginning))? {

@@ -25,7 +25,7 @@ pub struct Timeline {
     pub nodes: Vec<NodeId>,
     /// The latest epochs of each shard, but for those that every side names.
     pub epochs: Vec<BranchEpoch>,
-    /// The shards of which none of its nodes has a replica. To keep it loses all their decisions.
+    /// The shards of which none of its nodes has a replica. To keep it loses their decisions since the fork.
     pub lacks: Vec<ShardId>,
 }
 

@@ -223,6 +223,7 @@ impl ShardState {
             is_revoking: self.is_revoking(slot),
             clearance_position: self.committee(slot).live().clearance_position,
             recall,
+            cuts: self.saved.v7.abandoned.cuts.clone(),
             search,
             reveals: reveals.max(refusal).max(generation_position),
             generation_position,

@@ -89,6 +89,7 @@ impl ShardState {
     ) {
         self.note_end_of_generation(clocks.likely_ms);
         self.name_generation(birth);
+        self.record_end_of_generation();
         if !matches!(birth.cause, GenerationCause::Restart | GenerationCause::TimeSetBack) {
             self.note_end_of_loss();
         }

@@ -3,6 +3,7 @@
 //! The state never reads the disk. It puts what memory knows into a [`Lookup`], and any thread can
 //! finish the answer from that and an [`ArchiveReader`].
 
+use super::abandoned::{Cuts, Visible};
 use super::answer::{about_decision, about_proposal};
 use super::committee::Present;
 use super::decision::Decision;
@@ -153,6 +154,7 @@ pub struct Lookup {
     pub(super) live: Arc<Epoch>,
     pub(super) is_revoking: bool,
     pub(super) recall: Recall,
+    pub(super) cuts: Cuts,
     pub(super) search: Search,
     /// The ledger position that the answer reveals.
     pub(super) reveals: u64,
@@ -212,6 +214,7 @@ impl Lookup {
 
     /// Finishes the answer to the request for which this was made. With none, prepare it again.
     pub fn run(self, request: &Request, archive: &impl ArchiveReader) -> Option<Gated> {
+        let archive = &Visible(archive, &self.cuts);
         let mut links = ReadAhead::new(archive, self.committee);
         let mut reveals = self.reveals;
         let answer = match &self.search {

@@ -11,6 +11,7 @@
 //! decision, the signers reject it, a delayed copy of the second request arrives, and a decision opens
 //! that nobody is waiting for.
 
+use super::abandoned::{Cuts, Visible};
 use super::batch::ClaimEffect;
 use super::decision::Decision;
 use super::duplicates::Met;
@@ -338,13 +339,18 @@ impl ShardState {
     /// What any thread needs to screen references for this state.
     pub fn screening(&self) -> Screening {
         let References { left_at: through, edition, .. } = self.references;
-        Screening { through, edition, lost_through: self.lost_through() }
+        Screening {
+            through,
+            edition,
+            lost_through: self.lost_through(),
+            cuts: self.saved.v7.abandoned.cuts.clone(),
+        }
     }
 }
 
 /// See [`ShardState::screening`].
-#[derive(Clone, Copy)]
 pub struct Screening {
+    cuts: Cuts,
     through: LogIndex,
     edition: u16,
     lost_through: LogIndex,
@@ -368,6 +374,7 @@ impl Screening {
         key: &Digest,
         archive: &impl ArchiveReader,
     ) -> Result<(Screened, Option<Keeper>), Failure> {
+        let archive = &Visible(archive, &self.cuts);
         Ok(match archived(slot, key, self.through, archive)?.filter(|it| it.keeps_reference()) {
             Some(decision) => (Screened::Taken(self.edition), Some(Keeper(decision))),
             None => (Screened::Free(self.edition), None),

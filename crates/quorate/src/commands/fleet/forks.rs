@@ -8,11 +8,11 @@ use std::fmt::Write;
 const MOST_EPOCHS: usize = 8;
 
 pub fn describe(forks: &[Fork]) -> String {
+    let list = |shards: &[u32]| Vec::from_iter(shards.iter().map(u32::to_string)).join(",");
     let mut text = String::new();
     for fork in forks {
         // A node may be on the live side of one fork, and on the abandoned side of another.
-        let shards = Vec::from_iter(fork.shards.iter().map(u32::to_string)).join(",");
-        let only = if forks.len() > 1 { format!(" {shards}") } else { String::new() };
+        let only = if forks.len() > 1 { format!(" {}", list(&fork.shards)) } else { String::new() };
         let (shards, count) = (numbered("shard", &fork.shards), fork.timelines.len());
         if fork.timelines.is_empty() {
             let silent = numbered("node", &fork.silent);
@@ -37,17 +37,19 @@ pub fn describe(forks: &[Fork]) -> String {
                     epoch.committee, epoch.number
                 );
             }
+            let mut keep = String::new();
             if !timeline.lacks.is_empty() {
+                keep = format!(" --keep-logs {}", list(&timeline.lacks));
                 let shards = numbered("shard", &timeline.lacks);
                 _ = writeln!(
                     text,
-                    "      it has no replica of {shards}: to keep it LOSES EVERY DECISION there, also from before the fork"
+                    "      it has no replica of {shards}: to keep it LOSES EVERY DECISION there since the fork, and the runbook says which earlier ones"
                 );
             }
             let rivals = numbered("node", &fork.rivals_of(timeline));
             _ = writeln!(
                 text,
-                "      to keep it, stop {rivals} and run there: quorate node --config FILE --give-up-timeline{only}"
+                "      to keep it, stop {rivals} and run there: quorate node --config FILE --give-up-timeline{only}{keep}"
             );
         }
         let mut unknown = [&fork.unplaced[..], &fork.silent].concat();

@@ -79,4 +79,5 @@ enum Command {
     ProveByDescent(#[serde(with = "V2")] Arc<Link>, Vec<quorate_protocol::Birth>),
     /// Since version 7.
     Abandon(Vec<state::Slot>),
+    Part(state::Parting),
 }

@@ -16,6 +16,7 @@ pub(in crate::state) struct Added {
     /// Since the last adoption, an election has found that most voters had lost their logs.
     pub has_lost_logs: bool,
     pub cut_short: crate::state::reports::CutShort,
+    pub abandoned: crate::state::abandoned::Abandoned,
     /// While proving is open, how soon the last proved link of each committee can have run.
     pub last_proved: BTreeMap<Name, Earliest>,
     pub hashes: crate::state::lineage::Hashes,

@@ -4,6 +4,7 @@ use super::inherited::Inherited;
 use super::locate::{Fence, Resumption};
 use super::windows::Shelf;
 use super::{Cache, PAGE_BYTES};
+use crate::state::abandoned::Cuts;
 use crate::state::committee::Present;
 use crate::state::decision::Decision;
 use crate::state::lineage::{Continuity, Rung};
@@ -49,6 +50,7 @@ enum Source {
         wanted: Vec<Option<Arc<Epoch>>>,
         shelf: Shelf,
         continuity: Continuity,
+        cuts: Cuts,
     },
 }
 
@@ -134,6 +136,7 @@ impl ShardState {
                 wanted: (0..self.saved.committees.len() as u32).map(Slot).map(wanted).collect(),
                 continuity: self.saved.recovery.continuity.clone(),
                 shelf: self.shelf(),
+                cuts: self.saved.v7.abandoned.cuts.clone(),
             },
         };
         let (shard, bookmark) = (query.shard, Bookmark { number, ..resumed });
@@ -316,7 +319,7 @@ impl Page {
             (reply.gap, reply.bookmark) = (Some(GapCause::Loss), *bookmark);
             return Ok(Reply::Outcomes(reply.into()));
         }
-        let archived;
+        let mut archived;
         let chosen = match &self.source {
             Source::Memory(chosen) => chosen,
             Source::Inherited(inherited) => {
@@ -324,7 +327,7 @@ impl Page {
                 reply.gap = archive.lost().map(|_| GapCause::Loss).or(reply.gap);
                 &archived
             }
-            Source::Archive { wanted, shelf, continuity } => {
+            Source::Archive { wanted, shelf, continuity, cuts } => {
                 let passed = &mut reply.bookmark.number;
                 let found = cache.windows.find(*passed + 1, shelf, archive)?;
                 let first = found.and_then(|it| it.first_from(*passed + 1));
@@ -348,6 +351,7 @@ impl Page {
                 let wanted = |slot: Slot| wanted.get(slot.0 as usize)?.clone();
                 archived = choose(rows, ARCHIVED_PAGE_ENDINGS, passed, wanted)
                     .map_err(|why| archive.unreadable(why))?;
+                archived.retain(|it| !cuts.hide_outcome(it.number));
                 &archived
             }
         };

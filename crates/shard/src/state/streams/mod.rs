@@ -148,6 +148,7 @@ impl ShardState {
             is_revoking: false,
             clearance_position: 0,
             recall: self.recall(),
+            cuts: self.saved.v7.abandoned.cuts.clone(),
             search: Search::Stream(Unfinished { cache: self.streams.cache.clone(), page }),
             reveals: reveals.max(generation_position),
             generation_position,

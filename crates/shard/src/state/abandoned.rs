@@ -1,0 +1,215 @@
+//! What a log keeps when it is salvaged into another timeline than its own.
+//!
+//! Its decisions from before the fork stay. The later ones must not stand: the kept timeline may have
+//! ended their epoch, given its number to other members, or approved what expired here. An archive cannot
+//! be cut at its new end, so the state notes a [`Cut`], and every reader passes over what that hides.
+
+use super::stored::Row;
+use super::{
+    ArchiveReader, Digest, LogIndex, LostHistory, OutcomeNumber, ShardState, Slot, Trimmed,
+    VisitRecord,
+};
+use bytes::Bytes;
+use quorate_protocol::ledger::{Head, Record};
+use quorate_protocol::proof::Receipt;
+use quorate_protocol::stored::Unreadable;
+use quorate_protocol::stream::Tag;
+use quorate_protocol::{Birth, EpochNumber, Failure, Generation, Id, Link, Name};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+/// If the fork lies more generations back, a committee that rotated after it loses all its decisions.
+const MAX_ENDS: usize = 64;
+
+/// Where a log's timeline and the fleet's part. Version 7 stores it as it is.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Parting {
+    /// The last outcome that both have.
+    pub common: OutcomeNumber,
+    /// The fleet's chains are proved to have every epoch that those outcomes name.
+    pub shares_epochs: bool,
+}
+
+/// Version 7 stores it as it is.
+#[derive(Default, Clone, Serialize, Deserialize)]
+pub(super) struct Abandoned {
+    /// What the log had marked as witnessed at the end of each of its latest generations.
+    ends: VecDeque<(Tag, Head)>,
+    /// The salvage that is being applied need give no committee a new slot.
+    pub keeps_slots: bool,
+    pub cuts: Cuts,
+}
+
+#[derive(Default, Clone, Serialize, Deserialize)]
+pub(super) struct Cuts(Vec<Cut>);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Cut {
+    after: OutcomeNumber,
+    last: OutcomeNumber,
+    /// A proposal's record does not say when it ended, so all of these generations' are hidden.
+    /// The chain still tells which have run.
+    generations: BTreeSet<Generation>,
+}
+
+impl Cuts {
+    pub fn hide_outcome(&self, number: OutcomeNumber) -> bool {
+        self.0.iter().any(|it| it.after < number && number <= it.last)
+    }
+
+    pub fn hide(&self, id: &Id, record: &[u8]) -> bool {
+        let is_old = self.0.iter().any(|it| it.generations.contains(&id.generation()));
+        let is_cut = || Row::outcome_number_in(record).is_some_and(|it| self.hide_outcome(it));
+        is_old && (super::stored::is_proposal(record) || is_cut())
+    }
+}
+
+impl ShardState {
+    /// None unless the log is of another timeline than the fleet's ledger, which has these `landmarks`.
+    pub fn parting<E>(
+        &self,
+        landmarks: &[&Record],
+        is_on_record: impl Fn(Head) -> Result<bool, E>,
+    ) -> Result<Option<Parting>, E> {
+        if is_on_record(self.saved.ledger.witnessed())? {
+            return Ok(None);
+        }
+        let Some((tag, common)) = self.last_in_common(landmarks) else { return Ok(None) };
+        let end = self.saved.v7.abandoned.ends.iter().find(|(of, _)| *of == tag);
+        let shares_epochs = end.map_or(Ok(false), |(_, head)| is_on_record(*head))?;
+        Ok(Some(Parting { common, shares_epochs }))
+    }
+
+    /// Whether a salvage would drop any outcome up to this one, since it is not archived.
+    pub(crate) fn has_unarchived(&self, last: OutcomeNumber) -> bool {
+        self.ended.archived() < last
+    }
+
+    /// Leaves word of where the last generation has ended, for a log of a sibling.
+    pub(super) fn record_end_of_generation(&mut self) {
+        if let Some(end) = self.end_of_last_generation().filter(|_| self.saved.has_v7_entry) {
+            let ends = &mut self.saved.v7.abandoned.ends;
+            ends.push_back((end.tag, self.saved.ledger.witnessed()));
+            ends.drain(..ends.len().saturating_sub(MAX_ENDS));
+            self.saved.ledger.append(Record::EndOfGeneration(end));
+        }
+    }
+
+    pub(super) fn apply_parting(&mut self, Parting { common, shares_epochs }: Parting) {
+        let mut generations = self.saved.recovery.used.clone();
+        generations.insert(self.saved.generation);
+        let abandoned = &mut self.saved.v7.abandoned;
+        abandoned.cuts.0.push(Cut { after: common, last: self.ended.last(), generations });
+        abandoned.keeps_slots = shares_epochs;
+    }
+}
+
+/// An archive without what its cuts hide. Its parts stay whole, since the feed must meet every number.
+pub(super) struct Visible<'a, A>(pub &'a A, pub &'a Cuts);
+
+impl<A: ArchiveReader> ArchiveReader for Visible<'_, A> {
+    fn archived(&self, slot: Slot, id: &Id) -> Result<Option<Vec<u8>>, Failure> {
+        Ok(self.0.archived(slot, id)?.filter(|record| !self.1.hide(id, record)))
+    }
+
+    fn archived_after(
+        &self,
+        slot: Slot,
+        after: Option<&Id>,
+        limit: usize,
+    ) -> Result<Vec<(Id, Vec<u8>)>, Failure> {
+        let (mut found, mut after) = (Vec::new(), after.copied());
+        // A short page means the end.
+        loop {
+            let page = self.0.archived_after(slot, after.as_ref(), limit)?;
+            let is_last = page.len() < limit;
+            after = page.last().map(|(id, _)| *id);
+            found.extend(page.into_iter().filter(|(id, record)| !self.1.hide(id, record)));
+            if is_last || found.len() >= limit {
+                found.truncate(limit);
+                return Ok(found);
+            }
+        }
+    }
+
+    fn referenced(
+        &self,
+        slot: Slot,
+        key: &Digest,
+        through: LogIndex,
+    ) -> Result<Vec<(Id, Vec<u8>)>, Failure> {
+        let mut found = self.0.referenced(slot, key, through)?;
+        found.retain(|(id, record)| !self.1.hide(id, record));
+        Ok(found)
+    }
+
+    fn may_be_referenced(&self, key: &Digest, through: LogIndex) -> Result<bool, Failure> {
+        self.0.may_be_referenced(key, through)
+    }
+
+    fn read_part_after(
+        &self,
+        after: LogIndex,
+        visit: &mut VisitRecord<'_>,
+    ) -> Result<Option<LogIndex>, Failure> {
+        self.0.read_part_after(after, visit)
+    }
+
+    fn last_part_with(&self, slot: Slot, id: &Id) -> Result<LogIndex, Failure> {
+        self.0.last_part_with(slot, id)
+    }
+
+    fn lacks_outcome(&self, number: OutcomeNumber) -> Failure {
+        self.0.lacks_outcome(number)
+    }
+
+    fn links(
+        &self,
+        committee: Name,
+        first: EpochNumber,
+        last: EpochNumber,
+    ) -> Result<Vec<Arc<Link>>, Failure> {
+        self.0.links(committee, first, last)
+    }
+
+    fn births(&self) -> &[Birth] {
+        self.0.births()
+    }
+
+    fn entry(&self, index: LogIndex) -> Result<Bytes, Failure> {
+        self.0.entry(index)
+    }
+
+    fn is_whole(&self) -> bool {
+        self.0.is_whole()
+    }
+
+    fn has_all_inherited(&self) -> Result<bool, Failure> {
+        self.0.has_all_inherited()
+    }
+
+    fn trimmed(&self) -> Option<Trimmed> {
+        self.0.trimmed()
+    }
+
+    fn first_part(&self) -> Result<LogIndex, Failure> {
+        self.0.first_part()
+    }
+
+    fn lost(&self) -> Option<LostHistory> {
+        self.0.lost()
+    }
+
+    fn unreadable(&self, why: Unreadable) -> Failure {
+        self.0.unreadable(why)
+    }
+
+    fn receipt(&self, message: &[u8]) -> Receipt {
+        self.0.receipt(message)
+    }
+
+    fn receipts(&self, messages: &[&[u8]]) -> Vec<Receipt> {
+        self.0.receipts(messages)
+    }
+}
