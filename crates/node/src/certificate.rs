@@ -1,9 +1,11 @@
-//! When clients will take the node's TLS certificate.
+//! When, and under which names, clients will take the node's TLS certificate.
 
 use anyhow::{Result, ensure};
 use quorate_server::Security;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
+use std::net::IpAddr;
 use std::time::SystemTime;
+use x509_parser::extensions::GeneralName;
 
 /// In seconds since 1970.
 #[derive(Clone, Copy, PartialEq)]
@@ -33,5 +35,78 @@ impl Validity {
         ensure!(now <= self.own[1], "the TLS certificate has expired");
         ensure!(self.own[0] <= now, "the TLS certificate is not valid yet");
         Ok(())
+    }
+}
+
+/// The hosts that the node's own certificate is for, in lower case. Clients ignore its subject.
+#[derive(Default)]
+pub struct Hosts(Vec<String>);
+
+impl Hosts {
+    pub fn of(security: &Security) -> Self {
+        security.tls.as_ref().and_then(|it| Self::read(&it.certificate_pem)).unwrap_or_default()
+    }
+
+    fn read(pem: &str) -> Option<Self> {
+        let der = CertificateDer::from_pem_slice(pem.as_bytes()).ok()?;
+        let (_, certificate) = x509_parser::parse_x509_certificate(&der).ok()?;
+        let names = &certificate.subject_alternative_name().ok()??.value.general_names;
+        let host = |name: &GeneralName<'_>| match *name {
+            GeneralName::DNSName(name) => Some(name.to_ascii_lowercase()),
+            GeneralName::IPAddress(bytes) => {
+                let v4 = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
+                Some(v4.or(<[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()?.to_string())
+            }
+            _ => None,
+        };
+        Some(Self(names.iter().filter_map(host).collect()))
+    }
+
+    fn cover(&self, host: &str) -> bool {
+        let wildcard = host.split_once('.').map(|(_, domain)| format!("*.{domain}"));
+        self.0.iter().any(|it| it == host || Some(it) == wildcard.as_ref())
+    }
+
+    /// Refuses a successor that would lock out the clients of a node that is listed at `address`.
+    /// If that host is not among these, they come through a gateway, under one of the others.
+    pub fn check_successor(&self, new: &Self, address: &str) -> Result<()> {
+        let host =
+            address.rsplit_once(':').map_or(address, |it| it.0).trim_matches(['[', ']', '.']);
+        let listed = host.parse::<IpAddr>().map_or(host.to_ascii_lowercase(), |it| it.to_string());
+        let in_use = if self.cover(&listed) { std::slice::from_ref(&listed) } else { &self.0 };
+        let is_kept = in_use.iter().any(|it| new.cover(it))
+            || !self.cover(&listed) && new.0.iter().any(|it| self.cover(it));
+        ensure!(
+            is_kept || in_use.is_empty() || new.cover(&listed),
+            "the TLS certificate is not for {}; to change the node's name, restart it",
+            in_use.join(" or ")
+        );
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Hosts;
+
+    #[test]
+    fn a_successor_keeps_the_name_that_clients_use() {
+        let hosts = |names: &str| Hosts(names.split_whitespace().map(Into::into).collect());
+        for (address, old, new, is_taken) in [
+            ("A.example:1", "a.example localhost", "b.example localhost", false),
+            ("a.example:1", "a.example gate.test", "*.example", true),
+            ("a.example:1", "*.example", "b.example", false),
+            ("a.b.example:1", "a.b.example", "*.example", false),
+            ("[2001:DB8:0::1]:1", "2001:db8::1 localhost", "localhost", false),
+            ("a.example:1", "a.example", "", false),
+            ("a.example:1", "wrong.test", "a.example", true),
+            ("a.example:1", "gate.test", "gate.test other.test", true),
+            ("a.example:1", "*.test", "gate.test", true),
+            ("a.example:1", "gate.test", "other.test", false),
+            ("a.example:1", "", "gate.test", true),
+        ] {
+            let checked = hosts(old).check_successor(&hosts(new), address);
+            assert_eq!(checked.is_ok(), is_taken, "{address}: {old} to {new}");
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! SIGHUP: new credentials and certificates. Only connections whose credential changed are dropped.
 
 use crate::backend::Node;
-use crate::certificate::Validity;
+use crate::certificate::{Hosts, Validity};
 use crate::config::Config;
 use crate::input::Input;
 use crate::{make_durable, private};
@@ -10,7 +10,7 @@ use quorate_keys::{read_pem, read_text, read_toml, tokens};
 use quorate_server::{Credentials, Security, Tls};
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use tokio::signal::unix::Signal;
 use tracing::{error, info, warn};
 
@@ -21,6 +21,10 @@ pub struct Reloader {
     pub path: PathBuf,
     /// The file as the node read it when it started.
     pub running: Config,
+    /// Where clients are told to find the node.
+    pub listed_address: String,
+    /// Those of the certificate in service.
+    pub hosts: Mutex<Hosts>,
     pub credentials: Credentials,
     pub node: Arc<Node>,
 }
@@ -78,7 +82,13 @@ impl Reloader {
         if new != running && security.tls.is_some() {
             new.context("the TLS certificate cannot be read")?.check()?;
         }
+        let (mut served, hosts) =
+            (self.hosts.lock().expect("no holder panics"), Hosts::of(&security));
+        if security.tls.is_some() {
+            served.check_successor(&hosts, &self.listed_address)?;
+        }
         self.credentials.replace(&security)?;
+        *served = hosts;
         self.report_access();
         self.node.report().certificate = new;
         let changed = needing_restart(&self.running, &config)?;

@@ -93,7 +93,6 @@ fn can_stop_knows_of_a_node_that_died_during_its_handshakes() {
 }
 
 #[test]
-#[should_panic(expected = "open bug M40: ")]
 fn a_certificate_for_another_host_does_not_replace_a_working_one() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("fleet.toml"), fleet_file("replicas = 1\nshards = 1", 1)).unwrap();
@@ -107,5 +106,6 @@ fn a_certificate_for_another_host_does_not_replace_a_working_one() {
     run("sh", &["-c", &format!("kill -HUP {}", network.cluster.pid(0).unwrap())], &machine);
     let says = |words| network.log(0).contains(words);
     until("it has read them", || says("reloaded the tokens") || says("cannot reload"));
-    assert!(says("cannot reload"), "open bug M40: it took another host's certificate");
+    assert!(says("is not for 127.0.0.1"), "it took another host's certificate");
+    network.heal();
 }

@@ -264,3 +264,30 @@ fn a_node_syncs_a_directory_that_was_copied_in_before_it_answers() {
         assert!(syncs.contains(&format!(" bytes of {inode}\n")), "{name} was not synced");
     }
 }
+
+#[test]
+fn a_node_whose_syncs_hang_stops_when_it_is_told_to() {
+    let network = Network::up(3, 3);
+    let mut committees = network.found_committees();
+    let home = network.dir.path();
+    network.cluster.stop(1).unwrap();
+    fs::write(home.join("hang_syncs.c"), include_str!("hang_syncs.c")).unwrap();
+    run("cc", &["-shared", "-fPIC", "-o", "hang_syncs.so", "hang_syncs.c"], home);
+
+    let log = home.join("hung.log");
+    let says = |words| fs::read_to_string(&log).unwrap().contains(words);
+    let mut command = Command::new(BINARY);
+    command.args(["node", "--config", "nodes/1/node.toml"]).current_dir(home);
+    command.env("LD_PRELOAD", "./hang_syncs.so").stderr(File::create(&log).unwrap());
+    let mut node = Copy(command.spawn().unwrap());
+    network.quorate("fleet status --healthy --wait 120s");
+    fs::write(home.join("hang"), "").unwrap();
+    network.work(&mut committees);
+    until("a sync hangs", || says("a sync hangs"));
+
+    run("sh", &["-c", &format!("kill -TERM {}", node.0.id())], home);
+    until("it has exited", || node.0.try_wait().unwrap().is_some());
+    assert!(says("the disk has not finished its work"));
+    network.heal();
+    network.check(&committees);
+}
