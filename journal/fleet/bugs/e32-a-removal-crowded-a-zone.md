@@ -11,6 +11,10 @@
 **What failed.** The first fix did without those entries. It gave the empty places to removed voters, and began no move if there were fewer places than such voters, since nothing said which of them was in the missing zone.
 A shard whose three voters were all removed then stayed on them while one new node was down. `a_removed_node_serves_clients_while_it_holds_a_replica` failed on that.
 
-**Cost.** A removed node is needed until its zone has another that runs, and the status says so. A node that is written off is replaced as before, even if that crowds a zone.
+**Cost.** A removed node is needed until its zone has another that runs, and the status says so.
+
+**A wrong sentence.** This entry said that a node which is written off is replaced even if that crowds a zone. A model tester saw one that was not.
+While such a node is in the roster, the plan counts on its zone, so it is replaced like any dead one: only by a node that crowds no zone. That is the safer choice, since three voters in one zone could commit alone.
+`a_written_off_replica_is_replaced_only_where_that_crowds_no_zone` shows it.
 
 **Test.** `a_removed_node_keeps_its_replicas_rather_than_crowd_a_zone`, in the simulator. Before the fix a shard went to nodes 4, 0 and 3, of which two share a zone.

@@ -30,6 +30,11 @@ So whatever lets the fleet go on in one case brings back a removed member in the
 | Have the newcomers witness from the order on | If they never start, nothing is witnessed again, not even their removal: see [J8](j8-roster-without-a-majority.md) |
 | An order that accepts the loss | Its signers may have been retired by the rotation that was lost |
 
+**A second reader**, another model, checked this by reading. No order is safe in that state. But the twin does not show that no protocol could avoid the state.
+From the order on, a report could wait for most of the new roster or for every founder. The survivors would then know that they had missed nothing. The growth's undoing and every write-off would have to wait in the same way.
+So a fleet whose newcomers never start would stop with one dead founder. No protocol serves both cases: if three founders may go on alone, and so may the other two with the newcomers, then a partition lets both.
+The present choice is kept, since it gives five nodes that run the tolerance of five. The other was not built.
+
 **What changed.** The status and `cluster revive` name the cause, and a restore as the way out. The manual advises a backup before a growth.
 
 **Test.** `founders_that_were_lost_in_a_growth_can_be_revived` is expected to fail.

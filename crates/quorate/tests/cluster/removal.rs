@@ -284,6 +284,30 @@ fn no_write_off_takes_the_majority_of_a_roster_that_still_witnesses_a_shard() {
     network.quorate("fleet status --healthy --wait 90s");
 }
 
+/// Half of the older roster is down, and those three could go on with either node that is named.
+#[test]
+fn a_write_off_waits_for_most_of_an_older_roster_and_the_status_leads_out() {
+    let (network, [a, b, c]) = left_with_an_older_roster();
+    let signed = |command: &str| format!("{command} --key fleet/operator.key --yes");
+    let order = signed(&format!("fleet write-off {a},{b}"));
+    let script = format!(
+        "QUORATE_HOME=home '{BINARY}' {order} --timeout 15s --cluster cluster.toml 2>&1; echo exit $?"
+    );
+    let said = run("sh", &["-c", &script], network.dir.path());
+    assert!(said.ends_with("exit 6\n"), "{said}");
+    let says = |words| network.quorate("fleet status --timeout 90s").contains(words);
+    until("the status says why", || says("an older roster has no majority"));
+    let fleet = network.with_client(async |client| client.fleet().await.unwrap());
+    assert!(fleet.network.written_off.is_empty());
+
+    network.accept_empty(c);
+    network.cluster.start(c).unwrap();
+    network.quorate(&order);
+    until("the status advises it", || says("fleet rebuild"));
+    network.quorate(&signed("fleet rebuild --lost"));
+    network.quorate("fleet status --healthy --wait 90s");
+}
+
 #[test]
 fn no_node_counts_on_a_prepared_one_that_was_removed() {
     let network = Network::up(3, 3);

@@ -165,6 +165,27 @@ fn a_removed_node_keeps_its_replicas_rather_than_crowd_a_zone() {
     assert!(!holders(&mut script).contains(&5));
 }
 
+/// Zone 2 has no other node that runs. With three voters in one zone, a commit could be in that zone alone.
+#[test]
+fn a_written_off_replica_is_replaced_only_where_that_crowds_no_zone() {
+    let mut script = Script::new(healing_after(60_000, 8, 5, 8));
+    script.cut_power(&[2, 5]);
+    script.world.sleep(4000);
+    script.insist(0, script.sign_order(Order::WriteOff { nodes: vec![5] })).unwrap();
+    let in_zone_2 = |script: &mut Script| {
+        script.world.sleep(30_000);
+        let shards = script.fleet(0).network.shards.into_iter().map(|it| it.replicas);
+        Vec::from_iter(shards.map(|replicas| {
+            assert!((0..3).all(|zone| held_by(zone, &replicas) <= 2), "{replicas:?}");
+            Vec::from_iter(replicas.into_iter().filter(|id| id % 3 == 2))
+        }))
+    };
+    assert!(in_zone_2(&mut script).contains(&vec![5]));
+    script.decide(0);
+    script.start(&[2]);
+    assert!(in_zone_2(&mut script).iter().all(|it| it == &[2]));
+}
+
 /// The seeds of a schedule, which the variable `name` may give as `FIRST..END`.
 pub fn seeds(name: &str, usual: u64) -> std::ops::Range<u64> {
     let Ok(range) = std::env::var(name) else { return 0..usual };
