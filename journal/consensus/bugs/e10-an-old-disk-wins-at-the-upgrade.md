@@ -12,7 +12,6 @@ A tie goes against the winner. Within the bounds of promise D, a live log has mo
 We did not have the shard wait for an operator, as the report suggested, since the operator could only count the same disks.
 
 **What it cost.** Past those bounds, old disks that are as many as the live ones now win even with the lower term. The logs that lose are set aside, and not deleted.
-One case is left, as M38: a node that has since left the shard comes back on an old disk too, so that most of the *old* log's voters hold it. Only the witnesses' placement could tell, and we have not tried that.
-`lives::an_old_disk_of_a_voter_that_has_left_does_not_bear_a_winner_out` is expected to fail.
+One case was left, as [M38](m38-an-old-log-outranks-a-move.md): a node that has since left the shard comes back on an old disk too, so that most of the *old* log's voters hold it.
 
 **Test.** `lives::among_logs_without_a_beginning_a_winner_needs_most_voters_behind_it` has groups of three and five, with the winner on either side. The tester's script exits with 0.

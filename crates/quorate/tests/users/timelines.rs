@@ -87,3 +87,41 @@ fn every_node_names_a_fork_in_which_one_side_gave_an_order() {
     await_status(1, "the other timeline may be on node 0");
     assert!(!desk.ok("quorate fleet status --via 1").contains("write-off"));
 }
+
+#[test]
+fn a_timeline_with_no_replica_keeps_the_decisions_from_before_the_fork() {
+    let desk = treasury("--nodes 5 --replicas 3 --shards 1 --threads 1");
+    let pay = "quorate decision open treasury pay --approve -k alice.key -k bob.key";
+    let remove = "quorate rotation propose treasury --threshold 2 --approve --yes -k alice.key";
+    let (down, up) = ("quorate cluster down --dir net", "quorate cluster up --dir net");
+    let common = desk.id(pay);
+    let replicas = desk.json("quorate fleet status")["shards"][0]["replicas"].clone();
+    let kept = (0..5).find(|id| !replicas.as_array().unwrap().contains(&(*id).into())).unwrap();
+    desk.ok(&format!(
+        "{down} && for n in 0 1 2 3 4; do cp -a net/nodes/$n/data old$n; done && {up}"
+    ));
+    let elsewhere = "QUORATE_HOME=elsewhere QUORATE_CLUSTER=net/cluster.toml";
+    desk.ok(&format!("{elsewhere} {remove} -k bob.key --remove carol"));
+    let abandoned = desk.id(&format!("{elsewhere} {pay}"));
+    let go_back = "mv net/nodes/$n/data abandoned$n && mv old$n net/nodes/$n/data";
+    desk.ok(&format!("{down} && for n in 0 1 2 3 4; do {go_back}; done && {up}"));
+    desk.ok(&format!("{remove} -k carol.key --remove bob"));
+    desk.ok(&format!("{RESTART} && {down}"));
+
+    let on_others = |command: &str| {
+        desk.ok(&format!("for n in 0 1 2 3 4; do [ $n = {kept} ] || ({command}) || exit; done"))
+    };
+    on_others("rm -r net/nodes/$n/data && mv abandoned$n net/nodes/$n/data");
+    desk.cluster().start_all().unwrap();
+    let advice = "quorate fleet status | grep -o -- '--give-up-timeline --keep-logs.*'";
+    let options =
+        desk.ok(&format!("for _ in $(seq 300); do {advice} && exit; sleep 0.2; done; exit 1"));
+    on_others("quorate cluster stop --dir net $n");
+    on_others(&format!("quorate node --config net/nodes/$n/node.toml {}", options.trim()));
+    desk.ok(up);
+    assert!(!desk.ok("quorate committee show treasury").contains("bob"));
+    let show = "quorate decision show treasury";
+    assert_eq!(desk.json(&format!("{show} {common}"))["outcome"], "approved");
+    let said = desk.ok(&format!("! {show} {abandoned} --json 2>&1"));
+    assert!(said.contains("interrupted"), "{said}");
+}
