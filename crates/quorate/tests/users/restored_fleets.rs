@@ -183,14 +183,14 @@ fn a_restored_fleet_takes_its_first_order_from_the_fleet_committee_of_its_chain(
 }
 
 #[test]
-fn trusting_the_roster_keeps_a_restored_fleets_own_nodes_and_those_that_are_prepared() {
+fn trusting_the_roster_keeps_a_restored_fleets_own_nodes_and_distrusts_none_that_is_prepared() {
     let desk = treasury(ONE_NODE);
     desk.json("quorate fleet backup --out backup");
     let _stopper = lose_and_restore(&desk);
     desk.ok("quorate cluster prepare --dir restored --nodes 1");
     let load = |dir: &str| ClusterFile::load(desk.path(dir).join("cluster.toml")).unwrap();
     let (lost, own) = (load("net").nodes, load("restored").nodes);
-    assert_eq!(own.len(), 2);
+    assert_eq!(own.len(), 1);
     for options in ["", "--prune", "--prune"] {
         desk.json(&format!("{UNPINNED} fleet trust {options}"));
         assert_eq!(load("restored").nodes, own, "after `fleet trust {options}`");
