@@ -28,7 +28,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("feed_gaps", "Loss Restart Retention"),
     ("dates", "early Loss Restart Retention"),
     ("readers", "losses withheld"),
-    ("runs", "wrong_clocks_at_losses replaced_leaders_woken bare_majorities"),
+    ("runs", "wrong_clocks_at_losses replaced_leaders_woken bare_majorities unmounted_shards"),
     ("upsets", "Restart Loss FleetLoss Clocks SplitClocks"),
 ];
 

@@ -61,3 +61,10 @@ So does a founder whose disk hides `data/new`, and a successor whose files 0.8.0
 **Left.** A shard goes on as before if its winner and all its empty replicas still run 0.8.0.
 
 **Tests.** `mounts.rs` on processes, where `a_shard_waits_for_disks_whose_missing_mounts_no_node_can_see` was expected to fail, and `disks.rs` in the consensus crate, which also plays either side as 0.8.0.
+The seeds have a stage that unmounts half a shard or more just after an approval, and mounts the disks in any order.
+
+## Leads that changed nothing
+
+- **A newcomer without `data/new` is blank for 1.3 s after `fleet add`.** I measured 1.34 and 1.37 s, for six newcomers to a fleet of three. It must store every ledger first, by [M25](m25-empty-founders-undo-an-epoch.md). Until then it has the files of a node that joined, lost its mount and was given its first list again. So the wait after a power cut stays. I did not trace why the catch-up takes that long.
+- **One lost shard keeps a node blank, so that it does not count for orders.** That stops an order only once half the roster is blank or gone. The status then names `--accept-empty`.
+- **In a move, a loss is recorded if most outgoing voters are lost.** The incoming ones are known to hold everything only if the joint step was committed, and the proof of that may be on the lost disks. A needless record holds references, but loses nothing.

@@ -9,7 +9,11 @@ use quorate_protocol::{NodeId, Refusal, Reply, ShardId};
 use rand::Rng;
 
 /// The leader of the highest term among `nodes` and its voters, unless it is moving the shard.
-fn group_of(world: &World, shard: ShardId, nodes: &[NodeId]) -> Option<(NodeId, Vec<NodeId>)> {
+pub(super) fn group_of(
+    world: &World,
+    shard: ShardId,
+    nodes: &[NodeId],
+) -> Option<(NodeId, Vec<NodeId>)> {
     let leads = |id: &NodeId| world.replica(*id, shard).filter(|it| it.leader() == Some(*id));
     let raft = nodes.iter().filter_map(leads).max_by_key(|it| it.term())?;
     let membership = raft.membership().filter(|it| !it.is_joint())?;
