@@ -43,4 +43,7 @@ An order that ends a drain now does so at once. From a fast clock it used to dra
 
 No log puts detached orders in sequence. Two that enter at different nodes within one survey are each judged without the other, so the first to be accepted can be outranked by the second.
 
+Two revivals of one node were both called accepted, though only one machine was let in. The answer follows a survey in which most nodes hold the same orders, so the loser's node mostly knows of its rival by then. It now refuses the order, also when that is sent again.
+A revival that was answered before its rival had spread is still replaced by it. Of two drains the later-dated stands, as if they had come in that order. Two rebuilds of a shard both get it rebuilt, on the nodes that one of them names.
+
 **Tests.** `accepted.rs` among the simulator's scripts.

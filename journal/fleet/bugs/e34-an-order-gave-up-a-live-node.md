@@ -34,7 +34,9 @@ We first guessed that it was slow to start, and repeated the question, which onl
 
 **Cost.** A command line of 0.8.0 cannot write off a node that has had another key, once the upgrade is finished. Until then the old rule holds, since 0.8.0 cannot read the new order.
 
-**Left.** A node that was revived, never listed and then removed is judged by the key in the roster.
+**A second case,** known from reading. A node that was revived, never listed and then removed was judged by the key in the roster, so the old write-off could hit it.
+No client can learn a removed node's unlisted key, so to judge by that key would bar every write-off of it. The removal is now refused until the key is listed or the node is written off.
+`a_revived_node_is_not_removed_before_its_key_is_listed` shows that. A node that 0.8.0 has already removed so is judged as before.
 
 **Tests.** `a_write_off_does_not_hit_a_later_holder_of_the_number` in the simulator, and `a_write_off_is_for_the_machine_that_its_signers_meant` on processes.
 

@@ -1,10 +1,11 @@
 //! Which revivals a node takes, beyond what it asks of any order that gives nodes up.
 
+use super::standing::Standing;
 use super::{Statuses, roster_changes};
 use crate::host::Host;
 use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::{Node, Order};
-use quorate_protocol::{Failure, Refusal};
+use quorate_protocol::{Failure, NodeId, Refusal};
 
 pub(super) fn check(
     host: &Host,
@@ -41,4 +42,14 @@ pub(super) fn check(
     let listing = Order::ChangeRoster { from_version, put, remove };
     roster.apply(&listing).map_err(Refusal::order)?;
     roster_changes::check(host, &listing, reached)
+}
+
+/// The node whose place a rival of this revival has taken, if one has. Two that enter at different nodes at
+/// one moment are both stored.
+pub(super) fn lost_to_a_rival(host: &Host, order: &Order) -> Option<NodeId> {
+    let Order::Revive { nodes, replaces } = order else { return None };
+    // The host's own lacks the orders taken in this step.
+    let standing = Standing::of(host.witness.orders().map(|signed| &signed.order));
+    let has_lost = |(new, old): &(&Node, &PublicKey)| standing.heir_of(new.id, **old) != Some(new);
+    nodes.iter().zip(replaces).find(has_lost).map(|(new, _)| new.id)
 }

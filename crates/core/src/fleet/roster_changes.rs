@@ -60,6 +60,16 @@ pub(super) fn check(host: &Host, order: &Order, reached: &Statuses) -> Result<()
             format!("a revival or a restore has shut out that key of node {id}; give it a new one");
         return Err(Refusal::order(reason).into());
     }
+    // Only the roster's nodes show their successors' keys, so no write-off could tell its two machines apart.
+    let is_unlisted = |it: &&Node| host.serving(it) != host.settings.stand_ins.resolve(it);
+    let leaves = |it: &&Node| new.node(it.id).is_none() && !gone.contains(&it.id);
+    if let Some(Node { id, .. }) = old.nodes().iter().filter(leaves).find(is_unlisted) {
+        let reason = format!(
+            "node {id} was revived, and its new key is not listed yet; first run the same `quorate \
+             fleet revive` again, or write the node off"
+        );
+        return Err(Refusal::order(reason).into());
+    }
     let real = |node: &Node| host.serving(node).clone();
     // The roster keeps its own entries apart, but does not know the stand-ins.
     let serving = Vec::from_iter(new.nodes().iter().map(real));

@@ -70,6 +70,11 @@ impl Standing {
         self.allowed.get(&from_version).into_iter().flatten().copied()
     }
 
+    /// The node that a revival has put in the place of the one with this key.
+    pub(super) fn heir_of(&self, id: NodeId, key: PublicKey) -> Option<&Node> {
+        self.revived.get(&(id, key))
+    }
+
     /// Whether a revival has shut this key out.
     pub fn has_replaced(&self, id: NodeId, key: PublicKey) -> bool {
         self.revived.contains_key(&(id, key))

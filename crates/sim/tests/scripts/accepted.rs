@@ -142,3 +142,41 @@ fn no_write_off_names_a_key_while_a_node_could_not_read_that() {
     let order = Order::WriteOffByKey { nodes: vec![6], keys: vec![node(6).key] };
     says(script.order(0, order), "once the upgrade is finished");
 }
+
+/// No client could name the key of its new machine afterwards, so a write-off of the old one would hit that.
+#[test]
+fn a_revived_node_is_not_removed_before_its_key_is_listed() {
+    let mut script = seven();
+    script.lose(6);
+    let [revive, list] = script.revival(0, &[6]);
+    script.order(0, revive).unwrap();
+    let removal = |from_version| Order::ChangeRoster { from_version, put: vec![], remove: vec![6] };
+    says(script.order(0, removal(0)), "is not listed yet");
+    script.order(0, list).unwrap();
+    script.order(0, removal(1)).unwrap();
+}
+
+#[test]
+fn of_two_revivals_of_a_node_at_one_moment_only_the_winner_is_accepted() {
+    let races = (0..40).filter(|seed| are_rival_revivals_both_stored(*seed)).count();
+    assert!(races > 0, "no two were judged without each other");
+}
+
+fn are_rival_revivals_both_stored(seed: u64) -> bool {
+    let mut script = Script::seeded(Scenario::calm(7, 3, 1), seed);
+    script.lose(6);
+    let entries = [0, 1 + seed as NodeId % 5];
+    let rivals = entries.map(|entry| (entry, script.revival(0, &[6])[0].clone()));
+    for (ticket, (entry, order)) in (u64::MAX / 2..).zip(&rivals) {
+        script.world.submit(*entry, ticket, script.sign_order(order.clone()));
+    }
+    script.world.sleep(20_000);
+    let answers = script.world.advance(0);
+    assert_eq!(answers.iter().filter(|(_, it)| it.is_ok()).count(), 1, "{seed}: {answers:?}");
+    let key = script.fleet(0).network.nodes[6].key;
+    for (entry, order) in rivals {
+        let has_won = matches!(&order, Order::Revive { nodes, .. } if nodes[0].key == key);
+        assert_eq!(script.order(entry, order).is_ok(), has_won, "{seed}");
+    }
+    script.world.metrics(0).unwrap().revivals == 2
+}
