@@ -14,6 +14,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
+use std::time::SystemTime;
 
 const OWNER: &str = "owner";
 /// Written first. It only ever mends the other.
@@ -121,6 +122,25 @@ pub fn draw_id(dir: &Path) -> Option<String> {
     private::write(&dir.join(format!("{ID}{id}")), "").is_ok().then_some(id)
 }
 
+/// When a file of its stores was last written.
+pub fn last_written(dir: &Path) -> Result<Option<SystemTime>> {
+    let mut last = None;
+    for store in [LOG_DIR, WITNESS_STORE].map(|it| dir.join(it)) {
+        for name in if exists(&store)? { names_in(&store)? } else { Vec::new() } {
+            let path = store.join(name);
+            let written = fs::symlink_metadata(&path).and_then(|it| it.modified());
+            last =
+                last.max(Some(written.with_context(|| format!("cannot date {}", path.display()))?));
+        }
+    }
+    Ok(last)
+}
+
+/// From now on the directory counts as empty.
+pub fn mark_blank(dir: &Path) -> Result<()> {
+    private::write(&dir.join(BLANK), "")
+}
+
 /// From now on the directory counts as a disk of the fleet.
 pub fn unmark_blank(dir: &Path) -> Result<()> {
     remove_mark(dir, BLANK)?;
@@ -222,7 +242,7 @@ pub fn open_up_to(
             }
         }
         if lacks_ledgers(dir)? {
-            private::write(&dir.join(BLANK), "")?;
+            mark_blank(dir)?;
         }
         if copy.as_ref() != Some(&ours) {
             // A full disk must not keep a node from starting.

@@ -7,7 +7,7 @@
 use crate::data_dir::{self, Contents};
 use crate::private;
 use anyhow::{Context, Result, bail, ensure};
-use quorate_core::{Data, FleetEpoch};
+use quorate_core::{Data, FleetEpoch, date_of_start};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::{LEVEL, Level, Node, OLDEST_LEVEL};
 use quorate_protocol::reply::NetworkView;
@@ -18,11 +18,13 @@ use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tokio::sync::watch;
 use tracing::warn;
 
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// Some file systems date a file no better.
+const COARSEST_DATES: Duration = Duration::from_secs(2);
 /// No directory has this id.
 const FORGOTTEN: &str = "forgotten";
 pub const MUST_NOTE_DIRECTORY: &str =
@@ -112,6 +114,9 @@ pub struct KnownPeers {
     /// That of the one on which it runs.
     #[serde(skip)]
     directory: Option<String>,
+    /// When the file that it was loaded from had been written.
+    #[serde(skip)]
+    file_date: Option<SystemTime>,
     /// An operator has said that its own directory is gone, and it has not caught up since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_accepted: bool,
@@ -150,6 +155,7 @@ impl KnownPeers {
             is_blank: false,
             own_directory: None,
             directory: None,
+            file_date: None,
             is_accepted: false,
             is_successor: false,
             is_unsaved: false,
@@ -176,7 +182,8 @@ impl KnownPeers {
         match text.and_then(|text| Ok(checked::open::<Self>(&text)?.value)) {
             // Release 0.2.0 also took a peer's word for a removal.
             Ok(known) if (known.network, known.node) == (network, node) => {
-                return Ok(Self { removed: known.admitted.is_out(node), ..known });
+                let file_date = std::fs::metadata(path).and_then(|it| it.modified()).ok();
+                return Ok(Self { removed: known.admitted.is_out(node), file_date, ..known });
             }
             Ok(_) => warn!("{} is another node's, and will be replaced", path.display()),
             Err(error) => {
@@ -194,10 +201,23 @@ impl KnownPeers {
     /// a copy under its mount point. So none counts.
     pub fn running_on(mut self, dir: &Path) -> Result<Self> {
         let id = data_dir::id(dir)?;
-        if !self.has_started && (self.is_blank || id.is_some()) {
+        if !self.has_started && (self.is_blank || id.is_some())
+            || self.has_missed_the_last_start(dir)? && data_dir::mark_blank(dir).is_err()
+        {
             self.own_directory = Some(FORGOTTEN.into());
         }
         Ok(Self { directory: id.or_else(|| data_dir::draw_id(dir)), ..self })
+    }
+
+    /// The lists of 0.8.0 name no directory. But each start of that release wrote to the one that it had.
+    /// The start's number may be ahead of its time, and so may the date of a list that was copied.
+    fn has_missed_the_last_start(&self, dir: &Path) -> Result<bool> {
+        if self.own_directory.is_some() || self.is_blank || !self.has_started {
+            return Ok(false);
+        }
+        let numbered = UNIX_EPOCH + Duration::from_millis(date_of_start(self.last_start));
+        let started = self.file_date.map_or(numbered, |it| it.min(numbered));
+        Ok(data_dir::last_written(dir)?.is_some_and(|at| at + COARSEST_DATES < started))
     }
 
     fn is_elsewhere(&self) -> bool {

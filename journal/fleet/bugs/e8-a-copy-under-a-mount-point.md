@@ -20,7 +20,7 @@ The id is in the name of an empty file, so it needs no free block and no read th
 
 **Cost.** If most nodes have really run on their mount points, and all get their disks back at once, the fleet waits. That is right, since the disks lack what was confirmed meanwhile. The same goes for most disks being put back to before they were replaced.
 
-**Left.** A directory that an operator copied has the id of its original, so the one left behind is a rollback like any other. Copies that 0.8.0 left have no id, and are told apart only once the node has run on its disk under this release.
+**Left.** A directory that an operator copied has the id of its original, so the one left behind is a rollback like any other.
 
 **Test.** `starts::the_copies_that_refills_left_under_mount_points_never_pass_for_the_disks`, on real processes.
 
@@ -50,7 +50,19 @@ I weighed a mark on every directory that began as a refill. But the refill may b
 **Cost.** If half the nodes of a shard lose that file at once, it takes `--accept-empty`, and the shard records a loss though it may have had none. That now includes the manual's way of forgetting later nodes.
 A node that cannot keep the file is blank at every start, so a fleet of such nodes needs a lasting `peers_file` before it can come back from a power cut.
 
-**Left.** The first start on a list that 0.8.0 wrote takes whichever directory it finds. That release stored nothing outside the directory which names it. So a start on an old copy has the same files as a start on the disk, had the fleet been idle since the copy was left.
-To wait there would stop every upgrade that restarts the whole fleet, as one from 0.7.0 must, and would record a loss in every shard.
-
 **Test.** `copies_under_mount_points_do_not_count_once_the_lists_of_peers_are_gone` was expected to fail.
+
+## A fourth case: the first start after 0.8.0
+
+A list that 0.8.0 wrote names no directory. To count every such node as blank would stop each upgrade that restarts the whole fleet, as one from 0.7.0 must.
+
+I first wrote here that nothing could tell a copy from the disk then. That was wrong. A start of 0.8.0 writes to both stores, as one run of a node without its peers showed, and the list has that start's date.
+
+**Fix.** With such a list, a directory is marked blank if no file of its stores was written since two seconds before that start. A wrong date can then only cause a wait, or leave things as in 0.8.0.
+
+**Cost.** An upgrade that also puts back old copies of half a shard's disks, with their dates, takes `--accept-empty`.
+
+**Left.** A copy still passes if its files are dated after that start, as when the clock has been set back since. So does one of a node that was blank at its last start under 0.8.0.
+The node then has the same files as one on its true disk, which was stopped just after that start. Waiting is no way out, since it would stop every such upgrade, and the operator's way on would record a loss in every shard.
+
+**Tests.** `nor_do_they_count_in_the_first_start_after_the_last_release`. `nor_do_they_count_then_if_their_dates_are_wrong` is expected to fail.

@@ -1,8 +1,9 @@
 //! A fleet waits for its disks, and an operator mounts them one machine after another.
 
-use crate::harness::{BINARY, Committee, Network, run, until};
-use quorate_protocol::{NodeId, Payload};
+use crate::harness::{BINARY, Committee, Network, PATIENCE, run, until};
+use quorate_protocol::{NodeId, Payload, checked};
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 impl Network {
@@ -73,41 +74,87 @@ fn a_shard_waits_for_disks_whose_missing_mounts_no_node_can_see() {
     network.check(&committees);
 }
 
+impl Network {
+    fn beside_data(&self, id: NodeId, name: &str) -> PathBuf {
+        self.data_dir(id).with_file_name(name)
+    }
+
+    fn swap_data(&self, id: NodeId, from: &str, to: &str) {
+        fs::rename(self.data_dir(id), self.beside_data(id, to)).unwrap();
+        fs::rename(self.beside_data(id, from), self.data_dir(id)).unwrap();
+    }
+
+    /// Three stopped nodes, each on a copy that it left under its mount point before the committees were founded.
+    fn on_old_copies() -> (Self, Vec<Committee>) {
+        let network = Self::up(3, 3);
+        for id in 0..3 {
+            fs::create_dir(network.beside_data(id, "mount-point")).unwrap();
+            for (from, to) in [("mount-point", "disk"), ("disk", "mount-point")] {
+                network.kill([id]);
+                network.swap_data(id, from, to);
+                network.heal();
+            }
+        }
+        let mut committees = network.found_committees();
+        network.work(&mut committees);
+        network.kill(0..3);
+        (0..3).for_each(|id| network.swap_data(id, "mount-point", "disk"));
+        (network, committees)
+    }
+
+    /// The same, with the lists of peers as 0.8.0 writes them, and copies whose files have this `date`.
+    fn on_copies_of_the_last_release(date: &str) -> (Self, Vec<Committee>) {
+        let (network, committees) = Self::on_old_copies();
+        for id in 0..3 {
+            let path = network.beside_data(id, "node.peers.json");
+            let text = fs::read_to_string(&path).unwrap();
+            let mut list: serde_json::Map<_, _> = checked::open(&text).unwrap().value;
+            list.remove("own_directory").unwrap();
+            fs::write(path, checked::seal(&list)).unwrap();
+            run("find", &[".", "-exec", "touch", "-d", date, "{}", "+"], &network.data_dir(id));
+        }
+        (network, committees)
+    }
+}
+
 /// Only a node's list of peers names its directory.
 #[test]
 fn copies_under_mount_points_do_not_count_once_the_lists_of_peers_are_gone() {
-    let network = Network::up(3, 3);
-    let beside = |id, name| network.data_dir(id).with_file_name(name);
-    let swap = |id, from, to| {
-        fs::rename(network.data_dir(id), beside(id, to)).unwrap();
-        fs::rename(beside(id, from), network.data_dir(id)).unwrap();
-    };
-    for id in 0..3 {
-        fs::create_dir(beside(id, "mount-point")).unwrap();
-        for (from, to) in [("mount-point", "disk"), ("disk", "mount-point")] {
-            network.kill([id]);
-            swap(id, from, to);
-            network.heal();
-        }
-    }
-    let mut committees = network.found_committees();
-    network.work(&mut committees);
-    network.kill(0..3);
-    for id in 0..3 {
-        swap(id, "mount-point", "disk");
-        fs::remove_file(beside(id, "node.peers.json")).unwrap();
-    }
+    let (network, committees) = Network::on_old_copies();
+    (0..3).for_each(|id| fs::remove_file(network.beside_data(id, "node.peers.json")).unwrap());
     // The second start finds the lists that the first has written.
     for _ in 0..2 {
         network.start_and_wait_for_an_operator(&committees);
         network.kill(0..3);
     }
     for id in 0..3 {
-        swap(id, "disk", "mount-point");
+        network.swap_data(id, "disk", "mount-point");
         network.accept_empty(id);
     }
     network.heal();
     network.check(&committees);
+}
+
+#[test]
+fn nor_do_they_count_in_the_first_start_after_the_last_release() {
+    let (network, committees) = Network::on_copies_of_the_last_release("1 hour ago");
+    for _ in 0..2 {
+        network.start_and_wait_for_an_operator(&committees);
+        network.kill(0..3);
+    }
+    (0..3).for_each(|id| network.swap_data(id, "disk", "mount-point"));
+    network.heal();
+    network.check(&committees);
+}
+
+/// What is left of E8. The clocks were fast when the copies were made.
+#[test]
+#[should_panic(expected = "open bug E8: ")]
+fn nor_do_they_count_then_if_their_dates_are_wrong() {
+    let (network, _) = Network::on_copies_of_the_last_release("1 hour");
+    network.cluster.start_all().unwrap();
+    let serving = network.cluster.wait_until_serving(PATIENCE);
+    assert!(serving.is_err(), "open bug E8: the copies passed for the disks");
 }
 
 /// Node 1's disk alone does not prove that the last approval was committed.
