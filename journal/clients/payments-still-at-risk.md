@@ -1,16 +1,41 @@
 # Wrong payments that can still happen
 
-A model read this journal for what its fixes had left. These cases have an expected-to-fail test in [`open_bugs.rs`](../../crates/quorate/tests/users/executor/open_bugs.rs). The first three were narrowed in 0.9.0. For the others we weighed a cure, and have not built it.
+A model read this journal for what its fixes had left. [M32](bugs/m32-a-thief-was-paid-while-his-revocation-waited.md), [T1](bugs/t1-only-the-executor-held-a-leavers-approvals.md), [P13](bugs/p13-a-repeated-approval-seems-unpaid.md) and [C7](bugs/e46-a-payers-child-outlived-the-executor.md) have since been fixed. The four below have an expected-to-fail test in [`open_bugs.rs`](../../crates/quorate/tests/users/executor/open_bugs.rs). Nobody but their author has checked these arguments.
 
-| | What happens | A cure, and what stands against it |
+## M36: a restore loses a revocation
+
+Take two fleets with one backup. In the first a key is revoked after it, and in the second nothing happens. Both are restored, nobody proves an epoch, and a payer that saw nothing after the backup is told to pass the gap. Nodes and payer hold the same bytes in both, so they pay in both or in neither.
+
+Paying in neither is a way out, so **this is not shown to have no fix.** We tried it. One line in `is_revoking` holds every approval of a restored committee until it pardons `lost`, and the case then passes. But 12 other tests of restores failed and one hung, since the documented steps no longer lead to any payment. Every committee would need a rotation after a restore, and would wait out its time lock for it. A thief who has the rotation quorum could sign that pardon himself. We did not keep it.
+
+The rest of T15 is a case of this. Lists and inboxes pin nothing, and a Python program that saves no epoch forgets what it saw.
+
+## Y12: a machine goes back, with no restart
+
+A home and a state go back to before the executor's first run, as with a snapshot that includes memory. The machine is then exactly as it was at that first run, and the service keeps no record of payments. So it pays in both, or in neither.
+
+To refuse both, every first run would need a word from its operator. That is a way out unless the snapshot was taken after that word. It would fail each first run by the manual of 0.8.0, on the very machine that founded the committee, so we did not build it. [A restart is now noticed](bugs/y12-a-skipped-approval-was-paid.md#images).
+
+## P1: a killed open is repeated from another machine
+
+In one execution, an open with no reference is taken and its command is killed. In the other the command lives to print its result, and the user wants a second, equal payment. The service and the second machine see the same in both.
+
+Refusing both is a way out. It takes either a reference for every open, or a search of the whole history with a certificate for each candidate. The first fails every script that gives none. The second refuses next month's rent, and ends with the retention. Neither was built.
+
+## T14: a revoked key spoils an open decision
+
+Alice has approved in a 2-of-3, Carol's key is revoked, and its thief approves. Promise P4 says that the captured epoch alone judges, so that vote must count and ends the decision. It then rests on a revoked key, so promise S holds it. To count Bob's later vote would change a final tally that the feed has already given. To delay the thief's vote until Bob's has come is to refuse it whenever Bob stays silent. So no fix keeps P4. Nothing is paid wrongly, and `executor release` leads out.
+
+## Limits that the manual states
+
+These were judged by reading, and have no test that is expected to fail.
+
+| | What remains | Why |
 |---|---|---|
-| [Y12](bugs/y12-a-skipped-approval-was-paid.md) | A machine that goes back to before its executor's first run repeats every payment | Demand `--from-start` of every first run that finds an approval. All first runs by an earlier manual would fail |
-| [P1](bugs/p1-a-killed-open-is-made-twice.md) | An open without a reference is killed, and another machine makes it again | Demand a reference of every open. To refuse an equal payload instead would refuse next month's rent |
-| [C7](bugs/e46-a-payers-child-outlived-the-executor.md) | A payer's child that detaches itself and clears its environment outlives the executor | A cgroup needs privileges. A subreaper would need one more process for each program |
-| [P13](bugs/p13-a-repeated-approval-seems-unpaid.md) | A restore loses a skipped decision, and its reference is approved again and paid | Keep the reference with the skip. A skip by a whole id works without the service, and then knows no reference |
-| M32 | A thief is paid while the guardians' recovery that revokes his keys waits | Hold what a waiting recovery would revoke. Guardians could then stop payments at once, which the delay is there to prevent, and each payment would need another read |
-| T14 | A revoked key votes on an honest decision that was open, which is then held | Refuse that vote. It breaks promise P4, that the captured epoch alone judges a decision |
-| M36 | A restore loses a revocation, nobody proves it, and a payer that never saw it passes the gap | None in the service: neither it nor that payer holds any trace of the revocation |
-| T1 | A stolen key leaves in a freeze without being revoked, and only the executor holds its approvals | Have the service demand a signed reason for each leaver. Old clients could then remove no key in a freeze |
-
-**A lead that was no bug.** `executor rescope` leaves a committee's own bookmark as it is, and we first changed that too. The test for it passed without the change, since the executor drops that bookmark's scope whenever it reads. So the change was undone, and the test stays at the end of `a_changed_scope_or_another_shards_bookmark_is_refused_and_skips_nothing`.
+| C1 | A program that queues the lines which it has read pays them after a freeze | A line that was read and queued looks to the executor like one that was read and is being paid. `--batches` is off by default |
+| T22 | `verify --approved` passes a thief's approval on an old chain | It uses no network, and the files are the same whether or not a later epoch exists. Without that flag it claims only that the proofs are true |
+| T23 | An export with a decision cut out verifies | No signature covers the list, and `verify` says so. A node's signature over it would be a new format, which was not tried |
+| N1 to N3 | A payer of 0.3.0 pays from pages or files that it already has | It sends no request before it pays, so no node can stop it |
+| P28 | A decision is approved, rolled back without trace, and approved again after `from_now` | Its disks equal those of one that was open through a power cut. To withhold both would hold payments after every power cut. The feed gives an id at least once, so a payer must keep a record anyway |
+| P45 | `key revoke --out` reads the thief's own committees before it writes | That is a delay, and `--freeze` writes its reports first. Separate files were not tried |
+| Y15 | A new key is not encrypted unless that is asked for, and a short secret that is given as a path is quoted | An unattended command has no passphrase to use, and a word cannot be told from a path |

@@ -13,4 +13,4 @@ both decisions needs only 2^24 tries for 12 digits, and nobody looks at what a s
 
 **Cost.** Those commands read the committee's whole history unless they are given the whole id.
 
-**In 0.9.0** every command searches the whole history for a decision. With 12 digits, an opener could have a voter read one decision, withdraw it, and get the vote for its twin. `verdicts::a_vote_by_the_shown_digits_goes_to_no_twin_that_has_replaced_its_decision` makes such a pair. A proposal is still the first that fits, since a veto must not wait for a flooded history.
+**In 0.9.0** every command searches the whole history for a decision. With 12 digits, an opener could have a voter read one decision, withdraw it, and get the vote for its twin. `verdicts::a_vote_by_the_shown_digits_goes_to_no_twin_that_has_replaced_its_decision` makes such a pair. An approval of a proposal searches it too, and `nor_does_an_approval_go_to_the_twin_of_a_proposal` failed without that. A whole id needs no search. For any other vote a proposal is still the first that fits, since a veto must not wait for a flooded history.

@@ -6,7 +6,7 @@
 
 **Cause.** Such a restart ends every waiting proposal, since a veto may be lost. It also drops every event, so no alarm was raised.
 
-**Fix.** A watch raises an alarm for it ([standing-alarms](../../rules/standing-alarms.md#finding-what-stands)), and the command line refuses a thaw ([thaws](../../rules/thaws.md)). **The revocation is still interrupted,** and only a watch that began before it shows that.
+**Fix.** A watch raises an alarm for it ([standing-alarms](../../rules/standing-alarms.md#finding-what-stands)), and the command line refuses a thaw ([thaws](../../rules/thaws.md)). **The revocation is still interrupted,** and only a watch that began before it raises an alarm. Since 0.9.0 the committee's approvals [stay held](m32-a-thief-was-paid-while-his-revocation-waited.md), and `committee show` and the executor say why.
 
 **Tests.** The record does not say whether each was seen to fail without the fix. The tester's script passes, unchanged.
 

@@ -12,4 +12,6 @@
 
 **Cost.** One more read for each open and proposal of the command line.
 
-**Left.** The libraries count from the local clock, as they always have.
+**In 0.9.0** the client core does the same for Python and TypeScript, at the same cost. `test_a_host_whose_clock_is_minutes_slow_can_open_and_freeze` failed without that.
+
+**Left.** Rust's `terms` is a plain function that reads nothing, so it counts from the local clock.

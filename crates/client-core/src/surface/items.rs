@@ -73,8 +73,9 @@ impl Timing {
         let longest_ms = self.max_life_ms.min(of.head().config().max_life_ms) / 10 * 9;
         let life_ms = self.life_ms.unwrap_or(usual_ms.min(longest_ms));
         let deadline_ms = self.now_ms.saturating_add(life_ms);
-        let submit_by_ms =
-            self.now_ms.saturating_add_signed(self.submit_within_ms).min(deadline_ms);
+        // A slow clock here must not use up the time for submitting, or this host could not even freeze.
+        let now_ms = reader.shard_time(of).await.unwrap_or(0).max(self.now_ms);
+        let submit_by_ms = now_ms.saturating_add_signed(self.submit_within_ms).min(deadline_ms);
         Ok(Terms { generation, generation_id, nonce: Nonce::ZERO, submit_by_ms, deadline_ms })
     }
 }
@@ -99,6 +100,12 @@ impl Sought {
 }
 
 impl Reader<Host> {
+    /// Nothing if the shard does not say at once. A request may then be refused as late, which does no harm.
+    async fn shard_time(&self, of: &Committee) -> Option<Millis> {
+        let ask = Ask::get(format!("/committees/{}/events", of.name()), Value::Null);
+        self.service.get::<Value>(Ask { is_glance: true, ..ask }).await.ok()?["time_ms"].as_u64()
+    }
+
     pub(super) async fn decision(&self, of: &Committee, id: Id) -> Result<Item, Error> {
         Ok(self.certificate(of, id).await?.into())
     }

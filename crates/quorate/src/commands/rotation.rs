@@ -172,7 +172,13 @@ async fn propose(session: &Session, args: &Propose) -> Result<()> {
 }
 
 async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
-    let (view, parent) = fetch(session, &ballot.target).await?;
+    let Target { committee, id } = &ballot.target;
+    // A proposer can withdraw the one that was read, and make another with its digits.
+    let id = match choice {
+        Choice::Approve => session.resolve_among(*committee, Subject::Proposal, id, true).await?,
+        _ => ballot.target.resolve(session, Subject::Proposal).await?,
+    };
+    let (view, parent) = session.proposal(*committee, id).await?;
     let item = session.draft_rotation_vote(&view, parent.clone(), choice, ballot.offline.signing());
     let item =
         item.map_err(|why| if why.is::<Failure>() { why.context(headline(&view)) } else { why })?;

@@ -1,7 +1,7 @@
 //! Exit codes that scripts act on: 0 only for what is so, and 3 only for what can never take effect.
 
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
-use quorate_protocol::{Open, Payload};
+use quorate_protocol::{Nonce, Open, Payload, Proposal, Terms};
 use serde_json::Value;
 use std::collections::HashMap;
 
@@ -372,4 +372,33 @@ fn a_vote_by_the_shown_digits_goes_to_no_twin_that_has_replaced_its_decision() {
         &format!("quorate decision approve treasury {id:.12} -p bob -y"),
         "give more digits",
     );
+}
+
+#[test]
+fn nor_does_an_approval_go_to_the_twin_of_a_proposal() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.id("quorate rotation propose treasury --threshold 3");
+    let shown = desk.json(&format!("quorate rotation show treasury {id}"));
+    let mut sample: Proposal = serde_json::from_value(shown["proposal"]["body"].clone()).unwrap();
+    sample.terms.submit_by_ms += 1_800_000;
+    let numbered = |nth: u64| {
+        let nonce = Nonce(u128::from(nth).to_be_bytes());
+        Proposal { terms: Terms { nonce, ..sample.terms }, ..sample.clone() }
+    };
+    let digits = |nth| u64::from_be_bytes(*numbered(nth).id().0.first_chunk().unwrap()) >> 16;
+    let [read, twin] = collision(digits).map(numbered);
+    let alice = quorate_keys::read_secret_key(desk.path("alice.key"), || unreachable!()).unwrap();
+    let file = quorate_client::ClusterFile::load(desk.path("net/cluster.toml")).unwrap();
+    let propose = |it: Proposal| {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let client = quorate_client::Client::new(&file, Default::default()).unwrap();
+            client.propose(it.sign(&alice)).await.unwrap();
+        })
+    };
+    let id = read.id().to_string();
+    propose(read);
+    desk.json(&format!("quorate rotation withdraw treasury {id}"));
+    propose(twin);
+    let approve = format!("quorate rotation approve treasury {id:.12} -p bob -y");
+    desk.exits(2, &approve, "give more digits");
 }

@@ -16,7 +16,7 @@ fn paid_by(desk: &Desk, options: &str) -> Vec<String> {
 
 #[test]
 #[should_panic(expected = "open bug Y12: ")]
-fn a_machine_that_has_gone_back_to_before_its_first_run_repeats_no_payment() {
+fn a_running_machine_that_has_gone_back_to_before_its_first_run_repeats_no_payment() {
     let desk = treasury(ONE_NODE);
     desk.approve("treasury", "rent", "alice bob");
     assert_eq!(paid_by(&desk, ""), ["rent"]);
