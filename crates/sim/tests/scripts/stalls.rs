@@ -26,8 +26,8 @@ fn a_stand_in_that_wins_an_election_can_bring_back_a_voter_whose_log_ends_at_its
     let (open, _) = script.decision(leader);
     script.approved(leader);
     script.world.sleep(1000);
-    script.start(&[stand_in]);
     script.send_to_be_logged(leader, &[open], 0);
+    script.start(&[stand_in]);
     script.cut_power(&[voter]);
     script.world.sleep(1000);
 
