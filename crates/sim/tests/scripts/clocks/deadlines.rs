@@ -233,10 +233,11 @@ fn beside_a_replica_that_has_only_just_stopped() {
     let shard = script.replicas(0);
     script.skew(&shard[1..2], -HOUR_MS);
     let item = script.open(shard[0], 5000);
-    script.world.sleep(4900);
+    // Any later, and the reading would be carried on to the deadline while it is fresh.
+    script.world.sleep(4700);
     script.view(shard[0]);
     script.world.isolate(&shard[2..]);
-    script.world.sleep(600);
+    script.world.sleep(800);
     let answer = script.world.call(shard[0], item.vote(Choice::Approve)).map(outcome_of);
     assert!(answer.is_err(), "a late vote gets {answer:?}");
 }
