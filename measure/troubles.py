@@ -124,6 +124,8 @@ def describe(name: str, report: dict[str, Any]) -> str:
         done = timeline["decisions"][OVERLOAD_FROM_S:OVERLOAD_END_S]
         best = max(sum(done[at : at + 3]) for at in range(len(done) - 2)) // 3
         figures = f"carried {sum(done) // len(done)} best {best} vote {p99['vote']:.0f}"
+        onset = timeline["decisions"][TROUBLE_S:OVERLOAD_FROM_S]
+        figures += f" onset {sum(onset) // len(onset)}"
     else:
         seconds = " ".join(map(str, worst[TROUBLE_S:END_S]))
         figures = f"calm {statistics.median(worst[2:TROUBLE_S]):.0f} then {seconds}"

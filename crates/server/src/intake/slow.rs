@@ -41,7 +41,7 @@ fn is_slow(key: &PublicKey) -> bool {
 
 /// The key that the request names as its signer, if that is of a slow kind.
 #[inline]
-fn slow_signer(request: &Request) -> Option<&PublicKey> {
+pub(super) fn slow_signer(request: &Request) -> Option<&PublicKey> {
     let key = match request {
         Request::Vote(vote) => &vote.voter,
         Request::Open(open) => &open.body.opener,

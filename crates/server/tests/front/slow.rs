@@ -35,17 +35,14 @@ fn forged_founding(algorithm: Algorithm, members: usize) -> Request {
 }
 
 /// The answers that come before that of a quick vote, which is sent now.
-/// A slow machine rightly sheds that vote while it checks a burst.
 async fn answered(stream: &mut Exchange) -> Vec<&'static str> {
     const LAST: u32 = u32::MAX - 1;
-    let mut codes = BTreeMap::new();
-    while codes.remove(&LAST) != Some("done") {
-        stream.send(LAST, [encoded(&Request::Vote(vote()))]);
-        while !codes.contains_key(&LAST) {
-            codes.extend(stream.codes(1).await);
-        }
-        assert!(matches!(codes[&LAST], "done" | "not_admitted"), "{}", codes[&LAST]);
+    stream.send(LAST, [encoded(&Request::Vote(vote()))]);
+    let mut codes = stream.codes(1).await;
+    while !codes.contains_key(&LAST) {
+        codes.extend(stream.codes(1).await);
     }
+    assert_eq!(codes.remove(&LAST), Some("done"));
     codes.into_values().collect()
 }
 
