@@ -57,6 +57,10 @@ impl ShardState {
         self.docket(committee).len()
     }
 
+    pub(super) fn has_reports_by_leavers(&self, live: &Epoch) -> bool {
+        self.docket(live.committee()).all().any(|(by, _)| !live.holds(&by))
+    }
+
     pub(super) fn bytes_of_reports(&self, committee: Name) -> u64 {
         self.docket(committee).bytes()
     }

@@ -66,7 +66,7 @@ fn nobody_gets_round_that_by_founding_small_committees_and_each_can_still_replac
         let (growth, _) = approved(shard, &TWENTY[..10], frozen(config(&TWENTY[..10], 2)));
         match enact(shard, &growth) {
             Ok(_) => make_first_reports(shard, &TWENTY[..10]),
-            Err(_) => shard.rotate(frozen(revoking("b", config("acd", 2)))),
+            Err(_) => shard.rotate(frozen(revoking("b", config("ac", 2)))),
         }
     };
     let held = held_after(frozen(config("ab", 2)), &[grow]);
@@ -88,16 +88,58 @@ fn so_do_waits_in_committees_that_have_revoked_many_keys() {
 }
 
 #[test]
-#[should_panic(expected = "open bug E41: ")]
 fn so_do_the_first_reports_of_members_who_have_left() {
     let pass_the_seat_on = |shard: &mut Shard| {
-        for next in TWENTY[1..].chars().map(String::from) {
-            shard.rotate(frozen(config(&next, 1)));
-            make_first_reports(shard, &next);
+        for [by, next] in Vec::from_iter(TWENTY.chars().map(String::from)).array_windows() {
+            let (whole, _) = approved(shard, &format!("{by}{next}"), frozen(config(next, 1)));
+            match enact(shard, &whole) {
+                Ok(_) => make_first_reports(shard, next),
+                Err(Refusal::LimitReached { name, .. }) if name == "report_bytes" => break,
+                Err(other) => panic!("{other}"),
+            }
         }
         shard.restart();
         shard.state.set_room(room());
     };
     let held = held_after(frozen(config("a", 1)), &[pass_the_seat_on]);
+    assert!(held < MEMORY, "reports bring the shard to {held} bytes");
+}
+
+#[test]
+fn a_committee_with_no_room_for_its_leavers_reports_can_remove_a_key_or_pardon_and_seat_one() {
+    let mut shard = Shard::with(Limits::default(), frozen(config("abmn", 2)));
+    shard.state.set_room(Room { share_bytes: 16 << 10, ..Room::default() });
+    "bmn".chars().for_each(|by| _ = report(&mut shard, &by.to_string(), 'z'));
+    shard.rotate(frozen(config("abcn", 2)));
+    let (replacement, _) = approved(&mut shard, "abcd", frozen(config("abcd", 2)));
+    assert!(enact(&mut shard, &replacement).unwrap_err().to_string().contains("pardon"));
+    let (removal, _) = approved(&mut shard, "abc", frozen(config("abc", 2)));
+    assert_eq!(enact(&mut shard, &removal), Ok(Outcome::Executed));
+    let (thaw, _) = approved(&mut shard, "abcd", revoking("z", config("abcd", 2)));
+    assert_eq!(enact(&mut shard, &thaw), Ok(Outcome::Executed));
+}
+
+#[test]
+fn so_do_the_first_reports_of_members_who_came_with_a_revocation() {
+    let grow = |shard: &mut Shard| {
+        let (whole, _) = approved(shard, "abcdefgh", frozen(revoking("b", config("acdefgh", 2))));
+        if enact(shard, &whole).is_ok() {
+            make_first_reports(shard, "acdefgh");
+        }
+    };
+    let held = held_after(frozen(config("ab", 2)), &[grow]);
+    assert!(held < MEMORY, "reports bring the shard to {held} bytes");
+}
+
+#[test]
+#[should_panic(expected = "open bug E41: ")]
+fn so_do_the_reports_that_waiting_enactments_imply() {
+    let revoke_strangers = |shard: &mut Shard| {
+        for strangers in ["ABCDEFGH", "IJKLMNOP"] {
+            let (whole, _) = approved(shard, "abc", revoking(strangers, config("abc", 2)));
+            _ = enact(shard, &whole);
+        }
+    };
+    let held = held_after(locked(config("abc", 2)), &[revoke_strangers]);
     assert!(held < MEMORY, "open bug E41: reports bring the shard to {held} bytes");
 }

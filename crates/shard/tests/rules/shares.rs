@@ -287,6 +287,21 @@ fn so_is_a_removal_that_has_yet_to_gather_its_votes() {
 }
 
 #[test]
+fn one_key_that_has_used_up_its_committees_share_and_the_reserve_keeps_out_no_lone_removal() {
+    const MEMBERS: &str = "abcdefghijklmnopqrst";
+    let mut shard = Shard::new("abm", 2);
+    (0..20).for_each(|_| drop(shard.propose('m', config("m", 1)).unwrap()));
+    for number in 0..5 {
+        found(&mut shard, &format!("thiefs-{number}"), MEMBERS);
+        (0..200).for_each(|_| drop(shard.propose('m', config(MEMBERS, 3)).unwrap()));
+    }
+    shard.state.set_room(Room { share_bytes: 8 << 20, free_bytes: 0, ..Room::default() });
+    shard.name = "treasury".parse().unwrap();
+    shard.propose('m', config("m", 1)).unwrap_err();
+    shard.rotate(revoking("m", config("ab", 2)));
+}
+
+#[test]
 fn reports_freeze_a_committee_whose_minority_has_overdrawn_the_pool() {
     let mut it = Littered::new(100, Room { disk_low: Some(2), free_bytes: 0, ..Room::default() });
     for by in &it.keys[it.hostile..] {

@@ -1,7 +1,7 @@
 //! Room for what a committee may come to hold without asking: its members' first reports, and its first waits.
 //!
 //! Those must be taken however full the shard is, so the room is found when the seat or the safeguard is.
-//! A revocation is never asked for it, since an earlier release may have stored more committees than fit.
+//! A revocation that adds no seat is never asked for it, since an earlier release may have stored more committees than fit.
 
 use super::is_slight;
 use crate::state::enactment::WAITS_WITHOUT_ROOM;
@@ -37,7 +37,7 @@ pub(in crate::state) fn set_aside_for(epoch: &Epoch) -> u64 {
 pub(super) fn needed_by(live: &Epoch, next: &Epoch) -> u64 {
     let more = set_aside_for(next).saturating_sub(set_aside_for(live));
     let revokes = || is_slight(live, next) && live.keys().any(|key| next.has_revoked(key));
-    if more > 0 && revokes() { 0 } else { more }
+    if more > 0 && next.keys().count() <= live.keys().count() && revokes() { 0 } else { more }
 }
 
 impl ShardState {
