@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 
 #[test]
 fn no_replica_counts_a_forged_vote_whoever_leads() {
-    seeds("FORGERY_SEEDS", 6).for_each(forge_under_faults);
+    seeds("FORGERY_SEEDS", 12).for_each(forge_under_faults);
 }
 
 fn forge_under_faults(seed: u64) {
