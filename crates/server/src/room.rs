@@ -50,6 +50,8 @@ struct Group {
 
 struct Holder {
     account: Option<Arc<Account>>,
+    /// It has served several credentials, as a proxy's connection does.
+    is_shared: bool,
     amount: usize,
     jobs: u32,
     /// Its key in `dawdlers`, while `jobs` is zero.
@@ -85,7 +87,14 @@ impl Room {
         let (mut state, evicted) = (self.lock(), Arc::<Notify>::default());
         state.serial += 1;
         let id = state.serial;
-        let holder = Holder { account, amount: 0, jobs: 0, since: id, evicted: evicted.clone() };
+        let holder = Holder {
+            account,
+            is_shared: false,
+            amount: 0,
+            jobs: 0,
+            since: id,
+            evicted: evicted.clone(),
+        };
         self.insert(&mut state, id, holder);
         Arc::new(Share { room: self.clone(), id, evicted })
     }
@@ -185,22 +194,30 @@ impl Share {
     }
 
     pub fn charge_to(&self, account: &Arc<Account>) {
-        self.room.edit(&mut self.room.lock(), self.id, |it| it.account = Some(account.clone()));
+        self.room.edit(&mut self.room.lock(), self.id, |it| {
+            it.is_shared |= it.owner().is_some_and(|owner| owner != account.name);
+            it.account = Some(account.clone());
+        });
     }
 
     /// Evicts other holders of its credential until that holds at most `most`: the longest idle, or else
     /// the oldest of the newer half. Returns how many. To refuse the newcomer would let a thief who has the
     /// token shut out the members who come to remove him, and to evict the oldest would let him end their watch.
+    ///
+    /// A shared holder neither counts nor goes, or one credential's quota would end another's calls.
     pub fn keep_within(&self, most: usize) -> u64 {
         let (room, state) = (&self.room, &mut *self.room.lock());
         let Some(owner) = state.holders.get(&self.id).map(Holder::owner) else { return 0 };
         let mut evicted = 0;
-        while state.groups[&owner].used > most {
-            let idlest = state.groups[&owner].dawdlers.values().find(|id| **id != self.id);
-            let own =
-                state.holders.iter().filter(|(id, it)| it.owner() == owner && **id != self.id);
+        let is_own = |it: &Holder| it.owner() == owner && !it.is_shared;
+        while state.groups[&owner].used > most
+            && state.holders.values().filter(|it| is_own(it)).map(|it| it.amount).sum::<usize>()
+                > most
+        {
+            let may_go = |id: &&u64| **id != self.id && is_own(&state.holders[*id]);
+            let idlest = state.groups[&owner].dawdlers.values().find(may_go);
             let middle = || {
-                let mut by_age = Vec::from_iter(own.map(|(id, _)| id));
+                let mut by_age = Vec::from_iter(state.holders.keys().filter(may_go));
                 by_age.sort_unstable();
                 by_age.get(by_age.len() / 2).copied()
             };

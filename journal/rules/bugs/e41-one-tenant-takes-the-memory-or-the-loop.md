@@ -21,9 +21,13 @@ The first pool was half the shard's part. The benchmark with an abuser, whose no
 
 **Cost.** By calculation a small fleet takes about an eighth as many committees of 18: 24,000 on five nodes of 4 GiB. One that is past that after the upgrade takes no founding and no further seat until it has more memory.
 
-**Left.** A member's reports stand when she leaves, and her successor has first reports of her own. A quorum that keeps replacing its keys can so leave 1,000 in each committee. The reports that a waiting enactment implies need no room either.
+**Two more ways round, since closed.** A member's reports stand when she leaves, and her successor has first reports of her own. A quorum that kept replacing its keys could so leave 1,000 in each committee.
+Such a committee now seats a new key only while it has room for reports, or if that rotation settles them. A revocation could also add eight seats for which nothing was set aside, and now may add none.
+On a full shard the price is a pardon, or a revocation that only replaces.
 
-**Tests.** `budgets::every_members_first_reports_are_taken_and_stay_within_the_memory`, and the one after it. `budgets::so_do_the_first_reports_of_members_who_have_left` is expected to fail.
+**Left.** The reports that an enactment implies need no room, since a thief who had filled the pool would otherwise keep out his removal. By reading, one rotation's leavers can also pass the budget if their reports have the longest envelopes.
+
+**Tests.** `budgets::every_members_first_reports_are_taken_and_stay_within_the_memory`, and those after it. `budgets::so_do_the_reports_that_waiting_enactments_imply` is expected to fail.
 
 ## Executed proposals did too
 

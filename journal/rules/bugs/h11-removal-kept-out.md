@@ -48,3 +48,18 @@ As it is first sent it has one signature, like each hostile proposal. To take it
 
 A proposal can now [bring its approvals](../reports.md#enactments-and-room), and a freeze is made by reports. Neither needs room among the proposals, so the places and the noted approvals are deleted.
 `shares::a_removal_is_taken_as_it_is_sent_though_a_minority_has_overdrawn_the_pool` sends the removal in one such request, and is an ordinary test. A proposal with one signature can still be refused for room, for the reason above.
+
+## Open again, and narrowed, in 0.9.0
+
+Promise I says that a removal always gets through, so `shares::so_is_a_removal_that_has_yet_to_gather_its_votes` is expected to fail again.
+
+It did not even take a minority. One stolen key could fill its committee's fair share while the pool was empty, and then use up the reserve in committees of its own.
+Each proposer now takes only one place in the fair share, whatever else she holds. That adds at most a quarter of the pool. The test is `shares::one_key_that_has_used_up_its_committees_share_and_the_reserve_keeps_out_no_lone_removal`.
+
+**What is left.** A fair share is at most 64 KiB. By calculation that is 7 places for a committee of 18, and under two past 80 members. It is less on a small or crowded shard. So many hostile seats still keep a lone removal out, once the reserve is gone.
+
+| Cure, none built | Fault |
+|---|---|
+| Set a place aside for every seat at the founding | It grows with the square of the seats: 150 KB for 18, and 386 MB for 1,000. Stored committees have none |
+| Drop a hostile proposal | It was acknowledged, and nothing tells it from the honest one |
+| Keep open proposals on disk | Every replica counts votes from memory, so it needs a new design of the state |

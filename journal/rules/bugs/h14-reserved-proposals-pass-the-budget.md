@@ -82,3 +82,6 @@ The room is now set aside in advance, in a count of its own, together with that 
 
 The hole that was foreseen above remains. Each revoked key makes every wait larger, and nothing is set aside for that, so that no revocation is refused sooner than before. Nor is anything set aside for the approvals' envelopes.
 `budgets::so_do_waits_in_committees_that_have_revoked_many_keys` is expected to fail. To keep waiting proposals on disk has still not been tried.
+
+The next developer weighed two more ways, and built neither. A pool for what marks add to waits would refuse revocations far sooner than today, at the will of a thief with the token.
+And a mark is charged 384 bytes in each wait, though it holds only a key. A truer charge might pass the test, but would free no memory.

@@ -155,6 +155,20 @@ async fn quotas_bound_memory_and_connections() {
 }
 
 #[tokio::test]
+async fn a_quota_of_connections_closes_none_that_a_proxy_shares_with_another_tenant() {
+    let named =
+        json!({"greedy": all_with(json!({"connections": 1})), "modest": all_with(json!({}))});
+    let node = start(named, ServerLimits::default()).await;
+    let proxy = node.channel().await;
+    let mut modest = TestNode::exchange_on(proxy.clone(), &token("modest")).await.unwrap();
+    let _greedy = TestNode::exchange_on(proxy, &token("greedy")).await.unwrap();
+    let (mut first, _second) = (stream(&node, "greedy").await, stream(&node, "greedy").await);
+    assert!(first.responses.message().await.is_err(), "the quota no longer holds");
+    modest.send(0, [encoded(&Request::Vote(vote()))]);
+    assert_eq!(modest.codes(1).await[&0], "done");
+}
+
+#[tokio::test]
 async fn a_credential_under_its_fair_share_finds_room_on_a_full_node() {
     let node = two_tenants(ServerLimits { in_flight: 40, waiting: 8, ..Default::default() }).await;
     node.mock.hold();

@@ -187,11 +187,14 @@ impl TestNode {
     }
 
     pub async fn exchange_as(&self, token: &str) -> Result<Exchange, tonic::Status> {
+        Self::exchange_on(self.channel().await, token).await
+    }
+
+    pub async fn exchange_on(channel: Channel, token: &str) -> Result<Exchange, tonic::Status> {
         let (batches, mut outgoing) = mpsc::unbounded_channel();
         let mut outgoing = tonic::Request::new(stream::poll_fn(move |cx| outgoing.poll_recv(cx)));
         outgoing.metadata_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
-        let responses =
-            QuorateClient::new(self.channel().await).exchange(outgoing).await?.into_inner();
+        let responses = QuorateClient::new(channel).exchange(outgoing).await?.into_inner();
         Ok(Exchange { batches, responses })
     }
 

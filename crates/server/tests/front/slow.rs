@@ -150,3 +150,24 @@ async fn a_flood_of_proposals_by_a_slow_key_waits_before_it_is_checked() {
     }
     assert!(codes.len() < FEW, "{}", codes.len());
 }
+
+#[tokio::test]
+#[should_panic(expected = "open bug M60: ")]
+async fn so_does_a_flood_of_enactments() {
+    let node = two_tenants(ServerLimits::default()).await;
+    let mut greedy = node.exchange_as(&token("greedy")).await.unwrap();
+    let key = SecretKey::generate(Algorithm::P256);
+    let mut forged =
+        Proposal { proposer: key.public_key(), ..proposal(&genesis()).body }.sign(&key);
+    forged.body.terms.deadline_ms += 1;
+    let enactment = encoded(&Request::Enact(Approved::by(forged, [&key]).into()));
+    let _ticking = stop_time();
+    let last = encoded(&removal_by(&SecretKey::generate(Algorithm::Ed25519)));
+    greedy.send(0, repeat_n(enactment, FLOOD).chain([last]));
+    let mut codes = BTreeMap::new();
+    while !codes.contains_key(&(FLOOD as u32)) {
+        codes.extend(greedy.codes(1).await);
+    }
+    let checked = codes.values().filter(|code| **code == "bad_signature").count();
+    assert!(checked < FEW, "open bug M60: {checked} were checked while no time passed");
+}
