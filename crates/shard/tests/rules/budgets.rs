@@ -122,9 +122,10 @@ fn a_committee_with_no_room_for_its_leavers_reports_can_remove_a_key_or_pardon_a
 #[test]
 fn so_do_the_first_reports_of_members_who_came_with_a_revocation() {
     let grow = |shard: &mut Shard| {
-        let (whole, _) = approved(shard, "abcdefgh", frozen(revoking("b", config("acdefgh", 2))));
+        let (whole, _) =
+            approved(shard, "abcdefghij", frozen(revoking("b", config("acdefghij", 2))));
         if enact(shard, &whole).is_ok() {
-            make_first_reports(shard, "acdefgh");
+            make_first_reports(shard, "acdefghij");
         }
     };
     let held = held_after(frozen(config("ab", 2)), &[grow]);

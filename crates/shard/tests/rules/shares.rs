@@ -289,7 +289,7 @@ fn so_is_a_removal_that_has_yet_to_gather_its_votes() {
 #[test]
 fn one_key_that_has_used_up_its_committees_share_and_the_reserve_keeps_out_no_lone_removal() {
     const MEMBERS: &str = "abcdefghijklmnopqrst";
-    let mut shard = Shard::new("abm", 2);
+    let mut shard = Shard::new("abcm", 2);
     (0..20).for_each(|_| drop(shard.propose('m', config("m", 1)).unwrap()));
     for number in 0..5 {
         found(&mut shard, &format!("thiefs-{number}"), MEMBERS);
@@ -298,7 +298,7 @@ fn one_key_that_has_used_up_its_committees_share_and_the_reserve_keeps_out_no_lo
     shard.state.set_room(Room { share_bytes: 8 << 20, free_bytes: 0, ..Room::default() });
     shard.name = "treasury".parse().unwrap();
     shard.propose('m', config("m", 1)).unwrap_err();
-    shard.rotate(revoking("m", config("ab", 2)));
+    shard.rotate(revoking("m", config("abc", 2)));
 }
 
 #[test]
