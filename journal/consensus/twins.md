@@ -36,11 +36,10 @@ T is the moment at which the disks were copied. A is a shard's leader, and B to 
 
 ## Kept by choice
 
-Here the nodes could wait in place of answering. Both lie outside the faults that a promise names, and the wait would be paid inside them.
+Here the nodes could wait in place of answering. That lies outside the faults that a promise names, and the wait would be paid inside them. A [deadline past the longest life](../rules/bugs/m64-a-deadline-past-the-longest-life.md) now waits, except after a spell in which most clocks were fast.
 
 | Caveat | The twin | What waiting would cost |
 |---|---|---|
-| A deadline past the longest life is accepted. Of three, one is down and one is an hour fast | One is down, and the other is an hour slow | [Every committee](../testing/checker.md) with a life under an hour would stop, removals included |
 | A machine is restored with its memory, and a peer had heard it in the two seconds after the snapshot | None: that peer knows a little more than in a pause | [Replicas greet](restored-memory.md) once a second. A shorter blind spot takes more frames between followers, and none at all takes a round before every acknowledgement |
 
 A lost proposal that names an old epoch is refused as `stale`, however it had ended. That is no wrong answer: it did not execute, since the chain is searched first, and it never can.

@@ -41,7 +41,7 @@ An allowance is added in a minute when a seed fails, and hides a bug for good. S
 | Once a restored fleet brought back an overwritten open, nothing about that decision was judged | | Gone, with every other allowance for a cut-off leader's log, since [that is dropped](../consensus/tails.md) |
 
 The first could be closed by accepting a deadline only if a quorum's clocks allow it. But one slow clock beside one dead node would then
-stop every committee with a short longest life, rotations included. [Time](../rules/time-and-retention.md) has that choice.
+stop every committee with a short longest life, rotations included. [Time](../rules/time-and-retention.md) has that choice. It was [mostly reversed in 0.9.0](../rules/bugs/m64-a-deadline-past-the-longest-life.md).
 
 Two things are judged more loosely than they might be. After a rollback of the whole fleet, or a spell in which most clocks were wrong, the
 simulator never tells the checker that it is over, because nothing outside a shard shows when it is.

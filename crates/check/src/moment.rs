@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 const CLOCK_LAG: Micros = 2_000_000;
 /// With one wrong clock, its guess at the time may rest on a reading that the network held this long.
 const STALEST_READING: Micros = 10_000_000;
+/// With as many fast clocks as right ones, a deadline may pass the longest life by this much.
+const SPLIT_SLACK: Micros = 2_000_000;
 /// How far ahead a request may put the last moment for its submission.
 const SUBMIT_WINDOW: Micros = 24 * 60 * 60 * 1_000_000;
 
@@ -107,6 +109,13 @@ impl Moment<'_> {
     pub fn may_have_reached(&self, time: Micros, since: Micros) -> bool {
         self.at.saturating_add(self.header.clock_error) >= time
             || self.upset_since(Upset::Clocks, since)
+    }
+
+    /// Whether split clocks may have let it start an item's life at `time`, which is yet to come.
+    /// One that stayed fast when most had been looks just like a right one beside a slow one.
+    pub fn may_guess_ahead_to(&self, time: Micros, since: Micros) -> bool {
+        self.upset_since(Upset::SplitClocks, since)
+            && self.may_have_reached(time.saturating_sub(SPLIT_SLACK), 0)
     }
 
     /// Whether something that began no earlier than `time` may be past the retention. No wrong

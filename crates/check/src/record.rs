@@ -75,8 +75,8 @@ pub enum Upset {
     /// A loss of most of the whole fleet's disks, so of its witnesses too. From then on a chain may
     /// be cut back or fork, and only what is promised of decisions is judged.
     FleetLoss,
-    /// They are silent or fast, and no more right clocks run than fast ones. That looks just like
-    /// slow clocks, which must refuse nothing, so a deadline may be accepted that is too far ahead.
+    /// They are silent or fast, and no more right clocks run than fast ones. A deadline may then be
+    /// accepted that is a few seconds too far ahead.
     SplitClocks,
 }
 

@@ -246,7 +246,7 @@ pub enum Unknown {
     NotAdmitted { try_another_node: bool },
     /// No majority of the clocks says that the request is in time, and none that it is late.
     #[error(
-        "the request is late by the clocks of nodes {ahead:?}, and in time by those of nodes {behind:?}; {}",
+        "the request is late by the clocks of nodes {ahead:?} or too far ahead by those of nodes {behind:?}, and in time by the others; {}",
         crate::dispute::way_out(unheard)
     )]
     WaitingForClocks { ahead: Vec<NodeId>, behind: Vec<NodeId>, unheard: Vec<NodeId> },

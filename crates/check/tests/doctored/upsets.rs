@@ -145,14 +145,14 @@ fn only_wrong_clocks_excuse_an_early_expiry() {
 }
 
 #[test]
-fn split_clocks_excuse_only_a_deadline_that_is_accepted_too_far_ahead() {
+fn split_clocks_excuse_no_far_deadline_and_no_refusal() {
     let split = || {
         let mut story = pending().upset(SplitClocks).clone();
         story.steps.retain(|(name, _)| *name != "over");
         story
     };
     let far = Terms { deadline: 9000 * SECOND, ..terms(1) };
-    split().open("", 11, far, opened(&one(), Open, 0)).passes();
+    split().open("", 11, far, opened(&one(), Open, 0)).breaks_as(Justification, "too far");
     pending().open("", 11, far, opened(&one(), Open, 0)).breaks_as(Justification, "too far");
     split().open("", 11, terms(1), Refused(Refusal::TooFarAhead)).breaks(Justification);
     split().open("", 11, terms(1), Refused(Refusal::TooLate)).breaks(Justification);

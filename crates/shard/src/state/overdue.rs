@@ -1,8 +1,9 @@
-//! What waits because it may be too late, though no quorum's clocks say so yet.
+//! What waits because it may be too late or too early, though no quorum's clocks say so yet.
 //!
 //! Only what could make something happen waits. A rejection, a veto, a withdrawal or a report never does.
 
 use super::ShardState;
+use quorate_protocol::dating::Dating;
 use quorate_protocol::fleet::LEVEL;
 use quorate_protocol::{Choice, Dispute, Millis, Request, Subject, Unknown};
 
@@ -11,6 +12,8 @@ use quorate_protocol::{Choice, Dispute, Millis, Request, Subject, Unknown};
 pub(crate) struct Overdue {
     /// Every request that it has queued had come by then.
     pub time_ms: Millis,
+    /// The last time that a quorum's clocks agreed on, plus the uptime since.
+    pub counted_ms: Millis,
     /// Without one, only the age of the readings leaves a doubt, and that is soon over.
     pub dispute: Option<Dispute>,
 }
@@ -21,7 +24,7 @@ impl ShardState {
         self.overdue = Some(overdue);
     }
 
-    /// What to answer a request that [may be late](Self::doubtful_limit), unless the clocks will soon tell.
+    /// What to answer a request that [waits for the clocks](Self::doubtful_limit), unless the clocks will soon tell.
     pub(super) fn why_overdue(&self, request: &Request, reached_ms: Millis) -> Option<Unknown> {
         let dispute = self.overdue.as_ref()?.dispute.as_ref()?;
         Some(match dispute.about(self.doubtful_limit(request, reached_ms)?) {
@@ -32,8 +35,32 @@ impl ShardState {
         })
     }
 
-    /// The time from which a request is late, if that may have come though it has not by `reached_ms`.
+    /// A time after `reached_ms` that may have come, and that decides whether the request can be taken.
     pub(super) fn doubtful_limit(&self, request: &Request, reached_ms: Millis) -> Option<Millis> {
+        self.doubtful_end(request, reached_ms).or_else(|| self.doubtful_start(request, reached_ms))
+    }
+
+    /// The time from which a new item's deadline lies within the longest life, if it may not have come.
+    ///
+    /// One replica of three is down, and one is a month fast. By that clock alone, a decision could stay
+    /// open for a month longer than its epoch allows, and so could the votes of keys that have left.
+    fn doubtful_start(&self, request: &Request, reached_ms: Millis) -> Option<Millis> {
+        let counted_ms = self.overdue.as_ref()?.counted_ms;
+        let (committee, terms) = match request {
+            Request::Open(it) => (it.body.committee, &it.body.terms),
+            Request::Propose(it) => (it.body.next.committee(), &it.body.terms),
+            Request::Enact(it) => (it.proposal.body.next.committee(), &it.proposal.body.terms),
+            _ => return None,
+        };
+        let live = self.live_in(self.slot_of(committee).ok()?);
+        let life_ms = live.config().max_life_ms.min(self.limits().max_life_ms);
+        // The count stands in for a clock that has fallen behind, and may be short by that slack.
+        let start_ms = terms.deadline_ms.saturating_sub(life_ms).saturating_sub(Dating::SLACK_MS);
+        (counted_ms < start_ms && reached_ms < start_ms.min(terms.submit_by_ms)).then_some(start_ms)
+    }
+
+    /// The time from which a request is late, if that may have come though it has not by `reached_ms`.
+    fn doubtful_end(&self, request: &Request, reached_ms: Millis) -> Option<Millis> {
         let time_ms = self.overdue.as_ref()?.time_ms;
         let limit_ms = match request {
             Request::Open(open) => open.body.terms.submit_by_ms,

@@ -71,6 +71,23 @@ fn beside_a_clock_that_is_set_back() {
 }
 
 #[test]
+fn as_many_fast_clocks_as_right_ones_let_in_no_deadline_past_the_longest_life() {
+    for (nodes, fast, down) in [(3, 0..1, 2..3), (3, 1..2, 2..3), (3, 1..2, 0..1), (5, 1..3, 4..5)]
+    {
+        let mut script = Script::new(Scenario::calm(nodes, nodes, 1));
+        let shard = script.replicas(0);
+        let [longest, too_long] =
+            [0, 30_000].map(|more_ms| script.sign_open(0, DEFAULT_MAX_LIFE_MS + more_ms));
+        script.cut_power(&shard[down]);
+        script.skew(&shard[fast], 40_000);
+        script.world.sleep(5000);
+        let answer = script.world.call(shard[1], too_long.request).map(outcome_of);
+        assert!(answer.is_err(), "{answer:?}");
+        assert_eq!(script.send(shard[1], longest.request), Ok(Outcome::Open));
+    }
+}
+
+#[test]
 fn beside_a_clock_that_stands_still() {
     for case in BARE_MAJORITIES {
         let mut it = Dated::new(case);

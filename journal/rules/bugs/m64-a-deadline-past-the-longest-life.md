@@ -1,0 +1,21 @@
+# M64: one fast clock let in a deadline past the longest life
+
+**Found by** the simulator, before 0.7.0. It was kept by choice, and the checker excused it. A model that read the caveats of 0.8.0 pointed out that it has no twin which demands the answer.
+
+**How it showed.** One replica of three was down, and one was fast. A decision was opened whose deadline lay past its epoch's longest life, by as much as that clock was wrong. Keys that left meanwhile could vote on it for that much longer.
+
+**Cause.** The deadline was held to the median of the running clocks, and of two that is the faster. To go by the slower would have stopped committees with short lives whenever a clock was slow.
+
+| Option | Verdict |
+|---|---|
+| End the item once the uptime since its opening exceeds the longest life | Not built. The item would end before the deadline that its opener signed |
+| Refuse it by the slower clock | The refusal would be untrue if that clock is the wrong one |
+| **Wait until a quorum's clocks allow the deadline, or the uptime since they agreed does** | Chosen. A clock that falls behind beside a running leader stops nothing |
+
+**What failed.** The first version broke `one_slow_clock_refuses_nothing_while_a_bare_majority_is_up`. We blamed the slack of the carried time, and allowed for that, but it still failed: with two clocks, no time is carried past the slower. The count behind it starts anew from that clock, so that failed too. The rule now counts from the last time that was undisputed, and that test is unchanged.
+
+**Cost.** Say that only a bare majority runs, one clock is slow, and the leader has restarted since they agreed. An open or a proposal can then get `waiting_for_clocks`, if its life and that clock's error together exceed the longest life. That holds for a removal too, but never for a report.
+
+**Left.** A deadline can still pass the longest life by two seconds. By reading, it can pass it by more if most clocks were fast, and only one of the two that run is then corrected. In the twin both were right and that one fell behind. Waiting would be safe there, so this is a choice, which the test above demands. The checker excuses only these two cases.
+
+**Test.** `deadlines::as_many_fast_clocks_as_right_ones_let_in_no_deadline_past_the_longest_life` saw the decision open without the rule. It was not tried on real processes.
