@@ -22,6 +22,7 @@ Each replica remembers only what it has checked itself. The two numbers that 0.8
 **Tests.** `audits::a_follower_takes_nobodys_word_for_a_signature_of_a_rotation`, `audits::a_forged_vote_that_decides_nothing_is_refused_too_and_reports_nobody`,
 `enactments::a_follower_checks_every_signature_of_a_large_one_and_few_in_any_step`, and the script `every_replica_applies_a_large_enactment_and_what_follows_it`. They replace tests that demanded the skipping.
 
-**Cost.** It was not measured. By the [earlier estimate](../forged-votes.md#votes), a storm of rivals takes about 125,000 checks a second on each replica. A replica that replays its log from disk checks a large enactment in one step.
+**Cost.** In one run of the script of E41 on a busy machine, the other tenant went from 30 to 10 decisions a second, with no wait over half a second. With vouching it had gone from 25 to 19.
+The rest was not measured. By the [earlier estimate](../forged-votes.md#votes), a storm of rivals takes about 125,000 checks a second on each replica. A replica that replays its log from disk checks a large enactment in one step.
 
 **Left.** A leader with a faulty verifier still publishes its link before the others outvote it, as in 0.7.0. The threat model says so.
