@@ -197,11 +197,11 @@ impl KnownPeers {
 
     /// For a start on this data directory.
     ///
-    /// A list that is missing, damaged or older than the directory's id cannot tell the node's disk from
-    /// a copy under its mount point. So none counts.
+    /// A list that is missing or damaged cannot tell the node's disk from a copy under its mount point. So none
+    /// counts. One that says that the node has never run takes any, since some nodes find it so at every start.
     pub fn running_on(mut self, dir: &Path) -> Result<Self> {
         let id = data_dir::id(dir)?;
-        if !self.has_started && (self.is_blank || id.is_some())
+        if !self.has_started && self.is_blank
             || self.has_missed_the_last_start(dir)? && data_dir::mark_blank(dir).is_err()
         {
             self.own_directory = Some(FORGOTTEN.into());

@@ -43,14 +43,17 @@ Until the name has moved the old directory still counts, though the node may hav
 
 A missing or damaged `node.peers.json` named no directory, so the next start took whichever it found.
 
-**Fix.** No directory counts then, and the node is blank until it has caught up. The same holds for a fresh copy of the founding's list beside a directory that has an id. The new list says so, since a second start would otherwise trust it.
+**Fix.** No directory counts then, and the node is blank until it has caught up. The new list says so, since a second start would otherwise trust it.
 
 I weighed a mark on every directory that began as a refill. But the refill may be the true disk, and the first directory the leftover.
 
 **Cost.** If half the nodes of a shard lose that file at once, it takes `--accept-empty`, and the shard records a loss though it may have had none. That now includes the manual's way of forgetting later nodes.
-A node that cannot keep the file is blank at every start, so a fleet of such nodes needs a lasting `peers_file` before it can come back from a power cut.
+A node that has no such file, and cannot write one, is blank at every start, so a fleet of such nodes needs a lasting `peers_file` before it can come back from a power cut.
 
 **Test.** `copies_under_mount_points_do_not_count_once_the_lists_of_peers_are_gone` was expected to fail.
+
+**What that broke.** At first a fresh copy of the founding's list trusted no directory that had an id either. A model tester showed that a node with a read-only list then exited at its second start, and that a fleet whose lists are deployed anew waited after every restart. Release 0.8.0 runs both, so I took that part back.
+Such nodes can therefore still take old copies for their disks. Only refusing to run without a lasting list would close that. `nodes_that_keep_no_list_of_peers_come_back_from_a_power_cut` guards the first, and `nodes_that_keep_no_list_of_peers_do_not_take_old_copies` is expected to fail.
 
 ## A fourth case: the first start after 0.8.0
 

@@ -196,3 +196,34 @@ fn a_rebuild_waits_for_a_survivor_whose_disk_is_not_mounted() {
         said.contains(&format!("node {survivor} may hold the history"))
     });
 }
+
+impl Network {
+    /// As when a node cannot write its list of peers, or gets the founding's again at each start.
+    fn reset_lists_of_peers(&self) {
+        for id in self.cluster.ids() {
+            let config = self.cluster.node(id).unwrap().config;
+            quorate_node::introduce_founder(&config, self.cluster.charter().network(), id).unwrap();
+        }
+    }
+}
+
+#[test]
+fn nodes_that_keep_no_list_of_peers_come_back_from_a_power_cut() {
+    let network = Network::up(3, 3);
+    let committees = network.found_committees();
+    network.kill(0..3);
+    network.reset_lists_of_peers();
+    network.heal();
+    network.check(&committees);
+}
+
+/// The price of that, which is also left of E8.
+#[test]
+#[should_panic(expected = "open bug E8: ")]
+fn nodes_that_keep_no_list_of_peers_do_not_take_old_copies() {
+    let (network, _) = Network::on_old_copies();
+    network.reset_lists_of_peers();
+    network.cluster.start_all().unwrap();
+    let serving = network.cluster.wait_until_serving(PATIENCE);
+    assert!(serving.is_err(), "open bug E8: the copies passed for the disks");
+}
