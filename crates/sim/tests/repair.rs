@@ -441,6 +441,25 @@ fn a_damaged_entry_is_dropped_once_a_voter_has_committed_another_in_its_place() 
     aged.assert_all_reads();
 }
 
+/// After a power cut no voter is sure of its log until this replica has answered, which is closed.
+#[test]
+#[should_panic(expected = "open bug M62")]
+fn a_damaged_entry_that_was_never_committed_is_dropped_after_a_power_cut_too() {
+    let mut aged = Aged::new(1);
+    let leader = spoil_an_entry_that_was_never_committed(&mut aged);
+    aged.script.cut_power(&[0, 1, 2, 3, 4]);
+    aged.script.world.cuts.clear();
+    aged.script.start(&[0, 1, 2, 3, 4]);
+    aged.script.world.sleep(60_000);
+    let is_mended = aged.script.world.metrics(leader).unwrap().ready;
+    if !is_mended {
+        aged.give_up_log(leader);
+        aged.script.world.sleep(10_000);
+    }
+    aged.assert_all_reads();
+    assert!(is_mended, "open bug M62: the shard waited for an operator");
+}
+
 /// Nodes of the earlier level cannot say that they have committed another.
 #[test]
 fn a_damaged_entry_that_peers_merely_lack_is_given_up_only_by_an_operator() {

@@ -86,6 +86,28 @@ fn decisions_are_refused_before_a_disk_fills_that_the_quorum_needs() {
     script.approved(leader);
 }
 
+/// What is left is three times the headroom, as when a node has given back the room that it held.
+#[test]
+fn votes_leave_the_room_in_which_full_disks_free_themselves() {
+    let (mut script, nodes @ [leader, ..]) = keeping(40_000);
+    script.load_for(leader, 10);
+    let items = Vec::from_iter((0..8000).map(|_| script.open(leader, 300_000)));
+    script.world.sleep(2000);
+    for node in nodes {
+        let capacity = script.used_bytes(node) + 3 * MIB / 4;
+        script.world.machine(node).disk.set_capacity(capacity);
+    }
+    script.world.sleep(2000);
+    for item in &items {
+        if script.world.call(leader, item.vote(Choice::Approve)).is_err() {
+            break;
+        }
+    }
+    script.world.sleep(90_000);
+    assert!(nodes.iter().all(|it| !script.world.metrics(*it).unwrap().disk_low));
+    assert_eq!(script.send(leader, items[7999].vote(Choice::Approve)), Ok(Outcome::Approved));
+}
+
 impl Script {
     /// The node that trimmed then has the best log that is left, and that log knows nothing of the trim.
     fn trim_and_roll_back(&mut self, [leader, other, small]: [NodeId; 3], clock_error_ms: i64) {
