@@ -53,6 +53,12 @@ impl Headroom {
         !self.is_reached()
     }
 
+    /// Whether little more is free than a node gives back to a full disk, which is twice the headroom.
+    /// Votes must leave that to the entries by which history ages and is trimmed.
+    pub fn is_near(&self) -> bool {
+        self.allowance < 5 * self.kept / 2
+    }
+
     pub fn is_reached(&self) -> bool {
         self.refused.is_some()
     }
