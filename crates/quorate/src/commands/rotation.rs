@@ -20,6 +20,10 @@ use quorate_session::signing::{Act, Signable};
 use quorate_session::verified::IdPrefix;
 use serde_json::json;
 use std::sync::Arc;
+use std::time::Duration;
+
+/// A thief can lengthen the history or slow its reading, and must not keep out his removal by that.
+const TWIN_SEARCH: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -173,9 +177,15 @@ async fn propose(session: &Session, args: &Propose) -> Result<()> {
 
 async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
     let Target { committee, id } = &ballot.target;
-    // A proposer can withdraw the one that was read, and make another with its digits.
+    // A proposer can withdraw the one that was read, and make another with its digits. A review shows that.
     let id = match choice {
-        Choice::Approve => session.resolve_among(*committee, Subject::Proposal, id, true).await?,
+        Choice::Approve if session.options.yes && !id.is_whole() => {
+            // This one waits out an outage, which must not pass for a long history.
+            ballot.target.resolve(session, Subject::Proposal).await?;
+            let search = session.resolve_among(*committee, Subject::Proposal, id, true);
+            let advice = "it takes too long to rule out a twin of those digits; give the whole id, or leave out --yes";
+            tokio::time::timeout(TWIN_SEARCH, search).await.map_err(|_| usage(advice))??
+        }
         _ => ballot.target.resolve(session, Subject::Proposal).await?,
     };
     let (view, parent) = session.proposal(*committee, id).await?;

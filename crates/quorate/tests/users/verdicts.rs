@@ -1,7 +1,7 @@
 //! Exit codes that scripts act on: 0 only for what is so, and 3 only for what can never take effect.
 
 use crate::desk::{Desk, ONE_NODE, Running, treasury};
-use quorate_protocol::{Nonce, Open, Payload, Proposal, Terms};
+use quorate_protocol::{Nonce, Open, Payload, Proposal, Request, Terms};
 use serde_json::Value;
 use std::collections::HashMap;
 
@@ -401,4 +401,15 @@ fn nor_does_an_approval_go_to_the_twin_of_a_proposal() {
     propose(twin);
     let approve = format!("quorate rotation approve treasury {id:.12} -p bob -y");
     desk.exits(2, &approve, "give more digits");
+}
+
+#[test]
+fn a_history_that_is_kept_waiting_keeps_out_no_approval_of_a_rotation() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.id("quorate rotation propose treasury --threshold 3");
+    let passes = |it: &Request| !matches!(it, Request::History { .. });
+    let _relay = crate::new_values::serve_relay(&desk, "relay.toml", passes, |_| ());
+    let approve = "quorate rotation approve treasury -p bob -y -c relay.toml --timeout 90s";
+    desk.exits(2, &format!("{approve} {id:.12}"), "give the whole id");
+    desk.ok(&format!("{approve} {id}"));
 }

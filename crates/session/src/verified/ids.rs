@@ -21,6 +21,11 @@ impl IdPrefix {
         id.to_string().starts_with(&self.0)
     }
 
+    /// Whether it has all the digits.
+    pub fn is_whole(&self) -> bool {
+        self.0.parse::<Id>().is_ok()
+    }
+
     fn among(&self, items: &Items, subject: Subject) -> Vec<Id> {
         let mut ids: Vec<_> = match subject {
             Subject::Decision => items.decisions.iter().map(|item| item.id).collect(),
