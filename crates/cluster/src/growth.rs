@@ -293,6 +293,13 @@ impl LocalCluster {
         staying.retain(|id| *id < network.next_node || put.iter().any(|node| node.id == *id));
         // The committee may have voted some out already, or never in.
         remove.retain(|id| network.nodes.iter().any(|node| node.id == *id));
+        // Others may have been voted in with another copy of that file, and be the only ones to stay.
+        files::change_cluster_file(&self.dir, |clients| {
+            let is_new = |it: &&Node| clients.nodes.iter().all(|known| known.id != it.id);
+            let stays = |it: &&Node| staying.contains(&it.id);
+            let new = Vec::from_iter(network.nodes.iter().filter(is_new).filter(stays).cloned());
+            clients.add_nodes(&new);
+        })?;
         let from_version = network.roster_version;
         let version = match put.is_empty() && remove.is_empty() {
             true => from_version,

@@ -13,3 +13,5 @@
 A new machine's own copy still lists that machine's nodes, beside their private keys. No order updates it, so its commands would otherwise reach nobody once the founders had gone.
 
 **Tests.** `a_prepared_key_is_not_trusted_before_any_vote`, which was expected to fail, and `pruning_drops_a_prepared_key_that_an_older_release_listed`.
+
+**A regression.** A model tester had the new nodes voted in with another copy of `cluster.toml`. `cluster remove` of the founders then left the operator's own file with no running node. That command now first lists the running nodes that the confirmed roster has (`a_removal_lists_the_nodes_that_were_voted_in_with_another_cluster_file`).

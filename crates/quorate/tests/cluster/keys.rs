@@ -73,3 +73,15 @@ fn pruning_drops_a_prepared_key_that_an_older_release_listed() {
     network.cluster.admit(prepared).unwrap();
     assert!(network.clients_file().trust().accepts(&key));
 }
+
+#[test]
+fn a_removal_lists_the_nodes_that_were_voted_in_with_another_cluster_file() {
+    let network = Network::up(1, 1);
+    let prepared = network.cluster.prepare(1).unwrap();
+    let (key, before) = (prepared[0].key, fs::read(network.cluster.cluster_file()).unwrap());
+    network.cluster.admit(prepared).unwrap();
+    fs::write(network.cluster.cluster_file(), before).unwrap();
+    network.cluster.remove(&[0]).unwrap();
+    assert!(network.clients_file().trust().accepts(&key));
+    network.quorate("fleet status --wait 90s");
+}
