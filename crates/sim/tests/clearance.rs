@@ -45,6 +45,10 @@ impl Story {
     fn new(nodes: u32, checkpoint_ms: u64) -> Self {
         let mut scenario = Scenario::calm(nodes, 3, 1);
         scenario.tuning.checkpoint_ms = checkpoint_ms;
+        Self::of(scenario)
+    }
+
+    fn of(scenario: Scenario) -> Self {
         let mut story = Self { script: Script::new(scenario), nonces: 1 << 64, is_revoking: false };
         let seated = Config::new([1, 2, THIEF].map(|who| operator(who).1).into(), 1);
         let last = story.prepare(0, seated, &[1, 2, THIEF]);
@@ -266,6 +270,44 @@ fn a_waiting_revocation_is_not_denied_while_its_shard_is_down_nor_forgotten_with
     script.start(&shard);
     script.world.sleep(30_000);
     assert_eq!(script.view(shard[0]).revocation, Some(reply::Revocation::Unfinished));
+}
+
+#[test]
+fn nor_is_it_forgotten_if_its_backers_have_reported_the_key_too() {
+    let mut story = Story::new(9, 10_000_000);
+    let lock = Safeguards { rotation_delay_ms: 3_600_000, veto_threshold: 2, recovery: None };
+    story.rotate(0, |it| (it.safeguards, it.stop_threshold) = (Some(lock), Some(3)));
+    let last = story.prepare_edit(0, revoke_thief);
+    let script = &mut story.script;
+    script.insist(0, last).unwrap();
+    for by in [1, 2] {
+        let report = Report::sign(&script.epoch, operator(THIEF).1.key, operator(by).0);
+        script.insist(0, Request::Report(report.into())).unwrap();
+    }
+    let shard = script.replicas(0);
+    script.cut_power(&shard);
+    shard.iter().for_each(|node| script.world.machine(*node).disk.wipe());
+    script.start(&shard);
+    script.world.sleep(30_000);
+    assert_eq!(script.view(shard[0]).revocation, Some(reply::Revocation::Unfinished));
+}
+
+#[test]
+#[should_panic(expected = "open bug M32: ")]
+fn a_revocation_that_was_cut_short_before_the_upgrade_holds_approvals_after_it() {
+    let mut story =
+        Story::of(Scenario { first_level: fleet::OLDEST_LEVEL, ..Scenario::calm(3, 3, 1) });
+    let lock = Safeguards { rotation_delay_ms: 3_600_000, veto_threshold: 2, recovery: None };
+    story.rotate(0, |it| it.safeguards = Some(lock));
+    let last = story.prepare_edit(0, revoke_thief);
+    let script = &mut story.script;
+    script.insist(0, last).unwrap();
+    script.cut_power(&[0, 1, 2]);
+    script.start(&[0, 1, 2]);
+    script.world.sleep(5000);
+    script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();
+    script.world.sleep(5000);
+    assert!(script.view(0).revocation.is_some(), "open bug M32: nothing is held");
 }
 
 #[test]

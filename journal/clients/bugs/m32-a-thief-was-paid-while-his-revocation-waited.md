@@ -22,6 +22,11 @@ While a shard is down, the witnesses answer for it. They say `unknown` for a com
 
 **Cost.** Honest payments wait for the whole delay too. A quorum of guardians can stop payments at once, and again after each veto, until the members replace them.
 
+**A second case.** A model tester had the guardians report the key too, and then wiped the shard, after which the thief was paid. The salvage held only for implied reports, and a signed one takes the place of its reporter's implied one.
+It now holds for any report that stands, if the committee has safeguards. So after a salvage one lone report stops payments until a rotation settles it, and the simulator's checker allows just that.
+
+**Still open.** A revocation that was cut short before level 7 holds nothing afterwards, which the same tester showed with an upgrade and with a restore. Doubting every standing report at `finish-upgrade` would cure that, and has not been tried.
+
 **Left.** A thief who can veto, or can rotate and so pardon himself, ends the hold. He sends the same signed requests as honest members who resist hostile guardians. Offline verifiers see no such hold. A salvage forgets it if the committee has dropped its safeguards since.
 
 **Tests.** Three in [`unmarked.rs`](../../../crates/quorate/tests/users/executor/unmarked.rs), of which the second is the case that was expected to fail. Two in the simulator's [`clearance.rs`](../../../crates/sim/tests/clearance.rs) cover each kind of answer, power cuts and a lost shard.

@@ -120,12 +120,16 @@ impl Committee {
         self.reports.awaited.extend(proposal.iter().flat_map(|it| it.may_have_waited_to_revoke()));
     }
 
-    /// Whether a revocation may be unfinished under `live`. After a loss, any that was proposed may.
+    /// Whether a revocation may be unfinished under `live`. After a loss, any that was proposed may,
+    /// and under safeguards a signed report may hide one.
     pub(super) fn may_be_revoking(&self, live: &Epoch, moment: &Moment) -> bool {
-        let Reports { implied, awaited, .. } = &self.reports;
-        let mut left =
-            implied.iter().filter(|it| live.is_named_by(it) && !live.has_revoked(it.stolen));
-        left.any(|it| awaited.contains(&it.stolen) || moment.upset_since(Upset::Loss, 0))
+        let Reports { signed, implied, awaited, .. } = &self.reports;
+        let is_left = |it: &&Report| live.is_named_by(it) && !live.has_revoked(it.stolen);
+        let has_lost = moment.upset_since(Upset::Loss, 0);
+        implied.iter().filter(is_left).any(|it| awaited.contains(&it.stolen) || has_lost)
+            || has_lost
+                && signed.iter().any(|it| is_left(&it))
+                && (live.safeguards.is_some() || self.chain.has_had_safeguards())
     }
 
     /// The freeze that the reports sent so far may have made of `parent`. Its hash is unknown.

@@ -41,11 +41,12 @@ impl ShardState {
         }
     }
 
-    /// After a salvage. The ledger shows that a revocation was proposed, and not whether it came to wait.
+    /// After a salvage. The ledger does not show whether a revocation came to wait, and a signed report
+    /// hides the one that its reporter's approval has implied.
     pub(super) fn doubt_revocations(&mut self, slot: Slot) {
         let live = self.live_in(slot);
-        let implied = self.docket(live.committee()).standing().filter(|it| !it.is_signed);
-        let suspects = implied.map(|it| it.key).filter(|_| live.config().safeguards.is_some());
+        let standing = self.docket(live.committee()).standing();
+        let suspects = standing.map(|it| it.key).filter(|_| live.config().safeguards.is_some());
         self.hold_while_reported(live.committee(), suspects.collect());
     }
 
