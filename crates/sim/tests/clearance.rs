@@ -276,7 +276,7 @@ fn a_waiting_revocation_is_not_denied_while_its_shard_is_down_nor_forgotten_with
 fn nor_is_it_forgotten_if_its_backers_have_reported_the_key_too() {
     let mut story = Story::new(9, 10_000_000);
     let lock = Safeguards { rotation_delay_ms: 3_600_000, veto_threshold: 2, recovery: None };
-    story.rotate(0, |it| (it.safeguards, it.stop_threshold) = (Some(lock), Some(3)));
+    story.rotate(0, |it| it.safeguards = Some(lock));
     let last = story.prepare_edit(0, revoke_thief);
     let script = &mut story.script;
     script.insist(0, last).unwrap();
