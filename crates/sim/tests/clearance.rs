@@ -303,6 +303,7 @@ fn a_revocation_that_was_cut_short_before_the_upgrade_holds_approvals_after_it()
     let script = &mut story.script;
     script.insist(0, last).unwrap();
     script.cut_power(&[0, 1, 2]);
+    (0..3).for_each(|node| script.world.machine(node).has_next_release = true);
     script.start(&[0, 1, 2]);
     script.world.sleep(5000);
     script.order(0, fleet::Order::RaiseLevel { level: fleet::LEVEL.into() }).unwrap();
